@@ -1,0 +1,3 @@
+module pgcarpool
+
+go 1.26
