@@ -1,0 +1,37 @@
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
+PLATFORMS ?= linux-amd64 linux-arm64
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+.PHONY: build demo test test-drivers lint dist clean
+
+build:
+	$(GO_BUILD) -o bin/ ./cmd/...
+
+demo: build
+	scripts/with-postgres bin/carpoolbench demo
+
+# The black-box tests build the proxy themselves, which Go's test cache cannot see.
+test:
+	scripts/with-postgres go test -count=1 -timeout=40m ./...
+
+test-drivers:
+	scripts/with-postgres test/drivers/run
+
+lint:
+	go vet -tags drivers ./...
+	$(GOLANGCI_LINT) run
+
+dist: $(PLATFORMS:%=dist-%)
+	cd dist && sha256sum pgcarpool-$(VERSION)-*.tar.gz > SHA256SUMS
+
+dist-%: NAME = pgcarpool-$(VERSION)-$*
+dist-%:
+	rm -rf dist/$(NAME)
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o dist/$(NAME)/ ./cmd/...
+	cp -R README.md LICENSE CHANGELOG.md docs packaging dist/$(NAME)/
+	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
+	rm -rf dist/$(NAME)
+
+clean:
+	rm -rf bin dist
