@@ -1,0 +1,124 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"pgcarpool/internal/localpg"
+)
+
+// Postgres is a running server.
+type Postgres struct {
+	*localpg.Server
+	databases atomic.Int64 // how many NewDatabase and NewTwins have named
+}
+
+var (
+	findInstalls  = sync.OnceValues(localpg.Find)
+	sharedServers sync.Map // localpg.Install to func() (*Postgres, error)
+)
+
+// Installs lists the installed versions of PostgreSQL, newest first.
+func Installs(t testing.TB) []localpg.Install {
+	t.Helper()
+	installs, err := findInstalls()
+	Must(t, err)
+	return installs
+}
+
+// EachInstall runs test as a parallel subtest for each installed version.
+func EachInstall(t *testing.T, test func(t *testing.T, install localpg.Install)) {
+	t.Helper()
+	for _, install := range Installs(t) {
+		t.Run(fmt.Sprint("pg", install.Major), func(t *testing.T) {
+			t.Parallel()
+			test(t, install)
+		})
+	}
+}
+
+// EachVersion runs test as a parallel subtest on each version's shared server.
+func EachVersion(t *testing.T, test func(t *testing.T, pg *Postgres)) {
+	t.Helper()
+	EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, Shared(t, install)) })
+}
+
+// Newest returns the shared server of the newest version.
+func Newest(t testing.TB) *Postgres {
+	t.Helper()
+	return Shared(t, Installs(t)[0])
+}
+
+// Shared returns the server of one version that the package's tests share. It
+// trusts loopback clients and does not sync to disk. A test that changes or
+// stops the server starts its own; roles on this one need unique names.
+func Shared(t testing.TB, install localpg.Install) *Postgres {
+	t.Helper()
+	start, _ := sharedServers.LoadOrStore(install, sync.OnceValues(func() (*Postgres, error) {
+		pg, err := startPostgres(localpg.Options{Install: install, Settings: map[string]string{
+			"fsync": "off", "full_page_writes": "off", "max_connections": "1000",
+		}})
+		if err == nil {
+			atExit(pg.Stop)
+		}
+		return pg, err
+	}))
+	pg, err := start.(func() (*Postgres, error))()
+	Must(t, err)
+	return pg
+}
+
+// StartPostgres starts a server for this test alone.
+func StartPostgres(t testing.TB, options localpg.Options) *Postgres {
+	t.Helper()
+	pg, err := startPostgres(options)
+	Must(t, err)
+	t.Cleanup(func() { Must(t, pg.Stop()) })
+	return pg
+}
+
+func startPostgres(options localpg.Options) (*Postgres, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	server, err := localpg.Start(ctx, options)
+	return &Postgres{Server: server}, err
+}
+
+// Admin returns the superuser's way into the database "postgres".
+func (pg *Postgres) Admin() Target {
+	return Target{Addr: pg.Addr, Database: localpg.Superuser, User: localpg.Superuser}
+}
+
+// NewDatabase creates a database, runs each piece of setup in it as the
+// superuser, and returns the direct way in. It is dropped after the test.
+func (pg *Postgres) NewDatabase(t testing.TB, setup ...string) Target {
+	t.Helper()
+	db := pg.copyDatabase(t, "template0")
+	db.Exec(t, setup...)
+	return db
+}
+
+// NewTwins creates two databases that are equal down to their OIDs, so that
+// replies from them can be compared byte for byte.
+func (pg *Postgres) NewTwins(t testing.TB, setup ...string) (Target, Target) {
+	t.Helper()
+	first := pg.NewDatabase(t, setup...)
+	return first, pg.copyDatabase(t, first.Database)
+}
+
+func (pg *Postgres) copyDatabase(t testing.TB, template string) Target {
+	t.Helper()
+	db := pg.Admin()
+	db.Database = fmt.Sprintf("test_%05d", pg.databases.Add(1))
+	Must(t, pg.Exec(t.Context(), "CREATE DATABASE "+db.Database+" TEMPLATE "+template))
+	t.Cleanup(func() {
+		// Dropping only saves space, and the test may have stopped the server.
+		if err := pg.Exec(context.Background(), "DROP DATABASE "+db.Database+" WITH (FORCE)"); err != nil {
+			t.Log("drop the test database:", err)
+		}
+	})
+	return db
+}
