@@ -116,12 +116,15 @@ func (l *Link) awaitResume() {
 }
 
 func (l *Link) sleep(d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-l.ctx.Done():
+	switch {
+	case d <= 0:
+	case d < 2*time.Millisecond:
+		nap(d)
+	default:
+		select {
+		case <-time.After(d):
+		case <-l.ctx.Done():
+		}
 	}
 }
 

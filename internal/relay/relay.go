@@ -69,8 +69,7 @@ func (r *Relay) SetTarget(target string) { r.target.Store(&target) }
 // SetRule replaces the rule on all links. A nil rule forwards everything.
 func (r *Relay) SetRule(rule Rule) { r.rule.Store(&rule) }
 
-// SetDelay adds d in each direction without limiting throughput. Timers round
-// short delays up, so measure the round trip that results.
+// SetDelay adds d in each direction without limiting throughput.
 func (r *Relay) SetDelay(d time.Duration) { r.delay.Store(int64(d)) }
 
 // SetLoss makes the kernel drop the given share of the packets that either

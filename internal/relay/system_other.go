@@ -2,6 +2,11 @@
 
 package relay
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 func setFilter(int, float64) error { return errors.ErrUnsupported }
+
+func nap(d time.Duration) { time.Sleep(d) }

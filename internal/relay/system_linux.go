@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"math"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,4 +30,13 @@ func setFilter(fd int, share float64) error {
 	}
 	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
 		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
+// nap sleeps in the kernel. An idle Go runtime rounds a timer up to a whole
+// millisecond, which would double a delay of half of one.
+func nap(d time.Duration) {
+	left := unix.NsecToTimespec(d.Nanoseconds())
+	for errors.Is(unix.Nanosleep(&left, &left), unix.EINTR) {
+		continue
+	}
 }
