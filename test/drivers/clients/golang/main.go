@@ -1,0 +1,101 @@
+//go:build drivers
+
+// Command golang inserts rows through pgx or lib/pq. ../../doc.go describes
+// the protocol.
+package main
+
+import (
+	"bufio"
+	"context"
+	"database/sql"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	_ "github.com/jackc/pgx/v5/stdlib"
+	"github.com/lib/pq"
+)
+
+const insertSQL = `INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
+	VALUES ($1, $2, $3, $4, $5, $6) RETURNING id`
+
+// A queryFunc runs insertSQL.
+type queryFunc func(args ...any) scanner
+
+type scanner interface{ Scan(dest ...any) error }
+
+func main() {
+	if err := run(os.Args[1]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(setup string) error {
+	query, err := open(setup)
+	if err != nil {
+		return err
+	}
+	in := bufio.NewScanner(os.Stdin)
+	for in.Scan() {
+		args, err := parse(in.Text())
+		if err != nil {
+			return err
+		}
+		var id int64
+		if err := query(args...).Scan(&id); err != nil {
+			fmt.Println("error", sqlState(err), strings.ReplaceAll(err.Error(), "\n", " "))
+		} else {
+			fmt.Println("ok", id)
+		}
+	}
+	return in.Err()
+}
+
+func open(setup string) (queryFunc, error) {
+	switch setup {
+	case "pgx-stdlib":
+		return openSQL("pgx", false)
+	case "libpq":
+		return openSQL("postgres", false)
+	case "libpq-prepared":
+		return openSQL("postgres", true)
+	}
+	ctx := context.Background()
+	pool, err := pgxpool.New(ctx, "default_query_exec_mode="+strings.TrimPrefix(setup, "pgx-"))
+	return func(args ...any) scanner { return pool.QueryRow(ctx, insertSQL, args...) }, err
+}
+
+func openSQL(driver string, prepared bool) (queryFunc, error) {
+	ctx := context.Background()
+	db, err := sql.Open(driver, "")
+	if err != nil {
+		return nil, err
+	}
+	if !prepared {
+		return func(args ...any) scanner { return db.QueryRowContext(ctx, insertSQL, args...) }, nil
+	}
+	stmt, err := db.PrepareContext(ctx, insertSQL)
+	return func(args ...any) scanner { return stmt.QueryRowContext(ctx, args...) }, err
+}
+
+func parse(line string) ([]any, error) {
+	f := strings.Split(line, "\t")
+	seq, seqErr := strconv.Atoi(f[1])
+	blob, blobErr := hex.DecodeString(f[4])
+	kind := sql.NullString{String: f[2], Valid: f[2] != ""}
+	tags := pq.StringArray(strings.Split(f[5], "|"))
+	return []any{f[0], seq, kind, f[3], blob, tags}, errors.Join(seqErr, blobErr)
+}
+
+func sqlState(err error) string {
+	var server interface{ SQLState() string }
+	if errors.As(err, &server) {
+		return server.SQLState()
+	}
+	return "-"
+}

@@ -1,0 +1,112 @@
+//go:build drivers
+
+package drivers
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+// TestInserts has several connections of each set-up insert at once. Their
+// rows must share commits, and each must get its own ID or its own error.
+func TestInserts(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := startServer(t, install)
+		eachSetup(t, setups, func(t *testing.T, s setup, sslmode string) {
+			site := startSite(t, pg, sslmode, "ALTER TABLE history ADD UNIQUE (workflow_id, seq)")
+			site.network.SetDelay(time.Millisecond) // rows gather behind a running flush
+			alone := startClient(t, s, site.direct)
+			clients := make([]*client, 4)
+			for i := range clients {
+				clients[i] = startClient(t, s, site.proxied)
+			}
+
+			site.warmUp(t, clients...)
+			if s.inTransaction {
+				site.requireMerged(t, 0)
+			} else {
+				site.requireMerged(t, len(site.owned))
+				site.requireSharedCommit(t, clients)
+			}
+
+			site.requireOwnErrors(t, clients, alone)
+			if !s.inTransaction {
+				site.requireSharedCommit(t, clients) // drivers clean up after an error
+			}
+			site.audit(t)
+		})
+	})
+}
+
+func (s *site) requireMerged(t *testing.T, want int) {
+	t.Helper()
+	if metrics := s.proxy.Metrics(t); metrics.Inserts("merged") != want {
+		t.Fatalf("%d inserts merged, want %d; %d were replayed and %d passed through",
+			metrics.Inserts("merged"), want, metrics.Inserts("replayed"), metrics.Inserts("passed"))
+	}
+}
+
+// requireSharedCommit inserts until every client has shared a commit with another.
+func (s *site) requireSharedCommit(t *testing.T, clients []*client) {
+	t.Helper()
+	shared := make([]bool, len(clients))
+	harness.Eventually(t, "each client to share a commit", func() bool {
+		ids := s.insertTogether(t, clients...)
+		commits := s.commits(t, ids)
+		for i := range ids {
+			others := slices.Delete(slices.Clone(ids), i, i+1)
+			shared[i] = shared[i] || s.commits(t, others) == commits
+		}
+		return !slices.Contains(shared, false)
+	})
+}
+
+// requireOwnErrors has each client send each kind of bad row while the others
+// send good ones. Its error must read as the one that alone gets without a proxy.
+func (s *site) requireOwnErrors(t *testing.T, clients []*client, alone *client) {
+	t.Helper()
+	stored := s.owned[s.insertTogether(t, alone)[0]]
+	faults := []struct {
+		state string
+		spoil func(*row)
+	}{
+		{"23505", func(r *row) { r.Workflow, r.Seq = stored.Workflow, stored.Seq }},
+		{"23514", func(r *row) { r.Seq = -1 }},
+		{"23502", func(r *row) { r.Kind = "" }},
+		{"22001", func(r *row) { r.Kind = strings.Repeat("long", 21) }},
+		{"22P05", func(r *row) { r.Payload = `{"text": "\u0000"}` }},
+	}
+	for _, fault := range faults {
+		for i, offender := range clients {
+			bad := s.newRow()
+			fault.spoil(&bad)
+			want := alone.insert(t, bad)
+			if want.state != fault.state {
+				t.Fatalf("without the proxy, the error is %+v, want SQLSTATE %s", want, fault.state)
+			}
+			others := slices.Delete(slices.Clone(clients), i, i+1)
+			ahead := s.newRow() // keeps a flush running, so that the bad row has batch mates
+			others[0].send(t, ahead)
+			offender.send(t, bad)
+			s.insertTogether(t, others[1:]...)
+			s.acknowledge(t, ahead, others[0].receive(t))
+			if got := offender.receive(t); withoutDefaults(got) != withoutDefaults(want) {
+				t.Errorf("through the proxy:\n%+v\nwithout it:\n%+v", got, want)
+			}
+		}
+	}
+}
+
+// defaults matches the ID and the time in an error that quotes the failing row.
+var defaults = regexp.MustCompile(`contains \(\d+|\d{4}-\d\d-\d\d [\d:.]+`)
+
+func withoutDefaults(r reply) reply {
+	r.message = defaults.ReplaceAllString(r.message, "")
+	return r
+}

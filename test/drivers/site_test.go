@@ -1,0 +1,99 @@
+//go:build drivers
+
+package drivers
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/relay"
+	"pgcarpool/test/harness"
+)
+
+const password = "correct horse"
+
+// steadyAfter is how many inserts take every driver to its steady state:
+// psycopg 3 and pgJDBC prepare a statement only on its fifth or sixth use.
+const steadyAfter = 10
+
+// startServer starts a PostgreSQL that asks the role app for SCRAM.
+func startServer(t *testing.T, install localpg.Install) *harness.Postgres {
+	pg := harness.StartPostgres(t, localpg.Options{
+		Install:  install,
+		Settings: map[string]string{"fsync": "off", "max_connections": "1000"},
+		HBA:      []string{"host all postgres 127.0.0.1/32 trust", "host all app 127.0.0.1/32 scram-sha-256"},
+	})
+	pg.Admin().Exec(t, "CREATE ROLE app LOGIN PASSWORD '"+password+"'")
+	return pg
+}
+
+// A site is one test's own database, with a proxy that reaches it through a relay.
+type site struct {
+	*history
+	network *relay.Relay
+	proxy   *harness.Proxy
+	direct  harness.Target
+	proxied harness.Target
+}
+
+func startSite(t *testing.T, pg *harness.Postgres, sslmode string, moreSchema ...string) *site {
+	db := pg.NewDatabase(t, append([]string{schema}, moreSchema...)...)
+	network, err := relay.Start(pg.Addr)
+	harness.Must(t, err)
+	t.Cleanup(network.Close)
+
+	s := &site{
+		history: &history{db: db.Pgx(t), owned: map[int64]row{}},
+		network: network,
+		direct:  db.As("app", password).With("sslmode", "disable"),
+	}
+	s.proxied = s.direct.With("sslmode", sslmode)
+	var flags []string
+	if sslmode != "disable" {
+		cert, key := newCertificate(t)
+		flags = []string{"--tls-cert", cert, "--tls-key", key}
+		s.proxied = s.proxied.With("sslrootcert", cert)
+	}
+	s.proxy = harness.StartProxy(t, pg.Admin().Via(network.Addr()).URL(), flags...)
+	s.proxied = s.proxied.Via(s.proxy.Addr)
+	return s
+}
+
+func newCertificate(t *testing.T) (cert, key string) {
+	dir := t.TempDir()
+	cert, key = filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")
+	out, err := exec.CommandContext(t.Context(), "openssl", "req", "-x509", "-nodes", "-out", cert, "-keyout", key,
+		"-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+		"-subj", "/CN=localhost", "-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost").CombinedOutput()
+	if err != nil {
+		t.Fatalf("openssl: %v\n%s", err, out)
+	}
+	return cert, key
+}
+
+// insertTogether has each client insert a good row at the same time, and returns their IDs.
+func (s *site) insertTogether(t *testing.T, clients ...*client) []int64 {
+	t.Helper()
+	rows := make([]row, len(clients))
+	for i, c := range clients {
+		rows[i] = s.newRow()
+		c.send(t, rows[i])
+	}
+	ids := make([]int64, len(clients))
+	for i, c := range clients {
+		got := c.receive(t)
+		s.acknowledge(t, rows[i], got)
+		ids[i] = got.id
+	}
+	return ids
+}
+
+// warmUp takes the clients to their steady state.
+func (s *site) warmUp(t *testing.T, clients ...*client) {
+	t.Helper()
+	for range steadyAfter {
+		s.insertTogether(t, clients...)
+	}
+}
