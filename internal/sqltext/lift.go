@@ -1,0 +1,394 @@
+package sqltext
+
+import (
+	"bytes"
+	"strconv"
+	"unicode/utf8"
+)
+
+const (
+	maxParams = 65535     // the protocol's limit
+	maxText   = 128 << 10 // room for the widest table, 1,600 columns, with long names
+	maxDepth  = 64
+	// keptValues bounds what one large row leaves allocated in an idle client's Lifted.
+	keptValues = 16 << 10
+)
+
+// Lifted is a single-row INSERT with the literals of its row taken out. Its zero value is ready for Lift.
+type Lifted struct {
+	Text     []byte    // canonical SQL, in which Literals[i] is $(Params+i+1)
+	Params   int       // the client's own highest $n
+	Literals []Literal // they may borrow from the statement
+
+	values  []byte   // decoded literals
+	columns []column // the column list
+}
+
+// column locates a listed column's name and value.
+type column struct {
+	name   span // in Text
+	value  span // in Text
+	source span // in the statement; empty unless the value is one literal under any casts
+}
+
+type span struct{ start, end int }
+
+func (s span) of(text []byte) []byte { return text[s.start:s.end] }
+
+// Lift fills l from sql, so that statements that differ only in their row's literals, in spacing, comments
+// or the case of words get the same Text. It returns ErrNotInsert or an *Unsupported otherwise. It allocates
+// only while l's buffers grow, and the result lasts until the next call or until sql changes.
+//
+// Lift looks at tokens, not grammar. If ParseInsert accepts Text, then Text with Literals bound means what
+// sql means, under three conditions that only the server can check:
+//   - it can infer the types of the literals that have none, as it cannot in to_json($1);
+//   - no string is bound for an interval that a column or domain restricts to some fields;
+//   - the values are accepted; if not, the client's own statement decides the error.
+//
+// Set prepared if sql came in a Parse message.
+func (l *Lifted) Lift(sql []byte, d Dialect, prepared bool) error {
+	start := newCursor(sql, d)
+	if !start.is("insert") {
+		return ErrNotInsert
+	}
+	if d.UTF8 && !utf8.Valid(sql) || bytes.IndexByte(sql, 0) >= 0 {
+		return errEncoding
+	}
+	if cap(l.values) > keptValues {
+		l.values = nil
+	}
+	// Literals are numbered after the client's parameters, so a statement with both takes a second pass.
+	err := l.run(start, 0, prepared)
+	if err == nil && l.Params > 0 && len(l.Literals) > 0 {
+		err = l.run(start, l.Params, prepared)
+	}
+	switch {
+	case err != nil:
+		return err
+	case l.Params+len(l.Literals) > maxParams:
+		return errParams
+	case !d.UTF8 && !l.holdsAllNonASCII(sql):
+		return errNonASCII
+	}
+	return nil
+}
+
+func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
+	l.Text, l.Params, l.Literals, l.columns = l.Text[:0], params, l.Literals[:0], l.columns[:0]
+	w := lifter{cursor: start, out: l, values: l.values[:0], prepared: prepared, tight: true}
+	if w.head() {
+		w.row()
+	}
+	w.tail()
+	if w.lex.recent {
+		w.fail(errRecentSyntax)
+	}
+	l.values = w.values
+	return w.err
+}
+
+// holdsAllNonASCII reports whether the literals hold every non-ASCII byte of sql. Elsewhere, unless both sides
+// use UTF8, such a byte may be folded by the server's locale, or be an encoding error inside a comment.
+func (l *Lifted) holdsAllNonASCII(sql []byte) bool {
+	n := countNonASCII(sql)
+	for _, lit := range l.Literals {
+		n -= countNonASCII(lit.Value)
+	}
+	return n == 0
+}
+
+func countNonASCII(text []byte) (n int) {
+	for _, c := range text {
+		n += int(c >> 7)
+	}
+	return n
+}
+
+// lifter is one pass over a statement. After a failure its cursor stands on EOF, which ends every loop.
+type lifter struct {
+	cursor
+	out      *Lifted
+	values   []byte
+	prepared bool
+	tight    bool // no space is due before the next token
+	err      *Unsupported
+}
+
+func (w *lifter) fail(err *Unsupported) {
+	if w.err == nil {
+		w.err = err
+	}
+	w.skipToEnd()
+}
+
+// head copies everything up to the row, and reports whether there is one.
+func (w *lifter) head() bool {
+	w.copy()
+	w.expect("into")
+	w.name()
+	if w.is("as") {
+		w.copy()
+		w.name()
+	}
+	if w.isByte('(') {
+		w.columnList()
+	}
+	for w.isAny("overriding", "system", "user", "value") {
+		w.copy()
+	}
+	if w.isAny("select", "with", "table", "(") {
+		w.fail(errSelect)
+	}
+	hasRow := !w.is("default")
+	if !hasRow {
+		w.copy()
+	}
+	w.expect("values")
+	return hasRow
+}
+
+func (w *lifter) columnList() {
+	for w.openList(); ; w.copy() {
+		if w.isAny("select", "with") {
+			w.fail(errSelect)
+		}
+		w.space()
+		start := len(w.out.Text)
+		w.name()
+		w.out.columns = append(w.out.columns, column{name: span{start, len(w.out.Text)}})
+		if !w.isByte(',') {
+			break
+		}
+	}
+	w.expect(")")
+}
+
+func (w *lifter) row() {
+	w.openList()
+	for i := 0; ; i++ {
+		w.space()
+		sourceStart, start := w.tok.Start, len(w.out.Text)
+		if plain := w.value(); plain && i < len(w.out.columns) {
+			c := &w.out.columns[i]
+			c.value, c.source = span{start, len(w.out.Text)}, span{sourceStart, w.prevEnd}
+		}
+		if !w.isByte(',') {
+			break
+		}
+		w.copy()
+	}
+	if w.expect(")"); w.isByte(',') {
+		w.fail(errManyRows)
+	}
+}
+
+func (w *lifter) atValueEnd() bool { return w.isByte(',') || w.isByte(')') || w.tok.Kind == EOF }
+
+// value lifts one value of the row, and reports whether it was one literal under any casts.
+func (w *lifter) value() (plain bool) {
+	plain = w.is("array") && w.array() || w.literal()
+	for w.is("::") {
+		w.cast()
+	}
+	if w.atValueEnd() {
+		return plain
+	}
+	w.expression(plain)
+	return false
+}
+
+// expression lifts the rest of a value. afterOperand says that a minus sign now would subtract.
+func (w *lifter) expression(afterOperand bool) {
+	for depth := 0; w.tok.Kind != EOF && (depth > 0 || !w.atValueEnd()); {
+		switch {
+		case w.is("::"), w.is("as"):
+			w.cast()
+			afterOperand = true
+		case (!afterOperand || !w.isByte('-')) && w.literal(), w.fixedCall():
+			afterOperand = true
+		default:
+			afterOperand = w.tok.Kind != Operator && !w.isAny("(", "[", ",", "zone", "from")
+			if depth += w.nesting(); depth > maxDepth {
+				w.fail(errTooDeep)
+			}
+			w.copy()
+		}
+	}
+}
+
+// nesting returns how the token changes the depth of brackets.
+func (w *lifter) nesting() int {
+	switch {
+	case w.isByte('('), w.isByte('['):
+		return 1
+	case w.isByte(')'), w.isByte(']'):
+		return -1
+	}
+	return 0
+}
+
+// literal lifts a constant or a typed literal, if one comes next.
+func (w *lifter) literal() bool {
+	if lit, ok := w.constant(); ok {
+		w.lift(lit)
+		return true
+	}
+	if w.tok.Kind == String { // N'..'
+		w.lift(Literal{Value: w.stringValue()})
+		w.out.Text = append(w.out.Text, "::pg_catalog.bpchar"...)
+		w.next()
+		return true
+	}
+	return w.tok.Kind == Word && w.typedLiteral()
+}
+
+// typedLiteral turns date '2020-01-01' into $n::date.
+func (w *lifter) typedLiteral() bool {
+	typ, ahead := w.cursor, w.cursor
+	if !ahead.skipSimpleType() || ahead.tok.Kind != String || lower(ahead.text()[0]) == 'n' {
+		return false
+	}
+	w.cursor = ahead
+	w.lift(Literal{Value: w.stringValue()})
+	w.castTo(typ, ahead.prevEnd)
+	w.next()
+	switch {
+	case w.isIntervalField():
+		w.fail(errInterval)
+	case w.isAny("[", "(", "array", "with", "without", "varying", "precision"):
+		w.fail(errSyntax) // it would become part of the type
+	}
+	return true
+}
+
+// lift writes the parameter that stands for lit.
+func (w *lifter) lift(lit Literal) {
+	if w.prepared && hasClockWord(lit.Value) {
+		w.fail(errClockWord)
+	}
+	w.out.Literals = append(w.out.Literals, lit)
+	w.param(w.out.Params + len(w.out.Literals))
+}
+
+// cast copies "::" or AS and the type after it, with its modifiers.
+func (w *lifter) cast() {
+	w.copy()
+	ahead := w.cursor
+	switch t, ok := ahead.skipType(); {
+	case !ok:
+		w.fail(errSyntax)
+	case t.fields:
+		w.fail(errInterval)
+	}
+	w.copyUntil(ahead.prevEnd)
+}
+
+// castTo writes a cast to the type that runs from typ to end, and leaves the cursor where it was.
+func (w *lifter) castTo(typ cursor, end int) {
+	w.out.Text, w.tight = append(w.out.Text, "::"...), true
+	w.cursor, typ = typ, w.cursor
+	if w.copyUntil(end); w.err == nil {
+		w.cursor = typ
+	}
+}
+
+// fixedCall copies the start of a call whose first argument must stay a literal.
+func (w *lifter) fixedCall() bool {
+	argument := String
+	if w.isAny("current_timestamp", "current_time", "localtimestamp", "localtime") {
+		argument = Number
+	} else if !w.isAny("nextval", "current_setting") {
+		return false
+	}
+	ahead := w.peek()
+	if !ahead.accept("(") || ahead.tok.Kind != argument {
+		return false
+	}
+	if after := ahead.peek(); !after.isAny(")", ",", "::") {
+		return false
+	}
+	w.copyUntil(ahead.tok.Start)
+	if w.tok.Kind == String {
+		w.copyString() // a name, so it is no matter if it holds "now"
+	} else {
+		w.copy()
+	}
+	w.fixedArguments()
+	return true
+}
+
+// fixedArguments copies the rest of a fixedCall: casts, and current_setting's truth value.
+func (w *lifter) fixedArguments() {
+	for w.is("::") {
+		w.cast()
+	}
+	if w.isByte(',') {
+		if w.copy(); !w.literal() {
+			w.fail(errSyntax)
+		}
+	}
+	w.expect(")")
+}
+
+// tail copies what follows the row. Its literals stay.
+func (w *lifter) tail() {
+	assigning := false
+	for depth := 0; w.tok.Kind != EOF && !w.isByte(';'); {
+		depth += w.nesting()
+		if depth == 0 && w.tok.Kind == Word {
+			assigning = w.is("set") || assigning && !w.isAny("where", "returning")
+		}
+		assignmentNext := assigning && depth == 0 && (w.isByte(',') || w.is("set"))
+		if w.copy(); assignmentNext && len(w.out.Literals) > 0 {
+			w.assignment()
+		}
+	}
+	for w.accept(";") {
+	}
+	if w.tok.Kind != EOF {
+		w.fail(errSeveral)
+	}
+}
+
+// assignment reuses a column's parameter if SET gives the column the very text that the row gave it.
+func (w *lifter) assignment() {
+	if ahead := w.peek(); !w.isName() || !ahead.isByte('=') {
+		return
+	}
+	w.space()
+	start := len(w.out.Text)
+	w.copy()
+	name := span{start, len(w.out.Text)}
+	w.copy()
+	for _, c := range w.out.columns {
+		if c.source.end == 0 || !bytes.Equal(c.name.of(w.out.Text), name.of(w.out.Text)) {
+			continue
+		}
+		if w.acceptValue(c.source.of(w.lex.sql)) {
+			w.space()
+			w.out.Text, w.tight = append(w.out.Text, c.value.of(w.out.Text)...), false
+		}
+		return
+	}
+}
+
+// acceptValue passes the right side of an assignment if it is exactly text.
+func (w *lifter) acceptValue(text []byte) bool {
+	if !bytes.HasPrefix(w.lex.sql[w.tok.Start:], text) {
+		return false
+	}
+	ahead, end := w.cursor, w.tok.Start+len(text)
+	for ahead.tok.Start < end {
+		ahead.next()
+	}
+	if ahead.prevEnd != end || ahead.tok.Kind != EOF && !ahead.isAny(",", ";", "where", "returning") {
+		return false
+	}
+	w.cursor = ahead
+	return true
+}
+
+func (w *lifter) param(n int) {
+	w.space()
+	w.out.Text, w.tight = strconv.AppendInt(append(w.out.Text, '$'), int64(n), 10), false
+}
