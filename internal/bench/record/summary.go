@@ -1,0 +1,92 @@
+package record
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Summary describes a window of time in one or more logs.
+type Summary struct {
+	Window time.Duration
+
+	// Replies that arrived in the window.
+	Succeeded int64
+	Rejected  int64 // errors that blame the row
+	Refused   int64 // errors that blame the service
+	Uncertain int64
+
+	latency *hdrhistogram.Histogram // in microseconds, of the attempts due in the window
+}
+
+// Exclude picks attempts to leave out of the latency figures.
+type Exclude func(Token, *Attempt) bool
+
+// Summarize describes the window from one time since the log's start to another.
+//
+// Latency runs from when an attempt was due, so a stall is charged to every
+// attempt that it held up. One that was due but never sent counts as having
+// taken until the end of the run. With an excluded attempt go those that were
+// late only because they stood behind it on its connection.
+func Summarize(l *Log, from, to time.Duration, exclude Exclude) *Summary {
+	return SummarizeAll([]*Log{l}, from, to, exclude)
+}
+
+// SummarizeAll is Summarize for the logs of several machines with one start time.
+func SummarizeAll(logs []*Log, from, to time.Duration, exclude Exclude) *Summary {
+	s := &Summary{Window: to - from, latency: hdrhistogram.New(1, time.Hour.Microseconds(), 3)}
+	for _, l := range logs {
+		for i := range l.Clients {
+			s.addClient(l, &l.Clients[i], from, to, exclude)
+		}
+	}
+	return s
+}
+
+func (s *Summary) addClient(l *Log, c *Client, from, to time.Duration, exclude Exclude) {
+	var shadow time.Duration // an attempt due before this was held up by an excluded one
+	for n := range c.Attempts {
+		a := &c.Attempts[n]
+		if from <= a.Done && a.Done < to {
+			s.count(a)
+		}
+		if a.Due < shadow || (exclude != nil && exclude(NewToken(c.ID, n), a)) {
+			shadow = a.Done
+		} else if from <= a.Due && a.Due < to {
+			s.observe(a.Done - a.Due)
+		}
+	}
+	if l.Interval == 0 || c.Next < shadow {
+		return
+	}
+	for due := c.Next; due < min(to, l.End); due += l.Interval {
+		if due >= from {
+			s.observe(l.End - due)
+		}
+	}
+}
+
+func (s *Summary) count(a *Attempt) {
+	switch {
+	case a.Outcome == Uncertain:
+		s.Uncertain++
+	case a.Outcome != Failed:
+		s.Succeeded++
+	case a.Code.Refusal():
+		s.Refused++
+	default:
+		s.Rejected++
+	}
+}
+
+func (s *Summary) observe(d time.Duration) {
+	_ = s.latency.RecordValue(min(d, time.Hour).Microseconds()) // fails only out of range
+}
+
+// Rate returns the successful statements a second.
+func (s *Summary) Rate() float64 { return float64(s.Succeeded) / s.Window.Seconds() }
+
+// Latency returns a percentile, such as 99.9.
+func (s *Summary) Latency(percentile float64) time.Duration {
+	return time.Duration(s.latency.ValueAtQuantile(percentile)) * time.Microsecond
+}
