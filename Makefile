@@ -9,7 +9,7 @@ build:
 	$(GO_BUILD) -o bin/ ./cmd/...
 
 demo: build
-	scripts/with-postgres bin/carpoolbench demo
+	scripts/with-postgres bin/carpoolbench demo --binary bin/pgcarpool
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
 test:
