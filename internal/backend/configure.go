@@ -1,0 +1,141 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"pgcarpool/internal/wire"
+)
+
+// The settings whose order matters.
+const (
+	settingEncoding      = "client_encoding"
+	settingTimeout       = "statement_timeout"
+	settingAuthorization = "session_authorization"
+	settingRole          = "role"
+)
+
+// Settings returns what c has been given.
+func (c *Conn) Settings() Settings { return c.settings }
+
+// Adopt records the settings that a client's own statements left on c.
+func (c *Conn) Adopt(s Settings) {
+	if s != c.settings {
+		c.settings = s
+		c.noteCustom(s)
+	}
+}
+
+func (c *Conn) noteCustom(s Settings) {
+	for name := range s.All() {
+		if IsCustom(name) && !slices.Contains(c.custom, name) {
+			c.custom = append(c.custom, name)
+		}
+	}
+}
+
+// Suits reports whether c can be made to look like a new session with want. A
+// custom setting cannot be removed: once set, it reads as empty, not as NULL.
+func (c *Conn) Suits(want Settings) bool {
+	for _, name := range c.custom {
+		if _, ok := want.Get(name); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// Configure gives an idle backend the wanted settings, all or none. It
+// overwrites the unnamed statement, unless there is nothing to change.
+func (c *Conn) Configure(ctx context.Context, want Settings) error {
+	if want == c.settings {
+		return nil
+	}
+	return c.within(ctx, func() (err error) {
+		// The last user's statement_timeout, or its late cancel, can hit the first step.
+		for range 3 {
+			if err = c.Write(c.AppendConfigure(nil, want)); err == nil {
+				err = c.FinishConfigure(want)
+			}
+			if e, ok := errors.AsType[*wire.Error](err); !ok || e.Code != "57014" {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// OnlyRenames reports whether want differs from c's settings in application_name at most.
+func (c *Conn) OnlyRenames(want Settings) bool {
+	const name = "application_name"
+	return c.settings.Without(name) == want.Without(name)
+}
+
+// AppendConfigure appends Configure's messages, up to their own Sync. Write
+// them, and call FinishConfigure before reading anything else. If the server
+// refuses them, messages sent behind them run under the old settings.
+func (c *Conn) AppendConfigure(dst []byte, want Settings) []byte {
+	if want == c.settings {
+		return dst
+	}
+	dst = wire.AppendParse(dst, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
+	for _, step := range changes(c.settings, want) {
+		dst = appendRun(dst, []byte(step.name), step.value)
+	}
+	return wire.AppendSync(dst)
+}
+
+// FinishConfigure reads the replies to AppendConfigure's messages.
+func (c *Conn) FinishConfigure(want Settings) error {
+	if want == c.settings {
+		return nil
+	}
+	_, err := c.readRows()
+	if err != nil {
+		c.noteCustom(want) // the name outlives a rollback
+		return err
+	}
+	c.Adopt(want)
+	return nil
+}
+
+// change is one call of set_config. A nil value resets.
+type change struct {
+	name  string
+	value []byte
+}
+
+// changes lists the steps from have to want. Ordinary settings are changed with
+// the login's own rights and without a statement timeout, and their values are
+// read in the wanted encoding.
+func changes(have, want Settings) []change {
+	var steps []change
+	move := func(name string, to Settings) {
+		value, set := to.Get(name)
+		if old, wasSet := have.Get(name); set == wasSet && value == old {
+			return
+		}
+		if set {
+			steps, have = append(steps, change{name, append([]byte{}, value...)}), have.With(name, value)
+		} else {
+			steps, have = append(steps, change{name, nil}), have.Without(name)
+		}
+	}
+	last := []string{settingAuthorization, settingRole, settingTimeout}
+	for _, name := range slices.Backward(last) {
+		move(name, Settings{})
+	}
+	move(settingEncoding, want)
+	for _, side := range []Settings{have, want} {
+		for name := range side.All() {
+			if !slices.Contains(last, name) {
+				move(name, want)
+			}
+		}
+	}
+	for _, name := range last {
+		move(name, want)
+	}
+	return steps
+}

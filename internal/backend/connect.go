@@ -1,0 +1,102 @@
+package backend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/wire"
+)
+
+const (
+	readBuffer = 32 << 10 // holds the reply to a typical flush
+	maxMessage = 1 << 30  // PostgreSQL's own limit
+
+	// A peer counts as silent after one quiet interval and this many unanswered keepalives.
+	keepaliveProbes = 4
+)
+
+// keepaliveSeconds spreads the keepalives over the allowed silence.
+func keepaliveSeconds(silence time.Duration) int {
+	return max(1, int(silence/time.Second)/(keepaliveProbes+1))
+}
+
+// connect opens a socket to h, and encrypts it if h says so.
+func connect(ctx context.Context, h host, directTLS bool, silence time.Duration) (*Conn, error) {
+	interval := time.Duration(keepaliveSeconds(silence)) * time.Second
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes}}
+	if h.network != "unix" {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return limitSilence(socket, silence) }
+	}
+	raw, err := dialer.DialContext(ctx, h.network, h.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{stream: raw, raw: raw.(socket), host: h, directTLS: directTLS, silence: silence}
+	c.server.address = h.address
+	if c.probe, err = newProbe(c.raw); err == nil && h.tls != nil {
+		err = c.within(ctx, c.encrypt)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.R = wire.NewReader(c.stream, readBuffer, maxMessage)
+	return c, nil
+}
+
+func (c *Conn) encrypt() error {
+	if !c.directTLS {
+		if err := c.send(&pgproto3.SSLRequest{}); err != nil {
+			return err
+		}
+		// Exactly one byte: nothing sent before the handshake may pass as encrypted.
+		var answer [1]byte
+		if _, err := io.ReadFull(c.raw, answer[:]); err != nil {
+			return err
+		}
+		if answer[0] == 'N' && c.host.mayBePlain {
+			return nil
+		}
+		if answer[0] != 'S' {
+			return errors.New("server does not offer TLS")
+		}
+	}
+	encrypted := tls.Client(c.raw, c.host.tls)
+	if err := encrypted.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.stream = encrypted
+	return nil
+}
+
+// Cancel asks the server to cancel whatever c is running, and returns once the
+// server has signalled the backend. It may be called from any goroutine.
+func (c *Conn) Cancel(ctx context.Context) error {
+	ctx, stop := context.WithTimeout(ctx, c.silence)
+	defer stop()
+	h := c.host
+	if h.network != "unix" {
+		h.address = c.raw.RemoteAddr().String() // the name may have moved to another server
+	}
+	side, err := connect(ctx, h, c.directTLS, c.silence)
+	if err != nil {
+		return fmt.Errorf("connect to cancel: %w", err)
+	}
+	defer side.Close()
+	return side.within(ctx, func() error {
+		if err := side.send(&pgproto3.CancelRequest{ProcessID: c.PID, SecretKey: c.cancelKey}); err != nil {
+			return err
+		}
+		// The server's only answer is to close.
+		_, err := io.Copy(io.Discard, side.raw)
+		return err
+	})
+}

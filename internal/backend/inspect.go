@@ -1,0 +1,65 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// writableSQL tells a standby, and a server that its configuration makes
+// read-only. A role that is read-only by its own setting says nothing about the server.
+const writableSQL = `pg_catalog.pg_is_in_recovery(),
+CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalog.bool THEN EXISTS (
+  SELECT FROM pg_catalog.pg_settings
+  WHERE name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line')) END`
+
+// untimed lifts the role's own statement_timeout, which may be too short for a cold catalog cache.
+const untimed = "SET LOCAL statement_timeout = 0; "
+
+// inspectSQL reads what a new backend must be known by.
+const inspectSQL = untimed + `SELECT ` + writableSQL + `,
+pg_catalog.current_setting('server_version_num'),
+pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric, r.oid,
+ROW(r.oid, r.rolsuper, d.oid, ARRAY(
+  SELECT s::pg_catalog.text FROM pg_catalog.pg_db_role_setting s
+  WHERE s.setrole IN (0, r.oid) AND s.setdatabase IN (0, d.oid) ORDER BY s.setrole, s.setdatabase))
+FROM pg_catalog.pg_roles r, pg_catalog.pg_database d
+WHERE r.rolname = SESSION_USER AND d.datname = pg_catalog.current_database()`
+
+const inspectColumns = 6
+
+// ErrNotPrimary means that a server takes no writes, or does not answer in time.
+var ErrNotPrimary = errors.New("not a working primary")
+
+var errShape = errors.New("unexpected answer to the proxy's own query")
+
+func (c *Conn) inspect(amongSeveral bool) error {
+	rows, err := c.script(inspectSQL)
+	if err != nil {
+		return err
+	}
+	if err := writable(rows, amongSeveral); err != nil {
+		return err
+	}
+	row := rows[0]
+	if len(row) != inspectColumns {
+		return errShape
+	}
+	c.server.started, c.Role, c.Defaults = row[3], row[4], row[5]
+	c.Version, err = strconv.Atoi(row[2])
+	return err
+}
+
+// writable reads writableSQL's columns. A lone read-only host is still used,
+// so that clients get the server's own errors.
+func writable(rows [][]string, amongSeveral bool) error {
+	switch {
+	case len(rows) != 1 || len(rows[0]) < 2:
+		return errShape
+	case rows[0][0] == "t":
+		return fmt.Errorf("%w: it is a standby", ErrNotPrimary)
+	case rows[0][1] == "t" && amongSeveral:
+		return fmt.Errorf("%w: it is read-only", ErrNotPrimary)
+	}
+	return nil
+}

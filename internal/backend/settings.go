@@ -1,0 +1,103 @@
+package backend
+
+import (
+	"iter"
+	"strings"
+	"unique"
+)
+
+// Settings is a set of run-time settings that differ from a login's defaults.
+// It is immutable, and == is exact and cheap. The zero value is empty.
+//
+// Names are case-insensitive. Values are as set_config takes them, and hold no NUL.
+type Settings struct {
+	pairs unique.Handle[string] // each name and each value ends in NUL; sorted by name
+}
+
+func settingsOf(pairs string) Settings {
+	if pairs == "" {
+		return Settings{}
+	}
+	return Settings{unique.Make(pairs)}
+}
+
+func (s Settings) text() string {
+	if s == (Settings{}) {
+		return ""
+	}
+	return s.pairs.Value()
+}
+
+func cutPair(pairs string) (name, value, rest string) {
+	name, rest, _ = strings.Cut(pairs, "\x00")
+	value, rest, _ = strings.Cut(rest, "\x00")
+	return name, value, rest
+}
+
+// All yields the settings in the order of their lower-case names.
+func (s Settings) All() iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for rest := s.text(); rest != ""; {
+			var name, value string
+			if name, value, rest = cutPair(rest); !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+// locate returns where a lower-case name's pair is, or would go.
+func (s Settings) locate(name string) (start, end int) {
+	for pairs := s.text(); start < len(pairs); start = end {
+		found, _, rest := cutPair(pairs[start:])
+		if end = len(pairs) - len(rest); found == name {
+			return start, end
+		} else if found > name {
+			break
+		}
+	}
+	return start, start
+}
+
+// Get returns a setting's value, and whether it is set.
+func (s Settings) Get(name string) (string, bool) {
+	start, end := s.locate(foldName(name))
+	_, value, _ := cutPair(s.text()[start:end])
+	return value, start < end
+}
+
+// With returns s with one setting added or replaced.
+func (s Settings) With(name, value string) Settings {
+	name = foldName(name)
+	start, end := s.locate(name)
+	return settingsOf(s.text()[:start] + name + "\x00" + value + "\x00" + s.text()[end:])
+}
+
+// Without returns s with one setting removed.
+func (s Settings) Without(name string) Settings {
+	start, end := s.locate(foldName(name))
+	if start == end {
+		return s
+	}
+	return settingsOf(s.text()[:start] + s.text()[end:])
+}
+
+// foldName lowers ASCII letters only, as the server does.
+func foldName(name string) string {
+	var folded []byte
+	for i := range len(name) {
+		if 'A' <= name[i] && name[i] <= 'Z' {
+			if folded == nil {
+				folded = []byte(name)
+			}
+			folded[i] += 'a' - 'A'
+		}
+	}
+	if folded == nil {
+		return name
+	}
+	return string(folded)
+}
+
+// IsCustom reports whether a setting belongs to an application or an extension.
+func IsCustom(name string) bool { return strings.Contains(name, ".") }

@@ -1,0 +1,82 @@
+package pool
+
+import "pgcarpool/internal/backend"
+
+// Class is a use of a backend. Each has its own share of the budget.
+type Class uint8
+
+const (
+	Flush   Class = iota // flushes and their catalog look-ups
+	Replay               // a row that runs alone
+	Waiter               // a replay that is known to wait for a lock
+	Session              // a client's statement or transaction
+	Lookup               // checks of logins and of the primary
+	Listen               // a shared listener, held for long
+	classes
+)
+
+func (c Class) String() string {
+	return [classes]string{"flush", "replay", "waiter", "session", "lookup", "listen"}[c]
+}
+
+// kind says which backends may serve the class.
+func (c Class) kind() backend.Kind {
+	switch c {
+	case Flush:
+		return backend.Flushing
+	case Lookup, Listen:
+		return backend.Internal
+	}
+	return backend.General
+}
+
+// budget counts leases, and decides whether a class may have another.
+//
+// A class may always use its reserve. Beyond that it competes, up to its limit,
+// for what no class has reserved. Idle backends do not count: any can be evicted.
+type budget struct {
+	size    int
+	reserve [classes]int
+	limit   [classes]int
+	maxHeld int // of pins and listeners together
+
+	leased [classes]int // pinned backends count under their class too
+	pinned int
+}
+
+func (b *budget) resize(size int) {
+	b.size = size
+	n := max(size, 1)
+	from := func(least, share int) int {
+		if n < least {
+			return 0
+		}
+		return max(1, share)
+	}
+	b.reserve = [classes]int{
+		Flush: from(2, n/3), Session: from(3, 1), Lookup: from(4, 1), Replay: from(5, n/12), Waiter: from(8, 1),
+	}
+	sessions := n - b.reserve[Flush] - b.reserve[Lookup] - b.reserve[Replay] - b.reserve[Waiter]
+	b.maxHeld = max(1, sessions*3/4)
+	b.limit = [classes]int{
+		Flush: max(1, n/3), Replay: max(1, n/3), Waiter: max(1, n/8),
+		Session: sessions, Lookup: max(2, n/8), Listen: b.maxHeld,
+	}
+}
+
+func (b *budget) admits(c Class) bool {
+	if b.leased[c] < b.reserve[c] {
+		return true
+	}
+	if b.leased[c] >= b.limit[c] || c == Listen && !b.mayHold() {
+		return false
+	}
+	spoken := 0
+	for k := range classes {
+		spoken += max(b.leased[k], b.reserve[k])
+	}
+	return spoken < max(b.size, 1)
+}
+
+// mayHold reports whether there is room for another pin or listener.
+func (b *budget) mayHold() bool { return b.pinned+b.leased[Listen] < b.maxHeld }

@@ -1,0 +1,159 @@
+package pool
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"pgcarpool/internal/backend"
+)
+
+const (
+	firstBackoff = 50 * time.Millisecond
+	lastBackoff  = time.Second // also the pause after a refused login or a full server
+)
+
+// jitter returns from half of d to all of it, so that nodes do not move in step.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+
+// outage paces dials while no primary answers: one at a time, ever more slowly.
+type outage struct {
+	cause   error // nil while the primary answers
+	backoff time.Duration
+	retry   time.Time
+	trying  bool
+}
+
+func (o *outage) allowsDial(now time.Time) bool {
+	return o.cause == nil || !o.trying && !now.Before(o.retry)
+}
+
+// open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
+func (p *Pool) open(r *request, victim *slot, now time.Time) {
+	g, class := r.queue.group, r.queue.class
+	p.dequeue(r)
+	p.budget.leased[class]++
+	p.outage.trying = true
+	if victim != nil {
+		p.metrics.evictions.Inc()
+		victim.group.removeIdle(victim)
+		p.removeSlot(victim)
+	}
+	s := &slot{group: g, kind: class.kind(), epoch: g.epoch, state: dialing, since: now, class: class}
+	p.slots = append(p.slots, s)
+	g.slots++
+
+	login := backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret}
+	if r.fresh {
+		login.Secret = r.secret
+	}
+	p.workers.Go(func() {
+		if victim != nil {
+			victim.conn.Quit()
+		}
+		conn, err := p.upstream.Dial(p.ctx, login, s.kind)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if err == nil {
+			p.opened(r, s, conn, login.Secret)
+		} else {
+			p.budget.leased[class]--
+			p.removeSlot(s)
+			p.failed(r, err, login.Secret)
+		}
+		p.dispatch()
+	})
+}
+
+func (p *Pool) opened(r *request, s *slot, conn *backend.Conn, secret backend.Secret) {
+	now, g := time.Now(), s.group
+	p.metrics.dials.WithLabelValues("opened").Inc()
+	p.endOutage()
+	s.conn, s.opened = conn, now
+	if conn.Generation > p.generation {
+		p.generation = conn.Generation
+		p.closeSlots(func(other *slot) bool { return !p.current(other) })
+	}
+	if r.fresh && conn.Method != backend.Trust {
+		p.learnSecret(g, secret)
+	}
+	if g.refusal != nil && g.refusal.Err.Code != codeTooMany {
+		g.refusal = nil
+	}
+	p.learnDefaults(s)
+
+	if !r.answered && p.current(s) && !p.held(s.class) && !p.closed {
+		p.reply(r, p.lease(s, s.class, now), nil)
+		return
+	}
+	p.budget.leased[s.class]--
+	p.park(s, now)
+	p.retry(r)
+}
+
+func (p *Pool) failed(r *request, err error, secret backend.Secret) {
+	now, g := time.Now(), r.queue.group
+	refusal, refused := errors.AsType[*backend.Refusal](err)
+	if !refused {
+		p.metrics.dials.WithLabelValues("unreachable").Inc()
+		p.retry(r)
+		p.extendOutage(err, now)
+		return
+	}
+	p.endOutage()
+	outcome := "refused"
+	switch {
+	case serverFull(refusal):
+		outcome = "full"
+		p.shrink(now)
+	case r.fresh && refusal.Err.Code != codeTooMany:
+		p.reply(r, nil, refusal)
+	case r.fresh || secret == g.secret:
+		if g.refusal == nil {
+			p.log.Warn("the database refuses new backends for a login", "database", g.key.database, "user", g.key.user, "error", refusal)
+		}
+		g.refusal, g.retry = refusal, now.Add(jitter(lastBackoff))
+	}
+	p.metrics.dials.WithLabelValues(outcome).Inc()
+	p.retry(r)
+}
+
+func (p *Pool) retry(r *request) {
+	if !r.answered {
+		p.enqueue(r)
+	}
+}
+
+// extendOutage puts off the next dial. Statements wait for it; logins fail now.
+func (p *Pool) extendOutage(cause error, now time.Time) {
+	if p.closed {
+		return
+	}
+	if p.outage.cause == nil || p.outage.cause.Error() != cause.Error() && p.outage.backoff < lastBackoff {
+		p.log.Error("cannot reach a writable database", "error", cause)
+	}
+	backoff := min(max(firstBackoff, 2*p.outage.backoff), lastBackoff)
+	p.outage = outage{cause: cause, backoff: backoff, retry: now.Add(jitter(backoff))}
+	p.refuseQueued(func(q *queue) error {
+		if q.class != Lookup {
+			return nil
+		}
+		return unavailable()
+	})
+}
+
+func (p *Pool) endOutage() {
+	if p.outage.cause != nil {
+		p.log.Info("the database answers again")
+	}
+	p.outage = outage{}
+}
+
+// shrink makes the budget what the server has granted. The sweep lets it grow back.
+func (p *Pool) shrink(now time.Time) {
+	if p.budget.size == p.config.MaxBackends && now.Sub(p.full) > time.Minute {
+		p.log.Warn("the database has reached max_connections; using fewer backends", "backends", len(p.slots))
+	}
+	p.budget.resize(min(p.budget.size, len(p.slots)))
+	p.full = now
+}

@@ -1,0 +1,59 @@
+package pool
+
+import (
+	"errors"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/wire"
+)
+
+const (
+	codeTooMany     = "53300"
+	codeUnavailable = "57P03"
+)
+
+var (
+	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
+	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
+	errUnchecked = errors.New("the primary has not answered yet")
+	errBusy      = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
+)
+
+// unavailable is what a client hears of an outage. The cause names hosts, so it stays in the log.
+func unavailable() *wire.Error {
+	e := wire.Errorf(codeUnavailable, "the proxy cannot reach a writable database")
+	e.Hint = "The proxy's log gives the cause."
+	return e
+}
+
+// overdue explains why a request of q has waited too long.
+func (p *Pool) overdue(q *queue) error {
+	switch {
+	case p.held(q.class):
+		return wire.Errorf(codeUnavailable, "the proxy is paused")
+	case p.outage.cause != nil:
+		return unavailable()
+	}
+	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.patience(q.class))
+	switch {
+	case q.group.refusal != nil:
+		e.Detail = "The database refuses further connections for this login: " + q.group.refusal.Err.Message
+	case p.budget.size < p.config.MaxBackends:
+		e.Detail = "The database has reached max_connections."
+	default:
+		e.Hint = "Shorten transactions, or raise --max-backends."
+	}
+	return e
+}
+
+func tooManyPins(limit int) error {
+	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", limit)
+	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --max-backends."
+	return e
+}
+
+// serverFull reports whether a refusal is about max_connections. The limits of
+// a role and of a database share its code, and differ in the reporting function.
+func serverFull(r *backend.Refusal) bool {
+	return r.Err.Code == codeTooMany && r.Routine() != "InitializeSessionUserId" && r.Routine() != "CheckMyDatabase"
+}

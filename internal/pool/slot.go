@@ -1,0 +1,150 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/backend"
+)
+
+type slotState uint8
+
+const (
+	dialing slotState = iota
+	idle
+	leased
+	closing
+)
+
+// slot is one backend's place in the budget.
+type slot struct {
+	group  *group
+	kind   backend.Kind
+	epoch  uint64        // the group's, when the dial began
+	conn   *backend.Conn // nil while dialing
+	opened time.Time
+
+	state  slotState
+	since  time.Time // when it entered the state
+	class  Class     // of the lease or the dial
+	pinned bool
+}
+
+// trustedIdle is how long after its last answer a backend is taken to be alive without asking the kernel.
+const trustedIdle = 100 * time.Microsecond
+
+// suitable returns the idle slot that serves a request best, or nil.
+func (g *group) suitable(kind backend.Kind, want backend.Settings) *slot {
+	var best *slot
+	for _, s := range slices.Backward(g.idle) {
+		switch {
+		case s.kind != kind:
+		case s.conn.Settings() == want && s.conn.Suits(want):
+			return s
+		case best == nil && s.conn.Suits(want):
+			best = s
+		}
+	}
+	return best
+}
+
+// takeIdle leases an idle backend, or returns nil.
+func (p *Pool) takeIdle(g *group, class Class, want backend.Settings, now time.Time) *Lease {
+	for {
+		s := g.suitable(class.kind(), want)
+		if s == nil {
+			return nil
+		}
+		g.removeIdle(s)
+		if now.Sub(s.since) < trustedIdle || s.conn.Alive() {
+			p.budget.leased[class]++
+			return p.lease(s, class, now)
+		}
+		p.closeSlot(s, s.conn.Hangup)
+	}
+}
+
+func (g *group) removeIdle(s *slot) {
+	i := slices.Index(g.idle, s)
+	g.idle = slices.Delete(g.idle, i, i+1)
+}
+
+// park makes a slot idle, or closes it if it is out of date or not wanted.
+func (p *Pool) park(s *slot, now time.Time) {
+	if p.closed || !p.current(s) || p.paused && s.kind != backend.Internal {
+		p.closeSlot(s, s.conn.Quit)
+		return
+	}
+	s.state, s.since, s.group.active = idle, now, now
+	s.group.idle = append(s.group.idle, s)
+}
+
+func (p *Pool) current(s *slot) bool {
+	return s.conn.Generation == p.generation && s.epoch == s.group.epoch
+}
+
+// closeSlot frees a slot once hangup has waited for its server process.
+func (p *Pool) closeSlot(s *slot, hangup func()) {
+	if p.closed {
+		s.conn.Close()
+		p.removeSlot(s)
+		return
+	}
+	s.state = closing
+	p.workers.Go(func() {
+		hangup()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.removeSlot(s)
+		p.dispatch()
+	})
+}
+
+func (p *Pool) removeSlot(s *slot) {
+	i := slices.Index(p.slots, s)
+	p.slots = slices.Delete(p.slots, i, i+1)
+	s.group.slots--
+}
+
+// closeIdle closes the idle backends that match.
+func (p *Pool) closeIdle(match func(*slot) bool) {
+	for _, s := range slices.Backward(p.slots) {
+		if s.state == idle && match(s) {
+			s.group.removeIdle(s)
+			p.closeSlot(s, s.conn.Quit)
+		}
+	}
+}
+
+// closeSlots closes the open backends that match. The holder of a leased one sees its I/O fail.
+func (p *Pool) closeSlots(match func(*slot) bool) {
+	for _, s := range p.slots {
+		if s.state == leased && match(s) {
+			s.conn.Close()
+		}
+	}
+	p.closeIdle(match)
+}
+
+// victim returns the idle slot that is cheapest to lose, or nil. If only is not nil, it must be of that group.
+func (p *Pool) victim(only *group) *slot {
+	cost := func(s *slot) int {
+		switch {
+		case s.group.refusal != nil:
+			return 2 // it cannot be opened again
+		case s.kind == backend.Internal:
+			return 0
+		}
+		return 1
+	}
+	var best *slot
+	for _, s := range p.slots {
+		if s.state != idle || only != nil && s.group != only {
+			continue
+		}
+		if best == nil || cost(s) < cost(best) || cost(s) == cost(best) && s.since.Before(best.since) {
+			best = s
+		}
+	}
+	return best
+}

@@ -1,0 +1,129 @@
+// Package recent caches answers that must be both cheap and fresh, such as
+// whether a role may log in.
+package recent
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// retryGap spaces the loads of a key that keeps failing.
+const retryGap = 100 * time.Millisecond
+
+// Cache runs one load at a time for each key, however many callers ask.
+//
+// A value is served until MaxAge after its load began, and from half that age
+// a caller starts the next load without waiting for it. An error is never
+// cached: a caller gets one only from a load that began after it asked.
+type Cache[K comparable, V any] struct {
+	MaxAge   time.Duration
+	Capacity int
+	Load     func(K) (V, error) // runs in its own goroutine, and must bound its time
+
+	mu      sync.Mutex
+	entries map[K]*entry[V]
+}
+
+type entry[V any] struct {
+	value   V
+	loaded  time.Time // when value's load began; zero if there is no value
+	failed  time.Time
+	running *load[V]
+}
+
+type load[V any] struct {
+	began bool // guarded by Cache.mu
+	done  chan struct{}
+	value V
+	err   error
+}
+
+// Get returns the value of a key.
+func (c *Cache[K, V]) Get(ctx context.Context, key K) (V, error) {
+	for first := true; ; first = false {
+		value, running, begun := c.find(key)
+		if running == nil {
+			return value, nil
+		}
+		select {
+		case <-ctx.Done():
+			return value, ctx.Err()
+		case <-running.done:
+		}
+		if running.err == nil || !begun || !first {
+			return running.value, running.err
+		}
+	}
+}
+
+// find returns a fresh value, or else the load to wait for and whether it has begun.
+func (c *Cache[K, V]) find(key K) (value V, running *load[V], begun bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil {
+		e = c.add(key)
+	}
+	age := time.Since(e.loaded)
+	if age >= c.MaxAge/2 && e.running == nil {
+		e.running = &load[V]{done: make(chan struct{})}
+		go c.run(key, e, e.running, retryGap-time.Since(e.failed))
+	}
+	if age < c.MaxAge {
+		return e.value, nil, false
+	}
+	return value, e.running, e.running.began
+}
+
+// add makes room by sampling: a few entries are looked at, and the stalest goes.
+func (c *Cache[K, V]) add(key K) *entry[V] {
+	const sample = 8
+	if c.entries == nil {
+		c.entries = map[K]*entry[V]{}
+	}
+	if len(c.entries) >= c.Capacity {
+		var victim K
+		seen, stalest := 0, time.Now()
+		for k, e := range c.entries {
+			if !e.loaded.After(stalest) {
+				victim, stalest = k, e.loaded
+			}
+			if seen++; seen == sample {
+				break
+			}
+		}
+		delete(c.entries, victim)
+	}
+	e := &entry[V]{}
+	c.entries[key] = e
+	return e
+}
+
+func (c *Cache[K, V]) run(key K, e *entry[V], l *load[V], delay time.Duration) {
+	time.Sleep(delay)
+	c.mu.Lock()
+	l.began = true
+	c.mu.Unlock()
+
+	began := time.Now()
+	l.value, l.err = c.Load(key)
+
+	c.mu.Lock()
+	if l.err == nil {
+		*e = entry[V]{value: l.value, loaded: began}
+	} else {
+		*e = entry[V]{failed: time.Now()}
+	}
+	c.mu.Unlock()
+	close(l.done)
+}
+
+// Doubt makes the next Get of a key wait for a new load, as if the last had failed.
+func (c *Cache[K, V]) Doubt(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[key]; e != nil && !e.loaded.IsZero() {
+		*e = entry[V]{failed: e.loaded, running: e.running}
+	}
+}
