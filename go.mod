@@ -9,6 +9,7 @@ require (
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/lib/pq v1.12.3
 	github.com/prometheus/client_golang v1.25.0
+	github.com/xdg-go/stringprep v1.0.5
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.48.0
 )

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	"pgcarpool/internal/wire"
 )
 
 // writableSQL tells a standby, and a server that its configuration makes
@@ -35,6 +37,10 @@ var errShape = errors.New("unexpected answer to the proxy's own query")
 
 func (c *Conn) inspect(amongSeveral bool) error {
 	rows, err := c.script(inspectSQL)
+	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
+		// The role may not read these catalogs, which says nothing of the server.
+		return &Refusal{Err: e.WithSeverity("FATAL"), Method: c.Method}
+	}
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ const (
 
 // The headers with which a client states its view of channel binding.
 const (
-	headerUnbound   = "n,,"                       // it does not bind
-	headerUnoffered = "y,,"                       // it would, but saw no offer
+	headerUnbound   = "n,,"                      // it does not bind
+	headerUnoffered = "y,,"                      // it would, but saw no offer
 	headerBound     = "p=tls-server-end-point,," // it binds
 )
 

@@ -106,7 +106,7 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 		p.open(r, m.victim, now)
 	case refuse:
 		p.metrics.refusals.WithLabelValues("login").Inc()
-		p.reply(r, nil, q.group.refusal)
+		p.reply(r, nil, relayed(q.group.refusal))
 	}
 }
 

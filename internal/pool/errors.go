@@ -46,6 +46,14 @@ func (p *Pool) overdue(q *queue) error {
 	return e
 }
 
+// relayed is what a client hears of a refusal. A connection limit may pass, so it ends only the statement.
+func relayed(r *backend.Refusal) *wire.Error {
+	if r.Err.Code == codeTooMany {
+		return r.Err.WithSeverity("ERROR")
+	}
+	return r.Err
+}
+
 func tooManyPins(limit int) error {
 	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", limit)
 	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --max-backends."

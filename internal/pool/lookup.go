@@ -65,9 +65,10 @@ func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 	return p.acquireFresh(ctx, own, true)
 }
 
+// isRefusal reports whether a request failed because the server does not admit its login.
 func isRefusal(err error) bool {
-	_, ok := errors.AsType[*backend.Refusal](err)
-	return ok
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Fatal()
 }
 
 // QueryOwn runs a query as the proxy's own user, in the upstream URL's database.
