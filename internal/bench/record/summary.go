@@ -19,44 +19,45 @@ type Summary struct {
 	latency *hdrhistogram.Histogram // in microseconds, of the attempts due in the window
 }
 
-// Exclude picks attempts to leave out of the latency figures.
-type Exclude func(Token, *Attempt) bool
+// Filter picks attempts.
+type Filter func(Token, *Attempt) bool
 
 // Summarize describes the window from one time since the log's start to another.
 //
 // Latency runs from when an attempt was due, so a stall is charged to every
 // attempt that it held up. One that was due but never sent counts as having
-// taken until the end of the run. With an excluded attempt go those that were
-// late only because they stood behind it on its connection.
-func Summarize(l *Log, from, to time.Duration, exclude Exclude) *Summary {
-	return SummarizeAll([]*Log{l}, from, to, exclude)
+// taken until the end of the run. Latency leaves out the attempts that exclude
+// picks, and those that were late because they stood behind one on its connection.
+func Summarize(l *Log, from, to time.Duration, exclude Filter) *Summary {
+	return SummarizeAll([]*Log{l}, from, to, exclude, nil)
 }
 
 // SummarizeAll is Summarize for the logs of several machines with one start time.
-func SummarizeAll(logs []*Log, from, to time.Duration, exclude Exclude) *Summary {
+// If only is not nil, the latency is that of the attempts that it picks.
+func SummarizeAll(logs []*Log, from, to time.Duration, exclude, only Filter) *Summary {
 	s := &Summary{Window: to - from, latency: hdrhistogram.New(1, time.Hour.Microseconds(), 3)}
 	for _, l := range logs {
 		for i := range l.Clients {
-			s.addClient(l, &l.Clients[i], from, to, exclude)
+			s.addClient(l, &l.Clients[i], from, to, exclude, only)
 		}
 	}
 	return s
 }
 
-func (s *Summary) addClient(l *Log, c *Client, from, to time.Duration, exclude Exclude) {
+func (s *Summary) addClient(l *Log, c *Client, from, to time.Duration, exclude, only Filter) {
 	var shadow time.Duration // an attempt due before this was held up by an excluded one
 	for n := range c.Attempts {
-		a := &c.Attempts[n]
+		a, token := &c.Attempts[n], NewToken(c.ID, n)
 		if from <= a.Done && a.Done < to {
 			s.count(a)
 		}
-		if a.Due < shadow || (exclude != nil && exclude(NewToken(c.ID, n), a)) {
+		if a.Due < shadow || (exclude != nil && exclude(token, a)) {
 			shadow = a.Done
-		} else if from <= a.Due && a.Due < to {
+		} else if from <= a.Due && a.Due < to && (only == nil || only(token, a)) {
 			s.observe(a.Done - a.Due)
 		}
 	}
-	if l.Interval == 0 || c.Next < shadow {
+	if l.Interval == 0 || c.Next < shadow || only != nil {
 		return
 	}
 	for due := c.Next; due < min(to, l.End); due += l.Interval {

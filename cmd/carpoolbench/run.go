@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"pgcarpool/internal/bench/scenario"
+)
+
+type runCmd struct {
+	Options scenario.Options `embed:""`
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	result, err := scenario.Run(ctx, c.Options, os.Stderr)
+	if err != nil {
+		return err
+	}
+	fmt.Println(result)
+	return verdict(result.Audit)
+}
