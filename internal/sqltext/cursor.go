@@ -1,5 +1,7 @@
 package sqltext
 
+import "slices"
+
 // cursor is a lexer that stands on a token. Copy it to look ahead.
 type cursor struct {
 	lex     Lexer
@@ -29,14 +31,7 @@ func (c *cursor) isByte(b byte) bool {
 
 func (c *cursor) isName() bool { return c.tok.Kind == Word || c.tok.Kind == QuotedIdent }
 
-func (c *cursor) isAny(texts ...string) bool {
-	for _, text := range texts {
-		if c.is(text) {
-			return true
-		}
-	}
-	return false
-}
+func (c *cursor) isAny(texts ...string) bool { return slices.ContainsFunc(texts, c.is) }
 
 // accept passes the given tokens if all of them come next, in order.
 func (c *cursor) accept(texts ...string) bool {

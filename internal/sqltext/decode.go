@@ -82,7 +82,8 @@ func (l *Lexer) AppendString(dst []byte, t Token) ([]byte, bool) {
 // appendParts decodes the string whose first quote is at open, with its continuations.
 func (l *Lexer) appendParts(dst []byte, open int, style quoteStyle) ([]byte, bool) {
 	start := len(dst)
-	for ok := true; open >= 0; {
+	for open >= 0 {
+		var ok bool
 		closing := l.closingQuote(open, style)
 		part := l.sql[open+1 : closing]
 		if style != escapedStyle {
@@ -226,13 +227,14 @@ func (l *Lexer) appendUnicode(dst []byte, t Token) ([]byte, bool) {
 	// No escape is shorter than what it stands for, so the text can be decoded in place.
 	text := dst[start:]
 	dst = dst[:start]
-	for ok := true; len(text) > 0; {
+	for len(text) > 0 {
 		switch {
 		case text[0] != syntax.escape:
 			dst, text = append(dst, text[0]), text[1:]
 		case len(text) > 1 && text[1] == syntax.escape:
 			dst, text = append(dst, text[0]), text[2:]
 		default:
+			var ok bool
 			if dst, text, ok = l.appendCodePoint(dst, text, syntax); !ok {
 				return dst, false
 			}

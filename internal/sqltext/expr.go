@@ -80,11 +80,12 @@ func (p *parser) comparison() form {
 
 func (p *parser) membership() form {
 	f := p.arithmetic()
-	if p.outsideRow("in", "(") {
+	switch {
+	case p.outsideRow("in", "("):
 		p.operator("=")
-	} else if p.outsideRow("not", "in", "(") {
+	case p.outsideRow("not", "in", "("):
 		p.operator("<>")
-	} else {
+	default:
 		return f
 	}
 	p.expressions()

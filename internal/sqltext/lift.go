@@ -236,7 +236,7 @@ func (w *lifter) literal() bool {
 	if w.tok.Kind == String { // N'..'
 		w.lift(Literal{Value: w.stringValue()})
 		w.out.Text = append(w.out.Text, "::pg_catalog.bpchar"...)
-		w.next()
+		w.endTypedLiteral()
 		return true
 	}
 	return w.tok.Kind == Word && w.typedLiteral()
@@ -251,14 +251,18 @@ func (w *lifter) typedLiteral() bool {
 	w.cursor = ahead
 	w.lift(Literal{Value: w.stringValue()})
 	w.castTo(typ, ahead.prevEnd)
-	w.next()
-	switch {
+	w.endTypedLiteral()
+	return true
+}
+
+// endTypedLiteral passes a string that has been written as a cast, and refuses what would join the cast's type.
+func (w *lifter) endTypedLiteral() {
+	switch w.next(); {
 	case w.isIntervalField():
 		w.fail(errInterval)
-	case w.isAny("[", "(", "array", "with", "without", "varying", "precision"):
-		w.fail(errSyntax) // it would become part of the type
+	case w.isAny(".", "[", "(", "array", "with", "without", "varying", "precision"):
+		w.fail(errSyntax)
 	}
-	return true
 }
 
 // lift writes the parameter that stands for lit.

@@ -114,6 +114,9 @@ var refusedByLift = []struct {
 	{`INSERT INTO t VALUES (1) /* a`, errSyntax},
 	{`INSERT INTO t VALUES (1a)`, errSyntax},
 	{`INSERT INTO t VALUES (date 'a'[])`, errSyntax},
+	{`INSERT INTO t VALUES (text 'a'.b)`, errSyntax},
+	{`INSERT INTO t VALUES (N'a'(1))`, errSyntax},
+	{`INSERT INTO t VALUES (1::float(0))`, errSyntax},
 	{"INSERT INTO t VALUES (1) -- \xff", errEncoding},
 	{`INSERT INTO t VALUES (E'\xff')`, errEscape},
 	{`INSERT INTO t VALUES (E'\0')`, errEscape},
@@ -184,19 +187,23 @@ var referenceRows = []struct{ name, sql string }{
 	{"select", `SELECT * FROM history WHERE id = 1`},
 }
 
-func TestLiftDoesNotAllocate(t *testing.T) {
-	var statements [][]byte
+func tableStatements() (statements []string) {
 	for _, c := range liftedRows {
-		statements = append(statements, []byte("INSERT INTO t VALUES ("+c.row+")"))
+		statements = append(statements, "INSERT INTO t VALUES ("+c.row+")")
 	}
 	for _, c := range liftedStatements {
-		statements = append(statements, []byte(c.sql))
+		statements = append(statements, c.sql)
 	}
 	for _, c := range refusedByLift {
-		statements = append(statements, []byte(c.sql))
+		statements = append(statements, c.sql)
 	}
+	return statements
+}
+
+func TestLiftDoesNotAllocate(t *testing.T) {
 	var l Lifted
-	for _, sql := range statements {
+	for _, text := range tableStatements() {
+		sql := []byte(text)
 		if n := testing.AllocsPerRun(10, func() { _ = l.Lift(sql, standard, false) }); n > 0 {
 			t.Errorf("%.80s: %v allocations", sql, n)
 		}

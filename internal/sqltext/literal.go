@@ -3,6 +3,7 @@ package sqltext
 import (
 	"bytes"
 	"math"
+	"slices"
 )
 
 // OIDs of the types that literals have.
@@ -98,7 +99,7 @@ func (w *lifter) number(negative bool) Literal {
 		digits = digits[1:]
 	}
 	if !negative || string(digits) == "0" {
-		return Literal{typ, digits[:len(digits):len(digits)]}
+		return Literal{typ, slices.Clip(digits)}
 	}
 	start := len(w.values)
 	w.values = append(append(w.values, '-'), digits...)
@@ -120,7 +121,8 @@ func (w *lifter) stringValue() []byte {
 	if body := text[1 : len(text)-1 : len(text)-1]; first == '\'' && bytes.IndexByte(body, '\'') < 0 {
 		return body
 	}
-	start, ok := len(w.values), false
+	var ok bool
+	start := len(w.values)
 	if w.values, ok = w.lex.AppendString(w.values, w.tok); !ok {
 		w.fail(errEscape)
 	}
@@ -146,7 +148,7 @@ func (w *lifter) valuesFrom(start int) []byte {
 	if start == len(w.values) {
 		return []byte{}
 	}
-	return w.values[start:len(w.values):len(w.values)]
+	return slices.Clip(w.values[start:])
 }
 
 // hasClockWord reports whether value, read as a date or time or as a container of them, could depend on

@@ -54,7 +54,9 @@ func (c *cursor) skipKeywordType() (t typeSyntax, ok bool) {
 	switch {
 	case c.acceptAny("int", "integer", "bigint", "smallint", "real", "boolean", "json"):
 		ok = true
-	case c.acceptAny("varchar", "float"):
+	case c.accept("float"):
+		ok = !c.accept("(") || c.acceptFloatBits() && c.accept(")")
+	case c.accept("varchar"):
 		t.modified, ok = c.skipModifiers(1)
 	case c.acceptAny("numeric", "decimal", "dec"):
 		t.modified, ok = c.skipModifiers(2)
@@ -114,6 +116,12 @@ func (c *cursor) skipModifiers(limit int) (found, ok bool) {
 		}
 	}
 	return true, false
+}
+
+// acceptFloatBits passes the number in float(p), which is no modifier: it picks real or double precision.
+func (c *cursor) acceptFloatBits() bool {
+	bits, n := leadingDigits(c.text(), 10, 2)
+	return n == len(c.text()) && 1 <= bits && bits <= 53 && c.acceptInteger()
 }
 
 // acceptInteger passes a number that the server's grammar takes for an integer.
