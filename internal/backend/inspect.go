@@ -39,7 +39,7 @@ func (c *Conn) inspect(amongSeveral bool) error {
 	rows, err := c.script(inspectSQL)
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
 		// The role may not read these catalogs, which says nothing of the server.
-		return &Refusal{Err: e.WithSeverity("FATAL"), Method: c.Method}
+		return &Refusal{Err: e.WithSeverity("FATAL"), Method: c.Method, Late: true}
 	}
 	if err != nil {
 		return err

@@ -44,7 +44,8 @@ func (c *Conn) logIn(login Login, params map[string]string, channelBinding strin
 	if err == nil {
 		err = c.authenticate(login, channelBinding)
 	}
-	if err == nil {
+	authenticated := err == nil
+	if authenticated {
 		err = c.awaitReady()
 	}
 	if errors.Is(err, password.ErrUnfit) {
@@ -54,7 +55,7 @@ func (c *Conn) logIn(login Login, params map[string]string, channelBinding strin
 	}
 	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us.
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() != "57" && e.Class() != "08" {
-		return &Refusal{Err: e, Method: c.Method}
+		return &Refusal{Err: e, Method: c.Method, Late: authenticated}
 	}
 	return err
 }

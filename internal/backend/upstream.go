@@ -39,6 +39,7 @@ const (
 type Refusal struct {
 	Err    *wire.Error
 	Method Method
+	Late   bool // it came after authentication had succeeded
 	Unfit  bool // the secret was missing or of the wrong form, and was never sent
 }
 

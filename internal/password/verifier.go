@@ -61,16 +61,4 @@ func (v Verifier) CheckMD5(salt []byte, response string) (Secret, error) {
 	return v.md5, nil
 }
 
-// Matches checks a password. For a SCRAM verifier that takes about a millisecond.
-func (v Verifier) Matches(user, password string) bool {
-	if v.IsMD5() {
-		return equal([]byte(v.md5.value), []byte(hexMD5(password+user)))
-	}
-	if !v.IsSCRAM() {
-		return false
-	}
-	clientKey, _, err := FromText(password).keys(v.salt, v.iterations)
-	return err == nil && equal(digest(clientKey), v.storedKey)
-}
-
 func equal(a, b []byte) bool { return subtle.ConstantTimeCompare(a, b) == 1 }

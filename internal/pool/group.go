@@ -16,7 +16,7 @@ type group struct {
 	idle    []*slot        // the most recently used last
 	slots   int
 	queues  [classes]queue
-	members list.List // of func(), which ends the client's connection
+	members list.List // of member
 	active  time.Time // when it last had a client or a request
 
 	role, defaults string // what the newest backend reported
@@ -24,6 +24,12 @@ type group struct {
 
 	refusal *backend.Refusal // why the last dial failed; nil if it did not
 	retry   time.Time        // when to dial again in spite of refusal
+}
+
+// member is a connected client.
+type member struct {
+	joined time.Time
+	evict  func()
 }
 
 func (p *Pool) group(login backend.Login) *group {
@@ -54,11 +60,11 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	g := p.group(login)
-	member := g.members.PushBack(evict)
+	place := g.members.PushBack(member{time.Now(), evict})
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		g.members.Remove(member)
+		g.members.Remove(place)
 		g.active = time.Now()
 	}
 }
@@ -89,8 +95,11 @@ func (p *Pool) learnDefaults(s *slot) {
 		p.closeIdle(func(s *slot) bool { return s.group == g })
 	}
 	if g.role != "" && g.role != conn.Role {
-		for member := g.members.Front(); member != nil; member = member.Next() {
-			member.Value.(func())()
+		for e := g.members.Front(); e != nil; e = e.Next() {
+			// A newer client may have meant the new role.
+			if m := e.Value.(member); time.Since(m.joined) > p.config.LoginCache {
+				m.evict()
+			}
 		}
 	}
 	g.role, g.defaults = conn.Role, conn.Defaults

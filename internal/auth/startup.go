@@ -1,0 +1,162 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/wire"
+)
+
+// The codes that stand in place of a protocol version.
+const (
+	codeCancel = 1234<<16 | 5678
+	codeTLS    = 1234<<16 | 5679
+	codeGSS    = 1234<<16 | 5680
+)
+
+const (
+	protocolMajor = 3
+	newestMinor   = 2
+
+	// PostgreSQL's own limits, in bytes.
+	maxStartup   = 10000
+	maxName      = 63
+	maxCancelKey = 256
+)
+
+// CancelRequest is a connection that only asks to cancel another's statement.
+type CancelRequest struct {
+	PID    uint32
+	Secret []byte
+}
+
+// negotiate settles encryption, and returns the packet that follows. It never
+// reads ahead, so nothing sent in the clear can pass as encrypted.
+func (a *attempt) negotiate(ctx context.Context) (code uint32, body []byte, err error) {
+	asked := map[uint32]bool{}
+	for {
+		if code, body, err = a.readPacket(ctx, len(asked) == 0); err != nil {
+			return 0, nil, err
+		}
+		if code != codeTLS && code != codeGSS || asked[code] || a.origin.encrypted {
+			return code, body, nil
+		}
+		asked[code] = true
+		if code == codeGSS || a.policy.tls == nil {
+			_, err = a.conn.Write([]byte{'N'})
+		} else if _, err = a.conn.Write([]byte{'S'}); err == nil {
+			err = a.encrypt(ctx, nil)
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+func (a *attempt) readPacket(ctx context.Context, first bool) (code uint32, body []byte, err error) {
+	head := make([]byte, 4)
+	if _, err := io.ReadFull(a.conn, head); err != nil {
+		return 0, nil, err
+	}
+	if first && head[0] == handshakeRecord {
+		if a.policy.tls == nil {
+			return 0, nil, errors.New("direct TLS connection, but no tls-cert is set")
+		}
+		if err := a.encrypt(ctx, head); err != nil {
+			return 0, nil, err
+		}
+		return a.readPacket(ctx, false)
+	}
+	size := int64(binary.BigEndian.Uint32(head)) - 4
+	if size < 4 || size > maxStartup {
+		return 0, nil, violation("invalid length of startup packet")
+	}
+	body = make([]byte, size)
+	if _, err := io.ReadFull(a.conn, body); err != nil {
+		return 0, nil, err
+	}
+	return binary.BigEndian.Uint32(body), body[4:], nil
+}
+
+func violation(message string) error { return wire.Fatalf("08P01", "%s", message) }
+
+func parseCancel(body []byte) (*CancelRequest, error) {
+	if len(body) <= 4 || len(body) > 4+maxCancelKey {
+		return nil, errors.New("invalid length of cancel request")
+	}
+	return &CancelRequest{PID: binary.BigEndian.Uint32(body), Secret: body[4:]}, nil
+}
+
+// startup is a StartupMessage.
+type startup struct {
+	database, user string
+	params         map[string]string // all others, but for protocol options
+	minor          int               // the version in force
+	counteroffer   []byte            // NegotiateProtocolVersion, if the client asked for more
+}
+
+func parseStartup(version uint32, body []byte) (*startup, error) {
+	major, minor := int(version>>16), int(version&0xffff)
+	if major != protocolMajor {
+		return nil, wire.Fatalf("0A000", "unsupported frontend protocol %d.%d: server supports %d.0 to %[3]d.%d",
+			major, minor, protocolMajor, newestMinor)
+	}
+	params, err := parseParams(string(body))
+	if err != nil {
+		return nil, err
+	}
+	// The server cuts long names, so rules must see them cut too.
+	cut := func(name string) string { return name[:min(len(name), maxName)] }
+	s := &startup{
+		database: cut(cmp.Or(params["database"], params["user"])), user: cut(params["user"]),
+		params: params, minor: min(minor, newestMinor),
+	}
+	if s.user == "" {
+		return nil, wire.Fatalf("28000", "no PostgreSQL user name specified in startup packet")
+	}
+	if value, ok := params["replication"]; ok && !slices.Contains([]string{"false", "off", "no", "0"}, strings.ToLower(value)) {
+		return nil, wire.Fatalf("0A000", "replication connections do not go through the proxy; connect to the database directly")
+	}
+	var options []string
+	maps.DeleteFunc(params, func(name, _ string) bool {
+		if strings.HasPrefix(name, "_pq_.") {
+			options = append(options, name)
+			return true
+		}
+		return name == "user" || name == "database" || name == "replication"
+	})
+	if minor > newestMinor || options != nil {
+		s.counteroffer = counteroffer(s.minor, options)
+	}
+	return s, nil
+}
+
+// parseParams reads names and values, each ended by NUL, up to an empty name.
+func parseParams(text string) (map[string]string, error) {
+	params := map[string]string{}
+	for text != "\x00" {
+		name, rest, _ := strings.Cut(text, "\x00")
+		value, rest, ok := strings.Cut(rest, "\x00")
+		if !ok || name == "" {
+			return nil, violation("invalid startup packet layout: expected terminator as last byte")
+		}
+		params[name], text = value, rest
+	}
+	return params, nil
+}
+
+func counteroffer(minor int, unknownOptions []string) []byte {
+	p, mark := wire.Begin(nil, wire.MsgNegotiateProtocolVersion)
+	p = binary.BigEndian.AppendUint32(p, protocolMajor<<16|uint32(minor))
+	p = binary.BigEndian.AppendUint32(p, uint32(len(unknownOptions)))
+	for _, option := range slices.Sorted(slices.Values(unknownOptions)) {
+		p = wire.AppendString(p, option)
+	}
+	return wire.End(p, mark)
+}
