@@ -1,0 +1,162 @@
+// Package batch decides when a shape's rows are flushed, and what becomes of
+// them when a flush fails. It does no I/O and reads no clock: the caller feeds
+// it events with their times, and does the work that it returns.
+package batch
+
+import (
+	"slices"
+	"time"
+)
+
+// Policy holds the limits and thresholds of a Queue.
+type Policy struct {
+	MaxRows  int // in one batch
+	MaxBytes int // in one batch, unless its first row is larger
+	// EnoughRows share a flush's fixed cost so thinly that waiting for more is not worth it.
+	EnoughRows int
+	// BesideRows must wait before a flush starts beside a running one.
+	BesideRows int
+	// MaxActive bounds the flushes that run on time, MaxFlights also counts the late ones.
+	MaxActive  int
+	MaxFlights int
+}
+
+const (
+	// A flush is late, and no longer holds the next one back, once it has run
+	// lateFactor times as long as usual, and at least minLate.
+	lateFactor = 3
+	minLate    = 3 * time.Millisecond
+	// A row waits for company only if this many rows are expected meanwhile.
+	minCompany = 4
+	// Averages move by one part in smoothing at each sample.
+	smoothing = 8
+)
+
+// Never is the time of an event that is not planned.
+const Never = time.Duration(1<<63 - 1)
+
+// Entry is a parked row. Times are offsets from any fixed instant.
+type Entry[R comparable] struct {
+	Row     R
+	Bytes   int
+	Arrived time.Duration
+	// Patience is how long the row may wait for company when it could leave at once.
+	Patience time.Duration
+}
+
+// Queue holds the parked rows of one shape.
+//
+// There is no fixed window. Rows gather while a flush runs, so batches grow
+// with load by themselves. That alone lets a lightly loaded node send tiny
+// batches as fast as the server answers, and many such nodes waste the server;
+// so a row may also wait out its patience, if others are likely to join it.
+//
+// A flush goes through three calls: Start reserves it, Take cuts its batch once
+// it has a backend, and Finish ends it. Only one flush is between Start and
+// Take at a time, so rows that arrive while backends are scarce still join it.
+type Queue[R comparable] struct {
+	Policy Policy
+
+	entries  []Entry[R]
+	bytes    int
+	due      time.Duration // when the least patient row has waited enough
+	holdOff  time.Duration // no flush starts before this
+	starting bool
+	flights  []time.Duration // when each running flush took its rows
+
+	lastArrival time.Duration
+	gap         time.Duration // average time between arrivals
+	usual       time.Duration // average time of a flush
+}
+
+// Len returns the number of parked rows.
+func (q *Queue[R]) Len() int { return len(q.entries) }
+
+// Add parks a row.
+func (q *Queue[R]) Add(e Entry[R]) {
+	q.gap += (min(max(e.Arrived-q.lastArrival, 0), time.Second) - q.gap) / smoothing
+	q.lastArrival = max(q.lastArrival, e.Arrived)
+	if e.Patience < minCompany*q.gap {
+		e.Patience = 0
+	}
+	if due := e.Arrived + e.Patience; len(q.entries) == 0 || due < q.due {
+		q.due = due
+	}
+	q.entries = append(q.entries, e)
+	q.bytes += e.Bytes
+}
+
+// Return puts rows that were taken but not stored back at the head, and starts
+// no flush before notBefore.
+func (q *Queue[R]) Return(entries []Entry[R], notBefore time.Duration) {
+	q.entries = slices.Insert(q.entries, 0, entries...)
+	for _, e := range entries {
+		q.bytes += e.Bytes
+	}
+	q.due, q.holdOff = 0, notBefore
+}
+
+// Withdraw removes a row, and reports whether it was parked.
+func (q *Queue[R]) Withdraw(row R) bool {
+	i := slices.IndexFunc(q.entries, func(e Entry[R]) bool { return e.Row == row })
+	if i < 0 {
+		return false
+	}
+	q.bytes -= q.entries[i].Bytes
+	q.entries = slices.Delete(q.entries, i, i+1)
+	return true
+}
+
+// Start reserves a flush if one should start now. If not, it returns the time
+// at which to ask again, should nothing else happen before.
+func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
+	at := q.nextStart(now)
+	if at > now {
+		return false, at
+	}
+	q.starting = true
+	return true, Never
+}
+
+func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
+	if len(q.entries) == 0 || q.starting || len(q.flights) >= q.Policy.MaxFlights {
+		return Never
+	}
+	at, allowed := q.due, 0 // allowed is how many flushes may be running on time
+	switch {
+	case len(q.entries) >= q.Policy.BesideRows || q.bytes >= q.Policy.MaxBytes/2:
+		at, allowed = now, q.Policy.MaxActive-1
+	case len(q.entries) >= q.Policy.EnoughRows:
+		at = now
+	}
+	if extra := len(q.flights) - allowed; extra > 0 {
+		at = max(at, q.flights[extra-1]+q.late())
+	}
+	return max(at, q.holdOff)
+}
+
+func (q *Queue[R]) late() time.Duration { return max(lateFactor*q.usual, minLate) }
+
+// Take appends the reserved flush's batch to dst. The batch is empty if all
+// rows have been withdrawn. Pass the same now to Finish as began.
+func (q *Queue[R]) Take(dst []Entry[R], now time.Duration) []Entry[R] {
+	n, bytes := 0, 0
+	for n < min(len(q.entries), q.Policy.MaxRows) && (n == 0 || bytes+q.entries[n].Bytes <= q.Policy.MaxBytes) {
+		bytes += q.entries[n].Bytes
+		n++
+	}
+	dst = append(dst, q.entries[:n]...)
+	q.entries = slices.Delete(q.entries, 0, n)
+	q.bytes -= bytes
+	q.starting = false
+	q.flights = append(q.flights, now)
+	return dst
+}
+
+// Finish ends the flush that took its rows at began.
+func (q *Queue[R]) Finish(began, now time.Duration) {
+	i := slices.Index(q.flights, began)
+	q.flights = slices.Delete(q.flights, i, i+1)
+	// A stall counts only up to the point of being late, so that it does not hide the next.
+	q.usual += (min(now-began, q.late()) - q.usual) / smoothing
+}

@@ -1,0 +1,154 @@
+// Package catalog reads from PostgreSQL the facts that decide whether an insert
+// may merge. It runs as the client's role with the client's settings, and needs
+// no right beyond reading the system catalogs.
+package catalog
+
+import (
+	"crypto/sha256"
+	_ "embed" // for the queries
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"pgcarpool/internal/sqltext"
+)
+
+// Query runs a statement that takes one text parameter and returns one value.
+// The value is nil if no row came back.
+type Query func(sql, param string) ([]byte, error)
+
+// Reasons why there are no facts to give.
+var (
+	ErrNoTable  = errors.New("the table does not exist")
+	ErrEncoding = errors.New("the table's definition has characters beyond ASCII, and client_encoding is not UTF8")
+)
+
+//go:embed table.sql
+var tableSQL string
+
+// Table is a table, with all its partitions, as one role sees it.
+type Table struct {
+	Fingerprint Fingerprint `json:"-"`
+
+	OID         uint32
+	Schema      string
+	Name        string
+	Partitioned bool
+	Members     []uint32 // the table and its partitions
+
+	Obstacles       []string // why no insert may merge
+	UpdateObstacles []string // why no ON CONFLICT DO UPDATE may
+
+	Columns     []Column
+	Expressions []Expression
+	Checks      []string // the conditions of CHECK constraints
+	Bounds      []string // one condition for each leaf partition; none if there are very many
+	Keys        []Key
+	ForeignKeys []ForeignKey
+}
+
+// Fingerprint differs between two readings of a table if any fact does.
+type Fingerprint [sha256.Size]byte
+
+// Column is a column of a table.
+type Column struct {
+	Name       string
+	Number     int
+	Type       uint32
+	Modifier   int32
+	Collation  uint32
+	NotNull    bool
+	Identity   string // "a" for always, "d" for by default, or empty
+	Generated  bool
+	Insertable bool       // by this role
+	Referenced bool       // a change to it can fire a foreign key's action
+	Sequences  []Sequence // that its default or identity draws from
+}
+
+// Sequence is a sequence with the role's rights on it.
+type Sequence struct {
+	OID      uint32
+	Drawable bool // nextval is allowed
+	Readable bool // currval and lastval are
+}
+
+// Expression is stored code that an insert can run.
+type Expression struct {
+	Place    string // where it is, in words for users
+	Column   int    // if not zero, it runs only as this column's default
+	Text     string // given for defaults and policies
+	Calls    []uint32
+	Subquery bool
+	Clock    bool // has CURRENT_TIMESTAMP or its like
+	Lazy     bool // may leave some of its calls out
+}
+
+// Key is a unique or exclusion index of the table or of a partition.
+type Key struct {
+	Constraint string
+	Columns    []string // all that it reads
+}
+
+// ForeignKey is a foreign key from the table.
+type ForeignKey struct {
+	Name          string
+	Columns       []string
+	Parent        uint32
+	ParentSQL     string // for a FROM clause
+	ParentColumns []string
+	Self          bool // the parent is this table, or in its partition tree
+	Readable      bool // the role sees all of the parent's rows
+	Lockable      bool // and may lock them
+}
+
+// ReadTable reads the table that name stands for.
+func ReadTable(query Query, name sqltext.Name) (*Table, error) {
+	text, err := query(tableSQL, name.String())
+	if err != nil {
+		return nil, fmt.Errorf("reading table %s: %w", name, err)
+	}
+	if text == nil {
+		return nil, ErrNoTable
+	}
+	t := &Table{Fingerprint: sha256.Sum256(text)}
+	return t, decode(text, t)
+}
+
+func decode(text []byte, into any) error {
+	if !utf8.Valid(text) {
+		return ErrEncoding
+	}
+	return json.Unmarshal(text, into)
+}
+
+// Column returns the column of that name, or nil.
+func (t *Table) Column(name string) *Column {
+	if i := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name }); i >= 0 {
+		return &t.Columns[i]
+	}
+	return nil
+}
+
+// Default returns the expression that gives c its default, or nil.
+func (t *Table) Default(c *Column) *Expression {
+	if i := slices.IndexFunc(t.Expressions, func(e Expression) bool { return e.Column == c.Number }); i >= 0 {
+		return &t.Expressions[i]
+	}
+	return nil
+}
+
+// Relations lists every relation whose change could change the table's facts.
+func (t *Table) Relations() []uint32 {
+	oids := slices.Clone(t.Members)
+	for _, c := range t.Columns {
+		for _, s := range c.Sequences {
+			oids = append(oids, s.OID)
+		}
+	}
+	for _, k := range t.ForeignKeys {
+		oids = append(oids, k.Parent)
+	}
+	return oids
+}

@@ -1,0 +1,152 @@
+package flush
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/wire"
+)
+
+const (
+	// maxPrepared bounds the statements on one backend, which cost it about 100 KB each.
+	maxPrepared = 512
+	// keepBuffer is the largest buffer that a backend keeps between flushes.
+	keepBuffer = 2 << 20
+)
+
+// Statement is SQL that backends prepare when they first need it. Its address
+// is its identity, since equal text can mean other things under other settings.
+type Statement struct {
+	SQL    string
+	Params []uint32
+}
+
+// prepared is a Statement on one backend.
+type prepared struct {
+	name    []byte
+	lastUse uint64
+	stamp   []byte // of a table's check; nil until the table is verified here
+}
+
+// Backend is a connection that is kept for flushes, with what is prepared on it.
+//
+// Its methods return a *wire.Error if the server refused something and the
+// connection is ready for more. After any other error, Lost reports true.
+type Backend struct {
+	conn     *backend.Conn
+	prepared map[*Statement]*prepared
+	queries  map[string]*Statement // catalog queries by text
+	clock    uint64                // counts uses of statements
+	lost     bool
+
+	out    []byte
+	values [][]byte
+}
+
+// On returns the Backend for conn, whose deadline bounds all that is done on it.
+func On(conn *backend.Conn) *Backend {
+	b, ok := conn.Local.(*Backend)
+	if !ok {
+		b = &Backend{conn: conn, prepared: map[*Statement]*prepared{}, queries: map[string]*Statement{}}
+		conn.Local = b
+	}
+	return b
+}
+
+// Lost reports whether the connection must be discarded.
+func (b *Backend) Lost() bool { return b.lost }
+
+// lose marks the connection as lost. The result is never a *wire.Error.
+func (b *Backend) lose(cause error) error {
+	b.lost = true
+	return fmt.Errorf("backend lost: %s", cause.Error())
+}
+
+// exchange sends messages that end in one Sync, and passes each reply before
+// ReadyForQuery to handle, but for the error, which it returns.
+func (b *Backend) exchange(messages []byte, handle func(typ byte, body []byte) error) error {
+	if err := b.conn.Write(messages); err != nil {
+		return b.lose(err)
+	}
+	return b.receive(handle)
+}
+
+func (b *Backend) receive(handle func(typ byte, body []byte) error) error {
+	var refused error
+	for {
+		typ, body, err := b.conn.Next()
+		switch {
+		case err != nil:
+		case typ == wire.MsgReadyForQuery:
+			return refused
+		case typ == wire.MsgErrorResponse:
+			e := wire.DecodeError(body)
+			if refused = e; e.Fatal() {
+				err = e
+			}
+		case handle != nil:
+			err = handle(typ, body)
+		}
+		if err != nil {
+			return b.lose(err)
+		}
+	}
+}
+
+// prepare returns s as it is prepared on this backend.
+func (b *Backend) prepare(s *Statement) (*prepared, error) {
+	b.clock++
+	if p := b.prepared[s]; p != nil {
+		p.lastUse = b.clock
+		return p, nil
+	}
+	var messages []byte
+	if len(b.prepared) >= maxPrepared {
+		messages = wire.AppendClose(messages, wire.KindStatement, b.forgetOldest())
+	}
+	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
+	if err := b.exchange(wire.AppendSync(wire.AppendParse(messages, p.name, s.SQL, s.Params)), nil); err != nil {
+		return nil, err
+	}
+	b.prepared[s] = p
+	return p, nil
+}
+
+func (b *Backend) forgetOldest() (name []byte) {
+	var oldest *Statement
+	for s, p := range b.prepared {
+		if oldest == nil || p.lastUse < b.prepared[oldest].lastUse {
+			oldest = s
+		}
+	}
+	defer delete(b.prepared, oldest)
+	return b.prepared[oldest].name
+}
+
+var allBinary = wire.Formats{wire.Binary}
+
+// appendCall appends Bind and Execute. Parameters and results are binary.
+func appendCall(dst []byte, p *prepared, params ...[]byte) []byte {
+	bind := wire.Bind{Statement: p.name, ParamFormats: allBinary, Params: params, ResultFormats: allBinary}
+	return wire.AppendExecute(bind.Append(dst), "", 0)
+}
+
+// value runs s in a transaction of its own. It returns the first column of its
+// one row, or nil if there is none.
+func (b *Backend) value(s *Statement, param []byte) (result []byte, err error) {
+	p, err := b.prepare(s)
+	if err != nil {
+		return nil, err
+	}
+	err = b.exchange(wire.AppendSync(appendCall(nil, p, param)), func(typ byte, body []byte) (err error) {
+		if typ == wire.MsgDataRow {
+			if b.values, err = wire.DecodeDataRow(b.values[:0], body); err == nil && len(b.values) > 0 {
+				result = slices.Clone(b.values[0])
+			}
+		}
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,120 @@
+package flush
+
+import (
+	"encoding/binary"
+	"strconv"
+
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/value"
+	"pgcarpool/internal/wire"
+)
+
+// encode prepares what job needs and writes its messages to b.out. It returns the table's check.
+func (b *Backend) encode(job *Job) (*prepared, error) {
+	check, err := b.stamped(job.Table)
+	if err != nil {
+		return nil, err
+	}
+	insert, err := b.prepare(job.Statement)
+	if err != nil {
+		return nil, err
+	}
+	out := b.out[:0]
+	if job.LockWait != 0 {
+		set, err := b.prepare(&setLockWait)
+		if err != nil {
+			return nil, err
+		}
+		out = appendCall(out, set, strconv.AppendInt(nil, job.LockWait.Milliseconds(), 10))
+	}
+	first := 0
+	for _, end := range job.Ends {
+		out = wire.AppendExecute(appendRound(out, job, insert, first, end), "", 0)
+		first = end
+	}
+	b.out = wire.AppendSync(appendCall(out, check, check.stamp))
+	return check, nil
+}
+
+// appendRound appends the Bind for job.Rows[first:end], whose ordinals count from first+1.
+func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte {
+	dst, mark := wire.Begin(dst, wire.MsgBind)
+	dst = wire.AppendString(wire.AppendString(dst, ""), insert.name)
+	dst = appendInt16(appendInt16(dst, 1), int(wire.Binary))
+	dst = appendInt16(dst, len(job.Statement.Params))
+	dst = appendInt4Value(appendInt4Value(dst, first+1), end)
+	for i := range job.Plan.Slots {
+		for _, part := range job.Plan.Slots[i].Parts() {
+			dst = appendPart(dst, job.Rows[first:end], &job.Plan.Slots[i], i, part)
+		}
+	}
+
+	own := job.ownColumns()
+	dst = appendInt16(dst, len(job.Formats)+own)
+	for _, format := range job.Formats {
+		dst = appendInt16(dst, int(format))
+	}
+	for range own {
+		dst = appendInt16(dst, int(wire.Binary))
+	}
+	return wire.End(dst, mark)
+}
+
+// ownColumns counts the columns of a returned row that follow the client's.
+func (job *Job) ownColumns() (n int) {
+	if !job.Plan.Tagged(job.Guards) {
+		return 0
+	}
+	for _, s := range job.Plan.Sequences {
+		if s.Returned() {
+			n++
+		}
+	}
+	return n + 1
+}
+
+// appendPart appends one array for the slot at index. An array that would hold
+// only NULLs goes empty, and the statement pads it.
+func appendPart(dst []byte, rows []*Row, slot *plan.Slot, index int, part plan.Part) []byte {
+	_, element := slot.Types(part)
+	dst, mark := value.BeginArray(dst, element)
+	format := wire.Binary
+	if part == plan.TextCells {
+		format = wire.Text
+	}
+	length, elements := 0, 0
+	for _, row := range rows {
+		cell := row.Cells[index]
+		if cell.Bytes == nil || cell.Format != format {
+			if part != plan.Elements {
+				dst = wire.AppendValue(dst, nil)
+			}
+			continue
+		}
+		length = len(rows)
+		if part == plan.TextCells || part == plan.BinaryCells {
+			dst = wire.AppendValue(dst, cell.Bytes)
+			continue
+		}
+		encoded, n, _ := value.Elements(cell.Bytes, slot.Type.Element)
+		switch part {
+		case plan.Elements:
+			dst = append(dst, encoded...)
+		case plan.FirstIndex:
+			dst = appendInt4Value(dst, elements+1)
+		default:
+			dst = appendInt4Value(dst, elements+n)
+		}
+		elements += n
+	}
+	if part == plan.Elements {
+		length = elements
+	}
+	return value.EndArray(dst, mark, length)
+}
+
+func appendInt16(dst []byte, n int) []byte { return binary.BigEndian.AppendUint16(dst, uint16(n)) }
+
+func appendInt4Value(dst []byte, n int) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, 4), uint32(n))
+}

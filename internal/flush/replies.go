@@ -1,0 +1,174 @@
+package flush
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/wire"
+)
+
+// stage is the part of a flush that the server is working on.
+type stage uint8
+
+const (
+	atSetUp stage = iota
+	atRows
+	atCheck
+	atCommit
+)
+
+// position is how far the server has got.
+type position struct {
+	stage      stage
+	first, end int // the rows of the current round
+}
+
+// replies matches what the server sends back to the rows of a job. Anything
+// that does not add up is an error, and makes the flush uncertain.
+type replies struct {
+	position
+	job      *Job
+	own      int // job.ownColumns()
+	round    int
+	ordinal  int // of the last row returned
+	returned int // in this round
+	checked  bool
+	values   [][]byte
+}
+
+var errMismatch = errors.New("the server's replies do not match the batch")
+
+func newReplies(job *Job, scratch [][]byte) replies {
+	r := replies{job: job, own: job.ownColumns(), values: scratch, position: position{stage: atRows, end: job.Ends[0]}}
+	if job.LockWait != 0 {
+		r.stage = atSetUp
+	}
+	unreturned := TurnedAway
+	if r.own == 0 {
+		unreturned = Stored
+	} else if job.Plan.SkipIsAnswer {
+		unreturned = Skipped
+	}
+	n := len(job.Plan.Sequences)
+	for _, row := range job.Rows {
+		row.Fate, row.Reply = unreturned, row.Reply[:0]
+		row.Sequences = slices.Grow(row.Sequences[:0], n)[:n]
+		clear(row.Sequences)
+	}
+	return r
+}
+
+func (r *replies) handle(typ byte, body []byte) (err error) {
+	switch {
+	case typ == wire.MsgCommandComplete:
+		return r.complete(body)
+	case typ == wire.MsgNoticeResponse && r.stage == atCommit:
+		// The server warns when it stops waiting for a synchronous standby.
+		return fmt.Errorf("the commit drew a warning: %w", wire.DecodeError(body))
+	case typ != wire.MsgDataRow || r.stage == atSetUp:
+		return nil
+	}
+	if r.values, err = wire.DecodeDataRow(r.values[:0], body); err != nil {
+		return err
+	}
+	if r.stage == atRows {
+		return r.row()
+	}
+	return r.report()
+}
+
+// row gives a returned row to the client whose ordinal it ends in.
+func (r *replies) row() error {
+	asked := len(r.job.Formats)
+	if r.own == 0 || len(r.values) != asked+r.own {
+		return errMismatch
+	}
+	ordinal, err := strconv.Atoi(string(r.values[len(r.values)-1]))
+	if err != nil || ordinal <= max(r.ordinal, r.first) || ordinal > r.end {
+		return errMismatch
+	}
+	r.ordinal = ordinal
+	r.returned++
+
+	row := r.job.Rows[ordinal-1]
+	row.Fate = Stored
+	if asked > 0 {
+		row.Reply = wire.AppendDataRow(row.Reply, r.values[:asked])
+	}
+	currvals := r.values[asked:]
+	for i, s := range r.job.Plan.Sequences {
+		if s.Returned() {
+			if len(currvals[0]) != 8 {
+				return errMismatch
+			}
+			row.Sequences[i], currvals = int64(binary.BigEndian.Uint64(currvals[0])), currvals[1:]
+		}
+	}
+	return nil
+}
+
+// complete moves on to the next statement.
+func (r *replies) complete(body []byte) error {
+	if r.stage != atRows {
+		r.stage++
+		return nil
+	}
+	want := r.returned
+	if r.own == 0 {
+		want = r.end - r.first
+	}
+	count, _ := bytes.CutPrefix(bytes.TrimSuffix(body, []byte{0}), []byte("INSERT 0 "))
+	if n, err := strconv.Atoi(string(count)); err != nil || n != want {
+		return errMismatch
+	}
+	if r.round++; r.round == len(r.job.Ends) {
+		r.stage = atCheck
+	} else {
+		r.first, r.end, r.returned = r.end, r.job.Ends[r.round], 0
+	}
+	return nil
+}
+
+// report reads the check's row: the IDs drawn, and the rows that guards turned away.
+func (r *replies) report() error {
+	if r.stage != atCheck || len(r.values) != 3 {
+		return errMismatch
+	}
+	r.checked = true
+	rows := r.job.Rows
+	if drawn := slices.IndexFunc(r.job.Plan.Sequences, func(s plan.Sequence) bool { return s.Drawn }); drawn >= 0 {
+		n := 0
+		for text := range bytes.FieldsFuncSeq(r.values[1], func(c rune) bool { return c == ',' || c == '{' || c == '}' }) {
+			id, err := strconv.ParseInt(string(text), 10, 64)
+			if err != nil || n == len(rows) {
+				return errMismatch
+			}
+			rows[n].Sequences[drawn] = id
+			n++
+		}
+		if n != len(rows) {
+			return errMismatch
+		}
+	}
+	for text := range bytes.FieldsSeq(r.values[2]) {
+		ordinal, err := strconv.Atoi(string(text))
+		if err != nil || ordinal < 1 || ordinal > len(rows) || rows[ordinal-1].Fate == Stored {
+			return errMismatch
+		}
+		rows[ordinal-1].Fate = TurnedAway
+	}
+	return nil
+}
+
+// settle checks that a flush without an error ran to its end.
+func (r *replies) settle() error {
+	if r.stage != atCommit || !r.checked {
+		return errMismatch
+	}
+	return nil
+}

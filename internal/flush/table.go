@@ -1,0 +1,90 @@
+package flush
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// ErrStale means that a table is no longer what its plans assume.
+var ErrStale = errors.New("the table has changed")
+
+// Table is a table's facts, with the statement that checks that they still hold.
+//
+// The check follows a flush's inserts, when the table is locked, and precedes
+// its commit, which it prevents by failing. It reads no catalog. It holds the
+// literal 'now', which the server reads when it parses the statement, and the
+// server parses it again whenever a relation that it names has changed. So the
+// literal is a stamp: while it equals the one seen before the facts were last
+// compared on this backend, nothing has changed since.
+type Table struct {
+	name  sqltext.Name // as clients write it; another table may come to shadow it
+	facts *catalog.Table
+	check Statement
+}
+
+// The check also makes the commit wait for the disk, clears the seed that the
+// rows left, and returns what the inserts reported.
+const checkSQL = `SELECT 'now'::pg_catalog.timestamptz,
+  pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true)
+WHERE (CASE WHEN $1 IS NULL OR $1 = 'now' AND pg_catalog.to_regclass(%s) = %s THEN '1'
+       ELSE 'pgcarpool: the table changed or was analyzed, so this batch will be sent again' END)::pg_catalog.int4::pg_catalog.bool
+  AND CASE WHEN pg_catalog.current_setting('synchronous_commit') = 'off'
+      THEN pg_catalog.set_config('synchronous_commit', 'on', true) IS NOT NULL ELSE true END
+  AND pg_catalog.random() IS NOT NULL AND ARRAY[%s] IS NOT NULL`
+
+// NewTable returns the Table for facts, which were read by name.
+func NewTable(name sqltext.Name, facts *catalog.Table) *Table {
+	var relations []string
+	for _, oid := range facts.Relations() {
+		relations = append(relations, plan.Regclass(oid))
+	}
+	sql := fmt.Sprintf(checkSQL, sqltext.QuoteLiteral(name.String()), plan.Regclass(facts.OID), strings.Join(relations, ", "))
+	return &Table{name: name, facts: facts, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
+}
+
+// Verify returns ErrStale unless t's facts hold now.
+func (b *Backend) Verify(t *Table) error {
+	if p := b.prepared[&t.check]; p != nil && p.stamp != nil {
+		_, err := b.value(&t.check, p.stamp)
+		if _, tripped := errors.AsType[*wire.Error](err); !tripped {
+			return err
+		}
+		p.stamp = nil
+	}
+	_, err := b.stamped(t)
+	return err
+}
+
+// stamped returns t's check with a stamp, comparing the facts first if it has none.
+func (b *Backend) stamped(t *Table) (*prepared, error) {
+	p, err := b.prepare(&t.check)
+	if err != nil || p.stamp != nil {
+		return p, err
+	}
+	// The stamp comes first, so that a change after it fails the next check.
+	stamp, err := b.value(&t.check, nil)
+	if err != nil {
+		return nil, err
+	}
+	facts, err := catalog.ReadTable(b.Query, t.name)
+	switch {
+	case errors.Is(err, catalog.ErrNoTable), errors.Is(err, catalog.ErrEncoding):
+		return nil, ErrStale
+	case err != nil:
+		return nil, err
+	case facts.Fingerprint != t.facts.Fingerprint:
+		return nil, ErrStale
+	case stamp == nil:
+		return nil, b.lose(errors.New("the check returned no stamp"))
+	}
+	p.stamp = stamp
+	return p, nil
+}

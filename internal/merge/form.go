@@ -1,0 +1,48 @@
+package merge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// form is a statement without its values.
+type form struct {
+	sql          string // with literals lifted
+	declared     []uint32
+	clientParams int
+	formats      wire.Formats
+}
+
+func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) form {
+	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats)}
+	for i := range lifted.Params + len(lifted.Literals) {
+		f.declared = append(f.declared, declaredType(lifted, declared, i))
+	}
+	return f
+}
+
+// appendFormKey appends bytes that identify what newForm would return.
+func appendFormKey(dst []byte, lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) []byte {
+	dst = wire.AppendString(dst, lifted.Text)
+	dst = binary.LittleEndian.AppendUint16(dst, uint16(lifted.Params))
+	for i := range lifted.Params + len(lifted.Literals) {
+		dst = binary.LittleEndian.AppendUint32(dst, declaredType(lifted, declared, i))
+	}
+	for _, format := range formats {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(format))
+	}
+	return dst
+}
+
+func declaredType(lifted *sqltext.Lifted, declared []uint32, i int) uint32 {
+	switch {
+	case i >= lifted.Params:
+		return lifted.Literals[i-lifted.Params].Type
+	case i < len(declared):
+		return declared[i]
+	}
+	return 0
+}

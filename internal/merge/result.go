@@ -1,0 +1,83 @@
+package merge
+
+import (
+	"time"
+
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/wire"
+)
+
+// Description holds the types of a statement's parameters and result. It is immutable.
+type Description = flush.Description
+
+// Request is one autocommit statement.
+type Request struct {
+	SQL []byte
+	// Params holds the types that an earlier Parse fixed, or those declared in this pipeline's.
+	Params []uint32
+	Bind   *wire.Bind // nil for a simple Query
+	// Described is what an earlier Parse fixed, or nil. If the result's type has
+	// changed since, the outcome is Replay, and the session must fail as the server would.
+	Described *Description
+	// The client's own timeouts; zero is none.
+	StatementTimeout, LockTimeout time.Duration
+}
+
+// Outcome is what became of a Request.
+type Outcome uint8
+
+const (
+	// Pass means that the statement does not merge. Run it like any other.
+	Pass Outcome = iota
+	// Committed means that the statement succeeded, durably.
+	Committed
+	// Replay means that the row is certainly not stored. Run the client's own
+	// messages alone, and acknowledge only a flushed commit.
+	Replay
+	// Blocked is Replay for a row that is expected to wait for a lock.
+	Blocked
+	// Refused means that the row is certainly not stored. Send Err.
+	Refused
+	// Uncertain means that the row may be stored. Send Err and end the connection.
+	Uncertain
+	// Gone means that the client has left, and its row is not stored.
+	Gone
+
+	// replan means that the row's shape is out of date. It never leaves the package.
+	replan
+)
+
+// Result is the outcome of a Request. It lasts until the Client's next call.
+type Result struct {
+	Outcome Outcome
+	Err     *wire.Error
+
+	// Set if Committed:
+	Description *Description
+	Count       int             // for the command tag: 0 or 1
+	Row         []byte          // a whole DataRow message, or nil
+	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
+}
+
+// SequenceValue is what a row drew from a sequence.
+type SequenceValue struct {
+	OID      uint32
+	Value    int64
+	Readable bool // if not, the role may not read it, and Value means nothing
+}
+
+// The text of these is fixed, because some drivers resend a statement whose
+// error mentions a broken connection.
+var (
+	errUncertain = &wire.Error{
+		Severity: "ERROR", Code: "08007", Message: "the outcome of this insert is unknown",
+		Hint: "The row may or may not be committed. Look for it before sending it again.",
+	}
+	errCancelled = wire.Errorf("57014", "canceling statement due to user request")
+	errTimedOut  = wire.Errorf("57014", "canceling statement due to statement timeout")
+	errClosing   = wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down")
+	errOverdue   = &wire.Error{
+		Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
+		Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
+	}
+)

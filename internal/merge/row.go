@@ -1,0 +1,118 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/batch"
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/value"
+	"pgcarpool/internal/wire"
+)
+
+// maxRowBytes is the largest row that merges. A larger one would gain little,
+// and would hold up its batch.
+const maxRowBytes = 64 << 10
+
+// row is a client's current row. Only its owner touches it, except for
+// abandoned. A flight gives it back by setting outcome and sending on done.
+type row struct {
+	flush.Row // the cells borrow from the client's request and from scratch
+	scratch   []value.Scratch
+	binding   *plan.Binding
+	bytes     int
+	screened  bool
+
+	arrived     time.Duration
+	patience    time.Duration
+	lockTimeout time.Duration
+
+	abandoned atomic.Bool // the client wants it back; do not send it again
+	outcome   Outcome
+	done      chan struct{}
+}
+
+// parameters are a statement's bound values, followed by its lifted literals.
+type parameters struct {
+	bind     *wire.Bind
+	literals []sqltext.Literal
+}
+
+func (p parameters) at(i int) ([]byte, wire.Format) {
+	if n := len(p.bind.Params); i >= n {
+		return p.literals[i-n].Value, wire.Text
+	}
+	return p.bind.Params[i], p.bind.ParamFormats.At(i)
+}
+
+func (p parameters) equal(pairs [][2]int) bool {
+	for _, pair := range pairs {
+		a, aFormat := p.at(pair[0])
+		b, bFormat := p.at(pair[1])
+		if (a == nil) != (b == nil) || a != nil && (aFormat != bFormat || !bytes.Equal(a, b)) {
+			return false
+		}
+	}
+	return true
+}
+
+// fill makes the row's cells, and reports whether it may join a batch.
+func (r *row) fill(binding *plan.Binding, params parameters) bool {
+	n := len(binding.Sources)
+	r.Cells, r.scratch = slices.Grow(r.Cells[:0], n)[:n], slices.Grow(r.scratch[:0], n)[:n]
+	r.binding, r.bytes, r.screened = binding, 0, false
+	for i := range binding.Sources {
+		source := &binding.Sources[i]
+		v, format := params.at(source.Param)
+		if source.Textual {
+			format = wire.Text
+		}
+		var ok bool
+		if r.bytes += len(v) + 4; r.bytes > maxRowBytes {
+			return false
+		}
+		if r.Cells[i], ok = source.Codec.Encode(v, format, &r.scratch[i]); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// plausible screens the row's values, once.
+func (r *row) plausible() bool {
+	for i := 0; i < len(r.Cells) && !r.screened; i++ {
+		if !r.binding.Sources[i].Codec.Plausible(r.Cells[i]) {
+			return false
+		}
+	}
+	r.screened = true
+	return true
+}
+
+// release lets go of the client's request, and of a large reply.
+func (r *row) release() {
+	clear(r.Cells)
+	if cap(r.Reply) > keepText {
+		r.Reply = nil
+	}
+}
+
+func (r *row) entry() batch.Entry[*row] {
+	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Patience: r.patience}
+}
+
+// compareKeys orders two rows by the given slots. Keys that differ here may
+// still be equal to the server, which then fails the statement.
+func compareKeys(a, b *row, key []int) int {
+	for _, slot := range key {
+		if c := cmp.Or(bytes.Compare(a.Cells[slot].Bytes, b.Cells[slot].Bytes), int(a.Cells[slot].Format-b.Cells[slot].Format)); c != 0 {
+			return c
+		}
+	}
+	return 0
+}

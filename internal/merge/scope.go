@@ -1,0 +1,81 @@
+package merge
+
+import (
+	"context"
+	"time"
+	"unique"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/sqltext"
+)
+
+// scope is all of a session that can change what a statement means.
+type scope struct {
+	login    backend.Login
+	settings backend.Settings // those of its flushes
+	dialect  sqltext.Dialect
+}
+
+// inertSettings do not change what an insert stores or returns.
+var inertSettings = []string{
+	"application_name", "idle_in_transaction_session_timeout", "idle_session_timeout", "transaction_timeout",
+	"tcp_keepalives_idle", "tcp_keepalives_interval", "tcp_keepalives_count", "tcp_user_timeout",
+}
+
+// flushSettings replace the client's own on a flush.
+var flushSettings = map[string]string{
+	"lock_timeout": lockWait.String(),
+	// Below the default deadlock_timeout, so that a flush never makes an
+	// application's transaction the victim of a deadlock.
+	"statement_timeout":   "800ms",
+	"client_min_messages": "warning", // a commit that is not replicated says so in a warning
+	"plan_cache_mode":     "force_generic_plan",
+	"jit":                 "off",
+	"enable_seqscan":      "off", // a plan made while a parent table is small must last
+}
+
+func newScope(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) unique.Handle[scope] {
+	for _, name := range inertSettings {
+		settings = settings.Without(name)
+	}
+	for name, value := range flushSettings {
+		settings = settings.With(name, value)
+	}
+	return unique.Make(scope{login, settings, dialect})
+}
+
+// lease is a flush backend that has been given a scope's settings.
+type lease struct {
+	*flush.Backend
+	pooled *pool.Lease
+}
+
+func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
+	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
+	if err != nil {
+		return lease{}, err
+	}
+	l := lease{flush.On(pooled.Conn), pooled}
+	if err = e.extend(l); err == nil {
+		err = pooled.Conn.Configure(ctx, s.settings)
+	}
+	if err != nil {
+		pooled.Discard()
+	}
+	return l, err
+}
+
+// extend gives the backend a new time to answer in.
+func (e *Engine) extend(l lease) error {
+	return l.pooled.Conn.SetDeadline(time.Now().Add(e.config.FlushTimeout))
+}
+
+func (l lease) release() {
+	if l.Lost() {
+		l.pooled.Discard()
+	} else {
+		l.pooled.Release()
+	}
+}

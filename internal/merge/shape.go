@@ -1,0 +1,171 @@
+package merge
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/batch"
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/wire"
+)
+
+// Guards cost something for every row, so they last only this long after a shape's last bad row.
+const guardsLast = 5 * time.Second
+
+// shape is the rows that may share a statement, and their queue.
+type shape struct {
+	engine  *Engine
+	scope   scope
+	table   *table
+	plan    *plan.Plan
+	formats wire.Formats // one for each column that clients ask for
+	sample  string       // one statement of this shape, without values
+	stats   shapeStats
+
+	guards     atomic.Uint32 // plan.Guards that are on
+	badGuards  atomic.Uint32 // plan.Guards whose statement the server refuses
+	lastBad    instant       // when a row was last replayed
+	lastLocked instant       // when one was last found blocked
+	brokenTill instant       // until then, rows are replayed without trying a flush
+
+	mu         sync.Mutex
+	queue      batch.Queue[*row]
+	timer      *time.Timer
+	timerAt    time.Duration // when it will fire, or batch.Never
+	statements map[plan.Guards]*flush.Statement
+}
+
+// shapeFor returns the shape of a template that has just been planned.
+func (e *Engine) shapeFor(t *template, p *planned) *shape {
+	formats := make(wire.Formats, len(p.description.Fields))
+	for i := range formats {
+		formats[i] = t.form.formats.At(i)
+	}
+	text := fmt.Sprint(p.plan.SQL(p.plan.Guards), p.plan.Params(), p.plan.Sequences, p.plan.SkipIsAnswer, formats)
+	s := e.cache.share(tableKey{t.key.scope, p.table, p.plan.Table.Fingerprint}, text,
+		func() *table { return &table{Table: flush.NewTable(p.table, p.plan.Table)} },
+		func(table *table) *shape {
+			return &shape{
+				engine: e, scope: t.key.scope.Value(), table: table, plan: p.plan, formats: formats,
+				sample: withoutValues(t.form.sql), queue: batch.Queue[*row]{Policy: e.policy()},
+				timerAt: batch.Never, statements: map[plan.Guards]*flush.Statement{},
+			}
+		})
+	s.table.record(t.born, nil)
+	return s
+}
+
+func (e *Engine) policy() batch.Policy {
+	return batch.Policy{
+		MaxRows: 512, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 192, MaxActive: 3,
+		// One shape leaves some backends to the others.
+		MaxFlights: max(1, e.pool.Limit(pool.Flush)*3/4),
+	}
+}
+
+// activeGuards returns the guards that are on at the given time.
+func (s *shape) activeGuards(now time.Duration) plan.Guards {
+	guards := s.guards.Load()
+	if guards != 0 && now > s.lastBad.load()+guardsLast {
+		s.guards.CompareAndSwap(guards, 0)
+		return 0
+	}
+	return plan.Guards(guards &^ s.badGuards.Load())
+}
+
+// admits reports whether a row that has just arrived should be parked.
+func (s *shape) admits(r *row) bool {
+	if s.activeGuards(r.arrived)&plan.GuardValues != 0 && !r.plausible() {
+		s.lastBad.store(r.arrived)
+		return false
+	}
+	return r.arrived > s.brokenTill.load()
+}
+
+func (s *shape) statement(guards plan.Guards) *flush.Statement {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	guards = s.plan.InSQL(guards)
+	if s.statements[guards] == nil {
+		s.statements[guards] = &flush.Statement{SQL: s.plan.SQL(guards), Params: s.plan.Params()}
+	}
+	return s.statements[guards]
+}
+
+// park hands r over to the queue.
+func (s *shape) park(r *row) {
+	r.abandoned.Store(false)
+	r.outcome = Gone
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.Add(r.entry())
+	s.advance()
+}
+
+// withdraw takes r back if it is parked. If a flight has it, the flight will
+// give it back at the first moment when it is certainly not stored.
+func (s *shape) withdraw(r *row) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.abandoned.Store(true)
+	return s.queue.Withdraw(r)
+}
+
+// take cuts the batch of the flight that advance started.
+func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], began time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	began = s.engine.now()
+	entries = s.queue.Take(dst, began)
+	s.advance()
+	return entries, began
+}
+
+// finish ends a flight, and parks again the rows that it could not place. It
+// returns those whose clients want them back.
+func (s *shape) finish(began time.Duration, later []*row, pause time.Duration) (abandoned []*row) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.engine.now()
+	s.queue.Finish(began, now)
+	var entries []batch.Entry[*row]
+	for _, r := range later {
+		if r.abandoned.Load() {
+			abandoned = append(abandoned, r)
+		} else {
+			entries = append(entries, r.entry())
+		}
+	}
+	if len(entries) > 0 {
+		s.queue.Return(entries, now+pause)
+	}
+	s.advance()
+	return abandoned
+}
+
+// advance does what the queue asks for. The caller holds s.mu.
+func (s *shape) advance() {
+	now := s.engine.now()
+	start, askAt := s.queue.Start(now)
+	switch {
+	case start:
+		s.engine.spawn(s.fly)
+	case askAt >= s.timerAt:
+	case s.timer == nil:
+		s.timer, s.timerAt = time.AfterFunc(askAt-now, s.wake), askAt
+	default:
+		s.timer.Reset(askAt - now)
+		s.timerAt = askAt
+	}
+}
+
+func (s *shape) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timerAt = batch.Never
+	s.advance()
+}

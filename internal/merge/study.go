@@ -1,0 +1,119 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// planned is a form that merges.
+type planned struct {
+	table       sqltext.Name
+	plan        *plan.Plan
+	binding     *plan.Binding
+	description *Description
+}
+
+var errRaced = errors.New("the table changed while it was being read")
+
+// study asks the database about a form, and plans it. If the form does not
+// merge the error is a *plan.Refusal. Any other error may pass.
+func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
+	insert, err := sqltext.ParseInsert([]byte(f.sql))
+	if err != nil {
+		return nil, &plan.Refusal{Reason: err.Error()}
+	}
+	l, err := e.acquire(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	defer l.release()
+
+	// The facts are read before and after, so that all in between belongs to them.
+	facts, err := catalog.ReadTable(l.Query, insert.Table)
+	if err != nil {
+		return nil, asRefusal(err)
+	}
+	p, err := planOn(l.Backend, plan.Input{Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts}, f)
+	if l.Lost() || isLockTimeout(err) {
+		return nil, err
+	}
+	after, afterErr := catalog.ReadTable(l.Query, insert.Table)
+	switch {
+	case afterErr != nil:
+		return nil, asRefusal(afterErr)
+	case after.Fingerprint != facts.Fingerprint:
+		return nil, errRaced
+	}
+	return p, asRefusal(err)
+}
+
+func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
+	own, err := describe(b, f)
+	if err != nil {
+		return nil, err
+	}
+	in.Params = own.Params
+	if in.Names, err = catalog.Resolve(b.Query, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
+		return nil, err
+	}
+	p := &planned{table: in.Insert.Table, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	if p.plan, p.binding, err = plan.Build(in); err != nil {
+		return nil, err
+	}
+	merged, err := b.Describe(p.plan.SQL(0), p.plan.Params())
+	switch {
+	case err != nil:
+		return nil, err
+	case len(merged.Fields) < len(own.Fields) || !sameResult(merged.Fields[:len(own.Fields)], own.Fields):
+		return nil, &plan.Refusal{Reason: "the merged statement would return other types"}
+	case !f.formats.Fits(len(own.Fields)):
+		return nil, &plan.Refusal{Reason: "its result formats do not fit it"}
+	}
+	return p, nil
+}
+
+var paramInMessage = regexp.MustCompile(`\$(\d+)`)
+
+// describe has the server parse a form. A string literal that is passed to a
+// function such as concat has no type to infer, and the function reads it as text.
+func describe(b *flush.Backend, f form) (*Description, error) {
+	const codeIndeterminateType = "42P18"
+	for declared := slices.Clone(f.declared); ; {
+		d, err := b.Describe(f.sql, declared)
+		e, ok := errors.AsType[*wire.Error](err)
+		if !ok || e.Code != codeIndeterminateType || !paramInMessage.MatchString(e.Message) {
+			return d, err
+		}
+		n, _ := strconv.Atoi(paramInMessage.FindStringSubmatch(e.Message)[1])
+		if n <= f.clientParams || n > len(declared) || declared[n-1] != 0 {
+			return d, err
+		}
+		declared[n-1] = pgtype.TextOID
+	}
+}
+
+// asRefusal turns an error that would only come again into a refusal. It keeps
+// no message of the server's, which could quote a value.
+func asRefusal(err error) error {
+	if errors.Is(err, catalog.ErrNoTable) || errors.Is(err, catalog.ErrEncoding) {
+		return &plan.Refusal{Reason: err.Error()}
+	}
+	if e, ok := errors.AsType[*wire.Error](err); ok && !isLockTimeout(e) {
+		return &plan.Refusal{
+			Reason: "the server does not accept it as it is (SQLSTATE " + e.Code + ")",
+			Hint:   "Run the statement to see the error.",
+		}
+	}
+	return err
+}

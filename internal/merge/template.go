@@ -1,0 +1,138 @@
+package merge
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+	"unique"
+
+	"pgcarpool/internal/flush"
+	"pgcarpool/internal/plan"
+	"pgcarpool/internal/wire"
+)
+
+const (
+	// A template is planned again after its lifetime, in the background. That
+	// picks up what a flush's check does not see: functions, domains and enums.
+	lifetime = time.Minute
+	// A refusal lasts for firstRefusal, and twice as long each time it is repeated.
+	firstRefusal = time.Second
+	// retryPause follows an attempt that found the table locked or the database away.
+	retryPause = 10 * time.Millisecond
+)
+
+type templateKey struct {
+	scope unique.Handle[scope]
+	text  string
+}
+
+// template is what the engine has decided about a form. The fields below
+// planned are set before it is closed, and never change afterwards.
+type template struct {
+	key        templateKey
+	form       form
+	engine     *Engine
+	used       instant
+	superseded atomic.Bool // a successor is being planned, or has been
+
+	planned     chan struct{}
+	born        time.Duration
+	lifetime    time.Duration
+	refusal     *plan.Refusal // set if shape is not
+	shape       *shape
+	binding     *plan.Binding
+	description *Description
+}
+
+// stale reports whether a planned template must not be used.
+func (t *template) stale() bool { return t.shape != nil && t.shape.table.stale.Load() }
+
+// expired reports whether a planned template should be planned again.
+func (t *template) expired(now time.Duration) bool {
+	if t.shape == nil && t.born < t.engine.schemaChanged.load() {
+		return now > t.born+firstRefusal/10
+	}
+	return now > t.born+t.lifetime
+}
+
+// current reports whether a planned template may be used without a look in the cache.
+func (t *template) current(now time.Duration) bool {
+	if now-t.used.load() > time.Second {
+		t.used.store(now)
+	}
+	return !t.stale() && !t.expired(now)
+}
+
+func (t *template) isPlanned() bool {
+	select {
+	case <-t.planned:
+		return true
+	default:
+		return false
+	}
+}
+
+// template returns the template under a key, which may still be in planning.
+func (e *Engine) template(s unique.Handle[scope], text []byte, now time.Duration, makeForm func() form) *template {
+	t := e.cache.lookUp(s, text)
+	switch {
+	case t == nil || t.isPlanned() && t.stale():
+		fresh := e.newTemplate(templateKey{s, string(text)}, makeForm(), now)
+		if t = e.cache.replace(t, fresh); t == fresh {
+			e.spawn(func() { e.plan(fresh, 0) })
+		}
+	case !t.isPlanned():
+		t.used.store(now)
+	case !t.current(now) && t.superseded.CompareAndSwap(false, true):
+		e.spawn(func() {
+			fresh := e.newTemplate(t.key, t.form, now)
+			e.plan(fresh, t.lifetime)
+			e.cache.replace(t, fresh)
+		})
+	}
+	return t
+}
+
+func (e *Engine) newTemplate(key templateKey, f form, now time.Duration) *template {
+	t := &template{key: key, form: f, engine: e, planned: make(chan struct{})}
+	t.used.store(now)
+	return t
+}
+
+// plan decides t. While the table is locked or the database is away, it keeps
+// trying for as long as a client may be waiting.
+func (e *Engine) plan(t *template, lastLifetime time.Duration) {
+	defer close(t.planned)
+	for pause := retryPause; ; pause = min(2*pause, 10*retryPause) {
+		t.born = e.now()
+		p, err := e.study(e.ctx, t.key.scope.Value(), t.form)
+		if err == nil {
+			t.shape, t.binding, t.description = e.shapeFor(t, p), p.binding, p.description
+			t.lifetime = lifetime
+			return
+		}
+		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
+			t.refusal, t.lifetime = refusal, min(max(2*lastLifetime, firstRefusal), lifetime)
+			return
+		}
+		if e.ctx.Err() != nil || isFatal(err) || e.now() > t.used.load()+e.config.ParkTimeout+time.Second {
+			t.refusal = &plan.Refusal{Reason: "the database could not be asked about it"}
+			return
+		}
+		if isLockTimeout(err) {
+			e.metrics.rolledBack.Inc()
+		}
+		time.Sleep(pause)
+	}
+}
+
+// isFatal reports whether the database no longer admits a login.
+func isFatal(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Fatal()
+}
+
+func isLockTimeout(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Code == flush.CodeLockTimeout
+}

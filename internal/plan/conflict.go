@@ -1,0 +1,175 @@
+package plan
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/value"
+)
+
+const defaultCollation = 100
+
+var onlyColumn = regexp.MustCompile(`^"?\w+"? ?\. ?"?\w+"?$`)
+
+// buildConflict writes the client's ON CONFLICT clause for the batch.
+func (b *builder) buildConflict() error {
+	conflict := b.Insert.Conflict
+	if conflict == nil {
+		return nil
+	}
+	if len(conflict.Target.Params) > 0 {
+		return refuse("Write the constant there.", "the conflict target has a parameter")
+	}
+	clause := "ON CONFLICT " + conflict.Target.SQL(nil)
+	if !conflict.Update {
+		// Rows that alone would differ in now() can collide in a batch.
+		b.plan.SkipIsAnswer = !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return b.shared(k.Columns) })
+		b.plan.conflict = clause + " DO NOTHING"
+		return nil
+	}
+	if len(b.Table.UpdateObstacles) > 0 {
+		return refuse("Plain inserts and DO NOTHING can merge on this table.", "%s", b.Table.UpdateObstacles[0])
+	}
+	b.plan.Upsert, b.plan.SkipIsAnswer = true, true
+	if err := b.buildKey(b.conflictKey()); err != nil {
+		return err
+	}
+	action, err := b.updateAction()
+	b.plan.conflict = clause + " DO UPDATE SET " + action
+	return err
+}
+
+// shared reports whether any of the columns may be equal for all rows of a
+// batch only because they are in one transaction.
+func (b *builder) shared(names []string) bool {
+	for _, c := range b.columns {
+		if c.effect == catalog.Shared && slices.ContainsFunc(names, func(n string) bool { return n == c.Name || b.columns[n].Generated }) {
+			return true
+		}
+	}
+	return false
+}
+
+// conflictKey returns the columns that the conflict target reads.
+func (b *builder) conflictKey() []string {
+	conflict := b.Insert.Conflict
+	key := slices.Clone(conflict.Columns)
+	for _, ref := range conflict.Target.Columns {
+		key = append(key, ref.Name)
+	}
+	for _, k := range b.Table.Keys {
+		if conflict.Constraint != "" && k.Constraint == conflict.Constraint {
+			key = append(key, k.Columns...)
+		}
+	}
+	// The table's order, so that every statement sorts the same keys alike.
+	var ordered []string
+	for _, c := range b.Table.Columns {
+		if slices.Contains(key, c.Name) {
+			ordered = append(ordered, c.Name)
+		}
+	}
+	return ordered
+}
+
+func (b *builder) buildKey(key []string) error {
+	if b.shared(key) {
+		return refuse("Send the time as a parameter.", "the conflict key depends on the transaction's time, which a batch shares")
+	}
+	for _, name := range key {
+		if c := b.columns[name]; c.effect == catalog.Fresh || c.Generated {
+			b.plan.Key = nil
+			return nil
+		}
+		b.plan.Key = append(b.plan.Key, b.columns[name].slots...)
+	}
+	b.plan.Keyed = true
+	return nil
+}
+
+func (b *builder) updateAction() (string, error) {
+	var items []string
+	for _, a := range b.Insert.Conflict.Set {
+		c := b.columns[a.Column]
+		if c == nil {
+			return "", refuse("Name the table's columns.", "%s is not a column", a.Column)
+		}
+		if err := b.vetAssignment(c, a.Value); err != nil {
+			return "", err
+		}
+		sql, err := b.withExcluded(a.Value, c)
+		if err != nil {
+			return "", err
+		}
+		items = append(items, sqltext.QuoteIdent(a.Column)+" = "+sql)
+	}
+	action := strings.Join(items, ", ")
+	if where := b.Insert.Conflict.Where; where != nil {
+		sql, err := b.withExcluded(*where, nil)
+		return action + " WHERE " + sql, err
+	}
+	return action, nil
+}
+
+func (b *builder) vetAssignment(c *column, e sqltext.Expr) error {
+	if e.Default {
+		return refuse("Write the value out.", "the upsert sets column %s to DEFAULT", c.Name)
+	}
+	// The no-op upsert sets a key column to itself.
+	unchanged := slices.Contains(b.Insert.Conflict.Columns, c.Name) && len(e.Columns) == 1 && e.Columns[0].Name == c.Name &&
+		len(e.Params) == 0 && onlyColumn.MatchString(e.SQL(nil))
+	if c.Referenced && !unchanged {
+		return refuse("Leave that column out of SET.", "the upsert changes column %s, to which a foreign key points", c.Name)
+	}
+	return nil
+}
+
+// withExcluded writes an expression of DO UPDATE. It cannot see the batch's
+// arrays, so each parameter must be a value of the row itself, which it reads
+// from EXCLUDED. target is the column being set, or nil in WHERE.
+func (b *builder) withExcluded(e sqltext.Expr, target *column) (sql string, err error) {
+	if e.Plain != nil && target != nil && target.direct {
+		own := target.given.Plain
+		if slices.Equal(b.castTypes(own), b.castTypes(e.Plain)) && b.sameValue(own.Param, e.Plain.Param) {
+			return "EXCLUDED." + sqltext.QuoteIdent(target.Name), nil
+		}
+	}
+	sql = e.SQL(func(param int) string {
+		c := target
+		for _, tableColumn := range b.Table.Columns {
+			if other := b.columns[tableColumn.Name]; other.direct && other.given.Plain.Param == param && b.keepsValue(other) {
+				c = other
+			}
+		}
+		if c == nil || !c.direct || !b.keepsValue(c) || !b.sameValue(c.given.Plain.Param, param) {
+			err = refuse("Use EXCLUDED.column.", "DO UPDATE has a parameter that is not one of the row's own values")
+			return ""
+		}
+		return fmt.Sprintf("(EXCLUDED.%s::%s)", sqltext.QuoteIdent(c.Name), b.Names.Types[b.Params[param-1]].SQL)
+	})
+	return sql, err
+}
+
+// keepsValue reports whether a direct column gives its parameter back unchanged.
+func (b *builder) keepsValue(c *column) bool {
+	from := b.Params[c.given.Plain.Param-1]
+	lossless := from == c.base.OID || value.IsInteger(from) && value.IsInteger(c.base.OID)
+	return lossless && c.base.modifier < 0 && (c.Collation == 0 || c.Collation == defaultCollation)
+}
+
+// sameValue arranges that a row merges only if two parameters are the same,
+// and reports whether they can be.
+func (b *builder) sameValue(own, other int) bool {
+	if b.Params[own-1] != b.Params[other-1] {
+		return false
+	}
+	if own != other {
+		b.used[other] = true
+		b.binding.Equal = append(b.binding.Equal, [2]int{own - 1, other - 1})
+	}
+	return true
+}

@@ -1,0 +1,126 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/sqltext"
+)
+
+// Guards is a set of ways to keep a bad row out of a statement, so that it does
+// not abort its batch. A row that one turns away is replayed alone, so a guard
+// may be wrong in either direction. Each costs something for every row.
+type Guards uint8
+
+const (
+	// GuardValues screens values in the proxy.
+	GuardValues Guards = 1 << iota
+	// GuardUnique adds ON CONFLICT DO NOTHING.
+	GuardUnique
+	// GuardChecks tests CHECK constraints, domains and partition bounds.
+	GuardChecks
+	// GuardParents looks for the rows that foreign keys point to.
+	GuardParents
+	// GuardLockedParents also turns away rows whose parent is locked.
+	GuardLockedParents
+)
+
+func (b *builder) buildGuards() error {
+	p := &b.plan
+	p.Guards = GuardValues
+	if b.Insert.Conflict == nil && len(b.Table.Keys) > 0 {
+		p.Guards |= GuardUnique
+	}
+	conditions := map[Guards][]string{GuardChecks: b.checkConditions()}
+	for _, key := range b.Table.ForeignKeys {
+		exists, unlocked, ok := b.parentConditions(key)
+		if key.Self {
+			// The key is checked after the last row, when rows could be each other's parents.
+			if !ok || p.Upsert {
+				return refuse("Plain inserts merge if the role may read the table and supplies the key.",
+					"foreign key %s points back at the table", key.Name)
+			}
+			p.Required = GuardParents
+		}
+		if ok {
+			conditions[GuardParents] = append(conditions[GuardParents], exists)
+			conditions[GuardLockedParents] = append(conditions[GuardLockedParents], unlocked)
+		}
+	}
+	p.conditions = map[Guards]string{}
+	for guard, list := range conditions {
+		if len(list) > 0 {
+			p.Guards |= guard
+			p.conditions[guard] = strings.Join(list, " AND ")
+		}
+	}
+	return nil
+}
+
+func (b *builder) checkConditions() (conditions []string) {
+	checks := b.Table.Checks
+	if len(b.Table.Bounds) > 0 {
+		checks = append(slices.Clone(checks), strings.Join(b.Table.Bounds, " OR "))
+	}
+	for _, check := range checks {
+		if row, ok := b.rowFor(check); ok {
+			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s) AS r)", check, row))
+		}
+	}
+	for _, tableColumn := range b.Table.Columns {
+		c := b.columns[tableColumn.Name]
+		if sql, ok := c.repeatable(); ok && c.listed && len(c.base.checks) > 0 {
+			check := strings.Join(c.base.checks, " AND ")
+			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s AS value) AS r)", check, sql))
+		}
+	}
+	return conditions
+}
+
+// rowFor returns a select list with the columns that a condition mentions, or
+// false if the value of one is not known.
+func (b *builder) rowFor(condition string) (string, bool) {
+	var list []string
+	lexer := sqltext.NewLexer([]byte(condition), sqltext.Dialect{StandardStrings: true})
+	for token := lexer.Next(); token.Kind != sqltext.EOF; token = lexer.Next() {
+		name, _ := lexer.Ident(token)
+		if lexer.Is(token, ".") || name == "tableoid" {
+			return "", false // perhaps the whole row
+		}
+		if c := b.columns[name]; c != nil {
+			sql, ok := c.repeatable()
+			if !ok {
+				return "", false
+			}
+			if item := sql + " AS " + sqltext.QuoteIdent(name); !slices.Contains(list, item) {
+				list = append(list, item)
+			}
+		}
+	}
+	return strings.Join(list, ", "), true
+}
+
+// parentConditions returns tests that a row's parent exists, and that it exists
+// and can be locked at once, as far as the role may find out.
+func (b *builder) parentConditions(key catalog.ForeignKey) (exists, unlocked string, ok bool) {
+	var nulls, matches []string
+	for i, name := range key.Columns {
+		if b.columns[name].sql == "NULL" {
+			return "true", "true", true
+		}
+		sql, ok := b.columns[name].repeatable()
+		if !ok {
+			return "", "", false
+		}
+		nulls = append(nulls, sql+" IS NULL")
+		matches = append(matches, fmt.Sprintf("p.%s = %s", sqltext.QuoteIdent(key.ParentColumns[i]), sql))
+	}
+	test := fmt.Sprintf("(%s OR (SELECT true FROM %s AS p WHERE %s", strings.Join(nulls, " OR "), key.ParentSQL, strings.Join(matches, " AND "))
+	exists, unlocked = test+"))", test+"))"
+	if key.Lockable {
+		unlocked = test + " FOR KEY SHARE SKIP LOCKED))"
+	}
+	return exists, unlocked, key.Readable
+}

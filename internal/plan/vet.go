@@ -1,0 +1,153 @@
+package plan
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/sqltext"
+)
+
+const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."
+
+// Ask lists the names and types that Build needs resolved.
+func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog.Ask {
+	ask := &catalog.Ask{Types: slices.Clone(params)}
+	for _, c := range table.Columns {
+		ask.Types = append(ask.Types, c.Type)
+	}
+	for _, e := range table.Expressions {
+		ask.Calls = append(ask.Calls, e.Calls...)
+	}
+	slices.Sort(ask.Calls)
+	ask.Calls = slices.Compact(ask.Calls)
+	for _, e := range slices.Concat(insert.Values, tail(insert)) {
+		ask.Functions = append(ask.Functions, e.Funcs...)
+		ask.Operators = append(ask.Operators, e.Operators...)
+		ask.Sequences = append(ask.Sequences, e.Sequences...)
+		for _, t := range e.Types {
+			ask.TypeNames = append(ask.TypeNames, t.SQL)
+		}
+	}
+	return ask
+}
+
+// tail returns the expressions that follow VALUES.
+func tail(insert *sqltext.Insert) []sqltext.Expr {
+	exprs := slices.Clone(insert.Returning)
+	if c := insert.Conflict; c != nil {
+		exprs = append(exprs, c.Target)
+		for _, a := range c.Set {
+			exprs = append(exprs, a.Value)
+		}
+		if c.Where != nil {
+			exprs = append(exprs, *c.Where)
+		}
+	}
+	return exprs
+}
+
+// effect returns the strongest effect among the functions that asked led to,
+// and the name of one that has it.
+func (b *builder) effect(asked ...string) (effect catalog.Effect, name string) {
+	for _, f := range b.Names.Functions {
+		if slices.Contains(asked, f.Asked) && f.Effect() >= effect {
+			effect, name = f.Effect(), f.Name
+		}
+	}
+	return effect, name
+}
+
+// calls counts the calls that a stored expression makes to the function of that name.
+func (b *builder) calls(e *catalog.Expression, name string) (n int) {
+	for _, oid := range e.Calls {
+		if _, called := b.effect(strconv.Itoa(int(oid))); called == name {
+			n++
+		}
+	}
+	return n
+}
+
+func (b *builder) vetTable() error {
+	if len(b.Table.Obstacles) > 0 {
+		return refuse("Rows of one statement would see each other here. Remove the cause if the table can do without it.",
+			"%s", b.Table.Obstacles[0])
+	}
+	if effect, name := b.effect(""); effect > catalog.Pure {
+		return refuse(hintBuiltIn, "an operator, cast or domain may call function %s", name)
+	}
+	for i := range b.Table.Expressions {
+		e := &b.Table.Expressions[i]
+		if e.Column != 0 {
+			continue
+		}
+		if _, err := b.vetStored(e, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A custom setting is part of the shape. A built-in one may be set otherwise for a flush.
+var customSetting = regexp.MustCompile(`current_setting\('[^'.]+\.[^']+'::text[,)]`)
+
+// vetStored checks an expression of the table, which may draw once from each of so many sequences.
+func (b *builder) vetStored(e *catalog.Expression, sequences int) (catalog.Effect, error) {
+	var asked []string
+	for _, oid := range e.Calls {
+		asked = append(asked, strconv.Itoa(int(oid)))
+	}
+	effect, name := b.effect(asked...)
+	switch draws := b.calls(e, "nextval"); {
+	case effect == catalog.Unsafe:
+		return 0, refuse(hintBuiltIn, "%s calls function %s", e.Place, name)
+	case e.Subquery:
+		return 0, refuse("A subquery would not see the batch's earlier rows. Remove it.", "%s has a subquery", e.Place)
+	case b.calls(e, "current_setting") != len(customSetting.FindAllString(e.Text, -1)):
+		return 0, refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
+	case draws != sequences || draws > 0 && e.Lazy:
+		return 0, refuse("Call nextval once, on a constant, in the column's own default.", "%s calls nextval in a way that cannot be followed", e.Place)
+	case e.Clock:
+		return max(effect, catalog.Shared), nil
+	}
+	return effect, nil
+}
+
+// vetCalls checks the functions in one of the client's expressions.
+func (b *builder) vetCalls(e sqltext.Expr) (catalog.Effect, error) {
+	var asked []string
+	for _, f := range e.Funcs {
+		if _, name := b.effect(f.Name); name == "" {
+			return 0, refuse("Write a cast with ::.", "%s is not a function", f)
+		}
+		asked = append(asked, f.Name)
+	}
+	effect, name := b.effect(asked...)
+	if effect == catalog.Unsafe {
+		return 0, refuse(hintBuiltIn, "the statement calls function %s", name)
+	}
+	return effect, nil
+}
+
+func (b *builder) vetStatement() error {
+	if b.Insert.Overriding == "USER" {
+		return refuse("Leave the column out.", "the statement has OVERRIDING USER VALUE")
+	}
+	for _, e := range tail(b.Insert) {
+		if _, err := b.vetCalls(e); err != nil {
+			return err
+		}
+		if len(e.Sequences) > 0 {
+			return refuse("Draw the value in VALUES.", "nextval is called outside VALUES")
+		}
+		for _, ref := range e.Columns {
+			// Any other name could be a function of the whole row.
+			if b.Table.Column(ref.Name) == nil && !slices.Contains([]string{"*", "xmin", "xmax", "ctid", "tableoid"}, ref.Name) {
+				return refuse("Name the table's columns.", "%s is not a column", strings.TrimPrefix(ref.Table+"."+ref.Name, "."))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package value
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/wire"
+)
+
+// modifierBase is what the server adds to a declared length or precision.
+const modifierBase = 4
+
+// Plausible reports whether the server is likely to accept a cell. It is a
+// guess either way, and worth its cost only while a shape has bad values.
+func (c *Codec) Plausible(cell Cell) bool {
+	text := cell.Bytes
+	if text == nil || cell.Format == wire.Binary {
+		return true
+	}
+	switch c.To.OID {
+	case pgtype.VarcharOID, pgtype.BPCharOID:
+		return c.Modifier < modifierBase || utf8.RuneCount(text) <= int(c.Modifier-modifierBase)
+	case pgtype.JSONOID:
+		return json.Valid(text)
+	case pgtype.JSONBOID:
+		return json.Valid(text) && !bytes.Contains(text, []byte(`\u0000`))
+	case pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID:
+		return c.plausibleNumber(text)
+	case pgtype.BoolOID:
+		return isWord(text, "t", "true", "f", "false", "1", "0", "y", "yes", "n", "no", "on", "off")
+	case pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
+		return plausibleTime(text)
+	case pgtype.ByteaOID:
+		digits, isHex := bytes.CutPrefix(text, []byte(`\x`))
+		return !isHex || len(digits)%2 == 0 && len(bytes.TrimLeft(digits, "0123456789abcdefABCDEF")) == 0
+	}
+	if c.To.Element != 0 {
+		return bytes.HasSuffix(text, []byte("}"))
+	}
+	return c.To.Labels == nil || slices.Contains(c.To.Labels, string(text))
+}
+
+func (c *Codec) plausibleNumber(text []byte) bool {
+	f, err := strconv.ParseFloat(string(text), 64)
+	if err != nil || c.Modifier < modifierBase {
+		return err == nil
+	}
+	precision, scale := (c.Modifier-modifierBase)>>16, (c.Modifier-modifierBase)<<21>>21
+	return math.IsNaN(f) || math.Abs(f) < math.Pow10(int(precision-scale))
+}
+
+// plausibleTime checks an ISO date, and lets other spellings with digits by.
+func plausibleTime(text []byte) bool {
+	if n := len(time.DateOnly); len(text) >= n && text[4] == '-' && text[7] == '-' {
+		_, err := time.Parse(time.DateOnly, string(text[:n]))
+		return err == nil
+	}
+	return bytes.ContainsAny(text, "0123456789") || isWord(text, "infinity", "-infinity", "epoch")
+}
+
+func isWord(text []byte, words ...string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return strings.EqualFold(string(text), w) })
+}
