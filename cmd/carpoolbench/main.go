@@ -15,13 +15,14 @@ import (
 )
 
 type commands struct {
-	Demo  demoCmd  `cmd:"" help:"Start a database and three proxies, and compare direct with proxied inserts."`
-	Run   runCmd   `cmd:"" help:"Run one scenario, given by flags."`
-	Suite suiteCmd `cmd:"" help:"Run named scenarios, and print a line for each."`
-	Sweep sweepCmd `cmd:"" help:"Measure p99 at rising rates."`
-	Plot  plotCmd  `cmd:"" help:"Draw a sweep's output as SVG."`
-	Fleet fleetCmd `cmd:"" help:"Run one load from many machines."`
-	Crowd crowdCmd `cmd:"" hidden:""`
+	Demo   demoCmd   `cmd:"" help:"Start a database and three proxies, and compare direct with proxied inserts."`
+	Run    runCmd    `cmd:"" help:"Run one scenario, given by flags."`
+	Suite  suiteCmd  `cmd:"" help:"Run named scenarios, and print a line for each."`
+	Sweep  sweepCmd  `cmd:"" help:"Measure p99 at rising rates."`
+	Plot   plotCmd   `cmd:"" help:"Draw a sweep's output as SVG."`
+	Fleet  fleetCmd  `cmd:"" help:"Run one load from many machines."`
+	Faults faultsCmd `cmd:"" help:"Check the promises while nodes, links and the database fail."`
+	Crowd  crowdCmd  `cmd:"" hidden:""`
 }
 
 func main() {

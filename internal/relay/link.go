@@ -22,7 +22,7 @@ type Link struct {
 
 	cut         atomic.Bool
 	frozen      atomic.Pointer[chan struct{}] // closed by Resume; nil while running
-	application atomic.Pointer[string]
+	application atomic.Value                  // a string
 	pid         atomic.Uint32
 	busy        atomic.Bool
 	inserted    atomic.Bool
@@ -31,12 +31,14 @@ type Link struct {
 func newLink(r *Relay, client, server *net.TCPConn) *Link {
 	l := &Link{relay: r, client: client, server: server}
 	l.ctx, l.cancel = context.WithCancel(r.ctx)
-	l.application.Store(new(string))
 	return l
 }
 
 // Application returns the application_name that the server last reported.
-func (l *Link) Application() string { return *l.application.Load() }
+func (l *Link) Application() string {
+	name, _ := l.application.Load().(string)
+	return name
+}
 
 // IsFlush reports whether the link leads to a flush backend.
 func (l *Link) IsFlush() bool { return l.Application() == FlushApplication }
@@ -148,7 +150,7 @@ func (l *Link) observe(m Message) {
 		l.pid.Store(binary.BigEndian.Uint32(m.Body))
 	case m.Type == 'S':
 		if value, ok := bytes.CutPrefix(m.Body, []byte("application_name\x00")); ok {
-			l.application.Store(new(string(bytes.TrimSuffix(value, []byte{0}))))
+			l.application.Store(string(bytes.TrimSuffix(value, []byte{0})))
 		}
 	}
 }

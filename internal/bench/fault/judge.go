@@ -1,0 +1,117 @@
+package fault
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/bench/record"
+	"pgcarpool/internal/bench/workload"
+)
+
+// aftermath is how long past a fault's end its effects may still reach a client,
+// such as one that was between two rows when its node was killed.
+const aftermath = time.Second
+
+var (
+	unknownOutcome = record.CodeOf("08007")
+	shuttingDown   = record.CodeOf("57P01")
+)
+
+// failure is an attempt that was refused or left uncertain.
+type failure struct {
+	*record.Attempt
+	route route
+	// passed is true if the connection may have been lost while the node was only
+	// passing messages through: in a transaction, or for a connection's first Parse.
+	passed bool
+}
+
+// explains reports whether the fault gives a node the right to fail an attempt in this way.
+func (e event) explains(f failure) bool {
+	if f.Done < e.from || f.Sent > e.to+aftermath || (e.node != int(f.Node) && e.kind.reach != breaksPrimary) {
+		return false
+	}
+	switch e.kind.reach {
+	case slowsNode:
+		return false
+	case drainsNode:
+		return f.Outcome == record.Failed || f.Code == shuttingDown
+	case killsNode:
+		return f.Outcome == record.Uncertain && f.Code == record.Code{}
+	}
+	switch {
+	case f.Outcome == record.Failed, f.passed:
+		return true
+	case f.Code != unknownOutcome:
+		return false // some drivers answer any other end of a connection by resending
+	}
+	return f.route != unsent || e.kind.reach == silencesLinks
+}
+
+// judge finds the fault that explains each failure in the log. It rewrites the
+// attempts that a draining node turned away as failed, so that the audit will
+// check that they are not stored.
+func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
+	result := newResult()
+	tallies := make([]Tally, len(events))
+	for _, c := range log.Clients {
+		for n := range c.Attempts {
+			a, token := &c.Attempts[n], record.NewToken(c.ID, n)
+			if a.Outcome != record.Uncertain && (a.Outcome != record.Failed || !a.Code.Refusal()) {
+				continue
+			}
+			f := failure{Attempt: a, route: routes[token]}
+			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
+			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
+				if events[i].kind.reach == drainsNode {
+					a.Outcome = record.Failed
+				}
+				tallies[i].count(f)
+				continue
+			}
+			result.noteUnexplained(describe(token, f, events))
+		}
+	}
+	for i, e := range events {
+		tallies[i].Injected = 1
+		result.tally(e.kind.name, tallies[i])
+	}
+	return result
+}
+
+// mayParse reports whether attempt n is its connection's first use of its statement.
+func mayParse(w *workload.Workload, c *record.Client, n int) bool {
+	statement := func(i int) int {
+		row := w.Row(record.NewToken(c.ID, i), c.Attempts[i].Due)
+		return w.Statement(&row)
+	}
+	connect := lastIndex(c.Connects, func(made record.Connect) bool { return made.At.Truncate(time.Microsecond) <= c.Attempts[n].Sent })
+	for i := n - 1; i >= 0 && c.Attempts[i].Done > c.Connects[connect].At; i-- {
+		if statement(i) == statement(n) && !c.Attempts[i].Code.Refusal() {
+			return false
+		}
+	}
+	return true
+}
+
+func lastIndex[E any](list []E, match func(E) bool) int {
+	for i, e := range slices.Backward(list) {
+		if match(e) {
+			return i
+		}
+	}
+	return -1
+}
+
+// describe returns the class of an unexplained failure, and its particulars.
+func describe(token record.Token, f failure, events []event) (class, example string) {
+	class = fmt.Sprintf("%v with error %v, %s", f.Outcome, f.Code, [...]string{"not last on any link", "sent alone", "sent in a flush"}[f.route])
+	example = fmt.Sprintf("%v on node %d from %v to %v", token, f.Node, f.Sent, f.Done)
+	if i := lastIndex(events, func(e event) bool { return e.from <= f.Done }); i >= 0 {
+		e := events[i]
+		class += fmt.Sprintf(", after %q", e.kind.name)
+		example += fmt.Sprintf("; the fault was on node %d from %v to %v", e.node, e.from, e.to)
+	}
+	return class, example
+}
