@@ -1,0 +1,119 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/wire"
+)
+
+// hangUpTimeout bounds the delivery of a last message.
+const hangUpTimeout = time.Second
+
+// connection is an accepted socket, until end.
+type connection struct {
+	*Server
+	raw     *net.TCPConn
+	unwatch func() bool
+}
+
+// open runs on the accept loop, so it must not block.
+func (s *Server) open(ctx context.Context, raw *net.TCPConn) {
+	if !s.sockets.take() {
+		s.metrics.refused.WithLabelValues("sockets").Inc()
+		_, _ = raw.Write(s.tooMany().Append(nil)) // fits in an empty socket's buffer
+		raw.Close()
+		return
+	}
+	c := &connection{Server: s, raw: raw}
+	c.unwatch = context.AfterFunc(s.uncut, func() { raw.Close() })
+	s.running.Go(func() {
+		var client *auth.Client
+		c.guard(func() { client = c.admit(ctx) })
+		if client == nil {
+			c.end()
+			return
+		}
+		// A new goroutine sheds the stack that TLS and SCRAM have grown.
+		s.running.Go(func() {
+			c.guard(func() { c.serve(ctx, client) })
+			client.Leave()
+			c.end()
+		})
+	})
+}
+
+// guard keeps a bug that one client trips from ending the process, which would
+// leave every batch in flight uncertain.
+func (c *connection) guard(work func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.metrics.panics.Inc()
+			c.log.Error("panic while serving a client", "client", c.raw.RemoteAddr(), "panic", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	work()
+}
+
+func (c *connection) end() {
+	c.unwatch()
+	c.raw.Close()
+	c.sockets.give()
+}
+
+// admit returns nil if the connection has served its purpose, or was refused.
+func (c *connection) admit(ctx context.Context) *auth.Client {
+	client, request, err := c.handlers.Admit(ctx, c.raw)
+	if err != nil {
+		c.hangUp() // Admit has told the client and the log
+		return nil
+	}
+	if request != nil {
+		c.handlers.Cancel(ctx, cancel.Key{PID: request.PID, Secret: request.Secret})
+	}
+	return client
+}
+
+func (c *connection) serve(ctx context.Context, client *auth.Client) {
+	switch {
+	case client.Login.Database == auth.ConsoleDatabase:
+		c.handlers.Console(ctx, client)
+		c.hangUp()
+	case c.closed.Load():
+		c.refuse(client, "draining", wire.Fatalf("57P03", "pgcarpool is shutting down"))
+	case !c.clients.take():
+		c.refuse(client, "max_clients", c.tooMany())
+	default:
+		defer c.clients.give()
+		// From here on, the death of this process must reach the client as a
+		// reset. Some drivers take an orderly close to mean that their insert
+		// was never read, and send it again.
+		c.raw.SetLinger(0)
+		c.handlers.Session(ctx, client)
+	}
+}
+
+func (s *Server) tooMany() *wire.Error {
+	return wire.Fatalf("53300", "sorry, too many clients already: this pgcarpool node takes %d (max-clients)", s.clients.limit.Load())
+}
+
+func (c *connection) refuse(client *auth.Client, reason string, refusal *wire.Error) {
+	c.metrics.refused.WithLabelValues(reason).Inc()
+	c.raw.SetDeadline(time.Now().Add(hangUpTimeout))
+	_, _ = client.Conn.Write(refusal.Append(nil)) // the client may have gone
+	c.hangUp()
+}
+
+// hangUp waits for the client to close. Closing first, with input unread, would
+// reset the connection and could discard the last message sent.
+func (c *connection) hangUp() {
+	c.raw.SetDeadline(time.Now().Add(hangUpTimeout))
+	if c.raw.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, c.raw)
+	}
+}

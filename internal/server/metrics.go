@@ -1,0 +1,35 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	refused *prometheus.CounterVec
+	panics  prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer, s *Server) metrics {
+	auto := promauto.With(reg)
+	gauge := func(name, help string, value func() int64) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("pgcarpool_connections", "Open connections from clients, logins under way and consoles included.", s.sockets.used.Load)
+	gauge("pgcarpool_max_clients", "Most clients that this node takes.", s.clients.limit.Load)
+
+	m := metrics{
+		refused: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "pgcarpool_connections_refused_total",
+			Help: "Connections refused because the node was full or shutting down.",
+		}, []string{"reason"}),
+		panics: auto.NewCounter(prometheus.CounterOpts{
+			Name: "pgcarpool_panics_total",
+			Help: "Connections ended by a bug in pgcarpool.",
+		}),
+	}
+	for _, reason := range []string{"sockets", "max_clients", "draining"} {
+		m.refused.WithLabelValues(reason)
+	}
+	return m
+}

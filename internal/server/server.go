@@ -1,0 +1,151 @@
+// Package server accepts connections and hands each to whatever serves it: a
+// session, the console, or the registry of cancel keys.
+//
+// To stop a Server, call Drain and then Close, or Close alone to cut every
+// connection.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/cancel"
+)
+
+// acceptRetry is the pause after a failed accept, which would otherwise fail
+// again at once while the machine is out of files or memory.
+const acceptRetry = 50 * time.Millisecond
+
+// keepAlive finds a vanished client in a minute, so that its transaction's
+// locks and its backend are freed.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}
+
+// Handlers are what a Server needs of the rest of the node. All but Drain are
+// called from many goroutines at once.
+type Handlers struct {
+	Admit   func(context.Context, net.Conn) (*auth.Client, *auth.CancelRequest, error)
+	Cancel  func(context.Context, cancel.Key)
+	Console func(context.Context, *auth.Client)
+	Session func(context.Context, *auth.Client)
+	// Drain ends every session at its next idle moment, and waits for that.
+	Drain func(context.Context) error
+}
+
+// Server is one node's listener for clients.
+type Server struct {
+	listener net.Listener
+	handlers Handlers
+	fit      int // the most clients that the limit on open files allows
+	metrics  metrics
+	log      *slog.Logger
+
+	cfg      atomic.Pointer[Config]
+	sockets  quota // every accepted connection
+	clients  quota // those that have a session
+	draining atomic.Bool
+	closed   atomic.Bool // no new session may start
+
+	stop    context.CancelFunc // ends the handlers' context
+	uncut   context.Context    // when it ends, every socket is closed
+	cut     context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start binds the address and accepts connections until Drain or Close. The
+// limit on open files must leave room for the given number of backends.
+func Start(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *slog.Logger) (*Server, error) {
+	fit, err := ClientsThatFit(backends)
+	if err != nil {
+		return nil, err
+	}
+	lc := net.ListenConfig{KeepAliveConfig: keepAlive}
+	lc.SetMultipathTCP(false)
+	listener, err := lc.Listen(context.Background(), "tcp", cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{listener: listener, handlers: h, fit: fit, log: log}
+	s.uncut, s.cut = context.WithCancel(context.Background())
+	s.metrics = newMetrics(reg, s)
+	s.Reload(cfg)
+
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(func() { s.accept(ctx) })
+	return s, nil
+}
+
+// Reload applies new limits. Clients beyond a lowered limit stay connected.
+func (s *Server) Reload(cfg Config) {
+	limit := min(cfg.MaxClients, s.fit)
+	if limit < cfg.MaxClients {
+		s.log.Warn("the limit on open files allows fewer clients than max-clients", "clients", limit)
+	}
+	s.cfg.Store(&cfg)
+	s.clients.limit.Store(int64(limit))
+	s.sockets.limit.Store(int64(limit + spareSockets))
+}
+
+// Addr returns the bound address.
+func (s *Server) Addr() net.Addr { return s.listener.Addr() }
+
+// Ready returns why a balancer should not send new clients here, or nil.
+func (s *Server) Ready() error {
+	if s.draining.Load() {
+		return errors.New("the node is shutting down")
+	}
+	return nil
+}
+
+func (s *Server) accept(ctx context.Context) {
+	for {
+		raw, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			s.log.Error("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetry)
+			continue
+		}
+		s.open(ctx, raw.(*net.TCPConn))
+	}
+}
+
+// Drain stops taking clients and waits until those connected have been told to
+// leave, each with nothing under way. It gives up when ctx or drain-timeout ends.
+func (s *Server) Drain(ctx context.Context) error {
+	cfg := s.cfg.Load()
+	s.draining.Store(true)
+	select {
+	case <-time.After(cfg.DrainDelay):
+	case <-ctx.Done():
+	}
+
+	s.closed.Store(true)
+	s.listener.Close()
+	ctx, stop := context.WithTimeoutCause(ctx, cfg.DrainTimeout, fmt.Errorf("drain-timeout of %s has passed", cfg.DrainTimeout))
+	defer stop()
+	if err := s.handlers.Drain(ctx); err != nil {
+		return fmt.Errorf("drain ended with %d clients still busy: %w", s.clients.used.Load(), context.Cause(ctx))
+	}
+	return nil
+}
+
+// Close ends the handlers' context, leaves them a moment to tell their clients,
+// cuts the remaining connections and waits for the handlers.
+func (s *Server) Close() {
+	s.listener.Close()
+	s.stop()
+	defer time.AfterFunc(hangUpTimeout, s.cut).Stop()
+	s.running.Wait()
+}
