@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"time"
 	"unique"
 
@@ -9,6 +10,7 @@ import (
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
 )
 
 // scope is all of a session that can change what a statement means.
@@ -63,6 +65,9 @@ func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
 	}
 	if err != nil {
 		pooled.Discard()
+	}
+	if refused, ok := errors.AsType[*wire.Error](err); ok && !refused.Fatal() {
+		err = refused.WithSeverity("FATAL") // no backend will take these settings
 	}
 	return l, err
 }
