@@ -32,7 +32,8 @@ type Options struct {
 	RoundTrip   time.Duration     `help:"Round trip added to every connection to the database."`
 	StallEvery  int               `help:"Stall one flush in this many for 200 ms, and leave its rows out of the latency."`
 
-	ProxyLog io.Writer `kong:"-"` // nil means standard error
+	ProxyLog    io.Writer     `kong:"-"` // nil means standard error
+	LongestLoad time.Duration `kong:"-"` // decides how much WAL is made ready
 }
 
 // Cluster is a database and the proxies in front of it.
@@ -76,6 +77,9 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 	}
 	if c.Database, c.URL, err = StartSecured(ctx, c.Layout.Database, options, Security{TLS: o.TLS, SCRAM: o.SCRAM}); err != nil {
 		return err
+	}
+	if err := prepareWAL(c.Database, c.Layout.Database, o.LongestLoad); err != nil {
+		return fmt.Errorf("prepare WAL segments: %w", err)
 	}
 	c.Direct = c.Database.Addr
 	if !relayed {

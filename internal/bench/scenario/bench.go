@@ -57,6 +57,7 @@ func Open(ctx context.Context, o Options, log io.Writer) (*Bench, error) {
 	if o.Database != "" {
 		return b, nil
 	}
+	o.Cluster.LongestLoad = o.Timing.WarmUp + max(o.Timing.Duration, o.Step)
 	c, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,231 @@
+package audit_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/bench/audit"
+	"pgcarpool/internal/bench/load"
+	"pgcarpool/internal/bench/record"
+	"pgcarpool/internal/bench/workload"
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// run is a finished load on direct connections, which keep every promise.
+type run struct {
+	t   *testing.T
+	url string
+	w   *workload.Workload
+	log *record.Log
+}
+
+const clients, attemptsEach = 4, 200
+
+func newRun(t *testing.T, config load.Config, vary func(*workload.Spec)) *run {
+	t.Helper()
+	spec := workload.Defaults()
+	spec.Clients, spec.Bad, spec.ReadBack, spec.Workflows, spec.Large = clients, 0.2, 0.1, 50, 0.02
+	vary(&spec)
+	w, err := workload.New(spec)
+	harness.Must(t, err)
+	config.URL, config.Limit = harness.Newest(t).NewDatabase(t).URL(), attemptsEach
+	harness.Must(t, w.Create(t.Context(), config.URL))
+	running, err := load.Start(t.Context(), w, config)
+	harness.Must(t, err)
+	running.Wait()
+	return &run{t: t, url: config.URL, w: w, log: running.Stop()}
+}
+
+func (r *run) audit() *audit.Report {
+	r.t.Helper()
+	report, err := audit.Check(r.t.Context(), r.url, r.w, r.log)
+	harness.Must(r.t, err)
+	return report
+}
+
+func (r *run) expectClean() *audit.Report {
+	r.t.Helper()
+	report := r.audit()
+	if !report.Clean() || report.Attempts != clients*attemptsEach || report.Acked < report.Attempts/2 || report.Rejected == 0 || report.Uncertain+report.Refused > 0 {
+		r.t.Fatalf("direct connections gave %v", report)
+	}
+	return report
+}
+
+// find returns a client's first attempt of a kind that had an outcome, other than its very first.
+func (r *run) find(client int, kind workload.Kind, outcome record.Outcome) (*record.Attempt, record.Token) {
+	r.t.Helper()
+	for n := 1; n < attemptsEach; n++ {
+		a, token := &r.log.Clients[client].Attempts[n], record.NewToken(client, n)
+		if r.w.Row(token, a.Due).Kind == kind && a.Outcome == outcome {
+			return a, token
+		}
+	}
+	r.t.Fatalf("client %d has no attempt of kind %d that was %v", client, kind, outcome)
+	return nil, 0
+}
+
+func (r *run) acked(client int) *record.Attempt {
+	a, _ := r.find(client, workload.Fresh, record.Acked)
+	return a
+}
+
+// exec runs SQL in which %[1]s is the table.
+func (r *run) exec(format string, args ...any) {
+	r.t.Helper()
+	harness.Must(r.t, workload.Exec(r.t.Context(), r.url, fmt.Sprintf(format, append([]any{r.w.Table(0)}, args...)...)))
+}
+
+func form(name string) func(*workload.Spec) { return func(s *workload.Spec) { s.Form = name } }
+
+func TestDirectConnectionsPassInEveryFormAndFormat(t *testing.T) {
+	for _, name := range []string{"returning", "plain", "nokey", "nothing", "upsert", "counter", "temporal", "partitioned", "wide"} {
+		for _, mode := range []string{"prepared", "text", "simple"} {
+			t.Run(name+"/"+mode, func(t *testing.T) {
+				t.Parallel()
+				r := newRun(t, load.Config{Mode: mode}, func(s *workload.Spec) { s.Form, s.Contested = name, 0.1 })
+				if report := r.expectClean(); report.ReadBack == 0 || report.Stored == 0 {
+					t.Errorf("nothing was checked: %v", report)
+				}
+			})
+		}
+	}
+}
+
+func TestDirectConnectionsPassInEveryModeAndMix(t *testing.T) {
+	for _, mode := range []string{"prepared", "text", "limit", "unnamed", "describe", "deallocate", "simple", "literal"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			newRun(t, load.Config{Mode: mode}, func(s *workload.Spec) { s.Tables, s.Selects, s.Transactions = 5, 0.2, 0.3 }).expectClean()
+		})
+	}
+	for i, rights := range []string{"writer", "insert", "insert-sequence"} {
+		t.Run(rights, func(t *testing.T) {
+			newRun(t, load.Config{Pipeline: 4}, func(s *workload.Spec) {
+				s.Rights, s.Roles, s.Schema = rights, 3, fmt.Sprint("carpoolbench", i)
+			}).expectClean()
+		})
+	}
+	t.Run("prefilled", func(t *testing.T) {
+		newRun(t, load.Config{}, func(s *workload.Spec) { s.Prefill = 1000 }).expectClean()
+	})
+}
+
+func TestAuditCatches(t *testing.T) {
+	for _, c := range []struct {
+		name, form string
+		want       audit.Violation
+		tamper     func(*run)
+	}{
+		{"a lost row", "returning", audit.Lost, func(r *run) { r.exec("DELETE FROM %s WHERE id = %d", r.acked(0).Value) }},
+		{"a lost row with no ID", "plain", audit.Lost, func(r *run) { r.exec("DELETE FROM %[1]s WHERE id = (SELECT max(id) FROM %[1]s)") }},
+		{"a blind retry", "nokey", audit.Duplicated, func(r *run) {
+			r.exec("INSERT INTO %[1]s OVERRIDING SYSTEM VALUE SELECT * FROM %[1]s WHERE id = %d", r.acked(0).Value)
+		}},
+		{"a retry of an uncertain row", "nokey", audit.Duplicated, func(r *run) {
+			a := r.acked(0)
+			a.Outcome = record.Uncertain
+			r.exec("INSERT INTO %[1]s OVERRIDING USER VALUE SELECT * FROM %[1]s WHERE id = %d", a.Value)
+		}},
+		{"swapped IDs", "returning", audit.WrongValue, func(r *run) {
+			a, b := r.acked(0), r.acked(1)
+			a.Value, b.Value = b.Value, a.Value
+		}},
+		{"a batch mate's error", "returning", audit.Misdirected, func(r *run) { r.fail(r.acked(0), "23514") }},
+		{"a batch mate's duplicate key", "nokey", audit.Misdirected, func(r *run) { r.fail(r.acked(0), "23505") }},
+		{"a duplicate of nothing", "returning", audit.Misdirected, func(r *run) { r.fail(r.acked(0), "23505") }},
+		{"a batch's deadlock", "returning", audit.Misdirected, func(r *run) { r.fail(r.acked(0), "40P01") }},
+		{"swapped errors", "returning", audit.Misdirected, func(r *run) {
+			a, _ := r.find(0, workload.BadNull, record.Failed)
+			b, _ := r.find(1, workload.BadCheck, record.Failed)
+			a.Code, b.Code = b.Code, a.Code
+		}},
+		{"success for a bad row", "plain", audit.Misdirected, func(r *run) {
+			a, _ := r.find(0, workload.BadText, record.Failed)
+			a.Outcome = record.Acked
+		}},
+		{"success for a duplicate", "plain", audit.Lost, func(r *run) {
+			a, _ := r.find(0, workload.Repeat, record.Failed)
+			a.Outcome = record.Acked
+		}},
+		{"a refused row that was stored", "returning", audit.Phantom, func(r *run) {
+			a := r.acked(0)
+			a.Outcome, a.Code = record.Failed, record.CodeOf("57014")
+		}},
+		{"a row that nobody sent", "returning", audit.Phantom, func(r *run) {
+			r.exec("INSERT INTO %s (workflow_id, seq, event_type, payload) VALUES (gen_random_uuid(), 0, '', '{}')")
+		}},
+		{"another row's column", "returning", audit.Corrupted, func(r *run) {
+			r.exec("UPDATE %s SET event_type = 'other' WHERE id = %d", r.acked(0).Value)
+		}},
+		{"broken order", "returning", audit.OutOfOrder, func(r *run) {
+			a := r.acked(0)
+			r.exec("UPDATE %s SET id = DEFAULT WHERE id = %d", a.Value)
+			a.Value = 0 // the ID is now wrong too, which another case covers
+		}},
+		{"an ID drawn before its row was sent", "returning", audit.OutOfOrder, func(r *run) {
+			for i := range r.log.Clients[0].Attempts {
+				r.log.Clients[0].Attempts[i].Sent += time.Minute
+				r.log.Clients[0].Attempts[i].Done += time.Minute
+			}
+		}},
+		{"a row that its client cannot see", "returning", audit.Unseen, func(r *run) { r.acked(0).Flags |= record.Unseen }},
+		{"a false count of 0", "nothing", audit.Lost, func(r *run) {
+			a := r.acked(0)
+			r.exec("DELETE FROM %s WHERE id = %d", a.Value)
+			a.Outcome = record.Skipped
+		}},
+		{"a false count of 1", "nothing", audit.Lost, func(r *run) {
+			a, _ := r.find(0, workload.Repeat, record.Skipped)
+			a.Outcome = record.Acked
+		}},
+		{"a lost update", "upsert", audit.Lost, func(r *run) {
+			_, token := r.find(0, workload.Repeat, record.Acked)
+			for r.w.Row(token, 0).Kind != workload.Fresh {
+				token--
+			}
+			row := r.w.Row(token, 0)
+			harness.Must(r.t, workload.Exec(r.t.Context(), r.url, string(r.w.AppendSQL(nil, &row, true))))
+		}},
+		{"a lost addition", "counter", audit.Lost, func(r *run) { r.exec("UPDATE %s SET hits = hits - 1 WHERE hits > 20") }},
+		{"a doubled addition", "counter", audit.Duplicated, func(r *run) { r.exec("UPDATE %s SET hits = hits + 1 WHERE hits > 20") }},
+		{"another's count", "counter", audit.WrongValue, func(r *run) { r.acked(0).Value++ }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, load.Config{}, form(c.form))
+			r.expectClean()
+			c.tamper(r)
+			if report := r.audit(); report.Violations[c.want] == 0 {
+				t.Errorf("want %q, got %v", c.want, report)
+			}
+		})
+	}
+}
+
+// fail makes it as if an acknowledged row had been rolled back with an error.
+func (r *run) fail(a *record.Attempt, code string) {
+	r.exec("DELETE FROM %s WHERE id = %d", a.Value)
+	a.Outcome, a.Code = record.Failed, record.CodeOf(code)
+}
+
+func TestAnUncertainRowMayBeStoredOrNot(t *testing.T) {
+	r := newRun(t, load.Config{}, form("nokey"))
+	kept, gone := r.acked(0), r.acked(1)
+	r.exec("DELETE FROM %s WHERE id = %d", gone.Value)
+	kept.Outcome, gone.Outcome = record.Uncertain, record.Uncertain
+	if report := r.audit(); !report.Clean() || report.Uncertain != 2 || report.UncertainStored != 1 {
+		t.Error(report)
+	}
+}
+
+func TestAMissingRecordIsAnError(t *testing.T) {
+	r := newRun(t, load.Config{}, form("returning"))
+	r.log.Clients = r.log.Clients[1:]
+	if _, err := audit.Check(t.Context(), r.url, r.w, r.log); err == nil {
+		t.Error("the audit passed over a client")
+	}
+}
