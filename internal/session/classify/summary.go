@@ -1,0 +1,170 @@
+// Package classify tells from SQL text alone what a statement may leave behind in a server session.
+//
+// It errs on the side of "may": a false alarm costs a probe, while a miss could leak state to another
+// client. What depends on the database, such as the body of a function or a table's triggers, is left as
+// a Ref for package reach to resolve.
+package classify
+
+import "slices"
+
+// Effects is a set of things that a statement may do.
+type Effects uint16
+
+// The effects.
+const (
+	AnySetting     Effects = 1 << iota // changes settings beyond those it names
+	Resets                             // returns settings to their defaults
+	Holds                              // is meant to create state that cannot leave its backend
+	MayHold                            // could create such state
+	Releases                           // could end such state
+	Opaque                             // leaves state that no probe can find
+	Listens                            // changes the channels that the backend listens on
+	Notifies                           // sends a notification
+	Draws                              // draws from sequences that it does not name
+	ChangesSchema                      // is DDL
+	ListsChannels                      // reads the session's channels
+	ListsPrepared                      // reads the session's prepared statements
+	ReadsSequences                     // calls lastval or currval
+)
+
+// Unknown is what SQL that cannot be read may do, short of Opaque.
+const Unknown = AnySetting | MayHold | Releases | Listens | Notifies | Draws
+
+// Has reports whether any of the given effects is in e.
+func (e Effects) Has(some Effects) bool { return e&some != 0 }
+
+// Footprint is what one or more statements may leave behind.
+type Footprint struct {
+	Effects  Effects
+	Settings []string // set for the session, by name
+	Locals   []string // custom settings set for the transaction; these read as '' afterwards, not as NULL
+	Refs     []Ref
+}
+
+// Limits on a Footprint's lists. Past them it falls back on broader effects.
+const (
+	maxSettings = 1024
+	maxRefs     = 1 << 14
+)
+
+// Reset empties f and keeps its memory.
+func (f *Footprint) Reset() {
+	*f = Footprint{Settings: f.Settings[:0], Locals: f.Locals[:0], Refs: f.Refs[:0]}
+}
+
+// Add widens f to cover other.
+func (f *Footprint) Add(other *Footprint) {
+	f.Effects |= other.Effects
+	for _, name := range other.Settings {
+		f.AddSetting(name, false)
+	}
+	for _, name := range other.Locals {
+		f.AddSetting(name, true)
+	}
+	for _, ref := range other.Refs {
+		f.addRef(ref)
+	}
+}
+
+// AddSetting records a change to the setting of this lower-case name.
+func (f *Footprint) AddSetting(name string, local bool) {
+	list := &f.Settings
+	switch {
+	case name == "seed":
+		f.Effects |= Opaque
+		return
+	case local && !IsCustom(name), PerTransaction(name):
+		return
+	case local:
+		list = &f.Locals
+	}
+	if len(*list) == maxSettings {
+		f.Effects |= Opaque
+	} else if !slices.Contains(*list, name) {
+		*list = append(*list, name)
+	}
+}
+
+func (f *Footprint) addRef(ref Ref) {
+	if len(f.Refs) == maxRefs {
+		slices.Sort(f.Refs)
+		f.Refs = slices.Compact(f.Refs)
+		if len(f.Refs) > maxRefs/2 {
+			f.Effects |= Unknown
+			f.Refs = slices.DeleteFunc(f.Refs, func(r Ref) bool { return r.Kind() != Call })
+			f.Refs = f.Refs[:min(len(f.Refs), maxRefs/2)]
+		}
+	}
+	f.Refs = append(f.Refs, ref)
+}
+
+// Summary describes the text of one Query or Parse message.
+type Summary struct {
+	Footprint
+	Count         int            // statements, not counting empty ones
+	Commands      []Command      // those statements whose Verb is not Other
+	SettingParams []SettingParam // settings whose names arrive with Bind
+	SequenceCalls []SequenceCall
+	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
+	Clock         bool // a literal such as 'now' takes its value when the text is parsed
+}
+
+// Only returns the verb of a text that has exactly one statement, or else Other.
+func (s *Summary) Only() Verb {
+	if s.Count == 1 && len(s.Commands) == 1 {
+		return s.Commands[0].Verb
+	}
+	return Other
+}
+
+// Command is a statement that the session follows or answers itself.
+type Command struct {
+	Verb       Verb
+	Index      int  // among the text's statements
+	Name       Name // of the statement, channel or savepoint
+	Start, End int  // for Prepare, the text after AS
+}
+
+// Verb is the kind of a Command.
+type Verb uint8
+
+// The verbs.
+const (
+	Other     Verb = iota
+	Insert         // any INSERT
+	Ping           // exactly SELECT 1
+	LastVal        // exactly SELECT lastval()
+	UnlockAll      // exactly SELECT pg_advisory_unlock_all()
+	Begin          // exactly BEGIN or START TRANSACTION
+	Commit         // or PREPARE TRANSACTION
+	Rollback
+	Savepoint
+	RollbackTo
+	Release
+	CloseAll
+	ResetAll
+	DiscardAll
+	DiscardSequences
+	Prepare
+	Execute
+	Deallocate
+	DeallocateAll
+	Listen
+	Unlisten
+	UnlistenAll
+	Copy
+)
+
+// SettingParam is a call of set_config whose first argument is a parameter.
+type SettingParam struct {
+	Index int // from 0
+	Local bool
+}
+
+// SequenceCall is the place of a call to lastval or currval, where an expression may stand instead.
+type SequenceCall struct {
+	Start, End       int
+	ArgStart, ArgEnd int  // equal for lastval
+	NoSubquery       bool // the statement allows none here
+	AfterEnd         bool // a transaction ends earlier in the text
+}

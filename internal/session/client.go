@@ -1,0 +1,251 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"pgcarpool/internal/wire"
+)
+
+const (
+	// pause is how long a client may be silent before its backend is watched and its buffer is shrunk.
+	pause = 100 * time.Millisecond
+	// parting bounds each wait for a client whose session is ending.
+	parting = time.Second
+)
+
+// past is a deadline that interrupts a blocked read.
+func past() time.Time { return time.Unix(1, 0) }
+
+// wake makes a waiting session look at its notifications, its backend and the drain. Any goroutine may call it.
+func (s *session) wake() {
+	s.woken.Store(true)
+	s.client.Raw.SetReadDeadline(past())
+}
+
+// abort resets the connection and stops whatever the session waits for. Any goroutine may call it.
+func (s *session) abort() {
+	s.client.Raw.Close()
+	s.merger.Cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running != nil {
+		s.running.Close()
+		s.cancelLost = true
+	}
+}
+
+// await returns when a whole message has arrived. Until then it does the work of an idle session.
+func (s *session) await() error {
+	for {
+		if err := s.attend(); err != nil {
+			return err
+		}
+		if s.in.Ready() && len(s.out) < chunk {
+			return nil
+		}
+		if err := s.flush(); err != nil {
+			return err
+		}
+		if s.link != nil && len(s.link.ops) > 0 && len(s.in.Buffered()) == 0 {
+			if err := s.catchUp(); err != nil { // the server would not wait for a Sync to start work
+				return err
+			}
+			continue
+		}
+		if err := s.wait(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return s.readError(err)
+		}
+		s.disarm()
+		s.in.Shrink(0)
+		s.grown = len(s.in.Buffered()) > 0
+		if s.link != nil && len(s.link.ops) == 0 {
+			if err := s.watchBackend(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// attend does what other goroutines have asked for, if the client is at a point where it may be done.
+func (s *session) attend() error {
+	s.woken.Store(false)
+	if !s.between() {
+		return nil
+	}
+	if s.m.draining.Load() {
+		return errShutdown()
+	}
+	if s.listener != nil {
+		return s.takeNotifications()
+	}
+	return nil
+}
+
+// wait blocks for the next message, a wake-up or, if there is something to do after one, a pause.
+func (s *session) wait() error {
+	// The deadline is not renewed for each message. It fires early, at most once a pause, which is cheaper.
+	if !s.armed && (s.link != nil || s.grown) {
+		s.armed = true
+		s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+	}
+	if s.woken.Load() {
+		return os.ErrDeadlineExceeded
+	}
+	if s.tx == wire.TxIdle {
+		s.setState(Idle)
+	} else {
+		s.setState(IdleInTransaction)
+	}
+	if s.link == nil {
+		s.returnScratch()
+		defer s.takeScratch()
+	}
+	_, body, err := s.in.Peek()
+	s.grown = s.grown || len(body) > readBuffer/2
+	return err
+}
+
+func (s *session) disarm() {
+	s.armed = false
+	s.client.Raw.SetReadDeadline(time.Time{})
+}
+
+// watchBackend waits on both sockets, since the server may end a session that idles in a transaction.
+func (s *session) watchBackend() error {
+	conn := s.link.conn
+	spoke := make(chan error)
+	go func() {
+		_, _, err := conn.R.Header()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			s.wake()
+		}
+		spoke <- err
+	}()
+	if !s.woken.Load() {
+		_, _, _ = s.in.Peek() // a failure repeats at the next read
+	}
+	conn.SetDeadline(past())
+	err := <-spoke
+	conn.SetDeadline(time.Time{})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return s.receive()
+}
+
+// peekAt waits for the message at an offset into the unread input. Wake-ups are left for await.
+func (s *session) peekAt(offset int) (typ byte, body []byte, err error) {
+	for {
+		typ, body, err = s.in.PeekAt(offset)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			s.grown = s.grown || offset+len(body) > readBuffer/2
+			return typ, body, s.readError(err)
+		}
+		s.disarm()
+	}
+}
+
+func (s *session) readError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, wire.ErrTooLarge):
+		e := wire.Fatalf("54000", "message is larger than %d MiB", s.m.cfg.MaxMessageMB)
+		e.Hint = "Send less at a time, or raise pgcarpool's max-message-mb."
+		return e
+	case errors.Is(err, wire.ErrMalformed):
+		return wire.Fatalf("08P01", "invalid message length")
+	}
+	return errClientLeft
+}
+
+// flush sends the pending replies.
+func (s *session) flush() error {
+	if len(s.out) == 0 {
+		return nil
+	}
+	_, err := s.Write(s.out)
+	s.out = s.out[:0]
+	return err
+}
+
+// Write sends bytes to the client. A client that stops reading may block its own goroutine for ever, but
+// not a backend.
+func (s *session) Write(p []byte) (int, error) {
+	s.boundWrite()
+	n, err := s.client.Conn.Write(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		s.m.metrics.ended.stalled.Inc()
+		s.m.log.Warn("disconnecting a client that holds a backend and does not read", "client", s.client.Raw.RemoteAddr())
+	}
+	if err != nil {
+		return n, errReset
+	}
+	return n, nil
+}
+
+// boundWrite keeps a write deadline in force while there is a backend. To spare the timer, the deadline is
+// moved only after a tenth of it has passed.
+func (s *session) boundWrite() {
+	limit := s.m.cfg.ClientStallTimeout
+	switch {
+	case s.link == nil && !s.writeBounded.IsZero():
+		s.writeBounded = time.Time{}
+		s.client.Raw.SetWriteDeadline(time.Time{})
+	case s.link != nil && time.Since(s.writeBounded) > limit/10:
+		s.writeBounded = time.Now()
+		s.client.Raw.SetWriteDeadline(s.writeBounded.Add(limit + limit/10))
+	}
+}
+
+// end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
+// is set to reset when it closes, which is right for a crash but can discard replies.
+func (s *session) end(cause error) {
+	s.abandon()
+	if s.listener != nil {
+		s.listener.Close()
+		s.listener = nil
+	}
+	if s.stopWait != nil {
+		s.stopWait()
+	}
+	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
+		return
+	}
+	if e, ok := errors.AsType[*wire.Error](cause); ok {
+		s.out = withSeverity(e, "FATAL").Append(s.out)
+	}
+	if s.part(errors.Is(cause, errTold)) != nil {
+		return
+	}
+	if tcp, ok := s.client.Raw.(*net.TCPConn); ok {
+		tcp.SetLinger(-1)
+	}
+	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
+		// Closing with input unread would send a reset too.
+		if half.CloseWrite() == nil {
+			_, _ = io.Copy(io.Discard, s.client.Raw)
+		}
+	}
+}
+
+// part sends the last replies. After an error that leaves the connection open in the client's eyes, it gives
+// the client time to read that error, which some drivers drop if they see the close along with it.
+func (s *session) part(linger bool) error {
+	s.client.Raw.SetDeadline(time.Now().Add(parting))
+	if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
+		return err
+	}
+	typ, _, err := s.in.Header()
+	s.client.Raw.SetDeadline(time.Now().Add(parting))
+	if err != nil || typ == wire.MsgTerminate {
+		return nil
+	}
+	e := wire.Fatalf("08003", "the session ended with its last error; this statement was not run")
+	_, err = s.client.Conn.Write(e.Append(nil))
+	return err
+}

@@ -1,0 +1,113 @@
+package session
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/wire"
+)
+
+// copyIn relays one COPY FROM STDIN. The server may send notices or an error at any time, and stops reading
+// if they are not read, so a second goroutine carries the data while this one goes on with the replies.
+func (s *session) copyIn(o *op) error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	l := s.link
+	p := &pump{in: s.in, conn: l.conn, rearm: s.disarm, flushes: o.typ == wire.MsgExecute}
+	done := make(chan error, 1)
+	s.grown = true
+	go func() {
+		err := p.run()
+		if err != nil {
+			l.conn.Close() // which rolls the COPY back, and ends the wait for replies
+		}
+		done <- err
+	}()
+
+	err := s.awaitCopyEnd()
+	if err != nil {
+		l.conn.Close()
+	}
+	p.stop.Store(true)
+	s.wake()
+	if pumpErr := <-done; pumpErr != nil {
+		l.broken = pumpErr
+		return s.readError(pumpErr)
+	}
+	return err
+}
+
+// awaitCopyEnd relays replies up to the one that ends the COPY, and leaves that unread.
+func (s *session) awaitCopyEnd() error {
+	for {
+		typ, _, err := s.link.conn.R.Header()
+		if err != nil {
+			return s.link.lose(err)
+		}
+		if typ == wire.MsgCommandComplete || typ == wire.MsgErrorResponse {
+			return nil
+		}
+		if err := s.receive(); err != nil {
+			return err
+		}
+		if err := s.flush(); err != nil {
+			return err
+		}
+	}
+}
+
+// pump carries COPY data from the client to the backend. While it runs it owns the client's reader.
+type pump struct {
+	in      *wire.Reader
+	conn    *backend.Conn
+	rearm   func() // clears the client's read deadline
+	flushes bool   // the COPY came by Execute, so its end is not sent unasked
+	stop    atomic.Bool
+}
+
+// run returns nil when the data has ended or the server wants no more.
+func (p *pump) run() error {
+	var send []byte
+	for {
+		if len(send) > 0 && (len(send) >= chunk || !p.in.Ready()) {
+			if p.conn.Write(send) != nil {
+				return nil // the reader of the backend will find out why
+			}
+			send = send[:0]
+		}
+		typ, body, err := p.in.Peek()
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			if p.rearm(); p.stop.Load() {
+				return nil
+			}
+			continue
+		case err != nil:
+			return err
+		case typ == wire.MsgCopyData:
+			send = wire.Append(send, typ, body)
+		case typ == wire.MsgSync || typ == wire.MsgFlush: // the server ignores these during a COPY
+		default:
+			p.finish(send, typ, body)
+			return nil
+		}
+		p.in.Discard(wire.HeaderLen + len(body))
+	}
+}
+
+// finish ends the data. A message that does not belong to the COPY is left for the session.
+func (p *pump) finish(send []byte, typ byte, body []byte) {
+	if typ == wire.MsgCopyDone || typ == wire.MsgCopyFail {
+		send = wire.Append(send, typ, body)
+		p.in.Discard(wire.HeaderLen + len(body))
+	} else {
+		send = wire.Append(send, wire.MsgCopyFail, []byte("unexpected message during COPY from stdin\x00"))
+	}
+	if p.flushes {
+		send = wire.AppendEmpty(send, wire.MsgFlush)
+	}
+	_ = p.conn.Write(send) // the reader of the backend will see any failure
+}

@@ -1,0 +1,73 @@
+package session
+
+import (
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/wire"
+)
+
+// Why a session ends. It may also end with a *wire.Error, which is sent to the client as FATAL.
+var (
+	errClientLeft  = errors.New("the client has left")
+	errReset       = errors.New("the stream to the client is broken")
+	errBackendLost = errors.New("the backend is lost") // link.broken has the cause
+	errTold        = errors.New("the client has been told of a lost backend")
+)
+
+// Where the server would raise the same error, these use its words.
+
+func errCancelled() *wire.Error {
+	return wire.Errorf("57014", "canceling statement due to user request")
+}
+
+func errTimedOut() *wire.Error {
+	return wire.Errorf("57014", "canceling statement due to statement timeout")
+}
+
+func errMalformed() *wire.Error { return wire.Errorf("08P01", "invalid message format") }
+
+func errShutdown() *wire.Error {
+	e := wire.Fatalf("57P01", "terminating connection due to administrator command")
+	e.Detail = "pgcarpool is shutting down. It has run nothing that it has not answered."
+	return e
+}
+
+// errResultChanged names the server's routine, because drivers go by that to prepare the statement again.
+func errResultChanged() *wire.Error {
+	msg, _ := (&pgproto3.ErrorResponse{
+		Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "0A000", Message: "cached plan must not change result type",
+		File: "plancache.c", Routine: "RevalidateCachedQuery",
+	}).Encode(nil)
+	return wire.DecodeError(msg[wire.HeaderLen:])
+}
+
+// errUncertain has a fixed text: some drivers resend a statement whose error mentions a network failure.
+func errUncertain() *wire.Error {
+	e := wire.Errorf("08007", "the outcome of the statement is unknown")
+	e.Detail = "The database did not confirm it. It may have been committed, and pgcarpool will not send it again."
+	return e
+}
+
+// asServerError returns err in a form fit for a client.
+func asServerError(err error) *wire.Error {
+	if e, ok := errors.AsType[*wire.Error](err); ok {
+		return e
+	}
+	return wire.Errorf("08006", "pgcarpool could not reach the database")
+}
+
+// isRefusal reports whether err is the answer of a living server.
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && !e.Fatal()
+}
+
+// withSeverity keeps a server's error whole if it already has the severity.
+func withSeverity(e *wire.Error, severity string) *wire.Error {
+	if e.Severity == severity {
+		return e
+	}
+	return e.WithSeverity(severity)
+}

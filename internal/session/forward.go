@@ -1,0 +1,278 @@
+package session
+
+import (
+	"bytes"
+
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// maxAhead bounds what is sent behind a message that the server has yet to answer. The server may stop
+// reading while it writes, so that much must fit in the sockets' buffers.
+const maxAhead = 32 << 10
+
+// pass takes the client's next message, which has arrived, towards a backend.
+func (s *session) pass() error {
+	typ, body, err := s.in.Next()
+	if err != nil {
+		return s.readError(err)
+	}
+	switch typ {
+	case wire.MsgTerminate:
+		return errClientLeft
+	case wire.MsgCopyData, wire.MsgCopyDone, wire.MsgCopyFail:
+		return nil // the rest of a COPY that has failed
+	case wire.MsgSync:
+		return s.forwardSync()
+	case wire.MsgFlush:
+		return s.forwardFlush()
+	case wire.MsgQuery, wire.MsgFunctionCall, wire.MsgParse, wire.MsgBind, wire.MsgDescribe, wire.MsgExecute, wire.MsgClose:
+		return s.forward(typ, body)
+	}
+	return wire.Fatalf("08P01", "invalid frontend message type %d", typ)
+}
+
+func (s *session) forward(typ byte, body []byte) error {
+	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
+	if s.skipping {
+		return nil
+	}
+	if s.link == nil {
+		if e := s.acquire(pool.Session); e != nil {
+			s.out = withSeverity(e, "ERROR").Append(s.out)
+			if simple {
+				return s.ready()
+			}
+			s.skipping = true
+			return s.flush()
+		}
+	} else if s.between() && !s.link.replay {
+		s.setRunning(s.link.conn)
+	}
+	s.setState(Active)
+	if len(s.link.send)+len(body) > maxAhead && s.link.awaitsRows() {
+		if err := s.catchUp(); err != nil || s.skipping {
+			return err
+		}
+	}
+
+	if simple {
+		return s.forwardSimple(typ, body)
+	}
+	s.open = true
+	switch typ {
+	case wire.MsgParse:
+		return s.forwardParse(body)
+	case wire.MsgBind:
+		return s.forwardBind(body)
+	case wire.MsgExecute:
+		return s.forwardExecute(body)
+	case wire.MsgDescribe:
+		return s.forwardDescribe(body)
+	}
+	s.forwardClose(body)
+	return nil
+}
+
+// awaitsRows reports whether the replies to the queued messages could be long.
+func (l *link) awaitsRows() bool {
+	const few = 16
+	for i := range l.ops {
+		if o := &l.ops[i]; i == few || !o.hidden && (o.typ == wire.MsgExecute || o.typ == wire.MsgDescribe) {
+			return !l.replay
+		}
+	}
+	return false
+}
+
+// catchUp has the server answer all that is queued, without ending the transaction.
+func (s *session) catchUp() error {
+	if len(s.link.ops) == 0 {
+		return nil
+	}
+	s.link.send = wire.AppendEmpty(s.link.send, wire.MsgFlush)
+	return s.exchange()
+}
+
+func (s *session) forwardSync() error {
+	l := s.link
+	if l == nil || s.between() && !l.replay {
+		return s.ready()
+	}
+	if l.replay && !s.skipping {
+		l.run(durableCommit)
+	}
+	s.open = false
+	l.sync(op{})
+	return s.conclude()
+}
+
+func (l *link) sync(o op) {
+	o.typ = wire.MsgSync
+	l.send = wire.AppendSync(l.send)
+	l.push(o)
+}
+
+func (s *session) forwardFlush() error {
+	l := s.link
+	switch {
+	case l == nil:
+	case s.tx == wire.TxIdle && s.open && !l.bound:
+		// Drivers prepare with Flush and may then idle. Nothing has run, so the backend need not wait for them.
+		l.sync(op{hidden: true})
+		if err := s.exchange(); err != nil {
+			return err
+		}
+		s.open, s.skipping = false, l.failed
+		if err := s.settle(); err != nil {
+			return err
+		}
+	default:
+		if err := s.catchUp(); err != nil {
+			return err
+		}
+	}
+	return s.flush()
+}
+
+// forwardSimple forwards a Query or a FunctionCall.
+func (s *session) forwardSimple(typ byte, body []byte) error {
+	l := s.link
+	o := op{typ: typ}
+	sql, malformed := wire.DecodeString(body)
+	if typ == wire.MsgQuery && malformed == nil {
+		if !s.offered || !s.between() { // otherwise queryAlone has done this
+			s.query.sql, s.query.classified = sql, false
+		}
+		o.stmt = &s.query
+		if runs, err := s.leadUpToQuery(); !runs || err != nil {
+			return err
+		}
+		s.statements.put(nil, nil)
+		l.send = wire.AppendQuery(l.send, s.rewrite(&s.query))
+	} else {
+		l.send = wire.Append(l.send, typ, body)
+	}
+	l.unnamed, l.bound = nil, true
+	l.push(o)
+	s.open = false
+	return s.conclude()
+}
+
+// leadUpToQuery does what must come before the current Query, and reports whether that may then run.
+func (s *session) leadUpToQuery() (runs bool, err error) {
+	l := s.link
+	s.admit(&s.query)
+	if len(s.query.summary.Commands) > 0 && s.hasVerb(&s.query, classify.Prepare) {
+		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
+	}
+	if n := len(l.ops); n == 0 || l.ops[n-1].typ == wire.MsgQuery {
+		return true, nil
+	}
+	if s.open { // the server skips the Query if the client's own messages fail
+		err := s.catchUp()
+		return !s.skipping, err
+	}
+	failedBefore := l.failed
+	l.failed = false
+	l.sync(op{hidden: true})
+	if err := s.exchange(); err != nil {
+		return false, err
+	}
+	if l.failed {
+		return false, s.conclude()
+	}
+	l.failed = failedBefore
+	return true, nil
+}
+
+func (s *session) hasVerb(st *statement, verbs ...classify.Verb) bool {
+	for i := range st.summary.Commands {
+		for _, verb := range verbs {
+			if st.summary.Commands[i].Verb == verb {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
+func (s *session) admit(st *statement) {
+	l, summary := s.link, s.summaryOf(st)
+	s.notePassed(st)
+	s.lendChannels(summary)
+	l.footprint.Add(&summary.Footprint)
+	l.resets = l.resets || summary.Effects.Has(classify.Resets)
+	l.commits = l.commits || s.hasVerb(st, classify.Commit)
+	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
+		if err := s.pin(); err != nil { // refuse now, while that loses nothing
+			l.fail(withSeverity(asServerError(err), "ERROR"))
+			return
+		}
+	}
+	s.lendStatements(summary)
+}
+
+func (s *session) forwardExecute(body []byte) error {
+	l := s.link
+	var execute wire.Execute
+	o := op{typ: wire.MsgExecute}
+	if execute.Decode(body) == nil {
+		if o.stmt = l.portal; len(execute.Portal) > 0 {
+			o.stmt = l.portals[classify.NameOf(execute.Portal)]
+		}
+	}
+	l.send = wire.Append(l.send, wire.MsgExecute, body)
+	l.push(o)
+	if o.stmt == nil {
+		return nil
+	}
+	l.commits = l.commits || s.hasVerb(o.stmt, classify.Commit)
+	// What follows a COPY is its data, and what follows the others must know which statements exist.
+	if s.hasVerb(o.stmt, classify.Copy) ||
+		s.hasVerb(o.stmt, classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll) && !s.nextIs(wire.MsgSync) {
+		return s.catchUp()
+	}
+	return nil
+}
+
+// nextIs reports whether the client's next message is known to be of the given type.
+func (s *session) nextIs(typ byte) bool {
+	rest := s.in.Buffered()
+	return len(rest) > 0 && rest[0] == typ
+}
+
+// conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
+func (s *session) conclude() error {
+	l := s.link
+	if err := s.exchange(); err != nil {
+		return err
+	}
+	if l.doubtful {
+		return l.lose(errUnreplicated)
+	}
+	if s.skipping && s.open {
+		return nil
+	}
+	l.commits = false
+	if l.resets && s.tx != wire.TxFailed {
+		if err := s.restoreStartup(); err != nil && s.tx == wire.TxFailed {
+			s.out = asServerError(err).Append(s.out)
+		}
+	}
+	l.resets = false
+
+	var err error
+	if s.tx == wire.TxIdle {
+		err = s.settle()
+	} else {
+		s.reportParams()
+	}
+	if err != nil { // the request's outcome is known, so it is delivered before the session ends
+		s.out = wire.AppendReadyForQuery(s.out, s.tx)
+		return err
+	}
+	return s.ready()
+}

@@ -1,0 +1,199 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+const (
+	setUpAttempts = 3               // backends tried, while nothing of the client's has been sent
+	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, or the rollback after a client has left
+)
+
+// acquire leases a backend that has the client's settings. An error is for the client, whose request has not run.
+func (s *session) acquire(class pool.Class) *wire.Error {
+	s.setState(Waiting)
+	ctx := s.waitContext()
+	if s.statementTimeout > 0 {
+		var stop context.CancelFunc
+		ctx, stop = context.WithTimeout(ctx, s.statementTimeout)
+		defer stop()
+	}
+	for attempt := 1; ; attempt++ {
+		if s.cancelled.Load() {
+			return errCancelled()
+		}
+		lease, err := s.m.pool.Acquire(ctx, class, s.client.Login, s.settings)
+		if err != nil {
+			return waitError(ctx, err)
+		}
+		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements)
+		if err = s.setUp(class); err == nil {
+			break
+		}
+		s.discard()
+		if isRefusal(err) || attempt == setUpAttempts {
+			return asServerError(err)
+		}
+	}
+	s.setRunning(s.link.conn)
+	return nil
+}
+
+func waitError(ctx context.Context, err error) *wire.Error {
+	switch {
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return errTimedOut()
+	case ctx.Err() != nil:
+		return errCancelled()
+	}
+	return asServerError(err)
+}
+
+// setUp prepares a newly leased backend. What may fail is done at once, since the client's statement must
+// not run with the wrong role or settings. What cannot fail is only queued, to travel with that statement.
+func (s *session) setUp(class pool.Class) error {
+	l := s.link
+	if version := s.catalog.Version(); version != l.catalog {
+		l.catalog, l.drawn = version, true
+	}
+	var queued string
+	if l.conn.Settings() != s.settings {
+		if l.conn.OnlyRenames(s.settings) {
+			queued = s.renaming()
+			l.conn.Adopt(s.settings)
+		} else if err := s.configure(); err != nil {
+			return err
+		}
+	}
+	if class == pool.Session {
+		s.m.metrics.leases.Inc()
+		if l.drawn {
+			queued, l.drawn = queued+discardSequences, false
+		}
+	}
+	if queued != "" {
+		l.send = wire.AppendQuery(l.send, queued)
+		l.push(op{typ: wire.MsgQuery, hidden: true})
+	}
+	return nil
+}
+
+func (s *session) configure() error {
+	ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
+	defer cancel()
+	return s.link.conn.Configure(ctx, s.settings)
+}
+
+// renaming returns the statement that sets application_name. The name is taken as the server reports it, which
+// is ASCII and so valid in every encoding.
+func (s *session) renaming() string {
+	if _, named := s.settings.Get(applicationName); !named {
+		return "RESET application_name;"
+	}
+	return "SET application_name = " + sqltext.QuoteLiteral(s.param(applicationName)) + ";"
+}
+
+// release returns a settled backend to the pool.
+func (s *session) release() {
+	if s.link.spoiled {
+		s.discard()
+		return
+	}
+	lease, l := s.detach()
+	l.unnamed = nil
+	if cap(l.send) > 2*chunk {
+		l.send = nil
+	}
+	lease.Release()
+}
+
+// discard closes the backend, if there is one.
+func (s *session) discard() {
+	if s.link == nil {
+		return
+	}
+	s.setRunning(nil)
+	lease, l := s.detach()
+	l.forgetAll() // or clients' statements would keep its buffers alive
+	lease.Discard()
+}
+
+func (s *session) detach() (*pool.Lease, *link) {
+	s.unpin()
+	lease, l := s.lease, s.link
+	s.lease, s.link = nil, nil
+	return lease, l
+}
+
+// abandon gives up the backend of a session that is ending. Many clients leave with a transaction open, so
+// the backend is kept if a rollback is all that it needs.
+func (s *session) abandon() {
+	l := s.link
+	if l == nil {
+		return
+	}
+	s.setRunning(nil)
+	if l.broken == nil && !s.pinned && !s.open && len(l.ops) == 0 && len(l.lent) == 0 && s.ctx.Err() == nil {
+		l.conn.SetDeadline(time.Now().Add(choreTimeout))
+		_, err := s.ask("ROLLBACK")
+		if err == nil {
+			err = s.resolve()
+		}
+		r := &l.reach
+		if err == nil && r.Effects&^(classify.Draws|classify.Notifies) == 0 && len(r.Settings)+len(r.Locals) == 0 {
+			l.conn.SetDeadline(time.Time{})
+			l.drawn = true
+			l.reset()
+			s.release()
+			return
+		}
+	}
+	s.discard()
+}
+
+// cancel stops the client's current request, wherever it is. It runs on the goroutine of a cancel request.
+func (s *session) cancel() {
+	s.cancelled.Store(true)
+	s.merger.Cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopWait != nil {
+		s.stopWait()
+	}
+	if s.running != nil {
+		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
+		defer stop()
+		if err := s.running.Cancel(ctx); err != nil {
+			s.cancelLost = true
+		}
+	}
+}
+
+// setRunning says where a cancel goes. It waits for one that is on its way, so that none can reach the
+// backend's next user: the server has sent its signal by the time it hangs up on the request.
+func (s *session) setRunning(conn *backend.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = conn
+	if s.cancelLost {
+		s.link.spoiled, s.cancelLost = true, false
+	}
+}
+
+// waitContext returns a context that a cancel ends. It is made anew only after one has.
+func (s *session) waitContext() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waitCtx == nil || s.waitCtx.Err() != nil {
+		s.waitCtx, s.stopWait = context.WithCancel(s.ctx)
+	}
+	return s.waitCtx
+}

@@ -1,0 +1,223 @@
+package session
+
+import (
+	"crypto/sha256"
+	"strconv"
+	"sync/atomic"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/reach"
+	"pgcarpool/internal/wire"
+)
+
+// link is the sessions' side of one backend. It belongs to whichever session has the lease, and its buffers
+// are therefore as many as the backends, not as the clients.
+type link struct {
+	conn *backend.Conn
+
+	// The statements prepared on the backend.
+	cache    map[cacheKey]*prepared
+	capacity int
+	clock    uint64      // counts uses, and numbers names
+	retired  []*prepared // still to be closed
+	unnamed  *statement  // what the unnamed statement is, if that is known
+
+	drawn   bool   // the backend may remember the values of sequences
+	catalog string // the version of the catalog by which that was judged
+
+	// The messages under way.
+	send     []byte
+	ops      []op
+	head     int      // ops[head] is the next to be answered
+	names    []byte   // backs the ops' names
+	reported []string // parameters of which the server has sent a new value
+	answer   answer   // to the session's own query
+	broken   error    // why the backend is lost
+	spoiled  bool     // it works, but must not serve another lease
+
+	transaction
+}
+
+// transaction is what the client's statements have done since the session last settled.
+type transaction struct {
+	footprint classify.Footprint
+	reach     reach.Reach
+
+	portal  *statement                   // of the unnamed portal
+	portals map[classify.Name]*statement // named portals whose statements are followed
+	lent    []classify.Name              // the client's own statement names that may exist on the backend
+	channel channelChanges
+
+	bound     bool // a portal has been made or a Query run
+	failed    bool // a statement has failed
+	ended     bool // a transaction has ended, and the lease went on
+	commits   bool // a statement in flight may commit
+	resets    bool // a statement in flight may reset settings
+	justReset bool // the last statement reset them all
+	replay    bool // this is a replay; its replies are held back until its outcome is certain
+	simple    bool // and the client sent it as a simple Query
+	doubtful  bool // its commit gave a warning
+}
+
+func (t *transaction) reset() {
+	t.footprint.Reset()
+	*t = transaction{footprint: t.footprint, reach: t.reach}
+}
+
+// prepared is a statement on a backend.
+type prepared struct {
+	name     []byte
+	key      cacheKey
+	lastUsed uint64
+	link     atomic.Pointer[backend.Conn] // nil once retired. Statements that were here read it without the lease
+}
+
+type cacheKey struct {
+	digest  digest
+	parsing uint64
+}
+
+// namePrefix starts the name of every statement that the proxy prepares for its clients.
+const namePrefix = "pgcarpool_"
+
+func linkOf(conn *backend.Conn, capacity int) *link {
+	l, ok := conn.Local.(*link)
+	if !ok {
+		l = &link{conn: conn, cache: map[cacheKey]*prepared{}, capacity: capacity}
+		conn.Local = l
+	}
+	return l
+}
+
+// newPrepared names a statement that is about to be parsed. Names are never used twice, so that a Parse or a
+// Close that the server skips cannot leave one with the wrong text.
+func (l *link) newPrepared() *prepared {
+	l.clock++
+	p := &prepared{name: strconv.AppendUint([]byte(namePrefix), l.clock, 10), lastUsed: l.clock}
+	p.link.Store(l.conn)
+	return p
+}
+
+// has reports whether p, which may be nil or from elsewhere, is on this backend, and counts that as a use.
+func (l *link) has(p *prepared) bool {
+	if p == nil || p.link.Load() != l.conn {
+		return false
+	}
+	l.clock++
+	p.lastUsed = l.clock
+	return true
+}
+
+// store shares p with later leases, in place of its predecessor or else of the least recently used.
+func (l *link) store(key cacheKey, p *prepared) {
+	victim := l.cache[key]
+	if victim == nil && len(l.cache) >= l.capacity {
+		for _, other := range l.cache {
+			if victim == nil || other.lastUsed < victim.lastUsed {
+				victim = other
+			}
+		}
+	}
+	if victim != nil {
+		l.retire(victim)
+	}
+	p.key, l.cache[key] = key, p
+}
+
+// forget drops a statement that the backend does not have.
+func (l *link) forget(p *prepared) {
+	p.link.Store(nil)
+	if l.cache[p.key] == p {
+		delete(l.cache, p.key)
+	}
+}
+
+func (l *link) retire(p *prepared) {
+	l.forget(p)
+	l.retired = append(l.retired, p)
+}
+
+func (l *link) forgetAll() {
+	for _, p := range l.cache {
+		l.forget(p)
+	}
+}
+
+// closeRetired rides on a Parse, which is the only thing that adds statements.
+func (l *link) closeRetired() {
+	for _, p := range l.retired {
+		l.send = wire.AppendClose(l.send, wire.KindStatement, p.name)
+		l.push(op{typ: wire.MsgClose, hidden: true, prepared: p})
+	}
+	l.retired = l.retired[:0]
+}
+
+// parse prepares text under a new name.
+func (l *link) parse(sql []byte, params []uint32, o op) *prepared {
+	l.closeRetired()
+	o.typ, o.prepared = wire.MsgParse, l.newPrepared()
+	l.send = wire.AppendParse(l.send, o.prepared.name, sql, params)
+	l.push(o)
+	return o.prepared
+}
+
+// run executes a statement of the proxy's own in the unnamed portal, and hides all but its failure.
+func (l *link) run(sql string) { l.execute(sql, op{hidden: true}) }
+
+func (l *link) execute(sql string, o op) {
+	sum := sha256.Sum256([]byte(sql))
+	key := cacheKey{digest: digest(sum[:len(digest{})])}
+	p := l.cache[key]
+	if !l.has(p) {
+		p = l.parse([]byte(sql), nil, o)
+		l.store(key, p)
+	}
+	l.send = (&wire.Bind{Statement: p.name}).Append(l.send)
+	o.typ = wire.MsgBind
+	l.push(o)
+	l.send = wire.AppendExecute(l.send, "", 0)
+	o.typ = wire.MsgExecute
+	l.push(o)
+}
+
+// fail makes the server fail at this point of the pipeline, and the client see e as the reason.
+func (l *link) fail(e *wire.Error) {
+	l.send = wire.AppendDescribe(l.send, wire.KindStatement, absentName)
+	l.push(op{typ: wire.MsgDescribe, hidden: true, reason: e})
+}
+
+// absentName is a statement that no backend has.
+const absentName = namePrefix + "0"
+
+// op is a message that the server has yet to answer.
+type op struct {
+	typ    byte
+	hidden bool // the proxy's own: the client sees none of its replies, except an error
+	asked  bool // nor that, which goes to link.answer with any rows
+	learns bool // a Describe that fills in its statement's description
+
+	stmt     *statement
+	prepared *prepared
+	name     []byte      // the client's name for stmt, if this op changes what that stands for or may show it
+	alias    []byte      // the backend's name for it
+	replaced *statement  // what the client's name stood for before
+	reason   *wire.Error // replaces the server's error
+	done     int         // statements of a Query that have completed
+}
+
+func (l *link) push(o op) { l.ops = append(l.ops, o) }
+
+// keep copies a name out of the client's buffer, for as long as the ops live.
+func (l *link) keep(name []byte) []byte {
+	l.names = append(l.names, name...)
+	return l.names[len(l.names)-len(name):]
+}
+
+// answer gathers the replies to an op that is asked or learns.
+type answer struct {
+	rows   [][]string
+	params []uint32
+	fields []wire.Field
+	err    *wire.Error
+}

@@ -1,0 +1,31 @@
+package session
+
+import (
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/wire"
+)
+
+// login sends all that follows AuthenticationOk.
+func (s *session) login(key cancel.Key) (err error) {
+	if s.startup, err = backend.StartupSettings(s.client.Startup); err != nil {
+		return err
+	}
+	if s.profile, err = s.m.pool.Profile(s.ctx, s.client.Login, s.startup); err != nil {
+		return asServerError(err)
+	}
+	s.catalog = s.m.catalog(s.client.Login.Database)
+	s.params, s.pristine = s.profile.Params, s.startup
+	s.statementTimeout, s.lockTimeout = s.profile.StatementTimeout, s.profile.LockTimeout
+	s.setSettings(s.startup)
+
+	for _, p := range s.params {
+		s.out = wire.AppendParameterStatus(s.out, p.Name, p.Value)
+	}
+	if s.out, err = (&pgproto3.BackendKeyData{ProcessID: key.PID, SecretKey: key.Secret}).Encode(s.out); err != nil {
+		return err
+	}
+	return s.ready()
+}

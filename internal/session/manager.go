@@ -1,0 +1,156 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/notify"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/session/reach"
+)
+
+// Config bounds what one client may cost.
+type Config struct {
+	MaxMessageMB       int           `name:"max-message-mb" default:"64" help:"The largest message that a client may send, in MiB. Results of any size are streamed."`
+	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text may add up to max-message-mb."`
+	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many of the clients' prepared statements stay prepared on each backend."`
+	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"30s" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
+}
+
+// Validate names the first setting that is out of range.
+func (c Config) Validate() error {
+	switch {
+	case c.MaxMessageMB < 1 || c.MaxMessageMB > 1024:
+		return errors.New("max-message-mb: must be from 1 to 1024")
+	case c.MaxStatements < 1:
+		return errors.New("max-client-statements: must be at least 1")
+	case c.BackendStatements < 8:
+		return errors.New("max-backend-statements: must be at least 8")
+	case c.ClientStallTimeout <= 0:
+		return errors.New("client-stall-timeout: must be positive")
+	}
+	return nil
+}
+
+func (c Config) maxMessage() int { return c.MaxMessageMB << 20 }
+
+// Manager runs a node's sessions.
+type Manager struct {
+	cfg      Config
+	pool     *pool.Pool
+	engine   *merge.Engine
+	hub      *notify.Hub
+	keys     *cancel.Registry
+	log      *slog.Logger
+	metrics  metrics
+	scratch  sync.Pool // of *scratch
+	draining atomic.Bool
+
+	mu       sync.Mutex
+	sessions map[*session]struct{}
+	catalogs map[string]*reach.Catalog // by database
+	drained  chan struct{}             // closed when no session is left after Drain
+}
+
+// New returns a Manager with no sessions.
+func New(cfg Config, p *pool.Pool, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry,
+	reg prometheus.Registerer, log *slog.Logger,
+) *Manager {
+	return &Manager{
+		cfg: cfg, pool: p, engine: engine, hub: hub, keys: keys, log: log,
+		metrics:  newMetrics(reg),
+		scratch:  sync.Pool{New: func() any { return new(scratch) }},
+		sessions: map[*session]struct{}{},
+		catalogs: map[string]*reach.Catalog{},
+		drained:  make(chan struct{}),
+	}
+}
+
+// Serve finishes the client's login, serves it until either side ends the session, and closes the
+// connection. When ctx ends, the connection is reset.
+func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
+	s := newSession(ctx, m, client)
+	defer s.client.Raw.Close()
+	defer context.AfterFunc(ctx, s.abort)()
+	defer func() {
+		// A crash would leave every batch in flight uncertain, so a bug costs only its own session.
+		if cause := recover(); cause != nil {
+			m.log.Error("session failed", "panic", cause, "stack", string(debug.Stack()))
+			s.discard()
+		}
+	}()
+
+	key, releaseKey := m.keys.Register(client.Minor, s.cancel)
+	defer releaseKey()
+	s.pid = key.PID
+	m.add(s)
+	defer m.remove(s)
+
+	err := s.login(key)
+	if err == nil {
+		err = s.run()
+	}
+	s.end(err)
+}
+
+func (m *Manager) add(s *session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.sessions[s] = struct{}{}
+}
+
+func (m *Manager) remove(s *session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.sessions, s)
+	m.noteDrained()
+}
+
+// noteDrained needs m.mu.
+func (m *Manager) noteDrained() {
+	select {
+	case <-m.drained:
+	default:
+		if m.draining.Load() && len(m.sessions) == 0 {
+			close(m.drained)
+		}
+	}
+}
+
+func (m *Manager) catalog(database string) *reach.Catalog {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.catalogs[database] == nil {
+		m.catalogs[database] = new(reach.Catalog)
+	}
+	return m.catalogs[database]
+}
+
+// Drain ends each session as soon as it is outside a transaction and has answered all that it has begun.
+// It returns when none is left, or with ctx's error.
+func (m *Manager) Drain(ctx context.Context) error {
+	m.mu.Lock()
+	m.draining.Store(true)
+	for s := range m.sessions {
+		s.wake()
+	}
+	m.noteDrained()
+	m.mu.Unlock()
+
+	select {
+	case <-m.drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

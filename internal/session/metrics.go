@@ -1,0 +1,47 @@
+package session
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	leases  prometheus.Counter
+	builtin prometheus.Counter
+	replays prometheus.Observer
+	probes  struct{ catalog, sequences, settings, channels, holds prometheus.Counter }
+	ended   struct{ uncertain, backendLost, stalled, stateLost prometheus.Counter }
+}
+
+func newMetrics(reg prometheus.Registerer) metrics {
+	f := promauto.With(reg)
+	m := metrics{
+		leases: f.NewCounter(prometheus.CounterOpts{
+			Name: "pgcarpool_session_leases_total",
+			Help: "Backends taken to pass a statement or transaction through.",
+		}),
+		builtin: f.NewCounter(prometheus.CounterOpts{
+			Name: "pgcarpool_session_local_replies_total",
+			Help: "Pings, resets and other requests answered without a backend.",
+		}),
+		replays: f.NewHistogram(prometheus.HistogramOpts{
+			Name:    "pgcarpool_replay_seconds",
+			Help:    "Time to run a row alone, with the wait for a backend.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}),
+	}
+	probes := f.NewCounterVec(prometheus.CounterOpts{
+		Name: "pgcarpool_session_probes_total",
+		Help: "Queries that read what a client's statements left on a backend.",
+	}, []string{"kind"}).WithLabelValues
+	m.probes.catalog, m.probes.sequences, m.probes.settings = probes("catalog"), probes("sequences"), probes("settings")
+	m.probes.channels, m.probes.holds = probes("channels"), probes("holds")
+
+	ended := f.NewCounterVec(prometheus.CounterOpts{
+		Name: "pgcarpool_sessions_broken_total",
+		Help: "Sessions that the proxy ended because of a fault.",
+	}, []string{"reason"}).WithLabelValues
+	m.ended.uncertain, m.ended.backendLost = ended("uncertain"), ended("backend_lost")
+	m.ended.stalled, m.ended.stateLost = ended("stalled"), ended("state_lost")
+	return m
+}

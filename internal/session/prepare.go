@@ -1,0 +1,258 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// A client's statements live on backends under the proxy's names, where clients that prepared the same thing
+// share them. The session's table changes as each message is forwarded, so that later messages of a pipeline
+// see the change, and undo takes it back if the server fails or skips the message.
+
+func (s *session) forwardParse(body []byte) error {
+	l, p := s.link, &s.parse
+	if p.Decode(body) != nil {
+		l.fail(errMalformed())
+		return nil
+	}
+	if len(p.Name) > 0 {
+		if existing := s.statements.get(p.Name); existing != nil { // let the server say so
+			s.lendName(classify.NameOf(p.Name), existing, false)
+			l.send = wire.Append(l.send, wire.MsgParse, body)
+			l.push(op{typ: wire.MsgParse})
+			return nil
+		}
+		if e := s.roomFor(len(p.SQL)); e != nil {
+			l.fail(e)
+			return nil
+		}
+	}
+	st := s.statements.create(p)
+	o := op{typ: wire.MsgParse, stmt: st, name: bytes.Clone(p.Name), replaced: s.statements.put(p.Name, st)}
+	if len(p.Name) == 0 && s.nextIs(wire.MsgBind) { // mostly used once, so not worth a name
+		l.send = wire.Append(l.send, wire.MsgParse, body)
+		l.push(o)
+		l.unnamed = st
+		return nil
+	}
+	s.prepareAfresh(st, o)
+	return nil
+}
+
+// prepareAfresh parses a statement even if the backend has its like, since only a new Parse tells what the
+// text means now.
+func (s *session) prepareAfresh(st *statement, o op) {
+	l := s.link
+	st.prepared = l.parse(st.sql, st.declared, o)
+	if !s.summaryOf(st).Plannable {
+		l.store(cacheKey{st.identity(), s.parsing}, st.prepared)
+		return
+	}
+	l.send = wire.AppendDescribe(l.send, wire.KindStatement, st.prepared.name)
+	l.push(op{typ: wire.MsgDescribe, hidden: true, learns: true, stmt: st, prepared: st.prepared})
+}
+
+// learned completes prepareAfresh.
+func (s *session) learned(o *op) {
+	l, st := s.link, o.stmt
+	st.desc, st.digest = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}, digest{}
+	if l.has(o.prepared) {
+		l.store(cacheKey{st.identity(), s.parsing}, o.prepared)
+	}
+}
+
+// locate returns the backend's name for a client's statement, after preparing it there if need be. The
+// caller must check s.skipping.
+func (s *session) locate(name []byte, st *statement) ([]byte, error) {
+	l := s.link
+	switch {
+	case st == nil:
+		return s.missing(name), nil
+	case st.native:
+		return name, nil
+	case l.unnamed == st:
+		return nil, nil
+	case l.has(st.prepared):
+		return st.prepared.name, nil
+	case st.desc == nil && s.summaryOf(st).Plannable:
+		s.prepareAfresh(st, op{hidden: true})
+		return st.prepared.name, nil
+	}
+	s.summaryOf(st)
+	key := cacheKey{st.identity(), s.parsing}
+	if p := l.cache[key]; l.has(p) {
+		st.prepared = p
+		return p.name, nil
+	}
+	p := l.parse(st.sql, st.params(), op{hidden: true})
+	l.store(key, p)
+	st.prepared = p
+	return p.name, s.checkResult(st, p)
+}
+
+// checkResult fails as the server would if DDL has changed the result of a statement just prepared again.
+// That must be known before the statement runs, so it costs a round trip.
+func (s *session) checkResult(st *statement, p *prepared) error {
+	l := s.link
+	if st.desc == nil || len(st.desc.Fields) == 0 || !st.summary.Plannable {
+		return nil
+	}
+	l.send = wire.AppendDescribe(l.send, wire.KindStatement, p.name)
+	l.push(op{typ: wire.MsgDescribe, hidden: true, learns: true, prepared: p})
+	if err := s.catchUp(); err != nil || s.skipping || sameResult(st.desc.Fields, l.answer.fields) {
+		return err
+	}
+	l.retire(p)
+	l.fail(errResultChanged())
+	return s.catchUp()
+}
+
+// missing returns a name for which the server will say that the client has no such statement.
+func (s *session) missing(name []byte) []byte {
+	l := s.link
+	if bytes.HasPrefix(name, []byte(namePrefix)) {
+		return []byte(absentName)
+	}
+	if len(name) == 0 || slices.Contains(l.lent, classify.NameOf(name)) {
+		l.closeName(name)
+	}
+	return name
+}
+
+func (l *link) closeName(name []byte) {
+	if len(name) == 0 {
+		l.unnamed = nil
+	}
+	l.send = wire.AppendClose(l.send, wire.KindStatement, name)
+	l.push(op{typ: wire.MsgClose, hidden: true})
+}
+
+func (s *session) forwardBind(body []byte) error {
+	l, b := s.link, &s.bind
+	if b.Decode(body) != nil {
+		l.fail(errMalformed())
+		return nil
+	}
+	name, st := b.Statement, s.statements.get(b.Statement)
+	if st != nil {
+		s.admit(st)
+		s.noteSettingParams(st.summary, b)
+	}
+	l.bound = true
+	var err error
+	if st != nil && len(st.summary.SequenceCalls) > 0 && s.sequences.any() {
+		p := l.parse(s.rewrite(st), st.params(), op{hidden: true})
+		b.Statement = p.name
+		err = s.checkResult(st, p)
+		l.retire(p)
+	} else {
+		b.Statement, err = s.locate(name, st)
+	}
+	if err != nil || s.skipping {
+		return err
+	}
+	l.send = b.Append(l.send)
+	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: b.Statement})
+	l.notePortal(b.Portal, st)
+	return nil
+}
+
+func (s *session) noteSettingParams(summary *classify.Summary, b *wire.Bind) {
+	for _, p := range summary.SettingParams {
+		if p.Index < len(b.Params) {
+			s.link.footprint.AddSetting(classify.FoldSetting(b.Params[p.Index]), p.Local)
+		}
+	}
+}
+
+// notePortal remembers the statement of a portal if its completion must be followed.
+func (l *link) notePortal(portal []byte, st *statement) {
+	if st != nil && (len(st.summary.Commands) == 0 || st.summary.Only() == classify.Insert) {
+		st = nil
+	}
+	switch {
+	case len(portal) == 0:
+		l.portal = st
+	case st == nil:
+		delete(l.portals, classify.NameOf(portal))
+	default:
+		if l.portals == nil {
+			l.portals = map[classify.Name]*statement{}
+		}
+		l.portals[classify.NameOf(portal)] = st
+	}
+}
+
+func (s *session) forwardDescribe(body []byte) error {
+	l := s.link
+	var target wire.Target
+	if target.Decode(body) != nil || target.Kind != wire.KindStatement {
+		l.send = wire.Append(l.send, wire.MsgDescribe, body)
+		l.push(op{typ: wire.MsgDescribe})
+		return nil
+	}
+	st := s.statements.get(target.Name)
+	if st != nil {
+		s.lendStatements(s.summaryOf(st)) // an EXECUTE has the result of the statement that it names
+	}
+	name, err := s.locate(target.Name, st)
+	if err != nil || s.skipping {
+		return err
+	}
+	l.send = wire.AppendDescribe(l.send, wire.KindStatement, name)
+	l.push(op{typ: wire.MsgDescribe, name: l.keep(target.Name), alias: name})
+	return nil
+}
+
+func (s *session) forwardClose(body []byte) {
+	l := s.link
+	var target wire.Target
+	o := op{typ: wire.MsgClose}
+	if target.Decode(body) != nil || target.Kind != wire.KindStatement {
+		l.send = wire.Append(l.send, wire.MsgClose, body)
+	} else {
+		o.name, o.replaced = l.keep(target.Name), s.statements.put(target.Name, nil)
+		if len(target.Name) == 0 {
+			l.unnamed = nil
+		} else if bytes.HasPrefix(target.Name, []byte(namePrefix)) {
+			target.Name = []byte(absentName)
+		}
+		l.send = wire.AppendClose(l.send, wire.KindStatement, target.Name)
+	}
+	if s.pinned {
+		l.footprint.Effects |= classify.Releases
+	}
+	l.push(o)
+}
+
+// undo takes back what forwarding an op has changed. The op failed, or else was skipped.
+func (s *session) undo(o *op, failed bool) {
+	l := s.link
+	switch o.typ {
+	case wire.MsgParse:
+		l.unnamed = nil
+		if o.prepared != nil {
+			l.forget(o.prepared)
+		}
+		if failed { // the server drops the old unnamed statement first
+			o.replaced = nil
+		}
+		if o.stmt != nil {
+			s.statements.put(o.name, o.replaced)
+		}
+	case wire.MsgDescribe:
+		if o.prepared != nil {
+			l.retire(o.prepared)
+		}
+	case wire.MsgClose:
+		if o.prepared != nil {
+			l.retired = append(l.retired, o.prepared)
+		} else if o.replaced != nil {
+			s.statements.put(o.name, o.replaced)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package reach widens a statement's footprint by what the database runs on its behalf: the bodies of
+// functions, triggers, defaults, views and policies.
+//
+// Without it the proxy would have to pin every client that calls a function, because a custom setting
+// made inside one cannot be listed afterwards, and probe after every write, in case a sequence was drawn.
+// With it, a statement that reaches nothing stateful costs a few map look-ups.
+package reach
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/session/classify"
+)
+
+// Reach is all that some statements may leave in a server session. Its Refs are unused.
+type Reach struct {
+	classify.Footprint
+	Sequences []uint32 // those it may draw from, unless it has the Draws effect
+}
+
+// maxSequences is how many sequences a Reach names before it has the Draws effect instead.
+const maxSequences = 16
+
+// Reset empties r and keeps its memory.
+func (r *Reach) Reset() {
+	r.Footprint.Reset()
+	r.Sequences = r.Sequences[:0]
+}
+
+// MayDraw reports whether a sequence may have been drawn.
+func (r *Reach) MayDraw() bool { return len(r.Sequences) > 0 || r.Effects.Has(classify.Draws) }
+
+// add widens r and reports whether it changed.
+func (r *Reach) add(other *Reach) bool {
+	effects, size := r.Effects, r.size()
+	r.Add(&other.Footprint)
+	for _, oid := range other.Sequences {
+		switch {
+		case slices.Contains(r.Sequences, oid):
+		case len(r.Sequences) == maxSequences:
+			r.Effects |= classify.Draws
+		default:
+			r.Sequences = append(r.Sequences, oid)
+		}
+	}
+	return r.Effects != effects || r.size() != size
+}
+
+func (r *Reach) size() int { return len(r.Settings) + len(r.Locals) + len(r.Sequences) }
+
+// How long a check of the catalog stays good. DDL that does not pass through this node goes unseen for that long.
+const (
+	lifetime     = time.Second
+	callLifetime = 10 * time.Millisecond // for a statement that calls a user's function
+
+	// largeCatalog is the number of rows past which a check costs milliseconds, and so is made less often.
+	largeCatalog  = 5000
+	largeLifetime = 10 * time.Second
+)
+
+// Catalog is what is known of one database. The zero value knows nothing yet. It is safe for concurrent use.
+type Catalog struct {
+	current atomic.Pointer[state]
+	changed atomic.Pointer[time.Time]
+	claimed atomic.Int64 // when someone last took on the routine check, in Unix nanoseconds
+
+	// vetted holds the functions and written tables that have been met before the last check. A name that is
+	// not here may be newer than the check. Colliding names take turns, which costs only extra checks.
+	vetted [1 << 13]atomic.Uint64
+}
+
+// state is the outcome of one check.
+type state struct {
+	graph   *graph // nil if the catalog could not be read
+	checked time.Time
+}
+
+// Ask runs a simple query that ends its own transaction, and returns the rows of all its statements.
+type Ask func(sql string) ([][]string, error)
+
+// Changed notes that DDL may have committed.
+func (c *Catalog) Changed() {
+	now := time.Now()
+	c.changed.Store(&now)
+}
+
+// Version identifies the catalog's present content. It is empty while that is unknown.
+func (c *Catalog) Version() string {
+	if st := c.current.Load(); st != nil && st.graph != nil {
+		return st.graph.fingerprint
+	}
+	return ""
+}
+
+// Resolve sets out to what f reaches, as far as is known.
+func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
+	out.Reset()
+	out.add(&Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}})
+	st := c.current.Load()
+	if st == nil || st.graph == nil {
+		if slices.ContainsFunc(f.Refs, func(r classify.Ref) bool { return r.Kind() != classify.Use }) {
+			out.Effects |= classify.Unknown
+		}
+		return
+	}
+	if len(st.graph.reaches) == 0 {
+		return
+	}
+	for _, ref := range f.Refs {
+		if r := st.graph.reaches[ref]; r != nil {
+			out.add(r)
+		}
+	}
+	if r := st.graph.reaches[eventTriggers()]; r != nil && f.Effects.Has(classify.ChangesSchema) {
+		out.add(r)
+	}
+}
+
+// Has reports whether f is known to reach any of the effects.
+func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
+	if f.Effects.Has(effects) {
+		return true
+	}
+	st := c.current.Load()
+	if st == nil || st.graph == nil || !st.graph.effects.Has(effects) {
+		return false
+	}
+	return slices.ContainsFunc(f.Refs, func(ref classify.Ref) bool {
+		r := st.graph.reaches[ref]
+		return r != nil && r.Effects.Has(effects)
+	})
+}
+
+// Stale reports whether the caller should Refresh before it trusts Resolve for these refs. A client that
+// connected at the given time must see all DDL from before then.
+func (c *Catalog) Stale(refs []classify.Ref, connected time.Time) bool {
+	st := c.current.Load()
+	if changed := c.changed.Load(); st == nil || changed != nil && st.checked.Before(*changed) {
+		return true
+	}
+	callsUser := false
+	for _, ref := range refs {
+		if ref.Kind() != classify.Use && c.slot(ref).Load() != uint64(ref) {
+			return true
+		}
+		callsUser = callsUser || ref.Kind() == classify.Call && st.graph != nil && st.graph.written[ref]
+	}
+	age := time.Since(st.checked)
+	if st.graph != nil && st.graph.size > largeCatalog {
+		return age > largeLifetime && c.claim(largeLifetime)
+	}
+	return st.checked.Before(connected) || callsUser && age > callLifetime || age > lifetime && c.claim(lifetime)
+}
+
+// claim lets one caller in each period make the routine check.
+func (c *Catalog) claim(period time.Duration) bool {
+	last, now := c.claimed.Load(), time.Now().UnixNano()
+	return time.Duration(now-last).Abs() > period && c.claimed.CompareAndSwap(last, now)
+}
+
+func (c *Catalog) slot(ref classify.Ref) *atomic.Uint64 {
+	return &c.vetted[uint64(ref^ref>>32)%uint64(len(c.vetted))]
+}
+
+// Refresh checks the catalog's fingerprint, and reads the catalog again if that has changed. After an
+// error nothing is known, so that Resolve takes the broad view.
+func (c *Catalog) Refresh(ask Ask, refs []classify.Ref) error {
+	next := &state{checked: time.Now()}
+	var err error
+	next.graph, err = c.read(ask)
+	for {
+		last := c.current.Load()
+		if last != nil && last.checked.After(next.checked) || c.current.CompareAndSwap(last, next) {
+			break
+		}
+	}
+	for _, ref := range refs {
+		if ref.Kind() != classify.Use {
+			c.slot(ref).Store(uint64(ref))
+		}
+	}
+	return err
+}
+
+func (c *Catalog) read(ask Ask) (*graph, error) {
+	rows, err := ask(preamble + fingerprintSQL)
+	if err != nil {
+		return nil, fmt.Errorf("check the catalog: %w", err)
+	}
+	if len(rows) != 1 || len(rows[0]) != 2 {
+		return nil, errors.New("check the catalog: no fingerprint")
+	}
+	size, fingerprint := rows[0][0], rows[0][0]+"/"+rows[0][1]
+	if st := c.current.Load(); st != nil && st.graph != nil && st.graph.fingerprint == fingerprint {
+		return st.graph, nil
+	}
+	if rows, err = ask(preamble + graphSQL); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	return newGraph(fingerprint, size, rows)
+}

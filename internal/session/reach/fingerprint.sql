@@ -1,0 +1,10 @@
+-- Changes whenever graph.sql could give another answer. OIDs from 16384 up are those of users' objects.
+SELECT count(*), coalesce(sum(hashint8(version::text::int8)), 0) FROM (
+  SELECT xmin FROM pg_proc WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind NOT IN ('i', 't')
+  UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_trigger
+  UNION ALL SELECT xmin FROM pg_attrdef
+  UNION ALL SELECT xmin FROM pg_policy
+  UNION ALL SELECT xmin FROM pg_event_trigger
+) objects (version)

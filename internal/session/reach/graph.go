@@ -1,0 +1,134 @@
+package reach
+
+import (
+	_ "embed"
+	"fmt"
+	"strconv"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/sqltext"
+)
+
+// preamble shields a query, for its own transaction, from the settings of the client whose backend it borrows.
+const preamble = `SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = '1s'; SET LOCAL jit = off;
+SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL transaction_deferrable = off;`
+
+var (
+	//go:embed fingerprint.sql
+	fingerprintSQL string
+	//go:embed graph.sql
+	graphSQL string
+)
+
+// graph is an immutable reading of the catalog.
+type graph struct {
+	fingerprint string
+	size        int
+	effects     classify.Effects        // of all reaches together
+	reaches     map[classify.Ref]*Reach // only those that are not empty
+	written     map[classify.Ref]bool   // functions that belong to no extension
+}
+
+// eventTriggers is the Ref that all DDL reaches. No real name is empty.
+func eventTriggers() classify.Ref { return classify.NewRef(classify.Call, "") }
+
+// builder gathers what each object does itself, and which objects lead to it.
+type builder struct {
+	graph
+	callers map[classify.Ref][]classify.Ref
+}
+
+// newGraph builds a graph from the rows of graph.sql.
+func newGraph(fingerprint, size string, rows [][]string) (*graph, error) {
+	b := builder{
+		graph:   graph{fingerprint: fingerprint, reaches: map[classify.Ref]*Reach{}, written: map[classify.Ref]bool{}},
+		callers: map[classify.Ref][]classify.Ref{},
+	}
+	var err error
+	if b.size, err = strconv.Atoi(size); err != nil {
+		return nil, fmt.Errorf("read the catalog's size: %w", err)
+	}
+	for _, row := range rows {
+		if err := b.addRow(row); err != nil {
+			return nil, fmt.Errorf("read the catalog: %w", err)
+		}
+	}
+	b.spread()
+	return &b.graph, nil
+}
+
+func refKind(word string) (classify.RefKind, bool) {
+	switch word {
+	case "use":
+		return classify.Use, true
+	case "call":
+		return classify.Call, true
+	case "write":
+		return classify.Write, true
+	}
+	return classify.Fill, word == "fill"
+}
+
+func (b *builder) addRow(row []string) error {
+	if len(row) != 4 {
+		return fmt.Errorf("a row has %d columns", len(row))
+	}
+	kind, _ := refKind(row[0])
+	from, what, value := classify.NewRef(kind, row[1]), row[2], row[3]
+	if kind, ok := refKind(what); ok {
+		b.link(from, classify.NewRef(kind, value))
+		return nil
+	}
+	switch what {
+	case "sequence":
+		oid, err := strconv.ParseUint(value, 10, 32)
+		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
+		return err
+	case "source", "extension source":
+		b.written[from] = b.written[from] || what == "source"
+		body := classify.Body([]byte(value), sqltext.Dialect{StandardStrings: true})
+		for _, ref := range body.Refs {
+			b.link(from, ref)
+		}
+		body.Refs = nil
+		b.widen(from, &Reach{Footprint: body})
+	default: // a language that we cannot read, and whose interpreter keeps state of its own
+		b.widen(from, &Reach{Footprint: classify.Footprint{Effects: classify.Opaque | classify.Unknown}})
+	}
+	return nil
+}
+
+func (b *builder) link(from, to classify.Ref) {
+	if callers := b.callers[to]; len(callers) == 0 || callers[len(callers)-1] != from {
+		b.callers[to] = append(callers, from)
+	}
+}
+
+// widen adds to what ref reaches, and reports whether that changed.
+func (b *builder) widen(ref classify.Ref, more *Reach) bool {
+	r := b.reaches[ref]
+	if r == nil {
+		r = &Reach{}
+	}
+	if !r.add(more) {
+		return false
+	}
+	b.reaches[ref] = r
+	b.effects |= r.Effects
+	return true
+}
+
+// spread passes what each object does on to all that lead to it.
+func (b *builder) spread() {
+	var work []classify.Ref
+	for ref := range b.reaches {
+		work = append(work, ref)
+	}
+	for ; len(work) > 0; work = work[1:] {
+		for _, caller := range b.callers[work[0]] {
+			if b.widen(caller, b.reaches[work[0]]) {
+				work = append(work, caller)
+			}
+		}
+	}
+}

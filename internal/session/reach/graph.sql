@@ -1,0 +1,64 @@
+-- Each row says: doing <kind> to <name> leads to <what> <value>. The last two are another kind and name,
+-- a sequence's OID, source text, or a language that cannot be read.
+
+SELECT 'call', p.proname::text,
+  CASE WHEN l.lanname NOT IN ('sql', 'plpgsql') THEN 'language'
+       WHEN EXISTS (SELECT FROM pg_depend d WHERE (d.classid, d.objid, d.deptype) = (p.tableoid, p.oid, 'e'))
+         THEN 'extension source'
+       ELSE 'source' END,
+  coalesce(nullif(p.prosrc, ''), pg_get_function_sqlbody(p.oid))
+FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
+WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal');
+
+-- Built-in functions leave no dependencies, so views that call the stateful ones are read as text.
+SELECT 'use', c.relname::text, 'source', pg_get_viewdef(c.oid)
+FROM pg_rewrite r JOIN pg_class c ON c.oid = r.ev_class
+WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
+  SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM pg_proc
+  WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
+                    'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'));
+
+SELECT 'fill', relname::text, 'sequence', oid::text FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't';
+
+-- Aggregates and event triggers.
+SELECT 'call', a.proname::text, 'call', p.proname::text
+FROM pg_aggregate g JOIN pg_proc a ON a.oid = g.aggfnoid JOIN pg_proc p ON p.oid IN (g.aggtransfn, g.aggfinalfn)
+WHERE a.oid >= 16384 AND p.oid >= 16384;
+
+SELECT 'call', '', 'call', p.proname::text FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid;
+
+-- Functions that hang on a relation.
+SELECT o.kind, c.relname::text, 'call', p.proname::text
+FROM (
+  SELECT tableoid, oid, 'write', tgrelid FROM pg_trigger WHERE NOT tgisinternal
+  UNION ALL SELECT tableoid, oid, 'write', conrelid FROM pg_constraint WHERE contype = 'c'
+  UNION ALL SELECT tableoid, oid, 'fill', adrelid FROM pg_attrdef
+  UNION ALL SELECT tableoid, oid, 'use', polrelid FROM pg_policy
+  UNION ALL SELECT tableoid, oid, 'use', ev_class FROM pg_rewrite WHERE oid >= 16384
+) o (classid, objid, kind, relid)
+JOIN pg_depend d USING (classid, objid)
+JOIN pg_proc p ON (p.tableoid, p.oid) = (d.refclassid, d.refobjid)
+JOIN pg_class c ON c.oid = o.relid;
+
+-- Relations that lead to others.
+SELECT DISTINCT e.kind, a.relname::text, CASE b.relkind WHEN 'S' THEN 'fill' ELSE e.next END, b.relname::text
+FROM (
+  SELECT 'fill', f.adrelid, 'fill', d.refobjid
+  FROM pg_attrdef f JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (f.tableoid, f.oid, 'pg_class'::regclass)
+  UNION ALL
+  SELECT 'fill', d.refobjid, 'fill', d.objid
+  FROM pg_sequence s JOIN pg_depend d ON (d.classid, d.objid, d.deptype) = ('pg_class'::regclass, s.seqrelid, 'i')
+  UNION ALL SELECT 'fill', inhrelid, 'fill', inhparent FROM pg_inherits
+  UNION ALL SELECT 'write', inhparent, 'write', inhrelid FROM pg_inherits
+  UNION ALL
+  SELECT 'write', confrelid, 'write', conrelid FROM pg_constraint
+  WHERE contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
+  UNION ALL
+  SELECT CASE r.ev_type WHEN '1' THEN k.kind ELSE 'write' END, r.ev_class, k.kind, d.refobjid
+  FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass),
+    (VALUES ('use'), ('write'), ('fill')) k (kind)
+  WHERE r.oid >= 16384
+) e (kind, source, next, target)
+JOIN pg_class a ON a.oid = e.source
+JOIN pg_class b ON b.oid = e.target
+WHERE a.oid <> b.oid

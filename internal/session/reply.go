@@ -1,0 +1,294 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// exchange sends the queued messages and relays replies until all are answered.
+func (s *session) exchange() error {
+	l := s.link
+	if l.broken != nil {
+		return errBackendLost
+	}
+	if len(l.send) > 0 {
+		err := l.conn.Write(l.send)
+		if l.send = l.send[:0]; err != nil {
+			return l.lose(err)
+		}
+	}
+	for l.head < len(l.ops) {
+		// What the server has sent so far goes on to the client before we wait for more.
+		if waits := len(l.conn.R.Buffered()) == 0; !l.replay && !l.ops[l.head].hidden && (waits || len(s.out) >= chunk) {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+		if err := s.receive(); err != nil {
+			return err
+		}
+	}
+	clear(l.ops)
+	l.ops, l.head, l.names = l.ops[:0], 0, l.names[:0]
+	return nil
+}
+
+// ask runs a query of the session's own. Any INFO message counts as a row of one column.
+func (s *session) ask(sql string) ([][]string, error) {
+	l := s.link
+	l.answer, l.unnamed = answer{}, nil
+	l.send = wire.AppendQuery(l.send, sql)
+	l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
+	if err := s.exchange(); err != nil {
+		return nil, err
+	}
+	return l.takeAnswer()
+}
+
+func (l *link) takeAnswer() ([][]string, error) {
+	a := l.answer
+	if l.answer = (answer{}); a.err != nil {
+		return nil, a.err
+	}
+	return a.rows, nil
+}
+
+func (l *link) lose(cause error) error {
+	if l.broken == nil {
+		l.broken = cause
+	}
+	return errBackendLost
+}
+
+// receive handles one message from the backend.
+func (s *session) receive() error {
+	l := s.link
+	typ, length, err := l.conn.R.Header()
+	if err != nil {
+		return l.lose(err)
+	}
+	var o *op
+	if l.head < len(l.ops) {
+		o = &l.ops[l.head]
+	}
+	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden && !l.replay {
+		return s.stream()
+	}
+	typ, body, err := l.conn.Next()
+	if err != nil {
+		return l.lose(err)
+	}
+
+	switch {
+	case typ == wire.MsgParameterStatus:
+		if name, _, _ := wire.DecodeParameterStatus(body); !slices.Contains(l.reported, string(name)) {
+			l.reported = append(l.reported, string(name))
+		}
+	case typ == wire.MsgNotificationResponse:
+		l.channel.received = wire.Append(l.channel.received, typ, body)
+	case typ == wire.MsgNoticeResponse:
+		s.notice(o, body)
+	case typ == wire.MsgErrorResponse:
+		return s.failure(o, body)
+	case o == nil:
+		return l.lose(fmt.Errorf("unexpected message %q", typ))
+	default:
+		return s.reply(o, typ, body)
+	}
+	return nil
+}
+
+// stream relays a large message without holding it.
+func (s *session) stream() error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	if err := s.link.conn.R.Stream(s); err != nil {
+		s.link.broken = err
+		return errReset // the client has part of a message, so it can be told nothing more
+	}
+	return nil
+}
+
+func (s *session) reply(o *op, typ byte, body []byte) error {
+	l := s.link
+	switch {
+	case typ == wire.MsgReadyForQuery:
+		if len(body) != 1 || !o.endsInReady() {
+			return l.lose(errors.New("unexpected ReadyForQuery"))
+		}
+		s.tx = body[0]
+		l.head++
+		return nil
+	case o.hidden:
+		if err := l.answer.add(o, typ, body); err != nil {
+			return l.lose(err)
+		}
+	case typ != wire.MsgNoData || !l.simple:
+		s.out = wire.Append(s.out, typ, body)
+	}
+
+	switch typ {
+	case wire.MsgCopyInResponse:
+		return s.copyIn(o)
+	case wire.MsgCommandComplete:
+		s.completed(o, body)
+	}
+	if o.endsWith(typ) {
+		if o.learns && o.stmt != nil {
+			s.learned(o)
+		}
+		l.head++
+	}
+	return nil
+}
+
+func (o *op) endsInReady() bool {
+	return o.typ == wire.MsgSync || o.typ == wire.MsgQuery || o.typ == wire.MsgFunctionCall
+}
+
+// endsWith reports whether a reply of this type is the last to an op of the extended protocol.
+func (o *op) endsWith(typ byte) bool {
+	switch o.typ {
+	case wire.MsgParse, wire.MsgBind, wire.MsgClose:
+		return true
+	case wire.MsgDescribe:
+		return typ != wire.MsgParameterDescription
+	case wire.MsgExecute:
+		return typ == wire.MsgCommandComplete || typ == wire.MsgEmptyQueryResponse || typ == wire.MsgPortalSuspended
+	}
+	return false
+}
+
+func (a *answer) add(o *op, typ byte, body []byte) (err error) {
+	switch {
+	case o.learns && typ == wire.MsgParameterDescription:
+		a.fields = nil
+		a.params, err = wire.DecodeParameterDescription(body)
+	case o.learns && typ == wire.MsgRowDescription:
+		a.fields, err = wire.DecodeRowDescription(body)
+	case o.asked && typ == wire.MsgDataRow:
+		var buf [4][]byte
+		values, err := wire.DecodeDataRow(buf[:0], body)
+		row := make([]string, len(values))
+		for i, v := range values {
+			row[i] = string(v)
+		}
+		a.rows = append(a.rows, row)
+		return err
+	}
+	return err
+}
+
+// completed follows the commands of a statement that has succeeded.
+func (s *session) completed(o *op, tag []byte) {
+	l, index := s.link, o.done
+	l.justReset = l.justReset && o.hidden
+	if o.done++; o.stmt == nil {
+		return
+	}
+	commands := o.stmt.summary.Commands
+	i, _ := slices.BinarySearchFunc(commands, index, func(c classify.Command, index int) int { return c.Index - index })
+	for ; i < len(commands) && commands[i].Index == index; i++ {
+		c := &commands[i]
+		switch c.Verb {
+		case classify.Prepare, classify.Deallocate, classify.DeallocateAll:
+			s.followStatements(c, o.stmt.sql)
+		case classify.ResetAll:
+			l.justReset = true
+		case classify.DiscardAll:
+			s.followStatements(c, nil)
+			s.sequences, l.justReset = sequences{}, true
+		case classify.DiscardSequences:
+			s.sequences = sequences{}
+		case classify.Commit, classify.Rollback:
+			l.ended = true
+		}
+		l.channel.follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
+	}
+}
+
+func (s *session) notice(o *op, body []byte) {
+	l := s.link
+	switch {
+	case o != nil && o.asked:
+		if e := wire.DecodeError(body); e.Severity == "INFO" {
+			l.answer.rows = append(l.answer.rows, []string{e.Message})
+		}
+	case o != nil && o.hidden:
+	case o != nil && o.typ == wire.MsgSync && l.replay && !l.failed && isCommitWarning(wire.DecodeError(body)):
+		l.doubtful = true
+	default:
+		s.out = wire.Append(s.out, wire.MsgNoticeResponse, body)
+	}
+}
+
+// isCommitWarning tells the server's own warnings from those of a deferred trigger, which have a context.
+func isCommitWarning(e *wire.Error) bool { return e.Severity == "WARNING" && e.Where == "" }
+
+// failure handles an ErrorResponse.
+func (s *session) failure(o *op, body []byte) error {
+	l := s.link
+	e := wire.DecodeError(body)
+	switch {
+	case o == nil || e.Fatal():
+		return l.lose(e)
+	case o.asked:
+		l.answer.err = e
+	case o.hidden && o.typ == wire.MsgQuery: // the set-up, which a cancel can hit
+		l.spoiled = true
+	default:
+		l.failed = true
+		l.channel.failed = true
+		s.relayError(o, e, body)
+	}
+	if o.endsInReady() {
+		return nil
+	}
+
+	// The server skips all up to the next Sync.
+	end := l.head + 1
+	for end < len(l.ops) && l.ops[end].typ != wire.MsgSync {
+		end++
+	}
+	for i := end - 1; i >= l.head; i-- {
+		s.undo(&l.ops[i], i == l.head)
+	}
+	l.head = end
+	s.skipping = s.skipping || end == len(l.ops)
+	return nil
+}
+
+func (s *session) relayError(o *op, e *wire.Error, body []byte) {
+	l := s.link
+	if l.simple { // a simple Query is not complete before its commit, and describes no rows if it has none
+		s.out = trimReplies(trimReplies(s.out, wire.MsgCommandComplete), wire.MsgRowDescription)
+	}
+	if o.reason != nil && e.Code == "26000" {
+		s.out = o.reason.Append(s.out)
+		return
+	}
+	if bytes.HasPrefix(o.alias, []byte(namePrefix)) {
+		// A function has deallocated our statements.
+		l.spoiled = l.spoiled || e.Code == "26000" && string(o.alias) != absentName
+		body = bytes.ReplaceAll(body, o.alias, o.name)
+	}
+	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
+}
+
+// trimReplies cuts the messages of the given types off the end of out.
+func trimReplies(out []byte, types ...byte) []byte {
+	keep := 0
+	for rest := out; len(rest) > 0; {
+		var typ byte
+		if typ, _, rest, _ = wire.Cut(rest); !slices.Contains(types, typ) {
+			keep = len(out) - len(rest)
+		}
+	}
+	return out[:keep]
+}

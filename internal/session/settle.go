@@ -1,0 +1,143 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"pgcarpool/internal/session/classify"
+)
+
+// settle runs when the backend has no transaction open. It moves what the client's statements have left
+// into the session, then releases the backend, or pins it if something cannot move. It returns an error only
+// if state is lost, and the session must end.
+func (s *session) settle() error {
+	l := s.link
+	s.setRunning(nil)
+	var err error
+	if l.replay && l.failed {
+		l.drawn = true
+	} else {
+		err = s.collect()
+	}
+	s.reportParams()
+
+	switch {
+	case l.broken != nil && !s.pinned && !l.leftState():
+		s.sequences = sequences{} // better no value than an old one
+		s.discard()
+		return nil
+	case l.broken != nil:
+		return s.loseState(l.broken)
+	case isRefusal(err): // a probe failed; the next settling tries again
+		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
+		s.holds |= holdsUnread
+		l.replay, l.simple, l.bound, l.failed = false, false, false, false
+	case err != nil:
+		return s.loseState(err)
+	default:
+		s.holds &^= holdsUnread
+		l.reset()
+	}
+	return s.keepOrRelease()
+}
+
+// leftState reports whether the statements may have left something that the session cannot go on without.
+func (l *link) leftState() bool {
+	const lasting = ^(classify.Draws | classify.Notifies | classify.ChangesSchema | classify.ReadsSequences)
+	return l.reach.Effects.Has(lasting) || len(l.reach.Settings) > 0 || len(l.lent) > 0
+}
+
+func (s *session) loseState(cause error) error {
+	s.m.metrics.ended.stateLost.Inc()
+	s.m.log.Warn("ending a session whose state cannot be kept", "client", s.client.Raw.RemoteAddr(), "cause", cause)
+	s.discard()
+	e := asServerError(cause).WithSeverity("FATAL")
+	e.Detail = "The last statement has completed, but the session's state could not be kept."
+	return e
+}
+
+// collect probes for each kind of state that the statements could have left.
+func (s *session) collect() error {
+	l := s.link
+	if err := s.resolve(); err != nil {
+		return err
+	}
+	r := &l.reach
+	if r.Effects.Has(classify.Opaque) {
+		s.holds |= holdsOpaque
+	}
+	if len(l.lent) > 0 {
+		if err := s.reclaimStatements(); err != nil {
+			return err
+		}
+	}
+	if r.MayDraw() || s.holds&holdsTemporary != 0 && l.fills() {
+		if err := s.probeSequences(); err != nil {
+			return err
+		}
+	}
+	if r.Effects.Has(classify.Resets) && !l.footprint.Effects.Has(classify.Resets) { // by a function
+		if err := s.restoreStartup(); err != nil {
+			return err
+		}
+	}
+	if err := s.probeSettings(&r.Footprint); err != nil {
+		return err
+	}
+	if err := s.settleChannels(r.Effects); err != nil {
+		return err
+	}
+	if r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases) {
+		return s.probeHolds()
+	}
+	return nil
+}
+
+// resolve works out all that the statements reached, by a catalog that is fresh enough.
+func (s *session) resolve() error {
+	l := s.link
+	ownDDL := l.footprint.Effects.Has(classify.ChangesSchema)
+	if ownDDL {
+		s.schemaChanged()
+	}
+	connected := s.connected
+	if l.replay {
+		connected = time.Time{} // the merge engine has just vetted the table
+	}
+	var err error
+	if l.bound && s.catalog.Stale(l.footprint.Refs, connected) {
+		s.m.metrics.probes.catalog.Inc()
+		if err = s.catalog.Refresh(s.ask, l.footprint.Refs); isRefusal(err) {
+			s.m.log.Warn("could not read the catalog; probing after every call and write", "database", s.client.Login.Database, "error", err)
+		}
+	}
+	s.catalog.Resolve(&l.footprint, &l.reach)
+	if !ownDDL && l.reach.Effects.Has(classify.ChangesSchema) {
+		s.schemaChanged()
+	}
+	if errors.Is(err, errBackendLost) {
+		l.reach.Reset()
+		l.reach.Add(&l.footprint)
+		return err
+	}
+	return nil
+}
+
+func (s *session) schemaChanged() {
+	s.m.engine.SchemaChanged()
+	s.catalog.Changed()
+}
+
+func (s *session) keepOrRelease() error {
+	if s.holds == 0 {
+		s.release()
+		return nil
+	}
+	if err := s.pin(); err != nil {
+		return s.loseState(err)
+	}
+	if old := s.published.pin.Load(); old.reason != s.holds.String() {
+		s.published.pin.Store(&pinInfo{reason: s.holds.String(), since: old.since})
+	}
+	return nil
+}
