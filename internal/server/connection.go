@@ -31,7 +31,7 @@ func (s *Server) open(ctx context.Context, raw *net.TCPConn) {
 		return
 	}
 	c := &connection{Server: s, raw: raw}
-	c.unwatch = context.AfterFunc(s.uncut, func() { raw.Close() })
+	c.unwatch = context.AfterFunc(ctx, func() { raw.Close() })
 	s.running.Go(func() {
 		var client *auth.Client
 		c.guard(func() { client = c.admit(ctx) })

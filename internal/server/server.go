@@ -1,8 +1,8 @@
 // Package server accepts connections and hands each to whatever serves it: a
 // session, the console, or the registry of cancel keys.
 //
-// To stop a Server, call Drain and then Close, or Close alone to cut every
-// connection.
+// Call New, then Start. To stop, call Drain and then Close, or Close alone to
+// cut every connection.
 package server
 
 import (
@@ -54,15 +54,13 @@ type Server struct {
 	draining atomic.Bool
 	closed   atomic.Bool // no new session may start
 
-	stop    context.CancelFunc // ends the handlers' context
-	uncut   context.Context    // when it ends, every socket is closed
-	cut     context.CancelFunc
+	cut     context.CancelFunc // ends the handlers' context, and closes every socket
 	running sync.WaitGroup
 }
 
-// Start binds the address and accepts connections until Drain or Close. The
-// limit on open files must leave room for the given number of backends.
-func Start(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *slog.Logger) (*Server, error) {
+// New binds the address. The limit on open files must leave room for the given
+// number of backends.
+func New(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *slog.Logger) (*Server, error) {
 	fit, err := ClientsThatFit(backends)
 	if err != nil {
 		return nil, err
@@ -74,14 +72,16 @@ func Start(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log 
 		return nil, err
 	}
 	s := &Server{listener: listener, handlers: h, fit: fit, log: log}
-	s.uncut, s.cut = context.WithCancel(context.Background())
 	s.metrics = newMetrics(reg, s)
 	s.Reload(cfg)
-
-	var ctx context.Context
-	ctx, s.stop = context.WithCancel(context.Background())
-	s.running.Go(func() { s.accept(ctx) })
 	return s, nil
+}
+
+// Start accepts connections in the background, until Drain or Close.
+func (s *Server) Start() {
+	var ctx context.Context
+	ctx, s.cut = context.WithCancel(context.Background())
+	s.running.Go(func() { s.accept(ctx) })
 }
 
 // Reload applies new limits. Clients beyond a lowered limit stay connected.
@@ -141,11 +141,14 @@ func (s *Server) Drain(ctx context.Context) error {
 	return nil
 }
 
-// Close ends the handlers' context, leaves them a moment to tell their clients,
-// cuts the remaining connections and waits for the handlers.
+// Close leaves sessions a moment to send their last replies, cuts the remaining
+// connections, and waits for their handlers.
 func (s *Server) Close() {
+	s.closed.Store(true)
 	s.listener.Close()
-	s.stop()
-	defer time.AfterFunc(hangUpTimeout, s.cut).Stop()
+	grace, stop := context.WithTimeout(context.Background(), hangUpTimeout)
+	defer stop()
+	_ = s.handlers.Drain(grace) // whoever is left is cut off
+	s.cut()
 	s.running.Wait()
 }

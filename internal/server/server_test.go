@@ -36,7 +36,7 @@ func start(t *testing.T, cfg Config) *fakeNode {
 	n := new(fakeNode)
 	cfg.Listen = "127.0.0.1:0"
 	var err error
-	n.Server, err = Start(cfg, 8, Handlers{
+	n.Server, err = New(cfg, 8, Handlers{
 		Admit:   admit,
 		Cancel:  func(context.Context, cancel.Key) {},
 		Console: func(_ context.Context, c *auth.Client) { echo(c.Conn) },
@@ -46,6 +46,7 @@ func start(t *testing.T, cfg Config) *fakeNode {
 	if err != nil {
 		t.Fatal(err)
 	}
+	n.Start()
 	t.Cleanup(n.Close)
 	return n
 }

@@ -1,0 +1,65 @@
+// Command pgcarpool is a PostgreSQL proxy in which single-row inserts from many
+// clients share one statement and one commit.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+
+	"pgcarpool/internal/config"
+)
+
+// version is set by the Makefile.
+var version string
+
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
+	Serve   serveCommand   `cmd:"" help:"Run a node."`
+	Check   checkCommand   `cmd:"" help:"Test the settings against the database."`
+	Explain explainCommand `cmd:"" help:"Say whether an INSERT would be merged, and if not, why. Writes nothing."`
+}
+
+// arguments are the process's. A reload parses them again.
+type arguments []string
+
+func main() {
+	switch err := run(os.Args[1:]); {
+	case errors.Is(err, errNotMerged):
+		os.Exit(2)
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "pgcarpool:", err)
+		os.Exit(1)
+	}
+}
+
+func run(args arguments) error {
+	if len(args) == 0 {
+		args = arguments{"--help"}
+	}
+	ctx, err := newParser(new(commandLine)).Parse(args)
+	if err != nil {
+		return err
+	}
+	return ctx.Run(args)
+}
+
+func newParser(cli *commandLine) *kong.Kong {
+	return kong.Must(cli,
+		kong.Name("pgcarpool"),
+		kong.Description("A PostgreSQL proxy that merges many clients' single-row inserts."),
+		kong.Vars{"version": "pgcarpool " + release()},
+		config.Environment())
+}
+
+// release falls back on what a plain "go build" records.
+func release() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"pgcarpool/internal/config"
+)
+
+type serveCommand struct {
+	config.Config
+}
+
+func (cmd *serveCommand) Run(args arguments) error {
+	// Signals that come during the start wait here.
+	stops, reloads := make(chan os.Signal, 2), make(chan os.Signal, 1)
+	signal.Notify(stops, syscall.SIGTERM, syscall.SIGINT)
+	signal.Notify(reloads, syscall.SIGHUP)
+	// A closed log pipe must not kill a node that has batches in flight.
+	signal.Ignore(syscall.SIGPIPE)
+
+	n, err := startNode(&cmd.Config, func() (*config.Config, error) {
+		var cli commandLine
+		_, err := newParser(&cli).Parse(args)
+		return &cli.Serve.Config, err
+	})
+	if err != nil {
+		return err
+	}
+	defer n.close()
+
+	for {
+		select {
+		case <-reloads:
+			_, _ = n.reload() // it logs its outcome
+		case <-stops:
+			return drain(n, stops)
+		}
+	}
+}
+
+// drain lets the node's clients finish, unless a second signal comes first.
+func drain(n *node, stops <-chan os.Signal) error {
+	n.log.Info("draining; a second signal cuts this short")
+	ctx, cut := context.WithCancelCause(context.Background())
+	defer cut(nil)
+	go func() {
+		select {
+		case <-stops:
+			cut(errors.New("a second signal came"))
+		case <-ctx.Done():
+		}
+	}()
+	if err := n.server.Drain(ctx); err != nil {
+		return err
+	}
+	n.log.Info("drained")
+	return nil
+}

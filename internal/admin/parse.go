@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"strings"
+
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// invocation is a command as a client gave it.
+type invocation struct {
+	*command
+	table string // name or schema.name, folded and unquoted; "" if none was given
+}
+
+// parse reads a query's commands. As in SQL, one syntax error stops them all.
+func parse(query []byte) ([]invocation, error) {
+	p := parser{Lexer: sqltext.NewLexer(query, sqltext.Dialect{StandardStrings: true, UTF8: true})}
+	var parsed []invocation
+	for p.advance(); p.token.Kind != sqltext.EOF; {
+		if p.accept(";") {
+			continue
+		}
+		cmd, ok := p.invocation()
+		if !ok || !p.atEnd() {
+			err := wire.Errorf("42601", "not a command of the pgcarpool console")
+			err.Hint = "SHOW HELP lists the commands."
+			return nil, err
+		}
+		parsed = append(parsed, cmd)
+	}
+	return parsed, nil
+}
+
+type parser struct {
+	sqltext.Lexer
+	token sqltext.Token
+}
+
+func (p *parser) advance() { p.token = p.Next() }
+
+func (p *parser) atEnd() bool { return p.token.Kind == sqltext.EOF || p.Is(p.token, ";") }
+
+// accept consumes the words if all of them come next.
+func (p *parser) accept(words string) bool {
+	ahead := *p
+	for word := range strings.FieldsSeq(strings.ToLower(words)) {
+		if !ahead.Is(ahead.token, word) {
+			return false
+		}
+		ahead.advance()
+	}
+	*p = ahead
+	return true
+}
+
+func (p *parser) invocation() (invocation, bool) {
+	for _, cmd := range commands() {
+		if !p.accept(cmd.name) {
+			continue
+		}
+		if !cmd.takesTable || p.atEnd() {
+			return invocation{command: &cmd}, true
+		}
+		table, ok := p.name()
+		return invocation{&cmd, table}, ok
+	}
+	return invocation{}, false
+}
+
+func (p *parser) name() (string, bool) {
+	name, ok := p.ident()
+	if ok && p.accept(".") {
+		table, ok := p.ident()
+		return name + "." + table, ok
+	}
+	return name, ok
+}
+
+func (p *parser) ident() (string, bool) {
+	defer p.advance()
+	return p.Ident(p.token)
+}

@@ -1,0 +1,110 @@
+// Package check tests a node's settings against its machine and its database,
+// before the node takes clients. It writes nothing.
+package check
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/config"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/server"
+)
+
+// Verdict grades a finding.
+type Verdict string
+
+// After a warning the node works, with the stated cost. After a failure it does
+// not work, or cannot keep its promises.
+const (
+	OK      Verdict = "ok"
+	Warning Verdict = "warning"
+	Failed  Verdict = "FAILED"
+)
+
+// Finding is the result of one test.
+type Finding struct {
+	Verdict Verdict
+	Subject string
+	Text    string
+}
+
+// subject makes findings about one thing.
+type subject string
+
+func (s subject) is(verdict Verdict, format string, args ...any) Finding {
+	return Finding{verdict, string(s), fmt.Sprintf(format, args...)}
+}
+
+// Run tests cfg as one of the given number of like nodes.
+func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) []Finding {
+	findings := []Finding{openFiles(cfg), listeners(cfg)}
+	upstream, err := backend.NewUpstream(cfg.Backend, log)
+	if err != nil {
+		return append(findings, subject("settings").is(Failed, "%v", err))
+	}
+	db, err := inspect(ctx, upstream)
+	if err != nil {
+		return append(findings, subject("login").is(Failed, "%v", err))
+	}
+	return append(findings, db.login(), passwords(ctx, cfg, upstream, log),
+		db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
+}
+
+func openFiles(cfg *config.Config) Finding {
+	const s subject = "open files"
+	fit, err := server.ClientsThatFit(cfg.Pool.MaxBackends)
+	switch {
+	case err != nil:
+		return s.is(Failed, "%v", err)
+	case fit < cfg.Server.MaxClients:
+		return s.is(Warning, "the limit allows %d clients, not max-clients (%d); raise it with ulimit -n or LimitNOFILE", fit, cfg.Server.MaxClients)
+	}
+	return s.is(OK, "the limit allows max-clients (%d)", cfg.Server.MaxClients)
+}
+
+func listeners(cfg *config.Config) Finding {
+	const s subject = "listeners"
+	clients, err := net.ResolveTCPAddr("tcp", cfg.Server.Listen)
+	if err != nil {
+		return s.is(Failed, "listen: %v", err)
+	}
+	web, err := net.ResolveTCPAddr("tcp", cfg.Admin.HTTP)
+	switch {
+	case err != nil:
+		return s.is(Failed, "http: %v", err)
+	case !clients.IP.IsLoopback() && cfg.Auth.TLSCert == "":
+		return s.is(Warning, "clients reach %s without encryption; set tls-cert and tls-key", cfg.Server.Listen)
+	case !web.IP.IsLoopback() && cfg.Admin.Pprof:
+		return s.is(Warning, "anyone who reaches %s can take profiles; turn pprof off", cfg.Admin.HTTP)
+	}
+	return s.is(OK, "clients on %s, HTTP on %s", cfg.Server.Listen, cfg.Admin.HTTP)
+}
+
+// passwords also has the certificate and the host rules read.
+func passwords(ctx context.Context, cfg *config.Config, upstream *backend.Upstream, log *slog.Logger) Finding {
+	const s subject = "clients' logins"
+	metrics := prometheus.NewRegistry()
+	backends, err := pool.New(cfg.Pool, upstream, metrics, log)
+	if err != nil {
+		return s.is(Failed, "%v", err)
+	}
+	defer backends.Close()
+	gate, err := auth.NewGate(cfg.Auth, backends, metrics, log)
+	if err != nil {
+		return s.is(Failed, "%v", err)
+	}
+	switch available, err := gate.CanLookUp(ctx); {
+	case err != nil:
+		return s.is(Failed, "auth-query: %v", err)
+	case !available:
+		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set auth-query to allow SCRAM", upstream.Own().User)
+	}
+	return s.is(OK, "stored passwords can be looked up, so clients can use SCRAM")
+}

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"pgcarpool/internal/backend"
+)
+
+// oldestTested is the server_version_num of the oldest PostgreSQL that the tests run on.
+const oldestTested = 150000
+
+// Other roles' rows in pg_stat_activity show little, but always the database.
+const factsSQL = `
+SELECT pg_catalog.json_build_object(
+	'Release', pg_catalog.current_setting('server_version'),
+	'Fsync', pg_catalog.current_setting('fsync')::bool,
+	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
+	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
+	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
+	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_replication),
+	'MaxConnections', pg_catalog.current_setting('max_connections')::int,
+	'Reserved', pg_catalog.current_setting('superuser_reserved_connections')::int
+		+ COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
+	'InUse', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_activity
+		WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND pid <> pg_catalog.pg_backend_pid()))`
+
+// database is what the checks need to know of the primary.
+type database struct {
+	own     backend.Login
+	address string
+	version int
+
+	Release             string
+	Fsync               bool
+	FullPageWrites      bool
+	SynchronousCommit   string
+	SynchronousStandbys string
+	Replicas            int
+	MaxConnections      int
+	Reserved            int
+	InUse               int
+}
+
+func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) {
+	conn, err := upstream.Dial(ctx, upstream.Own(), backend.Internal)
+	if err != nil {
+		return database{}, err
+	}
+	defer conn.Quit()
+	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version}
+	if err := upstream.Check(ctx, conn); err != nil {
+		return db, err
+	}
+	rows, err := conn.Query(ctx, factsSQL)
+	if err != nil {
+		return db, fmt.Errorf("read the server's settings: %w", err)
+	}
+	err = json.Unmarshal([]byte(rows[0][0]), &db)
+	return db, err
+}
+
+func (db database) login() Finding {
+	const s subject = "login"
+	if db.version < oldestTested {
+		return s.is(Warning, "%s runs PostgreSQL %s, and pgcarpool is tested on 15 and later", db.address, db.Release)
+	}
+	return s.is(OK, "role %q reaches database %q on the primary %s, PostgreSQL %s", db.own.User, db.own.Database, db.address, db.Release)
+}
+
+func (db database) durability() Finding {
+	const s subject = "durability"
+	switch {
+	case !db.Fsync:
+		return s.is(Failed, "fsync is off, so a power loss can take acknowledged rows")
+	case !db.FullPageWrites:
+		return s.is(Warning, "full_page_writes is off, which is safe only on storage that never tears a page")
+	case db.SynchronousCommit == "off":
+		return s.is(Warning, "synchronous_commit is off: inserts that can merge still wait for the disk, but statements that pass through do not")
+	}
+	return s.is(OK, "fsync is on, and synchronous_commit is %s", db.SynchronousCommit)
+}
+
+func (db database) failover() Finding {
+	const s subject = "failover"
+	synchronous := db.SynchronousStandbys != ""
+	switch {
+	case synchronous && db.SynchronousCommit == "local":
+		return s.is(Warning, "synchronous_commit is local, so a promoted standby may lack acknowledged rows")
+	case synchronous && db.Replicas == 0:
+		return s.is(Warning, "synchronous_standby_names is set and no standby is connected, so commits will wait for one")
+	case synchronous:
+		return s.is(OK, "commits wait for the standbys %s", db.SynchronousStandbys)
+	case db.Replicas > 0:
+		return s.is(Warning, "no standby is synchronous, so a promoted one may lack acknowledged rows")
+	}
+	return s.is(OK, "no standby is connected")
+}
+
+func (db database) budget(nodes, maxBackends int) Finding {
+	const s subject = "connections"
+	wanted, allowed := nodes*maxBackends, db.MaxConnections-db.Reserved
+	sum := fmt.Sprintf("%d x max-backends %d = %d; the server allows %d, with %d in use", nodes, maxBackends, wanted, allowed, db.InUse)
+	switch {
+	case wanted > allowed:
+		return s.is(Failed, "%s; lower max-backends or raise max_connections", sum)
+	case wanted > allowed-db.InUse:
+		return s.is(Warning, "%s; that fits only if those move behind pgcarpool", sum)
+	}
+	return s.is(OK, "%s", sum)
+}
