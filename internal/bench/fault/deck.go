@@ -174,11 +174,11 @@ func (s *site) cutLinks(_ context.Context, n *node) error {
 }
 
 func (s *site) terminateBackends(ctx context.Context, n *node) error {
-	pids := "0"
+	pids := []byte("0")
 	for _, l := range n.links() {
-		pids += fmt.Sprint(",", l.PID())
+		pids = fmt.Append(pids, ",", l.PID())
 	}
-	return s.primary.Exec(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid IN ("+pids+")")
+	return s.primary.Exec(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid IN ("+string(pids)+")")
 }
 
 func losePackets(share float64) lasting {
