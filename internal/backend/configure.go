@@ -3,7 +3,9 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"pgcarpool/internal/wire"
 )
@@ -15,6 +17,20 @@ const (
 	settingAuthorization = "session_authorization"
 	settingRole          = "role"
 )
+
+const settingLimit = "transaction_timeout"
+
+// limitTransactions makes the server end a transaction that lasts too long. A
+// paused node's kernel still acknowledges packets, so nothing else frees the
+// locks of its half-sent flush. Servers before 17 have no such setting.
+func (c *Conn) limitTransactions(limit time.Duration) error {
+	if c.Version < 170000 {
+		return nil
+	}
+	c.limited = true
+	_, err := c.script(fmt.Sprintf("SET %s = %d", settingLimit, limit.Milliseconds()))
+	return err
+}
 
 // Settings returns what c has been given.
 func (c *Conn) Settings() Settings { return c.settings }
@@ -81,7 +97,9 @@ func (c *Conn) AppendConfigure(dst []byte, want Settings) []byte {
 	}
 	dst = wire.AppendParse(dst, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
 	for _, step := range changes(c.settings, want) {
-		dst = appendRun(dst, []byte(step.name), step.value)
+		if !c.limited || step.name != settingLimit {
+			dst = appendRun(dst, []byte(step.name), step.value)
+		}
 	}
 	return wire.AppendSync(dst)
 }

@@ -37,6 +37,7 @@ type Conn struct {
 	params   []Param
 	settings Settings
 	custom   []string // every custom setting that it ever had
+	limited  bool     // its transaction_timeout is ours, and no Settings change it
 
 	broken      atomic.Bool
 	hasDeadline atomic.Bool

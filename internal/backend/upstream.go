@@ -175,7 +175,10 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 		if err := c.logIn(login, startupParams(t, login, kind, silence), t.channelBinding); err != nil {
 			return err
 		}
-		return c.inspect(len(t.hosts) > 1)
+		if err := c.inspect(len(t.hosts) > 1); err != nil || kind != Flushing {
+			return err
+		}
+		return c.limitTransactions(silence / 2)
 	})
 	if err != nil {
 		c.Hangup()

@@ -23,8 +23,12 @@ var none backend.Settings
 
 // start returns a pool of the given size, and the superuser's login to a new database.
 func start(t *testing.T, size int) (*pool.Pool, backend.Login, harness.Target) {
-	t.Helper()
 	t.Parallel()
+	return startFor(t, size)
+}
+
+func startFor(t testing.TB, size int) (*pool.Pool, backend.Login, harness.Target) {
+	t.Helper()
 	pg := harness.Newest(t)
 	db := pg.NewDatabase(t)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -205,5 +209,16 @@ func TestCloseFailsWaiters(t *testing.T) {
 	held.Release()
 	if left := p.Snapshot().Backends; len(left) > 0 {
 		t.Errorf("left %v", left)
+	}
+}
+
+func BenchmarkAcquireRelease(b *testing.B) {
+	p, login, _ := startFor(b, 24)
+	for b.Loop() {
+		lease, err := p.Acquire(b.Context(), pool.Session, login, none)
+		if err != nil {
+			b.Fatal(err)
+		}
+		lease.Release()
 	}
 }

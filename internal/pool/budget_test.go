@@ -1,0 +1,36 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// Whatever the other classes hold, a class gets its reserve, and the sum fits.
+func TestBudgetKeepsEveryReserve(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for size := 1; size <= 100; size++ {
+		var b budget
+		b.resize(size)
+		if size >= 3 && b.reserve[Flush] != size/3 || size >= 8 && min(b.reserve[Replay], b.reserve[Lookup], b.reserve[Waiter]) == 0 {
+			t.Fatalf("size %d reserves %v", size, b.reserve)
+		}
+		if size >= 4 && b.maxHeld >= b.limit[Session] {
+			t.Fatalf("size %d: %d pins leave no session backend", size, b.maxHeld)
+		}
+		for range 2000 {
+			class := Class(random.IntN(int(classes)))
+			if random.IntN(3) == 0 && b.leased[class] > 0 {
+				b.leased[class]--
+			} else if b.admits(class) {
+				b.leased[class]++
+			}
+			needed := 0
+			for c := range classes {
+				needed += max(b.leased[c], b.reserve[c])
+			}
+			if needed > size {
+				t.Fatalf("size %d: leases %v do not leave the reserves %v", size, b.leased, b.reserve)
+			}
+		}
+	}
+}
