@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,13 +81,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	s := newSession(ctx, m, client)
 	defer s.client.Raw.Close()
 	defer context.AfterFunc(ctx, s.abort)()
-	defer func() {
-		// A crash would leave every batch in flight uncertain, so a bug costs only its own session.
-		if cause := recover(); cause != nil {
-			m.log.Error("session failed", "panic", cause, "stack", string(debug.Stack()))
-			s.discard()
-		}
-	}()
+	defer s.discard() // after a panic, the backend is in an unknown state
 
 	key, releaseKey := m.keys.Register(client.Minor, s.cancel)
 	defer releaseKey()

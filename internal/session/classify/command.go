@@ -18,8 +18,7 @@ func (sc *scanner) command() {
 	if c.tok.Kind != sqltext.Word {
 		return
 	}
-	var buf Name
-	verb := c.ident(&buf)
+	verb := c.ident(&sc.out.word)
 	c.advance()
 	if !sc.transactionCommand(verb, c) && !sc.sessionCommand(verb, c) {
 		sc.otherCommand(verb, c)
@@ -188,17 +187,16 @@ func (sc *scanner) exactly(verb Verb, c cursor) {
 
 // named adds a command if c is at a name.
 func (sc *scanner) named(verb Verb, c cursor) {
-	if name, ok := c.name(); ok {
+	if name, ok := c.name(&sc.out.name); ok {
 		sc.add(verb).Name = name
 	}
 }
 
-func (c *cursor) name() (Name, bool) {
+func (c *cursor) name(buf *Name) (Name, bool) {
 	if !c.atIdent() {
 		return Name{}, false
 	}
-	var buf Name
-	text := c.ident(&buf)
+	text := c.ident(buf)
 	if len(text) >= len(buf) { // the server cuts at a character's boundary
 		cut, _ := c.lexer.Ident(c.tok)
 		text = []byte(cut)
@@ -261,8 +259,8 @@ func (c *cursor) settingName() string {
 		if !c.atIdent() {
 			return ""
 		}
-		name, _ := c.name()
-		parts = append(parts, FoldSetting(name.Bytes()))
+		name, _ := c.lexer.Ident(c.tok)
+		parts = append(parts, FoldSetting([]byte(name)))
 		c.advance()
 	}
 	return strings.Join(parts, ".")
@@ -289,9 +287,9 @@ func (sc *scanner) prepare(c cursor) {
 		sc.out.Effects |= MayHold
 		return
 	}
-	name, ok := c.name()
+	name, ok := c.name(&sc.out.name)
 	for ok && !c.atEnd() {
-		if c.take("as") {
+		if c.take("as") && !c.atEnd() {
 			command := sc.add(Prepare)
 			command.Name, command.Start = name, c.tok.Start
 			return
@@ -310,7 +308,7 @@ func (sc *scanner) declare(c cursor) {
 func (sc *scanner) do(c cursor) {
 	for ; !c.atEnd(); c.advance() {
 		if c.take("language") {
-			if name, _ := c.name(); name.String() != "plpgsql" && string(c.lexer.Text(c.tok)) != "'plpgsql'" {
+			if name, _ := c.name(&sc.out.name); name.String() != "plpgsql" && string(c.lexer.Text(c.tok)) != "'plpgsql'" {
 				sc.out.Effects |= Opaque
 			}
 			continue

@@ -170,8 +170,7 @@ func (sc *scanner) statement() (end int) {
 
 // word passes an identifier or keyword. It reports whether a statement of a body may start next.
 func (sc *scanner) word() (opensBlock bool) {
-	var buf Name
-	name, keyword := sc.ident(&buf), sc.tok.Kind == sqltext.Word && !sc.qualified
+	name, keyword := sc.ident(&sc.out.word), sc.tok.Kind == sqltext.Word && !sc.qualified
 	if !sc.qualified {
 		sc.nameStart = sc.tok.Start
 	}
@@ -242,10 +241,9 @@ func (sc *scanner) writes(c cursor, fills bool) {
 	if c.take("only"); c.is("set") {
 		return
 	}
-	var buf Name
 	var name []byte
 	for more := true; more && c.atIdent(); more = c.take(".") {
-		name = c.ident(&buf)
+		name = c.ident(&sc.out.name)
 		c.advance()
 	}
 	if name == nil {

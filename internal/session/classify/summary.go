@@ -107,6 +107,8 @@ type Summary struct {
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
 	Clock         bool // a literal such as 'now' takes its value when the text is parsed
+
+	word, name Name // room to fold the current word, and a name ahead of it
 }
 
 // Only returns the verb of a text that has exactly one statement, or else Other.

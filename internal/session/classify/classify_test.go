@@ -1,0 +1,169 @@
+package classify
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgcarpool/internal/sqltext"
+)
+
+func classified(sql string) *Summary {
+	var s Summary
+	s.Classify([]byte(sql), sqltext.Dialect{StandardStrings: true, UTF8: true})
+	return &s
+}
+
+func TestFootprint(t *testing.T) {
+	for _, c := range []struct {
+		sql              string
+		effects          Effects
+		settings, locals string
+	}{
+		{sql: "SELECT a FROM t WHERE b = 'SET x = 1' -- LISTEN c"},
+		{sql: "UPDATE t SET a = 1"},
+		{sql: "INSERT INTO t VALUES (1) ON CONFLICT (a) DO UPDATE SET b = 2"},
+		{sql: "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SET CONSTRAINTS ALL DEFERRED"},
+		{sql: "SET LOCAL work_mem = '1MB'; SET LOCAL ROLE r; SET LOCAL TIME ZONE 'UTC'"},
+		{sql: "SELECT pg_advisory_xact_lock(1)"},
+		{sql: `SET SESSION "App".Tenant TO 7`, settings: "app.tenant"},
+		{sql: "SET ROLE r", settings: "role"},
+		{sql: "SET LOCAL app.user = 1", locals: "app.user"},
+		{sql: "SET TIME ZONE 'UTC'", effects: AnySetting},
+		{sql: "SET SESSION AUTHORIZATION r", effects: AnySetting},
+		{sql: "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY", effects: AnySetting},
+		{sql: "SET work_mem TO DEFAULT", effects: AnySetting | Resets, settings: "work_mem"},
+		{sql: "RESET app.x", effects: AnySetting | Resets, settings: "app.x"},
+		{sql: "UPDATE pg_catalog.pg_settings SET setting = '1'", effects: AnySetting},
+		{sql: "SELECT pg_catalog.set_config('TimeZone', f(1, 2), false)", settings: "timezone"},
+		{sql: "SELECT set_config('a.b'::text, 'v', true)", locals: "a.b"},
+		{sql: "SELECT set_config('a.' || k, 'v', false) FROM t", effects: Opaque},
+		{sql: "SET seed = 0.5", effects: Opaque},
+		{sql: "LOAD 'auto_explain'", effects: Opaque},
+		{sql: "SELECT pg_try_advisory_lock(1)", effects: Holds},
+		{sql: "DECLARE c CURSOR WITH HOLD FOR SELECT 1", effects: Holds},
+		{sql: "DECLARE c CURSOR FOR SELECT 1"},
+		{sql: "CREATE TEMP TABLE t (a int)", effects: Holds | MayHold},
+		{sql: "CREATE TEMP TABLE t (a int) ON COMMIT DROP", effects: MayHold},
+		{sql: "SELECT 1 INTO TEMP t", effects: ChangesSchema | MayHold},
+		{sql: "CREATE FUNCTION f() RETURNS void AS $$ LISTEN c $$ LANGUAGE sql", effects: ChangesSchema | MayHold},
+		{sql: "SELECT nextval(name) FROM t", effects: Draws},
+		{sql: "SELECT 'open", effects: Unknown},
+		{sql: "DO $$BEGIN IF a THEN SET app.x = 1; ELSE LISTEN c; END IF; UPDATE t SET b = 1; END$$", effects: Listens, settings: "app.x"},
+		{sql: "DO $$DECLARE n int; BEGIN SELECT 1 INTO n; END$$"},
+		{sql: "DO $$BEGIN EXECUTE format('SET app.x = %L', v); END$$", settings: "app.x"},
+		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %I', t); END$$"},
+		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Opaque},
+		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Opaque},
+		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Opaque},
+		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
+	} {
+		s := classified(c.sql)
+		if s.Effects != c.effects || strings.Join(s.Settings, " ") != c.settings || strings.Join(s.Locals, " ") != c.locals {
+			t.Errorf("%s:\n got %013b %q %q\nwant %013b %q %q", c.sql, s.Effects, s.Settings, s.Locals, c.effects, c.settings, c.locals)
+		}
+	}
+}
+
+func TestCommands(t *testing.T) {
+	type command struct {
+		verb  Verb
+		index int
+		name  string
+	}
+	for sql, want := range map[string][]command{
+		"-- ping":    nil,
+		"SELECT 1;":  {{Ping, 0, ""}},
+		"SELECT 1 a": nil,
+		"SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;": {
+			{UnlockAll, 0, ""}, {CloseAll, 1, ""}, {UnlistenAll, 2, ""}, {ResetAll, 3, ""},
+		},
+		`;; DEALLOCATE PREPARE "A"; DEALLOCATE prepare; deallocate all`: {
+			{Deallocate, 0, "A"}, {Deallocate, 1, "prepare"}, {DeallocateAll, 2, ""},
+		},
+		"LISTEN a b":                        nil,
+		"EXPLAIN EXECUTE p(1)":              {{Execute, 0, "p"}},
+		"GRANT EXECUTE ON FUNCTION f TO r":  nil,
+		"ROLLBACK WORK TO SAVEPOINT s; END": {{RollbackTo, 0, "s"}, {Commit, 1, ""}},
+		"CREATE RULE r AS ON INSERT TO t DO (NOTIFY a; NOTIFY b); UNLISTEN c":                         {{Unlisten, 1, "c"}},
+		"CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN a THEN 1 END; END; UNLISTEN c": {{Unlisten, 1, "c"}},
+	} {
+		var got []command
+		for _, c := range classified(sql).Commands {
+			got = append(got, command{c.Verb, c.Index, c.Name.String()})
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", sql, got, want)
+		}
+	}
+}
+
+func TestPrepareGivesItsText(t *testing.T) {
+	const sql = "SELECT 2; PREPARE p (int) AS SELECT $1 AS a; SELECT 3"
+	if c := classified(sql).Commands[0]; c.Verb != Prepare || sql[c.Start:c.End] != "SELECT $1 AS a" {
+		t.Fatalf("got %+v", c)
+	}
+}
+
+func TestRefs(t *testing.T) {
+	s := classified(`WITH w AS (UPDATE ONLY s.u SET a = DEFAULT) INSERT INTO "T" SELECT F(nextval('s."Q"')) FROM v FOR UPDATE`)
+	for ref, want := range map[Ref]bool{
+		NewRef(Write, "u"): true, NewRef(Fill, "u"): true, NewRef(Fill, "T"): true, NewRef(Fill, "t"): false,
+		NewRef(Call, "f"): true, NewRef(Fill, "Q"): true, NewRef(Use, "v"): true, NewRef(Write, "v"): false,
+	} {
+		if slices.Contains(s.Refs, ref) != want {
+			t.Errorf("ref %x of kind %d: want %v", ref, ref.Kind(), want)
+		}
+	}
+}
+
+func TestSequenceCalls(t *testing.T) {
+	for sql, want := range map[string]string{
+		"INSERT INTO t VALUES (pg_catalog.lastval(), currval(f('a', 'b')))": "[pg_catalog.lastval()|][currval(f('a', 'b'))|f('a', 'b')]",
+		"SELECT a IS DISTINCT FROM lastval() FROM t":                        "[lastval()|]",
+		"CREATE VIEW v AS SELECT lastval()":                                 "",
+	} {
+		got := ""
+		for _, c := range classified(sql).SequenceCalls {
+			got += fmt.Sprintf("[%s|%s]", sql[c.Start:c.End], sql[c.ArgStart:c.ArgEnd])
+		}
+		if got != want {
+			t.Errorf("%s: got %s", sql, got)
+		}
+	}
+}
+
+func TestOrdinaryTextDoesNotAllocate(t *testing.T) {
+	var s Summary
+	for _, text := range []string{"UPDATE a SET b = b + 1 WHERE c = 'x'", "INSERT INTO t (a) VALUES (now())", "DEALLOCATE pdo_stmt_1", "END"} {
+		sql := []byte(text)
+		if n := testing.AllocsPerRun(10, func() { s.Classify(sql, sqltext.Dialect{}) }); n > 0 {
+			t.Errorf("%s: %v allocations", text, n)
+		}
+	}
+}
+
+// FuzzClassify checks that every span lies in the text, in order, since the session slices by them.
+func FuzzClassify(f *testing.F) {
+	for _, sql := range []string{
+		"PREPARE p AS SELECT currval($1), lastval(); EXECUTE p", "DO $$BEGIN EXECUTE 'SET a.b = 1'; END$$",
+		"SELECT set_config($1, 'a', true), nextval('\"a\".b')", "CREATE TEMP TABLE t AS EXECUTE p",
+	} {
+		f.Add(sql)
+	}
+	f.Fuzz(func(t *testing.T, sql string) {
+		s, end := classified(sql), 0
+		for _, c := range s.SequenceCalls {
+			if c.Start < end || c.End <= c.Start || c.End > len(sql) || c.ArgStart > c.ArgEnd || c.ArgEnd > c.End {
+				t.Fatalf("call %+v", c)
+			}
+			end = c.End
+		}
+		for _, c := range s.Commands {
+			if c.Index >= s.Count || c.Verb == Prepare && (c.Start > c.End || c.End > len(sql)) {
+				t.Fatalf("command %+v", c)
+			}
+		}
+	})
+}
