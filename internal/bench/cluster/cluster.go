@@ -5,6 +5,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -75,10 +76,14 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 	if relayed {
 		options.Port = 0
 	}
-	if c.Database, c.URL, err = StartSecured(ctx, c.Layout.Database, options, Security{TLS: o.TLS, SCRAM: o.SCRAM}); err != nil {
+	security := Security{TLS: o.TLS}
+	if o.SCRAM {
+		security.Password = rand.Text()
+	}
+	if c.Database, c.URL, err = StartSecured(ctx, c.Layout.Database, options, security); err != nil {
 		return err
 	}
-	if err := prepareWAL(c.Database, c.Layout.Database, o.LongestLoad); err != nil {
+	if err := PrepareWAL(c.Database, c.Layout.Database, o.LongestLoad); err != nil {
 		return fmt.Errorf("prepare WAL segments: %w", err)
 	}
 	c.Direct = c.Database.Addr

@@ -29,7 +29,7 @@ func TestProcessorsAreDividedWithinTheAffinity(t *testing.T) {
 }
 
 func TestASecuredDatabaseIsDurable(t *testing.T) {
-	server, url, err := StartSecured(t.Context(), CPUs{}, localpg.Options{Settings: map[string]string{"shared_buffers": "16MB"}}, Security{TLS: true, SCRAM: true})
+	server, url, err := StartSecured(t.Context(), CPUs{}, localpg.Options{Settings: map[string]string{"shared_buffers": "16MB"}}, Security{TLS: true, Password: `it's`})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -34,10 +34,10 @@ func StartDatabase(ctx context.Context, cpus CPUs, options localpg.Options) (*lo
 	return localpg.Start(ctx, options)
 }
 
-// prepareWAL makes the empty WAL segments that a load of some length needs. A
+// PrepareWAL makes the empty WAL segments that a load of some length needs. A
 // server that has run for a while recycles old ones, but a new server stops its
 // writers while it zeroes each, which costs a bulk load a third of its rate.
-func prepareWAL(server *localpg.Server, cpus CPUs, length time.Duration) error {
+func PrepareWAL(server *localpg.Server, cpus CPUs, length time.Duration) error {
 	const (
 		perGigabyte   = 64
 		perCoreSecond = 1.5 // segments that a bulk load fills

@@ -15,14 +15,18 @@ import (
 	"time"
 
 	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/sqltext"
 )
 
 // Security says how clients reach a database.
-type Security struct{ TLS, SCRAM bool }
+type Security struct {
+	TLS      bool
+	Password string // for SCRAM, from any address; empty trusts loopback clients alone
+}
 
 const certFile, keyFile = "server.crt", "server.key"
 
-// StartSecured is StartDatabase with a new certificate or a random password.
+// StartSecured is StartDatabase with a new certificate or a password.
 // It also returns the URL that uses them.
 func StartSecured(ctx context.Context, cpus CPUs, options localpg.Options, s Security) (*localpg.Server, string, error) {
 	address := url.URL{Scheme: "postgres", User: url.User(localpg.Superuser), Path: localpg.Superuser, RawQuery: "sslmode=disable"}
@@ -36,17 +40,16 @@ func StartSecured(ctx context.Context, cpus CPUs, options localpg.Options, s Sec
 		options.Settings, options.Files = settings, map[string][]byte{certFile: cert, keyFile: key}
 		address.RawQuery = "sslmode=require"
 	}
-	if s.SCRAM {
-		options.HBA = []string{"host all all 127.0.0.1/32 scram-sha-256"}
+	if s.Password != "" {
+		options.HBA = []string{"host all all all scram-sha-256"}
 	}
 	server, err := StartDatabase(ctx, cpus, options)
 	if err != nil {
 		return nil, "", err
 	}
-	if s.SCRAM {
-		password := rand.Text()
-		address.User = url.UserPassword(localpg.Superuser, password)
-		if err := server.Exec(ctx, "ALTER ROLE "+localpg.Superuser+" PASSWORD '"+password+"'"); err != nil {
+	if s.Password != "" {
+		address.User = url.UserPassword(localpg.Superuser, s.Password)
+		if err := server.Exec(ctx, "ALTER ROLE "+localpg.Superuser+" PASSWORD "+sqltext.QuoteLiteral(s.Password)); err != nil {
 			return nil, "", errors.Join(err, server.Stop())
 		}
 	}

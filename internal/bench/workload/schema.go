@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func (w *Workload) grants(url string) (statements []string, err error) {
 	for _, role := range w.roles() {
 		create := fmt.Sprintf("CREATE ROLE %s WITH LOGIN", role)
 		if config.Password != "" {
-			create += " PASSWORD E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(config.Password) + "'"
+			create += " PASSWORD " + sqltext.QuoteLiteral(config.Password)
 		}
 		statements = append(statements, create)
 	}
