@@ -1,0 +1,121 @@
+package sessions
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// What fewBackends allows.
+const sessionBackends, pinnedBackends = 4, 3
+
+// fillPool opens transactions on all of the backends that sessions may use.
+func fillPool(t *testing.T, s *stage) (holders []*harness.Client) {
+	for range sessionBackends {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "BEGIN; SELECT count(*) FROM private")
+		holders = append(holders, c)
+	}
+	return holders
+}
+
+func eachQuietStage(t *testing.T, args []string, test func(t *testing.T, s *stage)) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		test(t, quietStage(t, pg, append(args, fewBackends...)...))
+	})
+}
+
+func expectMerged(t *testing.T, s *stage, c *harness.Client) {
+	t.Helper()
+	before := s.proxy.Metrics(t)
+	c.MustQuery(t, "INSERT INTO keyless VALUES ('merged')")
+	if s.proxy.Metrics(t).Since(before).Inserts("merged") != 1 {
+		t.Fatal("the insert was not merged")
+	}
+}
+
+func TestFullPoolGivesAClearErrorAndStillMerges(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		holders, c := fillPool(t, s), s.proxied.Dial(t)
+		for _, step := range []harness.Step{harness.Query("UPDATE t SET v = 'a'"), harness.Extended("UPDATE t SET v = 'a'")} {
+			if replies := c.Do(step); replies.Code() != "53300" || replies[len(replies)-1] != "ReadyForQuery I" {
+				t.Fatalf("got:\n%v", replies)
+			}
+			expectMerged(t, s, c)
+		}
+		holders[0].MustQuery(t, "COMMIT")
+		c.MustQuery(t, "UPDATE t SET v = 'a'")
+	})
+}
+
+func TestWaitForABackendEndsOnCancelOrTimeout(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		patient, hasty := s.proxied.Dial(t), s.proxied.With("statement_timeout", "1s").Dial(t)
+		holders := fillPool(t, s)
+		insert := harness.Query("INSERT INTO keyless SELECT 'never'")
+		harness.Must(t, patient.Send(insert))
+		for _, replies := range []harness.Transcript{hasty.Do(insert), cancelUntilAnswered(t, patient, s.proxy.Addr)} {
+			if replies.Code() != canceled || replies.Broken() {
+				t.Fatalf("got:\n%v", replies)
+			}
+		}
+		for _, holder := range holders {
+			holder.MustQuery(t, "COMMIT")
+		}
+		if got := patient.MustQuery(t, "SELECT v FROM keyless"); got != nil {
+			t.Fatalf("the table holds %q", got)
+		}
+	})
+}
+
+// With every backend taken, these can be answered only without one.
+func TestPingsAndResetsNeedNoBackend(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		fillPool(t, s)
+		c := s.connect(t, asIs)
+		for _, step := range []harness.Step{
+			harness.Query("-- ping"),
+			harness.Query(";"),
+			harness.Query("SELECT 1"),
+			harness.Extended("SELECT 1"),
+			parseMessages(t, "P - | B | Dp | E - 1 | S"),
+			harness.Query("SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"),
+			harness.Query("DISCARD ALL"),
+			parseMessages(t, "P pdo_stmt_1 INSERT INTO t (k) VALUES ($1) | S"),
+			parseMessages(t, "B pdo_stmt_1 1 | Dp | E | S"),
+			harness.Query("DEALLOCATE pdo_stmt_1"),
+			harness.Query("SELECT LASTVAL()"),
+			parseMessages(t, "Cs absent | S"),
+			{harness.Sync()},
+		} {
+			s.same(t, step, c.direct.Do(step), c.proxied.Do(step))
+		}
+	})
+}
+
+// A client past the cap on pins must be told so: it may never believe that it holds a lock which it does not.
+func TestPinsCannotStarveOthers(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		var granted []string
+		for key := range pinnedBackends + 2 {
+			replies := s.proxied.Dial(t).Query(fmt.Sprintf("SELECT pg_advisory_lock(%d)", key))
+			if !replies.Failed() {
+				granted = append(granted, fmt.Sprint(key))
+			} else if replies.Code() != "53300" {
+				t.Fatalf("got:\n%v", replies)
+			}
+		}
+		if len(granted) != pinnedBackends {
+			t.Fatalf("locks %q were granted", granted)
+		}
+		c := s.proxied.Dial(t)
+		harness.Eventually(t, "exactly the granted locks to be held", func() bool {
+			return slices.Equal(granted, c.MustQuery(t, `SELECT objid FROM pg_locks l JOIN pg_database d ON d.oid = l.database
+				WHERE locktype = 'advisory' AND datname = current_database() ORDER BY 1`))
+		})
+		expectMerged(t, s, c)
+	})
+}

@@ -1,0 +1,130 @@
+package sessions
+
+import (
+	_ "embed"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+//go:embed testdata/schema.sql
+var schema string
+
+// fewBackends leaves four backends for sessions, of which three may be pinned.
+var fewBackends = []string{"--max-backends", "10"}
+
+var rolesOnce sync.Map // *harness.Postgres to *sync.Once
+
+// createRoles makes the role that clients log in as, and one that it may become.
+func createRoles(t *testing.T, pg *harness.Postgres) {
+	once, _ := rolesOnce.LoadOrStore(pg, new(sync.Once))
+	once.(*sync.Once).Do(func() { pg.Admin().Exec(t, "CREATE ROLE other", "CREATE ROLE app LOGIN IN ROLE other") })
+}
+
+// stage is twin databases, one of them behind a proxy.
+type stage struct {
+	proxy   *harness.Proxy
+	direct  harness.Target // the first twin
+	proxied harness.Target // the second, through the proxy
+	behind  harness.Target // the second, directly
+	crowd   *crowd         // nil on a quiet stage
+	lastOID int            // of the objects that the twins share
+}
+
+// quietStage starts a proxy that has no other clients.
+func quietStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
+	createRoles(t, pg)
+	first, second := pg.NewTwins(t, schema, "CREATE TABLE last_made ()")
+	s := &stage{proxy: harness.StartProxy(t, pg.URL, args...), direct: first.As("app", ""), behind: second.As("app", "")}
+	s.proxied = s.behind.Via(s.proxy.Addr)
+	var err error
+	s.lastOID, err = strconv.Atoi(first.Value(t, "SELECT 'last_made'::regclass::oid"))
+	harness.Must(t, err)
+	return s
+}
+
+// busyStage starts a proxy with few backends and a crowd that competes for them.
+func busyStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
+	s := quietStage(t, pg, append(args, fewBackends...)...)
+	s.crowd = startCrowd(t, s)
+	return s
+}
+
+func eachBusyStage(t *testing.T, test func(t *testing.T, s *stage)) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) { test(t, busyStage(t, pg)) })
+}
+
+func (s *stage) gauge(t *testing.T, name string, labels ...string) int {
+	return int(s.proxy.Metrics(t).Sum(name, labels...))
+}
+
+// awaitPins waits until exactly n backends are pinned.
+func (s *stage) awaitPins(t *testing.T, n int) {
+	t.Helper()
+	harness.Eventually(t, strconv.Itoa(n)+" pinned backends", func() bool { return s.gauge(t, "pgcarpool_backends_pinned") == n })
+}
+
+// awaitRunning waits until the server runs n statements that hold text, in the twin that db leads to.
+func awaitRunning(t *testing.T, db harness.Target, text string, n int) {
+	t.Helper()
+	watcher := db.Dial(t)
+	defer watcher.Close()
+	harness.Eventually(t, text+" to be running "+strconv.Itoa(n)+" times", func() bool {
+		return watcher.MustQuery(t, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
+			AND state = 'active' AND pid <> pg_backend_pid() AND query LIKE '%`+text+`%'`)[0] == strconv.Itoa(n)
+	})
+}
+
+// pair is one client's two connections.
+type pair struct{ direct, proxied *harness.Client }
+
+// connect logs in to both twins, with the changes that login makes, and compares the parameters reported.
+func (s *stage) connect(t *testing.T, login func(harness.Target) harness.Target) pair {
+	t.Helper()
+	p := pair{login(s.direct).Dial(t), login(s.proxied).Dial(t)}
+	if diff := cmp.Diff(p.direct.Params, p.proxied.Params); diff != "" {
+		t.Fatalf("parameters at login differ (-direct +proxied):\n%s", diff)
+	}
+	return p
+}
+
+func asIs(db harness.Target) harness.Target { return db }
+
+var (
+	oidPattern = regexp.MustCompile(`OID=\d+`)
+	// Twins differ in the numbers of temporary schemas, and two builds of one server in their source lines.
+	incidental = regexp.MustCompile(`pg_temp_\d+| File="\w+\.[cly]"| Line=\d+`)
+)
+
+// comparable blanks what differs between two direct connections, too.
+func (s *stage) comparable(replies harness.Transcript) harness.Transcript {
+	var lines harness.Transcript
+	for _, line := range replies {
+		lines = append(lines, oidPattern.ReplaceAllStringFunc(incidental.ReplaceAllString(line, ""), func(field string) string {
+			if oid, _ := strconv.Atoi(field[len("OID="):]); oid > s.lastOID {
+				return "OID=new"
+			}
+			return field
+		}))
+	}
+	return lines
+}
+
+// same fails the test unless both sides gave the same replies.
+func (s *stage) same(t *testing.T, what any, direct, proxied harness.Transcript) {
+	t.Helper()
+	if direct.Broken() {
+		t.Fatalf("%v: the direct connection broke:\n%v", what, direct)
+	}
+	if want, got := s.comparable(direct), s.comparable(proxied); !cmp.Equal(want, got) {
+		t.Fatalf("%v: replies differ\ndirect:\n%.2000v\nproxied:\n%.2000v", what, want, got)
+	}
+}
