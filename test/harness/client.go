@@ -23,6 +23,7 @@ type Client struct {
 	Params   map[string]string // the latest value of each ParameterStatus
 	PID      uint32
 	Secret   []byte
+	Rewrite  func(pgproto3.BackendMessage) // if set, may change each message before it is transcribed
 
 	target Target
 	owed   Step // messages sent whose replies have not all been read
@@ -35,6 +36,7 @@ func (d Target) Dial(t testing.TB) *Client {
 	defer cancel()
 	conn, err := pgconn.Connect(ctx, d.URL())
 	Must(t, err)
+	Must(t, conn.SyncConn(ctx)) // or a reader that pgconn started during a slow write could take our replies
 	raw, err := conn.Hijack()
 	Must(t, err)
 	c := &Client{
@@ -120,6 +122,9 @@ func (c *Client) next() (pgproto3.BackendMessage, string) {
 	}
 	if status, ok := message.(*pgproto3.ParameterStatus); ok {
 		c.Params[status.Name] = status.Value
+	}
+	if c.Rewrite != nil {
+		c.Rewrite(message)
 	}
 	// Twin databases differ only in their names.
 	return message, strings.ReplaceAll(describe(message), c.target.Database, maskedName(c.target.Database))
