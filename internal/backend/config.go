@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -28,8 +29,8 @@ type Config struct {
 }
 
 // DefaultConfig returns the default settings for a URL.
-func DefaultConfig(url string) Config {
-	return Config{URL: url, ConnectTimeout: 5 * time.Second, FlushSilence: 10 * time.Second, SessionSilence: 30 * time.Second}
+func DefaultConfig(address string) Config {
+	return Config{URL: address, ConnectTimeout: 5 * time.Second, FlushSilence: 10 * time.Second, SessionSilence: 30 * time.Second}
 }
 
 // Validate checks the settings without reading any file.
@@ -86,13 +87,31 @@ func (c Config) resolve() (*target, error) {
 		}
 		parsed.Password = strings.TrimRight(string(text), "\r\n")
 	}
+	if parsed.RequireAuth != "" || parsed.SSLCertMode == "require" {
+		return nil, errors.New("upstream: require_auth and sslcertmode=require are not supported; use sslmode=verify-full or channel_binding=require")
+	}
+	certificates, err := clientCertificates(c.URL)
+	if err != nil {
+		return nil, fmt.Errorf("upstream: sslcert and sslkey: %w", err)
+	}
 	return &target{
-		hosts:          hostsOf(parsed),
+		hosts:          hostsOf(parsed, certificates),
 		own:            Login{cmp.Or(parsed.Database, parsed.User), parsed.User, password.FromText(parsed.Password)},
 		params:         parsed.RuntimeParams,
 		directTLS:      parsed.SSLNegotiation == "direct",
 		channelBinding: parsed.ChannelBinding,
 	}, nil
+}
+
+// clientCertificates loads the certificate that the URL names, which pgconn keeps to itself.
+func clientCertificates(address string) ([]tls.Certificate, error) {
+	query := strings.ReplaceAll(address[strings.LastIndex(address, "?")+1:], "+", "%2B") // libpq takes a plus literally
+	options, _ := url.ParseQuery(query)                                                  // pgconn has judged its form
+	if options.Get("sslcert") == "" || options.Get("sslcertmode") == "disable" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(options.Get("sslcert"), options.Get("sslkey"))
+	return []tls.Certificate{certificate}, err
 }
 
 // withoutURL drops the URL from a parse error: in a malformed one the password cannot be found and hidden.
@@ -108,7 +127,7 @@ func withoutURL(err error) error {
 }
 
 // hostsOf folds pgconn's list, which names a host twice if TLS is optional.
-func hostsOf(parsed *pgconn.Config) []host {
+func hostsOf(parsed *pgconn.Config, certificates []tls.Certificate) []host {
 	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
 	var hosts []host
 	for _, route := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
@@ -120,6 +139,7 @@ func hostsOf(parsed *pgconn.Config) []host {
 			h.mayBePlain = true
 		} else {
 			h.tls = route.TLSConfig
+			h.tls.Certificates = certificates
 		}
 	}
 	return hosts

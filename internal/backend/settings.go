@@ -2,7 +2,9 @@ package backend
 
 import (
 	"iter"
+	"strconv"
 	"strings"
+	"time"
 	"unique"
 )
 
@@ -101,3 +103,12 @@ func foldName(name string) string {
 
 // IsCustom reports whether a setting belongs to an application or an extension.
 func IsCustom(name string) bool { return strings.Contains(name, ".") }
+
+// ParseDuration reads a time as SHOW prints it: "0", "250ms", "5s", "2min", "1h" or "1d".
+func ParseDuration(text string) (time.Duration, error) {
+	if days, ok := strings.CutSuffix(text, "d"); ok {
+		n, err := strconv.Atoi(days)
+		return time.Duration(n) * 24 * time.Hour, err
+	}
+	return time.ParseDuration(strings.TrimSuffix(text, "in"))
+}

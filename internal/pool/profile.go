@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -113,19 +112,10 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		return nil, fmt.Errorf("got %d settings for a profile", len(values))
 	}
 	for i, timeout := range timeouts {
-		if *timeout, err = parseShown(values[i]); err != nil {
+		if *timeout, err = backend.ParseDuration(values[i]); err != nil {
 			return nil, err
 		}
 	}
 	profile.SynchronousCommit = values[len(timeouts)]
 	return profile, nil
-}
-
-// parseShown reads a time as SHOW prints it: "0", "250ms", "5s", "2min", "1h" or "1d".
-func parseShown(text string) (time.Duration, error) {
-	if days, ok := strings.CutSuffix(text, "d"); ok {
-		n, err := strconv.Atoi(days)
-		return time.Duration(n) * 24 * time.Hour, err
-	}
-	return time.ParseDuration(strings.TrimSuffix(text, "in"))
 }
