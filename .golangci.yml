@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [drivers]
+  build-tags: [drivers, packaging]
 
 issues:
   max-issues-per-linter: 0

@@ -3,7 +3,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build demo test test-drivers lint dist clean
+.PHONY: build demo test test-drivers test-packaging lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -18,8 +18,12 @@ test:
 test-drivers:
 	scripts/with-postgres test/drivers/run
 
+# Needs haproxy and promtool.
+test-packaging:
+	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
+
 lint:
-	go vet -tags drivers ./...
+	go vet -tags drivers,packaging ./...
 	$(GOLANGCI_LINT) run
 
 dist: $(PLATFORMS:%=dist-%)

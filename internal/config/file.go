@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -22,7 +23,7 @@ type file struct {
 func readFile(path string, flags []*kong.Flag) (*file, error) {
 	var raw map[string]any
 	if _, err := toml.DecodeFile(path, &raw); err != nil {
-		return nil, fmt.Errorf("config file %s: %w", path, err)
+		return nil, fmt.Errorf("config file %s: %w", path, advise(err, flags))
 	}
 	f := &file{path: path, values: make(map[string]string)}
 	for _, key := range slices.Sorted(maps.Keys(raw)) {
@@ -33,12 +34,25 @@ func readFile(path string, flags []*kong.Flag) (*file, error) {
 	return f, nil
 }
 
+// advise adds the usual cause to a syntax error, and drops from it any text that
+// may quote a secret.
+func advise(err error, flags []*kong.Flag) error {
+	syntax, ok := errors.AsType[toml.ParseError](err)
+	switch {
+	case !ok:
+		return err
+	case slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == syntax.LastKey && f.Tag.Has("secret") }):
+		return fmt.Errorf("line %d: %s must be given once, as a string in 'single quotes'", syntax.Position.Line, syntax.LastKey)
+	}
+	return fmt.Errorf("%w (write name = value, with text and durations in quotes)", err)
+}
+
 func (f *file) add(key string, value any, flags []*kong.Flag) error {
 	var names []string
 	for _, flag := range flags {
 		if flag.Name == key {
 			f.values[key] = spell(value)
-			return checkValue(flag, f.values[key])
+			return checkValue(flag, value)
 		}
 		names = append(names, flag.Name)
 	}
@@ -80,8 +94,11 @@ func (f *file) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, err
 }
 
 // checkValue parses a value ahead of kong, whose error would not name the file.
-func checkValue(flag *kong.Flag, value string) error {
-	scan := kong.ScanAsType(kong.FlagValueToken, value)
+func checkValue(flag *kong.Flag, value any) error {
+	if kind := reflect.TypeOf(value).Kind(); (kind == reflect.Slice || kind == reflect.Map) && !flag.IsCumulative() {
+		return fmt.Errorf("%s: takes one value", flag.Name)
+	}
+	scan := kong.ScanAsType(kong.FlagValueToken, spell(value))
 	target := reflect.New(flag.Target.Type()).Elem()
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scan}, target); err != nil {
 		return fmt.Errorf("%s: %w", flag.Name, err)

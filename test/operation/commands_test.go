@@ -1,0 +1,80 @@
+package operation
+
+import (
+	"regexp"
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+func TestVersion(t *testing.T) {
+	if out, status := pgcarpool(t, "--version"); status != 0 || !regexp.MustCompile(`^pgcarpool \S+\n$`).MatchString(out) {
+		t.Errorf("got %q and exit status %d", out, status)
+	}
+}
+
+func TestServeNamesWhatStopsItsStart(t *testing.T) {
+	t.Parallel()
+	running := newSite(t)
+	for mention, args := range map[string][]string{
+		`did you mean "--drain-delay"`:   {"--drain-dely=1s"},
+		`did you mean "max-backends"`:    {"--config", tempFile(t, "max_backends = 8")},
+		"absent.toml":                    {"--config=absent.toml"},
+		"upstream-password-file":         {"--upstream-password-file=absent"},
+		"hba-file":                       {"--hba-file", tempFile(t, "nonsense")},
+		running.Addr + ": bind: address": {"--listen", running.Addr},
+		running.HTTP + ": bind: address": {"--http", running.HTTP},
+	} {
+		wantRun(t, harness.NewProxy(t, running.direct.URL(), args...).Args, 1, mention)
+	}
+	wantRun(t, []string{"serve"}, 1, "upstream")
+}
+
+func TestExplain(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, createEvents, createAudited, "CREATE SCHEMA app; CREATE TABLE app.audited (n int)")
+		explain := func(args ...string) []string { return append([]string{"explain", "--upstream", db.URL()}, args...) }
+
+		wantRun(t, explain(insertEvent), 0, "Merged", `INSERT INTO "public"."events"`)
+		wantRun(t, explain("INSERT INTO events (n) VALUES ($1)"), 0, "Merged")
+		wantRun(t, explain("INSERT INTO audited VALUES (1)"), 2, "Not merged", "audit_trail", "Hint:")
+		wantRun(t, explain("--set", "search_path=app, public", "INSERT INTO audited VALUES (1)"), 0, `"app"."audited"`)
+		wantRun(t, explain("--no-merge=events", insertEvent), 2, "Not merged", "off")
+		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 2, "several rows")
+		wantRun(t, explain(insertEvent+"; DROP TABLE events"), 2, "Not merged")
+
+		if got := db.Value(t, "SELECT count(*), (SELECT is_called FROM events_id_seq) FROM events"); got != "0|f" {
+			t.Errorf("rows, and whether an ID was drawn: %s", got)
+		}
+	})
+	wantRun(t, []string{"explain", "--upstream=postgres://u@" + harness.FreeAddr(t), insertEvent}, 1, "connection refused")
+}
+
+func TestCheck(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{
+			Install:  install,
+			Settings: map[string]string{"max_connections": "40", "fsync": "on"},
+			HBA:      []string{"host all plain 127.0.0.1/32 scram-sha-256", "host all all 127.0.0.1/32 trust"},
+		})
+		admin := pg.Admin()
+		admin.Exec(t, "CREATE ROLE plain LOGIN PASSWORD 'right'")
+		check := func(db harness.Target, args ...string) []string {
+			return append([]string{"check", "--upstream", db.URL()}, args...)
+		}
+
+		wantRun(t, check(admin), 0, "PostgreSQL "+install.Version, "can use SCRAM", "fsync is on", "allows 37")
+		wantRun(t, check(admin, "--nodes=2"), 1, "FAILED", "2 x max-backends 24 = 48")
+		wantRun(t, check(admin, "--auth-query=SELECT nonsense($1)"), 1, "auth-query", "nonsense")
+		wantRun(t, check(admin, "--tls-cert=absent", "--tls-key=absent"), 1, "tls-cert")
+		wantRun(t, check(admin, "--listen=:6432"), 0, "without encryption")
+		wantRun(t, check(admin.As("plain", "wrong")), 1, "password authentication failed")
+		wantRun(t, check(admin.As("plain", ""), "--upstream-password-file", tempFile(t, "right\r\n")), 0, "may not read pg_authid")
+		wantRun(t, check(admin.Via(harness.FreeAddr(t))), 1, "connection refused")
+
+		admin.Exec(t, "ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()")
+		harness.Eventually(t, "fsync to be off", func() bool { return admin.Value(t, "SHOW fsync") == "off" })
+		wantRun(t, check(admin), 1, "fsync is off")
+	})
+}

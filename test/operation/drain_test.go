@@ -1,0 +1,104 @@
+package operation
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+func (s site) terminate(t *testing.T) {
+	t.Helper()
+	s.Signal(t, syscall.SIGTERM)
+	harness.Eventually(t, "the drain to begin", func() bool { return !s.Ready() })
+}
+
+func (s site) wantExit(t *testing.T, want int) {
+	t.Helper()
+	if got := s.Wait(t); got != want {
+		t.Errorf("exit status %d, want %d", got, want)
+	}
+}
+
+// The table has no key on n, so a row stored twice or stored unacknowledged shows.
+func TestDrainUnderLoadStoresExactlyWhatItAcknowledged(t *testing.T) {
+	t.Parallel()
+	const clients, rowsBeforeDrain = 300, 20_000
+	s := newSite(t)
+	var (
+		inserting    sync.WaitGroup
+		sent         atomic.Int64
+		acknowledged [clients][]string
+	)
+	for i := range clients {
+		client := s.proxied.Dial(t)
+		inserting.Go(func() {
+			for {
+				reply := client.Do(harness.Extended("INSERT INTO events (n) VALUES ($1) RETURNING id, n", sent.Add(1)))
+				if reply.Failed() {
+					if reply.Code() != "57P01" {
+						t.Errorf("a client was not told of the shutdown:\n%s", reply)
+					}
+					return
+				}
+				acknowledged[i] = append(acknowledged[i], reply.Rows()...)
+			}
+		})
+	}
+	harness.Eventually(t, "the load to run", func() bool { return sent.Load() > rowsBeforeDrain })
+	s.console.Exec(t, "RELOAD", "SHOW SHAPES", "SHOW CLIENTS", "PAUSE", "RESUME", "DISABLE MERGING", "ENABLE MERGING")
+	s.Signal(t, syscall.SIGTERM)
+	inserting.Wait()
+	s.wantExit(t, 0)
+
+	told, stored := slices.Concat(acknowledged[:]...), s.direct.Rows(t, "SELECT id, n FROM events")
+	slices.Sort(told)
+	slices.Sort(stored)
+	if !slices.Equal(told, stored) {
+		t.Errorf("the %d rows acknowledged are not the %d stored", len(told), len(stored))
+	}
+}
+
+func TestDrainLetsATransactionFinish(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	idle, busy := s.proxied.Dial(t), s.proxied.Dial(t)
+	s.console.Dial(t) // must not hold the drain up
+	busy.MustQuery(t, "BEGIN; "+insertEvent)
+
+	s.terminate(t)
+	wantMentions(t, idle.Next(), "57P01")
+	busy.MustQuery(t, insertEvent)
+	busy.MustQuery(t, "COMMIT")
+	s.wantExit(t, 0)
+	wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "2")
+}
+
+func TestDrainCutShortLeavesASentRowUncertain(t *testing.T) {
+	t.Parallel()
+	for timeout, signals := range map[string]int{"1h": 2, "1ms": 1} {
+		t.Run(fmt.Sprint(signals, " signals"), func(t *testing.T) {
+			s := newSite(t, "--drain-timeout", timeout)
+			client := s.proxied.Dial(t)
+			client.MustQuery(t, "INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (1, 1)")
+			s.direct.Dial(t).MustQuery(t, "BEGIN; INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (2, 1)")
+			harness.Must(t, client.Send(harness.Query("INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (2, 1)")))
+			harness.Eventually(t, "the row to wait alone for the lock", func() bool {
+				return s.direct.Value(t, `SELECT count(*) FROM pg_stat_activity
+					WHERE datname = current_database() AND wait_event_type = 'Lock' AND query LIKE '%VALUES (2, 1)'`) == "1"
+			})
+
+			s.terminate(t)
+			if signals == 2 {
+				s.Signal(t, syscall.SIGINT)
+			}
+			wantCode(t, client.Receive(), "08007")
+			s.wantExit(t, 1)
+			wantMentions(t, s.Log(t), "still busy")
+		})
+	}
+}
