@@ -1,0 +1,137 @@
+package access
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+func dials(t testing.TB, proxy *harness.Proxy, outcome string) float64 {
+	return proxy.Metrics(t).Sum("pgcarpool_backend_dials_total", `outcome="`+outcome+`"`)
+}
+
+func sized(connections int) localpg.Options {
+	return localpg.Options{HBA: passwordRules, Settings: map[string]string{
+		"max_connections": strconv.Itoa(connections), "superuser_reserved_connections": "0",
+	}}
+}
+
+// The server has room for exactly the budget, so it would notice one backend too many.
+func TestMoreRolesThanBackends(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 8} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			const roles = 20
+			userOf := func(i int) string { return fmt.Sprint("role", i%roles) }
+			s := newSite(t, sized(size))
+			for i := range roles {
+				s.exec(t, "CREATE ROLE "+userOf(i)+" LOGIN PASSWORD 'pw'")
+			}
+			proxy := harness.StartProxy(t, s.URL, "--max-backends", strconv.Itoa(size))
+			var clients []*harness.Client
+			for i := range 5 * roles {
+				clients = append(clients, s.app.As(userOf(i), "pw").Via(proxy.Addr).Dial(t))
+			}
+			working := startCrowd(t, clients, work(t, userOf))
+			working.advance(t, 5)
+			expectLogin(t, "a new login meanwhile", s.app.Via(proxy.Addr), "ok")
+			expect(t, "ready", proxy.Ready(), true)
+			working.stop()
+			expect(t, "dials beyond the budget", dials(t, proxy, "full"), 0)
+			expect(t, "some were merged", proxy.Metrics(t).Inserts("merged") > 0, true)
+		})
+	}
+}
+
+func TestThreeDefaultNodesFitADefaultServer(t *testing.T) {
+	s := oneSite(t)
+	expect(t, "max_connections", s.admin.Value(t, "SHOW max_connections"), "100")
+	var proxies []*harness.Proxy
+	var clients []*harness.Client
+	for range 3 {
+		proxy := harness.StartProxy(t, s.URL)
+		proxies, clients = append(proxies, proxy), append(clients, dialMany(t, s.app.Via(proxy.Addr), 100)...)
+	}
+	startCrowd(t, clients, work(t, asApp)).advance(t, 20)
+	expectLogin(t, "a direct login meanwhile", s.app, "ok")
+	for _, proxy := range proxies {
+		expect(t, "dials that found the server full", dials(t, proxy, "full"), 0)
+	}
+}
+
+func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, sized(30))
+	others := dialMany(t, s.app, 24)
+	proxy := harness.StartProxy(t, s.URL)
+	working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 60), work(t, asApp))
+	working.advance(t, 20)
+	expect(t, "the server was full", dials(t, proxy, "full") > 0, true)
+	expectLogin(t, "a new login meanwhile", s.admin.Via(proxy.Addr), "ok")
+	expect(t, "ready", proxy.Ready(), true)
+
+	for _, c := range others {
+		c.Close()
+	}
+	harness.Eventually(t, "the pool to grow back", func() bool { return proxy.Metrics(t).Sum("pgcarpool_backends") > 12 })
+	working.advance(t, 2)
+}
+
+func TestRoleWithAConnectionLimitSharesWhatItGets(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "ALTER ROLE app CONNECTION LIMIT 2")
+		proxy := harness.StartProxy(t, s.URL, quickCache()...)
+		working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 20), work(t, asApp))
+		working.advance(t, 10)
+		outwaitCache()
+		expectLogin(t, "a new login meanwhile", s.app.Via(proxy.Addr), "ok")
+		expect(t, "the budget of other roles", proxy.Metrics(t).Sum("pgcarpool_backend_budget"), 24)
+	})
+}
+
+func TestFullPoolRefusesSessionsAndStillInserts(t *testing.T) {
+	s := oneSite(t, "CREATE TABLE keys (k int PRIMARY KEY); INSERT INTO keys VALUES (1); GRANT ALL ON keys TO app")
+	proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--max-backends", "8", "--backend-wait", "3s")...)
+	app := s.app.Via(proxy.Addr)
+	var holders []*harness.Client
+	var last *harness.Client
+	for {
+		last = app.Dial(t)
+		if replies := last.Query("BEGIN; SELECT count(*) FROM t"); replies.Failed() {
+			expect(t, "when the pool is full", replies.Code(), "53300")
+			break
+		}
+		holders = append(holders, last)
+	}
+	expect(t, "transactions at once", len(holders), 3)
+
+	late := app.With("TimeZone", "Asia/Tokyo").Dial(t)
+	expect(t, "a flush", value(late, insert), "app")
+	expect(t, "a replay", late.Query("INSERT INTO keys VALUES (1)").Code(), "23505")
+	expect(t, "ready", proxy.Ready(), true)
+	holders[0].MustQuery(t, "COMMIT")
+	expect(t, "the refused client, later", value(last, "SELECT count(*) FROM t"), "1")
+}
+
+func TestSpareBackendsAreClosed(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--backend-idle", "200ms")
+	clients := dialMany(t, s.app.Via(proxy.Addr), 20)
+	working := startCrowd(t, clients, work(t, asApp))
+	working.advance(t, 10)
+	working.stop()
+	left := func(n string) func() bool {
+		return func() bool {
+			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == n
+		}
+	}
+	harness.Eventually(t, "one flush and one session backend to be left", left("2"))
+	for _, c := range clients {
+		c.Close()
+	}
+	harness.Eventually(t, "none to be left", left("0"))
+}

@@ -1,0 +1,141 @@
+package access
+
+import (
+	"maps"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"pgcarpool/test/harness"
+)
+
+// outwaitCache lets the stated time pass. The promise is about that time, so there is no condition to wait on.
+func outwaitCache() { time.Sleep(loginCache) }
+
+func TestRevocationReachesNewLoginsInTheStatedTime(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxies := []*harness.Proxy{harness.StartProxy(t, s.URL, quickCache()...), harness.StartProxy(t, unprivileged(t, s), quickCache()...)}
+		s.exec(t, "CREATE DATABASE private")
+		s.exec(t, "REVOKE CONNECT ON DATABASE private FROM PUBLIC")
+		for user, revoke := range map[string]string{
+			"changed": "ALTER ROLE changed PASSWORD 'other'",
+			"expired": "ALTER ROLE expired VALID UNTIL '2001-01-01'",
+			"barred":  "ALTER ROLE barred NOLOGIN",
+			"revoked": "REVOKE CONNECT ON DATABASE private FROM revoked",
+			"dropped": "REVOKE CONNECT ON DATABASE private FROM dropped; DROP ROLE dropped",
+		} {
+			s.exec(t, "CREATE ROLE "+user+" LOGIN PASSWORD 'pw'; GRANT CONNECT ON DATABASE private TO "+user)
+			target := inDatabase(s.app.As(user, "pw"), "private")
+			for _, proxy := range proxies {
+				expect(t, user, value(target.Via(proxy.Addr).Dial(t), "SELECT session_user"), user)
+			}
+			s.exec(t, revoke)
+			outwaitCache()
+			want := try(target)
+			expect(t, user+" is let in directly", want == "ok", false)
+			for _, proxy := range proxies {
+				expect(t, user, try(target.Via(proxy.Addr)), want)
+			}
+		}
+	})
+}
+
+func TestRotatedPassword(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, quickCache()...)
+		app := s.app.Via(proxy.Addr)
+		old := dialMany(t, app, 20)
+		work(t, asApp)(0, old[0])
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+
+		// Twenty clients want more backends than one has opened, and must share those.
+		clients := startCrowd(t, old, work(t, asApp))
+		clients.advance(t, 10)
+		clients.stop()
+		if proxy.Metrics(t).Sum("pgcarpool_backend_dials_total", `outcome="refused"`) < 2 {
+			t.Error("no new backend was tried with the old password")
+		}
+
+		killBackends := "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'app'"
+		s.exec(t, killBackends)
+		expect(t, "no backend left", old[0].Query("SELECT current_user").Code(), "28P01")
+
+		// One login with the new password serves all who are connected.
+		outwaitCache()
+		expectLogin(t, "old password", app, "28P01")
+		expectLogin(t, "new password", app.As("app", "second"), "ok")
+		s.exec(t, killBackends)
+		startCrowd(t, old[1:], work(t, asApp)).advance(t, 3)
+	})
+}
+
+func TestRotatedPasswordWithNoFlushBackend(t *testing.T) {
+	s := oneSite(t)
+	c := s.app.Via(harness.StartProxy(t, s.URL).Addr).Dial(t)
+	expect(t, "before", value(c, "SELECT current_user"), "app")
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	expect(t, "first insert", value(c, insert), "app")
+}
+
+func TestOwnPasswordIsReloaded(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE carpool SUPERUSER LOGIN PASSWORD 'old'")
+	file := writeFile(t, "password", "old\n")
+	proxy := harness.StartProxy(t, s.admin.As("carpool", "").URL(), "--upstream-password-file", file)
+	s.exec(t, "ALTER ROLE carpool PASSWORD 'new'")
+	s.exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'carpool'")
+	harness.Eventually(t, "the proxy to be unready", func() bool { return !proxy.Ready() })
+	writeFile(t, file, "new\n")
+	proxy.Signal(t, syscall.SIGHUP)
+	proxy.AwaitReady(t)
+	expectLogin(t, "after the reload", s.app.Via(proxy.Addr), "ok")
+}
+
+func TestClientOfDroppedRoleDoesNotBecomeItsSuccessor(t *testing.T) {
+	s := oneSite(t)
+	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+	old := app.Dial(t)
+	expect(t, "before", value(old, "SELECT current_user"), "app")
+	s.exec(t, "DROP ROLE app; CREATE ROLE app SUPERUSER LOGIN PASSWORD 'second'")
+	outwaitCache()
+	const super = "SELECT rolsuper FROM pg_roles WHERE rolname = current_user"
+	expect(t, "the successor", value(app.As("app", "second").Dial(t), super), "t")
+	expect(t, "the old client is cut off", old.Query(super).Broken(), true)
+}
+
+func TestAlteredDefaultsReachNewSessions(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "CREATE TABLE zones (zone text DEFAULT current_setting('app.zone', true), at timestamptz); GRANT ALL ON zones TO app")
+		app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+		startCrowd(t, dialMany(t, app, 8), work(t, asApp)).advance(t, 3)
+		steps := []harness.Step{
+			harness.Query("SELECT current_setting('work_mem'), current_setting('app.zone', true), current_setting('statement_timeout')"),
+			harness.Query("INSERT INTO zones (at) VALUES ('2020-01-01 00:00+00') RETURNING zone, at"),
+		}
+		for _, alter := range []string{
+			"SELECT",
+			"ALTER ROLE app SET TimeZone = 'Asia/Tokyo'; ALTER ROLE app SET app.zone = 'east'",
+			"ALTER DATABASE postgres SET work_mem = '7MB'",
+			"ALTER ROLE app IN DATABASE postgres SET statement_timeout = '1min'",
+			"ALTER ROLE app RESET ALL",
+		} {
+			s.exec(t, alter)
+			outwaitCache()
+			direct, proxied := s.app.Dial(t), app.Dial(t)
+			if !maps.Equal(direct.Params, proxied.Params) {
+				t.Errorf("after %s:\n got %v\nwant %v", alter, proxied.Params, direct.Params)
+			}
+			for range 5 {
+				harness.Compare(t, direct, proxied, steps...)
+			}
+		}
+	})
+}
+
+func TestDatabaseCanBeDroppedOnceItsClientsHaveLeft(t *testing.T) {
+	s := oneSite(t, "CREATE DATABASE scratch")
+	admin := s.admin.Via(harness.StartProxy(t, s.URL).Addr)
+	inDatabase(admin, "scratch").Exec(t, "CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+	c := admin.Dial(t)
+	harness.Eventually(t, "the drop", func() bool { return strings.Contains(c.Query("DROP DATABASE scratch").String(), "DROP DATABASE") })
+}

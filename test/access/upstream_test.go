@@ -1,0 +1,165 @@
+package access
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+func hostsURL(addrs ...string) string {
+	return "postgres://postgres@" + strings.Join(addrs, ",") + "/postgres?sslmode=disable"
+}
+
+func awaitUnready(t *testing.T, proxy *harness.Proxy) {
+	t.Helper()
+	harness.Eventually(t, "the proxy to be unready", func() bool { return !proxy.Ready() })
+}
+
+func generation(t *testing.T, proxy *harness.Proxy) float64 {
+	return proxy.Metrics(t).Sum("pgcarpool_primary_generation")
+}
+
+const where = "SELECT '127.0.0.1:' || current_setting('port')"
+
+func startStandby(t *testing.T, s site) *localpg.Server {
+	standby, err := s.Standby(t.Context(), localpg.Options{HBA: passwordRules})
+	harness.Must(t, err)
+	t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+	return standby
+}
+
+func TestFailover(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		standby := startStandby(t, s)
+		proxy := harness.StartProxy(t, hostsURL(harness.FreeAddr(t), standby.Addr, s.Addr))
+		clients := dialMany(t, s.app.Via(proxy.Addr), 3)
+		expect(t, "the host in use", value(clients[0], where), s.Addr)
+		expect(t, "insert", value(clients[0], insert), "app")
+
+		harness.Must(t, s.Crash())
+		awaitUnready(t, proxy)
+		harness.Must(t, clients[0].Send(harness.Query(insert)))
+		harness.Must(t, clients[1].Send(harness.Query(where)))
+		harness.Must(t, standby.Promote(t.Context()))
+		expect(t, "an insert that waited", fmt.Sprint(clients[0].Receive().Rows()), "[app]")
+		expect(t, "a query that waited", fmt.Sprint(clients[1].Receive().Rows()), "["+standby.Addr+"]")
+		expect(t, "a client that was idle", value(clients[2], insert), "app")
+		proxy.AwaitReady(t)
+		expect(t, "generation", generation(t, proxy), 2)
+
+		// The old primary returns, writable, and must not get any work.
+		harness.Must(t, s.Restart(t.Context()))
+		startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 12), func(_ int, c *harness.Client) bool {
+			expect(t, "the host in use", value(c, where+" FROM pg_sleep(0.01)"), standby.Addr)
+			return true
+		}).advance(t, 3)
+	})
+}
+
+func TestPrimaryThatIsMadeReadOnlyIsLeft(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE reader LOGIN PASSWORD 'pw'; ALTER ROLE reader SET default_transaction_read_only = on")
+	standby := startStandby(t, s)
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
+	expect(t, "a read-only role", value(s.app.As("reader", "pw").Via(proxy.Addr).Dial(t), where), s.Addr)
+	idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
+	busy.MustQuery(t, "BEGIN; "+insert)
+
+	s.exec(t, "ALTER SYSTEM SET default_transaction_read_only = on")
+	s.exec(t, "SELECT pg_reload_conf()")
+	awaitUnready(t, proxy)
+	harness.Must(t, standby.Promote(t.Context()))
+	proxy.AwaitReady(t)
+	expect(t, "the host in use", value(idle, where), standby.Addr)
+	expect(t, "a commit on the old primary fails", busy.Query("COMMIT").Failed(), true)
+	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
+func TestRestartIsInvisibleToIdleClients(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL)
+		clients := dialMany(t, s.app.Via(proxy.Addr), 10)
+		for restarts := range 3 {
+			working := startCrowd(t, clients, work(t, asApp))
+			working.advance(t, 3)
+			working.stop()
+			expect(t, "generation", generation(t, proxy), float64(1+restarts))
+			harness.Must(t, s.Restart(t.Context()))
+		}
+	})
+}
+
+func TestOutageIsReportedAndWaitsAreBounded(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "2s", "--park-timeout", "2s")
+	c := s.app.Via(proxy.Addr).Dial(t)
+	expect(t, "before", value(c, insert), "app")
+	harness.Must(t, s.Shutdown())
+	awaitUnready(t, proxy)
+	expect(t, "insert", c.Query(insert).Code(), "53000")
+	expect(t, "query", c.Query("SELECT count(*) FROM t").Code(), "57P03")
+	harness.Must(t, s.Restart(t.Context()))
+	proxy.AwaitReady(t)
+	expect(t, "rows", value(c, "SELECT count(*) FROM t"), "1")
+}
+
+func TestDialsBackOff(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.Must(t, err)
+	defer listener.Close()
+	var dials atomic.Int64
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			dials.Add(1)
+			conn.Close()
+		}
+	}()
+	began := time.Now()
+	proxy := harness.NewProxy(t, hostsURL(listener.Addr().String()))
+	proxy.Start(t)
+	harness.Eventually(t, "five dials", func() bool { return dials.Load() >= 5 })
+	var clients []*raw
+	for i := range 200 {
+		clients = append(clients, dialRaw(t, proxy.Addr).startup(version30, "user", fmt.Sprint("role", i)))
+	}
+	for _, c := range clients {
+		expect(t, "login", c.next(), "57P03")
+	}
+	// After five quick ones, dials are at least half a second apart.
+	if got, most := dials.Load(), 7+int64(time.Since(began)/(500*time.Millisecond)); got > most {
+		t.Errorf("%d dials, want at most %d", got, most)
+	}
+}
+
+func TestCutOffNodeLosesItsBackendsAndRecovers(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		link, upstream := startRelay(t, s)
+		proxy := harness.StartProxy(t, upstream, "--flush-silence", "2s", "--session-silence", "2s", "--connect-timeout", "2s")
+		clients := dialMany(t, s.app.Via(proxy.Addr), 3)
+		idle, inTransaction, running := clients[0], clients[1], clients[2]
+		expect(t, "before", value(idle, insert), "app")
+		inTransaction.MustQuery(t, "BEGIN; "+insert)
+		harness.Must(t, running.Send(harness.Query("SELECT pg_sleep(600)")))
+		count := func(condition string) string {
+			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE "+condition)
+		}
+		harness.Eventually(t, "the sleep", func() bool { return count("wait_event = 'PgSleep'") == "1" })
+
+		harness.Must(t, link.SetLoss(1))
+		harness.Eventually(t, "the server to end the node's backends", func() bool { return count("usename = 'app'") == "0" })
+		expect(t, "the node gives up a silent backend", running.Receive().Failed(), true)
+		awaitUnready(t, proxy)
+
+		harness.Must(t, link.SetLoss(0))
+		proxy.AwaitReady(t)
+		expect(t, "a client that was idle", value(idle, insert), "app")
+		expect(t, "the lost transaction", inTransaction.Query("COMMIT").Failed(), true)
+		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")
+	})
+}
