@@ -164,7 +164,9 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 func (s *session) leadUpToQuery() (runs bool, err error) {
 	l := s.link
 	s.admit(&s.query)
-	if len(s.query.summary.Commands) > 0 && s.hasVerb(&s.query, classify.Prepare) {
+	l.commits = l.commits || s.query.summary.Has(classify.Commit)
+	l.copies = s.query.summary.Has(classify.Copy)
+	if s.query.summary.Has(classify.Prepare) {
 		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
 	}
 	if n := len(l.ops); n == 0 || l.ops[n-1].typ == wire.MsgQuery {
@@ -187,17 +189,6 @@ func (s *session) leadUpToQuery() (runs bool, err error) {
 	return true, nil
 }
 
-func (s *session) hasVerb(st *statement, verbs ...classify.Verb) bool {
-	for i := range st.summary.Commands {
-		for _, verb := range verbs {
-			if st.summary.Commands[i].Verb == verb {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
 func (s *session) admit(st *statement) {
 	l, summary := s.link, s.summaryOf(st)
@@ -205,7 +196,7 @@ func (s *session) admit(st *statement) {
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
-	l.commits = l.commits || s.hasVerb(st, classify.Commit)
+	l.opens = l.opens || summary.Opens
 	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
 		if err := s.pin(); err != nil { // refuse now, while that loses nothing
 			l.fail(withSeverity(asServerError(err), "ERROR"))
@@ -229,10 +220,11 @@ func (s *session) forwardExecute(body []byte) error {
 	if o.stmt == nil {
 		return nil
 	}
-	l.commits = l.commits || s.hasVerb(o.stmt, classify.Commit)
+	summary := o.stmt.summary
+	l.commits = l.commits || summary.Has(classify.Commit)
 	// What follows a COPY is its data, and what follows the others must know which statements exist.
-	if s.hasVerb(o.stmt, classify.Copy) ||
-		s.hasVerb(o.stmt, classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll) && !s.nextIs(wire.MsgSync) {
+	if summary.Has(classify.Copy) ||
+		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll) && !s.nextIs(wire.MsgSync) {
 		return s.catchUp()
 	}
 	return nil
@@ -247,16 +239,18 @@ func (s *session) nextIs(typ byte) bool {
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
 func (s *session) conclude() error {
 	l := s.link
-	if err := s.exchange(); err != nil {
+	last := len(l.ops)
+	probing := s.queueSequenceProbe()
+	if err := s.exchange(); err != nil && (!probing || l.head < last || l.broken == nil) {
 		return err
 	}
 	if l.doubtful {
 		return l.lose(errUnreplicated)
 	}
-	if s.skipping && s.open {
-		return nil
+	if probing {
+		s.finishSequenceProbe()
 	}
-	l.commits = false
+	l.commits, l.opens, l.copies = false, false, false
 	if l.resets && s.tx != wire.TxFailed {
 		if err := s.restoreStartup(); err != nil && s.tx == wire.TxFailed {
 			s.out = asServerError(err).Append(s.out)

@@ -23,8 +23,9 @@ type link struct {
 	retired  []*prepared // still to be closed
 	unnamed  *statement  // what the unnamed statement is, if that is known
 
-	drawn   bool   // the backend may remember the values of sequences
-	catalog string // the version of the catalog by which that was judged
+	drawn   bool           // the backend may remember the values of sequences
+	catalog string         // the version of the catalog by which that was judged
+	streaks map[uint64]int // see drawsSurely
 
 	// The messages under way.
 	send     []byte
@@ -53,10 +54,14 @@ type transaction struct {
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
 	commits   bool // a statement in flight may commit
-	resets    bool // a statement in flight may reset settings
+	opens     bool // or begin a transaction
+	copies    bool // or ask for COPY data
+	resets    bool // or reset settings
 	justReset bool // the last statement reset them all
 	replay    bool // this is a replay; its replies are held back until its outcome is certain
 	simple    bool // and the client sent it as a simple Query
+	stale     bool // the catalog must be checked
+	probed    bool // sequences have been probed
 	doubtful  bool // its commit gave a warning
 }
 

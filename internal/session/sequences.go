@@ -3,7 +3,6 @@ package session
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"pgcarpool/internal/merge"
@@ -106,54 +105,4 @@ func (q *sequences) currvalCase(arg []byte, noSubquery bool) string {
 func (l *link) fills() bool {
 	return l.footprint.Effects.Has(classify.Draws) ||
 		slices.ContainsFunc(l.footprint.Refs, func(r classify.Ref) bool { return r.Kind() == classify.Fill })
-}
-
-// sequencesSQL reports lastval, then each currval of the sequences that %s selects. Only a block can catch
-// the error for a value that was not drawn, which would otherwise go to the server's log.
-const sequencesSQL = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; BEGIN
-BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
-EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
-FOREACH s IN ARRAY %s LOOP
-  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s); EXCEPTION WHEN OTHERS THEN NULL; END;
-END LOOP; END$$; ` + discardSequences
-
-// probeSequences moves the values that the backend has drawn into the session.
-func (s *session) probeSequences() error {
-	l := s.link
-	ifUndefined, candidates := "NULL", "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)"
-	if !l.reach.Effects.Has(classify.Draws) && s.holds&holdsTemporary == 0 && !l.reach.Effects.Has(classify.MayHold) {
-		candidates = "'" + oidArray(l.reach.Sequences) + "'::pg_catalog.oid[]"
-	} else if !slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval")) {
-		ifUndefined = "RETURN"
-	}
-	s.m.metrics.probes.sequences.Inc()
-	rows, err := s.ask(fmt.Sprintf(sequencesSQL, ifUndefined, candidates))
-	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
-		s.sequences, l.drawn = sequences{}, true
-		return nil
-	}
-	s.sequences.absorb(rows)
-	return err
-}
-
-func oidArray(oids []uint32) string {
-	return "{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(oids), "[]"), " ", ",") + "}"
-}
-
-// absorb takes rows of the form "OID value". OID 0 is lastval, which comes first and may lack a value.
-func (q *sequences) absorb(rows [][]string) {
-	drewLast := false
-	for _, row := range rows {
-		oidText, valueText, _ := strings.Cut(row[0], " ")
-		oid, _ := strconv.ParseUint(oidText, 10, 32)
-		value, err := strconv.ParseInt(valueText, 10, 64)
-		v := merge.SequenceValue{OID: uint32(oid), Value: value, Readable: err == nil}
-		if v.OID == 0 {
-			q.last, drewLast = v, true
-			continue
-		}
-		if q.set(v); drewLast && q.last.OID == 0 && q.last.Value == v.Value {
-			q.last = v
-		}
-	}
 }

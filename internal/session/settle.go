@@ -31,7 +31,7 @@ func (s *session) settle() error {
 	case isRefusal(err): // a probe failed; the next settling tries again
 		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
 		s.holds |= holdsUnread
-		l.replay, l.simple, l.bound, l.failed = false, false, false, false
+		l.transaction = transaction{footprint: l.footprint, lent: l.lent, channel: l.channel}
 	case err != nil:
 		return s.loseState(err)
 	default:
@@ -71,7 +71,7 @@ func (s *session) collect() error {
 			return err
 		}
 	}
-	if r.MayDraw() || s.holds&holdsTemporary != 0 && l.fills() {
+	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.fills()) {
 		if err := s.probeSequences(); err != nil {
 			return err
 		}
@@ -100,12 +100,8 @@ func (s *session) resolve() error {
 	if ownDDL {
 		s.schemaChanged()
 	}
-	connected := s.connected
-	if l.replay {
-		connected = time.Time{} // the merge engine has just vetted the table
-	}
 	var err error
-	if l.bound && s.catalog.Stale(l.footprint.Refs, connected) {
+	if l.bound && s.catalogStale() {
 		s.m.metrics.probes.catalog.Inc()
 		if err = s.catalog.Refresh(s.ask, l.footprint.Refs); isRefusal(err) {
 			s.m.log.Warn("could not read the catalog; probing after every call and write", "database", s.client.Login.Database, "error", err)
@@ -121,6 +117,15 @@ func (s *session) resolve() error {
 		return err
 	}
 	return nil
+}
+
+func (s *session) catalogStale() bool {
+	l, connected := s.link, s.connected
+	if l.replay {
+		connected = time.Time{} // the merge engine has just vetted the table
+	}
+	l.stale = l.stale || s.catalog.Stale(l.footprint.Refs, connected)
+	return l.stale
 }
 
 func (s *session) schemaChanged() {

@@ -57,12 +57,12 @@ func (sc *scanner) query(c cursor) {
 func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 	switch string(verb) {
 	case "begin", "start":
+		sc.out.Opens = true
 		if c.take("transaction") || string(verb) == "begin" {
 			sc.exactly(Begin, c)
 		}
 	case "commit", "end":
-		sc.ended = true
-		sc.add(Commit)
+		sc.ends(Commit, c)
 		if c.is("prepared") {
 			sc.out.Effects |= ChangesSchema
 		}
@@ -73,8 +73,7 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 			sc.named(RollbackTo, c)
 			break
 		}
-		sc.ended = true
-		sc.add(Rollback)
+		sc.ends(Rollback, c)
 	case "savepoint":
 		sc.named(Savepoint, c)
 	case "release":
@@ -84,6 +83,12 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 		return false
 	}
 	return true
+}
+
+func (sc *scanner) ends(verb Verb, c cursor) {
+	sc.ended = true
+	sc.out.Opens = sc.out.Opens || c.finds("and", "chain")
+	sc.add(verb)
 }
 
 func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
@@ -279,8 +284,7 @@ func (sc *scanner) discard(c cursor) {
 
 func (sc *scanner) prepare(c cursor) {
 	if ahead := c; ahead.take("transaction") && ahead.tok.Kind == sqltext.String {
-		sc.ended = true
-		sc.add(Commit)
+		sc.ends(Commit, c)
 		return
 	}
 	if sc.depth > 0 {

@@ -106,6 +106,7 @@ type Summary struct {
 	SettingParams []SettingParam // settings whose names arrive with Bind
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
+	Opens         bool // it may leave a transaction open that it has begun
 	Clock         bool // a literal such as 'now' takes its value when the text is parsed
 
 	word, name Name // room to fold the current word, and a name ahead of it
@@ -117,6 +118,16 @@ func (s *Summary) Only() Verb {
 		return s.Commands[0].Verb
 	}
 	return Other
+}
+
+// Has reports whether any statement has one of the verbs.
+func (s *Summary) Has(verbs ...Verb) bool {
+	for i := range s.Commands {
+		if slices.Contains(verbs, s.Commands[i].Verb) {
+			return true
+		}
+	}
+	return false
 }
 
 // Command is a statement that the session follows or answers itself.

@@ -1,0 +1,150 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// The probes here move the values that a backend has drawn into the session. Each gives "0 value" for
+// lastval, without the value if the role may not read it, then "OID value" for each currval.
+
+// cautiousProbe catches the error for a value that was not drawn, which would go to the server's log.
+const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; BEGIN
+BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
+EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
+FOREACH s IN ARRAY %s LOOP
+  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s); EXCEPTION WHEN OTHERS THEN NULL; END;
+END LOOP; END$$; ` + discardSequences
+
+// cautiousSQL returns the probe that works whatever was drawn.
+func (s *session) cautiousSQL() string {
+	l := s.link
+	if s.sequencesNamed() {
+		oids := strings.ReplaceAll(strings.Trim(fmt.Sprint(l.reach.Sequences), "[]"), " ", ",")
+		return fmt.Sprintf(cautiousProbe, "NULL", "'{"+oids+"}'::pg_catalog.oid[]")
+	}
+	ifUndefined := "RETURN"
+	if slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval")) { // it sets currval only
+		ifUndefined = "NULL"
+	}
+	return fmt.Sprintf(cautiousProbe, ifUndefined, "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)")
+}
+
+// sequencesNamed reports whether the catalog knows every sequence that may have been drawn.
+func (s *session) sequencesNamed() bool {
+	return !s.link.reach.Effects.Has(classify.Draws|classify.MayHold) && s.holds&holdsTemporary == 0
+}
+
+// plainSQL returns the probe that fails unless all the sequences were drawn. Prepared, it costs the server
+// far less.
+func plainSQL(oids []uint32) string {
+	sql := []byte("SELECT '0 ' || pg_catalog.lastval()")
+	for _, oid := range oids {
+		sql = fmt.Appendf(sql, ", '%d ' || pg_catalog.currval(%[1]d)", oid)
+	}
+	return string(sql)
+}
+
+// probeSequences probes once the transaction has ended.
+func (s *session) probeSequences() error {
+	s.m.metrics.probes.sequences.Inc()
+	rows, err := s.ask(s.cautiousSQL())
+	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
+		s.sequences, s.link.drawn = sequences{}, true
+		return nil
+	}
+	s.sequences.absorb(rows)
+	return err
+}
+
+// queueSequenceProbe saves a round trip: if the queued request is sure to end the transaction, the probe
+// goes behind it.
+func (s *session) queueSequenceProbe() bool {
+	l := s.link
+	ends := (s.tx == wire.TxIdle || l.commits) && !l.opens
+	if !ends || !l.bound || l.copies || l.replay || l.failed || len(l.ops) == 0 {
+		return false
+	}
+	s.catalog.Resolve(&l.footprint, &l.reach)
+	if !l.reach.MayDraw() || l.reach.Effects&^classify.Draws != 0 || s.catalogStale() {
+		return false
+	}
+	s.m.metrics.probes.sequences.Inc()
+	l.answer = answer{}
+	own := op{hidden: true, asked: true}
+	if s.sequencesNamed() && l.drawsSurely() {
+		l.execute(plainSQL(l.reach.Sequences), own)
+		l.execute(discardSequences, own)
+		l.sync(own)
+		return true
+	}
+	own.typ, l.unnamed = wire.MsgQuery, nil
+	l.send = wire.AppendQuery(l.send, s.cautiousSQL())
+	l.push(own)
+	return true
+}
+
+// finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again.
+func (s *session) finishSequenceProbe() {
+	l := s.link
+	found := s.sequences.absorb(l.answer.rows)
+	l.probed = l.answer.err == nil && l.broken == nil
+	switch key := l.streakKey(); {
+	case l.probed && found > len(l.reach.Sequences):
+		l.streaks[key] = min(l.streaks[key]+1, sureStreak)
+	case l.streaks[key] == sureStreak:
+		l.streaks[key] = -missPenalty
+	default:
+		l.streaks[key] = min(l.streaks[key], 0)
+	}
+	l.answer = answer{}
+}
+
+// A transaction's kind must have drawn from all its sequences so many times in a row before the plain probe
+// is used. A miss puts an error in the server's log, and so is made rare.
+const (
+	sureStreak  = 8
+	missPenalty = 1000
+	maxStreaks  = 1024
+)
+
+func (l *link) drawsSurely() bool { return l.streaks[l.streakKey()] == sureStreak }
+
+// streakKey tells kinds of transaction apart by the names in them.
+func (l *link) streakKey() (key uint64) {
+	if l.streaks == nil || len(l.streaks) > maxStreaks {
+		l.streaks = map[uint64]int{}
+	}
+	for _, ref := range l.footprint.Refs {
+		key += uint64(ref)
+	}
+	return key
+}
+
+// absorb takes a probe's answer, and returns how many values it held.
+func (q *sequences) absorb(rows [][]string) (found int) {
+	drewLast := false
+	for _, text := range slices.Concat(rows...) {
+		oidText, valueText, _ := strings.Cut(text, " ")
+		oid, _ := strconv.ParseUint(oidText, 10, 32)
+		value, err := strconv.ParseInt(valueText, 10, 64)
+		v := merge.SequenceValue{OID: uint32(oid), Value: value, Readable: err == nil}
+		if v.Readable {
+			found++
+		}
+		if v.OID == 0 {
+			q.last, drewLast = v, true
+			continue
+		}
+		if q.set(v); drewLast && q.last.OID == 0 && q.last.Value == v.Value {
+			q.last = v
+		}
+	}
+	return found
+}
