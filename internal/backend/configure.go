@@ -62,6 +62,9 @@ func (c *Conn) Suits(want Settings) bool {
 	return true
 }
 
+// Customs returns how many custom settings c has ever had.
+func (c *Conn) Customs() int { return len(c.custom) }
+
 // Configure gives an idle backend the wanted settings, all or none. It
 // overwrites the unnamed statement, unless there is nothing to change.
 func (c *Conn) Configure(ctx context.Context, want Settings) error {

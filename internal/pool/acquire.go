@@ -15,6 +15,7 @@ type request struct {
 	want     backend.Settings
 	fresh    bool           // it wants a new login, with secret
 	secret   backend.Secret // if fresh
+	trial    bool           // it is fresh, and a client chose its login
 	urgent   bool           // it goes before all that are not
 	arrived  time.Time
 	place    *list.Element // nil while it is not queued

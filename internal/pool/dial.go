@@ -96,6 +96,12 @@ func (p *Pool) failed(r *request, err error, secret backend.Secret) {
 	refusal, refused := errors.AsType[*backend.Refusal](err)
 	if !refused {
 		p.metrics.dials.WithLabelValues("unreachable").Inc()
+		if r.trial && p.outage.cause == nil {
+			// A stranger's name or password may be the cause. The health check will tell.
+			p.log.Warn("a trial login broke off", "database", g.key.database, "user", g.key.user, "error", err)
+			p.reply(r, nil, unavailable())
+			return
+		}
 		p.retry(r)
 		p.extendOutage(err, now)
 		return

@@ -34,7 +34,7 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, own bool) 
 		return nil, errBusy
 	}
 	g = p.group(backend.Login{Database: login.Database, User: login.User})
-	return p.wait(ctx, &request{queue: &g.queues[Lookup], fresh: true, secret: login.Secret, urgent: urgent, arrived: time.Now()})
+	return p.wait(ctx, &request{queue: &g.queues[Lookup], fresh: true, trial: !own, secret: login.Secret, urgent: urgent, arrived: time.Now()})
 }
 
 func (p *Pool) waiting(class Class) (n int) {

@@ -33,7 +33,8 @@ type slot struct {
 // trustedIdle is how long after its last answer a backend is taken to be alive without asking the kernel.
 const trustedIdle = 100 * time.Microsecond
 
-// suitable returns the idle slot that serves a request best, or nil.
+// suitable returns the idle slot that serves a request best, or nil. Short of
+// equal settings it prefers one that has had the custom ones, and spares those that can serve anyone.
 func (g *group) suitable(kind backend.Kind, want backend.Settings) *slot {
 	var best *slot
 	for _, s := range slices.Backward(g.idle) {
@@ -41,7 +42,7 @@ func (g *group) suitable(kind backend.Kind, want backend.Settings) *slot {
 		case s.kind != kind:
 		case s.conn.Settings() == want && s.conn.Suits(want):
 			return s
-		case best == nil && s.conn.Suits(want):
+		case (best == nil || s.conn.Customs() > best.conn.Customs()) && s.conn.Suits(want):
 			best = s
 		}
 	}

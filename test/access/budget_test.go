@@ -135,3 +135,27 @@ func TestSpareBackendsAreClosed(t *testing.T) {
 	}
 	harness.Eventually(t, "none to be left", left("0"))
 }
+
+// A backend that once had a custom setting cannot serve a client without it, so each kind must keep to its own.
+func TestClientsWithAndWithoutCustomSettingsSettleOnTheirBackends(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--max-backends", "48")
+	app := s.app.Via(proxy.Addr)
+	clients := dialMany(t, app, 4)
+	for i := range 4 {
+		clients = append(clients, app.With("app.tenant", strconv.Itoa(i)).Dial(t), app.With("app.tenant", strconv.Itoa(i+4)).Dial(t))
+	}
+	before := dials(t, proxy, "opened")
+	for round := range 100 {
+		for i := range 3 { // a plain client, then two tenants
+			c, want := clients[round%4], "NULL"
+			if i > 0 {
+				c, want = clients[4+(2*round+i)%8], "f"
+			}
+			expect(t, "the setting is empty", value(c, "SELECT current_setting('app.tenant', true) = ''"), want)
+		}
+	}
+	if opened := dials(t, proxy, "opened") - before; opened > 4 {
+		t.Errorf("%v backends were opened for one statement at a time", opened)
+	}
+}

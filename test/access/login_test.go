@@ -183,3 +183,11 @@ func TestConsoleLoginIsCheckedAndOutlastsTheDatabase(t *testing.T) {
 	expectLogin(t, "right password, database down", console, "ok")
 	expectLogin(t, "ordinary login, database down", s.app.Via(proxy.Addr), "57P03")
 }
+
+// The server hangs up on a password of this length, which must not pass for an outage.
+func TestOneBrokenLoginIsNoOutage(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE plain LOGIN PASSWORD 'pw'")
+	proxy := harness.StartProxy(t, s.URL)
+	expect(t, "admitted", try(s.app.As("plain", strings.Repeat("x", 65534)).Via(proxy.Addr)) == "ok", false)
+	expect(t, "an outage was declared", strings.Contains(proxy.Log(t), "cannot reach a writable database\" error"), false)
+}
