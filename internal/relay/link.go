@@ -79,6 +79,10 @@ func (l *Link) Freeze() {
 // Blackhole is Freeze, but no packet of either peer is acknowledged any more.
 func (l *Link) Blackhole() error {
 	l.Freeze()
+	// If the filter dropped the acknowledgment of our last write, we would go on
+	// retransmitting it, and the peer would take that for a sign of life.
+	const longestDelayedAck = 250 * time.Millisecond
+	l.sleep(longestDelayedAck)
 	return l.SetLoss(1)
 }
 

@@ -15,7 +15,9 @@ const aftermath = time.Second
 
 var (
 	unknownOutcome = record.CodeOf("08007")
-	shuttingDown   = record.CodeOf("57P01")
+	// With these two a node ends a connection and says that the statement was not run.
+	shuttingDown = record.CodeOf("57P01")
+	sessionOver  = record.CodeOf("08003") // a backend was lost during the statement before
 )
 
 // failure is an attempt that was refused or left uncertain.
@@ -41,7 +43,7 @@ func (e event) explains(f failure) bool {
 		return f.Outcome == record.Uncertain && f.Code == record.Code{}
 	}
 	switch {
-	case f.Outcome == record.Failed, f.passed:
+	case f.Outcome == record.Failed, f.Code == sessionOver, f.passed:
 		return true
 	case f.Code != unknownOutcome:
 		return false // some drivers answer any other end of a connection by resending
@@ -50,7 +52,7 @@ func (e event) explains(f failure) bool {
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
-// attempts that a draining node turned away as failed, so that the audit will
+// attempts that a node turned away with FATAL as failed, so that the audit will
 // check that they are not stored.
 func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
 	result := newResult()
@@ -64,7 +66,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			f := failure{Attempt: a, route: routes[token]}
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
-				if events[i].kind.reach == drainsNode {
+				if events[i].kind.reach == drainsNode || a.Code == sessionOver {
 					a.Outcome = record.Failed
 				}
 				tallies[i].count(f)

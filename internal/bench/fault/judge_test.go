@@ -31,6 +31,7 @@ func TestJudge(t *testing.T) {
 		"before":                         {breaksLinks, uncertain("08007", 0, 5*s), sentInFlush, false},
 		"bare close by a living node":    {breaksLinks, uncertain("", 0, 10*s), sentInFlush, false},
 		"FATAL from a living node":       {breaksLinks, uncertain("57P01", 0, 10*s), unsent, false},
+		"after the session's end":        {breaksLinks, uncertain("08003", 0, 10*s), unsent, true},
 		"killed node":                    {killsNode, uncertain("", 0, 10*s), unsent, true},
 		"told to leave":                  {drainsNode, uncertain("57P01", 0, 10*s), unsent, true},
 		"dropped by a drain":             {drainsNode, uncertain("", 0, 10*s), unsent, false},
@@ -50,7 +51,7 @@ func TestJudge(t *testing.T) {
 			if result.Clean() != c.explained {
 				t.Errorf("want explained = %v, got\n%v", c.explained, result)
 			}
-			if c.reach == drainsNode && c.explained && attempts[1].Outcome != record.Failed {
+			if (c.reach == drainsNode || c.attempt.Code == sessionOver) && c.explained && attempts[1].Outcome != record.Failed {
 				t.Error("the audit would let a row that was turned away be stored")
 			}
 		})

@@ -1,0 +1,29 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"pgcarpool/internal/bench/fault"
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+// Two rounds of "carpoolbench faults", sized for two cores.
+func TestShortCampaign(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		result, err := fault.Run(t.Context(), fault.Config{
+			Faults: 28, Forms: []string{"nokey", "counter"}, Modes: []string{"prepared", "literal"},
+			Clients: 200, Rate: 4000, Repeats: 1, Outage: 2 * time.Second, Seed: 1,
+			Binary: harness.Binary(t), Proxies: 3, Install: install,
+		}, t.Output())
+		t.Log("\n", result)
+		harness.Must(t, err)
+		if !result.Clean() {
+			t.Error("a promise was broken")
+		}
+		if result.Total().HitFlush == 0 || result.Audit.UncertainStored == 0 {
+			t.Error("no fault left a committed flush in doubt, so a retry would have gone unseen")
+		}
+	})
+}

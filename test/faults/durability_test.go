@@ -1,0 +1,122 @@
+package faults
+
+import (
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+// lazyWAL keeps an asynchronous commit in memory for ten seconds.
+func lazyWAL(level string) map[string]string {
+	return map[string]string{
+		"synchronous_commit": level, "wal_writer_delay": "10s", "bgwriter_lru_maxpages": "0", "autovacuum": "off",
+	}
+}
+
+func TestAcknowledgedRowSurvivesCrashWithAsynchronousCommit(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		eachOf(t, map[string]string{"off in the server": "off", "off in the session": "on"}, func(t *testing.T, level string) {
+			r := newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: lazyWAL(level)}))
+			r.db.Exec(t, "CHECKPOINT")
+			for name, send := range paths {
+				// A crash that also keeps a direct asynchronous commit proves nothing.
+				harness.Eventually(t, "a crash that loses an asynchronous commit after a row "+name, func() bool {
+					return r.crashAfter(send, level != "off")
+				})
+			}
+		})
+	})
+}
+
+// crashAfter crashes the server after an acknowledged row and audits it. It
+// reports whether a direct asynchronous commit was lost in that crash.
+func (r *rig) crashAfter(send func(*rig, *harness.Client) *attempt, setInSession bool) bool {
+	r.proxy.AwaitReady(r)
+	client, direct := r.dial(), r.db.With("synchronous_commit", "off").Dial(r)
+	if setInSession {
+		client.MustQuery(r, "SET synchronous_commit = off")
+	}
+	a := send(r, client)
+	r.expect(a, acknowledged)
+	if got := client.MustQuery(r, "SELECT current_setting('synchronous_commit')"); got[0] != "off" {
+		r.Errorf("pass-through runs with synchronous_commit = %s, want the client's off", got[0])
+	}
+	control := "control for " + a.token
+	direct.MustQuery(r, "INSERT INTO plain (token) VALUES ('"+control+"')")
+	harness.Must(r, r.pg.Crash())
+	harness.Must(r, r.pg.Restart(r.Context()))
+	r.audit()
+	return len(r.stored()[control]) == 0
+}
+
+// waitsForStandby makes sessions wait for a standby only if they ask to.
+var waitsForStandby = map[string]string{"synchronous_standby_names": "standby", "synchronous_commit": "local"}
+
+// A cancelled wait for the standby ends in a warning and a success. The warning
+// must count even for a client that has asked to see none.
+func TestReplicationWarningIsUncertain(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		r := newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: waitsForStandby}))
+		for _, send := range paths {
+			for _, messages := range []string{"notice", "error"} {
+				for _, interrupt := range []string{"pg_cancel_backend", "pg_terminate_backend"} {
+					a := send(r, r.via().With("synchronous_commit", "on").With("client_min_messages", messages).Dial(t))
+					harness.Eventually(t, "an answer", func() bool {
+						r.db.Exec(t, "SELECT "+interrupt+"(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+						return a.answered()
+					})
+					r.expect(a, uncertain)
+				}
+			}
+		}
+		r.audit()
+	})
+}
+
+// A client's own cancel must not turn a wait for the standby into a success.
+func TestCancelDuringReplicationWaitIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		r := newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: waitsForStandby}))
+		for _, send := range paths {
+			client := r.via().With("synchronous_commit", "on").Dial(t)
+			a := send(r, client)
+			r.awaitBackends(1, "wait_event = 'SyncRep'")
+			harness.Must(t, client.Cancel(r.proxy.Addr))
+			r.db.Exec(t, "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			r.expect(a, uncertain)
+		}
+		r.audit()
+	})
+}
+
+func TestStricterCommitLevelIsKept(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		r := newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: waitsForStandby}))
+		standby := r.db.Via(startStandby(t, r.pg, map[string]string{"recovery_min_apply_delay": "300ms"}).Addr)
+		client := r.via().With("synchronous_commit", "remote_apply").Dial(t)
+		for name, send := range paths {
+			a := send(r, client)
+			r.expect(a, acknowledged)
+			found := standby.Rows(t, "SELECT id FROM (SELECT id, token FROM plain UNION ALL SELECT id, token FROM keyed) t WHERE token = '"+a.token+"'")
+			if len(found) != 1 {
+				t.Errorf("a row %s at remote_apply is on the standby %d times", name, len(found))
+			}
+		}
+	})
+}
+
+// startStandby returns once the primary counts the standby as synchronous.
+func startStandby(t *testing.T, primary *harness.Postgres, settings map[string]string) *harness.Postgres {
+	server, err := primary.Standby(t.Context(), localpg.Options{Settings: settings})
+	harness.Must(t, err)
+	t.Cleanup(func() { harness.Must(t, server.Stop()) })
+	harness.Eventually(t, "a synchronous standby", func() bool {
+		return len(primary.Admin().Rows(t, "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'")) == 1
+	})
+	return &harness.Postgres{Server: server}
+}

@@ -1,0 +1,133 @@
+package faults
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/relay"
+	"pgcarpool/test/harness"
+)
+
+// pause stops the node's process until resume is called.
+func (r *rig) pause() (resume func()) {
+	r.proxy.Signal(r, syscall.SIGSTOP)
+	return func() { r.proxy.Signal(r, syscall.SIGCONT) }
+}
+
+// holdCommitReply freezes the link on which the next insert commits.
+func (r *rig) holdCommitReply() <-chan *relay.Link {
+	rule, hit := relay.Once(func(m relay.Message) bool { return m.Is(relay.ToClient, 'Z') && m.Link.Inserted() },
+		relay.Action{Send: relay.Nothing, Then: relay.Freeze})
+	r.setRule(rule)
+	return hit
+}
+
+// The client must see a reset: lib/pq answers an orderly close by resending.
+func TestNodeKilledBeforeReadingCommit(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		r := newRig(t, pg)
+		hit := r.holdCommitReply()
+		a := r.send(r.dial(), insertPlain)
+		r.awaitLink(hit)
+		r.proxy.Kill()
+		if r.expect(a, broken); !strings.Contains(a.replies.String(), syscall.ECONNRESET.Error()) {
+			t.Errorf("want a reset, but %v", a)
+		}
+		r.proxy.Start(t)
+		r.proxy.AwaitReady(t)
+		r.insertMerged(r.dial())
+		if copies := len(r.stored()[a.token]); copies != 1 {
+			t.Errorf("the committed row is stored %d times", copies)
+		}
+	})
+}
+
+func TestDrainAnswersRowsInFlight(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		r := newRig(t, pg, "--max-backends", "8")
+		r.insertMerged(r.dial())
+		clients := make([]*harness.Client, 30)
+		for i := range clients {
+			clients[i] = r.dial()
+		}
+		resume := r.stallDatabase()
+		var attempts []*attempt
+		for _, c := range clients {
+			attempts = append(attempts, r.send(c, insertPlain))
+		}
+		harness.Eventually(t, "the rows to be taken", func() bool { return r.proxy.Metrics(t).Parked() == len(clients) })
+		r.proxy.Signal(t, syscall.SIGTERM)
+		r.awaitUnready()
+		resume()
+		for _, a := range attempts {
+			r.expect(a, acknowledged)
+		}
+		if code := r.proxy.Wait(t); code != 0 {
+			t.Errorf("the node ended with code %d", code)
+		}
+		r.audit()
+	})
+}
+
+// lockLimit is twice the time that docs/promises.md states for a stuck flush's locks.
+const lockLimit = 20 * time.Second
+
+// A flush gets stuck while it holds a key. Another node's client needs that key.
+func TestStuckFlushReleasesItsLocks(t *testing.T) {
+	t.Parallel()
+	// The reply to this fills every buffer on its way, so the server blocks before its commit.
+	const upsert = `INSERT INTO keyed (token, key) VALUES ($1, $2) ON CONFLICT (key) DO UPDATE SET token = excluded.token RETURNING big`
+	type stuck struct {
+		dir   relay.Direction
+		typ   byte
+		fault relay.Fault
+	}
+	cases := map[string]stuck{
+		"paused before Sync":    {relay.ToServer, 'S', relay.Freeze},
+		"cut off before Sync":   {relay.ToServer, 'S', relay.Blackhole},
+		"paused during reply":   {relay.ToClient, '2', relay.Freeze},
+		"cut off during reply":  {relay.ToClient, '2', relay.Blackhole},
+		"paused inside a Bind":  {relay.ToServer, 'B', relay.Freeze},
+		"cut off inside a Bind": {relay.ToServer, 'B', relay.Blackhole},
+	}
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		eachOf(t, cases, func(t *testing.T, c stuck) {
+			r := newRig(t, pg)
+			other := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr)
+			r.db.Exec(t, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 48 << 20))")
+
+			var flush atomic.Pointer[relay.Link]
+			rule, hit := relay.Once(func(m relay.Message) bool {
+				if len(tokensIn(m)) > 0 && m.Link.IsFlush() {
+					flush.Store(m.Link)
+					return false
+				}
+				return m.Link == flush.Load() && m.Is(c.dir, c.typ)
+			}, relay.Action{Send: relay.Half, Then: c.fault})
+			r.setRule(rule)
+			sql := upsert
+			if c.dir == relay.ToServer {
+				sql = strings.Replace(upsert, "big", "id", 1)
+			}
+			r.send(r.dial(), sql, 1)
+			r.awaitLink(hit)
+			r.pause()
+			start := time.Now()
+			r.awaitBackends(1, "backend_xid IS NOT NULL AND wait_event_type = 'Client'")
+
+			blocked := r.send(other.Dial(t), strings.Replace(upsert, "big", "id", 1), 1)
+			r.expect(r.send(other.Dial(t), insertKeyed, 2), acknowledged)
+			r.expect(blocked, acknowledged)
+			took := time.Since(start)
+			t.Logf("the key was free after %v", took.Round(100*time.Millisecond))
+			if took > lockLimit {
+				t.Errorf("that is more than %v", lockLimit)
+			}
+		})
+	})
+}

@@ -1,0 +1,286 @@
+// Package faults checks the promises in docs/promises.md while links, nodes and
+// the database fail. Every row carries a token of its own, and the tables have
+// no key on it unless a test needs a conflict, so a blind retry shows as a copy.
+package faults
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"pgcarpool/internal/relay"
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+const (
+	schema = `
+		CREATE TABLE plain (id bigint GENERATED ALWAYS AS IDENTITY, token text);
+		CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY, token text, key int PRIMARY KEY, big text)`
+	insertPlain = "INSERT INTO plain (token) VALUES ($1) RETURNING id"
+	insertKeyed = "INSERT INTO keyed (token, key) VALUES ($1, $2) RETURNING id"
+)
+
+var tokenPattern = regexp.MustCompile(`token-\d{7}`)
+
+func tokensIn(m relay.Message) []string {
+	if m.Dir != relay.ToServer {
+		return nil
+	}
+	return tokenPattern.FindAllString(string(m.Body), -1)
+}
+
+// rig is a node that reaches a test database through a relay, and a record of
+// each insert sent to it.
+type rig struct {
+	*testing.T
+	pg    *harness.Postgres
+	db    harness.Target // direct
+	relay *relay.Relay
+	proxy *harness.Proxy
+
+	tokens   atomic.Int64
+	mu       sync.Mutex // guards the fields below
+	attempts []*attempt
+	routes   map[string][]*relay.Link // the links that carried each token, in order
+}
+
+func newRig(t *testing.T, pg *harness.Postgres, flags ...string) *rig {
+	r := &rig{T: t, pg: pg, db: pg.NewDatabase(t, schema), relay: startRelay(t, pg.Addr), routes: map[string][]*relay.Link{}}
+	r.setRule(nil)
+	r.proxy = harness.StartProxy(t, r.db.Via(r.relay.Addr()).URL(), flags...)
+	return r
+}
+
+func startRelay(t *testing.T, target string) *relay.Relay {
+	r, err := relay.Start(target)
+	harness.Must(t, err)
+	t.Cleanup(r.Close)
+	return r
+}
+
+// setRule installs a rule behind the rig's own bookkeeping.
+func (r *rig) setRule(rule relay.Rule) {
+	r.relay.SetRule(func(m relay.Message) relay.Action {
+		r.mu.Lock()
+		for _, token := range tokensIn(m) {
+			r.routes[token] = append(r.routes[token], m.Link)
+		}
+		r.mu.Unlock()
+		if rule == nil {
+			return relay.Action{}
+		}
+		return rule(m)
+	})
+}
+
+// route returns the links that have carried an attempt's row.
+func (r *rig) route(a *attempt) []*relay.Link {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.routes[a.token])
+}
+
+func (r *rig) via() harness.Target { return r.db.Via(r.proxy.Addr) }
+
+func (r *rig) dial() *harness.Client { return r.via().Dial(r) }
+
+// attempt is one insert.
+type attempt struct {
+	token   string
+	client  *harness.Client
+	done    chan struct{}
+	replies harness.Transcript // valid once done is closed
+}
+
+// send starts an insert whose first parameter is a new token.
+func (r *rig) send(c *harness.Client, sql string, args ...any) *attempt {
+	return r.sendStep(c, func(token string) harness.Step {
+		return harness.Extended(sql, append([]any{token}, args...)...)
+	})
+}
+
+func (r *rig) sendStep(c *harness.Client, step func(token string) harness.Step) *attempt {
+	a := &attempt{token: fmt.Sprintf("token-%07d", r.tokens.Add(1)), client: c, done: make(chan struct{})}
+	r.mu.Lock()
+	r.attempts = append(r.attempts, a)
+	r.mu.Unlock()
+	go func() {
+		defer close(a.done)
+		a.replies = c.Do(step(a.token))
+	}()
+	return a
+}
+
+// sendMany starts one plain insert on each of n new connections.
+func (r *rig) sendMany(n int) []*attempt {
+	clients := make([]*harness.Client, n)
+	for i := range clients {
+		clients[i] = r.dial()
+	}
+	attempts := make([]*attempt, n)
+	for i, c := range clients {
+		attempts[i] = r.send(c, insertPlain)
+	}
+	return attempts
+}
+
+// outcome is what the replies tell a client about its row.
+type outcome string
+
+const (
+	acknowledged outcome = "acknowledged"
+	failed       outcome = "failed" // certainly not stored
+	uncertain    outcome = "uncertain"
+	broken       outcome = "broken" // uncertain, with no word from the node
+)
+
+func (a *attempt) answered() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// outcome waits for the replies.
+func (a *attempt) outcome() outcome {
+	<-a.done
+	switch code := a.replies.Code(); {
+	case code == "08007":
+		return uncertain
+	case code != "":
+		return failed
+	case a.replies.Broken():
+		return broken
+	}
+	return acknowledged
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("%s is %s:\n%.2000s", a.token, a.outcome(), a.replies.String())
+}
+
+// expect waits for an attempt, which must end in one of the given ways.
+func (r *rig) expect(a *attempt, allowed ...outcome) {
+	r.Helper()
+	if !slices.Contains(allowed, a.outcome()) {
+		r.Fatalf("want %v, but %v", allowed, a)
+	}
+	if a.outcome() != uncertain {
+		return
+	}
+	// Drivers resend by themselves after FATAL, or after a close with no ReadyForQuery.
+	if last := a.replies[len(a.replies)-1]; !strings.HasPrefix(last, "ReadyForQuery") || strings.Contains(a.replies.String(), "FATAL") {
+		r.Fatalf("want ERROR 08007 and ReadyForQuery, but %v", a)
+	}
+	if next := a.client.Query("SELECT 1"); !next.Failed() {
+		r.Fatalf("the connection of uncertain %s still runs statements:\n%v", a.token, next)
+	}
+}
+
+func (r *rig) expectCode(a *attempt, codes ...string) {
+	r.Helper()
+	if r.expect(a, failed); !slices.Contains(codes, a.replies.Code()) {
+		r.Fatalf("want one of %v, but %v", codes, a)
+	}
+}
+
+// insertMerged checks that a plain insert succeeds, and does so in a flush.
+func (r *rig) insertMerged(c *harness.Client) {
+	r.Helper()
+	a := r.send(c, insertPlain)
+	r.expect(a, acknowledged)
+	if route := r.route(a); len(route) == 0 || !route[len(route)-1].IsFlush() {
+		r.Fatalf("%s was not sent in a flush", a.token)
+	}
+}
+
+// stored returns the IDs stored under each token.
+func (r *rig) stored() map[string][]string {
+	ids := map[string][]string{}
+	for _, row := range r.db.Rows(r, "SELECT token, id FROM plain UNION ALL SELECT token, id FROM keyed") {
+		token, id, _ := strings.Cut(row, "|")
+		ids[token] = append(ids[token], id)
+	}
+	return ids
+}
+
+// audit checks every attempt against the tables, once nothing can commit any more.
+func (r *rig) audit() {
+	r.Helper()
+	for _, a := range r.attempts {
+		<-a.done
+	}
+	r.awaitBackends(0, "backend_xid IS NOT NULL")
+	stored := r.stored()
+	for _, a := range r.attempts {
+		ids := stored[a.token]
+		switch {
+		case len(ids) > 1:
+			r.Errorf("stored %d times, and %v", len(ids), a)
+		case a.outcome() == failed && len(ids) > 0:
+			r.Errorf("stored, but %v", a)
+		case a.outcome() == acknowledged && !slices.Equal(ids, a.replies.Rows()):
+			r.Errorf("stored with IDs %v, but %v", ids, a)
+		}
+	}
+}
+
+// awaitBackends waits until n of the database's backends meet a condition.
+func (r *rig) awaitBackends(n int, condition string) {
+	r.Helper()
+	harness.Eventually(r, fmt.Sprint(n, " backends with ", condition), func() bool {
+		return r.db.Value(r, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND "+condition) == fmt.Sprint(n)
+	})
+}
+
+// awaitLink waits until a rule made by relay.Once has struck.
+func (r *rig) awaitLink(hit <-chan *relay.Link) *relay.Link {
+	r.Helper()
+	harness.Eventually(r, "the fault to strike", func() bool { return len(hit) > 0 })
+	return <-hit
+}
+
+// sendReplayed starts an insert that conflicts in every flush and succeeds when
+// replayed, because the stored row is deleted just before the replay passes the
+// relay. The rule sees the replay's link from that message on.
+func (r *rig) sendReplayed(c *harness.Client, rule relay.Rule) *attempt {
+	key := r.tokens.Add(1)
+	direct := r.db.With("synchronous_commit", "local").Dial(r)
+	direct.MustQuery(r, fmt.Sprintf("INSERT INTO keyed (key) VALUES (%d)", key))
+	var replay atomic.Pointer[relay.Link]
+	r.setRule(func(m relay.Message) relay.Action {
+		if len(tokensIn(m)) > 0 && !m.Link.IsFlush() && replay.CompareAndSwap(nil, m.Link) {
+			direct.Query(fmt.Sprint("DELETE FROM keyed WHERE key = ", key)) // a failure shows as 23505
+			direct.Close()
+		}
+		if rule == nil || m.Link != replay.Load() {
+			return relay.Action{}
+		}
+		return rule(m)
+	})
+	return r.send(c, insertKeyed, key)
+}
+
+// paths are the two ways in which a node stores an eligible row.
+var paths = map[string]func(*rig, *harness.Client) *attempt{
+	"merged":   func(r *rig, c *harness.Client) *attempt { return r.send(c, insertPlain) },
+	"replayed": func(r *rig, c *harness.Client) *attempt { return r.sendReplayed(c, nil) },
+}
+
+// eachOf runs a parallel subtest for each named case.
+func eachOf[V any](t *testing.T, cases map[string]V, test func(*testing.T, V)) {
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, c)
+		})
+	}
+}
