@@ -50,10 +50,10 @@ func startSite(t *testing.T, pg *harness.Postgres, sslmode string, moreSchema ..
 		direct:  db.As("app", password).With("sslmode", "disable"),
 	}
 	s.proxied = s.direct.With("sslmode", sslmode)
-	var flags []string
+	flags := []string{"--max-backends", "12"}
 	if sslmode != "disable" {
 		cert, key := newCertificate(t)
-		flags = []string{"--tls-cert", cert, "--tls-key", key}
+		flags = append(flags, "--tls-cert", cert, "--tls-key", key)
 		s.proxied = s.proxied.With("sslrootcert", cert)
 	}
 	s.proxy = harness.StartProxy(t, pg.Admin().Via(network.Addr()).URL(), flags...)
