@@ -15,13 +15,13 @@ INSERT = (
 
 def dbapi(connect, wrap_json):
     """Keep one connection, and open another after it has closed."""
-    conn = connect()
+    conn = None
 
     def insert(row):
         nonlocal conn
-        if conn.closed:
+        if conn is None or conn.closed:
             conn = connect()
-        conn.autocommit = True
+            conn.autocommit = True
         values = row | {"payload": wrap_json(row["payload"])}
         with conn.cursor() as cursor:
             cursor.execute(INSERT.format(*(f"%({name})s" for name in row)), values)
