@@ -103,7 +103,9 @@ func play(t *testing.T, s *stage, lines []line, extended bool) {
 	p := player{s, map[string]pair{}, extended}
 	for _, l := range lines {
 		p.do(t, l)
-		s.crowd.shuffle(t)
+		if s.crowd.shuffle(t); t.Failed() && l.anyAnswer {
+			t.FailNow() // in a random script, what follows a difference means nothing
+		}
 	}
 	for name := range p.clients {
 		p.close(name)

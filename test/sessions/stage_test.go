@@ -100,8 +100,9 @@ func asIs(db harness.Target) harness.Target { return db }
 
 var (
 	oidPattern = regexp.MustCompile(`OID=\d+`)
-	// Twins differ in the numbers of temporary schemas, and two builds of one server in their source lines.
-	incidental = regexp.MustCompile(`pg_temp_\d+| File="\w+\.[cly]"| Line=\d+`)
+	// Twins differ in the numbers of temporary schemas and in where a row lies, and two builds of one server
+	// in their source lines.
+	incidental = regexp.MustCompile(`pg_temp_\d+|tuple \(\d+,\d+\)| File="\w+\.[cly]"| Line=\d+`)
 )
 
 // comparable blanks what differs between two direct connections, too.
@@ -125,6 +126,9 @@ func (s *stage) same(t *testing.T, what any, direct, proxied harness.Transcript)
 		t.Fatalf("%v: the direct connection broke:\n%v", what, direct)
 	}
 	if want, got := s.comparable(direct), s.comparable(proxied); !cmp.Equal(want, got) {
-		t.Fatalf("%v: replies differ\ndirect:\n%.2000v\nproxied:\n%.2000v", what, want, got)
+		t.Errorf("%v: replies differ\ndirect:\n%.2000v\nproxied:\n%.2000v", what, want, got)
+	}
+	if proxied.Broken() {
+		t.FailNow()
 	}
 }
