@@ -1,0 +1,57 @@
+package merging
+
+import (
+	"fmt"
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+// TestInterruptedCommitIsUncertain stops a flush inside its commit, by waiting for
+// a standby that never comes. Its rows are committed but not replicated, so no
+// client may be told of success or of failure, and none may be sent again.
+func TestInterruptedCommitIsUncertain(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{
+			"synchronous_standby_names": "absent", "synchronous_commit": "local", "log_min_duration_statement": "0",
+		}})
+		for _, interrupt := range []string{"pg_cancel_backend", "pg_terminate_backend"} {
+			t.Run(interrupt, func(t *testing.T) {
+				s := newStage(t, pg, []string{"CREATE TABLE t (v int)"})
+				target := s.proxied().With("synchronous_commit", "on").With("client_min_messages", "error")
+				const insert = "INSERT INTO t VALUES ($1)"
+				clients := s.gather(target, harness.Extended(insert, 1), harness.Extended(insert, 2), harness.Extended(insert, 3))
+				harness.Eventually(t, "every row to be answered", func() bool {
+					s.admin("SELECT " + interrupt + "(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+					return s.metrics().Inserts("uncertain") == len(clients)
+				})
+				for _, client := range clients {
+					expect(t, client, "08007")
+				}
+				harness.Eventually(t, "each row to be stored once", func() bool {
+					return s.admin("SELECT coalesce(string_agg(v::text, ' ' ORDER BY v), '') FROM t")[0] == "1 2 3"
+				})
+			})
+		}
+	})
+}
+
+// TestCancelledFlushesStoreNothingTwice cancels flushes at random moments. With
+// statement logging on, the server can report such a cancel after the commit.
+func TestCancelledFlushesStoreNothingTwice(t *testing.T) {
+	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
+		s.admin(fmt.Sprintf("ALTER DATABASE %s SET log_min_duration_statement = 0", s.direct.Database))
+		l := s.startLoad(64, loadInsert, s.proxied())
+		harness.Eventually(t, "flushes to be cancelled", func() bool {
+			for range 20 {
+				s.admin(`SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+					WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
+			}
+			m := s.metrics() // an uncertain outcome ends its client
+			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32
+		})
+		l.finish("57014", "08007")
+	})
+}

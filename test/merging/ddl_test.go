@@ -1,0 +1,53 @@
+package merging
+
+import (
+	"slices"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// TestDDL changes the schema behind the back of a proxy that has merged the
+// case's statement, and of clients that have prepared it. The change commits
+// just before the inserts are sent, or while their flush waits for its lock.
+// The case's want describes the inserts after the change.
+func TestDDL(t *testing.T) {
+	t.Parallel()
+	eachCase(t, "ddl", func(t *testing.T, pg *harness.Postgres, c testCase) {
+		for _, isolation := range []string{"read committed", "repeatable read"} {
+			inserts := slices.Clone(c.inserts)
+			for i := range inserts {
+				set := harness.Query("SET default_transaction_isolation = '" + isolation + "'")
+				inserts[i].before = append([]harness.Step{set}, inserts[i].before...)
+			}
+			for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
+				t.Run(when+" at "+isolation, func(t *testing.T) {
+					t.Parallel()
+					r := newStage(t, pg, c.schema, fewBackends...).meetChange(inserts, c.change, during)
+					c.checkCodes(t, r)
+					c.how.check(t, r, false)
+				})
+			}
+		}
+	})
+}
+
+func (s *stage) meetChange(inserts []insert, change string, during bool) *round {
+	s.t.Helper()
+	if r := s.compare(inserts, false); r.counted.Inserts("merged") == 0 {
+		s.t.Fatalf("nothing merged before the change: %s", r.summary())
+	}
+	r, direct := s.connect(s.proxied(), inserts), s.connect(s.direct, inserts)
+	send := s.together
+	if during {
+		s.tables.lock(s.t)
+		send = s.gatherAndCommit
+	}
+	s.admin(change)
+	s.tables.save(s.t)
+	s.play(r, send)
+	s.check("across DDL", r, false, func(i int) harness.Transcript {
+		return slices.Concat(direct.replies[i], direct.clients[i].Do(inserts[i].step))
+	})
+	return r
+}

@@ -1,0 +1,268 @@
+package merging
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"pgcarpool/test/harness"
+)
+
+var lockSchema = []string{
+	"CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(0, 999)",
+	"CREATE TABLE t (k int PRIMARY KEY, p int REFERENCES parent, n int DEFAULT 0)",
+	"INSERT INTO t (k) SELECT generate_series(500, 599)",
+}
+
+const lockInsert = "INSERT INTO t (k, p) VALUES ($1, $2) "
+
+// blockers are the ways in which a transaction makes the rows with the keys
+// first..first+n-1 wait. Each row's parent has the row's own key.
+var blockers = []struct {
+	name, hold, tail string
+	first            int
+}{
+	{"a held unique key", "INSERT INTO t (k) SELECT generate_series(%d, %d)", "RETURNING *", 1},
+	{"a held key under DO NOTHING", "INSERT INTO t (k) SELECT generate_series(%d, %d)", "ON CONFLICT DO NOTHING", 1},
+	{"a key being deleted", "DELETE FROM t WHERE k BETWEEN %d AND %d", "", 500},
+	{"a parent being deleted", "DELETE FROM parent WHERE id BETWEEN %d AND %d", "RETURNING *", 1},
+	{"a row being updated", "UPDATE t SET n = 10 WHERE k BETWEEN %d AND %d", "ON CONFLICT (k) DO UPDATE SET n = t.n + 1 RETURNING *", 500},
+}
+
+// TestBlockedRowsWaitAlone holds its blocker until every other row has been
+// answered, so a batch mate that waits with a blocked row fails the test.
+func TestBlockedRowsWaitAlone(t *testing.T) {
+	t.Parallel()
+	for _, blocker := range blockers {
+		for _, blocked := range []int{1, 30} {
+			for _, end := range []string{"COMMIT", "ROLLBACK"} {
+				t.Run(fmt.Sprintf("%s, %d rows on 12 backends, %s", blocker.name, blocked, end), func(t *testing.T) {
+					eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+						hold := fmt.Sprintf(blocker.hold, blocker.first, blocker.first+blocked-1)
+						s.block(lockInsert+blocker.tail, hold, end, blocker.first, blocked)
+					}, "--max-backends", "12")
+				})
+			}
+		}
+	}
+}
+
+func (s *stage) block(sql, hold, end string, first, blocked int) {
+	t := s.t
+	var inserts []insert // the blocked ones come first
+	for k := range blocked {
+		inserts = append(inserts, statement{sql: sql}.with(first+k, first+k))
+	}
+	for k := 800; k < 810; k++ {
+		inserts = append(inserts, statement{sql: sql}.with(k, k))
+	}
+	holder := s.direct.Dial(t)
+	r := s.connect(s.proxied(), inserts)
+	s.play(r, func(r *round) {
+		holder.MustQuery(t, "BEGIN; "+hold)
+		for i := range inserts {
+			mixed := i * 7 % len(inserts) // 7 shares no factor with the number of rows
+			harness.Must(t, r.clients[mixed].Send(inserts[mixed].step))
+		}
+		for i := blocked; i < len(inserts); i++ {
+			r.replies[i] = expect(t, r.clients[i], "")
+		}
+		holder.MustQuery(t, end)
+		for i := range blocked {
+			r.replies[i] = r.clients[i].Receive()
+		}
+	})
+	holder.MustQuery(t, "BEGIN; "+hold+"; "+end)
+	s.check("beside a blocker", r, true, func(i int) harness.Transcript { return s.alone(inserts[i]) })
+	if r.counted.Inserts("merged") < len(inserts)-blocked {
+		t.Errorf("the batch mates did not merge: %s", r.summary())
+	}
+}
+
+// TestBlockedRowsLeaveRoomForOthers fills every backend that may wait for a
+// lock, and then needs a flush, a replay and a pass-through query.
+func TestBlockedRowsLeaveRoomForOthers(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; INSERT INTO t (k) SELECT generate_series(1, 40)")
+		var blocked []*harness.Client
+		for k := range 40 {
+			blocked = append(blocked, s.send(s.proxied(), harness.Extended(lockInsert, k+1, 0)))
+		}
+		harness.Eventually(t, "a row to wait alone", func() bool { return s.lockWaiters() > 0 })
+		for k := 800; k < 810; k++ {
+			expect(t, s.send(s.proxied(), harness.Extended(lockInsert, k, 0)), "")
+			expect(t, s.send(s.proxied(), harness.Extended(lockInsert, k, 0)), "23505")
+			expect(t, s.send(s.proxied(), harness.Query("SELECT 1")), "")
+		}
+		holder.MustQuery(t, "ROLLBACK")
+		for _, client := range blocked {
+			expect(t, client, "")
+		}
+	}, "--max-backends", "12")
+}
+
+// TestRowBehindAnotherWaiterWaitsAlone: the second to wait for a locked row
+// waits for the first, and the server's lock timeout then names no row.
+func TestRowBehindAnotherWaiterWaitsAlone(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		const upsert = lockInsert + "ON CONFLICT (k) DO UPDATE SET n = t.n + 1"
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; SELECT FROM t WHERE k = 500 FOR UPDATE")
+		first := s.send(s.proxied(), harness.Extended(upsert, 500, 0))
+		harness.Eventually(t, "the first row to wait alone", func() bool { return s.lockWaiters() > 0 })
+		second := s.send(s.proxied(), harness.Extended(upsert, 500, 0))
+		for k := 501; k < 520; k++ {
+			expect(t, s.send(s.proxied(), harness.Extended(upsert, k, 0)), "")
+		}
+		holder.MustQuery(t, "COMMIT")
+		expect(t, first, "")
+		expect(t, second, "")
+	}, fewBackends...)
+}
+
+// TestLockedPartitionStopsOnlyItsRows holds one partition as ALTER TABLE would.
+func TestLockedPartitionStopsOnlyItsRows(t *testing.T) {
+	schema := []string{`CREATE TABLE t (k int) PARTITION BY LIST (k);
+		CREATE TABLE one PARTITION OF t FOR VALUES IN (1); CREATE TABLE two PARTITION OF t FOR VALUES IN (2)`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		const insert = "INSERT INTO t VALUES ($1)"
+		expect(t, s.send(s.proxied(), harness.Extended(insert, 1)), "")
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; ALTER TABLE one SET (fillfactor = 90), ADD CHECK (k > 0)")
+		blocked := s.send(s.proxied(), harness.Extended(insert, 1))
+		for _, sql := range []string{insert, insert, insert + " RETURNING k"} { // the last is new to the proxy
+			expect(t, s.send(s.proxied(), harness.Extended(sql, 2)), "")
+		}
+		holder.MustQuery(t, "COMMIT")
+		expect(t, blocked, "")
+	}, fewBackends...)
+}
+
+// TestBatchMatesLoseOneWaitForEachBlocker counts the flushes that a lock ended.
+func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
+	t.Parallel()
+	const rows, upsert = 32, lockInsert + "ON CONFLICT (k) DO UPDATE SET n = 1"
+	for _, blocked := range []int{0, 20, rows - 1} {
+		t.Run(fmt.Sprint("row ", blocked), func(t *testing.T) {
+			eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+				expect(t, s.send(s.proxied(), harness.Extended(upsert, 599, 0)), "")
+				holder := s.direct.Dial(t)
+				holder.MustQuery(t, fmt.Sprintf("BEGIN; SELECT FROM t WHERE k = %d FOR UPDATE", 500+blocked))
+				var steps []harness.Step
+				for k := range rows {
+					steps = append(steps, harness.Extended(upsert, 500+k, 0))
+				}
+				clients := s.gather(s.proxied(), steps...)
+				before := s.metrics()
+				for _, client := range slices.Concat(clients[:blocked], clients[blocked+1:]) {
+					expect(t, client, "")
+				}
+				// One flush may have met the table lock just before its release. Halving would need five.
+				if lost := s.metrics().Since(before).Flushes("rolled_back"); lost > 2 {
+					t.Errorf("one blocked row cost its batch %d flushes", lost)
+				}
+				holder.MustQuery(t, "COMMIT")
+				expect(t, clients[blocked], "")
+			}, fewBackends...)
+		})
+	}
+}
+
+func TestBlockedRowKeepsItsClientsTimeouts(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		s.direct.Dial(t).MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
+		for setting, code := range map[string]string{"lock_timeout": "55P03", "statement_timeout": "57014"} {
+			step := harness.Extended(lockInsert, 1, 0)
+			want, got := s.send(s.direct.With(setting, "2s"), step), s.send(s.proxied().With(setting, "2s"), step)
+			if diff := cmp.Diff(maskAll(expect(t, want, code)), maskAll(expect(t, got, code))); diff != "" {
+				t.Errorf("%s (-direct +proxied):\n%s", setting, diff)
+			}
+		}
+	})
+}
+
+// TestBatchMakesNoDeadlock sends the keys 1 and 2 while a transaction holds 2
+// and then inserts 1. Run alone, neither row holds one key and waits for another.
+func TestBatchMakesNoDeadlock(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		const upsert = lockInsert + "ON CONFLICT (k) DO UPDATE SET n = t.n + 1"
+		application := s.direct.Dial(t)
+		application.MustQuery(t, "BEGIN; SELECT FROM t WHERE k = 502 FOR UPDATE")
+		clients := s.gather(s.proxied(), harness.Extended(upsert, 501, 0), harness.Extended(upsert, 502, 0))
+		application.MustQuery(t, "UPDATE t SET n = n + 10 WHERE k IN (501, 502); COMMIT")
+		for _, client := range clients {
+			expect(t, client, "")
+		}
+		if got := s.admin("SELECT n FROM t WHERE k IN (501, 502)"); !slices.Equal(got, []string{"11", "11"}) {
+			t.Errorf("the counters are %v, want 11 twice", got)
+		}
+	}, fewBackends...)
+}
+
+// TestDuplicateCommittedMeanwhile: at REPEATABLE READ, an added DO NOTHING would
+// turn the one row's 23505 into 40001 for the whole batch.
+func TestDuplicateCommittedMeanwhile(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		target := s.proxied().With("default_transaction_isolation", "repeatable read")
+		for k := 1; k < 30; k += 3 { // later rounds meet a shape that has been failing
+			s.admin(fmt.Sprintf("BEGIN; LOCK TABLE t IN SHARE MODE; INSERT INTO t (k) VALUES (%d)", k))
+			clients := s.park(target, harness.Extended(lockInsert, k, 0), harness.Extended(lockInsert, k+1, 0), harness.Extended(lockInsert, k+2, 0))
+			s.admin("COMMIT")
+			for i, code := range []string{"23505", "", ""} {
+				expect(t, clients[i], code)
+			}
+		}
+	})
+}
+
+// TestSerializableIsKept builds a read/write cycle that only a serializable
+// insert completes, and one that only a read added to the insert would complete.
+func TestSerializableIsKept(t *testing.T) {
+	const begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; "
+	eachStage(t, append([]string{"CREATE TABLE other (n int)"}, lockSchema...), func(t *testing.T, s *stage) {
+		target := s.proxied().With("default_transaction_isolation", "serializable")
+		pivot, reader := s.direct.Dial(t), s.direct.Dial(t)
+
+		pivot.MustQuery(t, begin+"SELECT count(*) FROM t")
+		expect(t, s.send(target, harness.Extended(lockInsert, 1, nil)), "")
+		reader.MustQuery(t, begin+"SELECT count(*) FROM t; SELECT count(*) FROM other; COMMIT")
+		if got := pivot.Query("INSERT INTO other VALUES (1); COMMIT"); got.Code() != "40001" {
+			t.Errorf("an anomaly was committed:\n%v", got)
+		}
+		pivot.MustQuery(t, "ROLLBACK")
+
+		for k := 2; k < 6; k++ { // after a duplicate, the proxy may want to look before it inserts
+			expect(t, s.send(target, harness.Extended(lockInsert, 1, nil)), "23505")
+			pivot.MustQuery(t, begin+"SELECT count(*) FROM t")
+			expect(t, s.send(target, harness.Extended(lockInsert, k, nil)), "")
+			pivot.MustQuery(t, fmt.Sprintf("INSERT INTO t (k) VALUES (%d); COMMIT", 100+k))
+		}
+	})
+}
+
+// TestSerialKeyCollides: a row that drew a taken ID may get the error or, from
+// its second draw, a success. Either way the table must agree with the reply.
+func TestSerialKeyCollides(t *testing.T) {
+	schema := []string{"CREATE TABLE t (id smallserial PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(2, 200, 3), 0"}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		var steps []harness.Step
+		for v := range 12 {
+			steps = append(steps, harness.Extended("INSERT INTO t (v) VALUES ($1) RETURNING id || ' ' || v", v+1))
+		}
+		var told []string
+		for _, client := range s.gather(s.proxied(), steps...) {
+			replies := client.Receive()
+			if replies.Failed() && replies.Code() != "23505" {
+				t.Fatal(replies)
+			}
+			told = append(told, replies.Rows()...)
+		}
+		stored := s.admin("SELECT id || ' ' || v FROM t WHERE v > 0 ORDER BY v")
+		if len(told) == 0 || !slices.Equal(told, stored) {
+			t.Errorf("clients were told of %v, but the table has %v", told, stored)
+		}
+	})
+}

@@ -1,0 +1,132 @@
+package merging
+
+import (
+	"testing"
+
+	h "pgcarpool/test/harness"
+)
+
+const (
+	scriptTable  = "CREATE TABLE t (k int PRIMARY KEY CHECK (k > 0), v text DEFAULT 'v')"
+	scriptInsert = "INSERT INTO t (k) VALUES ($1) RETURNING *"
+)
+
+// scripts are whole conversations of one client, around inserts that could merge.
+var scripts = []struct {
+	name   string
+	merged int
+	steps  []h.Step
+}{
+	{"a prepared statement in steady state", 3, []h.Step{
+		{h.Parse("s", scriptInsert), h.DescribeStatement("s"), h.Sync()},
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+		{h.Bind("s", 2), h.DescribePortal(), h.Execute(0), h.Sync()},
+		{h.Bind("s", 3), h.Execute(1), h.Sync()},
+		{h.Parse("s", scriptInsert), h.Bind("s", 4), h.Execute(0), h.Sync()},
+	}},
+	{"the unnamed statement outlives its Sync", 2, []h.Step{
+		h.Extended(scriptInsert, 1),
+		{h.Bind("", 2), h.Execute(0), h.Sync()},
+	}},
+	{"a merged simple query ends the unnamed statement", 1, []h.Step{
+		{h.Parse("", scriptInsert), h.Sync()},
+		h.Query("INSERT INTO t VALUES (1)"),
+		{h.Bind("", 2), h.Execute(0), h.Sync()},
+	}},
+	{"a statement prepared beside a bad row survives it", 1, []h.Step{
+		{h.Parse("s", scriptInsert), h.Bind("s", 0), h.Execute(0), h.Sync()},
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+	}},
+	{"a suspended portal ends at its Sync", 1, []h.Step{
+		{h.Parse("", scriptInsert), h.Bind("", 1), h.Execute(1), h.Sync()},
+		{h.Execute(1), h.Sync()},
+	}},
+	{"a suspended portal is run to its end", 0, []h.Step{
+		{h.Parse("", scriptInsert), h.Bind("", 1), h.Execute(1), h.Execute(1), h.Sync()},
+	}},
+	{"pipelined inserts with a Sync each fail alone", 3, []h.Step{
+		{h.Parse("s", scriptInsert), h.Sync()},
+		{
+			h.Bind("s", 1), h.Execute(0), h.Sync(), h.Bind("s", 0), h.Execute(0), h.Sync(),
+			h.Bind("s", 2), h.Execute(0), h.Sync(), h.Bind("s", 1), h.Execute(0), h.Sync(),
+			h.Parse("", "SELECT count(*) FROM t"), h.Bind(""), h.Execute(0), h.Sync(),
+			h.Bind("s", 3), h.Execute(0), h.Sync(),
+		},
+	}},
+	{"inserts under one Sync fail together", 0, []h.Step{
+		{h.Parse("s", scriptInsert), h.Bind("s", 1), h.Execute(0), h.Bind("s", 0), h.Execute(0), h.Sync()},
+		{h.Bind("s", 2), h.Execute(0), h.Bind("s", 3), h.Execute(0), h.Sync()},
+	}},
+	{"an error after Execute undoes the insert", 0, []h.Step{
+		{h.Parse("s", scriptInsert), h.Bind("s", 1), h.Execute(0), h.DescribeStatement("none"), h.Sync()},
+		{h.Bind("s", 2), h.Execute(0), h.Parse("", "nonsense"), h.Sync()},
+	}},
+	{"an error before Execute skips the insert", 0, []h.Step{
+		{h.Parse("s", scriptInsert), h.Sync()},
+		{h.DescribeStatement("none"), h.Bind("s", 1), h.Execute(0), h.Sync()},
+		{h.Parse("x", "nonsense"), h.Bind("s", 2), h.Execute(0), h.Sync()},
+	}},
+	{"Execute and Flush commit nothing yet", 0, []h.Step{
+		{h.Parse("s", scriptInsert), h.Bind("s", 1), h.Execute(0), h.Flush()},
+		{h.Bind("s", 0), h.Execute(0), h.Sync()},
+	}},
+	{"Bind without Execute inserts nothing", 0, []h.Step{
+		{h.Parse("s", scriptInsert), h.Bind("s", 1), h.DescribePortal(), h.Sync()},
+		{h.Bind("s", "x"), h.Sync()},
+	}},
+	{"a failed transaction takes no insert", 1, []h.Step{
+		h.Query("BEGIN"), h.Extended(scriptInsert, 0), h.Extended(scriptInsert, 1), h.Query("COMMIT"),
+		h.Extended(scriptInsert, 2),
+	}},
+	{"a literal in a prepared statement keeps its meaning when settings change", 0, []h.Step{
+		{h.Parse("s", "INSERT INTO t VALUES ($1, '01/02/2020 00:00'::timestamptz) RETURNING v"), h.Sync()},
+		h.Query("SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Asia/Tokyo'"),
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+	}},
+	{"the time in a prepared statement is frozen at Parse", 0, []h.Step{
+		{h.Parse("s", "INSERT INTO t VALUES ($1, ('now'::timestamptz < now())::text) RETURNING v"), h.Sync()},
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+		{h.Bind("s", 2), h.Execute(0), h.Sync()},
+	}},
+	{"a client's own DDL holds for its next insert", 3, []h.Step{
+		h.Extended(scriptInsert, 1),
+		h.Query("ALTER TABLE t ADD w int DEFAULT 7"),
+		{h.Parse("s", scriptInsert), h.DescribeStatement("s"), h.Sync()},
+		{h.Bind("s", 2), h.Execute(0), h.Sync()},
+		h.Query("ALTER TABLE t ALTER v TYPE varchar(9)"),
+		{h.Bind("s", 3), h.Execute(0), h.Sync()},
+		h.Extended(scriptInsert, 4),
+	}},
+}
+
+func TestScripts(t *testing.T) {
+	t.Parallel()
+	h.EachVersion(t, func(t *testing.T, pg *h.Postgres) {
+		for _, script := range scripts {
+			t.Run(script.name, func(t *testing.T) {
+				t.Parallel()
+				direct, twin := pg.NewTwins(t, scriptTable)
+				proxy := h.StartProxy(t, twin.URL())
+				alone, proxied := direct.Dial(t), twin.Via(proxy.Addr).Dial(t)
+				alone.Rewrite, proxied.Rewrite = normalise, normalise
+				h.Compare(t, alone, proxied, script.steps...)
+				h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
+				if got := proxy.Metrics(t).Inserts("merged"); got != script.merged {
+					t.Errorf("%d inserts were merged, want %d", got, script.merged)
+				}
+			})
+		}
+	})
+}
+
+func TestExecuteWithoutSyncIsNeverCommitted(t *testing.T) {
+	eachStage(t, []string{scriptTable}, func(t *testing.T, s *stage) {
+		client := s.proxied().Dial(t)
+		if replies := client.Do(h.Step{h.Parse("", scriptInsert), h.Bind("", 1), h.Execute(0), h.Flush()}); replies.Failed() {
+			t.Fatal(replies)
+		}
+		client.Close()
+		s.admin("INSERT INTO t VALUES (1)") // waits for the client's transaction, and fails if that commits
+	})
+}

@@ -1,0 +1,281 @@
+package merging
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// stage is a database of its own behind a proxy of its own, so that the proxy's
+// counters speak of one test alone.
+type stage struct {
+	t       *testing.T
+	direct  harness.Target
+	proxy   *harness.Proxy
+	tables  *tables
+	watcher *harness.Client            // sees the server's activity; never in a transaction
+	oracles map[string]*harness.Client // direct connections, by role
+}
+
+// With so few backends a shape has one flush at a time, so its rows stay together.
+var fewBackends = []string{"--max-backends", "8"}
+
+const flushBackends = 2 // of those
+
+var rolesMu sync.Mutex // roles belong to the server, which stages share
+
+const (
+	createRoles = `DO $$ BEGIN IF to_regrole('writer') IS NULL THEN
+		CREATE ROLE writer LOGIN; CREATE ROLE other LOGIN; END IF; END $$`
+	// A sequence with a MAXVALUE too small to be recognised keeps its values.
+	markSequences = `DO $$ DECLARE s record; BEGIN
+		FOR s IN SELECT seqrelid::regclass AS name, row_number() OVER (ORDER BY seqrelid) - 1 AS n
+			FROM pg_sequence WHERE seqmax > %[3]d LOOP
+			PERFORM setval(s.name, %[1]d + %[2]d * (s.n %% 8) + %[2]d / 2);
+		END LOOP; END $$`
+)
+
+func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...string) *stage {
+	t.Helper()
+	rolesMu.Lock()
+	err := pg.Exec(t.Context(), createRoles)
+	rolesMu.Unlock()
+	harness.Must(t, err)
+	s := &stage{t: t, direct: pg.NewDatabase(t), oracles: map[string]*harness.Client{}}
+	s.proxy = harness.StartProxy(t, s.direct.URL(), proxyArgs...)
+	s.tables, s.watcher = &tables{admin: s.direct.Dial(t)}, s.direct.Dial(t)
+	for _, sql := range schema {
+		s.admin(sql)
+	}
+	s.admin(fmt.Sprintf(markSequences, firstID, idsPerSequence, lastID))
+	s.tables.save(t)
+	return s
+}
+
+func (s *stage) admin(sql string) []string {
+	s.t.Helper()
+	return s.tables.query(s.t, sql)
+}
+
+func (s *stage) proxied() harness.Target { return s.direct.Via(s.proxy.Addr) }
+
+func (s *stage) metrics() harness.Metrics { return s.proxy.Metrics(s.t) }
+
+func (s *stage) dial(target harness.Target, role string) *harness.Client {
+	s.t.Helper()
+	if role != "" {
+		target = target.As(role, "")
+	}
+	client := target.Dial(s.t)
+	client.Rewrite = normalise
+	return client
+}
+
+// lockWaiters counts the backends that wait for a lock, other than those that flush.
+func (s *stage) lockWaiters() int {
+	return len(s.watcher.MustQuery(s.t, `SELECT pid FROM pg_stat_activity WHERE datname = current_database()
+		AND wait_event_type = 'Lock' AND application_name <> 'pgcarpool flush'`))
+}
+
+// round is one sending of a set of inserts.
+type round struct {
+	outcome
+	inserts []insert
+	clients []*harness.Client
+	counted harness.Metrics // what the proxy counted meanwhile
+	biggest int             // the most rows that one transaction stored
+}
+
+// connect gives each insert a connection and sends what comes before the insert itself.
+func (s *stage) connect(target harness.Target, inserts []insert) *round {
+	s.t.Helper()
+	r := &round{inserts: inserts}
+	for _, in := range inserts {
+		client := s.dial(target, in.role)
+		r.clients, r.replies = append(r.clients, client), append(r.replies, client.Do(in.before...))
+	}
+	return r
+}
+
+// play completes a round: send gets the replies to the inserts themselves.
+func (s *stage) play(r *round, send func(*round)) {
+	s.t.Helper()
+	before, firstXID := s.metrics(), s.watcher.MustQuery(s.t, "SELECT pg_current_xact_id()")[0]
+	send(r)
+	r.counted = s.metrics().Since(before)
+	for i, client := range r.clients {
+		r.replies[i] = append(r.replies[i], client.Do(r.inserts[i].after...)...)
+		client.Close()
+	}
+	r.stored, r.biggest = s.tables.dump(s.t), s.tables.mostRowsInOneCommit(s.t, firstXID)
+	s.tables.restore(s.t)
+}
+
+// oneByOne lets each insert finish before the next starts.
+func (s *stage) oneByOne(r *round) {
+	for i, client := range r.clients {
+		r.replies[i] = append(r.replies[i], client.Do(r.inserts[i].step)...)
+	}
+}
+
+// together locks the tables until the proxy holds all of the inserts.
+func (s *stage) together(r *round) {
+	s.t.Helper()
+	s.tables.lock(s.t)
+	s.gatherAndCommit(r)
+}
+
+// gatherAndCommit sends the inserts in order. They wait for a lock of the administrator's
+// open transaction, which commits once they have gathered.
+func (s *stage) gatherAndCommit(r *round) {
+	s.t.Helper()
+	var receivers sync.WaitGroup
+	var answered atomic.Int64
+	before := s.metrics()
+	for i, client := range r.clients {
+		harness.Must(s.t, client.Send(r.inserts[i].step))
+		receivers.Go(func() {
+			r.replies[i] = append(r.replies[i], client.Receive()...)
+			answered.Add(1)
+		})
+		harness.Eventually(s.t, "an insert to be parked or to go its own way", func() bool {
+			now := s.metrics()
+			if now.Parked()+int(now.Since(before).Sum("pgcarpool_inserts_total")) > i {
+				return true
+			}
+			queued := int(now.Sum("pgcarpool_backend_waiters") - now.Sum("pgcarpool_backend_waiters", `class="flush"`))
+			return now.Parked()+queued+int(answered.Load())+s.lockWaiters() > i
+		})
+	}
+	s.regroup()
+	s.admin("COMMIT")
+	receivers.Wait()
+}
+
+// regroup waits until the flushes that left before the last row came have given
+// up on the lock. Their rows then go again, together with the later ones.
+func (s *stage) regroup() {
+	s.t.Helper()
+	before := s.metrics()
+	harness.Eventually(s.t, "flushes to give up on the lock", func() bool {
+		now := s.metrics()
+		return now.Parked() < 2 || now.Since(before).Flushes("rolled_back") > flushBackends
+	})
+}
+
+// alone runs an insert directly, as the first thing in a session.
+func (s *stage) alone(in insert) harness.Transcript {
+	if s.oracles[in.role] == nil {
+		s.oracles[in.role] = s.dial(s.direct, in.role)
+	}
+	s.oracles[in.role].MustQuery(s.t, "DISCARD ALL")
+	return s.oracles[in.role].Do(in.steps()...)
+}
+
+// check fails the test unless direct inserts can give the round's outcome.
+func (s *stage) check(how string, r *round, inOrder bool, alone func(int) harness.Transcript) {
+	s.t.Helper()
+	if difference := judge(s.t, s.tables, r.outcome, inOrder, alone); difference != "" {
+		var sent strings.Builder
+		for i, in := range r.inserts {
+			fmt.Fprintf(&sent, "client %d sent %.700s\n", i+1, in)
+		}
+		s.t.Fatalf("WRONG ANSWER for inserts sent %s (%s):\n%s%s", how, r.summary(), &sent, difference)
+	}
+	s.tables.restore(s.t)
+}
+
+// compare sends the inserts through the proxy, together or one by one, and checks the outcome.
+func (s *stage) compare(inserts []insert, together bool) *round {
+	s.t.Helper()
+	how, send := "one by one", s.oneByOne
+	if together {
+		how, send = "together", s.together
+	}
+	r := s.connect(s.proxied(), inserts)
+	s.play(r, send)
+	s.check(how, r, !together, func(i int) harness.Transcript { return s.alone(inserts[i]) })
+	return r
+}
+
+// stores counts the inserts that succeeded and were not skipped.
+func (r *round) stores() int {
+	n := 0
+	for _, replies := range r.replies {
+		if isStored(replies) {
+			n++
+		}
+	}
+	return n
+}
+
+// codes lists the SQLSTATEs that the clients got, each once.
+func (r *round) codes() []string {
+	var codes []string
+	for _, replies := range r.replies {
+		if code := replies.Code(); code != "" {
+			codes = append(codes, code)
+		}
+	}
+	slices.Sort(codes)
+	return slices.Compact(codes)
+}
+
+func (r *round) summary() string {
+	m := r.counted
+	return fmt.Sprintf("%d sent, %d stored, at most %d in one commit; %d merged, %d replayed, %d passed; %d flushes committed, %d rolled back",
+		len(r.inserts), r.stores(), r.biggest, m.Inserts("merged"), m.Inserts("replayed"), m.Inserts("passed"),
+		m.Flushes("committed"), m.Flushes("rolled_back"))
+}
+
+// eachStage runs test in parallel with others, on a new stage for each version.
+func eachStage(t *testing.T, schema []string, test func(*testing.T, *stage), proxyArgs ...string) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) { test(t, newStage(t, pg, schema, proxyArgs...)) })
+}
+
+// send starts a step on a new connection, whose Receive then waits for the replies.
+func (s *stage) send(target harness.Target, step harness.Step) *harness.Client {
+	s.t.Helper()
+	client := target.Dial(s.t)
+	harness.Must(s.t, client.Send(step))
+	return client
+}
+
+// gather starts the steps through the proxy so that they go into one batch.
+// No open transaction may have written to a table.
+func (s *stage) gather(target harness.Target, steps ...harness.Step) []*harness.Client {
+	s.t.Helper()
+	s.tables.lock(s.t)
+	defer s.admin("COMMIT")
+	return s.park(target, steps...)
+}
+
+// park starts the steps through the proxy, and waits until a lock has kept them all there.
+func (s *stage) park(target harness.Target, steps ...harness.Step) []*harness.Client {
+	s.t.Helper()
+	var clients []*harness.Client
+	for _, step := range steps {
+		clients = append(clients, s.send(target, step))
+	}
+	harness.Eventually(s.t, "the rows to be parked", func() bool { return s.metrics().Parked() >= len(steps) })
+	s.regroup()
+	return clients
+}
+
+// expect reads a client's replies and checks their SQLSTATE, which is "" for success.
+func expect(t *testing.T, client *harness.Client, code string) harness.Transcript {
+	t.Helper()
+	replies := client.Receive()
+	if replies.Code() != code || replies.Broken() {
+		t.Fatalf("want SQLSTATE %q, got:\n%v", code, replies)
+	}
+	return replies
+}
