@@ -3,7 +3,9 @@ package sessions
 import (
 	_ "embed"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -115,6 +117,14 @@ func (s *stage) comparable(replies harness.Transcript) harness.Transcript {
 			}
 			return field
 		}))
+	}
+	// The order in which changed parameters are reported is unspecified.
+	for i := range lines {
+		end := i
+		for end < len(lines) && strings.HasPrefix(lines[end], "ParameterStatus ") {
+			end++
+		}
+		slices.Sort(lines[i:end])
 	}
 	return lines
 }
