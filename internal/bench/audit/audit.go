@@ -14,9 +14,9 @@ import (
 
 // client joins one client's record to what the tables hold of it.
 type client struct {
-	*record.Client
-	log    int     // which log it is from; only times in one log are compared
-	stored []int64 // by attempt: the ID or count of the row that has its token, or 0
+	*record.Client         // nil if its record is missing
+	log            int     // which log it is from; only times in one log are compared
+	stored         []int64 // by attempt: the ID or count of the row that has its token, or 0
 }
 
 type auditor struct {
@@ -40,11 +40,6 @@ func Check(ctx context.Context, url string, w *workload.Workload, logs ...*recor
 			a.clients[c.ID] = client{Client: c, log: i, stored: make([]int64, len(c.Attempts))}
 		}
 	}
-	for id, c := range a.clients {
-		if c.Client == nil {
-			return nil, fmt.Errorf("the record of client %d is missing", id)
-		}
-	}
 	if err := a.scan(ctx, url); err != nil {
 		return nil, fmt.Errorf("read the tables: %w", err)
 	}
@@ -52,6 +47,10 @@ func Check(ctx context.Context, url string, w *workload.Workload, logs ...*recor
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range a.clients {
+		if a.clients[i].Client == nil {
+			a.report.violate(Unrecorded, record.NewToken(i, 0), "the client's rows were not checked")
+			continue
+		}
 		group.Go(func() error {
 			a.checkClient(&a.clients[i])
 			return nil

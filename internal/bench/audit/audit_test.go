@@ -192,6 +192,7 @@ func TestAuditCatches(t *testing.T) {
 		}},
 		{"a lost addition", "counter", audit.Lost, func(r *run) { r.exec("UPDATE %s SET hits = hits - 1 WHERE hits > 20") }},
 		{"a doubled addition", "counter", audit.Duplicated, func(r *run) { r.exec("UPDATE %s SET hits = hits + 1 WHERE hits > 20") }},
+		{"a missing record", "returning", audit.Unrecorded, func(r *run) { r.log.Clients = r.log.Clients[1:] }},
 		{"another's count", "counter", audit.WrongValue, func(r *run) { r.acked(0).Value++ }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -219,13 +220,5 @@ func TestAnUncertainRowMayBeStoredOrNot(t *testing.T) {
 	kept.Outcome, gone.Outcome = record.Uncertain, record.Uncertain
 	if report := r.audit(); !report.Clean() || report.Uncertain != 2 || report.UncertainStored != 1 {
 		t.Error(report)
-	}
-}
-
-func TestAMissingRecordIsAnError(t *testing.T) {
-	r := newRun(t, load.Config{}, form("returning"))
-	r.log.Clients = r.log.Clients[1:]
-	if _, err := audit.Check(t.Context(), r.url, r.w, r.log); err == nil {
-		t.Error("the audit passed over a client")
 	}
 }

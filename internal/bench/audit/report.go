@@ -27,12 +27,13 @@ const (
 	Misdirected                  // an error that the row did not cause, or none where it did
 	OutOfOrder                   // took effect before a statement that had already been answered
 	Unseen                       // acknowledged, but not visible to its client
+	Unrecorded                   // a client whose record is missing, so that nothing is known of its promises
 	violations
 )
 
 func (v Violation) String() string {
 	return [...]string{
-		"lost", "duplicated", "phantom", "corrupted", "wrong value", "misdirected error", "out of order", "not read back",
+		"lost", "duplicated", "phantom", "corrupted", "wrong value", "misdirected error", "out of order", "not read back", "unrecorded",
 	}[v]
 }
 

@@ -105,6 +105,9 @@ type scanBuffers struct {
 // noteStored ties a stored row to its attempt. Value is its ID or count.
 func (a *auditor) noteStored(table int, value int64, columns [][]byte, b *scanBuffers) {
 	token, ok := a.workload.TokenOf(columns)
+	if ok && token.Client() < len(a.clients) && a.clients[token.Client()].Client == nil {
+		return
+	}
 	if !ok || token.Client() >= len(a.clients) || token.Index() >= len(a.clients[token.Client()].stored) {
 		a.report.violate(Phantom, token, "no client sent row %d", value)
 		return

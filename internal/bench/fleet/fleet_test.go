@@ -1,12 +1,12 @@
 package fleet
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pgcarpool/internal/bench/audit"
 	"pgcarpool/internal/bench/scenario"
 	"pgcarpool/internal/bench/workload"
 	"pgcarpool/test/harness"
@@ -38,11 +38,13 @@ func TestMachinesShareOneAudit(t *testing.T) {
 	}
 }
 
-func TestAMissingMachineFailsTheReport(t *testing.T) {
+func TestAMissingMachineFailsTheAudit(t *testing.T) {
 	t.Parallel()
 	p := newPlan(t)
 	p.Patience = time.Second
-	if _, err := Report(t.Context(), p, Observer{}); err == nil || !strings.Contains(err.Error(), "only 0 of 3") {
-		t.Errorf("got %v", err)
+	m, err := Report(t.Context(), p, Observer{Cores: 1})
+	harness.Must(t, err)
+	if m.Audit.Violations[audit.Unrecorded] != 7 {
+		t.Error(m)
 	}
 }

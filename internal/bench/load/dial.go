@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strconv"
 
@@ -60,6 +61,10 @@ func (d *dialer) dial(ctx context.Context, node int, role string) (net.Conn, err
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	// After a slow write pgconn leaves a reader running, which would swallow our first reply.
+	if err := conn.SyncConn(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	hijacked, err := conn.Hijack()
 	if err != nil {
