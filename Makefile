@@ -1,5 +1,6 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 PLATFORMS ?= linux-amd64 linux-arm64
+DIST ?= dist
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
@@ -18,8 +19,9 @@ test:
 test-drivers:
 	scripts/with-postgres test/drivers/run
 
-# Needs haproxy and promtool.
+# Needs root, haproxy, nft, ip and promtool.
 test-packaging:
+	go mod download
 	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
 
 lint:
@@ -27,15 +29,15 @@ lint:
 	$(GOLANGCI_LINT) run
 
 dist: $(PLATFORMS:%=dist-%)
-	cd dist && sha256sum pgcarpool-$(VERSION)-*.tar.gz > SHA256SUMS
+	cd $(DIST) && sha256sum pgcarpool-$(VERSION)-*.tar.gz > SHA256SUMS
 
 dist-%: NAME = pgcarpool-$(VERSION)-$*
 dist-%:
-	rm -rf dist/$(NAME)
-	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o dist/$(NAME)/ ./cmd/...
-	cp -R README.md LICENSE CHANGELOG.md docs packaging dist/$(NAME)/
-	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
-	rm -rf dist/$(NAME)
+	rm -rf $(DIST)/$(NAME)
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
+	cp -R README.md LICENSE CHANGELOG.md docs packaging $(DIST)/$(NAME)/
+	tar -C $(DIST) --owner=0 --group=0 -czf $(DIST)/$(NAME).tar.gz $(NAME)
+	rm -rf $(DIST)/$(NAME)
 
 clean:
-	rm -rf bin dist
+	rm -rf bin $(DIST)

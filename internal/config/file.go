@@ -42,7 +42,8 @@ func advise(err error, flags []*kong.Flag) error {
 	case !ok:
 		return err
 	case slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == syntax.LastKey && f.Tag.Has("secret") }):
-		return fmt.Errorf("line %d: %s must be given once, as a string in 'single quotes'", syntax.Position.Line, syntax.LastKey)
+		return fmt.Errorf("line %d, column %d: write %s = '...' once, with plain spaces and straight quotes",
+			syntax.Position.Line, syntax.Position.Col, syntax.LastKey)
 	}
 	return fmt.Errorf("%w (write name = value, with text and durations in quotes)", err)
 }

@@ -1,0 +1,236 @@
+//go:build packaging
+
+package packaging
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	_ "github.com/lib/pq" // the driver that resends after an orderly close
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/relay"
+	"pgcarpool/internal/wire"
+	"pgcarpool/test/harness"
+)
+
+const insert = "INSERT INTO events (n) VALUES ($1)"
+
+// balanced is the example: HAProxy, three nodes, and a relay to the database.
+type balanced struct {
+	direct  harness.Target
+	front   harness.Target
+	relay   *relay.Relay
+	nodes   []*harness.Proxy
+	haproxy *exec.Cmd
+	db      *sql.DB
+}
+
+// startBalanced runs the example with only its addresses and size changed.
+func startBalanced(t *testing.T) *balanced {
+	t.Helper()
+	pg := harness.Newest(t)
+	b := &balanced{direct: pg.NewDatabase(t, "CREATE TABLE events (n bigint)")} // a key would hide a resend
+	var err error
+	b.relay, err = relay.Start(pg.Addr)
+	harness.Must(t, err)
+	t.Cleanup(b.relay.Close)
+
+	run(t, ".", "nft", "-f", "../../packaging/haproxy.nft")
+	b.front = b.direct.Via("127.0.0.1:5432")
+	replace := []string{"maxconn 9000", "maxconn 400"}
+	var peers []string
+	for id := 1; id <= 3; id++ {
+		node := harness.NewProxy(t, pg.Admin().Via(b.relay.Addr()).URL(), fmt.Sprint("--node-id=", id), "--drain-delay=3s")
+		_, port, _ := net.SplitHostPort(node.HTTP)
+		replace = append(replace, fmt.Sprintf("node%d.example.com:6432 port 9432", id), node.Addr+" port "+port)
+		b.nodes, peers = append(b.nodes, node), append(peers, fmt.Sprint(id, "=", node.Addr))
+	}
+	for _, node := range b.nodes {
+		node.Args = append(node.Args, "--peers", strings.Join(peers, ","))
+		node.Start(t)
+		node.AwaitReady(t)
+	}
+	b.haproxy = startHAProxy(t, strings.NewReplacer(replace...))
+	harness.Eventually(t, "HAProxy to pass a login", func() bool {
+		conn, err := pgconn.Connect(t.Context(), b.front.URL())
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+
+	b.db, err = sql.Open("postgres", b.front.URL())
+	harness.Must(t, err)
+	t.Cleanup(func() { b.db.Close() })
+	return b
+}
+
+func startHAProxy(t *testing.T, edits *strings.Replacer) *exec.Cmd {
+	t.Helper()
+	example, err := os.ReadFile("../../packaging/haproxy.cfg")
+	harness.Must(t, err)
+	path := filepath.Join(t.TempDir(), "haproxy.cfg")
+	harness.Must(t, os.WriteFile(path, []byte(edits.Replace(string(example))), 0o600))
+
+	cmd := exec.Command("haproxy", "-db", "-f", path)
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
+	harness.Must(t, cmd.Start())
+	t.Cleanup(func() {
+		_ = cmd.Process.Kill() // a test may have done so
+		_ = cmd.Wait()
+	})
+	return cmd
+}
+
+// insertAndKill calls kill when an insert has committed and its node does not know yet.
+func (b *balanced) insertAndKill(t *testing.T, kill func(*balanced)) (stored string, err error) {
+	t.Helper()
+	rule, committed := relay.Once(func(m relay.Message) bool {
+		return m.Is(relay.ToClient, wire.MsgReadyForQuery) && m.Link.IsFlush() && m.Link.Inserted()
+	}, relay.Action{Send: relay.Nothing, Then: relay.Freeze})
+	b.relay.SetRule(rule)
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := b.db.ExecContext(t.Context(), insert, 1)
+		result <- err
+	}()
+	select {
+	case <-committed:
+	case err := <-result:
+		t.Fatalf("the insert ended without a flush, with error %v", err)
+	}
+	kill(b)
+	err = <-result
+	return b.direct.Value(t, "SELECT count(*) FROM events"), err
+}
+
+func TestDeathDuringACommit(t *testing.T) {
+	killNode := func(b *balanced) {
+		b.nodes[slices.IndexFunc(b.nodes, func(node *harness.Proxy) bool { return node.Metrics(t).Parked() > 0 })].Kill()
+	}
+	for name, kill := range map[string]func(*balanced){
+		"of a node is a reset":  killNode,
+		"of HAProxy is a reset": func(b *balanced) { harness.Must(t, b.haproxy.Process.Kill()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if stored, err := startBalanced(t).insertAndKill(t, kill); stored != "1" || !errors.Is(err, syscall.ECONNRESET) {
+				t.Errorf("%s rows are stored, and the client got error %v", stored, err)
+			}
+		})
+	}
+	t.Run("would be a duplicate without the nftables rule", func(t *testing.T) {
+		b := startBalanced(t)
+		run(t, ".", "nft", "delete table inet pgcarpool")
+		if stored, err := b.insertAndKill(t, killNode); stored != "2" || err != nil {
+			t.Errorf("%s rows are stored, and the client got error %v", stored, err)
+		}
+	})
+}
+
+func TestRefusalsAndCancelsStillArrive(t *testing.T) {
+	b := startBalanced(t)
+	for range 50 {
+		_, err := pgconn.Connect(t.Context(), b.front.As("nobody", "").URL())
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != "28000" {
+			t.Fatalf("an unknown role got %v", err)
+		}
+	}
+	for range 6 { // enough for a request to land on each node
+		client := b.front.Dial(t)
+		harness.Must(t, client.Send(harness.Query("SELECT pg_sleep(600)")))
+		harness.Eventually(t, "the statement to run", func() bool {
+			return b.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1"
+		})
+		if err := client.Cancel(b.front.Addr); err != nil && !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatal(err)
+		}
+		if reply := client.Receive(); reply.Code() != "57014" {
+			t.Fatalf("a cancelled statement got:\n%s", reply)
+		}
+	}
+}
+
+// restartUnderLoad stops and starts each node in turn while lib/pq inserts. It
+// checks that no row is stored twice and no acknowledged one is missing, and
+// returns the errors that clients got.
+func restartUnderLoad(t *testing.T, rounds int, stop func(*harness.Proxy)) (failures []error) {
+	const clients, rowsBetween = 60, 2000
+	b := startBalanced(t)
+	b.db.SetMaxIdleConns(clients)
+	var (
+		inserting sync.WaitGroup
+		sent      atomic.Int64
+		done      atomic.Bool
+		failed    sync.Map // from row to error
+	)
+	finish := func() {
+		done.Store(true)
+		inserting.Wait()
+	}
+	defer finish()
+	for range clients {
+		inserting.Go(func() {
+			for !done.Load() {
+				n := sent.Add(1)
+				if _, err := b.db.ExecContext(t.Context(), insert, n); err != nil {
+					failed.Store(n, err)
+				}
+			}
+		})
+	}
+	for _, node := range slices.Repeat(b.nodes, rounds) {
+		goal := sent.Load() + rowsBetween
+		harness.Eventually(t, "the load to run", func() bool { return sent.Load() > goal })
+		stop(node)
+		node.Start(t)
+		node.AwaitReady(t)
+	}
+	finish()
+
+	if twice := b.direct.Rows(t, "SELECT n FROM events GROUP BY n HAVING count(*) > 1"); len(twice) > 0 {
+		t.Errorf("rows stored twice: %v", twice)
+	}
+	for _, missing := range b.direct.Rows(t, fmt.Sprintf("SELECT generate_series(1, %d) EXCEPT SELECT n FROM events", sent.Load())) {
+		n, err := strconv.ParseInt(missing, 10, 64)
+		harness.Must(t, err)
+		if _, told := failed.Load(n); !told {
+			t.Errorf("row %d was acknowledged and is not stored", n)
+		}
+	}
+	for _, err := range failed.Range {
+		failures = append(failures, err.(error))
+	}
+	t.Logf("%d inserts, of which %d failed", sent.Load(), len(failures))
+	return failures
+}
+
+func TestRollingRestartFailsNoInsert(t *testing.T) {
+	failures := restartUnderLoad(t, 1, func(node *harness.Proxy) {
+		node.Signal(t, syscall.SIGTERM)
+		if status := node.Wait(t); status != 0 {
+			t.Errorf("a node's exit status is %d", status)
+		}
+	})
+	if len(failures) > 0 {
+		t.Errorf("inserts failed: %v", failures)
+	}
+}
+
+func TestKillsUnderLoadStoreNoRowTwice(t *testing.T) {
+	if failures := restartUnderLoad(t, 5, (*harness.Proxy).Kill); len(failures) == 0 {
+		t.Error("no kill met an insert under way")
+	}
+}
