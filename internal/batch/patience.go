@@ -6,8 +6,8 @@ const (
 	// A client's row may wait one part in patienceShare of the time that the
 	// client usually spends between inserts. So waiting slows no client by more
 	// than that part, and one that inserts back to back never waits.
-	patienceShare = 8
-	maxPatience   = 8 * time.Millisecond
+	patienceShare = 4
+	maxPatience   = 12 * time.Millisecond
 )
 
 // Pace follows how long one client spends between an answer and its next insert.

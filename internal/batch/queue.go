@@ -16,7 +16,7 @@ type Policy struct {
 	EnoughRows int
 	// BesideRows must wait before a flush starts beside a running one.
 	BesideRows int
-	// MaxActive bounds the flushes that run on time, MaxFlights also counts the late ones.
+	// MaxActive bounds the flushes that run on time, unless a full batch waits. MaxFlights bounds all.
 	MaxActive  int
 	MaxFlights int
 }
@@ -28,6 +28,8 @@ const (
 	minLate    = 3 * time.Millisecond
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 4
+	// Timers are too coarse for a shorter wait than this.
+	minPatience = time.Millisecond
 	// Averages move by one part in smoothing at each sample.
 	smoothing = 8
 )
@@ -56,6 +58,8 @@ type Entry[R comparable] struct {
 // Take at a time, so rows that arrive while backends are scarce still join it.
 type Queue[R comparable] struct {
 	Policy Policy
+	// Serial says that flushes would only wait for each other, so that one should run at a time.
+	Serial bool
 
 	entries  []Entry[R]
 	bytes    int
@@ -69,14 +73,14 @@ type Queue[R comparable] struct {
 	usual       time.Duration // average time of a flush
 }
 
-// Len returns the number of parked rows.
-func (q *Queue[R]) Len() int { return len(q.entries) }
+// Usual returns how long a flush usually takes.
+func (q *Queue[R]) Usual() time.Duration { return q.usual }
 
 // Add parks a row.
 func (q *Queue[R]) Add(e Entry[R]) {
 	q.gap += (min(max(e.Arrived-q.lastArrival, 0), time.Second) - q.gap) / smoothing
 	q.lastArrival = max(q.lastArrival, e.Arrived)
-	if e.Patience < minCompany*q.gap {
+	if e.Patience < max(minCompany*q.gap, minPatience) {
 		e.Patience = 0
 	}
 	if due := e.Arrived + e.Patience; len(q.entries) == 0 || due < q.due {
@@ -124,6 +128,10 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	}
 	at, allowed := q.due, 0 // allowed is how many flushes may be running on time
 	switch {
+	case q.Serial:
+		at = now
+	case len(q.entries) >= q.Policy.MaxRows:
+		at, allowed = now, q.Policy.MaxFlights-1
 	case len(q.entries) >= q.Policy.BesideRows || q.bytes >= q.Policy.MaxBytes/2:
 		at, allowed = now, q.Policy.MaxActive-1
 	case len(q.entries) >= q.Policy.EnoughRows:

@@ -216,6 +216,7 @@ func simulate(t *testing.T, seed uint64, reached map[string]int) *simulation {
 		MaxRows: 1 + rng.IntN(300), MaxBytes: 50 + rng.IntN(20000), EnoughRows: 1 + rng.IntN(50),
 		BesideRows: 1 + rng.IntN(200), MaxActive: 1 + rng.IntN(3), MaxFlights: 1 + rng.IntN(6),
 	}
+	s.queue.Serial = s.keyed && s.chance(0.5)
 	for client := range s.paces {
 		s.after(s.upTo(time.Millisecond), func() { s.insert(client) })
 	}

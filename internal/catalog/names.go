@@ -58,6 +58,7 @@ type Function struct {
 	Name       string
 	Volatility string // pg_proc.provolatile
 	Scalar     bool
+	BuiltIn    bool
 	Native     bool // built in, or written in C
 }
 

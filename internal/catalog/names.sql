@@ -9,7 +9,10 @@ WITH RECURSIVE ask AS (
 ), types(oid) AS (
   SELECT pg_catalog.unnest(types) FROM ask UNION SELECT oid FROM named WHERE oid IS NOT NULL
   UNION
-  SELECT (SELECT CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.typelem END FROM pg_catalog.pg_type t WHERE t.oid = types.oid)
+  SELECT (SELECT CASE t.typtype WHEN 'd' THEN t.typbasetype
+                 WHEN 'r' THEN (SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid = t.oid)
+                 WHEN 'm' THEN (SELECT rngtypid FROM pg_catalog.pg_range WHERE rngmultitypid = t.oid)
+                 ELSE t.typelem END FROM pg_catalog.pg_type t WHERE t.oid = types.oid)
   FROM types WHERE oid <> 0
 ), calls(asked, oid) AS (
   -- Every overload that a name could mean, and every function that a cast could run.
@@ -46,6 +49,7 @@ SELECT pg_catalog.json_build_object(
   'functions', ARRAY(
     SELECT pg_catalog.json_build_object(
       'asked', asked, 'name', proname, 'volatility', provolatile, 'scalar', prokind = 'f' AND NOT proretset,
+      'builtIn', p.oid < 16384,
       'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang))
     FROM calls JOIN pg_catalog.pg_proc p ON p.oid = calls.oid),
   'sequences', (

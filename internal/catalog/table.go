@@ -36,6 +36,8 @@ type Table struct {
 	Schema      string
 	Name        string
 	Partitioned bool
+	Partition   bool
+	Readable    bool     // the role sees all of its rows
 	Members     []uint32 // the table and its partitions
 
 	Obstacles       []string // why no insert may merge
@@ -44,7 +46,6 @@ type Table struct {
 	Columns     []Column
 	Expressions []Expression
 	Checks      []string // the conditions of CHECK constraints
-	Bounds      []string // one condition for each leaf partition; none if there are very many
 	Keys        []Key
 	ForeignKeys []ForeignKey
 }
@@ -58,6 +59,7 @@ type Column struct {
 	Number     int
 	Type       uint32
 	Modifier   int32
+	TypeSQL    string // with the modifier
 	Collation  uint32
 	NotNull    bool
 	Identity   string // "a" for always, "d" for by default, or empty
@@ -81,7 +83,7 @@ type Expression struct {
 	Text     string // given for defaults and policies
 	Calls    []uint32
 	Subquery bool
-	Clock    bool // has CURRENT_TIMESTAMP or its like
+	Clock    bool // has CURRENT_TIMESTAMP or its like, or a cast that could read the text "now"
 	Lazy     bool // may leave some of its calls out
 }
 
@@ -89,6 +91,7 @@ type Expression struct {
 type Key struct {
 	Constraint string
 	Columns    []string // all that it reads
+	Plain      bool     // equal values in those columns are what it refuses, and it can find them
 }
 
 // ForeignKey is a foreign key from the table.
@@ -122,6 +125,9 @@ func decode(text []byte, into any) error {
 	}
 	return json.Unmarshal(text, into)
 }
+
+// QualifiedName returns schema.name, unquoted, for users to read.
+func (t *Table) QualifiedName() string { return t.Schema + "." + t.Name }
 
 // Column returns the column of that name, or nil.
 func (t *Table) Column(name string) *Column {

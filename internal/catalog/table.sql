@@ -16,13 +16,6 @@ WITH RECURSIVE target AS (
   FROM pg_catalog.pg_attribute a
   LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
   WHERE a.attrelid = (SELECT oid FROM target) AND a.attnum > 0 AND NOT a.attisdropped
-), column_types(attnum, oid) AS (
-  -- A column's type, the domains under it, and the types of its elements.
-  SELECT attnum, atttypid FROM columns
-  UNION
-  SELECT attnum, (SELECT CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.typelem END
-                  FROM pg_catalog.pg_type t WHERE t.oid = column_types.oid)
-  FROM column_types WHERE oid <> 0
 ), constraints AS (
   SELECT k.*, ARRAY(
     SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = k.conrelid AND attnum = n)
@@ -44,9 +37,6 @@ WITH RECURSIVE target AS (
   WHERE d.adrelid = ANY ((SELECT oids FROM members)::oid[]) AND d.adrelid <> (SELECT oid FROM target) AND a.attgenerated <> ''
   UNION ALL
   SELECT 'constraint ' || conname, NULL, conbin::text, '' FROM constraints WHERE conbin IS NOT NULL
-  UNION ALL
-  SELECT 'domain constraint ' || conname, NULL, conbin::text, '' FROM pg_catalog.pg_constraint
-  WHERE contypid = ANY (ARRAY(SELECT oid FROM column_types WHERE oid <> 0)) AND conbin IS NOT NULL
   UNION ALL
   SELECT 'index ' || indexrelid::regclass::text, NULL, pg_catalog.concat(indexprs::text, indpred::text), ''
   FROM indexes WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
@@ -77,6 +67,8 @@ WITH RECURSIVE target AS (
   SELECT 'transactions are SERIALIZABLE' WHERE pg_catalog.current_setting('transaction_isolation') = 'serializable'
   UNION ALL
   SELECT 'array_nulls is off' WHERE pg_catalog.current_setting('array_nulls') = 'off'
+  UNION ALL
+  SELECT 'transform_null_equals is on' WHERE pg_catalog.current_setting('transform_null_equals') = 'on'
 ), update_obstacles(text) AS (
   SELECT tgrelid::regclass::text || ' has trigger ' || tgname FROM pg_catalog.pg_trigger
   WHERE tgrelid = ANY ((SELECT oids FROM members)::oid[]) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 16 <> 0
@@ -89,13 +81,15 @@ SELECT pg_catalog.json_build_object(
   'name', t.relname,
   'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = t.relnamespace),
   'partitioned', t.relkind = 'p',
+  'partition', t.relispartition,
+  'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT pg_catalog.row_security_active(t.oid),
   'members', (SELECT oids::int8[] FROM members),
   'obstacles', ARRAY(SELECT text FROM obstacles ORDER BY 1),
   'updateObstacles', ARRAY(SELECT text FROM update_obstacles ORDER BY 1),
   'columns', ARRAY(
     SELECT pg_catalog.json_build_object(
       'name', attname, 'number', attnum, 'type', atttypid::int8, 'modifier', atttypmod, 'collation', attcollation::int8,
-      'notNull', attnotnull, 'identity', attidentity, 'generated', attgenerated <> '',
+      'typeSQL', pg_catalog.format_type(atttypid, atttypmod), 'notNull', attnotnull, 'identity', attidentity, 'generated', attgenerated <> '',
       'insertable', pg_catalog.has_column_privilege(attrelid, attnum, 'INSERT'),
       'referenced', EXISTS (
         SELECT FROM pg_catalog.pg_trigger g JOIN pg_catalog.pg_constraint k ON k.oid = g.tgconstraint
@@ -113,26 +107,28 @@ SELECT pg_catalog.json_build_object(
             AND refclassid = 'pg_catalog.pg_class'::regclass
           UNION ALL
           SELECT objid FROM pg_catalog.pg_depend
-          WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
+          WHERE c.attidentity <> '' AND refclassid = 'pg_catalog.pg_class'::regclass
+            AND (refobjid, refobjsubid) IN (
+              SELECT attrelid, attnum FROM pg_catalog.pg_attribute WHERE attrelid IN (t.oid, t.root) AND attname = c.attname)
             AND classid = 'pg_catalog.pg_class'::regclass AND deptype = 'i'))
         ORDER BY seqrelid))
     FROM columns c ORDER BY attnum),
   'expressions', ARRAY(
     SELECT pg_catalog.json_build_object(
       'place', place, 'column', attnum, 'text', text,
-      'subquery', tree LIKE '%{SUBLINK %', 'clock', tree LIKE '%{SQLVALUEFUNCTION %',
+      'subquery', tree LIKE '%{SUBLINK %', 'clock', tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ',
       'lazy', tree ~ '[{](CASEEXPR|COALESCEEXPR|BOOLEXPR) ',
       'calls', ARRAY(SELECT m[1]::int8 FROM pg_catalog.regexp_matches(tree, ':(?:op)?funcid ([1-9][0-9]*)', 'g') m))
     FROM expressions ORDER BY place, attnum, tree),
   'checks', ARRAY(
     SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM constraints WHERE contype = 'c' AND conrelid = t.oid ORDER BY oid),
-  'bounds', ARRAY(
-    SELECT coalesce(pg_catalog.pg_get_partition_constraintdef(oid), 'true') FROM pg_catalog.pg_class
-    WHERE oid = ANY ((SELECT oids FROM members WHERE pg_catalog.cardinality(oids) <= 256)::oid[])
-      AND relkind = 'r' AND relispartition ORDER BY oid DESC),
   'keys', ARRAY(
     SELECT pg_catalog.json_build_object(
       'constraint', (SELECT conname FROM constraints WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x')),
+      'plain', indisunique AND indisvalid AND indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
+        SELECT FROM pg_catalog.generate_series(0, indnkeyatts - 1) i
+        WHERE NOT (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
+           OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])),
       'columns', ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0
           AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text LIKE '%:varattno ' || attnum || ' %')

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -80,17 +81,18 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 	failure := func(cause batch.Cause, suspect int) batch.Failure {
 		return batch.Failure{Cause: cause, Suspect: suspect}
 	}
-	facts := job.Plan.Table
 	// Foreign keys are checked after the last row, which is then not to blame.
-	afterRows := at.stage == atCommit || len(facts.ForeignKeys) > 0 && reached == at.end-1
+	// The context quotes the check's query, in any language.
+	afterRows := at.stage == atCommit || strings.Contains(e.Where, "FOR KEY SHARE")
 
 	switch e.Code {
 	case CodeLockTimeout, codeDeadlock:
 		switch {
-		case afterRows && (e.Where != "" || e.Code == codeDeadlock):
+		case afterRows:
 			return failure(batch.BlockedRow, batch.NoSuspect), plan.GuardLockedParents
-		case reached == batch.NoSuspect, e.Code == CodeLockTimeout && e.Where == "" && !facts.Partitioned:
-			// The table's lock, or the one for extending it.
+		case reached == batch.NoSuspect, e.Code == CodeLockTimeout && e.Where == "" && !job.Plan.Table.Partitioned && !job.Plan.Upsert:
+			// The table's lock, or the one for extending it. A partition's lock and
+			// a place in a row's queue come without a context too, and do blame a row.
 			return failure(batch.Busy, batch.NoSuspect), 0
 		}
 		return failure(batch.BlockedRow, reached), 0
@@ -99,6 +101,9 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 	case codeForeignKey:
 		return failure(batch.BadRow, batch.NoSuspect), plan.GuardParents
 	case codeUnique, codeExclusion:
+		if job.Plan.Guards&^job.Guards&plan.GuardKeys != 0 {
+			return failure(batch.BadRow, reached), plan.GuardKeys
+		}
 		return failure(batch.BadRow, reached), plan.GuardUnique
 	case codeCheck:
 		return failure(batch.BadRow, reached), plan.GuardChecks

@@ -1,6 +1,9 @@
 package flush
 
 import (
+	"context"
+	"errors"
+
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"pgcarpool/internal/wire"
@@ -12,6 +15,17 @@ func (b *Backend) Query(sql, param string) ([]byte, error) {
 		b.queries[sql] = &Statement{SQL: sql, Params: []uint32{pgtype.TextOID}}
 	}
 	return b.value(b.queries[sql], []byte(param))
+}
+
+// Evaluate returns the value of a text expression.
+func (b *Backend) Evaluate(expression string) (string, error) {
+	rows, err := b.conn.Query(context.Background(), "SELECT "+expression)
+	if e, ok := errors.AsType[*wire.Error](err); ok && !e.Fatal() {
+		return "", err
+	} else if err != nil {
+		return "", b.lose(err)
+	}
+	return rows[0][0], nil
 }
 
 // Description is what the server says about a statement that it has parsed.

@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,19 +35,24 @@ type Table struct {
 // rows left, and returns what the inserts reported.
 const checkSQL = `SELECT 'now'::pg_catalog.timestamptz,
   pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true)
-WHERE (CASE WHEN $1 IS NULL OR $1 = 'now' AND pg_catalog.to_regclass(%s) = %s THEN '1'
+WHERE (CASE WHEN ($1 IS NULL OR $1 = 'now') AND %s THEN '1'
        ELSE 'pgcarpool: the table changed or was analyzed, so this batch will be sent again' END)::pg_catalog.int4::pg_catalog.bool
   AND CASE WHEN pg_catalog.current_setting('synchronous_commit') = 'off'
       THEN pg_catalog.set_config('synchronous_commit', 'on', true) IS NOT NULL ELSE true END
   AND pg_catalog.random() IS NOT NULL AND ARRAY[%s] IS NOT NULL`
 
-// NewTable returns the Table for facts, which were read by name.
-func NewTable(name sqltext.Name, facts *catalog.Table) *Table {
+// codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
+const codeCheckFailed = "22P02"
+
+// NewTable returns the Table for facts, which were read by name. condition is
+// SQL that must stay true as well, or is empty.
+func NewTable(name sqltext.Name, facts *catalog.Table, condition string) *Table {
 	var relations []string
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
 	}
-	sql := fmt.Sprintf(checkSQL, sqltext.QuoteLiteral(name.String()), plan.Regclass(facts.OID), strings.Join(relations, ", "))
+	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", sqltext.QuoteLiteral(name.String()), plan.Regclass(facts.OID), cmp.Or(condition, "true"))
+	sql := fmt.Sprintf(checkSQL, holds, strings.Join(relations, ", "))
 	return &Table{name: name, facts: facts, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
 }
 
@@ -71,7 +77,9 @@ func (b *Backend) stamped(t *Table) (*prepared, error) {
 	}
 	// The stamp comes first, so that a change after it fails the next check.
 	stamp, err := b.value(&t.check, nil)
-	if err != nil {
+	if e, ok := errors.AsType[*wire.Error](err); ok && e.Code == codeCheckFailed {
+		return nil, ErrStale
+	} else if err != nil {
 		return nil, err
 	}
 	facts, err := catalog.ReadTable(b.Query, t.name)

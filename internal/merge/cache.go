@@ -15,6 +15,7 @@ type tableKey struct {
 	scope       unique.Handle[scope]
 	name        sqltext.Name
 	fingerprint catalog.Fingerprint
+	condition   string
 }
 
 type shapeKey struct {

@@ -1,8 +1,10 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 	"unique"
 
@@ -30,22 +32,41 @@ type Client struct {
 	waiter waiter
 	pace   batch.Pace
 
-	lifted sqltext.Lifted
-	key    []byte    // of the current statement's template
-	last   *template // the one last used, which spares most look-ups
 	row    row
 	result Result
+	lexed  *lexed // of the current statement, if it had to be lexed
 }
+
+// statement is what selects a template.
+type statement struct {
+	scope    unique.Handle[scope]
+	sql      []byte
+	declared []uint32
+	formats  wire.Formats
+	prepared bool
+}
+
+// lexed is the memory for reading one statement. Idle clients share it.
+type lexed struct {
+	sqltext.Lifted
+	key   []byte
+	large bool // too large to keep
+}
+
+var lexedPool = sync.Pool{New: func() any { return new(lexed) }}
 
 // NewClient returns a Client. While a row waits, gone is called now and then,
 // on the session's goroutine, to ask whether the client has left.
 func (e *Engine) NewClient(gone func() bool) *Client {
-	return &Client{engine: e, waiter: newWaiter(e, gone), row: row{done: make(chan struct{}, 1)}}
+	c := &Client{engine: e}
+	c.waiter.init(e, gone)
+	c.row.bell = c.waiter.bell
+	return c
 }
 
 // SetSession says whose statements follow, and under which settings.
 func (c *Client) SetSession(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) {
-	c.scope, c.last = newScope(login, settings, dialect), nil
+	c.scope = newScope(login, settings, dialect)
 }
 
 // Cancel withdraws the row of a running Insert, unless it has been sent.
@@ -53,13 +74,11 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 
 // Describe returns the description of sql if it is an insert that merges, or else nil.
 func (c *Client) Describe(sql []byte, declared []uint32) *Description {
-	if c.lifted.Lift(sql, c.scope.Value().dialect, true) != nil || len(declared) > c.lifted.Params {
-		return nil
-	}
+	defer c.release()
 	c.waiter.begin(c.engine.now(), describeWait, 0)
 	for {
-		t, stop := c.template(declared, nil)
-		if stop.Outcome != Pass || t.shape == nil || c.engine.switches.off(t.shape) {
+		t, err := c.template(&statement{scope: c.scope, sql: sql, declared: declared, prepared: true})
+		if err != nil || c.await(t).Outcome != Pass || t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
 			return nil
 		}
 		table := t.shape.table
@@ -79,63 +98,71 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 // Insert runs r as part of a batch if it can, and blocks until its outcome is
 // known. It borrows r's bytes until it returns.
 func (c *Client) Insert(r *Request) *Result {
-	err := c.lifted.Lift(r.SQL, c.scope.Value().dialect, r.Bind != nil)
-	switch {
-	case err == nil:
-		now := c.engine.now()
-		c.waiter.begin(now, c.engine.config.ParkTimeout, r.StatementTimeout)
-		c.row.arrived, c.row.patience, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
-		c.engine.metrics.parked.Inc()
-		for c.attempt(r); c.result.Outcome == replan; {
-			c.attempt(r)
+	defer c.release()
+	bind := cmp.Or(r.Bind, &noParams)
+	st := statement{scope: c.scope, sql: r.SQL, declared: r.Params, formats: bind.ResultFormats, prepared: r.Bind != nil}
+	now := c.engine.now()
+	c.waiter.begin(now, c.engine.config.ParkTimeout, r.StatementTimeout)
+	t, err := c.template(&st)
+	if err != nil {
+		if !errors.Is(err, sqltext.ErrNotInsert) {
+			c.NotePassed(r.SQL, err.Error())
 		}
-		c.engine.metrics.parked.Dec()
-		c.engine.metrics.countInsert(c.result.Outcome)
-		c.pace.Answered(c.engine.now())
-	case errors.Is(err, sqltext.ErrNotInsert):
-		c.result = Result{Outcome: Pass}
-	default:
-		c.NotePassed(r.SQL, err.Error())
-		c.result = Result{Outcome: Pass}
+		c.result.reset(Pass)
+		return &c.result
 	}
-	c.row.release()
-	if len(r.SQL) > keepText {
-		c.lifted, c.key = sqltext.Lifted{}, nil
+
+	c.row.arrived, c.row.patience, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
+	c.engine.metrics.parked.Add(1)
+	for c.attempt(t, r, bind); c.result.Outcome == replan; c.attempt(t, r, bind) {
+		t, _ = c.template(&st) // it has been read once already
 	}
+	c.engine.metrics.parked.Add(-1)
+	c.engine.metrics.countInsert(c.result.Outcome)
+	c.pace.Answered(c.engine.now())
 	return &c.result
 }
 
-// attempt sets c.result for the lifted statement.
-func (c *Client) attempt(r *Request) {
-	bind := r.Bind
-	if bind == nil {
-		bind = &noParams
+// release lets go of what the client held for a statement.
+func (c *Client) release() {
+	c.row.release()
+	if c.lexed != nil && !c.lexed.large {
+		lexedPool.Put(c.lexed)
 	}
-	if len(bind.Params) != c.lifted.Params || len(r.Params) > c.lifted.Params || !bind.ParamFormats.Fits(len(bind.Params)) {
-		c.pass(r, "its parameters do not fit it")
-		return
+	c.lexed = nil
+}
+
+// attempt sets c.result.
+func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
+	stop := c.await(t)
+	values := parameters{bind: bind}
+	if c.lexed != nil {
+		values.literals = c.lexed.Literals
 	}
-	t, stop := c.template(r.Params, bind.ResultFormats)
-	values := parameters{bind, c.lifted.Literals}
 	switch {
 	case stop.Outcome != Pass:
 		c.result = stop
+	case len(bind.Params) != t.form.clientParams || !bind.ParamFormats.Fits(len(bind.Params)):
+		c.pass(r, errMisfit.Error())
 	case t.shape == nil:
 		c.pass(r, t.refusal.Reason)
-	case c.engine.switches.off(t.shape):
-		c.pass(r, "merging is turned off")
+	case c.engine.switches.off(t.plan.Table):
+		c.pass(r, reasonOff)
 	case !values.equal(t.binding.Equal):
 		c.pass(r, "DO UPDATE sets a value that is not the row's own")
 	case r.Described != nil && !sameResult(r.Described.Fields, t.description.Fields),
 		!c.row.fill(t.binding, values), !t.shape.admits(&c.row):
 		t.shape.stats.replayed.Add(1)
-		c.result = Result{Outcome: Replay}
+		c.result.reset(Replay)
 	default:
 		c.ride(t)
 	}
 }
 
-var noParams wire.Bind
+var (
+	noParams  wire.Bind
+	errMisfit = errors.New("its parameters do not fit it")
+)
 
 // sameResult compares what the server compares before it reuses a prepared statement.
 func sameResult(a, b []wire.Field) bool {
@@ -146,7 +173,7 @@ func sameResult(a, b []wire.Field) bool {
 
 func (c *Client) pass(r *Request, reason string) {
 	c.engine.passed.add(c.scope.Value(), r.SQL, reason)
-	c.result = Result{Outcome: Pass}
+	c.result.reset(Pass)
 }
 
 // NotePassed records an insert that the session did not offer, and why.
@@ -155,29 +182,48 @@ func (c *Client) NotePassed(sql []byte, reason string) {
 	c.engine.metrics.countInsert(Pass)
 }
 
-// template returns the planned template of the lifted statement. If the client
-// stops waiting for it, the Result's outcome is not Pass.
-func (c *Client) template(declared []uint32, formats wire.Formats) (*template, Result) {
-	c.key = appendFormKey(c.key[:0], &c.lifted, declared, formats)
-	now := c.waiter.began
-	if t := c.last; t != nil && t.key.text == string(c.key) && t.current(now) {
-		return t, Result{}
+// template returns the template of an insert, which may still be in planning.
+func (c *Client) template(st *statement) (*template, error) {
+	e, now := c.engine, c.waiter.began
+	if st.prepared {
+		if t := e.spellings.find(st); t != nil && t.current(now) {
+			return t, nil
+		}
 	}
-	t := c.engine.template(c.scope, c.key, now, func() form { return newForm(&c.lifted, declared, formats) })
-	if stop := c.waiter.wait(t.planned); stop.Outcome != Pass {
-		return nil, stop
+	if c.lexed == nil {
+		c.lexed = lexedPool.Get().(*lexed)
 	}
-	c.last = t
-	return t, Result{}
+	l := c.lexed
+	l.large = len(st.sql) > keepText
+	if err := l.Lift(st.sql, st.scope.Value().dialect, st.prepared); err != nil {
+		return nil, err
+	}
+	if len(st.declared) > l.Params {
+		return nil, errMisfit
+	}
+	l.key = appendFormKey(l.key[:0], &l.Lifted, st.declared, st.formats)
+	t := e.template(st.scope, l.key, now, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
+	if st.prepared && len(l.Literals) == 0 && t.isPlanned() && t.current(now) {
+		e.spellings.add(st, t)
+	}
+	return t, nil
+}
+
+// await waits until t is planned. If the client stops waiting, the Result's outcome is not Pass.
+func (c *Client) await(t *template) Result {
+	if t.isPlanned() {
+		return Result{}
+	}
+	return c.waiter.wait(t.decided)
 }
 
 // ride parks the row and waits for its outcome.
 func (c *Client) ride(t *template) {
 	row := &c.row
 	t.shape.park(row)
-	if stop := c.waiter.wait(row.done); stop.Outcome != Pass {
-		if !t.shape.withdraw(row) {
-			<-row.done
+	if stop := c.waiter.waitFor(row); stop.Outcome != Pass {
+		for withdrawn := t.shape.withdraw(row); !withdrawn && !row.returned.Load(); {
+			<-row.bell
 		}
 		if row.outcome != Committed && row.outcome != Uncertain {
 			c.result = stop
@@ -185,8 +231,7 @@ func (c *Client) ride(t *template) {
 		}
 	}
 
-	sequences := c.result.Sequences[:0]
-	c.result = Result{Outcome: row.outcome}
+	c.result.reset(row.outcome)
 	switch row.outcome {
 	case Committed:
 		c.result.Description = t.description
@@ -197,9 +242,8 @@ func (c *Client) ride(t *template) {
 			c.result.Row = row.Reply
 		}
 		for i, s := range t.shape.plan.Sequences {
-			sequences = append(sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: s.Readable})
+			c.result.Sequences = append(c.result.Sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: s.Readable})
 		}
-		c.result.Sequences = sequences
 	case Uncertain:
 		c.result.Err = errUncertain
 	case Replay, Blocked:

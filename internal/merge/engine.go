@@ -20,6 +20,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -67,9 +68,10 @@ type Engine struct {
 	stop  context.CancelFunc
 	tasks sync.RWMutex // each background task holds it for reading
 
-	cache    cache
-	passed   passedLog
-	switches switches
+	cache     cache
+	spellings spellings
+	passed    passedLog
+	switches  switches
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant
 }
@@ -79,6 +81,7 @@ func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logge
 	e := &Engine{config: config, pool: p, log: log, metrics: newMetrics(reg), began: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.cache.init(config.MaxTemplates)
+	e.spellings.seed = maphash.MakeSeed()
 	return e
 }
 

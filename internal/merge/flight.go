@@ -16,8 +16,11 @@ const (
 	// lockWait is how long a flush waits for a lock. It is long enough for
 	// another flush to end, or for the table to be extended.
 	lockWait = 25 * time.Millisecond
-	// Upserts queue behind each other's flushes for hot keys, and so wait longer.
-	upsertLockWait = 100 * time.Millisecond
+	// Upserts queue behind other nodes' flushes for hot keys. So they wait for
+	// upsertFlights times the usual flight, within limits.
+	upsertFlights     = 4
+	minUpsertLockWait = 100 * time.Millisecond
+	maxUpsertLockWait = 400 * time.Millisecond
 	// Once a row has been found blocked, others are likely to be. For hurryLasts
 	// flushes hardly wait, so that batch mates do not pay for each one.
 	hurriedLockWait = 2 * time.Millisecond
@@ -33,6 +36,7 @@ type flight struct {
 	lease   lease
 	guards  plan.Guards
 	hurried bool
+	usual   time.Duration // for a flight of this shape
 
 	groups   [][]*row      // still to be flushed, last first
 	answered []*row        // their outcome is set, and their clients are not yet woken
@@ -79,7 +83,7 @@ func (s *shape) fly() {
 // board takes the batch, and returns when it did.
 func (f *flight) board() (began time.Duration) {
 	s := f.shape
-	f.entries, began = s.take(f.entries[:0])
+	f.entries, began, f.usual = s.take(f.entries[:0])
 	f.rows = f.rows[:0]
 	for _, e := range f.entries {
 		f.rows = append(f.rows, e.Row)
@@ -123,7 +127,7 @@ func (f *flight) send(rows []*row) {
 		s.table.record(began, outcome.Err)
 		f.recover(rows, outcome)
 	case flush.Uncertain:
-		e.log.Warn("a flush has an uncertain outcome", "table", s.tableName(), "rows", len(rows), "error", outcome.Err)
+		e.log.Warn("a flush has an uncertain outcome", "table", s.plan.Table.QualifiedName(), "rows", len(rows), "error", outcome.Err)
 		f.answer(rows, Uncertain)
 	}
 }
@@ -153,14 +157,26 @@ func (f *flight) prepare(rows []*row) *flush.Job {
 	}
 	f.job = flush.Job{
 		Table: s.table.Table, Plan: s.plan, Guards: f.guards, Statement: s.statement(f.guards),
-		Formats: s.formats, Rows: flushRows, Ends: ends,
+		Formats: s.formats, LockWait: f.lockWait(), Rows: flushRows, Ends: ends,
 	}
-	if f.hurried {
-		f.job.LockWait = hurriedLockWait
-	} else if s.plan.Upsert {
-		f.job.LockWait = upsertLockWait
+	if len(ends) >= hotRepeats {
+		s.hotTill.store(s.engine.now() + hotLasts)
 	}
 	return &f.job
+}
+
+// lockWait returns the next flush's wait for a lock, or zero for the backend's setting.
+func (f *flight) lockWait() time.Duration {
+	queueing := min(upsertFlights*f.usual, maxUpsertLockWait)
+	switch upsert := f.shape.plan.Upsert; {
+	case upsert && f.hurried:
+		return max(queueing, hurriedLockWait)
+	case upsert:
+		return max(queueing, minUpsertLockWait)
+	case f.hurried:
+		return hurriedLockWait
+	}
+	return 0
 }
 
 // recover decides what becomes of rows whose flush certainly rolled back.
@@ -169,6 +185,7 @@ func (f *flight) recover(rows []*row, failed flush.RolledBack) {
 	if failed.Remedy != 0 {
 		f.guards |= failed.Remedy
 		s.lastBad.store(now)
+		s.lastRemedy.store(now)
 		s.guards.Or(uint32(failed.Remedy))
 	}
 	switch failed.Cause {
@@ -251,7 +268,8 @@ func (f *flight) answer(rows []*row, outcome Outcome) {
 // wake gives the answered rows back to their clients.
 func (f *flight) wake() {
 	for _, r := range f.answered {
-		r.done <- struct{}{}
+		r.returned.Store(true)
+		r.bell.ring()
 	}
 	f.answered = f.answered[:0]
 }

@@ -37,7 +37,7 @@ func (e *Engine) Shapes() []ShapeInfo {
 			continue // it was only described
 		}
 		list = append(list, ShapeInfo{
-			Database: s.scope.login.Database, User: s.scope.login.User, Table: s.tableName(), Statement: s.sample,
+			Database: s.scope.login.Database, User: s.scope.login.User, Table: s.plan.Table.QualifiedName(), Statement: s.sample,
 			Rows: s.stats.rows.Load(), Flushes: s.stats.flushes.Load(), RolledBack: s.stats.rolledBack.Load(),
 			Replayed:   s.stats.replayed.Load(),
 			ParkedTime: time.Duration(s.stats.parkedTime.Load()), FlushTime: time.Duration(s.stats.flushTime.Load()),
@@ -53,8 +53,6 @@ func (e *Engine) Shapes() []ShapeInfo {
 	}
 	return list
 }
-
-func (s *shape) tableName() string { return s.plan.Table.Schema + "." + s.plan.Table.Name }
 
 // withoutValues masks the literals that lifting leaves in a statement.
 func withoutValues(sql string) string {
@@ -149,6 +147,9 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 		return Explanation{Reason: refusal.Reason, Hint: refusal.Hint}, nil
 	} else if err != nil {
 		return Explanation{}, err
+	}
+	if e.switches.off(p.plan.Table) {
+		return Explanation{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."}, nil
 	}
 	return Explanation{Merges: true, SQL: p.plan.SQL(0)}, nil
 }

@@ -59,6 +59,8 @@ type Result struct {
 	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
 }
 
+func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequences: r.Sequences[:0]} }
+
 // SequenceValue is what a row drew from a sequence.
 type SequenceValue struct {
 	OID      uint32

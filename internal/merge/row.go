@@ -15,12 +15,8 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-// maxRowBytes is the largest row that merges. A larger one would gain little,
-// and would hold up its batch.
-const maxRowBytes = 64 << 10
-
-// row is a client's current row. Only its owner touches it, except for
-// abandoned. A flight gives it back by setting outcome and sending on done.
+// row is a client's current row. Only its owner touches it, except for abandoned.
+// A flight gives it back by setting outcome, then returned, and ringing the bell.
 type row struct {
 	flush.Row // the cells borrow from the client's request and from scratch
 	scratch   []value.Scratch
@@ -34,7 +30,8 @@ type row struct {
 
 	abandoned atomic.Bool // the client wants it back; do not send it again
 	outcome   Outcome
-	done      chan struct{}
+	returned  atomic.Bool
+	bell      bell // the client's; it never changes
 }
 
 // parameters are a statement's bound values, followed by its lifted literals.
@@ -73,7 +70,7 @@ func (r *row) fill(binding *plan.Binding, params parameters) bool {
 			format = wire.Text
 		}
 		var ok bool
-		if r.bytes += len(v) + 4; r.bytes > maxRowBytes {
+		if r.bytes += len(v) + 4; r.bytes > binding.MaxBytes {
 			return false
 		}
 		if r.Cells[i], ok = source.Codec.Encode(v, format, &r.scratch[i]); !ok {

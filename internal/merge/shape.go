@@ -13,8 +13,15 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-// Guards cost something for every row, so they last only this long after a shape's last bad row.
-const guardsLast = 5 * time.Second
+const (
+	// Guards cost something for every row, so they last only this long after a shape's last bad row.
+	guardsLast = 5 * time.Second
+	// Where a cheaper guard does most of its work, the dear one lasts only this long after it was needed.
+	dearGuardLasts = time.Second
+	// A shape has hot keys for hotLasts after a batch has held one key hotRepeats times.
+	hotRepeats = 3
+	hotLasts   = time.Second
+)
 
 // shape is the rows that may share a statement, and their queue.
 type shape struct {
@@ -29,6 +36,8 @@ type shape struct {
 	guards     atomic.Uint32 // plan.Guards that are on
 	badGuards  atomic.Uint32 // plan.Guards whose statement the server refuses
 	lastBad    instant       // when a row was last replayed
+	lastRemedy instant       // when a guard was last turned on
+	hotTill    instant       // until then, its flushes would only wait for each other's locks
 	lastLocked instant       // when one was last found blocked
 	brokenTill instant       // until then, rows are replayed without trying a flush
 
@@ -45,9 +54,9 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 	for i := range formats {
 		formats[i] = t.form.formats.At(i)
 	}
-	text := fmt.Sprint(p.plan.SQL(p.plan.Guards), p.plan.Params(), p.plan.Sequences, p.plan.SkipIsAnswer, formats)
-	s := e.cache.share(tableKey{t.key.scope, p.table, p.plan.Table.Fingerprint}, text,
-		func() *table { return &table{Table: flush.NewTable(p.table, p.plan.Table)} },
+	text := fmt.Sprint(p.plan.SQL(0), p.plan.Params(), p.plan.Sequences, p.plan.SkipIsAnswer, formats)
+	s := e.cache.share(tableKey{t.key.scope, p.table, p.plan.Table.Fingerprint, p.condition}, text,
+		func() *table { return &table{Table: flush.NewTable(p.table, p.plan.Table, p.condition)} },
 		func(table *table) *shape {
 			return &shape{
 				engine: e, scope: t.key.scope.Value(), table: table, plan: p.plan, formats: formats,
@@ -74,6 +83,9 @@ func (s *shape) activeGuards(now time.Duration) plan.Guards {
 		s.guards.CompareAndSwap(guards, 0)
 		return 0
 	}
+	if guards&uint32(plan.GuardKeys) != 0 && guards&uint32(plan.GuardUnique) != 0 && now > s.lastRemedy.load()+dearGuardLasts {
+		s.guards.And(^uint32(plan.GuardUnique))
+	}
 	return plan.Guards(guards &^ s.badGuards.Load())
 }
 
@@ -99,11 +111,12 @@ func (s *shape) statement(guards plan.Guards) *flush.Statement {
 // park hands r over to the queue.
 func (s *shape) park(r *row) {
 	r.abandoned.Store(false)
+	r.returned.Store(false)
 	r.outcome = Gone
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.Add(r.entry())
-	s.advance()
+	s.advance(s.engine.now())
 }
 
 // withdraw takes r back if it is parked. If a flight has it, the flight will
@@ -115,14 +128,15 @@ func (s *shape) withdraw(r *row) bool {
 	return s.queue.Withdraw(r)
 }
 
-// take cuts the batch of the flight that advance started.
-func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], began time.Duration) {
+// take cuts the batch of the flight that advance started. It also returns how long a flight usually takes.
+func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], began, usual time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	began = s.engine.now()
+	s.queue.Serial = began < s.hotTill.load()
 	entries = s.queue.Take(dst, began)
-	s.advance()
-	return entries, began
+	s.advance(began)
+	return entries, began, s.queue.Usual()
 }
 
 // finish ends a flight, and parks again the rows that it could not place. It
@@ -143,13 +157,12 @@ func (s *shape) finish(began time.Duration, later []*row, pause time.Duration) (
 	if len(entries) > 0 {
 		s.queue.Return(entries, now+pause)
 	}
-	s.advance()
+	s.advance(now)
 	return abandoned
 }
 
 // advance does what the queue asks for. The caller holds s.mu.
-func (s *shape) advance() {
-	now := s.engine.now()
+func (s *shape) advance(now time.Duration) {
 	start, askAt := s.queue.Start(now)
 	switch {
 	case start:
@@ -167,5 +180,5 @@ func (s *shape) wake() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.timerAt = batch.Never
-	s.advance()
+	s.advance(s.engine.now())
 }

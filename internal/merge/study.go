@@ -13,6 +13,7 @@ import (
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
 	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/value"
 	"pgcarpool/internal/wire"
 )
 
@@ -22,6 +23,9 @@ type planned struct {
 	plan        *plan.Plan
 	binding     *plan.Binding
 	description *Description
+	condition   string // SQL that is true while the names that it uses mean the same
+	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
+	literalsParsed bool
 }
 
 var errRaced = errors.New("the table changed while it was being read")
@@ -64,10 +68,17 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		return nil, err
 	}
 	in.Params = own.Params
-	if in.Names, err = catalog.Resolve(b.Query, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
+	p := &planned{table: in.Insert.Table, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	for i := f.clientParams; i < len(own.Params); i++ {
+		p.literalsParsed = p.literalsParsed || f.declared[i] == 0 && !value.IsString(own.Params[i])
+	}
+	if in.Names, p.condition, err = resolve(b, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
 		return nil, err
 	}
-	p := &planned{table: in.Insert.Table, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
+	if in.Bounds, err = catalog.ReadBounds(b.Query, in.Table); err != nil && !isLockTimeout(err) {
+		return nil, err
+	}
 	if p.plan, p.binding, err = plan.Build(in); err != nil {
 		return nil, err
 	}
@@ -81,6 +92,20 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		return nil, &plan.Refusal{Reason: "its result formats do not fit it"}
 	}
 	return p, nil
+}
+
+// resolve answers ask, and returns a condition under which the answer holds.
+func resolve(b *flush.Backend, ask *catalog.Ask) (*catalog.Names, string, error) {
+	names, err := catalog.Resolve(b.Query, ask)
+	if err != nil || names.Digest(ask) == "" {
+		return names, "", err
+	}
+	digest := names.Digest(ask)
+	before, err := b.Evaluate(digest)
+	if err == nil {
+		names, err = catalog.Resolve(b.Query, ask) // this answer is no older than the digest
+	}
+	return names, digest + " = " + sqltext.QuoteLiteral(before), err
 }
 
 var paramInMessage = regexp.MustCompile(`\$(\d+)`)
@@ -103,8 +128,8 @@ func describe(b *flush.Backend, f form) (*Description, error) {
 	}
 }
 
-// asRefusal turns an error that would only come again into a refusal. It keeps
-// no message of the server's, which could quote a value.
+// asRefusal turns an error that would only come again into a refusal. The server's
+// message could quote a value, so it stays out of the reason, which is reported widely.
 func asRefusal(err error) error {
 	if errors.Is(err, catalog.ErrNoTable) || errors.Is(err, catalog.ErrEncoding) {
 		return &plan.Refusal{Reason: err.Error()}
@@ -112,7 +137,7 @@ func asRefusal(err error) error {
 	if e, ok := errors.AsType[*wire.Error](err); ok && !isLockTimeout(e) {
 		return &plan.Refusal{
 			Reason: "the server does not accept it as it is (SQLSTATE " + e.Code + ")",
-			Hint:   "Run the statement to see the error.",
+			Hint:   "The server says: " + e.Message,
 		}
 	}
 	return err

@@ -4,7 +4,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"pgcarpool/internal/catalog"
 )
+
+const reasonOff = "merging is turned off for this table"
 
 // switches holds the tables for which merging is turned off.
 type switches struct {
@@ -35,8 +39,8 @@ func (w *switches) list() []string {
 	return nil
 }
 
-func (w *switches) off(s *shape) bool {
+func (w *switches) off(table *catalog.Table) bool {
 	return slices.ContainsFunc(w.list(), func(name string) bool {
-		return name == "" || name == s.plan.Table.Name || name == s.tableName()
+		return name == "" || name == table.Name || name == table.QualifiedName()
 	})
 }

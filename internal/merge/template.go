@@ -13,7 +13,7 @@ import (
 
 const (
 	// A template is planned again after its lifetime, in the background. That
-	// picks up what a flush's check does not see: functions, domains and enums.
+	// picks up what a flush's check does not see: casts, and the labels of enums.
 	lifetime = time.Minute
 	// A refusal lasts for firstRefusal, and twice as long each time it is repeated.
 	firstRefusal = time.Second
@@ -27,21 +27,21 @@ type templateKey struct {
 }
 
 // template is what the engine has decided about a form. The fields below
-// planned are set before it is closed, and never change afterwards.
+// decided are set before it is closed, and never change afterwards.
 type template struct {
 	key        templateKey
 	form       form
 	engine     *Engine
 	used       instant
-	superseded atomic.Bool // a successor is being planned, or has been
+	spellings  atomic.Int32 // how often it has entered the engine's
+	superseded atomic.Bool  // a successor is being planned, or has been
 
-	planned     chan struct{}
-	born        time.Duration
-	lifetime    time.Duration
-	refusal     *plan.Refusal // set if shape is not
-	shape       *shape
-	binding     *plan.Binding
-	description *Description
+	decided  chan struct{}
+	born     time.Duration
+	lifetime time.Duration
+	refusal  *plan.Refusal // set if shape is not
+	shape    *shape
+	*planned
 }
 
 // stale reports whether a planned template must not be used.
@@ -65,7 +65,7 @@ func (t *template) current(now time.Duration) bool {
 
 func (t *template) isPlanned() bool {
 	select {
-	case <-t.planned:
+	case <-t.decided:
 		return true
 	default:
 		return false
@@ -94,7 +94,7 @@ func (e *Engine) template(s unique.Handle[scope], text []byte, now time.Duration
 }
 
 func (e *Engine) newTemplate(key templateKey, f form, now time.Duration) *template {
-	t := &template{key: key, form: f, engine: e, planned: make(chan struct{})}
+	t := &template{key: key, form: f, engine: e, decided: make(chan struct{})}
 	t.used.store(now)
 	return t
 }
@@ -102,12 +102,12 @@ func (e *Engine) newTemplate(key templateKey, f form, now time.Duration) *templa
 // plan decides t. While the table is locked or the database is away, it keeps
 // trying for as long as a client may be waiting.
 func (e *Engine) plan(t *template, lastLifetime time.Duration) {
-	defer close(t.planned)
+	defer close(t.decided)
 	for pause := retryPause; ; pause = min(2*pause, 10*retryPause) {
 		t.born = e.now()
 		p, err := e.study(e.ctx, t.key.scope.Value(), t.form)
 		if err == nil {
-			t.shape, t.binding, t.description = e.shapeFor(t, p), p.binding, p.description
+			t.shape, t.planned = e.shapeFor(t, p), p
 			t.lifetime = lifetime
 			return
 		}

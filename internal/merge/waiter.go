@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"sync/atomic"
 	"time"
 
 	"pgcarpool/internal/wire"
@@ -13,22 +14,34 @@ const (
 )
 
 // waiter blocks a client until what it waits for happens, or until its
-// statement is cancelled, times out or is abandoned.
+// statement is cancelled, times out or is abandoned. Every such event rings one
+// bell, because a plain receive costs much less than a select.
 type waiter struct {
 	engine    *Engine
 	gone      func() bool
-	cancelled chan struct{}
-	timer     *time.Timer
+	bell      bell
+	timer     *time.Timer // rings the bell
+	cancelled atomic.Bool
 
 	began    time.Duration
 	deadline time.Duration
 	overdue  *wire.Error // the error at the deadline
 }
 
-func newWaiter(e *Engine, gone func() bool) waiter {
-	timer := time.NewTimer(time.Hour)
-	timer.Stop()
-	return waiter{engine: e, gone: gone, cancelled: make(chan struct{}, 1), timer: timer}
+// bell wakes a client, which then looks for the reason. It may find none.
+type bell chan struct{}
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+func (w *waiter) init(e *Engine, gone func() bool) {
+	w.engine, w.gone, w.bell = e, gone, make(bell, 1)
+	w.timer = time.AfterFunc(time.Hour, w.bell.ring)
+	w.timer.Stop()
 }
 
 // begin starts a statement that may wait for limit, or for the client's own timeout if that is shorter.
@@ -37,44 +50,44 @@ func (w *waiter) begin(now, limit, timeout time.Duration) {
 	if timeout > 0 && timeout < limit {
 		w.deadline, w.overdue = now+timeout, errTimedOut
 	}
-	w.takeCancel() // one that came between statements means nothing
+	w.cancelled.Store(false) // one that came between statements means nothing
 }
 
 func (w *waiter) cancel() {
-	select {
-	case w.cancelled <- struct{}{}:
-	default:
-	}
+	w.cancelled.Store(true)
+	w.bell.ring()
 }
 
-func (w *waiter) takeCancel() bool {
-	select {
-	case <-w.cancelled:
-		return true
-	default:
-		return false
-	}
-}
-
-// wait receives from done and returns a zero Result, or returns why the statement must stop.
+// wait waits until done is closed and returns a zero Result, or returns why the statement must stop.
 func (w *waiter) wait(done <-chan struct{}) Result {
-	select {
-	case <-done:
-		return Result{}
-	default:
-	}
-	defer w.timer.Stop()
-	for look := firstLook; ; look = min(2*look, maxLook) {
-		w.timer.Reset(min(look, w.deadline-w.engine.now()))
+	return w.until(func() bool {
 		select {
 		case <-done:
+			return true
+		case <-w.bell:
+			return false
+		}
+	})
+}
+
+// waitFor is wait for a row to be given back.
+func (w *waiter) waitFor(r *row) Result {
+	return w.until(func() bool {
+		<-w.bell
+		return r.returned.Load()
+	})
+}
+
+// until calls sleep, which must return when the bell rings, until it reports true.
+func (w *waiter) until(sleep func() bool) Result {
+	defer w.timer.Stop()
+	for look, now := firstLook, w.began; ; look, now = min(2*look, maxLook), w.engine.now() {
+		w.timer.Reset(min(look, w.deadline-now))
+		if sleep() {
 			return Result{}
-		case <-w.cancelled:
-			return Result{Outcome: Refused, Err: errCancelled}
-		case <-w.timer.C:
-			if stop := w.interrupted(); stop.Outcome != Pass {
-				return stop
-			}
+		}
+		if stop := w.interrupted(); stop.Outcome != Pass {
+			return stop
 		}
 	}
 }
@@ -82,7 +95,7 @@ func (w *waiter) wait(done <-chan struct{}) Result {
 // interrupted returns why the statement must stop, or a zero Result.
 func (w *waiter) interrupted() Result {
 	switch {
-	case w.takeCancel():
+	case w.cancelled.Load():
 		return Result{Outcome: Refused, Err: errCancelled}
 	case w.engine.now() >= w.deadline:
 		return Result{Outcome: Refused, Err: w.overdue}

@@ -13,7 +13,19 @@ import (
 
 const defaultCollation = 100
 
-var onlyColumn = regexp.MustCompile(`^"?\w+"? ?\. ?"?\w+"?$`)
+// Patterns for canonical SQL in which each parameter is a lone $.
+const (
+	columnPattern = `"?\w+"? ?\. ?"?\w+"?`
+	paramPattern  = `\$( ?:: ?\w+)?`
+)
+
+var (
+	onlyColumn = regexp.MustCompile(`^` + columnPattern + `$`)
+	// Alone, the server computes whatever has only parameters and constants before
+	// it looks for a conflict, and may fail there. These forms have no such part.
+	besideColumn = regexp.MustCompile(strings.NewReplacer("C", columnPattern, "P", paramPattern, "O", ` ?[-+*<>=|!]+ ?`).Replace(
+		`^(\( ?)?(COP|POC|(?i:greatest|least|coalesce) ?\( ?(C ?, ?P|P ?, ?C) ?\))( ?\))?$`))
+)
 
 // buildConflict writes the client's ON CONFLICT clause for the batch.
 func (b *builder) buildConflict() error {
@@ -117,7 +129,14 @@ func (b *builder) updateAction() (string, error) {
 
 func (b *builder) vetAssignment(c *column, e sqltext.Expr) error {
 	if e.Default {
-		return refuse("Write the value out.", "the upsert sets column %s to DEFAULT", c.Name)
+		if c.Identity != "" {
+			return refuse("Draw the value in VALUES.", "the upsert draws a new value for column %s", c.Name)
+		}
+		if def := b.Table.Default(c.Column); def != nil {
+			if _, err := b.vetStored(def, 0); err != nil {
+				return err
+			}
+		}
 	}
 	// The no-op upsert sets a key column to itself.
 	unchanged := slices.Contains(b.Insert.Conflict.Columns, c.Name) && len(e.Columns) == 1 && e.Columns[0].Name == c.Name &&
@@ -134,9 +153,12 @@ func (b *builder) vetAssignment(c *column, e sqltext.Expr) error {
 func (b *builder) withExcluded(e sqltext.Expr, target *column) (sql string, err error) {
 	if e.Plain != nil && target != nil && target.direct {
 		own := target.given.Plain
-		if slices.Equal(b.castTypes(own), b.castTypes(e.Plain)) && b.sameValue(own.Param, e.Plain.Param) {
+		if slices.Equal(b.castTypes(own.Casts), b.castTypes(e.Plain.Casts)) && b.sameValue(own.Param, e.Plain.Param) {
 			return "EXCLUDED." + sqltext.QuoteIdent(target.Name), nil
 		}
+	}
+	if len(e.Params) > 0 && !b.cannotFailEarly(e, target) {
+		return "", refuse("Use EXCLUDED.column.", "DO UPDATE computes with a parameter")
 	}
 	sql = e.SQL(func(param int) string {
 		c := target
@@ -152,6 +174,18 @@ func (b *builder) withExcluded(e sqltext.Expr, target *column) (sql string, err 
 		return fmt.Sprintf("(EXCLUDED.%s::%s)", sqltext.QuoteIdent(c.Name), b.Names.Types[b.Params[param-1]].SQL)
 	})
 	return sql, err
+}
+
+// cannotFailEarly reports whether an expression only hands its parameter to a column or sets it beside one.
+func (b *builder) cannotFailEarly(e sqltext.Expr, target *column) bool {
+	own := b.Params[e.Params[0]-1]
+	if slices.ContainsFunc(b.castTypes(e.Types), func(t uint32) bool { return t != own }) {
+		return false
+	}
+	if e.Plain != nil {
+		return target != nil && target.Type == own && target.base.modifier < 0
+	}
+	return besideColumn.MatchString(e.SQL(func(int) string { return "$" }))
 }
 
 // keepsValue reports whether a direct column gives its parameter back unchanged.

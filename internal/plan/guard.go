@@ -17,7 +17,10 @@ type Guards uint8
 const (
 	// GuardValues screens values in the proxy.
 	GuardValues Guards = 1 << iota
-	// GuardUnique adds ON CONFLICT DO NOTHING.
+	// GuardKeys looks for a stored row with the same key.
+	GuardKeys
+	// GuardUnique adds ON CONFLICT DO NOTHING. It costs three times as much as
+	// GuardKeys, but needs no rights, and also sees rows that are not yet committed.
 	GuardUnique
 	// GuardChecks tests CHECK constraints, domains and partition bounds.
 	GuardChecks
@@ -30,15 +33,16 @@ const (
 func (b *builder) buildGuards() error {
 	p := &b.plan
 	p.Guards = GuardValues
+	conditions := map[Guards][]string{GuardChecks: b.checkConditions()}
 	if b.Insert.Conflict == nil && len(b.Table.Keys) > 0 {
 		p.Guards |= GuardUnique
+		conditions[GuardKeys] = b.keyConditions()
 	}
-	conditions := map[Guards][]string{GuardChecks: b.checkConditions()}
 	for _, key := range b.Table.ForeignKeys {
 		exists, unlocked, ok := b.parentConditions(key)
 		if key.Self {
 			// The key is checked after the last row, when rows could be each other's parents.
-			if !ok || p.Upsert {
+			if !ok || p.Upsert || slices.ContainsFunc(key.Columns, b.roundedByDomain) {
 				return refuse("Plain inserts merge if the role may read the table and supplies the key.",
 					"foreign key %s points back at the table", key.Name)
 			}
@@ -59,10 +63,44 @@ func (b *builder) buildGuards() error {
 	return nil
 }
 
+// roundedByDomain reports whether a guard would see a column's value before it is rounded.
+func (b *builder) roundedByDomain(name string) bool {
+	c := b.columns[name]
+	return c.Type != c.base.OID && c.base.modifier >= 0
+}
+
+// keyConditions returns tests that a row repeats no stored key. Drawn IDs are taken to be new.
+func (b *builder) keyConditions() (conditions []string) {
+	if !b.Table.Readable || b.Table.Partitioned {
+		return nil
+	}
+	for _, key := range b.Table.Keys {
+		match, _, ok := b.match(key.Columns, key.Columns)
+		if ok && key.Plain && !slices.ContainsFunc(key.Columns, func(name string) bool { return b.columns[name].effect == catalog.Fresh }) {
+			conditions = append(conditions, fmt.Sprintf("(SELECT true FROM ONLY %s AS p WHERE %s LIMIT 1) IS NULL", b.tableSQL(), match))
+		}
+	}
+	return conditions
+}
+
+// match returns a test that the row's own columns equal p's, and one that any of them is NULL.
+func (b *builder) match(own, theirs []string) (equal, null string, ok bool) {
+	var equals, nulls []string
+	for i, name := range own {
+		sql, ok := b.columns[name].repeatable()
+		if !ok {
+			return "", "", false
+		}
+		equals = append(equals, fmt.Sprintf("p.%s = %s", sqltext.QuoteIdent(theirs[i]), sql))
+		nulls = append(nulls, sql+" IS NULL")
+	}
+	return strings.Join(equals, " AND "), strings.Join(nulls, " OR "), true
+}
+
 func (b *builder) checkConditions() (conditions []string) {
 	checks := b.Table.Checks
-	if len(b.Table.Bounds) > 0 {
-		checks = append(slices.Clone(checks), strings.Join(b.Table.Bounds, " OR "))
+	if b.Bounds != "" {
+		checks = append(slices.Clone(checks), b.Bounds)
 	}
 	for _, check := range checks {
 		if row, ok := b.rowFor(check); ok {
@@ -105,22 +143,14 @@ func (b *builder) rowFor(condition string) (string, bool) {
 // parentConditions returns tests that a row's parent exists, and that it exists
 // and can be locked at once, as far as the role may find out.
 func (b *builder) parentConditions(key catalog.ForeignKey) (exists, unlocked string, ok bool) {
-	var nulls, matches []string
-	for i, name := range key.Columns {
-		if b.columns[name].sql == "NULL" {
-			return "true", "true", true
-		}
-		sql, ok := b.columns[name].repeatable()
-		if !ok {
-			return "", "", false
-		}
-		nulls = append(nulls, sql+" IS NULL")
-		matches = append(matches, fmt.Sprintf("p.%s = %s", sqltext.QuoteIdent(key.ParentColumns[i]), sql))
+	if slices.ContainsFunc(key.Columns, func(name string) bool { return b.columns[name].sql == "NULL" }) {
+		return "true", "true", true
 	}
-	test := fmt.Sprintf("(%s OR (SELECT true FROM %s AS p WHERE %s", strings.Join(nulls, " OR "), key.ParentSQL, strings.Join(matches, " AND "))
+	match, null, ok := b.match(key.Columns, key.ParentColumns)
+	test := fmt.Sprintf("(%s OR (SELECT true FROM %s AS p WHERE %s", null, key.ParentSQL, match)
 	exists, unlocked = test+"))", test+"))"
 	if key.Lockable {
 		unlocked = test + " FOR KEY SHARE SKIP LOCKED))"
 	}
-	return exists, unlocked, key.Readable
+	return exists, unlocked, ok && key.Readable
 }

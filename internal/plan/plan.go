@@ -16,6 +16,8 @@ package plan
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
@@ -30,6 +32,7 @@ type Input struct {
 	ClientParams int
 	UTF8         bool
 	Table        *catalog.Table
+	Bounds       string         // what catalog.ReadBounds gave, if anything
 	Names        *catalog.Names // the answer to Ask
 }
 
@@ -77,7 +80,8 @@ func (s Sequence) Returned() bool { return s.Readable && !s.Drawn }
 
 // Binding says how one statement's parameters fill a plan's slots.
 type Binding struct {
-	Sources []Source // one for each slot
+	MaxBytes int      // a larger row runs alone
+	Sources  []Source // one for each slot
 	// Equal lists pairs of parameters, counted from 0, that must be the same for the row to merge.
 	Equal [][2]int
 }
@@ -101,6 +105,13 @@ func refuse(hint, format string, args ...any) error {
 	return &Refusal{Reason: fmt.Sprintf(format, args...), Hint: hint}
 }
 
+const (
+	// A larger row would gain little from merging, and would hold up its batch.
+	maxRowBytes = 64 << 10
+	// to_tsvector sends a notice about a longer word, and a batch's notices have no owner.
+	maxSearchBytes = 2046
+)
+
 // builder holds what the steps of Build hand to each other.
 type builder struct {
 	Input
@@ -113,7 +124,10 @@ type builder struct {
 // Build plans in. Its error is a *Refusal.
 func Build(in Input) (*Plan, *Binding, error) {
 	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}}
-	b.plan.Table = in.Table
+	b.plan.Table, b.binding.MaxBytes = in.Table, maxRowBytes
+	if slices.ContainsFunc(in.Names.Functions, func(f catalog.Function) bool { return strings.HasSuffix(f.Name, "to_tsvector") }) {
+		b.binding.MaxBytes = maxSearchBytes
+	}
 	for _, step := range []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
 		if err := step(); err != nil {
 			return nil, nil, err

@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/value"
 )
 
 // column is how each row of the batch fills one of the table's columns.
@@ -50,7 +51,7 @@ func (b *builder) buildRow() error {
 		}
 	}
 
-	head := "INSERT INTO " + sqltext.Name{Schema: b.Table.Schema, Name: b.Table.Name}.String()
+	head := "INSERT INTO " + b.tableSQL()
 	if b.Insert.Alias != "" {
 		head += " AS " + sqltext.QuoteIdent(b.Insert.Alias)
 	}
@@ -63,6 +64,10 @@ func (b *builder) buildRow() error {
 	b.plan.head = head + "\nSELECT " + strings.Join(values, ", ")
 	b.plan.rows = b.plan.source()
 	return nil
+}
+
+func (b *builder) tableSQL() string {
+	return sqltext.Name{Schema: b.Table.Schema, Name: b.Table.Name}.String()
 }
 
 // fill works out one column from what the client wrote for it, if anything.
@@ -78,6 +83,8 @@ func (b *builder) fill(c *column, e *sqltext.Expr) error {
 	def := b.Table.Default(c.Column)
 	switch {
 	case c.Generated:
+	case c.Identity != "" && len(c.Sequences) != 1:
+		return refuse("", "the sequence of identity column %s was not found", c.Name)
 	case c.Identity != "":
 		b.draw(c, c.Sequences, true)
 	case def == nil:
@@ -107,6 +114,13 @@ func (b *builder) fillGiven(c *column) (err error) {
 		}
 		return sql
 	})
+	if c.given.Plain == nil || value.IsString(b.Params[c.given.Plain.Param-1]) {
+		for _, cast := range c.given.Types {
+			if t := b.Names.Types[b.Names.TypeNames[cast.SQL]]; t != nil && b.temporal(t) {
+				c.effect = max(c.effect, catalog.Shared) // the cast may be given the text "now"
+			}
+		}
+	}
 	var sequences []catalog.Sequence
 	for _, name := range c.given.Sequences {
 		s, ok := b.Names.Sequences[name]
@@ -124,7 +138,8 @@ func (b *builder) fillGiven(c *column) (err error) {
 func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) {
 	for _, s := range sequences {
 		c.effect = catalog.Fresh
-		drawn := bare && s.Drawable && c.Insertable && !slices.ContainsFunc(b.plan.Sequences, func(s Sequence) bool { return s.Drawn })
+		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
+		drawn := bare && s.Drawable && c.Insertable && !taken
 		if drawn {
 			c.sql, c.listed = drawnColumn, true
 		}
@@ -136,7 +151,11 @@ func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) {
 // a second time, or false if there is none.
 func (c *column) repeatable() (string, bool) {
 	ok := c.sql == drawnColumn || c.sql != "" && c.effect != catalog.Fresh
-	return fmt.Sprintf("(%s)::%s", c.sql, c.base.SQL), ok && c.base.Usable
+	typeSQL := c.TypeSQL
+	if c.Type != c.base.OID {
+		typeSQL = c.base.SQL // a cast to the domain would raise the error that a guard is there to avoid
+	}
+	return fmt.Sprintf("(%s)::%s", c.sql, typeSQL), ok && c.base.Usable
 }
 
 func (b *builder) buildReturning() error {

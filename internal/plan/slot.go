@@ -30,6 +30,20 @@ func (b *builder) baseOf(oid uint32, modifier int32) baseType {
 	return base
 }
 
+// innermost returns the type under t's domains, or that of its elements.
+func (b *builder) innermost(t *catalog.Type) *catalog.Type {
+	if t = b.baseOf(t.OID, -1).Type; t.Element != 0 {
+		return b.innermost(b.Names.Types[t.Element])
+	}
+	return t
+}
+
+// temporal reports whether t's input may read the word "now".
+func (b *builder) temporal(t *catalog.Type) bool {
+	category := b.innermost(t).Category
+	return category == "D" || category == "R"
+}
+
 // directSlot carries a parameter as its column's own type, if that gives the
 // same value. Then the casts, integer widths and NULLs that vary from row to
 // row do not divide the shape. The slot's type has no length or domain, since
@@ -44,7 +58,7 @@ func (b *builder) directSlot(c *column) (bool, error) {
 		return false, refuse("Send the value as a parameter, into a plain interval type.",
 			"column %s is a restricted interval, which reads literals in its own way", c.Name)
 	}
-	source, ok := b.convert(c, from, b.castTypes(plain), literal)
+	source, ok := b.convert(c, from, b.castTypes(plain.Casts), literal)
 	if !ok {
 		return false, nil
 	}
@@ -55,10 +69,10 @@ func (b *builder) directSlot(c *column) (bool, error) {
 	return true, err
 }
 
-// castTypes resolves a parameter's casts. One with modifiers is 0, which is no type.
-func (b *builder) castTypes(plain *sqltext.Plain) []uint32 {
-	types := make([]uint32, len(plain.Casts))
-	for i, cast := range plain.Casts {
+// castTypes resolves casts. One with modifiers is 0, which is no type.
+func (b *builder) castTypes(casts []sqltext.TypeName) []uint32 {
+	types := make([]uint32, len(casts))
+	for i, cast := range casts {
 		if !cast.Modified {
 			types[i] = b.Names.TypeNames[cast.SQL]
 		}
@@ -92,16 +106,13 @@ func (b *builder) ownTypeSlot(c *column, param int) (string, error) {
 
 // addSlot adds a slot of type t, and returns the expression that reads it.
 func (b *builder) addSlot(c *column, t *catalog.Type, source Source) (string, error) {
-	inner := t
-	if t.Element != 0 {
-		inner = b.baseOf(t.Element, -1).Type
-	}
-	if t.Kind == "d" || !t.Usable || t.CastFromText || inner.Kind == "c" || inner.Kind == "p" {
+	const tsqueryOID = 3615 // its input can raise a notice
+	inner := b.innermost(t)
+	if t.Kind == "d" || !t.Usable || t.CastFromText || inner.Kind == "c" || inner.Kind == "p" || inner.OID == tsqueryOID {
 		return "", refuse("Send it as a built-in type, an enum, or an array of one.", "a value of type %s cannot travel in an array", t.SQL)
 	}
 	slot := Slot{Array: t.Array, Type: value.Type{
-		OID: t.OID, Length: t.Length, Element: t.Element, Labels: t.Labels,
-		Temporal: inner.Category == "D" || inner.Category == "R",
+		OID: t.OID, Length: t.Length, Element: t.Element, Labels: t.Labels, Temporal: b.temporal(t),
 	}}
 	source.Codec.To, source.Codec.UTF8 = slot.Type, b.UTF8
 

@@ -73,6 +73,9 @@ func (p *Plan) InSQL(guards Guards) Guards {
 	if guards&GuardLockedParents != 0 {
 		guards &^= GuardParents
 	}
+	if guards&GuardUnique != 0 {
+		guards &^= GuardKeys
+	}
 	return guards
 }
 
@@ -91,7 +94,7 @@ func (p *Plan) SQL(guards Guards) string {
 		return sql.String() + " THEN false ELSE true END"
 	}
 	fmt.Fprintf(&sql, " OR pg_catalog.set_config(%s, u.o::pg_catalog.text, true) IS NULL THEN false", tagSetting)
-	for _, guard := range []Guards{GuardChecks, GuardParents, GuardLockedParents} {
+	for _, guard := range []Guards{GuardChecks, GuardKeys, GuardParents, GuardLockedParents} {
 		if guards&guard != 0 {
 			fmt.Fprintf(&sql, "\n  WHEN (%s) IS NOT TRUE THEN %s IS NULL", p.conditions[guard], appendTo(RejectedSetting, "u.o, ' '"))
 		}

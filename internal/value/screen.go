@@ -2,7 +2,6 @@ package value
 
 import (
 	"bytes"
-	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
@@ -11,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/tidwall/gjson"
 
 	"pgcarpool/internal/wire"
 )
@@ -29,9 +29,9 @@ func (c *Codec) Plausible(cell Cell) bool {
 	case pgtype.VarcharOID, pgtype.BPCharOID:
 		return c.Modifier < modifierBase || utf8.RuneCount(text) <= int(c.Modifier-modifierBase)
 	case pgtype.JSONOID:
-		return json.Valid(text)
+		return gjson.ValidBytes(text)
 	case pgtype.JSONBOID:
-		return json.Valid(text) && !bytes.Contains(text, []byte(`\u0000`))
+		return gjson.ValidBytes(text) && !bytes.Contains(text, []byte(`\u0000`))
 	case pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID:
 		return c.plausibleNumber(text)
 	case pgtype.BoolOID:

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/sqltext"
+)
+
+// Digest returns a SQL expression whose text changes when any domain, function
+// or operator that n depends on does, or when one gains an overload. Such DDL
+// neither locks nor invalidates a table. It is empty if there are none.
+func (n *Names) Digest(ask *Ask) string {
+	var domains, functions []string
+	for _, t := range n.Types {
+		if t.Kind == "d" {
+			domains = append(domains, strconv.Itoa(int(t.OID)))
+		}
+	}
+	for _, f := range n.Functions {
+		if !f.BuiltIn {
+			functions = append(functions, f.Name)
+		}
+	}
+	for _, f := range ask.Functions {
+		functions = append(functions, f.Name)
+	}
+
+	var parts []string
+	watch := func(catalog, column string, keys []string) {
+		if len(keys) == 0 {
+			return
+		}
+		keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+		for i, key := range keys {
+			keys[i] = sqltext.QuoteLiteral(key)
+		}
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT xmin FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d ORDER BY oid::pg_catalog.int8)",
+			catalog, column, strings.Join(keys, ", "), firstUserOID))
+	}
+	watch("pg_type", "oid", domains)
+	watch("pg_constraint", "contypid", domains)
+	watch("pg_proc", "proname", functions)
+	watch("pg_operator", "oprname", ask.Operators)
+	if len(parts) == 0 {
+		return ""
+	}
+	return "pg_catalog.concat(" + strings.Join(parts, ", ") + ")"
+}
+
+const firstUserOID = 16384
