@@ -43,6 +43,7 @@ linters:
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
         - (*net.TCPConn).SetLinger
+        - (*net.conn).SetDeadline
     gocognit:
       min-complexity: 30
     nolintlint:
