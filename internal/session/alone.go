@@ -84,7 +84,7 @@ func (s *session) extendedAlone() (done bool, err error) {
 	if name := s.parse.Name; len(name) > 0 && (s.statements.get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
 		return false, nil
 	}
-	st := s.statements.create(&s.parse)
+	st := s.statements.create(&s.parse, s.parsing)
 	if r.binds {
 		done, err = s.executeAlone(&r, st)
 	} else {

@@ -112,7 +112,8 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.Listen:
 		return only
 	case classify.LastVal:
-		return s.sequences.last.Readable
+		s.sequences.wanted = true
+		return s.sequences.last.Readable && s.sequences.judged == s.judgement()
 	case classify.Deallocate:
 		return only && s.statements.get(c.Name.Bytes()) != nil
 	case classify.UnlockAll, classify.CloseAll, classify.DeallocateAll:

@@ -79,6 +79,9 @@ func (s *session) attend() error {
 	if s.m.draining.Load() {
 		return errShutdown()
 	}
+	if !s.idleSince.IsZero() && time.Since(s.idleSince) >= s.idleTimeout && !s.in.Ready() {
+		return errIdle()
+	}
 	if s.listener != nil {
 		return s.takeNotifications()
 	}
@@ -91,6 +94,13 @@ func (s *session) wait() error {
 	if !s.armed && (s.link != nil || s.grown) {
 		s.armed = true
 		s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+	}
+	if s.idleTimeout > 0 && s.link == nil && s.between() { // a pinned backend keeps that time itself
+		if s.idleSince.IsZero() {
+			s.idleSince = time.Now()
+		}
+		s.client.Raw.SetReadDeadline(s.idleSince.Add(s.idleTimeout))
+		s.armed = false
 	}
 	if s.woken.Load() {
 		return os.ErrDeadlineExceeded

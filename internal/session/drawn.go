@@ -59,7 +59,7 @@ func (s *session) probeSequences() error {
 		s.sequences, s.link.drawn = sequences{}, true
 		return nil
 	}
-	s.sequences.absorb(rows)
+	s.absorb(rows)
 	return err
 }
 
@@ -72,7 +72,7 @@ func (s *session) queueSequenceProbe() bool {
 		return false
 	}
 	s.catalog.Resolve(&l.footprint, &l.reach)
-	if !l.reach.MayDraw() || l.reach.Effects&^classify.Draws != 0 || s.catalogStale() {
+	if !l.reach.MayDraw() || l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 || s.catalogStale() {
 		return false
 	}
 	s.m.metrics.probes.sequences.Inc()
@@ -93,7 +93,7 @@ func (s *session) queueSequenceProbe() bool {
 // finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again.
 func (s *session) finishSequenceProbe() {
 	l := s.link
-	found := s.sequences.absorb(l.answer.rows)
+	found := s.absorb(l.answer.rows)
 	l.probed = l.answer.err == nil && l.broken == nil
 	switch key := l.streakKey(); {
 	case l.probed && found > len(l.reach.Sequences):
@@ -128,8 +128,8 @@ func (l *link) streakKey() (key uint64) {
 }
 
 // absorb takes a probe's answer, and returns how many values it held.
-func (q *sequences) absorb(rows [][]string) (found int) {
-	drewLast := false
+func (s *session) absorb(rows [][]string) (found int) {
+	q, drewLast := &s.sequences, false
 	for _, text := range slices.Concat(rows...) {
 		oidText, valueText, _ := strings.Cut(text, " ")
 		oid, _ := strconv.ParseUint(oidText, 10, 32)
@@ -139,7 +139,7 @@ func (q *sequences) absorb(rows [][]string) (found int) {
 			found++
 		}
 		if v.OID == 0 {
-			q.last, drewLast = v, true
+			q.last, q.judged, drewLast = v, s.judgement(), true
 			continue
 		}
 		if q.set(v); drewLast && q.last.OID == 0 && q.last.Value == v.Value {

@@ -34,11 +34,18 @@ func errShutdown() *wire.Error {
 	return e
 }
 
-// errResultChanged names the server's routine, because drivers go by that to prepare the statement again.
 func errResultChanged() *wire.Error {
+	return serverError("ERROR", "0A000", "cached plan must not change result type", "plancache.c", "RevalidateCachedQuery")
+}
+
+func errIdle() *wire.Error {
+	return serverError("FATAL", "57P05", "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")
+}
+
+// serverError also names the server's routine, by which drivers know to prepare a statement again.
+func serverError(severity, code, message, file, routine string) *wire.Error {
 	msg, _ := (&pgproto3.ErrorResponse{
-		Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "0A000", Message: "cached plan must not change result type",
-		File: "plancache.c", Routine: "RevalidateCachedQuery",
+		Severity: severity, SeverityUnlocalized: severity, Code: code, Message: message, File: file, Routine: routine,
 	}).Encode(nil)
 	return wire.DecodeError(msg[wire.HeaderLen:])
 }

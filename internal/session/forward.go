@@ -2,7 +2,9 @@ package session
 
 import (
 	"bytes"
+	"encoding/binary"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
@@ -51,6 +53,7 @@ func (s *session) forward(typ byte, body []byte) error {
 		s.setRunning(s.link.conn)
 	}
 	s.setState(Active)
+	s.link.untouched = s.between()
 	if len(s.link.send)+len(body) > maxAhead && s.link.awaitsRows() {
 		if err := s.catchUp(); err != nil || s.skipping {
 			return err
@@ -150,8 +153,12 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 			return err
 		}
 		s.statements.put(nil, nil)
-		l.send = wire.AppendQuery(l.send, s.rewrite(&s.query))
+		sql, o.edited = s.rewrite(&s.query)
+		l.send = wire.AppendQuery(l.send, sql)
 	} else {
+		if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
+			l.footprint.Effects |= classify.Unknown | classify.Opaque
+		}
 		l.send = wire.Append(l.send, typ, body)
 	}
 	l.unnamed, l.bound = nil, true
@@ -160,9 +167,21 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	return s.conclude()
 }
 
+// callsLargeObjects reports whether a FunctionCall is of the large-object interface, its one use today.
+func callsLargeObjects(body []byte) bool {
+	if len(body) < 4 {
+		return false
+	}
+	oid := binary.BigEndian.Uint32(body)
+	return oid == 715 || oid >= 952 && oid <= 958 || oid == 964 || oid == 1004 || oid >= 3170 && oid <= 3172
+}
+
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.
 func (s *session) leadUpToQuery() (runs bool, err error) {
 	l := s.link
+	if err := s.vet(&s.query); err != nil {
+		return false, err
+	}
 	s.admit(&s.query)
 	l.commits = l.commits || s.query.summary.Has(classify.Commit)
 	l.copies = s.query.summary.Has(classify.Copy)
@@ -196,6 +215,8 @@ func (s *session) admit(st *statement) {
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
+	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
+	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
 	l.opens = l.opens || summary.Opens
 	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
 		if err := s.pin(); err != nil { // refuse now, while that loses nothing
@@ -222,6 +243,9 @@ func (s *session) forwardExecute(body []byte) error {
 	}
 	summary := o.stmt.summary
 	l.commits = l.commits || summary.Has(classify.Commit)
+	if summary.Has(classify.Reset, classify.ResetAll) && s.startup != (backend.Settings{}) && !s.nextIs(wire.MsgSync) {
+		l.run(s.restoringSQL())
+	}
 	// What follows a COPY is its data, and what follows the others must know which statements exist.
 	if summary.Has(classify.Copy) ||
 		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll) && !s.nextIs(wire.MsgSync) {
@@ -250,7 +274,7 @@ func (s *session) conclude() error {
 	if probing {
 		s.finishSequenceProbe()
 	}
-	l.commits, l.opens, l.copies = false, false, false
+	l.commits, l.opens, l.copies, l.adjusted = false, false, false, false
 	if l.resets && s.tx != wire.TxFailed {
 		if err := s.restoreStartup(); err != nil && s.tx == wire.TxFailed {
 			s.out = asServerError(err).Append(s.out)

@@ -14,7 +14,7 @@ func (s *session) mayMerge() bool { return s.asciiSafe && s.holds&(holdsTemporar
 
 // insert offers a request to the merge engine, and answers it unless the engine lets it pass.
 func (s *session) insert(r *request, st *statement) (done bool, err error) {
-	if !s.mayMerge() {
+	if !s.mayMerge() || !r.simple && s.isDated(st) {
 		return false, nil
 	}
 	s.request = merge.Request{
@@ -34,6 +34,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 	case merge.Committed:
 		for _, drawn := range result.Sequences {
 			s.sequences.drew(drawn)
+			s.sequences.judged = s.judgement()
 		}
 		tag := "INSERT 0 1"
 		if result.Count == 0 {
@@ -101,8 +102,7 @@ func (s *session) replayQuery(r *request, st *statement) error {
 	l := s.link
 	l.simple = true
 	l.footprint.Add(&s.summaryOf(st).Footprint)
-	l.send = wire.AppendParse(l.send, "", st.sql, nil)
-	l.push(op{typ: wire.MsgParse, hidden: true})
+	l.parseAs(nil, st.sql, nil)
 	l.send = (&wire.Bind{}).Append(l.send)
 	l.push(op{typ: wire.MsgBind, hidden: true})
 	l.send = wire.AppendDescribe(l.send, wire.KindPortal, "")
@@ -127,6 +127,8 @@ func (s *session) notePassed(st *statement) {
 	switch {
 	case s.tx != wire.TxIdle:
 		why = "it is in an explicit transaction"
+	case st != &s.query && s.isDated(st):
+		why = "it was prepared under other settings"
 	case !s.asciiSafe:
 		why = "the client's encoding can hide ASCII bytes in other characters"
 	case !s.mayMerge():

@@ -69,7 +69,7 @@ func (s *session) setUp(class pool.Class) error {
 		if l.conn.OnlyRenames(s.settings) {
 			queued = s.renaming()
 			l.conn.Adopt(s.settings)
-		} else if err := s.configure(); err != nil {
+		} else if err := s.configure(s.settings); err != nil {
 			return err
 		}
 	}
@@ -86,10 +86,10 @@ func (s *session) setUp(class pool.Class) error {
 	return nil
 }
 
-func (s *session) configure() error {
+func (s *session) configure(want backend.Settings) error {
 	ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
 	defer cancel()
-	return s.link.conn.Configure(ctx, s.settings)
+	return s.link.conn.Configure(ctx, want)
 }
 
 // renaming returns the statement that sets application_name. The name is taken as the server reports it, which
@@ -148,7 +148,7 @@ func (s *session) abandon() {
 			err = s.resolve()
 		}
 		r := &l.reach
-		if err == nil && r.Effects&^(classify.Draws|classify.Notifies) == 0 && len(r.Settings)+len(r.Locals) == 0 {
+		if err == nil && r.Effects&^(classify.Draws|classify.Notifies|classify.Adjusts) == 0 && len(r.Settings)+len(r.Locals) == 0 {
 			l.conn.SetDeadline(time.Time{})
 			l.drawn = true
 			l.reset()

@@ -48,8 +48,11 @@ type transaction struct {
 	portal  *statement                   // of the unnamed portal
 	portals map[classify.Name]*statement // named portals whose statements are followed
 	lent    []classify.Name              // the client's own statement names that may exist on the backend
+	lentAll bool
 	channel channelChanges
 
+	untouched bool // the message being forwarded is the first of its transaction
+	adjusted  bool // a statement in flight may change settings, which are reported only at its end
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
@@ -80,7 +83,7 @@ type prepared struct {
 
 type cacheKey struct {
 	digest  digest
-	parsing uint64
+	parsing backend.Settings
 }
 
 // namePrefix starts the name of every statement that the proxy prepares for its clients.
@@ -143,6 +146,12 @@ func (l *link) retire(p *prepared) {
 	l.retired = append(l.retired, p)
 }
 
+func (l *link) retireAll() {
+	for _, p := range l.cache {
+		l.retire(p)
+	}
+}
+
 func (l *link) forgetAll() {
 	for _, p := range l.cache {
 		l.forget(p)
@@ -178,7 +187,11 @@ func (l *link) execute(sql string, o op) {
 		p = l.parse([]byte(sql), nil, o)
 		l.store(key, p)
 	}
-	l.send = (&wire.Bind{Statement: p.name}).Append(l.send)
+	l.bindAndExecute(p.name, o)
+}
+
+func (l *link) bindAndExecute(name []byte, o op) {
+	l.send = (&wire.Bind{Statement: name}).Append(l.send)
 	o.typ = wire.MsgBind
 	l.push(o)
 	l.send = wire.AppendExecute(l.send, "", 0)
@@ -208,6 +221,8 @@ type op struct {
 	alias    []byte      // the backend's name for it
 	replaced *statement  // what the client's name stood for before
 	reason   *wire.Error // replaces the server's error
+	edited   *edited     // how the text differs from the client's
+	swallows bool        // the Query's current statement is one that the session has added
 	done     int         // statements of a Query that have completed
 }
 

@@ -19,6 +19,7 @@ func (s *session) login(key cancel.Key) (err error) {
 	s.catalog = s.m.catalog(s.client.Login.Database)
 	s.params, s.pristine = s.profile.Params, s.startup
 	s.statementTimeout, s.lockTimeout = s.profile.StatementTimeout, s.profile.LockTimeout
+	s.idleTimeout = s.profile.IdleSessionTimeout
 	s.setSettings(s.startup)
 
 	for _, p := range s.params {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"crypto/rand"
 	"slices"
 
 	"pgcarpool/internal/merge"
@@ -31,7 +32,10 @@ func (s *session) forwardParse(body []byte) error {
 			return nil
 		}
 	}
-	st := s.statements.create(p)
+	st := s.statements.create(p, s.parsing)
+	if err := s.vet(st); err != nil {
+		return err
+	}
 	o := op{typ: wire.MsgParse, stmt: st, name: bytes.Clone(p.Name), replaced: s.statements.put(p.Name, st)}
 	if len(p.Name) == 0 && s.nextIs(wire.MsgBind) { // mostly used once, so not worth a name
 		l.send = wire.Append(l.send, wire.MsgParse, body)
@@ -47,13 +51,39 @@ func (s *session) forwardParse(body []byte) error {
 // text means now.
 func (s *session) prepareAfresh(st *statement, o op) {
 	l := s.link
-	st.prepared = l.parse(st.sql, st.declared, o)
+	st.prepared = s.parseAsBefore(st, st.sql, o)
 	if !s.summaryOf(st).Plannable {
-		l.store(cacheKey{st.identity(), s.parsing}, st.prepared)
+		l.store(s.keyFor(st), st.prepared)
 		return
 	}
 	l.send = wire.AppendDescribe(l.send, wire.KindStatement, st.prepared.name)
 	l.push(op{typ: wire.MsgDescribe, hidden: true, learns: true, stmt: st, prepared: st.prepared})
+}
+
+// isDated reports whether a statement's literals would be read differently now than when it was parsed.
+func (s *session) isDated(st *statement) bool {
+	return st.parsing != s.parsing && s.summaryOf(st).Strings && st.summary.Plannable
+}
+
+// parseAsBefore parses a statement under the settings of the client's own Parse.
+func (s *session) parseAsBefore(st *statement, sql []byte, o op) *prepared {
+	if s.isDated(st) {
+		s.link.run(adjustingSQL(s.parsing, st.parsing))
+		defer s.link.run(adjustingSQL(st.parsing, s.parsing))
+	}
+	return s.link.parse(sql, st.params(), o)
+}
+
+// keyFor returns the key under which a classified statement is shared.
+func (s *session) keyFor(st *statement) cacheKey {
+	key := cacheKey{st.identity(), s.parsing}
+	if s.isDated(st) {
+		key.parsing = st.parsing
+	}
+	if s.link.adjusted && st.summary.Strings { // the settings are not known, so it is shared with nobody
+		rand.Read(key.digest[:])
+	}
+	return key
 }
 
 // learned completes prepareAfresh.
@@ -61,7 +91,7 @@ func (s *session) learned(o *op) {
 	l, st := s.link, o.stmt
 	st.desc, st.digest = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}, digest{}
 	if l.has(o.prepared) {
-		l.store(cacheKey{st.identity(), s.parsing}, o.prepared)
+		l.store(s.keyFor(st), o.prepared)
 	}
 }
 
@@ -83,12 +113,12 @@ func (s *session) locate(name []byte, st *statement) ([]byte, error) {
 		return st.prepared.name, nil
 	}
 	s.summaryOf(st)
-	key := cacheKey{st.identity(), s.parsing}
+	key := s.keyFor(st)
 	if p := l.cache[key]; l.has(p) {
 		st.prepared = p
 		return p.name, nil
 	}
-	p := l.parse(st.sql, st.params(), op{hidden: true})
+	p := s.parseAsBefore(st, st.sql, op{hidden: true})
 	l.store(key, p)
 	st.prepared = p
 	return p.name, s.checkResult(st, p)
@@ -139,13 +169,17 @@ func (s *session) forwardBind(body []byte) error {
 	}
 	name, st := b.Statement, s.statements.get(b.Statement)
 	if st != nil {
+		if err := s.vet(st); err != nil {
+			return err
+		}
 		s.admit(st)
 		s.noteSettingParams(st.summary, b)
 	}
 	l.bound = true
 	var err error
 	if st != nil && len(st.summary.SequenceCalls) > 0 && s.sequences.any() {
-		p := l.parse(s.rewrite(st), st.params(), op{hidden: true})
+		sql, _ := s.rewrite(st)
+		p := s.parseAsBefore(st, sql, op{hidden: true})
 		b.Statement = p.name
 		err = s.checkResult(st, p)
 		l.retire(p)

@@ -125,6 +125,9 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		s.tx = body[0]
 		l.head++
 		return nil
+	case o.swallows:
+		o.swallows = typ != wire.MsgCommandComplete
+		return nil
 	case o.hidden:
 		if err := l.answer.add(o, typ, body); err != nil {
 			return l.lose(err)
@@ -196,6 +199,7 @@ func (s *session) completed(o *op, tag []byte) {
 	i, _ := slices.BinarySearchFunc(commands, index, func(c classify.Command, index int) int { return c.Index - index })
 	for ; i < len(commands) && commands[i].Index == index; i++ {
 		c := &commands[i]
+		o.swallows = o.swallows || o.edited != nil && s.restoresAfter(o.stmt, c)
 		switch c.Verb {
 		case classify.Prepare, classify.Deallocate, classify.DeallocateAll:
 			s.followStatements(c, o.stmt.sql)
@@ -272,6 +276,9 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	if o.reason != nil && e.Code == "26000" {
 		s.out = o.reason.Append(s.out)
 		return
+	}
+	if o.edited != nil {
+		body = o.edited.restorePosition(body)
 	}
 	if bytes.HasPrefix(o.alias, []byte(namePrefix)) {
 		// A function has deallocated our statements.

@@ -3,8 +3,9 @@ package session
 import (
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
 )
@@ -19,7 +20,17 @@ const discardSequences = "DISCARD SEQUENCES"
 type sequences struct {
 	current []merge.SequenceValue
 	last    merge.SequenceValue // its OID is zero if the sequence is not known
+	judged  judgement           // when last was found readable
+	wanted  bool                // the client has asked for a value, so even a failed replay is worth a probe
 }
+
+// judgement changes when a role's right to a sequence may have: with the role, or with DDL through this node.
+type judgement struct {
+	settings backend.Settings
+	ddl      *time.Time
+}
+
+func (s *session) judgement() judgement { return judgement{s.settings, s.catalog.LastChange()} }
 
 func (q *sequences) any() bool { return len(q.current) > 0 || q.last.Readable }
 
@@ -45,60 +56,78 @@ func (q *sequences) set(v merge.SequenceValue) {
 const ownLocks = `SELECT relation FROM pg_catalog.pg_locks
 WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'`
 
-// rewrite returns a statement's text with each call of lastval or currval inside a CASE. That gives the
-// session's value unless the current transaction has drawn a newer one, and keeps the column's name.
-func (s *session) rewrite(st *statement) []byte {
-	if len(st.summary.SequenceCalls) == 0 || !s.sequences.any() {
-		return st.sql
+// editSequenceCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the
+// transaction has drawn a newer one or the role may not read it, and keeps the column's name.
+func (s *session) editSequenceCall(e *edited, call classify.SequenceCall) {
+	q := &s.sequences
+	name, known := "lastval", q.last.Readable || q.last.OID != 0
+	if call.ArgEnd > call.ArgStart {
+		name, known = "currval", slices.ContainsFunc(q.current, func(v merge.SequenceValue) bool { return v.Readable })
 	}
-	var text []byte
-	copied := 0
-	for _, call := range st.summary.SequenceCalls {
-		// Where locks cannot tell whether the backend has a newer value, it answers, if only with an error.
-		if (call.AfterEnd || call.NoSubquery || s.link.ended) && s.link.fills() {
-			continue
-		}
-		head := s.sequences.lastvalCase(call.NoSubquery)
-		if call.ArgEnd > call.ArgStart {
-			head = s.sequences.currvalCase(st.sql[call.ArgStart:call.ArgEnd], call.NoSubquery)
-		}
-		if head != "" {
-			text = fmt.Appendf(text, "%s(%s ELSE %s END)", st.sql[copied:call.Start], head, st.sql[call.Start:call.End])
-			copied = call.End
-		}
+	// Where locks cannot tell whether the backend has a newer value, it answers, if only with an error.
+	if !known || (call.AfterEnd || call.NoSubquery || s.link.ended) && s.link.fills() {
+		return
 	}
-	return append(text, st.sql[copied:]...)
+	e.copyTo(call.Start)
+	if call.AsTable { // where only the likes of a call may stand
+		e.add("COALESCE")
+	}
+	e.add("(")
+	if name == "lastval" {
+		e.add(q.lastvalCase(call.NoSubquery))
+	} else {
+		q.addCurrvalCase(e, call)
+	}
+	e.add(" ELSE ")
+	e.copyTo(call.End)
+	e.add(" END)")
+	if call.AsTable && !call.Aliased {
+		e.add(" AS " + name)
+	}
+}
+
+func mayRead(oid uint32) string {
+	return fmt.Sprintf("pg_catalog.has_sequence_privilege(%d::pg_catalog.oid, 'USAGE, SELECT')", oid)
 }
 
 func (q *sequences) lastvalCase(noSubquery bool) string {
-	value := fmt.Sprintf("'%d'::pg_catalog.int8", q.last.Value)
-	switch {
-	case !q.last.Readable && q.last.OID == 0:
-		return ""
-	case !q.last.Readable:
-		value = fmt.Sprintf("pg_catalog.currval(%d)", q.last.OID) // for its error
+	when, value := "true", fmt.Sprintf("'%d'::pg_catalog.int8", q.last.Value)
+	if !noSubquery {
+		when = "NOT EXISTS (" + ownLocks + " AND relation IN (SELECT seqrelid FROM pg_catalog.pg_sequence))"
 	}
-	if noSubquery {
-		return "CASE WHEN true THEN " + value
+	if q.last.OID == 0 {
+		return "CASE WHEN " + when + " THEN " + value
 	}
-	return "CASE WHEN NOT EXISTS (" + ownLocks + " AND relation IN (SELECT seqrelid FROM pg_catalog.pg_sequence)) THEN " + value
+	// Without the right, currval gives the error that lastval would.
+	sql := fmt.Sprintf("CASE WHEN %s AND NOT %s THEN pg_catalog.currval(%d)", when, mayRead(q.last.OID), q.last.OID)
+	if q.last.Readable {
+		sql += fmt.Sprintf(" WHEN %s AND %s THEN %s", when, mayRead(q.last.OID), value)
+	}
+	return sql
 }
 
-func (q *sequences) currvalCase(arg []byte, noSubquery bool) string {
-	var arms strings.Builder
+func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall) {
+	addOID := func() {
+		e.add("(")
+		e.repeat(call.ArgStart, call.ArgEnd)
+		e.add(")::pg_catalog.regclass::pg_catalog.oid")
+	}
+	e.add("CASE (CASE WHEN pg_catalog.has_sequence_privilege(")
+	addOID()
+	e.add(", 'USAGE, SELECT')")
+	if !call.NoSubquery {
+		e.add(" AND ")
+		addOID()
+		e.add(" NOT IN (" + ownLocks + ")")
+	}
+	e.add(" THEN ")
+	addOID()
+	e.add(" END)")
 	for _, v := range q.current {
 		if v.Readable {
-			fmt.Fprintf(&arms, " WHEN '%d' THEN '%d'::pg_catalog.int8", v.OID, v.Value)
+			e.add(fmt.Sprintf(" WHEN '%d' THEN '%d'::pg_catalog.int8", v.OID, v.Value))
 		}
 	}
-	oid := fmt.Sprintf("(%s)::pg_catalog.regclass::pg_catalog.oid", arg)
-	switch {
-	case arms.Len() == 0:
-		return ""
-	case noSubquery:
-		return "CASE " + oid + arms.String()
-	}
-	return "CASE (CASE WHEN " + oid + " NOT IN (" + ownLocks + ") THEN " + oid + " END)" + arms.String()
 }
 
 // fills reports whether the statements insert, or draw from a sequence by themselves.

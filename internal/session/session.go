@@ -32,6 +32,7 @@ type session struct {
 	armed    bool // a read deadline is set
 	grown    bool // the read buffer may have outgrown its first size
 
+	idleSince    time.Time // kept only while the client has an idle-session timeout
 	writeBounded time.Time // when the write deadline was set; zero if there is none
 
 	// Where the client is in the protocol.
@@ -127,7 +128,7 @@ func (s *session) run() error {
 // step serves the next message or, if it can be answered alone, the next request.
 func (s *session) step() error {
 	if s.between() {
-		s.offered = false
+		s.offered, s.idleSince = false, time.Time{}
 		s.cancelled.Store(false)
 		if done, err := s.serveAlone(); done || err != nil {
 			return err
@@ -144,7 +145,7 @@ func (s *session) ready() error {
 			return err
 		}
 	}
-	s.open, s.skipping = false, false
+	s.open, s.skipping, s.offered = false, false, false
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return s.flush()
 }

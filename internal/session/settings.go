@@ -1,10 +1,7 @@
 package session
 
 import (
-	"fmt"
-	"hash/fnv"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,7 +12,10 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-const applicationName = "application_name"
+const (
+	applicationName = "application_name"
+	idleTimeout     = "idle_session_timeout"
+)
 
 // environment is a client's settings, and what follows from them.
 type environment struct {
@@ -26,16 +26,17 @@ type environment struct {
 	params   []backend.Param  // what the client has been told; shared, so copied to be changed
 
 	dialect          sqltext.Dialect
-	asciiSafe        bool   // no byte of a multibyte character looks like ASCII
-	parsing          uint64 // hash of the settings that give a statement's text its meaning
+	asciiSafe        bool             // no byte of a multibyte character looks like ASCII
+	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
 	lockTimeout      time.Duration
+	idleTimeout      time.Duration
 }
 
 // watchedSettings are read by name, because pg_settings omits them or a probe disturbs them, or because the
 // session needs their defaults.
 func watchedSettings() []string {
-	return []string{"role", "session_authorization", "statement_timeout", "lock_timeout"}
+	return []string{"role", "session_authorization", "statement_timeout", "lock_timeout", idleTimeout}
 }
 
 // param returns the value that the client was last told.
@@ -67,15 +68,15 @@ func (s *session) setSettings(settings backend.Settings) {
 	}
 	s.asciiSafe = !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, encoding)
 
-	hash := fnv.New64a()
+	s.parsing = backend.Settings{}
 	for _, name := range []string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"} {
-		fmt.Fprintf(hash, "%q", s.param(name))
+		s.parsing = s.parsing.With(name, s.param(name))
 	}
 	for _, name := range []string{"array_nulls", "transform_null_equals", "xmloption", "lc_monetary", "timezone_abbreviations"} {
-		value, _ := settings.Get(name)
-		fmt.Fprintf(hash, "%q", value)
+		if value, ok := settings.Get(name); ok {
+			s.parsing = s.parsing.With(name, value)
+		}
 	}
-	s.parsing = hash.Sum64()
 
 	s.published.application.Store(&name)
 	s.merger.SetSession(s.client.Login, settings, s.dialect)
@@ -84,22 +85,23 @@ func (s *session) setSettings(settings backend.Settings) {
 	}
 }
 
-// parseTimeout reads a time as the server shows it: a whole number and a unit.
-func parseTimeout(value string) time.Duration {
-	digits := strings.TrimRight(value, "mindhs")
-	n, _ := strconv.Atoi(digits)
-	unit := time.Millisecond
-	switch value[len(digits):] {
-	case "s":
-		unit = time.Second
-	case "min":
-		unit = time.Minute
-	case "h":
-		unit = time.Hour
-	case "d":
-		unit = 24 * time.Hour
+// adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.
+func adjustingSQL(from, to backend.Settings) string {
+	var calls []string
+	for _, side := range []backend.Settings{from, to} {
+		for name := range side.All() {
+			old, _ := from.Get(name)
+			literal := "NULL"
+			value, ok := to.Get(name)
+			if ok {
+				literal = sqltext.QuoteLiteral(value)
+			}
+			if value != old {
+				calls = append(calls, "pg_catalog.set_config('"+name+"', "+literal+", true)")
+			}
+		}
 	}
-	return time.Duration(n) * unit
+	return "SELECT " + strings.Join(slices.Compact(calls), ", ")
 }
 
 // settingsByName returns a query for the name and value of each of the settings that exists.
@@ -183,11 +185,14 @@ func (s *session) applySetting(settings backend.Settings, row []string) backend.
 	case "session_authorization":
 		isDefault = value == s.client.Login.User
 	case "statement_timeout":
-		s.statementTimeout = parseTimeout(value)
+		s.statementTimeout, _ = backend.ParseDuration(value)
 		isDefault = s.statementTimeout == s.profile.StatementTimeout
 	case "lock_timeout":
-		s.lockTimeout = parseTimeout(value)
+		s.lockTimeout, _ = backend.ParseDuration(value)
 		isDefault = s.lockTimeout == s.profile.LockTimeout
+	case idleTimeout:
+		s.idleTimeout, _ = backend.ParseDuration(value)
+		isDefault = s.idleTimeout == s.profile.IdleSessionTimeout
 	}
 	if _, atStartup := s.startup.Get(name); isDefault && !atStartup {
 		return settings.Without(name)
@@ -207,16 +212,29 @@ func (s *session) isPristine(discards bool) bool {
 
 // restoreStartup completes a RESET. The backend went back to its own defaults, but the client's are those of
 // its startup message.
-func (s *session) restoreStartup() error {
+func (s *session) restoreStartup() (err error) {
+	if s.startup != (backend.Settings{}) {
+		_, err = s.ask(s.restoringSQL())
+	}
+	return err
+}
+
+func (s *session) restoringSQL() string {
 	var rows []string
 	for name, value := range s.startup.All() {
 		rows = append(rows, "("+sqltext.QuoteLiteral(name)+","+sqltext.QuoteLiteral(value)+")")
 	}
-	if rows == nil {
-		return nil
-	}
-	_, err := s.ask(`SELECT pg_catalog.set_config(n, v, false) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v)
+	return `SELECT pg_catalog.set_config(n, v, false) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v)
 LEFT JOIN pg_catalog.pg_settings s ON pg_catalog.lower(s.name) = n
-WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`)
-	return err
+WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`
+}
+
+// spareBackend takes the client's idle-session timeout off a backend that is about to idle in the pool.
+func (s *session) spareBackend() {
+	if s.idleTimeout == 0 {
+		return
+	}
+	if _, set := s.settings.Get(idleTimeout); set && s.configure(s.settings.Without(idleTimeout)) != nil {
+		s.link.spoiled = true
+	}
 }

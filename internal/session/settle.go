@@ -1,10 +1,12 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/reach"
 )
 
 // settle runs when the backend has no transaction open. It moves what the client's statements have left
@@ -14,7 +16,7 @@ func (s *session) settle() error {
 	l := s.link
 	s.setRunning(nil)
 	var err error
-	if l.replay && l.failed {
+	if l.replay && l.failed && !s.sequences.wanted {
 		l.drawn = true
 	} else {
 		err = s.collect()
@@ -43,7 +45,7 @@ func (s *session) settle() error {
 
 // leftState reports whether the statements may have left something that the session cannot go on without.
 func (l *link) leftState() bool {
-	const lasting = ^(classify.Draws | classify.Notifies | classify.ChangesSchema | classify.ReadsSequences)
+	const lasting = ^(classify.Draws | classify.Notifies | classify.ChangesSchema | classify.ReadsSequences | classify.Adjusts)
 	return l.reach.Effects.Has(lasting) || len(l.reach.Settings) > 0 || len(l.lent) > 0
 }
 
@@ -65,6 +67,11 @@ func (s *session) collect() error {
 	r := &l.reach
 	if r.Effects.Has(classify.Opaque) {
 		s.holds |= holdsOpaque
+	}
+	if r.Effects.Has(classify.Deallocates) {
+		if err := s.probeStatements(); err != nil {
+			return err
+		}
 	}
 	if len(l.lent) > 0 {
 		if err := s.reclaimStatements(); err != nil {
@@ -102,19 +109,44 @@ func (s *session) resolve() error {
 	}
 	var err error
 	if l.bound && s.catalogStale() {
-		s.m.metrics.probes.catalog.Inc()
-		if err = s.catalog.Refresh(s.ask, l.footprint.Refs); isRefusal(err) {
-			s.m.log.Warn("could not read the catalog; probing after every call and write", "database", s.client.Login.Database, "error", err)
-		}
+		err = s.refreshCatalog(l.footprint.Refs)
 	}
 	s.catalog.Resolve(&l.footprint, &l.reach)
 	if !ownDDL && l.reach.Effects.Has(classify.ChangesSchema) {
 		s.schemaChanged()
 	}
-	if errors.Is(err, errBackendLost) {
-		l.reach.Reset()
-		l.reach.Add(&l.footprint)
-		return err
+	return err
+}
+
+// refreshCatalog tries twice, since the client's own statement timeout or a late cancel can hit it.
+func (s *session) refreshCatalog(refs []classify.Ref) (err error) {
+	for range 2 {
+		s.m.metrics.probes.catalog.Inc()
+		err = s.catalog.Refresh(s.ask, refs)
+		if errors.Is(err, reach.ErrForbidden) {
+			s.m.log.Warn("probing after every call and write", "database", s.client.Login.Database, "cause", err)
+			return nil
+		}
+		if !isRefusal(err) {
+			break
+		}
+	}
+	return err
+}
+
+// vet brings the catalog up to date for a transaction's first statement, so that what must be done before
+// that runs is known. Later statements are judged by it as it stands, until the session settles.
+func (s *session) vet(st *statement) error {
+	l := s.link
+	if !l.untouched || l.replay || !s.catalog.Stale(s.summaryOf(st).Refs, s.connected) {
+		return nil
+	}
+	if err := s.refreshCatalog(st.summary.Refs); !isRefusal(err) && err != nil {
+		l.broken = cmp.Or(l.broken, err)
+		return errBackendLost
+	}
+	if s.cancelled.Load() {
+		l.fail(errCancelled())
 	}
 	return nil
 }
@@ -135,6 +167,7 @@ func (s *session) schemaChanged() {
 
 func (s *session) keepOrRelease() error {
 	if s.holds == 0 {
+		s.spareBackend()
 		s.release()
 		return nil
 	}

@@ -17,11 +17,10 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(summary *classify.Summary) {
 	l := s.link
-	if summary.Effects.Has(classify.ListsPrepared) {
-		for _, p := range l.cache {
-			l.retire(p)
-		}
+	if s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates) {
+		l.retireAll()
 		l.closeRetired()
+		l.lentAll = true
 		for name, st := range s.statements.named {
 			s.lendName(name, st, true)
 		}
@@ -55,16 +54,49 @@ func (s *session) lendName(name classify.Name, st *statement, runs bool) {
 	if bytes.HasPrefix(name.Bytes(), []byte(namePrefix)) {
 		l.spoiled = true
 	}
-	var sql []byte
-	var params []uint32
-	if runs {
-		s.summaryOf(st)
-		sql, params = s.rewrite(st), st.params()
-	}
 	l.noteLent(name)
 	l.closeName(name.Bytes())
-	l.send = wire.AppendParse(l.send, name.Bytes(), sql, params)
+	if !runs {
+		l.parseAs(name.Bytes(), nil, nil)
+		return
+	}
+	s.summaryOf(st)
+	if s.isDated(st) {
+		l.run(adjustingSQL(s.parsing, st.parsing))
+		defer l.run(adjustingSQL(st.parsing, s.parsing))
+	}
+	if st.source != nil && l.lentAll && len(st.summary.SequenceCalls) == 0 { // so that it is listed as it was made
+		l.parseAs(nil, st.source, nil)
+		l.unnamed = nil
+		l.bindAndExecute(nil, op{hidden: true})
+		return
+	}
+	sql, _ := s.rewrite(st)
+	l.parseAs(name.Bytes(), sql, st.params())
+}
+
+func (l *link) parseAs(name, sql []byte, params []uint32) {
+	l.send = wire.AppendParse(l.send, name, sql, params)
 	l.push(op{typ: wire.MsgParse, hidden: true})
+}
+
+// probeStatements finds out which statements a function has deallocated.
+func (s *session) probeStatements() error {
+	l := s.link
+	l.retireAll()
+	if !l.lentAll || l.failed {
+		return nil
+	}
+	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statements")
+	if err != nil {
+		return err
+	}
+	for _, name := range l.lent {
+		if !slices.ContainsFunc(rows, func(row []string) bool { return row[0] == name.String() }) {
+			s.statements.put(name.Bytes(), nil)
+		}
+	}
+	return nil
 }
 
 func (l *link) noteLent(name classify.Name) {
@@ -82,7 +114,8 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 			l.footprint.Effects |= classify.MayHold // it stays where it is
 			return
 		}
-		s.statements.put(c.Name.Bytes(), &statement{sql: bytes.Clone(sql[c.Start:c.End]), native: true})
+		source := bytes.Clone(sql[c.Head:c.End])
+		s.statements.put(c.Name.Bytes(), &statement{source: source, sql: source[c.Start-c.Head:], parsing: s.parsing, native: true})
 		l.noteLent(c.Name)
 		l.footprint.Effects |= classify.Releases
 	case classify.Deallocate:

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
@@ -16,6 +17,8 @@ import (
 type statement struct {
 	sql      []byte
 	declared []uint32
+	parsing  backend.Settings   // the session's when it was parsed
+	source   []byte             // the whole PREPARE, if that made it
 	desc     *merge.Description // what its Parse fixed; nil if that is not known
 
 	summary    *classify.Summary // valid if classified
@@ -113,12 +116,13 @@ func (all *statements) put(name []byte, st *statement) (old *statement) {
 }
 
 // create returns a statement that is not yet stored.
-func (all *statements) create(p *wire.Parse) *statement {
+func (all *statements) create(p *wire.Parse, parsing backend.Settings) *statement {
 	st := all.spare
 	if all.spare = nil; st == nil {
 		st = new(statement)
 	}
 	st.set(p)
+	st.parsing = parsing
 	return st
 }
 

@@ -1,6 +1,7 @@
 package classify
 
 import (
+	"slices"
 	"strconv"
 
 	"pgcarpool/internal/sqltext"
@@ -134,12 +135,27 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	sc.out.Effects |= ReadsSequences
 	calls := sc.out.SequenceCalls
 	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
-	if sc.form != query && sc.form != invocation || sc.afterFrom || nested || end == 0 || len(args) > 1 {
+	if sc.form != query && sc.form != invocation || nested || end == 0 || len(args) > 1 {
 		return
 	}
 	call := SequenceCall{Start: sc.nameStart, End: end, NoSubquery: sc.form == invocation, AfterEnd: sc.ended}
+	if call.AsTable = sc.afterFrom; call.AsTable {
+		call.Aliased = sc.aliasAt(end)
+	}
 	if len(args) == 1 {
 		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
 	}
 	sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
+}
+
+// aliasAt reports whether an alias follows the table that ends at the given offset.
+func (sc *scanner) aliasAt(end int) bool {
+	c := sc.cursor
+	for c.tok.Start < end && c.tok.Kind != sqltext.EOF {
+		c.advance()
+	}
+	return c.atIdent() && !slices.ContainsFunc([]string{
+		"where", "join", "cross", "left", "right", "full", "inner", "natural", "on", "using", "group", "having",
+		"order", "limit", "offset", "fetch", "for", "union", "intersect", "except", "returning", "window",
+	}, c.is)
 }

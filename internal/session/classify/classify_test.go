@@ -60,7 +60,7 @@ func TestFootprint(t *testing.T) {
 		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
 	} {
 		s := classified(c.sql)
-		if s.Effects != c.effects || strings.Join(s.Settings, " ") != c.settings || strings.Join(s.Locals, " ") != c.locals {
+		if s.Effects&^Adjusts != c.effects || strings.Join(s.Settings, " ") != c.settings || strings.Join(s.Locals, " ") != c.locals {
 			t.Errorf("%s:\n got %013b %q %q\nwant %013b %q %q", c.sql, s.Effects, s.Settings, s.Locals, c.effects, c.settings, c.locals)
 		}
 	}
@@ -120,13 +120,20 @@ func TestRefs(t *testing.T) {
 
 func TestSequenceCalls(t *testing.T) {
 	for sql, want := range map[string]string{
-		"INSERT INTO t VALUES (pg_catalog.lastval(), currval(f('a', 'b')))": "[pg_catalog.lastval()|][currval(f('a', 'b'))|f('a', 'b')]",
-		"SELECT a IS DISTINCT FROM lastval() FROM t":                        "[lastval()|]",
-		"CREATE VIEW v AS SELECT lastval()":                                 "",
+		"INSERT INTO t VALUES (pg_catalog.lastval(), currval(f('a', 'b')))":                          "[pg_catalog.lastval()|][currval(f('a', 'b'))|f('a', 'b')]",
+		"SELECT a IS DISTINCT FROM lastval() FROM t":                                                 "[lastval()|]",
+		"SELECT substring(a FROM lastval()) FROM t, lastval() x, currval('s') ORDER BY 1, lastval()": "[lastval()|][lastval()|] table alias[currval('s')|'s'] table[lastval()|]",
+		"CREATE VIEW v AS SELECT lastval()":                                                          "",
 	} {
 		got := ""
 		for _, c := range classified(sql).SequenceCalls {
 			got += fmt.Sprintf("[%s|%s]", sql[c.Start:c.End], sql[c.ArgStart:c.ArgEnd])
+			if c.AsTable {
+				got += " table"
+			}
+			if c.Aliased {
+				got += " alias"
+			}
 		}
 		if got != want {
 			t.Errorf("%s: got %s", sql, got)

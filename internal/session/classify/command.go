@@ -99,7 +99,10 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		sc.out.Effects |= Resets | AnySetting
 		if c.take("all") {
 			sc.exactly(ResetAll, c)
-		} else if name := c.settingName(); IsCustom(name) {
+			break
+		}
+		sc.add(Reset)
+		if name := c.settingName(); IsCustom(name) {
 			sc.out.AddSetting(name, false)
 		}
 	case "discard":
@@ -108,6 +111,9 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		sc.prepare(c)
 	case "deallocate":
 		sc.out.Effects |= Releases
+		if sc.depth > 0 {
+			sc.out.Effects |= Deallocates
+		}
 		c.takeBeforeName("prepare")
 		sc.oneOrAll(Deallocate, DeallocateAll, "all", c)
 	case "listen":
@@ -234,6 +240,7 @@ func (sc *scanner) set(c cursor) {
 	switch {
 	case name == "transaction" || name == "constraints":
 	case local && !assigns:
+		sc.out.Effects |= Adjusts
 	case assigns && name != "", name == "role":
 		sc.out.AddSetting(name, local)
 	case isSettingPhrase(name):
@@ -245,6 +252,7 @@ func (sc *scanner) set(c cursor) {
 	}
 	if !local && (c.finds("default") || name == "time" && c.finds("local")) {
 		sc.out.Effects |= Resets | AnySetting
+		sc.add(Reset)
 	}
 }
 
@@ -295,7 +303,7 @@ func (sc *scanner) prepare(c cursor) {
 	for ok && !c.atEnd() {
 		if c.take("as") && !c.atEnd() {
 			command := sc.add(Prepare)
-			command.Name, command.Start = name, c.tok.Start
+			command.Name, command.Head, command.Start = name, sc.tok.Start, c.tok.Start
 			return
 		}
 		c.advance()

@@ -99,10 +99,12 @@ type scanner struct {
 	form       form
 	nameStart  int  // where the current qualified name began
 	qualified  bool // the last token was a dot
-	afterFrom  bool // the current name follows FROM or JOIN
+	afterFrom  bool // the current name stands for a table
 	target     Ref  // the relation last written
 	parens     int
-	atomicBody int // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
+	selects    uint64 // by depth of parentheses: whether that level is a query,
+	inFrom     uint64 // and whether it is in its FROM clause
+	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
 
 	ended   bool // a transaction has ended
 	dynamic bool // a body runs SQL from a string
@@ -125,7 +127,7 @@ func (sc *scanner) run() {
 			sc.advance()
 			continue
 		}
-		sc.form, sc.parens, sc.target = utility, 0, 0
+		sc.form, sc.parens, sc.target, sc.selects, sc.inFrom = utility, 0, 0, 1, 0
 		commands := len(sc.out.Commands)
 		sc.command()
 		end := sc.statement()
@@ -147,6 +149,7 @@ func (sc *scanner) statement() (end int) {
 			}
 			continue
 		case sqltext.String:
+			sc.out.Strings = true
 			sc.out.Clock = sc.out.Clock || readsClock(sc.lexer.Text(sc.tok))
 		case sqltext.Invalid:
 			if sc.depth <= 1 { // deeper text is often a fragment
@@ -158,11 +161,12 @@ func (sc *scanner) statement() (end int) {
 			return sc.tok.Start
 		case p == '(':
 			sc.parens++
+			sc.selects, sc.inFrom = sc.selects&^sc.level(), sc.inFrom&^sc.level()
 		case p == ')':
 			sc.parens--
 		}
 		sc.qualified = sc.punct() == '.'
-		sc.afterFrom = sc.afterFrom && sc.qualified
+		sc.afterFrom = sc.afterFrom && sc.qualified || sc.punct() == ',' && sc.inFrom&sc.level() != 0
 		sc.advance()
 	}
 	return end
@@ -214,8 +218,11 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		sc.selectInto()
 	case "distinct":
 		sc.take("from") // a comparison, not a FROM clause
-	case "from", "join":
-		sc.afterFrom = true
+	case "from", "join", "lateral":
+		sc.inFrom |= sc.selects & sc.level()
+		sc.afterFrom = sc.inFrom&sc.level() != 0
+	case "select", "group", "order", "returning", "window", "set":
+		sc.selects, sc.inFrom = sc.selects|sc.level(), sc.inFrom&^sc.level()
 	case "execute":
 		sc.execute()
 	case "atomic", "case", "end":
@@ -225,6 +232,9 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 	}
 	return false
 }
+
+// level returns the bit of the current depth of parentheses, or none if that is very deep.
+func (sc *scanner) level() uint64 { return 1 << uint(max(sc.parens, 0)) }
 
 // nest follows the blocks of a function body written in place.
 func (sc *scanner) nest(word []byte) {

@@ -8,7 +8,7 @@ package classify
 import "slices"
 
 // Effects is a set of things that a statement may do.
-type Effects uint16
+type Effects uint32
 
 // The effects.
 const (
@@ -24,6 +24,8 @@ const (
 	ChangesSchema                      // is DDL
 	ListsChannels                      // reads the session's channels
 	ListsPrepared                      // reads the session's prepared statements
+	Deallocates                        // may deallocate statements where the session cannot follow
+	Adjusts                            // changes a built-in setting, if only for the transaction
 	ReadsSequences                     // calls lastval or currval
 )
 
@@ -69,6 +71,9 @@ func (f *Footprint) Add(other *Footprint) {
 // AddSetting records a change to the setting of this lower-case name.
 func (f *Footprint) AddSetting(name string, local bool) {
 	list := &f.Settings
+	if !IsCustom(name) && !PerTransaction(name) {
+		f.Effects |= Adjusts
+	}
 	switch {
 	case name == "seed":
 		f.Effects |= Opaque
@@ -107,6 +112,7 @@ type Summary struct {
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
 	Opens         bool // it may leave a transaction open that it has begun
+	Strings       bool // it has string literals, whose meaning can depend on settings
 	Clock         bool // a literal such as 'now' takes its value when the text is parsed
 
 	word, name Name // room to fold the current word, and a name ahead of it
@@ -135,7 +141,8 @@ type Command struct {
 	Verb       Verb
 	Index      int  // among the text's statements
 	Name       Name // of the statement, channel or savepoint
-	Start, End int  // for Prepare, the text after AS
+	Start, End int  // Start only for Prepare: the text after AS
+	Head       int  // for Prepare, where the whole statement starts
 }
 
 // Verb is the kind of a Command.
@@ -155,6 +162,7 @@ const (
 	RollbackTo
 	Release
 	CloseAll
+	Reset // RESET of one setting, or SET to its default
 	ResetAll
 	DiscardAll
 	DiscardSequences
@@ -179,5 +187,7 @@ type SequenceCall struct {
 	Start, End       int
 	ArgStart, ArgEnd int  // equal for lastval
 	NoSubquery       bool // the statement allows none here
+	AsTable          bool // it stands in a FROM clause
+	Aliased          bool // and has a name there
 	AfterEnd         bool // a transaction ends earlier in the text
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
 )
 
 // Reach is all that some statements may leave in a server session. Its Refs are unused.
@@ -79,6 +80,9 @@ type state struct {
 	checked time.Time
 }
 
+// ErrForbidden means that the server does not let the role read the catalog.
+var ErrForbidden = errors.New("the catalog is closed to the role")
+
 // Ask runs a simple query that ends its own transaction, and returns the rows of all its statements.
 type Ask func(sql string) ([][]string, error)
 
@@ -87,6 +91,9 @@ func (c *Catalog) Changed() {
 	now := time.Now()
 	c.changed.Store(&now)
 }
+
+// LastChange returns a value that differs after each call of Changed.
+func (c *Catalog) LastChange() *time.Time { return c.changed.Load() }
 
 // Version identifies the catalog's present content. It is empty while that is unknown.
 func (c *Catalog) Version() string {
@@ -114,6 +121,9 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 		if r := st.graph.reaches[ref]; r != nil {
 			out.add(r)
 		}
+	}
+	if r := st.graph.reaches[ambient()]; r != nil {
+		out.add(r)
 	}
 	if r := st.graph.reaches[eventTriggers()]; r != nil && f.Effects.Has(classify.ChangesSchema) {
 		out.add(r)
@@ -166,12 +176,17 @@ func (c *Catalog) slot(ref classify.Ref) *atomic.Uint64 {
 	return &c.vetted[uint64(ref^ref>>32)%uint64(len(c.vetted))]
 }
 
-// Refresh checks the catalog's fingerprint, and reads the catalog again if that has changed. After an
-// error nothing is known, so that Resolve takes the broad view.
+// Refresh checks the catalog's fingerprint, and reads the catalog again if that has changed. After
+// ErrForbidden nothing is known, so that Resolve takes the broad view. Any other error changes nothing.
 func (c *Catalog) Refresh(ask Ask, refs []classify.Ref) error {
 	next := &state{checked: time.Now()}
 	var err error
-	next.graph, err = c.read(ask)
+	if next.graph, err = c.read(ask); err != nil {
+		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Class() != "42" {
+			return err
+		}
+		err = fmt.Errorf("%w: %w", ErrForbidden, err)
+	}
 	for {
 		last := c.current.Load()
 		if last != nil && last.checked.After(next.checked) || c.current.CompareAndSwap(last, next) {

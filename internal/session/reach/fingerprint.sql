@@ -3,6 +3,9 @@ SELECT count(*), coalesce(sum(hashint8(version::text::int8)), 0) FROM (
   SELECT xmin FROM pg_proc WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind NOT IN ('i', 't')
   UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'f')
   UNION ALL SELECT xmin FROM pg_trigger
   UNION ALL SELECT xmin FROM pg_attrdef
   UNION ALL SELECT xmin FROM pg_policy

@@ -3,7 +3,9 @@ package reach
 import (
 	_ "embed"
 	"fmt"
+	"regexp"
 	"strconv"
+	"strings"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/sqltext"
@@ -31,6 +33,9 @@ type graph struct {
 
 // eventTriggers is the Ref that all DDL reaches. No real name is empty.
 func eventTriggers() classify.Ref { return classify.NewRef(classify.Call, "") }
+
+// ambient is the Ref that every statement reaches: the functions behind operators, casts and domains.
+func ambient() classify.Ref { return classify.NewRef(classify.Use, "") }
 
 // builder gathers what each object does itself, and which objects lead to it.
 type builder struct {
@@ -92,10 +97,28 @@ func (b *builder) addRow(row []string) error {
 		}
 		body.Refs = nil
 		b.widen(from, &Reach{Footprint: body})
-	default: // a language that we cannot read, and whose interpreter keeps state of its own
-		b.widen(from, &Reach{Footprint: classify.Footprint{Effects: classify.Opaque | classify.Unknown}})
+	default:
+		b.addForeign(from, value)
 	}
 	return nil
+}
+
+// Signs in a language that we cannot lex: of a call, and of a custom setting or the interpreter's own state.
+var (
+	foreignCall  = regexp.MustCompile(`(\w+)"?\s*\(`)
+	foreignState = regexp.MustCompile(`(?i:set_config|setseed|\bset\s+(session\s+)?[\w"]*[.%{'$])|\bGD\b|_SHARED\b`)
+)
+
+func (b *builder) addForeign(function classify.Ref, source string) {
+	effects := classify.Unknown
+	if foreignState.MatchString(source) {
+		effects |= classify.Opaque
+	}
+	b.widen(function, &Reach{Footprint: classify.Footprint{Effects: effects}})
+	for _, match := range foreignCall.FindAllStringSubmatch(source, -1) {
+		b.link(function, classify.NewRef(classify.Call, match[1]))
+		b.link(function, classify.NewRef(classify.Call, strings.ToLower(match[1])))
+	}
 }
 
 func (b *builder) link(from, to classify.Ref) {

@@ -27,6 +27,19 @@ WHERE a.oid >= 16384 AND p.oid >= 16384;
 
 SELECT 'call', '', 'call', p.proname::text FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid;
 
+-- No name in a statement need lead to these, so every statement does.
+SELECT DISTINCT 'use', '', 'call', p.proname::text
+FROM (
+  SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384
+  UNION ALL
+  SELECT d.refobjid FROM pg_constraint k
+  JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (k.tableoid, k.oid, 'pg_proc'::regclass)
+  WHERE k.contypid >= 16384
+) f (oid)
+JOIN pg_proc p USING (oid) JOIN pg_language l ON l.oid = p.prolang
+WHERE p.oid >= 16384 AND l.lanname IN ('sql', 'plpgsql');
+
 -- Functions that hang on a relation.
 SELECT o.kind, c.relname::text, 'call', p.proname::text
 FROM (
