@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -33,6 +34,9 @@ func reserve(addr string) error {
 		return err
 	}
 	time.AfterFunc(reservation, func() { _ = lock.Close() })
+	// A child forked now would hold the listener until it execs, perhaps after we return.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return err
