@@ -16,11 +16,11 @@ type Config struct {
 	TLSKey       string        `name:"tls-key" reload:"" help:"PEM file with the certificate's private key."`
 	HBAFile      string        `name:"hba-file" reload:"" help:"File of host rules in the style of pg_hba.conf. Without it loopback clients are treated as the database treats the proxy, and all others need a password."`
 	Query        string        `name:"auth-query" help:"Query that returns the stored password of role $1 in its last column. Without it pg_authid is read, if the upstream URL's user may."`
-	LoginTimeout time.Duration `name:"login-timeout" default:"30s" help:"Time that a client gets from connecting to being authenticated."`
+	LoginTimeout time.Duration `name:"login-timeout" default:"1m" help:"Time that a client gets from connecting to being authenticated."`
 }
 
 // DefaultConfig returns the default settings.
-func DefaultConfig() Config { return Config{LoginTimeout: 30 * time.Second} }
+func DefaultConfig() Config { return Config{LoginTimeout: time.Minute} }
 
 // Validate checks the settings without reading any file.
 func (c Config) Validate() error {

@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +66,7 @@ type Gate struct {
 	console  consoleMemory
 	policy   atomic.Pointer[policy]
 	timeout  time.Duration
-	turns    chan struct{} // see pacedConn
+	pace     pace
 	decoyKey []byte
 	logins   *prometheus.CounterVec
 	log      *slog.Logger
@@ -77,7 +76,7 @@ type Gate struct {
 func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Logger) (*Gate, error) {
 	g := &Gate{
 		db: db, live: newLiveAuthority(db, config.Query, reg, log), timeout: config.LoginTimeout,
-		turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), decoyKey: []byte(rand.Text()), log: log,
+		pace: newPace(), decoyKey: []byte(rand.Text()), log: log,
 		logins: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "pgcarpool_logins_total", Help: "Clients' attempts to log in.",
 		}, []string{"outcome"}),
@@ -154,8 +153,18 @@ func (g *Gate) interruption(ctx context.Context) error {
 }
 
 func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelRequest, error) {
-	code, body, err := a.negotiate(ctx)
+	code, body, err := a.readFirst()
 	if err != nil {
+		return nil, nil, err
+	}
+	if code != codeCancel { // a cancel is cheap, and useless if it is late
+		end, err := a.gate.pace.begin(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer end()
+	}
+	if code, body, err = a.negotiate(ctx, code, body); err != nil {
 		return nil, nil, err
 	}
 	if code == codeCancel {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -36,52 +37,60 @@ type CancelRequest struct {
 	Secret []byte
 }
 
-// negotiate settles encryption, and returns the packet that follows. It never
-// reads ahead, so nothing sent in the clear can pass as encrypted.
-func (a *attempt) negotiate(ctx context.Context) (code uint32, body []byte, err error) {
-	asked := map[uint32]bool{}
-	for {
-		if code, body, err = a.readPacket(ctx, len(asked) == 0); err != nil {
-			return 0, nil, err
-		}
-		if code != codeTLS && code != codeGSS || asked[code] || a.origin.encrypted {
-			return code, body, nil
-		}
-		asked[code] = true
-		if code == codeGSS || a.policy.tls == nil {
-			_, err = a.conn.Write([]byte{'N'})
-		} else if _, err = a.conn.Write([]byte{'S'}); err == nil {
-			err = a.encrypt(ctx, nil)
-		}
-		if err != nil {
-			return 0, nil, err
-		}
-	}
-}
-
-func (a *attempt) readPacket(ctx context.Context, first bool) (code uint32, body []byte, err error) {
+// readFirst reads a connection's first packet, or else the first bytes of a TLS handshake.
+func (a *attempt) readFirst() (code uint32, body []byte, err error) {
 	head := make([]byte, 4)
 	if _, err := io.ReadFull(a.conn, head); err != nil {
 		return 0, nil, err
 	}
-	if first && head[0] == handshakeRecord {
-		if a.policy.tls == nil {
-			return 0, nil, errors.New("direct TLS connection, but no tls-cert is set")
-		}
-		if err := a.encrypt(ctx, head); err != nil {
-			return 0, nil, err
-		}
-		return a.readPacket(ctx, false)
+	if head[0] == handshakeRecord {
+		return codeTLS, head, nil
 	}
-	size := int64(binary.BigEndian.Uint32(head)) - 4
-	if size < 4 || size > maxStartup {
+	return readPacket(io.MultiReader(bytes.NewReader(head), a.conn))
+}
+
+// readPacket never reads ahead, so nothing sent in the clear can pass as encrypted.
+func readPacket(r io.Reader) (code uint32, body []byte, err error) {
+	var length uint32
+	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
+		return 0, nil, err
+	}
+	if length < 8 || length-4 > maxStartup {
 		return 0, nil, violation("invalid length of startup packet")
 	}
-	body = make([]byte, size)
-	if _, err := io.ReadFull(a.conn, body); err != nil {
+	body = make([]byte, length-4)
+	if _, err := io.ReadFull(r, body); err != nil {
 		return 0, nil, err
 	}
 	return binary.BigEndian.Uint32(body), body[4:], nil
+}
+
+// negotiate answers requests for encryption, from the first packet on, and returns the packet that follows them.
+func (a *attempt) negotiate(ctx context.Context, code uint32, body []byte) (_ uint32, _ []byte, err error) {
+	asked := map[uint32]bool{}
+	for err == nil && (code == codeTLS || code == codeGSS) && !asked[code] && !a.origin.encrypted {
+		asked[code] = true
+		if err = a.answerRequest(ctx, code, body); err == nil {
+			code, body, err = readPacket(a.conn)
+		}
+	}
+	return code, body, err
+}
+
+// answerRequest grants TLS if it can. handshake is empty unless the client began it without asking.
+func (a *attempt) answerRequest(ctx context.Context, code uint32, handshake []byte) error {
+	granted, answer := code == codeTLS && a.policy.tls != nil, []byte{'N'}
+	if granted {
+		answer[0] = 'S'
+	}
+	if len(handshake) == 0 {
+		if _, err := a.conn.Write(answer); err != nil || !granted {
+			return err
+		}
+	} else if !granted {
+		return errors.New("the client began encryption that is not offered")
+	}
+	return a.encrypt(ctx, handshake)
 }
 
 func violation(message string) error { return wire.Fatalf("08P01", "%s", message) }

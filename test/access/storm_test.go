@@ -131,7 +131,7 @@ func TestWrongPasswordsAndUnknownNamesHoldUpNoOne(t *testing.T) {
 	}
 }
 
-// BenchmarkLoginStorm connects 10,000 clients at once while 20 others each insert a row every 10 ms. Run it with -benchtime 1x.
+// BenchmarkLoginStorm connects 10,000 clients at once while 200 others insert 1,000 rows a second. Run it with -benchtime 1x.
 func BenchmarkLoginStorm(b *testing.B) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	harness.Must(b, err)
@@ -163,10 +163,10 @@ func BenchmarkLoginStorm(b *testing.B) {
 // slow. stop returns its sorted latencies in ms, before the storm and during it.
 func startBystanders(b *testing.B, s site, proxy *harness.Proxy) (stop func(began, ended time.Time) (calm, during []float64)) {
 	script := writeFile(b, "insert.sql", insert)
-	pgbench := exec.CommandContext(b.Context(), s.Install.Path("pgbench"), "-n", "-M", "prepared", "-c", "20", "-R", "2000",
+	pgbench := exec.CommandContext(b.Context(), s.Install.Path("pgbench"), "-n", "-M", "prepared", "-c", "200", "-R", "1000",
 		"-T", "20", "-f", script, "-l", "--log-prefix", script, s.app.Via(proxy.Addr).URL())
 	harness.Must(b, pgbench.Start())
-	harness.Eventually(b, "the bystanders", func() bool { return proxy.Metrics(b).Inserts("merged") > 6000 })
+	harness.Eventually(b, "the bystanders", func() bool { return proxy.Metrics(b).Inserts("merged") > 3000 })
 	return func(began, ended time.Time) (calm, during []float64) {
 		harness.Must(b, pgbench.Wait())
 		log, err := os.ReadFile(fmt.Sprint(script, ".", pgbench.Process.Pid))
