@@ -25,7 +25,7 @@ type Config struct {
 	PasswordFile   string        `name:"upstream-password-file" help:"File that holds the password of the upstream URL's user. It is read again on reload."`
 	ConnectTimeout time.Duration `name:"connect-timeout" default:"5s" help:"Time that one host gets to complete a login or answer a health check."`
 	FlushSilence   time.Duration `name:"flush-silence" default:"10s" help:"Time after which both ends give up a flush backend whose peer acknowledges no packets. PostgreSQL 17 and newer also end a flush that lasts half as long."`
-	SessionSilence time.Duration `name:"session-silence" default:"30s" help:"The same for all other backends. It also ends one whose client has stopped reading a large result for this long."`
+	SessionSilence time.Duration `name:"session-silence" default:"30s" help:"The same for all other backends, and for a server that answers nothing at all. It also ends one whose client has stopped reading a large result for this long."`
 }
 
 // DefaultConfig returns the default settings for a URL.

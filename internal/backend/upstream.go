@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -195,7 +194,7 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) error {
 	if err == nil {
 		err = writable(rows, len(u.target.Load().hosts) > 1)
 	} else if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("%w: no answer within %s", ErrNotPrimary, u.config.ConnectTimeout)
+		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.server.address, err)
@@ -203,5 +202,5 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) error {
 	return nil
 }
 
-// ConnectTimeout returns the time that one host gets to answer.
-func (u *Upstream) ConnectTimeout() time.Duration { return u.config.ConnectTimeout }
+// Config returns the settings.
+func (u *Upstream) Config() Config { return u.config }

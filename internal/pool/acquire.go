@@ -149,7 +149,7 @@ func (p *Pool) admits(class Class) bool { return !p.held(class) && p.budget.admi
 // logging in should rather try another node.
 func (p *Pool) patience(class Class) time.Duration {
 	if class == Lookup {
-		return min(p.config.Wait, 2*p.upstream.ConnectTimeout())
+		return min(p.config.Wait, 2*p.upstream.Config().ConnectTimeout)
 	}
 	return p.config.Wait
 }

@@ -75,6 +75,11 @@ func (b *budget) admits(c Class) bool {
 	for k := range classes {
 		spoken += max(b.leased[k], b.reserve[k])
 	}
+	if c == Listen {
+		// The sessions that hold all the rest may be waiting for this very
+		// listener. It borrows from the replays, and the next sessions to end pay that back.
+		spoken -= max(1, b.reserve[Replay]+b.reserve[Waiter])
+	}
 	return spoken < max(b.size, 1)
 }
 

@@ -18,7 +18,7 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 			t.Fatalf("size %d: %d pins leave no session backend", size, b.maxHeld)
 		}
 		for range 2000 {
-			class := Class(random.IntN(int(classes)))
+			class := Class(random.IntN(int(Listen))) // a listener may borrow
 			if random.IntN(3) == 0 && b.leased[class] > 0 {
 				b.leased[class]--
 			} else if b.admits(class) {
@@ -31,6 +31,27 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 			if needed > size {
 				t.Fatalf("size %d: leases %v do not leave the reserves %v", size, b.leased, b.reserve)
 			}
+		}
+	}
+}
+
+func TestListenersBorrowUntilSessionsEnd(t *testing.T) {
+	for size := 8; size <= 100; size++ {
+		var b budget
+		b.resize(size)
+		for _, class := range []Class{Session, Listen} {
+			for b.admits(class) {
+				b.leased[class]++
+			}
+		}
+		if left := size - b.leased[Session] - b.leased[Listen]; b.leased[Listen] < 2 || left < b.reserve[Flush]+b.reserve[Lookup] {
+			t.Fatalf("size %d: leases %v", size, b.leased)
+		}
+		for !b.admits(Session) {
+			b.leased[Session]--
+		}
+		if b.leased[Session]+b.leased[Listen] >= b.limit[Session] {
+			t.Fatalf("size %d: a session is admitted at %v, before the debt is paid", size, b.leased)
 		}
 	}
 }

@@ -152,7 +152,7 @@ func (p *Pool) endOutage() {
 	if p.outage.cause != nil {
 		p.log.Info("the database answers again")
 	}
-	p.outage = outage{}
+	p.outage, p.heard = outage{}, time.Now()
 }
 
 // shrink makes the budget what the server has granted. The sweep lets it grow back.

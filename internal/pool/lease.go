@@ -40,6 +40,7 @@ func (l *Lease) end(reuse bool) {
 	l.slot = nil
 	p.budget.leased[s.class]--
 	if reuse {
+		p.heard = now
 		p.park(s, now)
 		p.keepForLogin(s, now)
 	} else {

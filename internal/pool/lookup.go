@@ -88,7 +88,7 @@ func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), setti
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, p.upstream.ConnectTimeout())
+		ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
 		if err = lease.Conn.Configure(ctx, settings); err == nil {
 			err = exchange(ctx, lease.Conn)
 		}

@@ -47,6 +47,7 @@ type Pool struct {
 	generation uint64   // slots of older ones have been closed
 	outage     outage
 	health     error     // of the last check
+	heard      time.Time // when the server last ended a login or a lease's work
 	full       time.Time // when the server last had no room
 	paused     bool
 	closed     bool

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,6 +35,9 @@ func (p *Pool) sweep(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.expireRequests(now)
+	if p.hung(now) {
+		p.closeSlots(func(*slot) bool { return true })
+	}
 	p.closeIdle(func(s *slot) bool { return p.spare(s, now) || !s.conn.Alive() })
 	for key, g := range p.groups {
 		if g.slots == 0 && g.members.Len() == 0 && !g.waiting() && now.Sub(g.active) > linger {
@@ -52,6 +57,12 @@ func (p *Pool) expireRequests(now time.Time) {
 			p.reply(q.head(), nil, p.overdue(q))
 		}
 	}
+}
+
+// hung reports whether the server has long answered nothing. If its kernel
+// still acknowledges packets, no keepalive would end the statements sent to it.
+func (p *Pool) hung(now time.Time) bool {
+	return errors.Is(p.outage.cause, context.DeadlineExceeded) && now.Sub(p.heard) > p.upstream.Config().SessionSilence
 }
 
 // spare reports whether an idle backend is no longer worth its place. A login

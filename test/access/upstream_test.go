@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/relay"
 	"pgcarpool/test/harness"
 )
 
@@ -162,4 +163,21 @@ func TestCutOffNodeLosesItsBackendsAndRecovers(t *testing.T) {
 		expect(t, "the lost transaction", inTransaction.Query("COMMIT").Failed(), true)
 		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")
 	})
+}
+
+func TestHungPrimaryHoldsNoClientForEver(t *testing.T) {
+	s := oneSite(t)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream, "--session-silence", "4s", "--connect-timeout", "2s")
+	idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
+	expect(t, "a statement that outlasts the silence", value(busy, "SELECT 1 FROM pg_sleep(5)"), "1")
+	busy.MustQuery(t, "BEGIN; "+insert)
+
+	link.SetRule(func(relay.Message) relay.Action { return relay.Action{Send: relay.Nothing} })
+	expect(t, "a statement sent into the silence", busy.Query("SELECT count(*) FROM t").Code(), "08006")
+	expect(t, "ready", proxy.Ready(), false)
+
+	link.SetRule(nil)
+	proxy.AwaitReady(t)
+	expect(t, "a client that was idle", value(idle, "SELECT count(*) FROM t"), "0")
 }
