@@ -10,8 +10,9 @@ import (
 )
 
 // Digest returns a SQL expression whose text changes when any domain, function
-// or operator that n depends on does, or when one gains an overload. Such DDL
-// neither locks nor invalidates a table. It is empty if there are none.
+// or operator that n depends on does, when one gains an overload, or when a name
+// comes to mean another type or sequence. Such DDL neither locks nor invalidates
+// a table. It is empty if there are none.
 func (n *Names) Digest(ask *Ask) string {
 	var domains, functions []string
 	for _, t := range n.Types {
@@ -44,6 +45,14 @@ func (n *Names) Digest(ask *Ask) string {
 	watch("pg_constraint", "contypid", domains)
 	watch("pg_proc", "proname", functions)
 	watch("pg_operator", "oprname", ask.Operators)
+	for _, name := range ask.Sequences {
+		parts = append(parts, fmt.Sprintf("pg_catalog.to_regclass(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+	}
+	for _, name := range ask.TypeNames {
+		if n.TypeNames[name] >= firstUserOID {
+			parts = append(parts, fmt.Sprintf("pg_catalog.to_regtype(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+		}
+	}
 	if len(parts) == 0 {
 		return ""
 	}

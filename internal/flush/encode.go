@@ -27,6 +27,9 @@ func (b *Backend) encode(job *Job) (*prepared, error) {
 		}
 		out = appendCall(out, set, strconv.AppendInt(nil, job.LockWait.Milliseconds(), 10))
 	}
+	if job.CheckFirst {
+		out = appendCall(out, check, check.stamp)
+	}
 	first := 0
 	for _, end := range job.Ends {
 		out = wire.AppendExecute(appendRound(out, job, insert, first, end), "", 0)

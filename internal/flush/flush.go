@@ -50,6 +50,9 @@ type Job struct {
 	// LockWait is how long the flush may wait for each lock, if not as long as
 	// the backend's own setting says.
 	LockWait time.Duration
+	// CheckFirst runs the table's check before the rows too, so that a change
+	// that is already there is found before any ID has been drawn.
+	CheckFirst bool
 
 	Rows []*Row
 	Ends []int // where each round ends; the last is len(Rows)
@@ -103,7 +106,7 @@ func (b *Backend) Flush(job *Job) Outcome {
 		return Committed{}
 	case !isRefusal, replies.stage == atCommit && !abortsCommit(refused):
 		return Uncertain{b.lose(err)}
-	case replies.stage == atCheck:
+	case replies.stage == atCheck, replies.stage == atSetUp && refused.Code == codeCheckFailed:
 		check.stamp = nil
 		return RolledBack{Failure: batch.Failure{Cause: batch.Busy}, Err: ErrRecheck}
 	}

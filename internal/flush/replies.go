@@ -34,6 +34,7 @@ type replies struct {
 	position
 	job      *Job
 	own      int // job.ownColumns()
+	setUp    int // statements before the rows that have yet to complete
 	round    int
 	ordinal  int // of the last row returned
 	returned int // in this round
@@ -45,8 +46,11 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 
 func newReplies(job *Job, scratch [][]byte) replies {
 	r := replies{job: job, own: job.ownColumns(), values: scratch, position: position{stage: atRows, end: job.Ends[0]}}
-	if job.LockWait != 0 {
-		r.stage = atSetUp
+	for _, present := range []bool{job.LockWait != 0, job.CheckFirst} {
+		if present {
+			r.stage = atSetUp
+			r.setUp++
+		}
 	}
 	unreturned := TurnedAway
 	if r.own == 0 {
@@ -114,6 +118,10 @@ func (r *replies) row() error {
 
 // complete moves on to the next statement.
 func (r *replies) complete(body []byte) error {
+	if r.setUp > 1 {
+		r.setUp--
+		return nil
+	}
 	if r.stage != atRows {
 		r.stage++
 		return nil

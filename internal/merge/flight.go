@@ -25,6 +25,8 @@ const (
 	// flushes hardly wait, so that batch mates do not pay for each one.
 	hurriedLockWait = 2 * time.Millisecond
 	hurryLasts      = time.Second
+	// After quietTime without a flush, or soon after DDL, a flush takes care to waste no IDs.
+	quietTime = 20 * time.Millisecond
 	// brokenLasts is how long a shape whose statement fails goes without flushes.
 	brokenLasts = time.Second
 )
@@ -111,7 +113,7 @@ func (f *flight) send(rows []*row) {
 	}
 
 	began := e.now()
-	outcome := f.lease.Flush(f.prepare(rows))
+	outcome := f.lease.Flush(f.prepare(rows, began))
 	s.countFlush(outcome, len(rows), e.now()-began)
 	switch outcome := outcome.(type) {
 	case flush.Committed:
@@ -146,7 +148,7 @@ func (f *flight) dropOut(r *row) bool {
 }
 
 // prepare returns the job for rows, which it may reorder.
-func (f *flight) prepare(rows []*row) *flush.Job {
+func (f *flight) prepare(rows []*row, now time.Duration) *flush.Job {
 	s := f.shape
 	ends, flushRows := append(f.job.Ends[:0], len(rows)), f.job.Rows[:0]
 	if s.plan.Keyed {
@@ -158,9 +160,10 @@ func (f *flight) prepare(rows []*row) *flush.Job {
 	f.job = flush.Job{
 		Table: s.table.Table, Plan: s.plan, Guards: f.guards, Statement: s.statement(f.guards),
 		Formats: s.formats, LockWait: f.lockWait(), Rows: flushRows, Ends: ends,
+		CheckFirst: now > s.table.verified.load()+quietTime || now < s.engine.schemaChanged.load()+time.Second,
 	}
 	if len(ends) >= hotRepeats {
-		s.hotTill.store(s.engine.now() + hotLasts)
+		s.hotTill.store(now + hotLasts)
 	}
 	return &f.job
 }

@@ -27,6 +27,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Functions = append(ask.Functions, e.Funcs...)
 		ask.Operators = append(ask.Operators, e.Operators...)
 		ask.Sequences = append(ask.Sequences, e.Sequences...)
+		for _, f := range e.Funcs {
+			ask.TypeNames = append(ask.TypeNames, f.String())
+		}
 		for _, t := range e.Types {
 			ask.TypeNames = append(ask.TypeNames, t.SQL)
 		}
@@ -119,8 +122,10 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) (catalog.Effec
 func (b *builder) vetCalls(e sqltext.Expr) (catalog.Effect, error) {
 	var asked []string
 	for _, f := range e.Funcs {
-		if _, name := b.effect(f.Name); name == "" {
-			return 0, refuse("Write a cast with ::.", "%s is not a function", f)
+		// A type's name before a literal is a cast, but before a parameter it may be a function.
+		isType := b.Names.TypeNames[f.String()] != 0 && len(e.Params) > 0 && slices.Max(e.Params) > b.ClientParams
+		if _, name := b.effect(f.Name); name == "" || isType {
+			return 0, refuse("Write the cast with ::.", "%s is a cast written as a call", f)
 		}
 		asked = append(asked, f.Name)
 	}
