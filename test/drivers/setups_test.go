@@ -52,6 +52,7 @@ var setups = []setup{
 	{program: "php", name: "pdo-sequence"},
 	{program: "php", name: "pdo-emulated"},
 	{program: "php", name: "laravel", resendsOnLoss: true},
+	{program: "php", name: "laravel-no-resend"},
 }
 
 const classPath = "/usr/share/java/postgresql.jar:/usr/share/java/HikariCP.jar:/usr/share/java/slf4j-api.jar"

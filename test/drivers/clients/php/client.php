@@ -4,6 +4,11 @@
 
 declare(strict_types=1);
 
+use Illuminate\Database\Capsule\Manager;
+use Illuminate\Database\Connection;
+use Illuminate\Database\PostgresConnection;
+use Illuminate\Database\QueryException;
+
 const INSERT = 'INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
     VALUES (:workflow_id, :seq, :kind, :payload, :blob, :tags)';
 
@@ -20,10 +25,27 @@ function usePdo(bool $emulate, ?string $sequence): Closure
     };
 }
 
-function useLaravel(): Closure
+// The remedy in docs/compatibility.md: drop a lost connection, but do not run the query again.
+function forbidResending(): void
+{
+    Connection::resolverFor('pgsql', fn (...$args) => new class (...$args) extends PostgresConnection {
+        protected function tryAgainIfCausedByLostConnection(QueryException $e, $query, $bindings, Closure $callback)
+        {
+            if ($this->causedByLostConnection($e->getPrevious())) {
+                $this->disconnect();
+            }
+            throw $e;
+        }
+    });
+}
+
+function useLaravel(bool $resend): Closure
 {
     require 'Illuminate/Database/autoload.php';
-    $capsule = new Illuminate\Database\Capsule\Manager();
+    if (!$resend) {
+        forbidResending();
+    }
+    $capsule = new Manager();
     $capsule->addConnection([
         'driver' => 'pgsql',
         'host' => getenv('PGHOST'),
@@ -53,7 +75,8 @@ $insert = match ($argv[1]) {
     'pdo' => usePdo(emulate: false, sequence: null),
     'pdo-sequence' => usePdo(emulate: false, sequence: 'history_id_seq'),
     'pdo-emulated' => usePdo(emulate: true, sequence: null),
-    'laravel' => useLaravel(),
+    'laravel' => useLaravel(resend: true),
+    'laravel-no-resend' => useLaravel(resend: false),
 };
 while (($line = fgets(STDIN)) !== false) {
     try {
