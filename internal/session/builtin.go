@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -87,8 +88,11 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 			return false, nil
 		}
 	}
-	if summary.Only() == classify.Listen {
-		if e := s.listen(summary.Commands[0].Name.String()); e != nil {
+	if summary.Has(classify.Listen) {
+		if slices.ContainsFunc(summary.Commands, func(c classify.Command) bool { return c.Verb != classify.Listen }) {
+			return false, nil
+		}
+		if e := s.listenToAll(summary.Commands); e != nil {
 			return true, s.refuse(r, st, desc, e)
 		}
 	}
@@ -107,10 +111,8 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 // canAnswer reports whether a command needs no backend. Those that can fail must be their request's only one.
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
-	case classify.Ping, classify.Unlisten, classify.UnlistenAll:
+	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll:
 		return true
-	case classify.Listen:
-		return only
 	case classify.LastVal:
 		s.sequences.wanted = true
 		return s.sequences.last.Readable && s.sequences.judged == s.judgement()

@@ -2,20 +2,14 @@ package session
 
 import (
 	"errors"
-	"io"
-	"net"
 	"os"
 	"time"
 
 	"pgcarpool/internal/wire"
 )
 
-const (
-	// pause is how long a client may be silent before its backend is watched and its buffer is shrunk.
-	pause = 100 * time.Millisecond
-	// parting bounds each wait for a client whose session is ending.
-	parting = time.Second
-)
+// pause is how long a client may be silent before its backend is watched and its buffer is shrunk.
+const pause = 100 * time.Millisecond
 
 // past is a deadline that interrupts a blocked read.
 func past() time.Time { return time.Unix(1, 0) }
@@ -72,7 +66,9 @@ func (s *session) await() error {
 
 // attend does what other goroutines have asked for, if the client is at a point where it may be done.
 func (s *session) attend() error {
-	s.woken.Store(false)
+	if s.woken.Load() {
+		s.woken.Store(false)
+	}
 	if !s.between() {
 		return nil
 	}
@@ -210,52 +206,4 @@ func (s *session) boundWrite() {
 		s.writeBounded = time.Now()
 		s.client.Raw.SetWriteDeadline(s.writeBounded.Add(limit + limit/10))
 	}
-}
-
-// end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
-// is set to reset when it closes, which is right for a crash but can discard replies.
-func (s *session) end(cause error) {
-	s.abandon()
-	if s.listener != nil {
-		s.listener.Close()
-		s.listener = nil
-	}
-	if s.stopWait != nil {
-		s.stopWait()
-	}
-	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
-		return
-	}
-	if e, ok := errors.AsType[*wire.Error](cause); ok {
-		s.out = withSeverity(e, "FATAL").Append(s.out)
-	}
-	if s.part(errors.Is(cause, errTold)) != nil {
-		return
-	}
-	if tcp, ok := s.client.Raw.(*net.TCPConn); ok {
-		tcp.SetLinger(-1)
-	}
-	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
-		// Closing with input unread would send a reset too.
-		if half.CloseWrite() == nil {
-			_, _ = io.Copy(io.Discard, s.client.Raw)
-		}
-	}
-}
-
-// part sends the last replies. After an error that leaves the connection open in the client's eyes, it gives
-// the client time to read that error, which some drivers drop if they see the close along with it.
-func (s *session) part(linger bool) error {
-	s.client.Raw.SetDeadline(time.Now().Add(parting))
-	if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
-		return err
-	}
-	typ, _, err := s.in.Header()
-	s.client.Raw.SetDeadline(time.Now().Add(parting))
-	if err != nil || typ == wire.MsgTerminate {
-		return nil
-	}
-	e := wire.Fatalf("08003", "the session ended with its last error; this statement was not run")
-	_, err = s.client.Conn.Write(e.Append(nil))
-	return err
 }

@@ -38,6 +38,11 @@ func errResultChanged() *wire.Error {
 	return serverError("ERROR", "0A000", "cached plan must not change result type", "plancache.c", "RevalidateCachedQuery")
 }
 
+func errAborted() *wire.Error {
+	const message = "current transaction is aborted, commands ignored until end of transaction block"
+	return serverError("ERROR", "25P02", message, "postgres.c", "exec_describe_statement_message")
+}
+
 func errIdle() *wire.Error {
 	return serverError("FATAL", "57P05", "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")
 }

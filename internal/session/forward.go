@@ -41,13 +41,8 @@ func (s *session) forward(typ byte, body []byte) error {
 		return nil
 	}
 	if s.link == nil {
-		if e := s.acquire(pool.Session); e != nil {
-			s.out = withSeverity(e, "ERROR").Append(s.out)
-			if simple {
-				return s.ready()
-			}
-			s.skipping = true
-			return s.flush()
+		if e := s.acquire(pool.Session, body); e != nil {
+			return s.refuseMessage(e, simple)
 		}
 	} else if s.between() && !s.link.replay {
 		s.setRunning(s.link.conn)
@@ -78,6 +73,19 @@ func (s *session) forward(typ byte, body []byte) error {
 	return nil
 }
 
+// refuseMessage fails the first message of a request for which there is no backend.
+func (s *session) refuseMessage(e *wire.Error, simple bool) error {
+	if e.Fatal() {
+		s.open = !simple
+		return s.tellLoss(e.WithSeverity("ERROR"))
+	}
+	if s.out = e.Append(s.out); simple {
+		return s.ready()
+	}
+	s.skipping = true
+	return s.flush()
+}
+
 // awaitsRows reports whether the replies to the queued messages could be long.
 func (l *link) awaitsRows() bool {
 	const few = 16
@@ -94,7 +102,7 @@ func (s *session) catchUp() error {
 	if len(s.link.ops) == 0 {
 		return nil
 	}
-	s.link.send = wire.AppendEmpty(s.link.send, wire.MsgFlush)
+	s.link.send, s.link.unsynced = wire.AppendEmpty(s.link.send, wire.MsgFlush), true
 	return s.exchange()
 }
 
@@ -149,8 +157,10 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 			s.query.sql, s.query.classified = sql, false
 		}
 		o.stmt = &s.query
-		if runs, err := s.leadUpToQuery(); !runs || err != nil {
+		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.open {
 			return err
+		} else if !runs {
+			return s.conclude()
 		}
 		s.statements.put(nil, nil)
 		sql, o.edited = s.rewrite(&s.query)
@@ -178,38 +188,35 @@ func callsLargeObjects(body []byte) bool {
 
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.
 func (s *session) leadUpToQuery() (runs bool, err error) {
-	l := s.link
-	if err := s.vet(&s.query); err != nil {
-		return false, err
-	}
-	s.admit(&s.query)
-	l.commits = l.commits || s.query.summary.Has(classify.Commit)
-	l.copies = s.query.summary.Has(classify.Copy)
-	if s.query.summary.Has(classify.Prepare) {
+	l, failedBefore := s.link, s.link.failed
+	if s.summaryOf(&s.query).Has(classify.Prepare) {
 		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
 	}
-	if n := len(l.ops); n == 0 || l.ops[n-1].typ == wire.MsgQuery {
-		return true, nil
+	l.failed = false
+	defer func() { l.failed = l.failed || failedBefore }()
+	if err := s.admit(&s.query); err != nil {
+		return false, err
 	}
-	if s.open { // the server skips the Query if the client's own messages fail
+	l.commits = l.commits || s.query.summary.Has(classify.Commit)
+	l.copies = s.query.summary.Has(classify.Copy)
+	if s.open { // the server skips the Query if the client's own messages fail, and may not commit after it
+		l.opens = true
 		err := s.catchUp()
 		return !s.skipping, err
 	}
-	failedBefore := l.failed
-	l.failed = false
+	if n := len(l.ops); !l.unsynced && (n == 0 || l.ops[n-1].typ == wire.MsgQuery) {
+		return true, nil
+	}
 	l.sync(op{hidden: true})
-	if err := s.exchange(); err != nil {
-		return false, err
-	}
-	if l.failed {
-		return false, s.conclude()
-	}
-	l.failed = failedBefore
-	return true, nil
+	err = s.exchange()
+	return !l.failed, err
 }
 
 // admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
-func (s *session) admit(st *statement) {
+func (s *session) admit(st *statement) error {
+	if err := s.vet(st); err != nil {
+		return err
+	}
 	l, summary := s.link, s.summaryOf(st)
 	s.notePassed(st)
 	s.lendChannels(summary)
@@ -217,14 +224,15 @@ func (s *session) admit(st *statement) {
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
 	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
+	l.recovers = l.recovers || summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo)
 	l.opens = l.opens || summary.Opens
 	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
 		if err := s.pin(); err != nil { // refuse now, while that loses nothing
 			l.fail(withSeverity(asServerError(err), "ERROR"))
-			return
+			return nil
 		}
 	}
-	s.lendStatements(summary)
+	return s.lendStatements(summary)
 }
 
 func (s *session) forwardExecute(body []byte) error {
@@ -274,13 +282,13 @@ func (s *session) conclude() error {
 	if probing {
 		s.finishSequenceProbe()
 	}
-	l.commits, l.opens, l.copies, l.adjusted = false, false, false, false
-	if l.resets && s.tx != wire.TxFailed {
+	resets := l.resets
+	l.inFlight = inFlight{}
+	if resets && s.tx != wire.TxFailed {
 		if err := s.restoreStartup(); err != nil && s.tx == wire.TxFailed {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
-	l.resets = false
 
 	var err error
 	if s.tx == wire.TxIdle {

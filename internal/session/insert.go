@@ -48,7 +48,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 	case merge.Blocked:
 		return true, s.replay(r, st, pool.Waiter)
 	case merge.Refused:
-		return true, s.refuse(r, st, result.Description, result.Err)
+		return true, s.refuse(r, st, result.Description, withSeverity(result.Err, "ERROR"))
 	case merge.Uncertain:
 		s.m.metrics.ended.uncertain.Inc()
 		s.begin(r, st, result.Description)
@@ -60,7 +60,10 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 // refuse fails a request that has certainly not run.
 func (s *session) refuse(r *request, st *statement, desc *merge.Description, e *wire.Error) error {
 	s.begin(r, st, desc)
-	s.out = withSeverity(e, "ERROR").Append(s.out)
+	if e.Fatal() {
+		return s.tellLoss(e.WithSeverity("ERROR"))
+	}
+	s.out = e.Append(s.out)
 	return s.ready()
 }
 
@@ -70,7 +73,7 @@ func (s *session) replay(r *request, st *statement, class pool.Class) error {
 	start := time.Now()
 	defer func() { s.m.metrics.replays.Observe(time.Since(start).Seconds()) }()
 	if s.link == nil {
-		if e := s.acquire(class); e != nil {
+		if e := s.acquire(class, nil); e != nil {
 			return s.refuse(r, st, st.desc, e)
 		}
 	} else {

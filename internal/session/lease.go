@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -18,7 +19,8 @@ const (
 )
 
 // acquire leases a backend that has the client's settings. An error is for the client, whose request has not run.
-func (s *session) acquire(class pool.Class) *wire.Error {
+// It is FATAL if the session cannot go on. The request's first message may be given.
+func (s *session) acquire(class pool.Class, first []byte) *wire.Error {
 	s.setState(Waiting)
 	ctx := s.waitContext()
 	if s.statementTimeout > 0 {
@@ -35,16 +37,33 @@ func (s *session) acquire(class pool.Class) *wire.Error {
 			return waitError(ctx, err)
 		}
 		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements)
+		if s.link.hadTemporary && s.needsTempBuffers(first) {
+			s.discard()
+			attempt--
+			continue
+		}
 		if err = s.setUp(class); err == nil {
 			break
 		}
 		s.discard()
-		if isRefusal(err) || attempt == setUpAttempts {
-			return asServerError(err)
+		if e := asServerError(err); e.Class() == "22" || e.Class() == "42" {
+			e = e.WithSeverity("FATAL")
+			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
+			return e
+		} else if attempt == setUpAttempts {
+			return withSeverity(e, "ERROR")
 		}
 	}
 	s.setRunning(s.link.conn)
 	return nil
+}
+
+// needsTempBuffers reports whether the client has another temp_buffers than its backend, or may be about to.
+func (s *session) needsTempBuffers(first []byte) bool {
+	const name = "temp_buffers"
+	want, _ := s.settings.Get(name)
+	have, _ := s.link.conn.Settings().Get(name)
+	return want != have || bytes.Contains(bytes.ToLower(first), []byte(name))
 }
 
 func waitError(ctx context.Context, err error) *wire.Error {

@@ -23,14 +23,16 @@ type link struct {
 	retired  []*prepared // still to be closed
 	unnamed  *statement  // what the unnamed statement is, if that is known
 
-	drawn   bool           // the backend may remember the values of sequences
-	catalog string         // the version of the catalog by which that was judged
-	streaks map[uint64]int // see drawsSurely
+	hadTemporary bool           // the backend has had temporary tables, which fixes its temp_buffers
+	drawn        bool           // the backend may remember the values of sequences
+	catalog      string         // the version of the catalog by which that was judged
+	streaks      map[uint64]int // see drawsSurely
 
 	// The messages under way.
 	send     []byte
 	ops      []op
 	head     int      // ops[head] is the next to be answered
+	unsynced bool     // messages have been answered that no Sync has followed
 	names    []byte   // backs the ops' names
 	reported []string // parameters of which the server has sent a new value
 	answer   answer   // to the session's own query
@@ -44,6 +46,7 @@ type link struct {
 type transaction struct {
 	footprint classify.Footprint
 	reach     reach.Reach
+	inFlight
 
 	portal  *statement                   // of the unnamed portal
 	portals map[classify.Name]*statement // named portals whose statements are followed
@@ -52,20 +55,25 @@ type transaction struct {
 	channel channelChanges
 
 	untouched bool // the message being forwarded is the first of its transaction
-	adjusted  bool // a statement in flight may change settings, which are reported only at its end
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
-	commits   bool // a statement in flight may commit
-	opens     bool // or begin a transaction
-	copies    bool // or ask for COPY data
-	resets    bool // or reset settings
 	justReset bool // the last statement reset them all
 	replay    bool // this is a replay; its replies are held back until its outcome is certain
 	simple    bool // and the client sent it as a simple Query
 	stale     bool // the catalog must be checked
 	probed    bool // sequences have been probed
 	doubtful  bool // its commit gave a warning
+}
+
+// inFlight is what the statements since the last ReadyForQuery may do.
+type inFlight struct {
+	commits  bool
+	opens    bool // leave a new transaction open
+	recovers bool // end the failed state of one
+	copies   bool // ask for COPY data
+	resets   bool // reset settings
+	adjusted bool // change settings, which the server reports only at ReadyForQuery
 }
 
 func (t *transaction) reset() {
@@ -213,6 +221,7 @@ type op struct {
 	typ    byte
 	hidden bool // the proxy's own: the client sees none of its replies, except an error
 	asked  bool // nor that, which goes to link.answer with any rows
+	lends  bool // a Parse for an EXECUTE
 	learns bool // a Describe that fills in its statement's description
 
 	stmt     *statement

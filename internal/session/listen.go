@@ -76,6 +76,25 @@ func (s *session) listen(channel string) *wire.Error {
 	return nil
 }
 
+// listenToAll runs LISTEN commands, all or none.
+func (s *session) listenToAll(commands []classify.Command) *wire.Error {
+	var before []string
+	if s.listener != nil && len(commands) > 1 {
+		before = s.listener.Channels()
+	}
+	for i := range commands {
+		if e := s.listen(commands[i].Name.String()); e != nil {
+			for _, c := range commands[:i] {
+				if channel := c.Name.String(); !slices.Contains(before, channel) {
+					s.listener.Unlisten(channel)
+				}
+			}
+			return e
+		}
+	}
+	return nil
+}
+
 func (s *session) unlisten(c *classify.Command) {
 	switch {
 	case s.listener == nil:

@@ -33,13 +33,14 @@ func (h holds) String() string {
 	return strings.Join(reasons, ", ")
 }
 
-// holdsSQL has one column for each of probedHolds, in order.
+// holdsSQL has one column for each of probedHolds, in order, and then one for link.hadTemporary.
 const holdsSQL = `SET LOCAL statement_timeout = 0; SELECT
 pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
   WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema()),
 EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()),
 EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable),
-EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)`
+EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql),
+pg_catalog.pg_my_temp_schema() <> 0`
 
 func (s *session) probeHolds() error {
 	s.m.metrics.probes.holds.Inc()
@@ -49,7 +50,8 @@ func (s *session) probeHolds() error {
 	}
 	s.holds &^= probedHolds
 	for _, row := range rows {
-		for i, value := range row {
+		s.link.hadTemporary = row[len(row)-1] == "t"
+		for i, value := range row[:len(row)-1] {
 			if value == "t" {
 				s.holds |= 1 << i
 			}

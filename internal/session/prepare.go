@@ -22,7 +22,7 @@ func (s *session) forwardParse(body []byte) error {
 	}
 	if len(p.Name) > 0 {
 		if existing := s.statements.get(p.Name); existing != nil { // let the server say so
-			s.lendName(classify.NameOf(p.Name), existing, false)
+			s.lendName(classify.NameOf(p.Name), existing)
 			l.send = wire.Append(l.send, wire.MsgParse, body)
 			l.push(op{typ: wire.MsgParse})
 			return nil
@@ -34,6 +34,9 @@ func (s *session) forwardParse(body []byte) error {
 	}
 	st := s.statements.create(p, s.parsing)
 	if err := s.vet(st); err != nil {
+		return err
+	}
+	if err := s.lendExecuted(st); err != nil {
 		return err
 	}
 	o := op{typ: wire.MsgParse, stmt: st, name: bytes.Clone(p.Name), replaced: s.statements.put(p.Name, st)}
@@ -76,6 +79,9 @@ func (s *session) parseAsBefore(st *statement, sql []byte, o op) *prepared {
 
 // keyFor returns the key under which a classified statement is shared.
 func (s *session) keyFor(st *statement) cacheKey {
+	if st.unnamed { // a shared one would turn to a generic plan, so each only replaces the last
+		return cacheKey{}
+	}
 	key := cacheKey{st.identity(), s.parsing}
 	if s.isDated(st) {
 		key.parsing = st.parsing
@@ -108,35 +114,42 @@ func (s *session) locate(name []byte, st *statement) ([]byte, error) {
 		return nil, nil
 	case l.has(st.prepared):
 		return st.prepared.name, nil
+	case s.tx == wire.TxFailed && !l.recovers && !s.summaryOf(st).Has(classify.Commit, classify.Rollback, classify.RollbackTo):
+		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
+		p := l.parse(nil, st.params(), op{hidden: true})
+		l.retire(p)
+		return p.name, nil
 	case st.desc == nil && s.summaryOf(st).Plannable:
 		s.prepareAfresh(st, op{hidden: true})
 		return st.prepared.name, nil
 	}
 	s.summaryOf(st)
 	key := s.keyFor(st)
-	if p := l.cache[key]; l.has(p) {
+	if p := l.cache[key]; !st.unnamed && l.has(p) {
 		st.prepared = p
 		return p.name, nil
 	}
 	p := s.parseAsBefore(st, st.sql, op{hidden: true})
 	l.store(key, p)
 	st.prepared = p
-	return p.name, s.checkResult(st, p)
+	return p.name, s.checkResult(st, p.name, p)
 }
 
 // checkResult fails as the server would if DDL has changed the result of a statement just prepared again.
 // That must be known before the statement runs, so it costs a round trip.
-func (s *session) checkResult(st *statement, p *prepared) error {
+func (s *session) checkResult(st *statement, name []byte, shared *prepared) error {
 	l := s.link
 	if st.desc == nil || len(st.desc.Fields) == 0 || !st.summary.Plannable {
 		return nil
 	}
-	l.send = wire.AppendDescribe(l.send, wire.KindStatement, p.name)
-	l.push(op{typ: wire.MsgDescribe, hidden: true, learns: true, prepared: p})
+	l.send = wire.AppendDescribe(l.send, wire.KindStatement, name)
+	l.push(op{typ: wire.MsgDescribe, hidden: true, learns: true, prepared: shared})
 	if err := s.catchUp(); err != nil || s.skipping || sameResult(st.desc.Fields, l.answer.fields) {
 		return err
 	}
-	l.retire(p)
+	if shared != nil {
+		l.retire(shared)
+	}
 	l.fail(errResultChanged())
 	return s.catchUp()
 }
@@ -169,10 +182,9 @@ func (s *session) forwardBind(body []byte) error {
 	}
 	name, st := b.Statement, s.statements.get(b.Statement)
 	if st != nil {
-		if err := s.vet(st); err != nil {
+		if err := s.admit(st); err != nil {
 			return err
 		}
-		s.admit(st)
 		s.noteSettingParams(st.summary, b)
 	}
 	l.bound = true
@@ -181,7 +193,7 @@ func (s *session) forwardBind(body []byte) error {
 		sql, _ := s.rewrite(st)
 		p := s.parseAsBefore(st, sql, op{hidden: true})
 		b.Statement = p.name
-		err = s.checkResult(st, p)
+		err = s.checkResult(st, p.name, nil)
 		l.retire(p)
 	} else {
 		b.Statement, err = s.locate(name, st)
@@ -231,7 +243,13 @@ func (s *session) forwardDescribe(body []byte) error {
 	}
 	st := s.statements.get(target.Name)
 	if st != nil {
-		s.lendStatements(s.summaryOf(st)) // an EXECUTE has the result of the statement that it names
+		if err := s.lendExecuted(st); err != nil {
+			return err
+		}
+	}
+	if st != nil && st.desc != nil && st.desc.Fields != nil && s.tx == wire.TxFailed && !l.recovers {
+		l.fail(errAborted())
+		return nil
 	}
 	name, err := s.locate(target.Name, st)
 	if err != nil || s.skipping {

@@ -16,6 +16,9 @@ func (s *session) exchange() error {
 	if l.broken != nil {
 		return errBackendLost
 	}
+	if s.skipping {
+		s.skipToSyncOp(false)
+	}
 	if len(l.send) > 0 {
 		err := l.conn.Write(l.send)
 		if l.send = l.send[:0]; err != nil {
@@ -86,9 +89,8 @@ func (s *session) receive() error {
 
 	switch {
 	case typ == wire.MsgParameterStatus:
-		if name, _, _ := wire.DecodeParameterStatus(body); !slices.Contains(l.reported, string(name)) {
-			l.reported = append(l.reported, string(name))
-		}
+		name, _, _ := wire.DecodeParameterStatus(body)
+		l.reported = append(slices.DeleteFunc(l.reported, func(old string) bool { return old == string(name) }), string(name))
 	case typ == wire.MsgNotificationResponse:
 		l.channel.received = wire.Append(l.channel.received, typ, body)
 	case typ == wire.MsgNoticeResponse:
@@ -122,7 +124,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		if len(body) != 1 || !o.endsInReady() {
 			return l.lose(errors.New("unexpected ReadyForQuery"))
 		}
-		s.tx = body[0]
+		s.tx, s.skipping, l.unsynced = body[0], false, false
 		l.head++
 		return nil
 	case o.swallows:
@@ -254,18 +256,22 @@ func (s *session) failure(o *op, body []byte) error {
 	if o.endsInReady() {
 		return nil
 	}
+	s.skipping = true
+	s.skipToSyncOp(true)
+	return nil
+}
 
-	// The server skips all up to the next Sync.
-	end := l.head + 1
+// skipToSyncOp drops the ops that the server skips after an error, which may be that of the first.
+func (s *session) skipToSyncOp(firstFailed bool) {
+	l := s.link
+	end := l.head
 	for end < len(l.ops) && l.ops[end].typ != wire.MsgSync {
 		end++
 	}
 	for i := end - 1; i >= l.head; i-- {
-		s.undo(&l.ops[i], i == l.head)
+		s.undo(&l.ops[i], firstFailed && i == l.head)
 	}
 	l.head = end
-	s.skipping = s.skipping || end == len(l.ops)
-	return nil
 }
 
 func (s *session) relayError(o *op, e *wire.Error, body []byte) {
@@ -277,8 +283,11 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 		s.out = o.reason.Append(s.out)
 		return
 	}
+	if o.hidden && o.typ == wire.MsgParse && o.lends { // its text is not that of the client's message
+		body = editPosition(body, func(int) int { return 0 })
+	}
 	if o.edited != nil {
-		body = o.edited.restorePosition(body)
+		body = editPosition(body, o.edited.origin)
 	}
 	if bytes.HasPrefix(o.alias, []byte(namePrefix)) {
 		// A function has deallocated our statements.

@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/reach"
 	"pgcarpool/internal/wire"
 )
 
@@ -19,9 +20,11 @@ func (s *session) rewrite(st *statement) ([]byte, *edited) {
 		return st.sql, nil
 	}
 	e := &edited{original: st.sql, utf8: s.param("client_encoding") == "UTF8"}
+	var own reach.Reach
+	s.catalog.Resolve(&st.summary.Footprint, &own)
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
-			s.editSequenceCall(e, calls[0])
+			s.editSequenceCall(e, calls[0], &own)
 		}
 	}
 	for i := range st.summary.Commands {
@@ -87,25 +90,28 @@ func (e *edited) repeat(start, end int) int {
 	return p.length
 }
 
-// restorePosition rewrites the position in the body of an ErrorResponse.
-func (e *edited) restorePosition(body []byte) []byte {
+// origin maps a position back. One in an addition goes to the end of the piece before.
+func (e *edited) origin(position int) int {
+	for _, p := range slices.Backward(e.pieces) {
+		if p.to < position {
+			return p.from + min(position-p.to, p.length+1)
+		}
+	}
+	return 1
+}
+
+// editPosition changes the position in the body of an ErrorResponse. Positions start at 1, and 0 removes it.
+func editPosition(body []byte, edit func(int) int) []byte {
 	var out []byte
 	for field := range bytes.SplitSeq(bytes.TrimRight(body, "\x00"), []byte{0}) {
 		if number, ok := bytes.CutPrefix(field, []byte("P")); ok {
-			n, _ := strconv.Atoi(string(number))
-			field = strconv.AppendInt([]byte("P"), int64(e.origin(n-1)+1), 10)
+			position, _ := strconv.Atoi(string(number))
+			if position = edit(position); position == 0 {
+				continue
+			}
+			field = strconv.AppendInt([]byte("P"), int64(position), 10)
 		}
 		out = wire.AppendString(out, field)
 	}
 	return append(out, 0)
-}
-
-// origin maps an offset back. One in an addition goes to the end of the piece before.
-func (e *edited) origin(offset int) int {
-	for _, p := range slices.Backward(e.pieces) {
-		if p.to <= offset {
-			return p.from + min(offset-p.to, p.length)
-		}
-	}
-	return 0
 }

@@ -8,6 +8,8 @@ import (
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/reach"
+	"pgcarpool/internal/sqltext"
 )
 
 // A backend remembers the values that it has drawn, and nothing but setval, which would change the sequence
@@ -58,14 +60,14 @@ WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'Ro
 
 // editSequenceCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the
 // transaction has drawn a newer one or the role may not read it, and keeps the column's name.
-func (s *session) editSequenceCall(e *edited, call classify.SequenceCall) {
+func (s *session) editSequenceCall(e *edited, call classify.SequenceCall, own *reach.Reach) {
 	q := &s.sequences
 	name, known := "lastval", q.last.Readable || q.last.OID != 0
 	if call.ArgEnd > call.ArgStart {
 		name, known = "currval", slices.ContainsFunc(q.current, func(v merge.SequenceValue) bool { return v.Readable })
 	}
 	// Where locks cannot tell whether the backend has a newer value, it answers, if only with an error.
-	if !known || (call.AfterEnd || call.NoSubquery || s.link.ended) && s.link.fills() {
+	if !known || (call.AfterEnd || s.link.ended) && s.link.fills() {
 		return
 	}
 	e.copyTo(call.Start)
@@ -74,9 +76,9 @@ func (s *session) editSequenceCall(e *edited, call classify.SequenceCall) {
 	}
 	e.add("(")
 	if name == "lastval" {
-		e.add(q.lastvalCase(call.NoSubquery))
+		e.add(q.lastvalCase(call.NoSubquery || own.MayDraw()))
 	} else {
-		q.addCurrvalCase(e, call)
+		q.addCurrvalCase(e, call, own)
 	}
 	e.add(" ELSE ")
 	e.copyTo(call.End)
@@ -90,11 +92,19 @@ func mayRead(oid uint32) string {
 	return fmt.Sprintf("pg_catalog.has_sequence_privilege(%d::pg_catalog.oid, 'USAGE, SELECT')", oid)
 }
 
-func (q *sequences) lastvalCase(noSubquery bool) string {
-	when, value := "true", fmt.Sprintf("'%d'::pg_catalog.int8", q.last.Value)
-	if !noSubquery {
-		when = "NOT EXISTS (" + ownLocks + " AND relation IN (SELECT seqrelid FROM pg_catalog.pg_sequence))"
+// undrawn returns a test that the transaction has drawn from no sequence whose OID meets a condition. The
+// server runs a subquery once, so a statement that itself draws needs a function to ask for each row.
+func undrawn(condition string, eachRow bool) string {
+	query := "SELECT FROM (" + ownLocks + ") l WHERE relation " + condition
+	if eachRow {
+		return "pg_catalog.query_to_xml(" + sqltext.QuoteLiteral(query) + ", false, true, '')::pg_catalog.text = ''"
 	}
+	return "NOT EXISTS (" + query + ")"
+}
+
+func (q *sequences) lastvalCase(eachRow bool) string {
+	when := undrawn("IN (SELECT seqrelid FROM pg_catalog.pg_sequence)", eachRow)
+	value := fmt.Sprintf("'%d'::pg_catalog.int8", q.last.Value)
 	if q.last.OID == 0 {
 		return "CASE WHEN " + when + " THEN " + value
 	}
@@ -106,7 +116,7 @@ func (q *sequences) lastvalCase(noSubquery bool) string {
 	return sql
 }
 
-func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall) {
+func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall, own *reach.Reach) {
 	addOID := func() {
 		e.add("(")
 		e.repeat(call.ArgStart, call.ArgEnd)
@@ -124,8 +134,12 @@ func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall) {
 	addOID()
 	e.add(" END)")
 	for _, v := range q.current {
+		value := fmt.Sprintf("'%d'::pg_catalog.int8", v.Value)
+		if call.NoSubquery || slices.Contains(own.Sequences, v.OID) {
+			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE pg_catalog.currval(%d) END", undrawn(fmt.Sprint("= ", v.OID), true), value, v.OID)
+		}
 		if v.Readable {
-			e.add(fmt.Sprintf(" WHEN '%d' THEN '%d'::pg_catalog.int8", v.OID, v.Value))
+			e.add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))
 		}
 	}
 }

@@ -129,7 +129,9 @@ func (s *session) run() error {
 func (s *session) step() error {
 	if s.between() {
 		s.offered, s.idleSince = false, time.Time{}
-		s.cancelled.Store(false)
+		if s.cancelled.Load() {
+			s.cancelled.Store(false)
+		}
 		if done, err := s.serveAlone(); done || err != nil {
 			return err
 		}

@@ -138,7 +138,7 @@ func (s *session) refreshCatalog(refs []classify.Ref) (err error) {
 // that runs is known. Later statements are judged by it as it stands, until the session settles.
 func (s *session) vet(st *statement) error {
 	l := s.link
-	if !l.untouched || l.replay || !s.catalog.Stale(s.summaryOf(st).Refs, s.connected) {
+	if !l.untouched || l.replay || !s.catalog.Stale(&s.summaryOf(st).Footprint, s.connected) {
 		return nil
 	}
 	if err := s.refreshCatalog(st.summary.Refs); !isRefusal(err) && err != nil {
@@ -156,7 +156,7 @@ func (s *session) catalogStale() bool {
 	if l.replay {
 		connected = time.Time{} // the merge engine has just vetted the table
 	}
-	l.stale = l.stale || s.catalog.Stale(l.footprint.Refs, connected)
+	l.stale = l.stale || s.catalog.Stale(&l.footprint, connected)
 	return l.stale
 }
 

@@ -15,14 +15,11 @@ import (
 // when the session settles.
 
 // lendStatements lends the statements that a text names.
-func (s *session) lendStatements(summary *classify.Summary) {
+func (s *session) lendStatements(summary *classify.Summary) error {
 	l := s.link
 	if s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates) {
-		l.retireAll()
-		l.closeRetired()
-		l.lentAll = true
-		for name, st := range s.statements.named {
-			s.lendName(name, st, true)
+		if err := s.lendAll(); err != nil {
+			return err
 		}
 	}
 	for i := range summary.Commands {
@@ -30,54 +27,107 @@ func (s *session) lendStatements(summary *classify.Summary) {
 		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate {
 			continue
 		}
-		st := s.statements.named[c.Name]
-		if st == nil {
-			s.missing(c.Name.Bytes())
-			continue
-		}
-		if c.Verb == classify.Execute {
+		name, st := c.Name, s.statements.named[c.Name]
+		switch {
+		case st == nil:
+			s.freeName(name)
+		case c.Verb != classify.Execute:
+			s.lendName(name, st)
+		default:
 			l.footprint.Add(&s.summaryOf(st).Footprint)
 			if len(st.summary.SettingParams) > 0 {
 				l.footprint.Effects |= classify.Opaque
 			}
+			if s.lend(name, st); !st.native {
+				if err := s.checkResult(st, name.Bytes(), nil); err != nil {
+					return err
+				}
+			}
 		}
-		s.lendName(c.Name, st, c.Verb == classify.Execute)
+	}
+	return nil
+}
+
+// lendExecuted is for the parsing of an EXECUTE, which takes its result from the statement that it names.
+func (s *session) lendExecuted(st *statement) error {
+	if summary := s.summaryOf(st); summary.Has(classify.Execute) {
+		return s.lendStatements(summary)
+	}
+	return nil
+}
+
+// lendAll leaves the backend with the client's statements and no others.
+func (s *session) lendAll() error {
+	l := s.link
+	l.retireAll()
+	l.closeRetired()
+	l.lentAll = true
+	for name, st := range s.statements.named {
+		first := len(l.ops)
+		s.lend(name, st)
+		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
+			for i := first; i < len(l.ops); i++ {
+				l.ops[i].asked = true
+			}
+			l.sync(op{hidden: true})
+		}
+		if len(l.send) > maxAhead {
+			if err := s.catchUp(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// freeName makes sure that nothing of the proxy's making has this name on the backend.
+func (s *session) freeName(name classify.Name) {
+	l := s.link
+	if bytes.HasPrefix(name.Bytes(), []byte(namePrefix)) {
+		l.retireAll()
+		l.closeRetired()
+		l.spoiled = true // a later name could collide with it
+	}
+	if slices.Contains(l.lent, name) {
+		l.closeName(name.Bytes())
 	}
 }
 
-// lendName gives the backend a statement under the client's name. Unless it is to run, only the name matters.
-func (s *session) lendName(name classify.Name, st *statement, runs bool) {
+// lendName gives the backend an empty statement under the client's name, where only the name matters.
+func (s *session) lendName(name classify.Name, st *statement) {
+	if !st.native {
+		s.freeName(name)
+		s.link.noteLent(name)
+		s.link.parseAs(name.Bytes(), nil, nil)
+	}
+}
+
+// lend gives the backend a statement under the client's name.
+func (s *session) lend(name classify.Name, st *statement) {
 	l := s.link
 	if st.native {
 		return
 	}
-	if bytes.HasPrefix(name.Bytes(), []byte(namePrefix)) {
-		l.spoiled = true
-	}
+	s.freeName(name)
 	l.noteLent(name)
-	l.closeName(name.Bytes())
-	if !runs {
-		l.parseAs(name.Bytes(), nil, nil)
-		return
-	}
 	s.summaryOf(st)
 	if s.isDated(st) {
 		l.run(adjustingSQL(s.parsing, st.parsing))
 		defer l.run(adjustingSQL(st.parsing, s.parsing))
 	}
-	if st.source != nil && l.lentAll && len(st.summary.SequenceCalls) == 0 { // so that it is listed as it was made
-		l.parseAs(nil, st.source, nil)
-		l.unnamed = nil
-		l.bindAndExecute(nil, op{hidden: true})
+	sql, edits := s.rewrite(st)
+	if st.source == nil || edits != nil || !l.lentAll {
+		l.parseAs(name.Bytes(), sql, st.params())
 		return
 	}
-	sql, _ := s.rewrite(st)
-	l.parseAs(name.Bytes(), sql, st.params())
+	l.parseAs(nil, st.source, nil) // so that it is listed as it was made
+	l.unnamed = nil
+	l.bindAndExecute(nil, op{hidden: true})
 }
 
 func (l *link) parseAs(name, sql []byte, params []uint32) {
 	l.send = wire.AppendParse(l.send, name, sql, params)
-	l.push(op{typ: wire.MsgParse, hidden: true})
+	l.push(op{typ: wire.MsgParse, hidden: true, lends: len(name) > 0})
 }
 
 // probeStatements finds out which statements a function has deallocated.
@@ -120,7 +170,6 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		l.footprint.Effects |= classify.Releases
 	case classify.Deallocate:
 		s.statements.put(c.Name.Bytes(), nil)
-		l.spoiled = l.spoiled || bytes.HasPrefix(c.Name.Bytes(), []byte(namePrefix))
 	default:
 		s.statements.dropNamed()
 		l.forgetAll()

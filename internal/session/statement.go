@@ -25,7 +25,8 @@ type statement struct {
 	classified bool
 	digest     digest    // valid if not zero
 	prepared   *prepared // where it was last prepared
-	native     bool      // made by PREPARE in this lease, so that the backend has it under the client's name
+	unnamed    bool
+	native     bool // made by PREPARE in this lease, so that the backend has it under the client's name
 }
 
 // digest identifies what a statement means, so that clients can share one on a backend.
@@ -34,7 +35,7 @@ type digest [16]byte
 // set makes st a copy of what p prepares. It reuses st's memory.
 func (st *statement) set(p *wire.Parse) {
 	*st = statement{
-		classified: st.classified && bytes.Equal(st.sql, p.SQL), summary: st.summary,
+		classified: st.classified && bytes.Equal(st.sql, p.SQL), summary: st.summary, unnamed: len(p.Name) == 0,
 		sql: append(st.sql[:0], p.SQL...), declared: append(st.declared[:0], p.Params...),
 	}
 }
@@ -53,7 +54,7 @@ func (st *statement) identity() digest {
 	if st.digest != (digest{}) {
 		return st.digest
 	}
-	if st.summary.Clock {
+	if st.summary.Clock || st.summary.Has(classify.Execute) { // its meaning is its client's alone
 		rand.Read(st.digest[:])
 		return st.digest
 	}

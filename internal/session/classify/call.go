@@ -23,6 +23,8 @@ func (sc *scanner) call(function []byte) {
 		if args, _ := sc.arguments(); len(args) > 2 { // the third makes the slot temporary
 			sc.out.Effects |= Opaque
 		}
+	case "query_to_xml", "query_to_xmlschema", "query_to_xml_and_xmlschema", "ts_stat", "crosstab":
+		sc.runsText(sc.arguments())
 	case "set_limit": // of pg_trgm
 		sc.out.Effects |= AnySetting
 	case "pg_notify":
@@ -115,6 +117,19 @@ func (sc *scanner) setConfig(args []argument, _ int) {
 	if !local {
 		sc.out.Effects |= Opaque
 	}
+}
+
+// runsText handles a function whose first argument is a query.
+func (sc *scanner) runsText(args []argument, _ int) {
+	if len(args) > 0 {
+		if text, ok := args[0].literal(); ok {
+			inner := body(text, sc.dialect, sc.depth+1)
+			sc.out.Add(&inner)
+			return
+		}
+	}
+	sc.out.Effects |= Unknown
+	sc.out.addRef(AnyFunction())
 }
 
 func (sc *scanner) draw(args []argument, _ int) {

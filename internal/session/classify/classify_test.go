@@ -56,7 +56,7 @@ func TestFootprint(t *testing.T) {
 		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %I', t); END$$"},
 		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Opaque},
 		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Opaque},
-		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Opaque},
+		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
 		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
 	} {
 		s := classified(c.sql)

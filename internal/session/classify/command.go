@@ -142,7 +142,7 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	switch string(verb) {
 	case "create":
-		sc.form = definition
+		sc.form, sc.inert = definition, !c.finds("as") || !c.finds("table") && !c.finds("materialized")
 		sc.out.Effects |= MayHold // search_path may start with pg_temp
 		if c.take("or", "replace"); !c.takeTemporary() {
 			sc.out.Effects |= ChangesSchema
@@ -150,16 +150,22 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 			sc.out.Effects |= Holds
 		}
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
-		sc.form = definition
+		sc.form, sc.inert = definition, !c.finds("default") && !c.finds("using") && !c.finds("check")
 		sc.out.Effects |= ChangesSchema | Releases
 	case "truncate":
 		c.take("table")
-		sc.writes(c, false)
+		for sc.writes(c, false); !c.atEnd(); c.advance() {
+			if ahead := c; ahead.take(",") {
+				sc.writes(ahead, false)
+			}
+		}
 	case "copy":
 		sc.add(Copy)
 		if c.take("binary"); c.finds("from") {
 			sc.writes(c, true)
 		}
+	case "refresh":
+		sc.form = definition
 	case "call", "execute":
 		sc.form = invocation
 	case "do":

@@ -46,6 +46,9 @@ func NewRef[S string | []byte](kind RefKind, name S) Ref {
 	return hash.As(kind)
 }
 
+// AnyFunction is the Ref of a call whose name is not known.
+func AnyFunction() Ref { return NewRef(Call, "\x00") }
+
 // Kind returns what is done with the object.
 func (r Ref) Kind() RefKind { return RefKind(r & 3) }
 

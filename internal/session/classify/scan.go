@@ -2,6 +2,7 @@ package classify
 
 import (
 	"bytes"
+	"regexp"
 
 	"pgcarpool/internal/sqltext"
 )
@@ -104,6 +105,7 @@ type scanner struct {
 	parens     int
 	selects    uint64 // by depth of parentheses: whether that level is a query,
 	inFrom     uint64 // and whether it is in its FROM clause
+	inert      bool   // it is DDL that runs none of the functions that it names
 	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
 
 	ended   bool // a transaction has ended
@@ -127,7 +129,7 @@ func (sc *scanner) run() {
 			sc.advance()
 			continue
 		}
-		sc.form, sc.parens, sc.target, sc.selects, sc.inFrom = utility, 0, 0, 1, 0
+		sc.form, sc.inert, sc.parens, sc.target, sc.selects, sc.inFrom = utility, false, 0, 0, 1, 0
 		commands := len(sc.out.Commands)
 		sc.command()
 		end := sc.statement()
@@ -182,7 +184,7 @@ func (sc *scanner) word() (opensBlock bool) {
 	ref := NewRef(Use, name)
 	sc.out.addRef(ref)
 	sc.advance()
-	if sc.punct() == '(' {
+	if sc.punct() == '(' && !sc.inert {
 		sc.out.addRef(ref.As(Call))
 		sc.call(name)
 	}
@@ -292,6 +294,9 @@ func (sc *scanner) execute() {
 		}
 		return
 	}
+	if sc.depth > 1 { // in a string, it is SQL's own EXECUTE
+		sc.out.Effects |= Unknown | ListsPrepared
+	}
 	ahead := sc.cursor
 	ahead.take("format", "(")
 	sc.dynamic = true
@@ -310,6 +315,9 @@ func (sc *scanner) followStrings(source []byte) {
 		sc.out.Add(&inner)
 		head := newCursor(text, sc.dialect)
 		foundSQL = foundSQL || head.startsQuery() || inner.Effects != 0 || len(inner.Settings) > 0
+		if splicedCall.Match(text) {
+			sc.out.addRef(AnyFunction())
+		}
 		if head.is("insert") {
 			sc.out.Effects |= Draws // the table's name is usually spliced in
 		}
@@ -317,10 +325,13 @@ func (sc *scanner) followStrings(source []byte) {
 	if sc.foreign {
 		sc.out.Effects |= Unknown
 		if !foundSQL { // the text comes from the caller or from a table
-			sc.out.Effects |= Opaque
+			sc.out.Effects |= Opaque | ListsChannels | Deallocates
 		}
 	}
 }
+
+// splicedCall matches a query that takes the name of a function from format or from concatenation.
+var splicedCall = regexp.MustCompile(`(?is)^\s*(select|call)\b(.*%(\d+\$)?[is]\s*\(|\s*(\*\s+from\s+)?[\w.]*$)`)
 
 // readsClock reports whether a short literal holds a word that date and time input reads as the present.
 func readsClock(literal []byte) bool {

@@ -69,9 +69,7 @@ type Catalog struct {
 	changed atomic.Pointer[time.Time]
 	claimed atomic.Int64 // when someone last took on the routine check, in Unix nanoseconds
 
-	// vetted holds the functions and written tables that have been met before the last check. A name that is
-	// not here may be newer than the check. Colliding names take turns, which costs only extra checks.
-	vetted [1 << 13]atomic.Uint64
+	vetted refSet // the functions and written tables met so far; any other may be newer than the last check
 }
 
 // state is the outcome of one check.
@@ -109,7 +107,7 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 	out.add(&Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}})
 	st := c.current.Load()
 	if st == nil || st.graph == nil {
-		if slices.ContainsFunc(f.Refs, func(r classify.Ref) bool { return r.Kind() != classify.Use }) {
+		if acts(f.Refs) {
 			out.Effects |= classify.Unknown
 		}
 		return
@@ -130,6 +128,11 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 	}
 }
 
+// acts reports whether any of the refs calls or writes.
+func acts(refs []classify.Ref) bool {
+	return slices.ContainsFunc(refs, func(r classify.Ref) bool { return r.Kind() != classify.Use })
+}
+
 // Has reports whether f is known to reach any of the effects.
 func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
 	if f.Effects.Has(effects) {
@@ -145,16 +148,19 @@ func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
 	})
 }
 
-// Stale reports whether the caller should Refresh before it trusts Resolve for these refs. A client that
+// Stale reports whether the caller should Refresh before it trusts Resolve for f. A client that
 // connected at the given time must see all DDL from before then.
-func (c *Catalog) Stale(refs []classify.Ref, connected time.Time) bool {
-	st := c.current.Load()
+func (c *Catalog) Stale(f *classify.Footprint, connected time.Time) bool {
+	st, refs := c.current.Load(), f.Refs
+	if st != nil && f.Effects.Has(classify.ChangesSchema) && !acts(refs) {
+		return false // or a migration would read the catalog again after each of its statements
+	}
 	if changed := c.changed.Load(); st == nil || changed != nil && st.checked.Before(*changed) {
 		return true
 	}
 	callsUser := false
 	for _, ref := range refs {
-		if ref.Kind() != classify.Use && c.slot(ref).Load() != uint64(ref) {
+		if ref.Kind() != classify.Use && !c.vetted.has(ref) {
 			return true
 		}
 		callsUser = callsUser || ref.Kind() == classify.Call && st.graph != nil && st.graph.written[ref]
@@ -170,10 +176,6 @@ func (c *Catalog) Stale(refs []classify.Ref, connected time.Time) bool {
 func (c *Catalog) claim(period time.Duration) bool {
 	last, now := c.claimed.Load(), time.Now().UnixNano()
 	return time.Duration(now-last).Abs() > period && c.claimed.CompareAndSwap(last, now)
-}
-
-func (c *Catalog) slot(ref classify.Ref) *atomic.Uint64 {
-	return &c.vetted[uint64(ref^ref>>32)%uint64(len(c.vetted))]
 }
 
 // Refresh checks the catalog's fingerprint, and reads the catalog again if that has changed. After
@@ -195,7 +197,7 @@ func (c *Catalog) Refresh(ask Ask, refs []classify.Ref) error {
 	}
 	for _, ref := range refs {
 		if ref.Kind() != classify.Use {
-			c.slot(ref).Store(uint64(ref))
+			c.vetted.add(ref)
 		}
 	}
 	return err

@@ -80,6 +80,9 @@ func (b *builder) addRow(row []string) error {
 	}
 	kind, _ := refKind(row[0])
 	from, what, value := classify.NewRef(kind, row[1]), row[2], row[3]
+	if kind == classify.Call && (what == "source" || what == "language") {
+		b.link(classify.AnyFunction(), from)
+	}
 	if kind, ok := refKind(what); ok {
 		b.link(from, classify.NewRef(kind, value))
 		return nil
@@ -89,6 +92,10 @@ func (b *builder) addRow(row []string) error {
 		oid, err := strconv.ParseUint(value, 10, 32)
 		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
 		return err
+	case "setting":
+		var r Reach
+		r.AddSetting(classify.FoldSetting([]byte(value)), true)
+		b.widen(from, &r)
 	case "source", "extension source":
 		b.written[from] = b.written[from] || what == "source"
 		body := classify.Body([]byte(value), sqltext.Dialect{StandardStrings: true})

@@ -1,5 +1,5 @@
 -- Each row says: doing <kind> to <name> leads to <what> <value>. The last two are another kind and name,
--- a sequence's OID, source text, or a language that cannot be read.
+-- a sequence's OID, a setting made for a while, source text, or a language that cannot be read.
 
 SELECT 'call', p.proname::text,
   CASE WHEN l.lanname NOT IN ('sql', 'plpgsql') THEN 'language'
@@ -20,10 +20,25 @@ WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
 
 SELECT 'fill', relname::text, 'sequence', oid::text FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't';
 
--- Aggregates and event triggers.
+SELECT 'call', proname::text, 'setting', split_part(setting, '=', 1)
+FROM pg_proc, unnest(proconfig) setting WHERE oid >= 16384 AND split_part(setting, '=', 1) LIKE '%.%';
+
+-- Built-in functions under other names.
+SELECT 'call', p.proname::text, 'extension source', 'SELECT ' || quote_ident(b.proname) || '(x)'
+FROM pg_proc p JOIN pg_proc b USING (prosrc, prolang)
+WHERE p.oid >= 16384 AND p.provolatile = 'v' AND b.oid < 16384 AND b.provolatile = 'v' AND p.prokind = 'f';
+
+-- A function of one row can be written like a column.
+SELECT 'use', p.proname::text, 'call', p.proname::text
+FROM pg_proc p JOIN pg_type t ON t.oid = p.proargtypes[0]
+WHERE p.oid >= 16384 AND p.pronargs - p.pronargdefaults <= 1 AND t.typtype IN ('c', 'p');
+
+-- The parts of aggregates, and default arguments.
 SELECT 'call', a.proname::text, 'call', p.proname::text
-FROM pg_aggregate g JOIN pg_proc a ON a.oid = g.aggfnoid JOIN pg_proc p ON p.oid IN (g.aggtransfn, g.aggfinalfn)
-WHERE a.oid >= 16384 AND p.oid >= 16384;
+FROM pg_proc a
+JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (a.tableoid, a.oid, a.tableoid)
+JOIN pg_proc p ON p.oid = d.refobjid
+WHERE a.oid >= 16384;
 
 SELECT 'call', '', 'call', p.proname::text FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid;
 

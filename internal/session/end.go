@@ -1,0 +1,93 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// parting bounds each wait for a client whose session is ending.
+const parting = time.Second
+
+// end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
+// is set to reset when it closes, which is right for a crash but can discard replies.
+func (s *session) end(cause error) {
+	s.abandon()
+	if s.listener != nil {
+		s.listener.Close()
+		s.listener = nil
+	}
+	if s.stopWait != nil {
+		s.stopWait()
+	}
+	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
+		return
+	}
+	if e, ok := errors.AsType[*wire.Error](cause); ok {
+		s.out = withSeverity(e, "FATAL").Append(s.out)
+	}
+	if s.part(errors.Is(cause, errTold)) != nil {
+		return
+	}
+	if tcp, ok := s.client.Raw.(*net.TCPConn); ok {
+		tcp.SetLinger(-1)
+	}
+	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
+		// Closing with input unread would send a reset too.
+		if half.CloseWrite() == nil {
+			_, _ = io.Copy(io.Discard, s.client.Raw)
+		}
+	}
+}
+
+// part sends the last replies. After an error that leaves the connection open in the client's eyes, it gives
+// the client time to read that error, which some drivers drop if they see the close along with it. Their next
+// statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
+func (s *session) part(linger bool) error {
+	s.client.Raw.SetDeadline(time.Now().Add(parting))
+	for {
+		if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
+			return err
+		}
+		s.out = s.out[:0]
+		if !s.answerCleanUp() {
+			s.client.Raw.SetDeadline(time.Now().Add(parting))
+			return nil
+		}
+	}
+}
+
+// answerCleanUp answers the next request if it only rolls back and resets, which the session's end does anyway.
+// If that request failed, SQLAlchemy and asyncpg would raise its error in place of the one that matters.
+func (s *session) answerCleanUp() bool {
+	typ, body, err := s.in.Next()
+	if err != nil || typ != wire.MsgQuery {
+		return false
+	}
+	s.query.sql, err = wire.DecodeString(body)
+	s.query.classified = false
+	summary := s.summaryOf(&s.query)
+	keeps := func(c classify.Command) bool { return !slices.Contains(cleanUps, c.Verb) }
+	if err != nil || summary.Count == 0 || summary.Count != len(summary.Commands) || slices.ContainsFunc(summary.Commands, keeps) {
+		return false
+	}
+	for i, c := range summary.Commands {
+		if c.Verb == classify.Rollback {
+			s.out = wire.AppendCommandComplete(s.out, "ROLLBACK")
+		} else {
+			s.answer(&request{simple: true}, &summary.Commands[i])
+		}
+	}
+	s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
+	return true
+}
+
+var cleanUps = []classify.Verb{
+	classify.Rollback, classify.UnlockAll, classify.CloseAll, classify.UnlistenAll, classify.ResetAll,
+	classify.DeallocateAll, classify.DiscardAll,
+}
