@@ -43,6 +43,7 @@ linters:
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
         - (*net.TCPConn).SetLinger
+        - (*pgcarpool/internal/backend.Conn).SetDeadline
         - (*net.conn).SetDeadline
     gocognit:
       min-complexity: 30
