@@ -136,18 +136,23 @@ func TestSilentPrimary(t *testing.T) {
 		r := newRig(t, harness.Newest(t))
 		idle, writer := r.newIdler(), r.dial()
 		r.insertMerged(writer)
+		rule, hit := relay.Once(func(relay.Message) bool { return true }, relay.Action{Then: relay.Freeze})
+		replayed := r.sendReplayed(r.dial(), rule)
+		r.awaitLink(hit)
 		undo := silence(r)
-		a := r.send(writer, insertPlain)
+		merged := r.send(writer, insertPlain)
 		r.awaitUnready()
-		r.expect(a, uncertain, failed)
+		r.expect(merged, uncertain, failed)
+		r.expect(replayed, uncertain)
 		undo()
 		r.proxy.AwaitReady(r)
 		r.expectIntact(idle)
+		r.relay.CutAll() // the frozen link still holds its half of the replay
 		r.audit()
 	})
 }
 
-// stallDatabase freezes each link at its next message, new links too.
+// stallDatabase holds up each link at its next message, new links too.
 func (r *rig) stallDatabase() (undo func()) {
 	resumed := make(chan struct{})
 	r.setRule(func(relay.Message) relay.Action {

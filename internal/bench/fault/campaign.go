@@ -92,8 +92,8 @@ func newWorkload(c *Config, form string, seed uint64) (*workload.Workload, error
 	return workload.New(spec)
 }
 
-// clientTimeout is longer than any of a node's own limits, so that no client gives up first.
-const clientTimeout = 90 * time.Second
+// clientTimeout outlasts a round, so that a client that a node never answers is still waiting at its end.
+const clientTimeout = time.Hour
 
 func runRound(ctx context.Context, c *Config, form, mode string, seed uint64) (_ *Result, err error) {
 	w, err := newWorkload(c, form, seed)
@@ -118,8 +118,8 @@ func runRound(ctx context.Context, c *Config, form, mode string, seed uint64) (_
 	if err != nil {
 		s.killNodes() // or the clients might wait out their timeout
 	}
-	log := run.Stop()
-	if err = errors.Join(err, s.quiesce(ctx)); err != nil {
+	log, hung := s.stopLoad(run)
+	if err = errors.Join(err, hung, s.quiesce(ctx)); err != nil {
 		return nil, err
 	}
 

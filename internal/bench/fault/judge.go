@@ -60,6 +60,9 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 	for _, c := range log.Clients {
 		for n := range c.Attempts {
 			a, token := &c.Attempts[n], record.NewToken(c.ID, n)
+			if a.Done-a.Sent > recoveryLimit {
+				result.noteUnexplained("waits of over "+recoveryLimit.String(), fmt.Sprintf("%v: %+v", token, *a))
+			}
 			if a.Outcome != record.Uncertain && (a.Outcome != record.Failed || !a.Code.Refusal()) {
 				continue
 			}

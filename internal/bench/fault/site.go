@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgcarpool/internal/bench/cluster"
 	"pgcarpool/internal/bench/load"
+	"pgcarpool/internal/bench/record"
 	"pgcarpool/internal/bench/workload"
 	"pgcarpool/internal/localpg"
 	"pgcarpool/internal/relay"
@@ -160,6 +162,26 @@ func (s *site) awaitRecovery(ctx context.Context, run *load.Run) error {
 		}
 		return nil
 	})
+}
+
+// stopLoad waits for the last answers. If some never come, it has the nodes print their goroutines and end.
+func (s *site) stopLoad(run *load.Run) (*record.Log, error) {
+	watchdog := time.AfterFunc(recoveryLimit, func() {
+		for _, n := range s.nodes {
+			_ = n.Signal(syscall.SIGQUIT) // fails only if it has already ended
+		}
+	})
+	log := run.Stop()
+	if watchdog.Stop() {
+		return log, nil
+	}
+	err := errors.New("the nodes left clients waiting")
+	for _, c := range log.Clients {
+		if n := len(c.Attempts) - 1; n >= 0 && c.Attempts[n].Done > log.End+recoveryLimit/2 {
+			err = fmt.Errorf("%w\n  %v: %+v", err, record.NewToken(c.ID, n), c.Attempts[n])
+		}
+	}
+	return log, err
 }
 
 // quiesce ends the nodes and waits until nothing that they sent can still commit.
