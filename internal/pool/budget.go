@@ -40,8 +40,9 @@ type budget struct {
 	limit   [classes]int
 	maxHeld int // of pins and listeners together
 
-	leased [classes]int // pinned backends count under their class too
-	pinned int
+	leased   [classes]int // pinned backends count under their class too
+	evicting [classes]int // leases that are still replacing an evicted backend
+	pinned   int
 }
 
 func (b *budget) resize(size int) {
@@ -85,3 +86,8 @@ func (b *budget) admits(c Class) bool {
 
 // mayHold reports whether there is room for another pin or listener.
 func (b *budget) mayHold() bool { return b.pinned+b.leased[Listen] < b.maxHeld }
+
+// mayEvict reports whether a class may replace one more backend. A login costs
+// the server as much as hundreds of rows. With more logins than backends, strict
+// order would spend every lease on logging in, while open backends stood idle.
+func (b *budget) mayEvict(c Class) bool { return b.evicting[c] < max(2, b.limit[c]/4) }

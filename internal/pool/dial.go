@@ -36,6 +36,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	p.outage.trying = true
 	if victim != nil {
 		p.metrics.evictions.Inc()
+		p.budget.evicting[class]++
 		victim.group.removeIdle(victim)
 		p.removeSlot(victim)
 	}
@@ -54,6 +55,9 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		conn, err := p.upstream.Dial(p.ctx, login, s.kind)
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		if victim != nil {
+			p.budget.evicting[class]--
+		}
 		if err == nil {
 			p.opened(r, s, conn, login.Secret)
 		} else {
@@ -69,7 +73,7 @@ func (p *Pool) opened(r *request, s *slot, conn *backend.Conn, secret backend.Se
 	now, g := time.Now(), s.group
 	p.metrics.dials.WithLabelValues("opened").Inc()
 	p.endOutage()
-	s.conn, s.opened = conn, now
+	s.conn = conn
 	if conn.Generation > p.generation {
 		p.generation = conn.Generation
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })

@@ -5,12 +5,6 @@ import (
 	"time"
 )
 
-// tenure is how long a new backend serves its own login's queue before older
-// requests of other logins may evict it. A login takes the server several
-// milliseconds, so with more logins than backends strict order would spend all
-// of its time on them.
-const tenure = 100 * time.Millisecond
-
 // dispatch moves on every request that can be moved, oldest first.
 func (p *Pool) dispatch() {
 	if len(p.queues) == 0 {
@@ -70,8 +64,10 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	if len(p.slots) < p.budget.size {
 		return move{action: open}
 	}
-	if victim := p.victim(nil); victim != nil {
-		return move{open, victim}
+	if p.budget.mayEvict(r.queue.class) {
+		if victim := p.victim(nil); victim != nil {
+			return move{open, victim}
+		}
 	}
 	return move{action: stay}
 }
@@ -107,13 +103,5 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 	case refuse:
 		p.metrics.refusals.WithLabelValues("login").Inc()
 		p.reply(r, nil, relayed(q.group.refusal))
-	}
-}
-
-// keepForLogin gives a backend that has just become idle to its own login, during its tenure.
-func (p *Pool) keepForLogin(s *slot, now time.Time) {
-	q := &s.group.queues[s.class]
-	if q.requests.Len() > 0 && now.Sub(s.opened) < tenure && !q.head().fresh && p.admits(q.class) {
-		p.perform(q.head(), move{action: reuse}, now)
 	}
 }

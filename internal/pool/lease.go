@@ -42,7 +42,6 @@ func (l *Lease) end(reuse bool) {
 	if reuse {
 		p.heard = now
 		p.park(s, now)
-		p.keepForLogin(s, now)
 	} else {
 		p.closeSlot(s, s.conn.Hangup)
 	}

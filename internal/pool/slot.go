@@ -18,11 +18,10 @@ const (
 
 // slot is one backend's place in the budget.
 type slot struct {
-	group  *group
-	kind   backend.Kind
-	epoch  uint64        // the group's, when the dial began
-	conn   *backend.Conn // nil while dialing
-	opened time.Time
+	group *group
+	kind  backend.Kind
+	epoch uint64        // the group's, when the dial began
+	conn  *backend.Conn // nil while dialing
 
 	state  slotState
 	since  time.Time // when it entered the state
