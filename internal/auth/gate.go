@@ -168,7 +168,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, err
 	}
 	if code == codeCancel {
-		request, err := parseCancel(body)
+		request, err := parseCancel(a.conn, body)
 		return nil, request, err
 	}
 	s, err := parseStartup(code, body)

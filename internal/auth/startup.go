@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 
@@ -35,6 +36,7 @@ const (
 type CancelRequest struct {
 	PID    uint32
 	Secret []byte
+	Conn   net.Conn // TLS, or the raw socket. The client waits for it to be closed
 }
 
 // readFirst reads a connection's first packet, or else the first bytes of a TLS handshake.
@@ -95,11 +97,11 @@ func (a *attempt) answerRequest(ctx context.Context, code uint32, handshake []by
 
 func violation(message string) error { return wire.Fatalf("08P01", "%s", message) }
 
-func parseCancel(body []byte) (*CancelRequest, error) {
+func parseCancel(conn net.Conn, body []byte) (*CancelRequest, error) {
 	if len(body) <= 4 || len(body) > 4+maxCancelKey {
 		return nil, errors.New("invalid length of cancel request")
 	}
-	return &CancelRequest{PID: binary.BigEndian.Uint32(body), Secret: body[4:]}, nil
+	return &CancelRequest{PID: binary.BigEndian.Uint32(body), Secret: body[4:], Conn: conn}, nil
 }
 
 // startup is a StartupMessage.
