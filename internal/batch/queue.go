@@ -14,10 +14,9 @@ type Policy struct {
 	MaxBytes int // in one batch, unless its first row is larger
 	// EnoughRows share a flush's fixed cost so thinly that waiting for more is not worth it.
 	EnoughRows int
-	// BesideRows must wait before a flush starts beside a running one.
+	// BesideRows must wait for each running flush before one more starts beside them.
 	BesideRows int
-	// MaxActive bounds the flushes that run on time, unless a full batch waits. MaxFlights bounds all.
-	MaxActive  int
+	// MaxFlights bounds the running flushes, late ones included.
 	MaxFlights int
 }
 
@@ -26,6 +25,9 @@ const (
 	// lateFactor times as long as usual, and at least minLate.
 	lateFactor = 3
 	minLate    = 3 * time.Millisecond
+	// A row may wait one part in patienceShare of its client's pause, so waiting slows no client by more.
+	patienceShare = 4
+	maxPatience   = 12 * time.Millisecond
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 4
 	// Timers are too coarse for a shorter wait than this.
@@ -42,16 +44,24 @@ type Entry[R comparable] struct {
 	Row     R
 	Bytes   int
 	Arrived time.Duration
-	// Patience is how long the row may wait for company when it could leave at once.
-	Patience time.Duration
+	// Pause is how long its client usually takes to send the next row, or Unknown.
+	Pause time.Duration
 }
 
 // Queue holds the parked rows of one shape.
 //
 // There is no fixed window. Rows gather while a flush runs, so batches grow
-// with load by themselves. That alone lets a lightly loaded node send tiny
-// batches as fast as the server answers, and many such nodes waste the server;
-// so a row may also wait out its patience, if others are likely to join it.
+// with load by themselves. Three rules refine that:
+//
+//   - Clients that insert back to back would settle into two groups that take
+//     turns, and pay for two flushes each. So after a flush the queue waits
+//     briefly for those that it expects back.
+//   - Clients that pause would get tiny batches as fast as the server answers,
+//     and many such nodes waste the server. So a row may wait a share of its
+//     client's pause, if others are likely to join it.
+//   - A flush starts beside running ones if very many rows wait, if they are
+//     late, or if there is one and its clients have slack, which they lack when
+//     the server is saturated.
 //
 // A flush goes through three calls: Start reserves it, Take cuts its batch once
 // it has a backend, and Finish ends it. Only one flush is between Start and
@@ -68,10 +78,17 @@ type Queue[R comparable] struct {
 	starting bool
 	flights  []time.Duration // when each running flush took its rows
 
+	expected   int           // rows that will soon be parked
+	expectTill time.Duration // if they come at all
+	slack      bool          // most clients of the last flush pause for longer than it took
+
 	lastArrival time.Duration
 	gap         time.Duration // average time between arrivals
 	usual       time.Duration // average time of a flush
 }
+
+// Len returns the number of parked rows.
+func (q *Queue[R]) Len() int { return len(q.entries) }
 
 // Usual returns how long a flush usually takes.
 func (q *Queue[R]) Usual() time.Duration { return q.usual }
@@ -80,10 +97,11 @@ func (q *Queue[R]) Usual() time.Duration { return q.usual }
 func (q *Queue[R]) Add(e Entry[R]) {
 	q.gap += (min(max(e.Arrived-q.lastArrival, 0), time.Second) - q.gap) / smoothing
 	q.lastArrival = max(q.lastArrival, e.Arrived)
-	if e.Patience < max(minCompany*q.gap, minPatience) {
-		e.Patience = 0
+	patience := min(e.Pause/patienceShare, maxPatience)
+	if patience < max(minCompany*q.gap, minPatience) {
+		patience = 0
 	}
-	if due := e.Arrived + e.Patience; len(q.entries) == 0 || due < q.due {
+	if due := e.Arrived + patience; len(q.entries) == 0 || due < q.due {
 		q.due = due
 	}
 	q.entries = append(q.entries, e)
@@ -126,16 +144,18 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	if len(q.entries) == 0 || q.starting || len(q.flights) >= q.Policy.MaxFlights {
 		return Never
 	}
-	at, allowed := q.due, 0 // allowed is how many flushes may be running on time
+	// allowed is how many flushes may be running on time.
+	at, allowed := now, max(len(q.entries)/q.Policy.BesideRows, 2*q.bytes/q.Policy.MaxBytes)
 	switch {
 	case q.Serial:
-		at = now
-	case len(q.entries) >= q.Policy.MaxRows:
-		at, allowed = now, q.Policy.MaxFlights-1
-	case len(q.entries) >= q.Policy.BesideRows || q.bytes >= q.Policy.MaxBytes/2:
-		at, allowed = now, q.Policy.MaxActive-1
-	case len(q.entries) >= q.Policy.EnoughRows:
-		at = now
+		allowed = 0
+	case allowed > 0:
+	case len(q.entries) < q.expected && now < q.expectTill:
+		at = q.expectTill
+	case len(q.entries) < q.Policy.EnoughRows:
+		at = q.due
+	case q.slack:
+		allowed = 1
 	}
 	if extra := len(q.flights) - allowed; extra > 0 {
 		at = max(at, q.flights[extra-1]+q.late())
@@ -156,15 +176,29 @@ func (q *Queue[R]) Take(dst []Entry[R], now time.Duration) []Entry[R] {
 	dst = append(dst, q.entries[:n]...)
 	q.entries = slices.Delete(q.entries, 0, n)
 	q.bytes -= bytes
-	q.starting = false
+	q.starting, q.expected = false, 0
 	q.flights = append(q.flights, now)
 	return dst
 }
 
-// Finish ends the flush that took its rows at began.
-func (q *Queue[R]) Finish(began, now time.Duration) {
+// Finish ends the flush that took the given batch at began.
+func (q *Queue[R]) Finish(began, now time.Duration, taken []Entry[R]) {
 	i := slices.Index(q.flights, began)
 	q.flights = slices.Delete(q.flights, i, i+1)
 	// A stall counts only up to the point of being late, so that it does not hide the next.
 	q.usual += (min(now-began, q.late()) - q.usual) / smoothing
+
+	prompt, slow := 0, 0
+	for _, e := range taken {
+		if e.Pause != Unknown && e.Pause < q.usual/2 {
+			prompt++
+		} else if e.Pause > 2*q.usual {
+			slow++
+		}
+	}
+	q.slack = slow > len(taken)/2
+	if prompt > len(taken)/2 {
+		// A few stragglers are not worth waiting for.
+		q.expected, q.expectTill = len(q.entries)+prompt-prompt/16, now+q.usual/2
+	}
 }

@@ -64,7 +64,7 @@ func (s *simulation) insert(client int) {
 	s.left--
 	r := &simRow{client: client, key: s.rng.IntN(1 + s.rng.IntN(200)), bad: s.chance(0.02), blocked: s.chance(0.005)}
 	s.rows = append(s.rows, r)
-	s.queue.Add(Entry[*simRow]{Row: r, Bytes: 1 + s.rng.IntN(100), Arrived: s.now, Patience: s.paces[client].Arrive(s.now)})
+	s.queue.Add(Entry[*simRow]{Row: r, Bytes: 1 + s.rng.IntN(100), Arrived: s.now, Pause: s.paces[client].Arrive(s.now)})
 	if s.fault(0.02) {
 		s.after(s.upTo(5*time.Millisecond), func() {
 			if r.abandoned = true; s.queue.Withdraw(r) {
@@ -99,21 +99,22 @@ func (s *simulation) advance() {
 	s.after(s.upTo(time.Millisecond), func() { // waiting for a backend
 		var rows []*simRow
 		bytes := 0
-		for _, e := range s.queue.Take(nil, s.now) {
+		taken := s.queue.Take(nil, s.now)
+		for _, e := range taken {
 			rows, bytes = append(rows, e.Row), bytes+e.Bytes
 		}
 		if len(rows) > s.queue.Policy.MaxRows || len(rows) > 1 && bytes > s.queue.Policy.MaxBytes {
 			s.t.Fatalf("a batch of %d rows and %d bytes", len(rows), bytes)
 		}
 		s.advance()
-		s.fly(s.now, [][]*simRow{rows}, nil)
+		s.fly(s.now, taken, [][]*simRow{rows}, nil)
 	})
 }
 
-func (s *simulation) fly(began time.Duration, groups [][]*simRow, later []Entry[*simRow]) {
+func (s *simulation) fly(began time.Duration, taken []Entry[*simRow], groups [][]*simRow, later []Entry[*simRow]) {
 	if len(groups) == 0 {
 		s.flights--
-		s.queue.Finish(began, s.now)
+		s.queue.Finish(began, s.now, taken)
 		if len(later) > 0 {
 			s.queue.Return(later, s.now+time.Millisecond)
 		}
@@ -140,7 +141,7 @@ func (s *simulation) fly(began time.Duration, groups [][]*simRow, later []Entry[
 		for _, r := range recovery.Later {
 			later = append(later, Entry[*simRow]{Row: r, Arrived: s.now})
 		}
-		s.fly(began, append(recovery.Again, groups[1:]...), later)
+		s.fly(began, taken, append(recovery.Again, groups[1:]...), later)
 	})
 }
 
@@ -214,7 +215,7 @@ func simulate(t *testing.T, seed uint64, reached map[string]int) *simulation {
 	}
 	s.queue.Policy = Policy{
 		MaxRows: 1 + rng.IntN(300), MaxBytes: 50 + rng.IntN(20000), EnoughRows: 1 + rng.IntN(50),
-		BesideRows: 1 + rng.IntN(200), MaxActive: 1 + rng.IntN(3), MaxFlights: 1 + rng.IntN(6),
+		BesideRows: 1 + rng.IntN(200), MaxFlights: 1 + rng.IntN(6),
 	}
 	s.queue.Serial = s.keyed && s.chance(0.5)
 	for client := range s.paces {

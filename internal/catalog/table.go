@@ -37,6 +37,7 @@ type Table struct {
 	Name        string
 	Partitioned bool
 	Partition   bool
+	OneSnapshot bool     // transactions are REPEATABLE READ
 	Readable    bool     // the role sees all of its rows
 	Members     []uint32 // the table and its partitions
 

@@ -91,7 +91,7 @@ func (b *Backend) Flush(job *Job) Outcome {
 		return b.diagnose(job, err, position{})
 	}
 	replies := newReplies(job, b.values)
-	err = b.send(job, replies.handle)
+	sent, err := b.send(job, replies.handle)
 	b.values = replies.values
 	if cap(b.out) > keepBuffer {
 		b.out = nil
@@ -104,6 +104,8 @@ func (b *Backend) Flush(job *Job) Outcome {
 			return Uncertain{b.lose(err)}
 		}
 		return Committed{}
+	case !sent && b.lost:
+		return b.diagnose(job, err, position{})
 	case !isRefusal, replies.stage == atCommit && !abortsCommit(refused):
 		return Uncertain{b.lose(err)}
 	case replies.stage == atCheck, replies.stage == atSetUp && refused.Code == codeCheckFailed:
@@ -113,16 +115,18 @@ func (b *Backend) Flush(job *Job) Outcome {
 	return b.diagnose(job, err, replies.position)
 }
 
-func (b *Backend) send(job *Job, handle func(typ byte, body []byte) error) error {
+// send is exchange for a flush. If sent is false the Sync never left, so nothing can commit.
+func (b *Backend) send(job *Job, handle func(typ byte, body []byte) error) (sent bool, err error) {
 	if len(job.Ends) == 1 || len(b.out) <= inlineWrite {
-		return b.exchange(b.out, handle)
+		if err := b.conn.Write(b.out); err != nil {
+			return false, b.lose(err)
+		}
+		return true, b.receive(handle)
 	}
 	written := make(chan error)
 	go func() { written <- b.conn.Write(b.out) }()
-	err := b.receive(handle)
-	if b.lost {
+	if err = b.receive(handle); b.lost {
 		b.conn.Close()
 	}
-	<-written // had it failed, so would the reading
-	return err
+	return <-written == nil, err
 }

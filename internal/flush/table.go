@@ -23,12 +23,12 @@ var ErrStale = errors.New("the table has changed")
 // its commit, which it prevents by failing. It reads no catalog. It holds the
 // literal 'now', which the server reads when it parses the statement, and the
 // server parses it again whenever a relation that it names has changed. So the
-// literal is a stamp: while it equals the one seen before the facts were last
+// literal is a stamp: while it equals the one seen before the version was last
 // compared on this backend, nothing has changed since.
 type Table struct {
-	name  sqltext.Name // as clients write it; another table may come to shadow it
-	facts *catalog.Table
-	check Statement
+	facts   *catalog.Table
+	version string
+	check   Statement
 }
 
 // The check also makes the commit wait for the disk, clears the seed that the
@@ -44,16 +44,22 @@ WHERE (CASE WHEN ($1 IS NULL OR $1 = 'now') AND %s THEN '1'
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
 const codeCheckFailed = "22P02"
 
-// NewTable returns the Table for facts, which were read by name. condition is
-// SQL that must stay true as well, or is empty.
-func NewTable(name sqltext.Name, facts *catalog.Table, condition string) *Table {
+// Identity is all that must stay the same for plans on a table to hold.
+type Identity struct {
+	Name      sqltext.Name // as clients write it; another table may come to shadow it
+	Version   string       // from catalog.ReadVersion
+	Condition string       // SQL that must stay true, or empty
+}
+
+// NewTable returns the Table for facts.
+func NewTable(id Identity, facts *catalog.Table) *Table {
 	var relations []string
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
 	}
-	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", sqltext.QuoteLiteral(name.String()), plan.Regclass(facts.OID), cmp.Or(condition, "true"))
+	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID), cmp.Or(id.Condition, "true"))
 	sql := fmt.Sprintf(checkSQL, holds, strings.Join(relations, ", "))
-	return &Table{name: name, facts: facts, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
+	return &Table{facts: facts, version: id.Version, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
 }
 
 // Verify returns ErrStale unless t's facts hold now.
@@ -69,7 +75,7 @@ func (b *Backend) Verify(t *Table) error {
 	return err
 }
 
-// stamped returns t's check with a stamp, comparing the facts first if it has none.
+// stamped returns t's check with a stamp, comparing the version first if it has none.
 func (b *Backend) stamped(t *Table) (*prepared, error) {
 	p, err := b.prepare(&t.check)
 	if err != nil || p.stamp != nil {
@@ -82,13 +88,10 @@ func (b *Backend) stamped(t *Table) (*prepared, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	facts, err := catalog.ReadTable(b.Query, t.name)
-	switch {
-	case errors.Is(err, catalog.ErrNoTable), errors.Is(err, catalog.ErrEncoding):
-		return nil, ErrStale
+	switch version, err := catalog.ReadVersion(b.Query, t.facts); {
 	case err != nil:
 		return nil, err
-	case facts.Fingerprint != t.facts.Fingerprint:
+	case version != t.version:
 		return nil, ErrStale
 	case stamp == nil:
 		return nil, b.lose(errors.New("the check returned no stamp"))

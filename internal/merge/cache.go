@@ -8,14 +8,13 @@ import (
 	"unique"
 
 	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/flush"
 )
 
 type tableKey struct {
 	scope       unique.Handle[scope]
-	name        sqltext.Name
+	identity    flush.Identity
 	fingerprint catalog.Fingerprint
-	condition   string
 }
 
 type shapeKey struct {
@@ -63,7 +62,7 @@ func (c *cache) replace(old, fresh *template) *template {
 
 // evict keeps the most recently used templates, up to half the limit, and what they need.
 func (c *cache) evict() {
-	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int { return cmp.Compare(b.used.load(), a.used.load()) })
+	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int { return cmp.Compare(b.heat.window.load(), a.heat.window.load()) })
 	shapes, tables := map[*shape]bool{}, map[*table]bool{}
 	for i, t := range byUse {
 		if i >= c.limit/2 {

@@ -78,7 +78,10 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	c.waiter.begin(c.engine.now(), describeWait, 0)
 	for {
 		t, err := c.template(&statement{scope: c.scope, sql: sql, declared: declared, prepared: true})
-		if err != nil || c.await(t).Outcome != Pass || t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
+		if err != nil || !t.use(c.waiter.began) || c.await(t).Outcome != Pass {
+			return nil
+		}
+		if t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
 			return nil
 		}
 		table := t.shape.table
@@ -112,7 +115,7 @@ func (c *Client) Insert(r *Request) *Result {
 		return &c.result
 	}
 
-	c.row.arrived, c.row.patience, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
+	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
 	c.engine.metrics.parked.Add(1)
 	for c.attempt(t, r, bind); c.result.Outcome == replan; c.attempt(t, r, bind) {
 		t, _ = c.template(&st) // it has been read once already
@@ -134,6 +137,11 @@ func (c *Client) release() {
 
 // attempt sets c.result.
 func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
+	if !t.use(c.waiter.began) {
+		c.engine.passed.add(c.scope.Value(), r.SQL, reasonRare)
+		c.result.reset(Replay) // it may be eligible, and then its commit must be durable
+		return
+	}
 	stop := c.await(t)
 	values := parameters{bind: bind}
 	if c.lexed != nil {
@@ -202,7 +210,7 @@ func (c *Client) template(st *statement) (*template, error) {
 		return nil, errMisfit
 	}
 	l.key = appendFormKey(l.key[:0], &l.Lifted, st.declared, st.formats)
-	t := e.template(st.scope, l.key, now, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
+	t := e.template(st.scope, l.key, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
 	if st.prepared && len(l.Literals) == 0 && t.isPlanned() && t.current(now) {
 		e.spellings.add(st, t)
 	}

@@ -64,12 +64,14 @@ type Engine struct {
 	metrics *metrics
 	began   time.Time
 
-	ctx   context.Context // ends at Close
-	stop  context.CancelFunc
-	tasks sync.RWMutex // each background task holds it for reading
+	ctx    context.Context // ends at Close
+	noWait context.Context // has ended already
+	stop   context.CancelFunc
+	tasks  sync.RWMutex // each background task holds it for reading
 
 	cache     cache
 	spellings spellings
+	crowd     crowd
 	passed    passedLog
 	switches  switches
 	// schemaChanged is when DDL last passed through this node.
@@ -80,6 +82,9 @@ type Engine struct {
 func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Engine {
 	e := &Engine{config: config, pool: p, log: log, metrics: newMetrics(reg), began: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
+	noWait, cancel := context.WithCancel(e.ctx)
+	cancel()
+	e.noWait = noWait
 	e.cache.init(config.MaxTemplates)
 	e.spellings.seed = maphash.MakeSeed()
 	return e

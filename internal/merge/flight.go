@@ -53,14 +53,12 @@ type flight struct {
 // flights keeps the buffers of past flights.
 var flights = sync.Pool{New: func() any { return new(flight) }}
 
-// fly runs the flight that the queue has reserved.
-func (s *shape) fly() {
+// fly runs the flight that the queue has reserved, given a backend or the reason for having none.
+func (s *shape) fly(l lease, err error) {
 	f := flights.Get().(*flight)
 	defer flights.Put(f)
 
-	var err error
-	f.shape, f.later, f.pause = s, f.later[:0], 0
-	f.lease, err = s.engine.acquire(s.engine.ctx, s.scope)
+	f.shape, f.lease, f.later, f.pause = s, l, f.later[:0], 0
 	began := f.board()
 	switch {
 	case err == nil:
@@ -78,7 +76,7 @@ func (s *shape) fly() {
 		f.later, f.pause = append(f.later, f.rows...), 10*retryPause
 	}
 	// The next flush starts before this one's clients are woken.
-	f.answer(s.finish(began, f.later, f.pause), Gone)
+	f.answer(s.finish(began, f.entries, f.later, f.pause), Gone)
 	f.wake()
 }
 
@@ -150,9 +148,11 @@ func (f *flight) dropOut(r *row) bool {
 // prepare returns the job for rows, which it may reorder.
 func (f *flight) prepare(rows []*row, now time.Duration) *flush.Job {
 	s := f.shape
-	ends, flushRows := append(f.job.Ends[:0], len(rows)), f.job.Rows[:0]
+	ends, flushRows := f.job.Ends[:0], f.job.Rows[:0]
 	if s.plan.Keyed {
 		ends = batch.Rounds(rows, func(a, b *row) int { return compareKeys(a, b, s.plan.Key) })
+	} else {
+		ends = append(ends, len(rows))
 	}
 	for _, r := range rows {
 		flushRows = append(flushRows, &r.Row)

@@ -25,7 +25,7 @@ type row struct {
 	screened  bool
 
 	arrived     time.Duration
-	patience    time.Duration
+	pause       time.Duration // that its client usually makes between inserts
 	lockTimeout time.Duration
 
 	abandoned atomic.Bool // the client wants it back; do not send it again
@@ -100,7 +100,7 @@ func (r *row) release() {
 }
 
 func (r *row) entry() batch.Entry[*row] {
-	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Patience: r.patience}
+	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Pause: r.pause}
 }
 
 // compareKeys orders two rows by the given slots. Keys that differ here may

@@ -54,6 +54,7 @@ type lease struct {
 	pooled *pool.Lease
 }
 
+// acquire waits for a backend until ctx ends.
 func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
 	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
 	if err != nil {
@@ -61,7 +62,7 @@ func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
 	}
 	l := lease{flush.On(pooled.Conn), pooled}
 	if err = e.extend(l); err == nil {
-		err = pooled.Conn.Configure(ctx, s.settings)
+		err = pooled.Conn.Configure(e.ctx, s.settings)
 	}
 	if err != nil {
 		pooled.Discard()

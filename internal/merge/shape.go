@@ -18,6 +18,8 @@ const (
 	guardsLast = 5 * time.Second
 	// Where a cheaper guard does most of its work, the dear one lasts only this long after it was needed.
 	dearGuardLasts = time.Second
+	// ownFlightRows is the largest batch that a client flushes on its own goroutine.
+	ownFlightRows = 8
 	// A shape has hot keys for hotLasts after a batch has held one key hotRepeats times.
 	hotRepeats = 3
 	hotLasts   = time.Second
@@ -55,8 +57,8 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 		formats[i] = t.form.formats.At(i)
 	}
 	text := fmt.Sprint(p.plan.SQL(0), p.plan.Params(), p.plan.Sequences, p.plan.SkipIsAnswer, formats)
-	s := e.cache.share(tableKey{t.key.scope, p.table, p.plan.Table.Fingerprint, p.condition}, text,
-		func() *table { return &table{Table: flush.NewTable(p.table, p.plan.Table, p.condition)} },
+	s := e.cache.share(tableKey{t.key.scope, p.identity, p.plan.Table.Fingerprint}, text,
+		func() *table { return &table{Table: flush.NewTable(p.identity, p.plan.Table)} },
 		func(table *table) *shape {
 			return &shape{
 				engine: e, scope: t.key.scope.Value(), table: table, plan: p.plan, formats: formats,
@@ -70,7 +72,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 
 func (e *Engine) policy() batch.Policy {
 	return batch.Policy{
-		MaxRows: 512, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 192, MaxActive: 3,
+		MaxRows: 1024, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 256,
 		// One shape leaves some backends to the others.
 		MaxFlights: max(1, e.pool.Limit(pool.Flush)*3/4),
 	}
@@ -108,15 +110,27 @@ func (s *shape) statement(guards plan.Guards) *flush.Statement {
 	return s.statements[guards]
 }
 
-// park hands r over to the queue.
+// park hands r over to the queue. If that starts a small flush and a backend is
+// free, the caller runs it, since waking another thread would take as long.
 func (s *shape) park(r *row) {
 	r.abandoned.Store(false)
 	r.returned.Store(false)
 	r.outcome = Gone
+
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.queue.Add(r.entry())
-	s.advance(s.engine.now())
+	start, small := s.ask(s.engine.now()), s.queue.Len() <= ownFlightRows
+	s.mu.Unlock()
+	if !start {
+		return
+	}
+	if small {
+		if l, err := s.engine.acquire(s.engine.noWait, s.scope); err == nil {
+			s.fly(l, nil)
+			return
+		}
+	}
+	s.launch()
 }
 
 // withdraw takes r back if it is parked. If a flight has it, the flight will
@@ -141,11 +155,11 @@ func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], bega
 
 // finish ends a flight, and parks again the rows that it could not place. It
 // returns those whose clients want them back.
-func (s *shape) finish(began time.Duration, later []*row, pause time.Duration) (abandoned []*row) {
+func (s *shape) finish(began time.Duration, taken []batch.Entry[*row], later []*row, pause time.Duration) (abandoned []*row) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.engine.now()
-	s.queue.Finish(began, now)
+	s.queue.Finish(began, now, taken)
 	var entries []batch.Entry[*row]
 	for _, r := range later {
 		if r.abandoned.Load() {
@@ -161,12 +175,21 @@ func (s *shape) finish(began time.Duration, later []*row, pause time.Duration) (
 	return abandoned
 }
 
-// advance does what the queue asks for. The caller holds s.mu.
+// advance starts a flight if one is due. The caller holds s.mu.
 func (s *shape) advance(now time.Duration) {
+	if s.ask(now) {
+		s.launch()
+	}
+}
+
+func (s *shape) launch() {
+	s.engine.spawn(func() { s.fly(s.engine.acquire(s.engine.ctx, s.scope)) })
+}
+
+// ask reports whether the caller must start a flight, and otherwise sets the timer. The caller holds s.mu.
+func (s *shape) ask(now time.Duration) bool {
 	start, askAt := s.queue.Start(now)
 	switch {
-	case start:
-		s.engine.spawn(s.fly)
 	case askAt >= s.timerAt:
 	case s.timer == nil:
 		s.timer, s.timerAt = time.AfterFunc(askAt-now, s.wake), askAt
@@ -174,6 +197,7 @@ func (s *shape) advance(now time.Duration) {
 		s.timer.Reset(askAt - now)
 		s.timerAt = askAt
 	}
+	return start
 }
 
 func (s *shape) wake() {

@@ -19,11 +19,10 @@ import (
 
 // planned is a form that merges.
 type planned struct {
-	table       sqltext.Name
+	identity    flush.Identity
 	plan        *plan.Plan
 	binding     *plan.Binding
 	description *Description
-	condition   string // SQL that is true while the names that it uses mean the same
 	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
 	literalsParsed bool
 }
@@ -68,12 +67,22 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		return nil, err
 	}
 	in.Params = own.Params
-	p := &planned{table: in.Insert.Table, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
 	for i := f.clientParams; i < len(own.Params); i++ {
 		p.literalsParsed = p.literalsParsed || f.declared[i] == 0 && !value.IsString(own.Params[i])
 	}
-	if in.Names, p.condition, err = resolve(b, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
+	p.identity.Name = in.Insert.Table
+	if p.identity.Version, err = catalog.ReadVersion(b.Query, in.Table); err != nil {
 		return nil, err
+	}
+	if in.Names, p.identity.Condition, err = resolve(b, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
+		return nil, err
+	}
+	if p.identity.Condition != "" && in.Table.OneSnapshot {
+		return nil, &plan.Refusal{
+			Reason: "it depends on a domain, function or operator, whose change a REPEATABLE READ flush would not see",
+			Hint:   "Use READ COMMITTED as the default isolation level.",
+		}
 	}
 	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
 	if in.Bounds, err = catalog.ReadBounds(b.Query, in.Table); err != nil && !isLockTimeout(err) {

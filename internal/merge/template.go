@@ -32,7 +32,8 @@ type template struct {
 	key        templateKey
 	form       form
 	engine     *Engine
-	used       instant
+	heat       *heat        // shared with its successors
+	started    atomic.Bool  // its planning has been
 	spellings  atomic.Int32 // how often it has entered the engine's
 	superseded atomic.Bool  // a successor is being planned, or has been
 
@@ -57,9 +58,6 @@ func (t *template) expired(now time.Duration) bool {
 
 // current reports whether a planned template may be used without a look in the cache.
 func (t *template) current(now time.Duration) bool {
-	if now-t.used.load() > time.Second {
-		t.used.store(now)
-	}
 	return !t.stale() && !t.expired(now)
 }
 
@@ -72,31 +70,41 @@ func (t *template) isPlanned() bool {
 	}
 }
 
-// template returns the template under a key, which may still be in planning.
-func (e *Engine) template(s unique.Handle[scope], text []byte, now time.Duration, makeForm func() form) *template {
-	t := e.cache.lookUp(s, text)
+// template returns the template under a key, which may not be planned yet.
+func (e *Engine) template(s unique.Handle[scope], text []byte, makeForm func() form) *template {
+	switch t := e.cache.lookUp(s, text); {
+	case t == nil:
+		return e.cache.replace(nil, e.newTemplate(templateKey{s, string(text)}, makeForm(), new(heat)))
+	case t.isPlanned() && t.stale():
+		return e.cache.replace(t, e.newTemplate(t.key, t.form, t.heat))
+	default:
+		return t
+	}
+}
+
+func (e *Engine) newTemplate(key templateKey, f form, h *heat) *template {
+	return &template{key: key, form: f, engine: e, heat: h, decided: make(chan struct{})}
+}
+
+// use records a use of t, and reports whether it is worth merging. If so, t is
+// being planned or has been.
+func (t *template) use(now time.Duration) bool {
+	e := t.engine
 	switch {
-	case t == nil || t.isPlanned() && t.stale():
-		fresh := e.newTemplate(templateKey{s, string(text)}, makeForm(), now)
-		if t = e.cache.replace(t, fresh); t == fresh {
-			e.spawn(func() { e.plan(fresh, 0) })
-		}
+	case !t.heat.use(&e.crowd, now):
+		return false
 	case !t.isPlanned():
-		t.used.store(now)
-	case !t.current(now) && t.superseded.CompareAndSwap(false, true):
+		if t.started.CompareAndSwap(false, true) {
+			e.spawn(func() { e.plan(t, 0) })
+		}
+	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
 		e.spawn(func() {
-			fresh := e.newTemplate(t.key, t.form, now)
+			fresh := e.newTemplate(t.key, t.form, t.heat)
 			e.plan(fresh, t.lifetime)
 			e.cache.replace(t, fresh)
 		})
 	}
-	return t
-}
-
-func (e *Engine) newTemplate(key templateKey, f form, now time.Duration) *template {
-	t := &template{key: key, form: f, engine: e, decided: make(chan struct{})}
-	t.used.store(now)
-	return t
+	return true
 }
 
 // plan decides t. While the table is locked or the database is away, it keeps
@@ -115,7 +123,7 @@ func (e *Engine) plan(t *template, lastLifetime time.Duration) {
 			t.refusal, t.lifetime = refusal, min(max(2*lastLifetime, firstRefusal), lifetime)
 			return
 		}
-		if e.ctx.Err() != nil || isFatal(err) || e.now() > t.used.load()+e.config.ParkTimeout+time.Second {
+		if e.ctx.Err() != nil || isFatal(err) || e.now() > t.heat.window.load()+heatWindow+e.config.ParkTimeout {
 			t.refusal = &plan.Refusal{Reason: "the database could not be asked about it"}
 			return
 		}

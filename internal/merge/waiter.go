@@ -72,6 +72,10 @@ func (w *waiter) wait(done <-chan struct{}) Result {
 
 // waitFor is wait for a row to be given back.
 func (w *waiter) waitFor(r *row) Result {
+	if r.returned.Load() && len(w.bell) > 0 {
+		<-w.bell
+		return Result{}
+	}
 	return w.until(func() bool {
 		<-w.bell
 		return r.returned.Load()

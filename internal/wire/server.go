@@ -50,7 +50,11 @@ func AppendRowDescription(dst []byte, fields []Field, formats Formats) []byte {
 // DecodeParameterDescription reads the types in a ParameterDescription.
 func DecodeParameterDescription(body []byte) ([]uint32, error) {
 	c := cursor{rest: body}
-	oids := c.oids(nil)
+	c.uint16() // the server lets this count wrap at 65536
+	var oids []uint32
+	for len(c.rest) > 0 && !c.bad {
+		oids = append(oids, c.uint32())
+	}
 	return oids, c.finish()
 }
 

@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
+const versionSQL = `SELECT pg_catalog.concat(
+  pg_catalog.current_setting('transaction_isolation'), pg_catalog.row_security_active(r[1]),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid = ANY (r) ORDER BY oid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = ANY (r) AND attnum > 0 ORDER BY attrelid, attnum),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = ANY (r) ORDER BY adrelid, adnum),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = ANY (r) ORDER BY conrelid, contypid, conname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_index WHERE indrelid = ANY (r) ORDER BY indrelid, indexrelid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (r) ORDER BY tgrelid, tgname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_policy WHERE polrelid = ANY (r) ORDER BY polrelid, polname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = ANY (r) ORDER BY ev_class, rulename),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (r) ORDER BY inhparent, inhrelid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_namespace WHERE oid = (SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = r[1])))
+FROM (SELECT $1::pg_catalog.oid[] AS r OFFSET 0) AS relations`
+
+// ReadVersion returns a text that changes whenever DDL changes t's facts. It
+// costs a new backend a fraction of what ReadTable does, and takes no lock.
+func ReadVersion(query Query, t *Table) (string, error) {
+	oids := []string{strconv.Itoa(int(t.OID))}
+	for _, oid := range t.Relations() {
+		oids = append(oids, strconv.Itoa(int(oid)))
+	}
+	text, err := query(versionSQL, "{"+strings.Join(oids, ",")+"}")
+	if err != nil {
+		return "", fmt.Errorf("reading the version of table %s: %w", t.QualifiedName(), err)
+	}
+	return string(text), nil
+}
