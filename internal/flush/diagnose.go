@@ -33,8 +33,11 @@ const (
 // abortsCommit reports whether an error at Sync comes from a deferred check,
 // which precedes the commit. Any other may have followed it.
 func abortsCommit(e *wire.Error) bool {
-	return e.Code == codeForeignKey || e.Code == CodeLockTimeout || e.Class() == "40"
+	return e.Code == CodeLockTimeout || slices.Contains([]string{"22", "23", "40", "42"}, e.Class()) || inForeignKeyCheck(e)
 }
+
+// inForeignKeyCheck looks for the check's query, which the context quotes in any language.
+func inForeignKeyCheck(e *wire.Error) bool { return strings.Contains(e.Where, "FOR KEY SHARE") }
 
 // findSeed returns the ordinal, up to $1, that last seeded random().
 var findSeed = Statement{
@@ -82,8 +85,7 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 		return batch.Failure{Cause: cause, Suspect: suspect}
 	}
 	// Foreign keys are checked after the last row, which is then not to blame.
-	// The context quotes the check's query, in any language.
-	afterRows := at.stage == atCommit || strings.Contains(e.Where, "FOR KEY SHARE")
+	afterRows := at.stage == atCommit || inForeignKeyCheck(e)
 
 	switch e.Code {
 	case CodeLockTimeout, codeDeadlock:
