@@ -75,6 +75,7 @@ func (c *connection) admit(ctx context.Context) *auth.Client {
 	}
 	if request != nil {
 		c.handlers.Cancel(ctx, cancel.Key{PID: request.PID, Secret: request.Secret})
+		request.Conn.Close() // libpq reports a failure unless TLS ends in order
 	}
 	return client
 }

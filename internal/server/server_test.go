@@ -59,7 +59,7 @@ func admit(_ context.Context, conn net.Conn) (*auth.Client, *auth.CancelRequest,
 	client := &auth.Client{Conn: conn, Raw: conn}
 	switch login[0] {
 	case asCancel:
-		return nil, new(auth.CancelRequest), nil
+		return nil, &auth.CancelRequest{Conn: conn}, nil
 	case asConsole:
 		client.Login.Database = auth.ConsoleDatabase
 	case asBug:
@@ -148,6 +148,31 @@ func TestFullNodeStillTakesConsolesAndCancels(t *testing.T) {
 	first.Close()
 	eventually(t, "the place is free", func() bool { return n.clients.used.Load() == 1 })
 	wantEcho(t, n.dial(t, asSession))
+}
+
+// closeRecorder stands for a TLS layer.
+type closeRecorder struct {
+	net.Conn
+	events *[]string
+}
+
+func (c closeRecorder) Close() error {
+	*c.events = append(*c.events, "closed")
+	return nil
+}
+
+func TestCancelRequestIsDeliveredAndThenClosedThroughItsTLS(t *testing.T) {
+	var events []string
+	c := connection{Server: &Server{handlers: Handlers{
+		Admit: func(context.Context, net.Conn) (*auth.Client, *auth.CancelRequest, error) {
+			return nil, &auth.CancelRequest{Conn: closeRecorder{events: &events}}, nil
+		},
+		Cancel: func(context.Context, cancel.Key) { events = append(events, "delivered") },
+	}}}
+	c.admit(t.Context())
+	if got := strings.Join(events, ", "); got != "delivered, closed" {
+		t.Errorf("the request was %s", got)
+	}
 }
 
 func TestSilentSocketsAreBounded(t *testing.T) {
