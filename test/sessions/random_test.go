@@ -99,11 +99,33 @@ func TestRandomSessions(t *testing.T) {
 func randomScript(random *rand.Rand) (lines []line) {
 	for n := 1; n <= 150; n++ {
 		client, text := string(rune('a'+random.IntN(2))), moves[random.IntN(len(moves))]
-		if other := moves[random.IntN(len(moves))]; random.IntN(6) == 0 && text[0] != '>' && other[0] != '>' {
-			text += "; " + other
+		for random.IntN(4) == 0 {
+			text = combine(text, moves[random.IntN(len(moves))], random.IntN(3))
 		}
 		text = strings.NewReplacer("$c", client, "$n", fmt.Sprint(n)).Replace(text)
 		lines = append(lines, line{where: fmt.Sprint("line ", n), client: client, text: text, anyAnswer: true})
 	}
 	return lines
+}
+
+// combine sends two moves at once: in one Query, under one Sync, or one after the other without waiting.
+func combine(first, second string, how int) string {
+	if how == 0 && first[0] != '>' && second[0] != '>' {
+		return first + "; " + second
+	}
+	first, second = asMessages(first), asMessages(second)
+	if how == 1 && !strings.HasPrefix(second, "Q ") {
+		first = strings.TrimSuffix(first, " | S")
+	}
+	return "> " + first + " | " + second
+}
+
+func asMessages(move string) string {
+	if messages, ok := strings.CutPrefix(move, "> "); ok {
+		return messages
+	}
+	if strings.Contains(move, ";") {
+		return "Q " + move
+	}
+	return "P - " + move + " | B | Dp | E | S"
 }

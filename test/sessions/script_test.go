@@ -22,6 +22,7 @@ import (
 //	> P s SQL | B s | S  protocol messages: see parseMessage
 //	! line               the server must answer with an error; without this mark it must not
 //	+ line               an insert that must be merged
+//	~ text               a difference listed in docs/sessions.md: the proxy may answer the line above with text
 //	connect name=value   log in with these startup parameters; otherwise a client logs in at its first line
 //	close                drop the connection
 //	await                read one message that comes unasked
@@ -53,6 +54,8 @@ type line struct {
 	where  string
 	client string
 	text   string
+	// Part of the answer that the proxy is documented to give instead of the server's.
+	instead string
 	// With neither mark, the server must not answer with an error, unless any answer will do.
 	fails, merges, anyAnswer bool
 }
@@ -65,8 +68,14 @@ func readScripts(t *testing.T, path string) (scripts []script) {
 	for i, row := range strings.Split(string(text), "\n") {
 		if title, ok := strings.CutPrefix(row, "== "); ok {
 			scripts = append(scripts, script{title: title})
-		} else if row != "" && row[0] != '#' {
-			last := &scripts[len(scripts)-1]
+			continue
+		} else if row == "" || row[0] == '#' {
+			continue
+		}
+		last := &scripts[len(scripts)-1]
+		if instead, ok := strings.CutPrefix(row, "~ "); ok {
+			last.lines[len(last.lines)-1].instead = instead
+		} else {
 			last.lines = append(last.lines, parseLine(fmt.Sprint(path, ":", i+1), row))
 		}
 	}
@@ -174,7 +183,9 @@ func (p player) exchange(t *testing.T, l line, step harness.Step) {
 		t.Fatalf("%v: the script is wrong about the server, which says:\n%v", l, want)
 	}
 	if !l.merges {
-		p.same(t, l, want, c.proxied.Do(step))
+		if got := c.proxied.Do(step); l.instead == "" || !strings.Contains(got.String(), l.instead) {
+			p.same(t, l, want, got)
+		}
 		return
 	}
 	p.crowd.hush(func() {

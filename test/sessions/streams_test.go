@@ -141,3 +141,27 @@ func TestClientsThatVanishMidMessage(t *testing.T) {
 		}
 	})
 }
+
+// The server may write without end while it reads COPY data, so the proxy must move both at once.
+func TestNoticesDuringCopyIn(t *testing.T) {
+	eachBusyStage(t, func(t *testing.T, s *stage) {
+		const rows = 20_000
+		s.behind.Exec(t, "ALTER TABLE keyless ADD CHECK (warn(v) = 1)")
+		c := s.proxied.Dial(t)
+		c.Query("COPY keyless FROM STDIN")
+		data, err := (&pgproto3.CopyData{Data: []byte(strings.Repeat("x", 1000) + "\n")}).Encode(nil)
+		harness.Must(t, err)
+		data, err = (&pgproto3.CopyDone{}).Encode(bytes.Repeat(data, rows))
+		harness.Must(t, err)
+		written := make(chan error, 1)
+		go func() {
+			_, err := c.Conn.Write(data)
+			written <- err
+		}()
+		replies := c.Receive()
+		if notices := len(replies.Lines("NoticeResponse")); replies.Failed() || notices != rows {
+			t.Fatalf("%d notices, then %s", notices, replies[len(replies)-1])
+		}
+		harness.Must(t, <-written)
+	})
+}
