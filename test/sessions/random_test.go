@@ -97,12 +97,17 @@ func TestRandomSessions(t *testing.T) {
 }
 
 func randomScript(random *rand.Rand) (lines []line) {
+	numbers := 0
+	move := func(client string) string {
+		numbers++
+		return strings.NewReplacer("$c", client, "$n", fmt.Sprint(numbers)).Replace(moves[random.IntN(len(moves))])
+	}
 	for n := 1; n <= 150; n++ {
-		client, text := string(rune('a'+random.IntN(2))), moves[random.IntN(len(moves))]
+		client := string(rune('a' + random.IntN(2)))
+		text := move(client)
 		for random.IntN(4) == 0 {
-			text = combine(text, moves[random.IntN(len(moves))], random.IntN(3))
+			text = combine(text, move(client), random.IntN(3))
 		}
-		text = strings.NewReplacer("$c", client, "$n", fmt.Sprint(n)).Replace(text)
 		lines = append(lines, line{where: fmt.Sprint("line ", n), client: client, text: text, anyAnswer: true})
 	}
 	return lines
