@@ -90,7 +90,7 @@ func (s *session) refuseMessage(e *wire.Error, simple bool) error {
 func (l *link) awaitsRows() bool {
 	const few = 16
 	for i := range l.ops {
-		if o := &l.ops[i]; i == few || !o.hidden && (o.typ == wire.MsgExecute || o.typ == wire.MsgDescribe) {
+		if o := &l.ops[i]; i == few || o.typ == wire.MsgDescribe || o.typ == wire.MsgExecute && !o.hidden {
 			return !l.replay
 		}
 	}
@@ -218,6 +218,12 @@ func (s *session) admit(st *statement) error {
 		return err
 	}
 	l, summary := s.link, s.summaryOf(st)
+	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
+		if err := s.pin(); err != nil { // refuse now, while that loses nothing
+			l.fail(withSeverity(asServerError(err), "ERROR"))
+			return nil
+		}
+	}
 	s.notePassed(st)
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
@@ -226,12 +232,6 @@ func (s *session) admit(st *statement) error {
 	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
 	l.recovers = l.recovers || summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo)
 	l.opens = l.opens || summary.Opens
-	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
-		if err := s.pin(); err != nil { // refuse now, while that loses nothing
-			l.fail(withSeverity(asServerError(err), "ERROR"))
-			return nil
-		}
-	}
 	return s.lendStatements(summary)
 }
 

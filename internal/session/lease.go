@@ -127,7 +127,6 @@ func (s *session) release() {
 		return
 	}
 	lease, l := s.detach()
-	l.unnamed = nil
 	if cap(l.send) > 2*chunk {
 		l.send = nil
 	}

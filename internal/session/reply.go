@@ -210,6 +210,9 @@ func (s *session) completed(o *op, tag []byte) {
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
 			s.sequences, l.justReset = sequences{}, true
+			if s.holds&holdsOpaque != 0 { // the client has no more use for it, and nobody else may see it
+				s.holds, l.spoiled = s.holds&^holdsOpaque, true
+			}
 		case classify.DiscardSequences:
 			s.sequences = sequences{}
 		case classify.Commit, classify.Rollback:

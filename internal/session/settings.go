@@ -167,7 +167,7 @@ func (s *session) probeSettings(f *classify.Footprint) error {
 // isHarmless reports whether any role may set the setting to the value that it has.
 func isHarmless(name string) bool {
 	return classify.IsCustom(name) || name == applicationName || name == "search_path" ||
-		slices.Contains(watchedSettings(), name)
+		slices.Contains(watchedSettings(), name) && name != "session_authorization" // which also resets role
 }
 
 // applySetting applies a row of settingsByName or of listedSettings.
@@ -207,7 +207,7 @@ func (s *session) isPristine(discards bool) bool {
 	}
 	_, hasRole := s.settings.Get("role")
 	_, hasAuthorization := s.settings.Get("session_authorization")
-	return s.settings == s.pristine && !(discards && (hasRole || hasAuthorization))
+	return s.settings == s.pristine && (!discards || !hasRole && !hasAuthorization)
 }
 
 // restoreStartup completes a RESET. The backend went back to its own defaults, but the client's are those of

@@ -15,6 +15,7 @@ import (
 func (s *session) settle() error {
 	l := s.link
 	s.setRunning(nil)
+	l.unnamed = nil // between transactions the session replaces it without telling the backend
 	var err error
 	if l.replay && l.failed && !s.sequences.wanted {
 		l.drawn = true

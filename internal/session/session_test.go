@@ -1,0 +1,211 @@
+package session
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/notify"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/wire"
+	"pgcarpool/test/harness"
+)
+
+// These tests look at what a request costs. What it answers is compared with the server in test/sessions.
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// rig is a Manager in this process, in front of a real server.
+type rig struct {
+	*Manager
+	t        *testing.T
+	listener net.Listener
+	login    backend.Login
+	served   sync.WaitGroup
+	ctx      context.Context
+}
+
+func newRig(t *testing.T, setup ...string) *rig {
+	pg := harness.Newest(t)
+	db := pg.NewDatabase(t, setup...)
+	log, reg := slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry()
+	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
+	harness.Must(t, err)
+	p, err := pool.New(pool.DefaultConfig(), upstream, reg, log)
+	harness.Must(t, err)
+	t.Cleanup(p.Close)
+	engine, hub := merge.New(merge.DefaultConfig(), p, reg, log), notify.New(p, reg, log)
+	t.Cleanup(engine.Close)
+	t.Cleanup(hub.Close)
+
+	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, BackendStatements: 8, ClientStallTimeout: 200 * time.Millisecond}
+	r := &rig{t: t, ctx: t.Context(), login: backend.Login{Database: db.Database, User: db.User}}
+	r.Manager = New(cfg, p, engine, hub, cancel.New(cancel.Config{}, reg, log), reg, log)
+	t.Cleanup(p.Join(r.login, func() {}))
+	r.listener, err = net.Listen("tcp", "127.0.0.1:0")
+	harness.Must(t, err)
+	t.Cleanup(func() {
+		r.listener.Close()
+		r.served.Wait()
+	})
+	return r
+}
+
+type rawClient struct {
+	t    *testing.T
+	conn net.Conn
+	in   *wire.Reader
+}
+
+func (r *rig) connect() *rawClient {
+	conn, err := net.Dial("tcp", r.listener.Addr().String())
+	harness.Must(r.t, err)
+	r.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(harness.Patience))
+	raw, err := r.listener.Accept()
+	harness.Must(r.t, err)
+	r.served.Go(func() { r.Serve(r.ctx, &auth.Client{Conn: raw, Raw: raw, Login: r.login}) })
+	c := &rawClient{t: r.t, conn: conn, in: wire.NewReader(conn, 64, 1<<20)}
+	c.do(nil)
+	return c
+}
+
+// try sends a request and returns the error in its replies, if any.
+func (c *rawClient) try(request []byte) (failure *wire.Error) {
+	_, err := c.conn.Write(request)
+	harness.Must(c.t, err)
+	for {
+		typ, body, err := c.in.Next()
+		harness.Must(c.t, err)
+		if typ == wire.MsgErrorResponse {
+			failure = wire.DecodeError(body)
+		}
+		if typ == wire.MsgReadyForQuery || failure != nil && failure.Fatal() {
+			return failure
+		}
+	}
+}
+
+func (c *rawClient) do(requests ...[]byte) {
+	for _, request := range requests {
+		if e := c.try(request); e != nil {
+			c.t.Fatalf("%q: %v", request, e)
+		}
+	}
+}
+
+func query(sql string) []byte { return wire.AppendQuery(nil, sql) }
+
+func prepare(name, sql string) []byte { return wire.AppendSync(wire.AppendParse(nil, name, sql, nil)) }
+
+func execute(name string) []byte {
+	return wire.AppendSync(wire.AppendExecute((&wire.Bind{Statement: []byte(name)}).Append(nil), "", 0))
+}
+
+func TestPingsAndResetsNeedNoBackendAndNoMemory(t *testing.T) {
+	r := newRig(t)
+	c := r.connect()
+	for driver, requests := range map[string][][]byte{
+		"pgx":          {query("-- ping")},
+		"ActiveRecord": {query("SELECT 1")},
+		"asyncpg":      {query("SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;")},
+		"pgJDBC":       {prepare("", ""), execute("")},
+		"PDO":          {prepare("pdo_stmt_1", "SELECT 1"), execute("pdo_stmt_1"), query("DEALLOCATE pdo_stmt_1")},
+	} {
+		if n := testing.AllocsPerRun(200, func() { c.do(requests...) }); n > 0 && !raceEnabled {
+			t.Errorf("%s: %v allocations", driver, n)
+		}
+	}
+	if n := testutil.ToFloat64(r.metrics.leases); n > 0 {
+		t.Errorf("%v leases", n)
+	}
+}
+
+func TestOnlyWhatMayLeaveStateIsProbed(t *testing.T) {
+	r := newRig(t, "CREATE TABLE plain (a int); CREATE TABLE keyed (id serial); CREATE FUNCTION pure() RETURNS int RETURN 1")
+	c, probes := r.connect(), &r.metrics.probes
+	c.do(query("SELECT pure() FROM keyed"), query("BEGIN"), query("SET LOCAL work_mem = '8MB'"),
+		query("INSERT INTO plain VALUES (1)"), query("UPDATE keyed SET id = 1"), query("COMMIT"))
+	for _, counter := range []prometheus.Counter{probes.sequences, probes.settings, probes.channels, probes.holds} {
+		if n := testutil.ToFloat64(counter); n > 0 {
+			t.Errorf("%v: %v probes", counter.Desc(), n)
+		}
+	}
+
+	// The plain probe takes over after a streak, and its first miss must not lose a value.
+	for range 2 * sureStreak {
+		c.do(query("INSERT INTO keyed (id) SELECT nextval('keyed_id_seq') WHERE true"))
+	}
+	c.do(query("INSERT INTO keyed (id) SELECT nextval('keyed_id_seq') WHERE false"))
+	c.do(query("SELECT 1 / (lastval() = 16)::int"))
+}
+
+func TestLimits(t *testing.T) {
+	r := newRig(t)
+	c := r.connect()
+	c.do(prepare("a", "SELECT 2"), prepare("b", "SELECT 3"), prepare("c", "BEGIN"), prepare("d", "SELECT 4"))
+	if e := c.try(prepare("e", "SELECT 5")); e == nil || e.Code != "54000" || e.Fatal() {
+		t.Errorf("one statement too many: %v", e)
+	}
+	c.do(query("DEALLOCATE a"), prepare("e", "SELECT 5"), execute("e"))
+	if e := c.try(query(strings.Repeat(" ", 1<<20))[:64]); e == nil || e.Code != "54000" || !e.Fatal() {
+		t.Errorf("the start of a message that is too large: %v", e)
+	}
+}
+
+func TestAClientThatDoesNotReadLosesItsBackend(t *testing.T) {
+	r := newRig(t)
+	_, err := r.connect().conn.Write(query("SELECT repeat('x', 1000) FROM generate_series(1, 1000000)"))
+	harness.Must(t, err)
+	harness.Eventually(t, "the session's end", func() bool { return len(r.Clients()) == 0 })
+	if n := testutil.ToFloat64(r.metrics.ended.stalled); n != 1 {
+		t.Errorf("%v stalled clients", n)
+	}
+}
+
+func TestDrainWaitsForATransaction(t *testing.T) {
+	r := newRig(t)
+	idle, busy := r.connect(), r.connect()
+	busy.do(query("BEGIN"))
+	drained := make(chan error)
+	go func() { drained <- r.Drain(t.Context()) }()
+	for _, c := range []*rawClient{idle, busy} {
+		if c == busy {
+			c.do(query("SELECT 2"), query("COMMIT"))
+		}
+		if e := c.try(nil); e == nil || e.Code != "57P01" {
+			t.Fatalf("got %v", e)
+		}
+	}
+	harness.Must(t, <-drained)
+}
+
+func TestAnIdleSessionGivesBackItsMemory(t *testing.T) {
+	const clients, most = 200, 12 << 10 // the test's own end of each connection counts too
+	r := newRig(t)
+	large := query("SELECT 1 --" + string(bytes.Repeat([]byte("x"), 200<<10)))
+	used := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := used()
+	for range clients {
+		r.connect().do(large)
+	}
+	harness.Eventually(t, "small idle sessions", func() bool { return used()-before < clients*most })
+}
