@@ -19,6 +19,7 @@ require (
 	github.com/xdg-go/stringprep v1.0.5
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.48.0
+	golang.org/x/time v0.16.0
 )
 
 require (

@@ -59,7 +59,7 @@ func (s *session) probeSequences() error {
 		s.sequences, s.link.drawn = sequences{}, true
 		return nil
 	}
-	s.absorb(rows)
+	s.link.score(s.absorb(rows))
 	return err
 }
 
@@ -68,17 +68,21 @@ func (s *session) probeSequences() error {
 func (s *session) queueSequenceProbe() bool {
 	l := s.link
 	ends := (s.tx == wire.TxIdle || l.commits) && !l.opens
-	if !ends || !l.bound || l.copies || l.replay || l.failed || len(l.ops) == 0 {
+	if !ends || !l.bound || l.copies || l.failed || len(l.ops) == 0 {
 		return false
 	}
 	s.catalog.Resolve(&l.footprint, &l.reach)
 	if !l.reach.MayDraw() || l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 || s.catalogStale() {
 		return false
 	}
+	sure := s.sequencesNamed() && l.drawsSurely()
+	if l.replay && !sure { // it will probably fail, and then needs no probe
+		return false
+	}
 	s.m.metrics.probes.sequences.Inc()
 	l.answer = answer{}
 	own := op{hidden: true, asked: true}
-	if s.sequencesNamed() && l.drawsSurely() {
+	if sure {
 		l.execute(plainSQL(l.reach.Sequences), own)
 		l.execute(discardSequences, own)
 		l.sync(own)
@@ -93,17 +97,21 @@ func (s *session) queueSequenceProbe() bool {
 // finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again.
 func (s *session) finishSequenceProbe() {
 	l := s.link
-	found := s.absorb(l.answer.rows)
+	l.score(s.absorb(l.answer.rows))
 	l.probed = l.answer.err == nil && l.broken == nil
+	l.answer = answer{}
+}
+
+// score counts a probe that found so many values towards the streak of the transaction's kind.
+func (l *link) score(found int) {
 	switch key := l.streakKey(); {
-	case l.probed && found > len(l.reach.Sequences):
+	case found > len(l.reach.Sequences) && !l.failed:
 		l.streaks[key] = min(l.streaks[key]+1, sureStreak)
-	case l.streaks[key] == sureStreak:
+	case l.streaks[key] == sureStreak && !l.failed:
 		l.streaks[key] = -missPenalty
 	default:
 		l.streaks[key] = min(l.streaks[key], 0)
 	}
-	l.answer = answer{}
 }
 
 // A transaction's kind must have drawn from all its sequences so many times in a row before the plain probe

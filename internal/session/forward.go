@@ -218,6 +218,10 @@ func (s *session) admit(st *statement) error {
 		return err
 	}
 	l, summary := s.link, s.summaryOf(st)
+	if l.replay && l.drawn { // in the replay's own transaction, this costs no separate answer
+		l.run(discardSequences)
+		l.drawn = false
+	}
 	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
 		if err := s.pin(); err != nil { // refuse now, while that loses nothing
 			l.fail(withSeverity(asServerError(err), "ERROR"))

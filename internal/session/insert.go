@@ -67,7 +67,7 @@ func (s *session) refuse(r *request, st *statement, desc *merge.Description, e *
 	return s.ready()
 }
 
-// replay runs an eligible insert alone, and relays whatever the server says. It differs from a request that
+// replay runs an insert alone, and relays whatever the server says. It differs from a request that
 // is passed through in that its success must mean a durable commit.
 func (s *session) replay(r *request, st *statement, class pool.Class) error {
 	start := time.Now()
@@ -81,10 +81,6 @@ func (s *session) replay(r *request, st *statement, class pool.Class) error {
 	}
 	l := s.link
 	l.replay = true
-	if l.drawn {
-		l.run(discardSequences)
-		l.drawn = false
-	}
 	if r.simple {
 		return s.replayQuery(r, st)
 	}
@@ -103,16 +99,21 @@ func (s *session) replay(r *request, st *statement, class pool.Class) error {
 // without changing the text, and only there does an error prove that nothing was committed.
 func (s *session) replayQuery(r *request, st *statement) error {
 	l := s.link
-	l.simple = true
-	l.footprint.Add(&s.summaryOf(st).Footprint)
-	l.parseAs(nil, st.sql, nil)
+	s.in.Discard(r.size)
+	l.untouched = true
+	if err := s.admit(st); err != nil {
+		return err
+	}
+	l.simple, l.bound = true, true
+	sql, edits := s.rewrite(st)
+	l.send = wire.AppendParse(l.send, "", sql, nil)
+	l.push(op{typ: wire.MsgParse, hidden: true, edited: edits})
 	l.send = (&wire.Bind{}).Append(l.send)
 	l.push(op{typ: wire.MsgBind, hidden: true})
 	l.send = wire.AppendDescribe(l.send, wire.KindPortal, "")
 	l.push(op{typ: wire.MsgDescribe})
 	l.send = wire.AppendExecute(l.send, "", 0)
 	l.push(op{typ: wire.MsgExecute})
-	s.in.Discard(r.size)
 	return s.forwardSync()
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/pool"
-	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
@@ -36,8 +35,9 @@ func (s *session) acquire(class pool.Class, first []byte) *wire.Error {
 		if err != nil {
 			return waitError(ctx, err)
 		}
-		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements)
-		if s.link.hadTemporary && s.needsTempBuffers(first) {
+		surprises := s.catalog.Surprises()
+		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements, surprises)
+		if s.link.surprises != surprises || s.link.hadTemporary && s.needsTempBuffers(first) {
 			s.discard()
 			attempt--
 			continue
@@ -165,8 +165,7 @@ func (s *session) abandon() {
 		if err == nil {
 			err = s.resolve()
 		}
-		r := &l.reach
-		if err == nil && r.Effects&^(classify.Draws|classify.Notifies|classify.Adjusts) == 0 && len(r.Settings)+len(r.Locals) == 0 {
+		if err == nil && !l.leftState() && len(l.reach.Locals) == 0 {
 			l.conn.SetDeadline(time.Time{})
 			l.drawn = true
 			l.reset()

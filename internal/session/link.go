@@ -23,6 +23,7 @@ type link struct {
 	retired  []*prepared // still to be closed
 	unnamed  *statement  // what the unnamed statement is, if that is known
 
+	surprises    uint64         // the catalog's count when sessions first used the backend
 	hadTemporary bool           // the backend has had temporary tables, which fixes its temp_buffers
 	drawn        bool           // the backend may remember the values of sequences
 	catalog      string         // the version of the catalog by which that was judged
@@ -61,6 +62,7 @@ type transaction struct {
 	justReset bool // the last statement reset them all
 	replay    bool // this is a replay; its replies are held back until its outcome is certain
 	simple    bool // and the client sent it as a simple Query
+	vetted    int  // how many of the footprint's refs the catalog is fresh enough for
 	stale     bool // the catalog must be checked
 	probed    bool // sequences have been probed
 	doubtful  bool // its commit gave a warning
@@ -97,10 +99,10 @@ type cacheKey struct {
 // namePrefix starts the name of every statement that the proxy prepares for its clients.
 const namePrefix = "pgcarpool_"
 
-func linkOf(conn *backend.Conn, capacity int) *link {
+func linkOf(conn *backend.Conn, capacity int, surprises uint64) *link {
 	l, ok := conn.Local.(*link)
 	if !ok {
-		l = &link{conn: conn, cache: map[cacheKey]*prepared{}, capacity: capacity}
+		l = &link{conn: conn, cache: map[cacheKey]*prepared{}, capacity: capacity, surprises: surprises}
 		conn.Local = l
 	}
 	return l

@@ -124,7 +124,7 @@ func (m *Manager) catalog(database string) *reach.Catalog {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.catalogs[database] == nil {
-		m.catalogs[database] = new(reach.Catalog)
+		m.catalogs[database] = reach.NewCatalog()
 	}
 	return m.catalogs[database]
 }

@@ -19,7 +19,10 @@ func TestPositionsMapBackToTheClientsText(t *testing.T) {
 	e.repeat(strings.Index(sql, "arg"), strings.Index(sql, ")"))
 	e.add(" ELSE ")
 	e.copyTo(len(sql))
-	position := func(text, word string) int { return len([]rune(text[:strings.Index(text, word)])) + 1 }
+	position := func(text, word string) int {
+		before, _, _ := strings.Cut(text, word)
+		return len([]rune(before)) + 1
+	}
 	for _, word := range []string{"SELECT", "arg", "f(", "tail"} {
 		if got, want := e.origin(position(string(e.text), word)), position(sql, word); got != want {
 			t.Errorf("%s: got %d, want %d", word, got, want)
@@ -51,7 +54,7 @@ func TestUnlistenFollowsSavepoints(t *testing.T) {
 }
 
 func TestTheLeastRecentlyUsedStatementIsClosed(t *testing.T) {
-	l := linkOf(new(backend.Conn), 2)
+	l := linkOf(new(backend.Conn), 2, 0)
 	a, b := l.newPrepared(), l.newPrepared()
 	l.store(cacheKey{digest: digest{1}}, a)
 	l.store(cacheKey{digest: digest{2}}, b)
@@ -61,7 +64,7 @@ func TestTheLeastRecentlyUsedStatementIsClosed(t *testing.T) {
 	if !l.has(a) || l.has(b) || !bytes.Equal(l.send, wire.AppendClose(nil, wire.KindStatement, b.name)) {
 		t.Errorf("sent %q", l.send)
 	}
-	if linkOf(new(backend.Conn), 2).has(a) {
+	if linkOf(new(backend.Conn), 2, 0).has(a) {
 		t.Error("another backend claims the statement")
 	}
 }

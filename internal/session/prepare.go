@@ -190,8 +190,8 @@ func (s *session) forwardBind(body []byte) error {
 	l.bound = true
 	var err error
 	if st != nil && len(st.summary.SequenceCalls) > 0 && s.sequences.any() {
-		sql, _ := s.rewrite(st)
-		p := s.parseAsBefore(st, sql, op{hidden: true})
+		sql, edits := s.rewrite(st)
+		p := s.parseAsBefore(st, sql, op{hidden: true, edited: edits})
 		b.Statement = p.name
 		err = s.checkResult(st, p.name, nil)
 		l.retire(p)

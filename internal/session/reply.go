@@ -26,8 +26,7 @@ func (s *session) exchange() error {
 		}
 	}
 	for l.head < len(l.ops) {
-		// What the server has sent so far goes on to the client before we wait for more.
-		if waits := len(l.conn.R.Buffered()) == 0; !l.replay && !l.ops[l.head].hidden && (waits || len(s.out) >= chunk) {
+		if s.shouldFlush() {
 			if err := s.flush(); err != nil {
 				return err
 			}
@@ -39,6 +38,17 @@ func (s *session) exchange() error {
 	clear(l.ops)
 	l.ops, l.head, l.names = l.ops[:0], 0, l.names[:0]
 	return nil
+}
+
+// shouldFlush passes on what the server has sent before we wait for more. A replay's completion is held back
+// until its outcome is certain.
+func (s *session) shouldFlush() bool {
+	l := s.link
+	o, full := &l.ops[l.head], len(s.out) >= chunk
+	if l.replay {
+		return full && o.typ == wire.MsgExecute && !o.hidden
+	}
+	return !o.hidden && (full || len(l.conn.R.Buffered()) == 0)
 }
 
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
@@ -79,7 +89,7 @@ func (s *session) receive() error {
 	if l.head < len(l.ops) {
 		o = &l.ops[l.head]
 	}
-	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden && !l.replay {
+	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden {
 		return s.stream()
 	}
 	typ, body, err := l.conn.Next()

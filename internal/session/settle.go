@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
@@ -15,13 +14,12 @@ import (
 func (s *session) settle() error {
 	l := s.link
 	s.setRunning(nil)
-	l.unnamed = nil // between transactions the session replaces it without telling the backend
-	var err error
-	if l.replay && l.failed && !s.sequences.wanted {
-		l.drawn = true
-	} else {
-		err = s.collect()
+	l.unnamed = nil                                               // between transactions the session replaces it without telling the backend
+	if l.replay && l.failed && !l.probed && !s.sequences.wanted { // bad rows must stay cheap
+		l.probed, l.drawn = true, true
+		l.score(0)
 	}
+	err := s.collect()
 	s.reportParams()
 
 	switch {
@@ -46,8 +44,7 @@ func (s *session) settle() error {
 
 // leftState reports whether the statements may have left something that the session cannot go on without.
 func (l *link) leftState() bool {
-	const lasting = ^(classify.Draws | classify.Notifies | classify.ChangesSchema | classify.ReadsSequences | classify.Adjusts)
-	return l.reach.Effects.Has(lasting) || len(l.reach.Settings) > 0 || len(l.lent) > 0
+	return l.reach.Effects.Has(classify.Lasting) || len(l.reach.Settings) > 0 || len(l.lent) > 0
 }
 
 func (s *session) loseState(cause error) error {
@@ -139,7 +136,14 @@ func (s *session) refreshCatalog(refs []classify.Ref) (err error) {
 // that runs is known. Later statements are judged by it as it stands, until the session settles.
 func (s *session) vet(st *statement) error {
 	l := s.link
-	if !l.untouched || l.replay || !s.catalog.Stale(&s.summaryOf(st).Footprint, s.connected) {
+	if !l.untouched {
+		return nil
+	}
+	summary := s.summaryOf(st)
+	if !summary.Effects.Has(classify.ChangesSchema) && !s.catalog.Has(&summary.Footprint, classify.ChangesSchema) {
+		l.vetted = len(summary.Refs)
+	}
+	if !s.catalog.Stale(&summary.Footprint, s.connected) {
 		return nil
 	}
 	if err := s.refreshCatalog(st.summary.Refs); !isRefusal(err) && err != nil {
@@ -153,11 +157,9 @@ func (s *session) vet(st *statement) error {
 }
 
 func (s *session) catalogStale() bool {
-	l, connected := s.link, s.connected
-	if l.replay {
-		connected = time.Time{} // the merge engine has just vetted the table
-	}
-	l.stale = l.stale || s.catalog.Stale(&l.footprint, connected)
+	l := s.link
+	l.stale = l.stale || len(l.footprint.Refs) != l.vetted && s.catalog.Stale(&l.footprint, s.connected)
+	l.vetted = len(l.footprint.Refs)
 	return l.stale
 }
 

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
 )
@@ -55,21 +57,32 @@ func (r *Reach) size() int { return len(r.Settings) + len(r.Locals) + len(r.Sequ
 
 // How long a check of the catalog stays good. DDL that does not pass through this node goes unseen for that long.
 const (
-	lifetime     = time.Second
-	callLifetime = 10 * time.Millisecond // for a statement that calls a user's function
+	lifetime = time.Second
+
+	// A new client and a call of a user's function each get an extra check. One costs the server about a
+	// millisecond, so under load they are rationed.
+	extraInterval = 100 * time.Millisecond
+	extraBurst    = 50
 
 	// largeCatalog is the number of rows past which a check costs milliseconds, and so is made less often.
 	largeCatalog  = 5000
 	largeLifetime = 10 * time.Second
 )
 
-// Catalog is what is known of one database. The zero value knows nothing yet. It is safe for concurrent use.
+// Catalog is what is known of one database. It is safe for concurrent use.
 type Catalog struct {
 	current atomic.Pointer[state]
 	changed atomic.Pointer[time.Time]
 	claimed atomic.Int64 // when someone last took on the routine check, in Unix nanoseconds
 
-	vetted refSet // the functions and written tables met so far; any other may be newer than the last check
+	extra     *rate.Limiter
+	surprises atomic.Uint64
+	vetted    refSet // the functions and written tables met so far; any other may be newer than the last check
+}
+
+// NewCatalog returns a Catalog that knows nothing yet.
+func NewCatalog() *Catalog {
+	return &Catalog{extra: rate.NewLimiter(rate.Every(extraInterval), extraBurst)}
 }
 
 // state is the outcome of one check.
@@ -169,7 +182,7 @@ func (c *Catalog) Stale(f *classify.Footprint, connected time.Time) bool {
 	if st.graph != nil && st.graph.size > largeCatalog {
 		return age > largeLifetime && c.claim(largeLifetime)
 	}
-	return st.checked.Before(connected) || callsUser && age > callLifetime || age > lifetime && c.claim(lifetime)
+	return (st.checked.Before(connected) || callsUser) && c.extra.Allow() || age > lifetime && c.claim(lifetime)
 }
 
 // claim lets one caller in each period make the routine check.
@@ -189,6 +202,9 @@ func (c *Catalog) Refresh(ask Ask, refs []classify.Ref) error {
 		}
 		err = fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
+	if last := c.current.Load(); last != nil && last.graph != nil && next.graph != nil && c.surprised(last.graph, next.graph) {
+		c.surprises.Add(1)
+	}
 	for {
 		last := c.current.Load()
 		if last != nil && last.checked.After(next.checked) || c.current.CompareAndSwap(last, next) {
@@ -201,6 +217,30 @@ func (c *Catalog) Refresh(ask Ask, refs []classify.Ref) error {
 		}
 	}
 	return err
+}
+
+// Surprises counts the times that something in use turned out to leave more state than was known. A backend
+// that has served clients since before the last time may carry some.
+func (c *Catalog) Surprises() uint64 { return c.surprises.Load() }
+
+func (c *Catalog) surprised(old, next *graph) bool {
+	if old == next {
+		return false
+	}
+	for ref, r := range next.reaches {
+		if ref.Kind() != classify.Use && !c.vetted.has(ref) {
+			continue
+		}
+		var known Reach
+		if was := old.reaches[ref]; was != nil {
+			known.add(was)
+		}
+		more := classify.Footprint{Effects: r.Effects & classify.Lasting, Settings: r.Settings, Locals: r.Locals}
+		if known.add(&Reach{Footprint: more}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Catalog) read(ask Ask) (*graph, error) {

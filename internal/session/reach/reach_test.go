@@ -62,7 +62,7 @@ func resolve(c *reach.Catalog, sql string) *reach.Reach {
 
 func TestResolve(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		var c reach.Catalog
+		c := reach.NewCatalog()
 		harness.Must(t, c.Refresh(asker(t, pg.NewDatabase(t, schema)), nil))
 		for _, want := range []struct {
 			sql       string
@@ -81,7 +81,7 @@ func TestResolve(t *testing.T) {
 			{sql: "SELECT any_setting('a.b')", effects: classify.Opaque},
 			{sql: "TABLE above", effects: classify.Holds},
 		} {
-			got := resolve(&c, want.sql)
+			got := resolve(c, want.sql)
 			if got.Effects != want.effects || strings.Join(got.Settings, " ") != want.settings || len(got.Sequences) != want.sequences {
 				t.Errorf("%s: got %+v", want.sql, got)
 			}
@@ -92,7 +92,7 @@ func TestResolve(t *testing.T) {
 func TestRefreshSeesAReplacedFunction(t *testing.T) {
 	db := harness.Newest(t).NewDatabase(t, schema)
 	ask, call := asker(t, db), footprint("SELECT pure(1)")
-	var c reach.Catalog
+	c := reach.NewCatalog()
 	harness.Must(t, c.Refresh(ask, call.Refs))
 	version := c.Version()
 
@@ -108,21 +108,28 @@ func TestRefreshSeesAReplacedFunction(t *testing.T) {
 		t.Error("not stale for a new name")
 	}
 	harness.Must(t, c.Refresh(ask, nil))
-	if got := resolve(&c, "SELECT pure(1)"); !slices.Equal(got.Settings, []string{"app.x"}) {
+	if got := resolve(c, "SELECT pure(1)"); !slices.Equal(got.Settings, []string{"app.x"}) {
 		t.Errorf("got %+v", got)
+	}
+	if c.Surprises() != 1 {
+		t.Errorf("%d surprises after a function in use came to leave state", c.Surprises())
+	}
+	db.Exec(t, "CREATE FUNCTION unused() RETURNS void LANGUAGE sql AS 'SET app.y = 1'")
+	if harness.Must(t, c.Refresh(ask, nil)); c.Surprises() != 1 {
+		t.Error("a function that nobody has called was a surprise")
 	}
 }
 
 func TestFailedRefresh(t *testing.T) {
-	var c reach.Catalog
+	c := reach.NewCatalog()
 	harness.Must(t, c.Refresh(asker(t, harness.Newest(t).NewDatabase(t, schema)), nil))
 	failing := func(code string) reach.Ask {
 		return func(string) ([][]string, error) { return nil, wire.Errorf(code, "no") }
 	}
-	if err := c.Refresh(failing("57014"), nil); err == nil || len(resolve(&c, "SELECT tenant()").Settings) != 1 {
+	if err := c.Refresh(failing("57014"), nil); err == nil || len(resolve(c, "SELECT tenant()").Settings) != 1 {
 		t.Errorf("a cancelled check gave %v, and must leave what was known", err)
 	}
-	if err := c.Refresh(failing("42501"), nil); !errors.Is(err, reach.ErrForbidden) || resolve(&c, "SELECT pure(1)").Effects != classify.Unknown {
+	if err := c.Refresh(failing("42501"), nil); !errors.Is(err, reach.ErrForbidden) || resolve(c, "SELECT pure(1)").Effects != classify.Unknown {
 		t.Errorf("a forbidden check gave %v, and must make every call suspect", err)
 	}
 }
