@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -190,4 +191,17 @@ func TestOneBrokenLoginIsNoOutage(t *testing.T) {
 	proxy := harness.StartProxy(t, s.URL)
 	expect(t, "admitted", try(s.app.As("plain", strings.Repeat("x", 65534)).Via(proxy.Addr)) == "ok", false)
 	expect(t, "an outage was declared", strings.Contains(proxy.Log(t), "cannot reach a writable database\" error"), false)
+}
+
+func TestDocumentedLookup(t *testing.T) {
+	s := oneSite(t, "ALTER ROLE postgres PASSWORD 'pw'")
+	page, err := os.ReadFile("../../docs/security.md")
+	harness.Must(t, err)
+	_, example, _ := strings.Cut(string(page), "```sql")
+	example, _, _ = strings.Cut(example, "```")
+	s.exec(t, example)
+	proxy := harness.StartProxy(t, s.admin.As("pgcarpool", "...").URL(), "--auth-query", "SELECT public.stored_password($1)",
+		"--hba-file", writeFile(t, "hba", "host all all all scram-sha-256"))
+	expectLogin(t, "an application", s.app.Via(proxy.Addr), "ok")
+	expectLogin(t, "a superuser", s.admin.As("postgres", "pw").Via(proxy.Addr), "28P01")
 }
