@@ -1,0 +1,52 @@
+# One budget of backends
+
+## The problem
+
+Flushes, replays, look-ups, transactions, pins and listeners of any number of roles share two dozen connections. Pools for each
+role and database, as in other poolers, bound nothing in total and let one use starve another.
+
+## The design
+
+Shares count leases, not connections, since an idle backend can always be evicted. Each class has a reserve and a limit, and
+competes for the rest. Requests wait in one queue for each login and class, and the oldest that can move goes first. A single
+queue was rejected on paper: a login that can open no backend, after its password has changed, would block all behind it.
+
+A slot stays taken until the server has closed its end of the socket. Otherwise a successor's login races the old process's
+exit. `TestMoreRolesThanBackends` gives the server exactly as many connections as the budget, and requires that no dial finds it full.
+
+An acquire and release took 409 ns and one 24-byte allocation (`BenchmarkAcquireRelease`, one run on a busy machine). Reusing
+the lease would save the allocation, but a second `Release` could then free another client's backend. A backend that has been idle
+for over 100 µs is peeked at first: a flush sent to a dead one would be uncertain for nothing.
+
+## More roles than backends
+
+`carpoolbench run --proxies 1 --clients 1000 --roles 100 --rights writer --no-ceiling --duration 5s`, 24 backends, PostgreSQL 18.
+Two runs each, taken in turn. The machine's load was 75 to 220 on 32 cores, so only large differences mean anything.
+
+| Policy | rows/s | p99, ms | Database CPU a row, µs |
+|---|---|---|---|
+| Strict order | 816, 601 | 1,333, 1,384 | 5,195, 8,577 |
+| A new backend serves its own login's queue for 100 ms | 1,100, 1,642 | 947, 716 | 3,675, 3,654 |
+| The same for 400 ms | 1,147, 1,167 | 933, 878 | 3,783, 3,925 |
+| Half of a class's leases may be evicting | 2,286, 2,733 | 852, 1,247 | 2,068, 1,184 |
+| **A quarter may** | 5,614, 4,522 | 1,646, 1,726 | 454, 579 |
+
+The first guess was that backends were evicted too young. A longer tenure changed nothing, because a flush's clients come back
+just after it has released its backend, and find all eight flush leases spent on logins for older requests while sixteen open
+backends stand idle. Capping evictions leaves leases for those. Rare roles wait about twice as long, and the database is no longer
+mostly logging in. This remains far below the rate with enough backends.
+
+## Custom settings
+
+A backend that has had a custom setting cannot serve a client without it. Taking the most recently used backend let tenants
+spoil the clean one again and again: 9 logins for 300 statements sent one at a time, with 8 tenants. Tenants now prefer a backend that is spoiled already.
+
+## Failures
+
+- Listeners had no reserve, and sessions that held every free slot waited for one: a deadlock until the wait limit, found by the test
+  with 4,000 listeners. A reserve of one would fail with two databases, so a listener overdraws and the next sessions to end pay it back.
+- `tcp_user_timeout` also fires on a peer that merely stops reading. So flush backends get 10 s, and those that stream results 30 s.
+- Keepalives see nothing wrong with a hung server, whose kernel answers, and a replay waited there without limit. The pool now closes
+  leased backends once no check, login or lease has succeeded for `session-silence`.
+- The server's "too many connections" has one code for the server, a role and a database, and translated messages. The name of the
+  reporting function tells them apart, so that one role's limit does not shrink everyone's budget.
