@@ -34,7 +34,8 @@ Two runs each, taken in turn. The machine's load was 75 to 220 on 32 cores, so o
 The first guess was that backends were evicted too young. A longer tenure changed nothing, because a flush's clients come back
 just after it has released its backend, and find all eight flush leases spent on logins for older requests while sixteen open
 backends stand idle. Capping evictions leaves leases for those. Rare roles wait about twice as long, and the database is no longer
-mostly logging in. This remains far below the rate with enough backends.
+mostly logging in. This remains far below the rate with enough backends. A login itself took 3.3 ms of the server's CPU, and the query
+that identifies a new backend another 2.8 ms on its cold caches (medians of 21); the rest of a turn is catalog reads and plans.
 
 ## Custom settings
 
@@ -48,5 +49,7 @@ spoil the clean one again and again: 9 logins for 300 statements sent one at a t
 - `tcp_user_timeout` also fires on a peer that merely stops reading. So flush backends get 10 s, and those that stream results 30 s.
 - Keepalives see nothing wrong with a hung server, whose kernel answers, and a replay waited there without limit. The pool now closes
   leased backends once no check, login or lease has succeeded for `session-silence`.
+- Under a role's connection limit the server counts logins that are still under way, so parallel dials made each other fail and left
+  the role with no backend, which looked like a final refusal. Such a login now dials one at a time, and only a dial that was alone is final.
 - The server's "too many connections" has one code for the server, a role and a database, and translated messages. The name of the
   reporting function tells them apart, so that one role's limit does not shrink everyone's budget.

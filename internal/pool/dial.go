@@ -11,6 +11,9 @@ import (
 const (
 	firstBackoff = 50 * time.Millisecond
 	lastBackoff  = time.Second // also the pause after a refused login or a full server
+
+	// limitMemory is how long a login is treated as limited, though its dials succeed.
+	limitMemory = time.Minute
 )
 
 // jitter returns from half of d to all of it, so that nodes do not move in step.
@@ -34,6 +37,8 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	p.dequeue(r)
 	p.budget.leased[class]++
 	p.outage.trying = true
+	g.dials++
+	dial, first := g.dials, g.slots == 0
 	if victim != nil {
 		p.metrics.evictions.Inc()
 		p.budget.evicting[class]++
@@ -63,7 +68,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		} else {
 			p.budget.leased[class]--
 			p.removeSlot(s)
-			p.failed(r, err, login.Secret)
+			p.failed(r, err, login.Secret, first && dial == g.dials)
 		}
 		p.dispatch()
 	})
@@ -81,7 +86,7 @@ func (p *Pool) opened(r *request, s *slot, conn *backend.Conn, secret backend.Se
 	if r.fresh && conn.Method != backend.Trust {
 		p.learnSecret(g, secret)
 	}
-	if g.refusal != nil && g.refusal.Err.Code != codeTooMany {
+	if !g.limited() || now.Sub(g.retry) > limitMemory {
 		g.refusal = nil
 	}
 	p.learnDefaults(s)
@@ -95,7 +100,7 @@ func (p *Pool) opened(r *request, s *slot, conn *backend.Conn, secret backend.Se
 	p.retry(r)
 }
 
-func (p *Pool) failed(r *request, err error, secret backend.Secret) {
+func (p *Pool) failed(r *request, err error, secret backend.Secret, alone bool) {
 	now, g := time.Now(), r.queue.group
 	refusal, refused := errors.AsType[*backend.Refusal](err)
 	if !refused {
@@ -122,7 +127,7 @@ func (p *Pool) failed(r *request, err error, secret backend.Secret) {
 		if g.refusal == nil {
 			p.log.Warn("the database refuses new backends for a login", "database", g.key.database, "user", g.key.user, "error", refusal)
 		}
-		g.refusal, g.retry = refusal, now.Add(jitter(lastBackoff))
+		g.refusal, g.retry, g.alone = refusal, now.Add(jitter(lastBackoff)), alone
 	}
 	p.metrics.dials.WithLabelValues(outcome).Inc()
 	p.retry(r)

@@ -55,11 +55,16 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	if !p.outage.allowsDial(now) {
 		return move{action: stay}
 	}
-	if g.refusing(now) {
-		limited := g.refusal.Err.Code == codeTooMany
-		if limited || !r.fresh {
-			return p.planRefused(r, limited)
+	switch {
+	case g.limited():
+		if m, settled := p.planLimited(g, now); settled {
+			return m
 		}
+	case g.refusing(now) && !r.fresh:
+		if p.has(g, func(s *slot) bool { return s.kind == kind && s.returns() }) {
+			return move{action: stay}
+		}
+		return move{action: refuse}
 	}
 	if len(p.slots) < p.budget.size {
 		return move{action: open}
@@ -72,24 +77,31 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	return move{action: stay}
 }
 
-// planRefused is plan for a login that must make do with the backends that it
-// has. Under a connection limit, one of them can make way for one of another kind.
-func (p *Pool) planRefused(r *request, limited bool) move {
-	g := r.queue.group
-	if victim := p.victim(g); limited && victim != nil {
-		return move{open, victim}
+// planLimited is plan under a role's or database's connection limit, where one
+// backend must make way for another. Dials go one at a time: the server counts
+// those under way, so that two can make each other fail. settled is false if an ordinary dial is due.
+func (p *Pool) planLimited(g *group, now time.Time) (m move, settled bool) {
+	if p.has(g, func(s *slot) bool { return s.state == dialing || s.state == closing }) {
+		return move{action: stay}, true
 	}
-	if slices.ContainsFunc(p.slots, func(s *slot) bool {
-		returns := s.state == leased && !s.pinned && s.class != Listen
-		if limited {
-			return s.group == g && (returns || s.state != leased)
-		}
-		return s.group == g && returns && s.kind == r.queue.class.kind()
-	}) {
-		return move{action: stay}
+	if !g.refusing(now) {
+		return move{}, false
 	}
-	return move{action: refuse}
+	if victim := p.victim(g); victim != nil {
+		return move{open, victim}, true
+	}
+	if p.has(g, (*slot).returns) {
+		return move{action: stay}, true
+	}
+	return move{action: refuse}, g.alone || g.slots > 0
 }
+
+func (p *Pool) has(g *group, match func(*slot) bool) bool {
+	return slices.ContainsFunc(p.slots, func(s *slot) bool { return s.group == g && match(s) })
+}
+
+// returns reports whether a backend is leased and can be expected back soon.
+func (s *slot) returns() bool { return s.state == leased && !s.pinned && s.class != Listen }
 
 func (p *Pool) perform(r *request, m move, now time.Time) {
 	switch q := r.queue; m.action {

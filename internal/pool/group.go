@@ -24,6 +24,8 @@ type group struct {
 
 	refusal *backend.Refusal // why the last dial failed; nil if it did not
 	retry   time.Time        // when to dial again in spite of refusal
+	alone   bool             // the refused dial met none of the group's other backends
+	dials   uint64           // how many have begun
 }
 
 // member is a connected client.
@@ -52,6 +54,9 @@ func (p *Pool) group(login backend.Login) *group {
 // refusing reports whether dials for g are suspended.
 func (g *group) refusing(now time.Time) bool { return g.refusal != nil && now.Before(g.retry) }
 
+// limited reports whether the last refusal was for a connection limit.
+func (g *group) limited() bool { return g.refusal != nil && g.refusal.Err.Code == codeTooMany }
+
 // Join records a client of a login whose secret has been verified, until leave
 // is called. While a login has clients, the pool keeps its secret and at least
 // one backend of each kind. evict is called, and must not block, if the role is
@@ -74,9 +79,10 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 func (p *Pool) learnSecret(g *group, secret backend.Secret) {
 	for _, other := range p.groups {
 		if other == g || other.key.user == g.key.user && secret.Replaces(other.secret) {
-			if other.secret != secret {
-				other.secret, other.refusal = secret, nil
+			if other.secret != secret && !other.limited() {
+				other.refusal = nil
 			}
+			other.secret = secret
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -220,5 +221,25 @@ func BenchmarkAcquireRelease(b *testing.B) {
 			b.Fatal(err)
 		}
 		lease.Release()
+	}
+}
+
+func TestParallelDialsUnderAConnectionLimitAreNotFinal(t *testing.T) {
+	p, login, db := start(t, 24)
+	for i := range 10 {
+		login.User = fmt.Sprint("single", i)
+		db.Exec(t, "CREATE ROLE "+login.User+" LOGIN CONNECTION LIMIT 1")
+		var callers sync.WaitGroup
+		for _, class := range slices.Repeat([]pool.Class{pool.Flush, pool.Session, pool.Lookup}, 6) {
+			callers.Go(func() {
+				lease, err := p.Acquire(t.Context(), class, login, none)
+				if err != nil {
+					t.Errorf("%s for %s: %v", class, login.User, err)
+					return
+				}
+				lease.Release()
+			})
+		}
+		callers.Wait()
 	}
 }
