@@ -17,13 +17,13 @@ func (b *Bench) step() Timing {
 
 // Ceiling measures direct connections at each count and returns the best.
 func (b *Bench) Ceiling(ctx context.Context) (best *Measurement, err error) {
-	counts := slices.Clone(b.options.Direct)
-	if len(counts) == 0 {
+	tried := slices.Clone(b.options.Direct)
+	if len(tried) == 0 {
 		for _, each := range []int{4, 8, 16} {
-			counts = append(counts, min(each*b.cores, b.options.Workload.Clients))
+			tried = append(tried, min(each*b.cores, b.options.Workload.Clients))
 		}
 	}
-	for _, clients := range slices.Compact(counts) {
+	for _, clients := range slices.Compact(tried) {
 		m, err := b.Measure(ctx, b.Direct, clients, 0, b.step())
 		if err != nil {
 			return nil, err

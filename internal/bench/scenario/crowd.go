@@ -39,6 +39,8 @@ func (b *Bench) amongCrowd(ctx context.Context, measure func() error) (_ string,
 		return "", err
 	}
 
+	ctx, endCrowd := context.WithCancel(ctx)
+	defer endCrowd()
 	gathered := make(chan gathering, 1)
 	if o.Idle > 0 {
 		gathered <- b.gather(ctx, spec, 0)
@@ -46,7 +48,7 @@ func (b *Bench) amongCrowd(ctx context.Context, measure func() error) (_ string,
 		b.atWindow = func() { gathered <- b.gather(ctx, spec, o.Storm) }
 	}
 	if err := measure(); err != nil {
-		return "", err // the crowd's processes end with this one
+		return "", err
 	}
 	g := <-gathered
 	if g.err != nil {

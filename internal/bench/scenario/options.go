@@ -4,6 +4,9 @@ package scenario
 
 import (
 	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"pgcarpool/internal/bench/cluster"
@@ -39,7 +42,7 @@ type Options struct {
 	PgBouncer []string `group:"Given addresses" name:"pgbouncer" help:"Poolers to compare with, in front of the given database or of --pg-port." placeholder:"HOST:PORT"`
 
 	Ceiling bool          `group:"Measurements" default:"true" negatable:"" help:"Measure the unbatched ceiling: the best of several counts of direct connections."`
-	Direct  []int         `group:"Measurements" help:"Those counts; by default 4, 8 and 16 for each of the database's cores."`
+	Direct  counts        `group:"Measurements" placeholder:"N,..." help:"Those counts; by default 4, 8 and 16 for each of the database's cores."`
 	Bulk    bool          `group:"Measurements" help:"Measure the bulk ceiling: binary COPY, 500 rows at a time."`
 	Search  time.Duration `group:"Measurements" help:"Find the highest fixed rate whose p99 is at most this." placeholder:"P99"`
 	Step    time.Duration `group:"Measurements" default:"4s" help:"Measured time of each ceiling, step of a search, and point of a sweep."`
@@ -66,4 +69,19 @@ func (o *Options) check() error {
 		return errors.New("--round-trip, --stall-every, --tls, --scram and --pg-setting need a local cluster")
 	}
 	return o.Timing.Check()
+}
+
+// counts is a list that a repeated flag replaces; kong would add to a plain slice.
+type counts []int
+
+func (c *counts) UnmarshalText(text []byte) error {
+	*c = nil
+	for word := range strings.SplitSeq(string(text), ",") {
+		n, err := strconv.Atoi(word)
+		if err != nil || n < 1 {
+			return fmt.Errorf("%q is not a positive number", word)
+		}
+		*c = append(*c, n)
+	}
+	return nil
 }
