@@ -42,6 +42,7 @@ func show(t *testing.T, conn *backend.Conn, sql string) string {
 func TestConfigureFromAnySettingsToAnyOther(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		pg.Admin().Exec(t, "CREATE ROLE outer_role; CREATE ROLE inner_role ROLE outer_role")
+		defer pg.Admin().Exec(t, "DROP ROLE outer_role, inner_role")
 		conn := dial(t, pg, backend.General)
 		const sql = "SELECT session_user, current_user, current_setting('log_statement'), length(current_setting('search_path'))"
 		cases := map[string]string{

@@ -227,7 +227,7 @@ func BenchmarkAcquireRelease(b *testing.B) {
 func TestParallelDialsUnderAConnectionLimitAreNotFinal(t *testing.T) {
 	p, login, db := start(t, 24)
 	for i := range 10 {
-		login.User = fmt.Sprint("single", i)
+		login.User = fmt.Sprint(db.Database, "_", i)
 		db.Exec(t, "CREATE ROLE "+login.User+" LOGIN CONNECTION LIMIT 1")
 		var callers sync.WaitGroup
 		for _, class := range slices.Repeat([]pool.Class{pool.Flush, pool.Session, pool.Lookup}, 6) {
