@@ -6,12 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"pgcarpool/test/harness"
 )
 
 // generator makes up a table and statements for it. Everything follows from the seed.
 type generator struct {
 	*rand.Rand
-	table       string
 	columns     []column
 	keys        [][]int // the unique keys, as column indexes
 	indexes     int     // unique ones, partial ones too
@@ -24,6 +25,8 @@ type column struct {
 	name string
 	kind
 }
+
+var deferrals = []string{"", "", " DEFERRABLE INITIALLY DEFERRED"}
 
 func pick[T any](g *generator, from []T) T { return from[g.IntN(len(from))] }
 
@@ -51,6 +54,10 @@ func (g *generator) schema() []string {
 		definition, parent := g.define(c)
 		parts, before = append(parts, definition), append(before, parent...)
 	}
+	if first := g.columns[0]; !first.unkeyed && g.chance(15) { // a tree
+		g.columns, g.keys, g.indexes = append(g.columns, column{"parent", first.kind}), [][]int{{0}}, 1
+		parts = append(parts, fmt.Sprintf("parent %s REFERENCES t (c0)%s, UNIQUE (c0)", first.sql, pick(g, deferrals)))
+	}
 	if g.chance(20) {
 		parts = append(parts, "at timestamptz NOT NULL DEFAULT now()")
 	}
@@ -60,10 +67,10 @@ func (g *generator) schema() []string {
 	for range g.IntN(3) {
 		after = append(after, g.uniqueKey()...)
 	}
-	create := fmt.Sprintf("CREATE TABLE %s (%s)", g.table, strings.Join(parts, ", "))
+	create := fmt.Sprintf("CREATE TABLE t (%s)", strings.Join(parts, ", "))
 	if g.partitioned {
-		create += fmt.Sprintf(` PARTITION BY RANGE (c0); CREATE TABLE %[1]s_low PARTITION OF %[1]s FOR VALUES FROM (0) TO (3);
-			CREATE TABLE %[1]s_high PARTITION OF %[1]s FOR VALUES FROM (3) TO (100)`, g.table)
+		create += ` PARTITION BY RANGE (c0); CREATE TABLE t_low PARTITION OF t FOR VALUES FROM (0) TO (3);
+			CREATE TABLE t_high PARTITION OF t FOR VALUES FROM (3) TO (100)`
 	}
 	return slices.Concat(before, []string{create}, after, g.rights())
 }
@@ -81,12 +88,12 @@ func (g *generator) define(c column) (definition string, parent []string) {
 		definition += " CHECK (" + fmt.Sprintf(c.check, c.name) + ")"
 	}
 	if !c.unkeyed && g.chance(15) {
-		name := g.table + "_" + c.name
+		name := "t_" + c.name
 		parent = append(parent, fmt.Sprintf("CREATE TABLE %s (k %s PRIMARY KEY)", name, c.sql))
 		for _, value := range c.good[:len(c.good)*3/4] {
 			parent = append(parent, fmt.Sprintf("INSERT INTO %s VALUES (%s) ON CONFLICT DO NOTHING", name, quote(value)))
 		}
-		definition += " REFERENCES " + name + pick(g, []string{"", "", " DEFERRABLE INITIALLY DEFERRED"})
+		definition += " REFERENCES " + name + pick(g, deferrals)
 	}
 	return definition, parent
 }
@@ -102,7 +109,7 @@ func (g *generator) uniqueKey() []string {
 		return nil
 	}
 	g.indexes++
-	index := fmt.Sprintf("CREATE UNIQUE INDEX ON %s (%s)", g.table, g.names(key))
+	index := fmt.Sprintf("CREATE UNIQUE INDEX ON t (%s)", g.names(key))
 	if g.chance(15) {
 		index += " NULLS NOT DISTINCT"
 	}
@@ -118,8 +125,13 @@ func (g *generator) rights() []string {
 		return nil
 	}
 	g.role = "writer"
+	policy := ""
+	if c := pick(g, g.columns); c.check != "" && g.chance(40) {
+		policy = fmt.Sprintf("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (%s)", fmt.Sprintf(c.check, c.name))
+	}
 	return []string{
-		fmt.Sprintf("GRANT %s ON %s TO writer", pick(g, []string{"INSERT", "INSERT, SELECT", "ALL", "ALL"}), g.table),
+		policy,
+		fmt.Sprintf("GRANT %s ON t TO writer", pick(g, []string{"INSERT", "INSERT, SELECT", "ALL", "ALL"})),
 		pick(g, []string{"", "GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO writer", "GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO writer"}),
 	}
 }
@@ -149,12 +161,16 @@ type template struct {
 	conflict string
 	rebound  *slot // the conflict clause ends by setting this column to its value again
 	tail     string
+	stored   harness.Step
 }
 
 func (g *generator) template() template {
 	tp := template{statement: statement{role: g.role}}
 	if g.chance(20) {
 		tp.session = []string{pick(g, sessionSettings)}
+	}
+	if g.hasID && g.chance(20) {
+		tp.stored = harness.Query("SELECT lastval()")
 	}
 	literals := pick(g, []int{0, 0, 30, 100})
 	var listed []int
@@ -171,7 +187,7 @@ func (g *generator) template() template {
 		}
 		listed, tp.slots = append(listed, i), append(tp.slots, s)
 	}
-	tp.head = fmt.Sprintf("INSERT INTO %s AS x (%s)", g.table, g.names(listed))
+	tp.head = fmt.Sprintf("INSERT INTO t AS x (%s)", g.names(listed))
 	g.conflict(&tp)
 	tp.tail = pick(g, []string{"", "", " RETURNING *", " RETURNING *", " RETURNING c0::text, x.c0 IS NULL AS absent", " RETURNING c0;"})
 	if g.hasID && g.chance(40) {
@@ -241,7 +257,9 @@ func (g *generator) fill(tp template) insert {
 		st.sql += again()
 	}
 	st.sql += tp.tail
-	return st.with(args...)
+	in := st.with(args...)
+	in.stored = tp.stored
+	return in
 }
 
 func (g *generator) text(k kind) string {

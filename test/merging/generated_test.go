@@ -64,7 +64,7 @@ func TestGenerated(t *testing.T) {
 }
 
 func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), table: "t"}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	schema := g.schema()
 	var story []string
 	defer func() {
@@ -75,11 +75,13 @@ func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
 	s := newStage(t, pg, append([]string{paletteSchema}, schema...), fewBackends...)
 	for round := range roundsPerSchema {
 		inserts := g.inserts()
-		// Concurrent lone inserts can fail on one unique index while they skip on
-		// another, as no serial order would. So on such a table only rows that merge race.
-		r := s.compare(inserts, g.indexes < 2)
+		// An insert with a conflict target that races with its duplicate can fail on a
+		// second unique index, directly too, though in no serial order. So such inserts
+		// go together only if none of them will run beside the batch.
+		racy := g.indexes > 1 && strings.Contains(fmt.Sprint(inserts), "ON CONFLICT (")
+		r := s.compare(inserts, !racy)
 		y.add(r)
-		if g.indexes < 2 || r.counted.Inserts("passed") == 0 {
+		if !racy || r.counted.Inserts("merged") == len(inserts) {
 			y.add(s.compare(inserts, true)) // now the proxy knows the shape and its bad rows
 		}
 		if round%3 == 1 { // later rounds meet these rows in the table

@@ -2,7 +2,6 @@ package merging
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"pgcarpool/test/harness"
@@ -14,14 +13,21 @@ type insert struct {
 	before []harness.Step
 	step   harness.Step // the one that runs the INSERT
 	after  []harness.Step
-	odd    bool // it may run alone though its like merge
+	stored harness.Step // follows only an insert that did not fail
+	odd    bool         // it may run alone though its like merge
 }
 
-func (in insert) steps() []harness.Step {
-	return slices.Concat(in.before, []harness.Step{in.step}, in.after)
+// finish sends what follows the insert, whose replies so far are given.
+func (in insert) finish(client *harness.Client, replies harness.Transcript) harness.Transcript {
+	if in.stored != nil && !replies.Failed() {
+		replies = append(replies, client.Do(in.stored)...)
+	}
+	return append(replies, client.Do(in.after...)...)
 }
 
-func (in insert) String() string { return strings.TrimSpace(fmt.Sprint(in.role, " ", in.steps())) }
+func (in insert) String() string {
+	return strings.TrimSpace(fmt.Sprint(in.role, " ", in.before, in.step, in.stored, in.after))
+}
 
 // statement is a way of sending an INSERT, still without its values.
 type statement struct {

@@ -111,7 +111,7 @@ func (s *stage) play(r *round, send func(*round)) {
 	send(r)
 	r.counted = s.metrics().Since(before)
 	for i, client := range r.clients {
-		r.replies[i] = append(r.replies[i], client.Do(r.inserts[i].after...)...)
+		r.replies[i] = r.inserts[i].finish(client, r.replies[i])
 		client.Close()
 	}
 	r.stored, r.biggest = s.tables.dump(s.t), s.tables.mostRowsInOneCommit(s.t, firstXID)
@@ -175,8 +175,9 @@ func (s *stage) alone(in insert) harness.Transcript {
 	if s.oracles[in.role] == nil {
 		s.oracles[in.role] = s.dial(s.direct, in.role)
 	}
-	s.oracles[in.role].MustQuery(s.t, "DISCARD ALL")
-	return s.oracles[in.role].Do(in.steps()...)
+	client := s.oracles[in.role]
+	client.MustQuery(s.t, "DISCARD ALL")
+	return in.finish(client, append(client.Do(in.before...), client.Do(in.step)...))
 }
 
 // check fails the test unless direct inserts can give the round's outcome.
