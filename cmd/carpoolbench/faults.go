@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/bench/cluster"
 	"pgcarpool/internal/bench/fault"
+	"pgcarpool/internal/bench/load"
 )
 
 type faultsCmd struct {
@@ -38,16 +39,31 @@ type nodeLossCmd struct {
 	cluster.Options `embed:""`
 	Clients         int     `default:"4000" help:"Client connections."`
 	Rate            float64 `default:"70000" help:"Rows a second from all clients together."`
+
+	Database string   `and:"given" placeholder:"URL" help:"URL of a database to use instead of a local cluster."`
+	Proxy    []string `and:"given" placeholder:"HOST:PORT" help:"Proxies in front of that database. Kill the first when told to."`
 }
 
 func (c *nodeLossCmd) Run(ctx context.Context) (err error) {
+	config := load.Config{URL: c.Database, Addrs: c.Proxy, Rate: c.Rate}
+	if c.Database != "" {
+		return c.measure(ctx, config, func() { fmt.Println("kill", c.Proxy[0], "now") })
+	}
 	local, err := cluster.Start(ctx, c.Options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, local.Stop()) }()
 	fmt.Println(local)
-	loss, err := fault.LoseNode(ctx, local, c.Clients, c.Rate)
+	config.URL = local.URL
+	for _, proxy := range local.Proxies {
+		config.Addrs = append(config.Addrs, proxy.Addr)
+	}
+	return c.measure(ctx, config, func() { local.Proxies[0].Kill() })
+}
+
+func (c *nodeLossCmd) measure(ctx context.Context, config load.Config, kill func()) error {
+	loss, err := fault.LoseNode(ctx, config, c.Clients, kill)
 	if err != nil {
 		return err
 	}

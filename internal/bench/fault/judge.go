@@ -15,9 +15,7 @@ const aftermath = time.Second
 
 var (
 	unknownOutcome = record.CodeOf("08007")
-	// With these two a node ends a connection and says that the statement was not run.
-	shuttingDown = record.CodeOf("57P01")
-	sessionOver  = record.CodeOf("08003") // a backend was lost during the statement before
+	shuttingDown   = record.CodeOf("57P01")
 )
 
 // failure is an attempt that was refused or left uncertain.
@@ -27,6 +25,9 @@ type failure struct {
 	// passed is true if the connection may have been lost while the node was only
 	// passing messages through: in a transaction, or for a connection's first Parse.
 	passed bool
+	// late is true if it went unsent into a connection whose last statement had failed.
+	// A node that loses a backend reports the error, and closes the connection afterwards.
+	late bool
 }
 
 // explains reports whether the fault gives a node the right to fail an attempt in this way.
@@ -43,7 +44,7 @@ func (e event) explains(f failure) bool {
 		return f.Outcome == record.Uncertain && f.Code == record.Code{}
 	}
 	switch {
-	case f.Outcome == record.Failed, f.Code == sessionOver, f.passed:
+	case f.Outcome == record.Failed, f.passed, f.late:
 		return true
 	case f.Code != unknownOutcome:
 		return false // some drivers answer any other end of a connection by resending
@@ -52,7 +53,7 @@ func (e event) explains(f failure) bool {
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
-// attempts that a node turned away with FATAL as failed, so that the audit will
+// attempts that a node turned away unrun as failed, so that the audit will
 // check that they are not stored.
 func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
 	result := newResult()
@@ -68,8 +69,9 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			}
 			f := failure{Attempt: a, route: routes[token]}
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
+			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
-				if events[i].kind.reach == drainsNode || a.Code == sessionOver {
+				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) {
 					a.Outcome = record.Failed
 				}
 				tallies[i].count(f)
@@ -85,19 +87,37 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 	return result
 }
 
+// firstOnConnection returns the earliest attempt that shares attempt n's connection.
+func firstOnConnection(c *record.Client, n int) int {
+	connect := lastIndex(c.Connects, func(made record.Connect) bool { return made.At.Truncate(time.Microsecond) <= c.Attempts[n].Sent })
+	for n > 0 && c.Attempts[n-1].Done > c.Connects[connect].At {
+		n--
+	}
+	return n
+}
+
+func rowOf(w *workload.Workload, c *record.Client, n int) *workload.Row {
+	return new(w.Row(record.NewToken(c.ID, n), c.Attempts[n].Due))
+}
+
 // mayParse reports whether attempt n is its connection's first use of its statement.
 func mayParse(w *workload.Workload, c *record.Client, n int) bool {
-	statement := func(i int) int {
-		row := w.Row(record.NewToken(c.ID, i), c.Attempts[i].Due)
-		return w.Statement(&row)
-	}
-	connect := lastIndex(c.Connects, func(made record.Connect) bool { return made.At.Truncate(time.Microsecond) <= c.Attempts[n].Sent })
-	for i := n - 1; i >= 0 && c.Attempts[i].Done > c.Connects[connect].At; i-- {
-		if statement(i) == statement(n) && !c.Attempts[i].Code.Refusal() {
+	for i := firstOnConnection(c, n); i < n; i++ {
+		if w.Statement(rowOf(w, c, i)) == w.Statement(rowOf(w, c, n)) && !c.Attempts[i].Code.Refusal() {
 			return false
 		}
 	}
 	return true
+}
+
+// followsError reports whether the statement before attempt n on its connection
+// failed. That may have been the select that reads a row back.
+func followsError(w *workload.Workload, c *record.Client, n int) bool {
+	if firstOnConnection(c, n) == n {
+		return false
+	}
+	before := &c.Attempts[n-1]
+	return before.Outcome == record.Failed || (before.Outcome == record.Acked && before.Flags == 0 && rowOf(w, c, n-1).ReadBack)
 }
 
 func lastIndex[E any](list []E, match func(E) bool) int {

@@ -31,7 +31,6 @@ func TestJudge(t *testing.T) {
 		"before":                         {breaksLinks, uncertain("08007", 0, 5*s), sentInFlush, false},
 		"bare close by a living node":    {breaksLinks, uncertain("", 0, 10*s), sentInFlush, false},
 		"FATAL from a living node":       {breaksLinks, uncertain("57P01", 0, 10*s), unsent, false},
-		"after the session's end":        {breaksLinks, uncertain("08003", 0, 10*s), unsent, true},
 		"killed node":                    {killsNode, uncertain("", 0, 10*s), unsent, true},
 		"told to leave":                  {drainsNode, uncertain("57P01", 0, 10*s), unsent, true},
 		"dropped by a drain":             {drainsNode, uncertain("", 0, 10*s), unsent, false},
@@ -51,10 +50,28 @@ func TestJudge(t *testing.T) {
 			if result.Clean() != c.explained {
 				t.Errorf("want explained = %v, got\n%v", c.explained, result)
 			}
-			if (c.reach == drainsNode || c.attempt.Code == sessionOver) && c.explained && attempts[1].Outcome != record.Failed {
+			if c.reach == drainsNode && c.explained && attempts[1].Outcome != record.Failed {
 				t.Error("the audit would let a row that was turned away be stored")
 			}
 		})
+	}
+}
+
+func TestCloseAfterAnErrorMustStoreNothing(t *testing.T) {
+	const s = time.Second
+	w, err := workload.New(workload.Defaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	attempts := record.Attempts{
+		{Sent: s, Done: 2 * s},
+		{Outcome: record.Failed, Code: record.CodeOf("08006"), Sent: 10 * s, Done: 11 * s},
+		{Outcome: record.Uncertain, Sent: 11 * s, Done: 12 * s},
+	}
+	log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
+	result := judge(w, log, []event{{kind: kind{reach: breaksLinks}, from: 10 * s, to: 12 * s}}, nil)
+	if !result.Clean() || attempts[2].Outcome != record.Failed {
+		t.Errorf("the last attempt is %v:\n%v", attempts[2].Outcome, result)
 	}
 }
 
@@ -85,19 +102,22 @@ func TestFillDiskNeedsItsOwnFileSystem(t *testing.T) {
 }
 
 func TestMeasureLoss(t *testing.T) {
-	const ms = time.Millisecond
+	const ms, kill = time.Millisecond, 8 * time.Second
 	at := func(node uint8, outcome record.Outcome, done time.Duration) record.Attempt {
 		return record.Attempt{Node: node, Outcome: outcome, Due: done - ms, Done: done}
 	}
 	on := func(node uint8, attempts ...record.Attempt) record.Client {
 		return record.Client{Connects: []record.Connect{{Node: node}}, Attempts: attempts}
 	}
-	loss := measureLoss(&record.Log{End: lossEnd, Clients: []record.Client{
-		on(0, at(0, record.Uncertain, lossAt+ms), at(1, record.Acked, lossAt+300*ms)),
-		on(0, at(0, record.Uncertain, lossAt+ms)),
-		on(1, at(1, record.Uncertain, lossAt+ms)),
-	}}, 0, lossAt)
-	if loss.Displaced != 2 || loss.Stranded != 1 || loss.Bystanders != 1 || loss.SlowestReturn != 300*ms {
+	loss, err := measureLoss(&record.Log{End: lossEnd, Clients: []record.Client{
+		on(0, at(0, record.Uncertain, kill+ms), at(1, record.Acked, kill+300*ms)),
+		on(0, at(0, record.Uncertain, kill+ms)),
+		on(1, at(1, record.Uncertain, kill+ms)),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if loss.Displaced != 2 || loss.Stranded != 1 || loss.Bystanders != 1 || loss.SlowestReturn != 299*ms {
 		t.Errorf("got %+v", *loss)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pgcarpool/internal/bench/audit"
-	"pgcarpool/internal/bench/cluster"
 	"pgcarpool/internal/bench/load"
 	"pgcarpool/internal/bench/record"
 	"pgcarpool/internal/bench/workload"
@@ -17,7 +16,7 @@ import (
 const (
 	lossWarmUp = 3 * time.Second
 	lossAt     = 8 * time.Second
-	lossEnd    = 16 * time.Second
+	lossEnd    = 20 * time.Second
 	lossWindow = 500 * time.Millisecond
 	tailLimit  = 25 * time.Millisecond
 )
@@ -35,9 +34,10 @@ type NodeLoss struct {
 	After  []time.Duration // p99 of each half second from the kill on
 }
 
-// LoseNode runs the reference load with 1% bad rows, and kills the cluster's first node.
-func LoseNode(ctx context.Context, c *cluster.Cluster, clients int, rate float64) (*NodeLoss, error) {
-	if len(c.Proxies) < 2 || rate <= 0 {
+// LoseNode runs the reference load with 1% bad rows. After some seconds it calls
+// kill, which must bring about the death of the node at the first address.
+func LoseNode(ctx context.Context, config load.Config, clients int, kill func()) (*NodeLoss, error) {
+	if len(config.Addrs) < 2 || config.Rate <= 0 {
 		return nil, errors.New("losing a node needs two proxies or more, and a fixed rate")
 	}
 	spec := workload.Defaults()
@@ -46,31 +46,44 @@ func LoseNode(ctx context.Context, c *cluster.Cluster, clients int, rate float64
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Create(ctx, c.URL); err != nil {
+	if err := w.Create(ctx, config.URL); err != nil {
 		return nil, err
 	}
-	config := load.Config{URL: c.URL, Rate: rate, Duration: lossEnd}
-	for _, proxy := range c.Proxies {
-		config.Addrs = append(config.Addrs, proxy.Addr)
-	}
+	config.Duration = lossEnd
 	run, err := load.Start(ctx, w, config)
 	if err != nil {
 		return nil, err
 	}
-	_ = load.Sleep(ctx, lossAt) // the audit reports an ended context
-	killed := time.Since(run.Began())
-	c.Proxies[0].Kill()
+	if load.Sleep(ctx, lossAt) == nil {
+		kill()
+	}
 	run.Wait()
 	log := run.Stop()
 
-	loss := measureLoss(log, 0, killed)
-	loss.Audit, err = audit.Check(ctx, c.URL, w, log)
+	loss, err := measureLoss(log)
+	if err != nil {
+		return nil, err
+	}
+	loss.Audit, err = audit.Check(ctx, config.URL, w, log)
 	return loss, err
 }
 
-// measureLoss reads from a log what the loss of a node at a given time cost.
-func measureLoss(log *record.Log, node uint8, killed time.Duration) *NodeLoss {
-	loss := &NodeLoss{Before: record.Summarize(log, lossWarmUp, killed, nil).Latency(99)}
+// measureLoss reads from a log what the loss of the first node cost. The kill
+// is dated by the first client to notice it.
+func measureLoss(log *record.Log) (*NodeLoss, error) {
+	const node = 0
+	killed := log.End
+	for _, c := range log.Clients {
+		for _, a := range c.Attempts {
+			if a.Node == node && a.Outcome == record.Uncertain {
+				killed = min(killed, a.Done)
+			}
+		}
+	}
+	if killed <= lossWarmUp || killed > log.End-4*lossWindow {
+		return nil, errors.New("the first node did not die in the middle of the run")
+	}
+	loss := &NodeLoss{Before: record.Summarize(log, lossWarmUp, killed-lossWindow, nil).Latency(99)}
 	for from := killed; from+lossWindow <= log.End; from += lossWindow {
 		loss.After = append(loss.After, record.Summarize(log, from, from+lossWindow, nil).Latency(99))
 	}
@@ -91,7 +104,7 @@ func measureLoss(log *record.Log, node uint8, killed time.Duration) *NodeLoss {
 			loss.SlowestReturn = max(loss.SlowestReturn, c.Attempts[back].Done-killed)
 		}
 	}
-	return loss
+	return loss, nil
 }
 
 func (l *NodeLoss) String() string {
