@@ -27,6 +27,7 @@ import (
 //	close                drop the connection
 //	await                read one message that comes unasked
 //	until SQL            wait until the query returns true on new connections to both twins
+//	outside SQL          run the statement on both twins, without the proxy
 //	pins N               wait until N backends are pinned
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -136,6 +137,9 @@ func (p player) do(t *testing.T, l line) {
 		for _, db := range []harness.Target{p.direct, p.behind} {
 			harness.Eventually(t, l.String(), func() bool { return db.Value(t, rest) == "t" })
 		}
+	case "outside":
+		p.direct.Exec(t, rest)
+		p.behind.Exec(t, rest)
 	case "pins":
 		n, err := strconv.Atoi(rest)
 		harness.Must(t, err)
