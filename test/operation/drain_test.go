@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -101,4 +102,43 @@ func TestDrainCutShortLeavesASentRowUncertain(t *testing.T) {
 			wantMentions(t, s.Log(t), "still busy")
 		})
 	}
+}
+
+func TestPauseHidesARestartOfTheDatabase(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		s := siteOn(t, pg)
+		var (
+			inserting    sync.WaitGroup
+			acknowledged atomic.Int64
+			done         atomic.Bool
+		)
+		for i := range 40 {
+			client, sql := s.proxied.Dial(t), []string{insertEvent, "BEGIN; " + insertEvent + "; COMMIT"}[i%2]
+			inserting.Go(func() {
+				for !done.Load() {
+					if reply := client.Query(sql); reply.Failed() {
+						t.Errorf("%s:\n%s", sql, reply)
+						return
+					}
+					acknowledged.Add(1)
+				}
+			})
+		}
+		progress := func() {
+			goal := acknowledged.Load() + 500
+			harness.Eventually(t, "the load to run", func() bool { return acknowledged.Load() > goal || t.Failed() })
+		}
+
+		progress()
+		s.console.Exec(t, "PAUSE")
+		harness.Must(t, pg.Shutdown())
+		console := s.console.Dial(t) // with no database to check the login
+		harness.Must(t, pg.Restart(t.Context()))
+		console.MustQuery(t, "RESUME")
+		progress()
+		done.Store(true)
+		inserting.Wait()
+		wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), fmt.Sprint(acknowledged.Load()))
+	})
 }

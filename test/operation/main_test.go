@@ -32,7 +32,11 @@ type site struct {
 
 func newSite(t *testing.T, args ...string) site {
 	t.Helper()
-	pg := harness.Newest(t)
+	return siteOn(t, harness.Newest(t), args...)
+}
+
+func siteOn(t *testing.T, pg *harness.Postgres, args ...string) site {
+	t.Helper()
 	s := site{Proxy: harness.StartProxy(t, pg.URL, args...), direct: pg.NewDatabase(t, createEvents, createAudited)}
 	s.proxied = s.direct.Via(s.Addr)
 	s.console = s.proxied
