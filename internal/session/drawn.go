@@ -12,14 +12,15 @@ import (
 )
 
 // The probes here move the values that a backend has drawn into the session. Each gives "0 value" for
-// lastval, without the value if the role may not read it, then "OID value" for each currval.
+// lastval, then "OID value" for each currval, each without the value if the role may not read it.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log.
 const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; BEGIN
 BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
 FOREACH s IN ARRAY %s LOOP
-  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s); EXCEPTION WHEN OTHERS THEN NULL; END;
+  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s);
+  EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '%%', s; WHEN OTHERS THEN NULL; END;
 END LOOP; END$$; ` + discardSequences
 
 // cautiousSQL returns the probe that works whatever was drawn.
@@ -150,7 +151,10 @@ func (s *session) absorb(rows [][]string) (found int) {
 			q.last, q.judged, drewLast = v, s.judgement(), true
 			continue
 		}
-		if q.set(v); drewLast && q.last.OID == 0 && q.last.Value == v.Value {
+		if v.Readable {
+			q.set(v)
+		}
+		if drewLast && q.last.OID == 0 && q.last.Readable == v.Readable && q.last.Value == v.Value {
 			q.last = v
 		}
 	}

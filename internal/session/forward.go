@@ -1,9 +1,6 @@
 package session
 
 import (
-	"bytes"
-	"encoding/binary"
-
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/session/classify"
@@ -147,71 +144,6 @@ func (s *session) forwardFlush() error {
 	return s.flush()
 }
 
-// forwardSimple forwards a Query or a FunctionCall.
-func (s *session) forwardSimple(typ byte, body []byte) error {
-	l := s.link
-	o := op{typ: typ}
-	sql, malformed := wire.DecodeString(body)
-	if typ == wire.MsgQuery && malformed == nil {
-		if !s.offered || !s.between() { // otherwise queryAlone has done this
-			s.query.sql, s.query.classified = sql, false
-		}
-		o.stmt = &s.query
-		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.open {
-			return err
-		} else if !runs {
-			return s.conclude()
-		}
-		s.statements.put(nil, nil)
-		sql, o.edited = s.rewrite(&s.query)
-		l.send = wire.AppendQuery(l.send, sql)
-	} else {
-		if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
-			l.footprint.Effects |= classify.Unknown | classify.Opaque
-		}
-		l.send = wire.Append(l.send, typ, body)
-	}
-	l.unnamed, l.bound = nil, true
-	l.push(o)
-	s.open = false
-	return s.conclude()
-}
-
-// callsLargeObjects reports whether a FunctionCall is of the large-object interface, its one use today.
-func callsLargeObjects(body []byte) bool {
-	if len(body) < 4 {
-		return false
-	}
-	oid := binary.BigEndian.Uint32(body)
-	return oid == 715 || oid >= 952 && oid <= 958 || oid == 964 || oid == 1004 || oid >= 3170 && oid <= 3172
-}
-
-// leadUpToQuery does what must come before the current Query, and reports whether that may then run.
-func (s *session) leadUpToQuery() (runs bool, err error) {
-	l, failedBefore := s.link, s.link.failed
-	if s.summaryOf(&s.query).Has(classify.Prepare) {
-		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
-	}
-	l.failed = false
-	defer func() { l.failed = l.failed || failedBefore }()
-	if err := s.admit(&s.query); err != nil {
-		return false, err
-	}
-	l.commits = l.commits || s.query.summary.Has(classify.Commit)
-	l.copies = s.query.summary.Has(classify.Copy)
-	if s.open { // the server skips the Query if the client's own messages fail, and may not commit after it
-		l.opens = true
-		err := s.catchUp()
-		return !s.skipping, err
-	}
-	if n := len(l.ops); !l.unsynced && (n == 0 || l.ops[n-1].typ == wire.MsgQuery) {
-		return true, nil
-	}
-	l.sync(op{hidden: true})
-	err = s.exchange()
-	return !l.failed, err
-}
-
 // admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
 func (s *session) admit(st *statement) error {
 	if err := s.vet(st); err != nil {
@@ -234,7 +166,7 @@ func (s *session) admit(st *statement) error {
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
 	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
-	l.recovers = l.recovers || summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo)
+	l.recovers = l.recovers || summary.Recovers()
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
 }
@@ -258,9 +190,10 @@ func (s *session) forwardExecute(body []byte) error {
 	if summary.Has(classify.Reset, classify.ResetAll) && s.startup != (backend.Settings{}) && !s.nextIs(wire.MsgSync) {
 		l.run(s.restoringSQL())
 	}
-	// What follows a COPY is its data, and what follows the others must know which statements exist.
+	// What follows a COPY is its data, and what follows the others must know what they have done.
 	if summary.Has(classify.Copy) ||
-		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll) && !s.nextIs(wire.MsgSync) {
+		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll,
+			classify.DiscardSequences) && !s.nextIs(wire.MsgSync) {
 		return s.catchUp()
 	}
 	return nil

@@ -114,7 +114,7 @@ func (s *session) locate(name []byte, st *statement) ([]byte, error) {
 		return nil, nil
 	case l.has(st.prepared):
 		return st.prepared.name, nil
-	case s.tx == wire.TxFailed && !l.recovers && !s.summaryOf(st).Has(classify.Commit, classify.Rollback, classify.RollbackTo):
+	case s.tx == wire.TxFailed && !l.recovers && !s.summaryOf(st).Recovers():
 		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
 		p := l.parse(nil, st.params(), op{hidden: true})
 		l.retire(p)

@@ -62,12 +62,22 @@ WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'Ro
 // transaction has drawn a newer one or the role may not read it, and keeps the column's name.
 func (s *session) editSequenceCall(e *edited, call classify.SequenceCall, own *reach.Reach) {
 	q := &s.sequences
-	name, known := "lastval", q.last.Readable || q.last.OID != 0
-	if call.ArgEnd > call.ArgStart {
-		name, known = "currval", slices.ContainsFunc(q.current, func(v merge.SequenceValue) bool { return v.Readable })
+	values, name := slices.Clone(q.current), "currval"
+	if call.ArgEnd == call.ArgStart {
+		values, name = []merge.SequenceValue{q.last}, "lastval"
 	}
-	// Where locks cannot tell whether the backend has a newer value, it answers, if only with an error.
-	if !known || (call.AfterEnd || s.link.ended) && s.link.fills() {
+	// The locks of a transaction that has ended are gone. If it may have drawn, only the backend can answer.
+	var past reach.Reach
+	if call.AfterEnd || s.link.ended {
+		s.catalog.Resolve(&s.link.footprint, &past)
+	}
+	values = slices.DeleteFunc(values, func(v merge.SequenceValue) bool {
+		if name == "lastval" {
+			return past.MayDraw() || !v.Readable && v.OID == 0
+		}
+		return !v.Readable || past.Effects.Has(classify.Draws) || slices.Contains(past.Sequences, v.OID)
+	})
+	if len(values) == 0 {
 		return
 	}
 	e.copyTo(call.Start)
@@ -78,7 +88,7 @@ func (s *session) editSequenceCall(e *edited, call classify.SequenceCall, own *r
 	if name == "lastval" {
 		e.add(q.lastvalCase(call.NoSubquery || own.MayDraw()))
 	} else {
-		q.addCurrvalCase(e, call, own)
+		addCurrvalCase(e, call, values, own)
 	}
 	e.add(" ELSE ")
 	e.copyTo(call.End)
@@ -116,7 +126,7 @@ func (q *sequences) lastvalCase(eachRow bool) string {
 	return sql
 }
 
-func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall, own *reach.Reach) {
+func addCurrvalCase(e *edited, call classify.SequenceCall, values []merge.SequenceValue, own *reach.Reach) {
 	addOID := func() {
 		e.add("(")
 		e.repeat(call.ArgStart, call.ArgEnd)
@@ -133,14 +143,12 @@ func (q *sequences) addCurrvalCase(e *edited, call classify.SequenceCall, own *r
 	e.add(" THEN ")
 	addOID()
 	e.add(" END)")
-	for _, v := range q.current {
+	for _, v := range values {
 		value := fmt.Sprintf("'%d'::pg_catalog.int8", v.Value)
 		if call.NoSubquery || slices.Contains(own.Sequences, v.OID) {
 			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE pg_catalog.currval(%d) END", undrawn(fmt.Sprint("= ", v.OID), true), value, v.OID)
 		}
-		if v.Readable {
-			e.add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))
-		}
+		e.add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))
 	}
 }
 

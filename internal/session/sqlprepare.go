@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"unicode/utf8"
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
@@ -17,6 +18,9 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(summary *classify.Summary) error {
 	l := s.link
+	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
+		return nil
+	}
 	if s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates) {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -46,6 +50,24 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 		}
 	}
 	return nil
+}
+
+// recoverFirst handles a Query that ends a failed transaction and goes on to EXECUTE. Nothing can be lent
+// until the first statement has run, so that is sent alone. It reports whether the rest may run.
+func (s *session) recoverFirst() (bool, error) {
+	l, summary := s.link, s.summaryOf(&s.query)
+	if s.tx != wire.TxFailed || s.open || !summary.Has(classify.Execute) || !summary.Recovers() {
+		return true, nil
+	}
+	end := summary.Commands[0].End
+	rest := append(bytes.Repeat([]byte{' '}, utf8.RuneCount(s.query.sql[:end])), s.query.sql[end:]...) // keeps positions
+	l.send = wire.AppendQuery(l.send, s.query.sql[:end])
+	l.push(op{typ: wire.MsgQuery, stmt: &s.query})
+	if err := s.exchange(); err != nil || s.tx == wire.TxFailed {
+		return false, err
+	}
+	s.query.sql, s.query.classified = rest, false
+	return true, nil
 }
 
 // lendExecuted is for the parsing of an EXECUTE, which takes its result from the statement that it names.

@@ -150,7 +150,7 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	sc.out.Effects |= ReadsSequences
 	calls := sc.out.SequenceCalls
 	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
-	if sc.form != query && sc.form != invocation || nested || end == 0 || len(args) > 1 {
+	if sc.form != query && sc.form != invocation || sc.discarded || nested || end == 0 || len(args) > 1 {
 		return
 	}
 	call := SequenceCall{Start: sc.nameStart, End: end, NoSubquery: sc.form == invocation, AfterEnd: sc.ended}

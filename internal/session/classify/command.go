@@ -292,6 +292,7 @@ func (sc *scanner) discard(c cursor) {
 		sc.out.Effects |= Resets | AnySetting
 		sc.exactly(DiscardAll, c)
 	case c.take("sequences"):
+		sc.discarded = true
 		sc.exactly(DiscardSequences, c)
 	}
 }

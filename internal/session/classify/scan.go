@@ -108,9 +108,10 @@ type scanner struct {
 	inert      bool   // it is DDL that runs none of the functions that it names
 	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
 
-	ended   bool // a transaction has ended
-	dynamic bool // a body runs SQL from a string
-	foreign bool // and that string does not start with a literal
+	ended     bool // a transaction has ended
+	discarded bool // the values of sequences have been discarded
+	dynamic   bool // a body runs SQL from a string
+	foreign   bool // and that string does not start with a literal
 }
 
 // form is the broad class of a statement.

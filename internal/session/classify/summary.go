@@ -139,6 +139,11 @@ func (s *Summary) Has(verbs ...Verb) bool {
 	return false
 }
 
+// Recovers reports whether the first statement is one that a failed transaction accepts.
+func (s *Summary) Recovers() bool {
+	return len(s.Commands) > 0 && s.Commands[0].Index == 0 && slices.Contains([]Verb{Commit, Rollback, RollbackTo}, s.Commands[0].Verb)
+}
+
 // Command is a statement that the session follows or answers itself.
 type Command struct {
 	Verb       Verb

@@ -1,0 +1,77 @@
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// forwardSimple forwards a Query or a FunctionCall.
+func (s *session) forwardSimple(typ byte, body []byte) error {
+	l := s.link
+	o := op{typ: typ}
+	sql, malformed := wire.DecodeString(body)
+	if typ == wire.MsgQuery && malformed == nil {
+		if !s.offered || !s.between() { // otherwise queryAlone has done this
+			s.query.sql, s.query.classified = sql, false
+		}
+		o.stmt = &s.query
+		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.open {
+			return err
+		} else if !runs {
+			return s.conclude()
+		}
+		s.statements.put(nil, nil)
+		sql, o.edited = s.rewrite(&s.query)
+		l.send = wire.AppendQuery(l.send, sql)
+	} else {
+		if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
+			l.footprint.Effects |= classify.Unknown | classify.Opaque
+		}
+		l.send = wire.Append(l.send, typ, body)
+	}
+	l.unnamed, l.bound = nil, true
+	l.push(o)
+	s.open = false
+	return s.conclude()
+}
+
+// callsLargeObjects reports whether a FunctionCall is of the large-object interface, its one use today.
+func callsLargeObjects(body []byte) bool {
+	if len(body) < 4 {
+		return false
+	}
+	oid := binary.BigEndian.Uint32(body)
+	return oid == 715 || oid >= 952 && oid <= 958 || oid == 964 || oid == 1004 || oid >= 3170 && oid <= 3172
+}
+
+// leadUpToQuery does what must come before the current Query, and reports whether that may then run.
+func (s *session) leadUpToQuery() (runs bool, err error) {
+	if runs, err := s.recoverFirst(); !runs {
+		return false, err
+	}
+	l, failedBefore := s.link, s.link.failed
+	if s.summaryOf(&s.query).Has(classify.Prepare) {
+		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
+	}
+	l.failed = false
+	defer func() { l.failed = l.failed || failedBefore }()
+	if err := s.admit(&s.query); err != nil {
+		return false, err
+	}
+	l.commits = l.commits || s.query.summary.Has(classify.Commit)
+	l.copies = s.query.summary.Has(classify.Copy)
+	if s.open { // the server skips the Query if the client's own messages fail, and may not commit after it
+		l.opens = true
+		err := s.catchUp()
+		return !s.skipping, err
+	}
+	if n := len(l.ops); !l.unsynced && (n == 0 || l.ops[n-1].typ == wire.MsgQuery) {
+		return true, nil
+	}
+	l.sync(op{hidden: true})
+	err = s.exchange()
+	return !l.failed, err
+}
