@@ -72,7 +72,7 @@ func (c testCase) checkCodes(t *testing.T, r *round) {
 func TestCases(t *testing.T) {
 	t.Parallel()
 	eachCase(t, "cases", func(t *testing.T, pg *harness.Postgres, c testCase) {
-		newStage(t, pg, c.schema, fewBackends...).run(c)
+		c.stage(t, pg).run(c)
 	})
 }
 

@@ -20,12 +20,18 @@ func TestDDL(t *testing.T) {
 				set := harness.Query("SET default_transaction_isolation = '" + isolation + "'")
 				inserts[i].before = append([]harness.Step{set}, inserts[i].before...)
 			}
+			before, after := flushes, c.how
+			if c.watched && isolation == "repeatable read" {
+				before, after = passes, passes
+			}
 			for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
 				t.Run(when+" at "+isolation, func(t *testing.T) {
 					t.Parallel()
-					r := newStage(t, pg, c.schema, fewBackends...).meetChange(inserts, c.change, during)
+					s := c.stage(t, pg)
+					before.check(t, s.compare(inserts, false), false)
+					r := s.meetChange(inserts, c.change, during)
 					c.checkCodes(t, r)
-					c.how.check(t, r, false)
+					after.check(t, r, false)
 				})
 			}
 		}
@@ -34,9 +40,6 @@ func TestDDL(t *testing.T) {
 
 func (s *stage) meetChange(inserts []insert, change string, during bool) *round {
 	s.t.Helper()
-	if r := s.compare(inserts, false); r.counted.Inserts("merged") == 0 {
-		s.t.Fatalf("nothing merged before the change: %s", r.summary())
-	}
 	r, direct := s.connect(s.proxied(), inserts), s.connect(s.direct, inserts)
 	send := s.together
 	if during {
