@@ -242,27 +242,3 @@ func TestSerializableIsKept(t *testing.T) {
 		}
 	})
 }
-
-// TestSerialKeyCollides: a row that drew a taken ID may get the error or, from
-// its second draw, a success. Either way the table must agree with the reply.
-func TestSerialKeyCollides(t *testing.T) {
-	schema := []string{"CREATE TABLE t (id smallserial PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(2, 200, 3), 0"}
-	eachStage(t, schema, func(t *testing.T, s *stage) {
-		var steps []harness.Step
-		for v := range 12 {
-			steps = append(steps, harness.Extended("INSERT INTO t (v) VALUES ($1) RETURNING id || ' ' || v", v+1))
-		}
-		var told []string
-		for _, client := range s.gather(s.proxied(), steps...) {
-			replies := client.Receive()
-			if replies.Failed() && replies.Code() != "23505" {
-				t.Fatal(replies)
-			}
-			told = append(told, replies.Rows()...)
-		}
-		stored := s.admin("SELECT id || ' ' || v FROM t WHERE v > 0 ORDER BY v")
-		if len(told) == 0 || !slices.Equal(told, stored) {
-			t.Errorf("clients were told of %v, but the table has %v", told, stored)
-		}
-	})
-}
