@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ const aftermath = time.Second
 var (
 	unknownOutcome = record.CodeOf("08007")
 	shuttingDown   = record.CodeOf("57P01")
+	noConnection   = record.CodeOf("08003")
 )
 
 // failure is an attempt that was refused or left uncertain.
@@ -72,7 +74,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
 				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) {
-					a.Outcome = record.Failed
+					a.Outcome, a.Code = record.Failed, cmp.Or(a.Code, noConnection)
 				}
 				tallies[i].count(f)
 				continue

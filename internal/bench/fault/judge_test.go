@@ -70,7 +70,7 @@ func TestCloseAfterAnErrorMustStoreNothing(t *testing.T) {
 	}
 	log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
 	result := judge(w, log, []event{{kind: kind{reach: breaksLinks}, from: 10 * s, to: 12 * s}}, nil)
-	if !result.Clean() || attempts[2].Outcome != record.Failed {
+	if !result.Clean() || attempts[2].Outcome != record.Failed || !attempts[2].Code.Refusal() {
 		t.Errorf("the last attempt is %v:\n%v", attempts[2].Outcome, result)
 	}
 }
