@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -169,6 +170,56 @@ func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
 			}, fewBackends...)
 		})
 	}
+}
+
+// TestShortWaitsDoNotAddUp makes a flush wait a little for each of its rows in
+// turn. No one wait is long, but the flush must end before it has sat through
+// them all, or it could outlast the server's deadlock_timeout.
+func TestShortWaitsDoNotAddUp(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		const rows, upsert = 50, lockInsert + "ON CONFLICT (k) DO UPDATE SET n = 1"
+		expect(t, s.send(s.proxied(), harness.Extended(upsert, 599, 0)), "")
+		var holders []*harness.Client
+		var steps []harness.Step
+		for k := 500; k < 500+rows; k++ {
+			holder := s.direct.Dial(t)
+			holder.MustQuery(t, fmt.Sprintf("BEGIN; SELECT FROM t WHERE k = %d FOR UPDATE", k))
+			holders, steps = append(holders, holder), append(steps, harness.Extended(upsert, k, 0))
+		}
+		clients := s.gather(s.proxied(), steps...)
+		var before harness.Metrics
+		for i, holder := range holders {
+			if i == 5 { // by now no flush waits for the table
+				before = s.metrics()
+			}
+			time.Sleep(30 * time.Millisecond) // the stimulus
+			holder.MustQuery(t, "COMMIT")
+		}
+		for _, client := range clients {
+			expect(t, client, "")
+		}
+		if m := s.metrics(); m.Since(before).Flushes("rolled_back") == 0 && m.Inserts("replayed") == 0 {
+			t.Error("one flush sat through every wait")
+		}
+	}, fewBackends...)
+}
+
+// TestLockedParentWithoutTheRightToLock: the role cannot ask whether a parent is locked.
+func TestLockedParentWithoutTheRightToLock(t *testing.T) {
+	eachStage(t, append([]string{"ALTER DEFAULT PRIVILEGES GRANT INSERT, SELECT ON TABLES TO writer"}, lockSchema...), func(t *testing.T, s *stage) {
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; SELECT FROM parent WHERE id = 3 FOR UPDATE")
+		var steps []harness.Step
+		for k := range 8 {
+			steps = append(steps, harness.Extended(lockInsert, k, k))
+		}
+		clients := s.gather(s.proxied().As("writer", ""), steps...)
+		for _, mate := range slices.Concat(clients[:3], clients[4:]) {
+			expect(t, mate, "")
+		}
+		holder.MustQuery(t, "COMMIT")
+		expect(t, clients[3], "")
+	}, fewBackends...)
 }
 
 func TestBlockedRowKeepsItsClientsTimeouts(t *testing.T) {
