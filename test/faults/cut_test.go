@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -129,6 +130,30 @@ func TestReplayCutAtEveryBoundary(t *testing.T) {
 		if doubted < 3 {
 			r.Errorf("only %d cuts left a replay uncertain", doubted)
 		}
+	})
+}
+
+// A backend that has not seen a named statement is asked about it before the
+// replay's row is sent. If the link breaks there, the row cannot be uncertain.
+func TestReplayCutBeforeItsRow(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		r := newRig(t, pg)
+		client := r.dial()
+		if replies := client.Do(harness.Step{harness.Parse("named", insertKeyed), harness.Sync()}); replies.Failed() {
+			t.Fatal(replies)
+		}
+		rule, hit := relay.Once(func(m relay.Message) bool {
+			return m.Is(relay.ToServer, 'P') && !m.Link.IsFlush() && bytes.Contains(m.Body, []byte(insertKeyed))
+		}, relay.Action{Send: relay.Nothing, Then: relay.Cut})
+		r.setRule(rule)
+		a := r.sendStep(client, func(token string) harness.Step {
+			return harness.Step{harness.Bind("named", token, nil), harness.Execute(0), harness.Sync()}
+		})
+		if a.outcome(); !slices.Contains(r.route(a), r.awaitLink(hit)) {
+			r.expect(a, failed)
+		}
+		r.audit()
 	})
 }
 
