@@ -22,10 +22,15 @@ func (s *session) wake() {
 
 // abort resets the connection and stops whatever the session waits for. Any goroutine may call it.
 func (s *session) abort() {
+	s.aborted.Store(true)
+	s.cancelled.Store(true)
 	s.client.Raw.Close()
 	s.merger.Cancel()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.stopWait != nil {
+		s.stopWait()
+	}
 	if s.running != nil {
 		s.running.Close()
 		s.cancelLost = true

@@ -14,32 +14,49 @@ import (
 // The probes here move the values that a backend has drawn into the session. Each gives "0 value" for
 // lastval, then "OID value" for each currval, each without the value if the role may not read it.
 
-// cautiousProbe catches the error for a value that was not drawn, which would go to the server's log.
-const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; BEGIN
-BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
+// cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
+// what to do if nothing was drawn, and its loops.
+const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; latest int8; met bool; BEGIN
+BEGIN latest := pg_catalog.lastval(); RAISE INFO '0 %%', latest;
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
-FOREACH s IN ARRAY %s LOOP
-  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s);
+%s END$$; ` + discardSequences
+
+// currvalLoop takes an array of sequences, and the condition on which to stop.
+const currvalLoop = `FOREACH s IN ARRAY %s LOOP
+  BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s); met := met OR pg_catalog.currval(s) = latest; EXIT WHEN %s;
   EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '%%', s; WHEN OTHERS THEN NULL; END;
-END LOOP; END$$; ` + discardSequences
+END LOOP;`
 
 // cautiousSQL returns the probe that works whatever was drawn.
 func (s *session) cautiousSQL() string {
 	l := s.link
-	if s.sequencesNamed() {
-		oids := strings.ReplaceAll(strings.Trim(fmt.Sprint(l.reach.Sequences), "[]"), " ", ",")
-		return fmt.Sprintf(cautiousProbe, "NULL", "'{"+oids+"}'::pg_catalog.oid[]")
-	}
 	ifUndefined := "RETURN"
-	if slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval")) { // it sets currval only
-		ifUndefined = "NULL"
+	if slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval")) || s.sequencesNamed() {
+		ifUndefined = "NULL" // setval sets currval only
 	}
-	return fmt.Sprintf(cautiousProbe, ifUndefined, "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)")
+	if s.needsEverySequence() {
+		return fmt.Sprintf(cautiousProbe, ifUndefined, fmt.Sprintf(currvalLoop, "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)", "false"))
+	}
+	oids := strings.ReplaceAll(strings.Trim(fmt.Sprint(l.reach.Sequences), "[]"), " ", ",")
+	loops := fmt.Sprintf(currvalLoop, "'{"+oids+"}'::pg_catalog.oid[]", "false")
+	if len(l.reach.Namesakes) > 0 {
+		// First those on the search path, and the others only until the one that gave lastval is met.
+		names := textArray(l.reach.Namesakes)
+		visible := "ARRAY(SELECT pg_catalog.to_regclass(pg_catalog.quote_ident(n))::pg_catalog.oid FROM pg_catalog.unnest(" + names + ") n)"
+		all := "ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'S' AND relname = ANY (" + names + "::pg_catalog.name[]))"
+		loops += fmt.Sprintf(currvalLoop, "pg_catalog.array_remove("+visible+", NULL)", "false") +
+			" IF met IS NOT TRUE THEN " + fmt.Sprintf(currvalLoop, all, "met") + " END IF;"
+	}
+	return fmt.Sprintf(cautiousProbe, ifUndefined, loops)
+}
+
+func (s *session) needsEverySequence() bool {
+	return s.link.reach.Effects.Has(classify.Draws|classify.MayHold) || s.holds&holdsTemporary != 0
 }
 
 // sequencesNamed reports whether the catalog knows every sequence that may have been drawn.
 func (s *session) sequencesNamed() bool {
-	return !s.link.reach.Effects.Has(classify.Draws|classify.MayHold) && s.holds&holdsTemporary == 0
+	return !s.needsEverySequence() && len(s.link.reach.Namesakes) == 0
 }
 
 // plainSQL returns the probe that fails unless all the sequences were drawn. Prepared, it costs the server

@@ -150,7 +150,9 @@ func (s *session) admit(st *statement) error {
 		return err
 	}
 	l, summary := s.link, s.summaryOf(st)
-	if l.replay && l.drawn { // in the replay's own transaction, this costs no separate answer
+	// A replay forgets in its own transaction, which costs no separate answer. A statement that reads values
+	// does not rely on drawn, which rests on a catalog that may be a moment old.
+	if l.replay && l.drawn || s.catalog.Has(&summary.Footprint, classify.ReadsSequences) && s.tx != wire.TxFailed && !l.footprint.Acts() {
 		l.run(discardSequences)
 		l.drawn = false
 	}

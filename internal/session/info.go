@@ -70,7 +70,7 @@ func (s *session) info() ClientInfo {
 	info := ClientInfo{
 		PID: s.pid, User: s.client.Login.User, Database: s.client.Login.Database,
 		Addr: s.client.Raw.RemoteAddr().String(), TLS: s.client.Conn != s.client.Raw,
-		State: State(s.published.state.Load()), Connected: s.connected,
+		State: State(s.published.state.Load() &^ sweptFlag), Connected: s.connected,
 	}
 	if name := s.published.application.Load(); name != nil {
 		info.Application = *name

@@ -14,15 +14,19 @@ import (
 
 var errUnreplicated = errors.New("the commit stopped waiting for a standby")
 
-// reportLoss tells the client what the loss of its backend means, and returns why the session ends.
+// reportLoss tells the client what the loss of its backend means, and returns why the session ends, if
+// it does.
 func (s *session) reportLoss() error {
 	l := s.link
 	fatal, fromServer := errors.AsType[*wire.Error](l.broken)
 	if !fromServer {
 		fatal = wire.Fatalf("08006", "the session's backend went away")
 	}
+	if !l.bound && !s.pinned && s.tx == wire.TxIdle {
+		return s.surviveLoss()
+	}
 	underWay := s.open || l.replay || l.owesReplies()
-	mayCommit := underWay && (s.tx == wire.TxIdle || l.commits) && (l.bound || l.replay)
+	mayCommit := underWay && (s.tx == wire.TxIdle || l.commits) && l.bound
 	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", mayCommit, "cause", l.broken)
 	if mayCommit {
 		s.m.metrics.ended.uncertain.Inc()
@@ -45,6 +49,24 @@ func (s *session) reportLoss() error {
 	}
 	s.discard()
 	return s.tellLoss(e)
+}
+
+// surviveLoss refuses a request of which nothing that runs had been sent. The session has lost nothing.
+func (s *session) surviveLoss() error {
+	l := s.link
+	s.m.log.Warn("lost a backend before a client's statement was sent", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
+	for i := len(l.ops) - 1; i >= l.head; i-- {
+		s.undo(&l.ops[i], false)
+	}
+	if !l.failed {
+		s.out = wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run").Append(s.out)
+	}
+	s.discard()
+	if !s.open {
+		return s.ready()
+	}
+	s.open, s.skipping = false, true
+	return s.flush()
 }
 
 func (l *link) owesReplies() bool {

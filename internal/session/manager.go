@@ -57,6 +57,7 @@ type Manager struct {
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
+	sweeping bool                      // a sweep is scheduled
 	catalogs map[string]*reach.Catalog // by database
 	drained  chan struct{}             // closed when no session is left after Drain
 }
@@ -100,6 +101,10 @@ func (m *Manager) add(s *session) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sessions[s] = struct{}{}
+	if !m.sweeping {
+		m.sweeping = true
+		time.AfterFunc(sweepInterval, m.sweep)
+	}
 }
 
 func (m *Manager) remove(s *session) {

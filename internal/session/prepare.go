@@ -187,7 +187,6 @@ func (s *session) forwardBind(body []byte) error {
 		}
 		s.noteSettingParams(st.summary, b)
 	}
-	l.bound = true
 	var err error
 	if st != nil && len(st.summary.SequenceCalls) > 0 && s.sequences.any() {
 		sql, edits := s.rewrite(st)
@@ -201,7 +200,7 @@ func (s *session) forwardBind(body []byte) error {
 	if err != nil || s.skipping {
 		return err
 	}
-	l.send = b.Append(l.send)
+	l.send, l.bound = b.Append(l.send), true
 	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: b.Statement})
 	l.notePortal(b.Portal, st)
 	return nil

@@ -75,7 +75,7 @@ func (s *session) editSequenceCall(e *edited, call classify.SequenceCall, own *r
 		if name == "lastval" {
 			return past.MayDraw() || !v.Readable && v.OID == 0
 		}
-		return !v.Readable || past.Effects.Has(classify.Draws) || slices.Contains(past.Sequences, v.OID)
+		return !v.Readable || past.DrawsUnlisted() || slices.Contains(past.Sequences, v.OID)
 	})
 	if len(values) == 0 {
 		return
@@ -145,7 +145,7 @@ func addCurrvalCase(e *edited, call classify.SequenceCall, values []merge.Sequen
 	e.add(" END)")
 	for _, v := range values {
 		value := fmt.Sprintf("'%d'::pg_catalog.int8", v.Value)
-		if call.NoSubquery || slices.Contains(own.Sequences, v.OID) {
+		if call.NoSubquery || len(own.Namesakes) > 0 || slices.Contains(own.Sequences, v.OID) {
 			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE pg_catalog.currval(%d) END", undrawn(fmt.Sprint("= ", v.OID), true), value, v.OID)
 		}
 		e.add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))

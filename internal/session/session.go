@@ -55,6 +55,7 @@ type session struct {
 
 	// Shared with other goroutines.
 	published published
+	aborted   atomic.Bool
 	woken     atomic.Bool
 	cancelled atomic.Bool // a cancel has come since the request began
 
@@ -116,8 +117,11 @@ func (s *session) run() error {
 		if err == nil {
 			err = s.step()
 		}
+		if err != nil && s.aborted.Load() {
+			return errReset
+		}
 		if errors.Is(err, errBackendLost) {
-			return s.reportLoss()
+			err = s.reportLoss()
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime"
@@ -174,6 +175,25 @@ func TestAClientThatDoesNotReadLosesItsBackend(t *testing.T) {
 	if n := testutil.ToFloat64(r.metrics.ended.stalled); n != 1 {
 		t.Errorf("%v stalled clients", n)
 	}
+}
+
+func TestAClientThatLeavesFreesItsBackend(t *testing.T) {
+	r := newRig(t)
+	c := r.connect()
+	_, err := c.conn.Write(query("SELECT pg_sleep(3600)"))
+	harness.Must(t, err)
+	c.conn.Close()
+	harness.Eventually(t, "the session's end", func() bool { return len(r.Clients()) == 0 })
+}
+
+func TestValuesOfSequencesThatManySchemasHave(t *testing.T) {
+	var setup string
+	for i := range 6 {
+		setup += fmt.Sprintf("CREATE SCHEMA s%d CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (START %[1]d01));", i)
+	}
+	c := newRig(t, setup).connect()
+	c.do(query("SET search_path = s1"), query("INSERT INTO t SELECT"), query("INSERT INTO s4.t SELECT"),
+		query("SELECT 1 / ((currval('t_id_seq'), currval('s4.t_id_seq'), lastval()) = (101, 401, 401))::int"))
 }
 
 func TestDrainWaitsForATransaction(t *testing.T) {

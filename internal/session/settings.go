@@ -106,12 +106,15 @@ func adjustingSQL(from, to backend.Settings) string {
 
 // settingsByName returns a query for the name and value of each of the settings that exists.
 func settingsByName(names []string) string {
-	quoted := make([]string, len(names))
-	for i, name := range names {
-		quoted[i] = sqltext.QuoteLiteral(name)
+	return `SELECT n, v FROM pg_catalog.unnest(` + textArray(names) + `) n, pg_catalog.current_setting(n, true) v WHERE v IS NOT NULL`
+}
+
+func textArray(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = sqltext.QuoteLiteral(text)
 	}
-	return `SELECT n, v FROM pg_catalog.unnest(ARRAY[` + strings.Join(quoted, ",") +
-		`]) n, pg_catalog.current_setting(n, true) v WHERE v IS NOT NULL`
+	return "ARRAY[" + strings.Join(quoted, ",") + "]"
 }
 
 // listedSettings follows settingsByName. It overrides what that says of any setting that the server can list.

@@ -57,6 +57,9 @@ func TestFootprint(t *testing.T) {
 		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Opaque},
 		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Opaque},
 		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
+		{sql: "DO $$BEGIN EXECUTE format('/**/ %s', given); END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
+		{sql: "DO $$BEGIN EXECUTE 'EXPLAIN (COSTS off) ' || given; END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
+		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %s;', t); END$$"},
 		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
 	} {
 		s := classified(c.sql)

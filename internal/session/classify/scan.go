@@ -2,7 +2,6 @@ package classify
 
 import (
 	"bytes"
-	"regexp"
 
 	"pgcarpool/internal/sqltext"
 )
@@ -111,7 +110,7 @@ type scanner struct {
 	ended     bool // a transaction has ended
 	discarded bool // the values of sequences have been discarded
 	dynamic   bool // a body runs SQL from a string
-	foreign   bool // and that string does not start with a literal
+	foreign   bool // and that string's statements are not all begun by a literal
 }
 
 // form is the broad class of a statement.
@@ -286,53 +285,6 @@ func (c *cursor) takeTemporary() bool {
 	_ = c.take("global") || c.take("local")
 	return c.take("temp") || c.take("temporary")
 }
-
-// execute handles EXECUTE: of a prepared statement in a client's text, of a string in a body.
-func (sc *scanner) execute() {
-	if sc.depth == 0 {
-		if sc.form != definition || sc.out.Effects.Has(MayHold) && !sc.is("function") && !sc.is("procedure") {
-			sc.named(Execute, sc.cursor)
-		}
-		return
-	}
-	if sc.depth > 1 { // in a string, it is SQL's own EXECUTE
-		sc.out.Effects |= Unknown | ListsPrepared
-	}
-	ahead := sc.cursor
-	ahead.take("format", "(")
-	sc.dynamic = true
-	sc.foreign = sc.foreign || ahead.tok.Kind != sqltext.String
-}
-
-// followStrings takes every literal in a body for SQL that the body may run.
-func (sc *scanner) followStrings(source []byte) {
-	foundSQL := false
-	for c := newCursor(source, sc.dialect); c.tok.Kind != sqltext.EOF; c.advance() {
-		text, ok := c.lexer.AppendString(nil, c.tok)
-		if !ok || c.tok.Kind != sqltext.String {
-			continue
-		}
-		inner := body(text, sc.dialect, sc.depth+1)
-		sc.out.Add(&inner)
-		head := newCursor(text, sc.dialect)
-		foundSQL = foundSQL || head.startsQuery() || inner.Effects != 0 || len(inner.Settings) > 0
-		if splicedCall.Match(text) {
-			sc.out.addRef(AnyFunction())
-		}
-		if head.is("insert") {
-			sc.out.Effects |= Draws // the table's name is usually spliced in
-		}
-	}
-	if sc.foreign {
-		sc.out.Effects |= Unknown
-		if !foundSQL { // the text comes from the caller or from a table
-			sc.out.Effects |= Opaque | ListsChannels | Deallocates
-		}
-	}
-}
-
-// splicedCall matches a query that takes the name of a function from format or from concatenation.
-var splicedCall = regexp.MustCompile(`(?is)^\s*(select|call)\b(.*%(\d+\$)?[is]\s*\(|\s*(\*\s+from\s+)?[\w.]*$)`)
 
 // readsClock reports whether a short literal holds a word that date and time input reads as the present.
 func readsClock(literal []byte) bool {

@@ -71,6 +71,11 @@ func (f *Footprint) Add(other *Footprint) {
 	}
 }
 
+// Acts reports whether the statements call or write anything.
+func (f *Footprint) Acts() bool {
+	return slices.ContainsFunc(f.Refs, func(r Ref) bool { return r.Kind() != Use })
+}
+
 // AddSetting records a change to the setting of this lower-case name.
 func (f *Footprint) AddSetting(name string, local bool) {
 	list := &f.Settings

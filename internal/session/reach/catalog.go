@@ -23,6 +23,7 @@ import (
 type Reach struct {
 	classify.Footprint
 	Sequences []uint32 // those it may draw from, unless it has the Draws effect
+	Namesakes []string // and the names of others, each of which many schemas have; letters, digits and _ only
 }
 
 // maxSequences is how many sequences a Reach names before it has the Draws effect instead.
@@ -31,29 +32,40 @@ const maxSequences = 16
 // Reset empties r and keeps its memory.
 func (r *Reach) Reset() {
 	r.Footprint.Reset()
-	r.Sequences = r.Sequences[:0]
+	r.Sequences, r.Namesakes = r.Sequences[:0], r.Namesakes[:0]
 }
 
 // MayDraw reports whether a sequence may have been drawn.
-func (r *Reach) MayDraw() bool { return len(r.Sequences) > 0 || r.Effects.Has(classify.Draws) }
+func (r *Reach) MayDraw() bool { return len(r.Sequences) > 0 || r.DrawsUnlisted() }
+
+// DrawsUnlisted reports whether one may have been drawn that is not in Sequences.
+func (r *Reach) DrawsUnlisted() bool { return len(r.Namesakes) > 0 || r.Effects.Has(classify.Draws) }
 
 // add widens r and reports whether it changed.
 func (r *Reach) add(other *Reach) bool {
 	effects, size := r.Effects, r.size()
 	r.Add(&other.Footprint)
-	for _, oid := range other.Sequences {
-		switch {
-		case slices.Contains(r.Sequences, oid):
-		case len(r.Sequences) == maxSequences:
-			r.Effects |= classify.Draws
-		default:
-			r.Sequences = append(r.Sequences, oid)
-		}
-	}
+	r.Sequences = union(r.Sequences, other.Sequences, &r.Effects)
+	r.Namesakes = union(r.Namesakes, other.Namesakes, &r.Effects)
 	return r.Effects != effects || r.size() != size
 }
 
-func (r *Reach) size() int { return len(r.Settings) + len(r.Locals) + len(r.Sequences) }
+func union[T comparable](sequences, more []T, effects *classify.Effects) []T {
+	for _, sequence := range more {
+		switch {
+		case slices.Contains(sequences, sequence):
+		case len(sequences) == maxSequences:
+			*effects |= classify.Draws
+		default:
+			sequences = append(sequences, sequence)
+		}
+	}
+	return sequences
+}
+
+func (r *Reach) size() int {
+	return len(r.Settings) + len(r.Locals) + len(r.Sequences) + len(r.Namesakes)
+}
 
 // How long a check of the catalog stays good. DDL that does not pass through this node goes unseen for that long.
 const (
@@ -120,7 +132,7 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 	out.add(&Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}})
 	st := c.current.Load()
 	if st == nil || st.graph == nil {
-		if acts(f.Refs) {
+		if f.Acts() {
 			out.Effects |= classify.Unknown
 		}
 		return
@@ -139,11 +151,6 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 	if r := st.graph.reaches[eventTriggers()]; r != nil && f.Effects.Has(classify.ChangesSchema) {
 		out.add(r)
 	}
-}
-
-// acts reports whether any of the refs calls or writes.
-func acts(refs []classify.Ref) bool {
-	return slices.ContainsFunc(refs, func(r classify.Ref) bool { return r.Kind() != classify.Use })
 }
 
 // Has reports whether f is known to reach any of the effects.
@@ -165,7 +172,7 @@ func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
 // connected at the given time must see all DDL from before then.
 func (c *Catalog) Stale(f *classify.Footprint, connected time.Time) bool {
 	st, refs := c.current.Load(), f.Refs
-	if st != nil && f.Effects.Has(classify.ChangesSchema) && !acts(refs) {
+	if st != nil && f.Effects.Has(classify.ChangesSchema) && !f.Acts() {
 		return false // or a migration would read the catalog again after each of its statements
 	}
 	if changed := c.changed.Load(); st == nil || changed != nil && st.checked.Before(*changed) {

@@ -92,6 +92,12 @@ func (b *builder) addRow(row []string) error {
 		oid, err := strconv.ParseUint(value, 10, 32)
 		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
 		return err
+	case "namesakes":
+		r := Reach{Namesakes: []string{row[1]}}
+		if !plainName.MatchString(row[1]) {
+			r = Reach{Footprint: classify.Footprint{Effects: classify.Draws}}
+		}
+		b.widen(from, &r)
 	case "setting":
 		var r Reach
 		r.AddSetting(classify.FoldSetting([]byte(value)), true)
@@ -109,6 +115,9 @@ func (b *builder) addRow(row []string) error {
 	}
 	return nil
 }
+
+// plainName matches what is safe in any encoding and inside any quoting.
+var plainName = regexp.MustCompile(`^\w+$`)
 
 // Signs in a language that we cannot lex: of a call, and of a custom setting or the interpreter's own state.
 var (

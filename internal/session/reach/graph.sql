@@ -18,7 +18,10 @@ WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
   WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
                     'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'));
 
-SELECT 'fill', relname::text, 'sequence', oid::text FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't';
+-- With a schema for each tenant, one name stands for too many sequences to probe them all.
+SELECT 'fill', relname::text, CASE WHEN count(*) > 4 THEN 'namesakes' ELSE 'sequence' END,
+  unnest(CASE WHEN count(*) > 4 THEN '{0}' ELSE array_agg(oid::text) END)
+FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' GROUP BY relname;
 
 SELECT 'call', proname::text, 'setting', split_part(setting, '=', 1)
 FROM pg_proc, unnest(proconfig) setting WHERE oid >= 16384 AND split_part(setting, '=', 1) LIKE '%.%';
