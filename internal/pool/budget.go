@@ -60,7 +60,7 @@ func (b *budget) resize(size int) {
 	sessions := n - b.reserve[Flush] - b.reserve[Lookup] - b.reserve[Replay] - b.reserve[Waiter]
 	b.maxHeld = max(1, sessions*3/4)
 	b.limit = [classes]int{
-		Flush: max(1, n/3), Replay: max(1, n/2), Waiter: max(1, n/8),
+		Flush: max(1, n/3), Replay: max(1, n/3), Waiter: max(1, n/8),
 		Session: sessions, Lookup: max(2, n/8), Listen: b.maxHeld,
 	}
 }

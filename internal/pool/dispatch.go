@@ -42,8 +42,9 @@ const (
 )
 
 type move struct {
-	action action
-	victim *slot
+	action     action
+	victim     *slot
+	rebalances bool // the victim is in use, and only idle for the moment
 }
 
 // plan decides what an admitted request can do now.
@@ -66,15 +67,7 @@ func (p *Pool) plan(r *request, now time.Time) move {
 		}
 		return move{action: refuse}
 	}
-	if len(p.slots) < p.budget.size {
-		return move{action: open}
-	}
-	if p.budget.mayEvict(r.queue.class) {
-		if victim := p.victim(nil); victim != nil {
-			return move{open, victim}
-		}
-	}
-	return move{action: stay}
+	return p.planGrowth(r, now)
 }
 
 // planLimited is plan under a role's or database's connection limit, where one
@@ -87,8 +80,8 @@ func (p *Pool) planLimited(g *group, now time.Time) (m move, settled bool) {
 	if !g.refusing(now) {
 		return move{}, false
 	}
-	if victim := p.victim(g); victim != nil {
-		return move{open, victim}, true
+	if victim := p.victim(func(s *slot) bool { return s.group == g }); victim != nil {
+		return move{action: open, victim: victim}, true
 	}
 	if p.has(g, (*slot).returns) {
 		return move{action: stay}, true
@@ -111,6 +104,9 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 			p.reply(r, lease, nil)
 		}
 	case open:
+		if m.rebalances {
+			p.rebalanced = now
+		}
 		p.open(r, m.victim, now)
 	case refuse:
 		p.metrics.refusals.WithLabelValues("login").Inc()

@@ -49,6 +49,7 @@ type Pool struct {
 	health     error     // of the last check
 	heard      time.Time // when the server last ended a login or a lease's work
 	full       time.Time // when the server last had no room
+	rebalanced time.Time // see planGrowth
 	paused     bool
 	closed     bool
 }

@@ -126,8 +126,8 @@ func (p *Pool) closeSlots(match func(*slot) bool) {
 	p.closeIdle(match)
 }
 
-// victim returns the idle slot that is cheapest to lose, or nil. If only is not nil, it must be of that group.
-func (p *Pool) victim(only *group) *slot {
+// victim returns the matching idle slot that is cheapest to lose, or nil.
+func (p *Pool) victim(match func(*slot) bool) *slot {
 	cost := func(s *slot) int {
 		switch {
 		case s.group.refusal != nil:
@@ -139,7 +139,7 @@ func (p *Pool) victim(only *group) *slot {
 	}
 	var best *slot
 	for _, s := range p.slots {
-		if s.state != idle || only != nil && s.group != only {
+		if s.state != idle || !match(s) {
 			continue
 		}
 		if best == nil || cost(s) < cost(best) || cost(s) == cost(best) && s.since.Before(best.since) {
