@@ -149,9 +149,9 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	switch {
 	case q.Serial:
 		allowed = 0
-	case allowed > 0:
-	case len(q.entries) < q.expected && now < q.expectTill:
+	case len(q.entries) < q.expected && q.expected < 2*q.Policy.BesideRows && now < q.expectTill:
 		at = q.expectTill
+	case allowed > 0:
 	case len(q.entries) < q.Policy.EnoughRows:
 		at = q.due
 	case q.slack:

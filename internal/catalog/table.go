@@ -38,6 +38,7 @@ type Table struct {
 	Partitioned bool
 	Partition   bool
 	OneSnapshot bool     // transactions are REPEATABLE READ
+	RowSecurity bool     // policies apply to the role
 	Readable    bool     // the role sees all of its rows
 	Members     []uint32 // the table and its partitions
 

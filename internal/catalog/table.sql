@@ -82,6 +82,7 @@ SELECT pg_catalog.json_build_object(
   'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = t.relnamespace),
   'partitioned', t.relkind = 'p',
   'oneSnapshot', pg_catalog.current_setting('transaction_isolation') = 'repeatable read',
+  'rowSecurity', pg_catalog.row_security_active(t.oid),
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT pg_catalog.row_security_active(t.oid),
   'members', (SELECT oids::int8[] FROM members),

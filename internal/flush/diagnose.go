@@ -67,6 +67,15 @@ func (b *Backend) diagnose(job *Job, err error, at position) RolledBack {
 	if !ok {
 		return RolledBack{Failure: batch.Failure{Cause: batch.Busy}, Err: err}
 	}
+	if job.Bulk != nil {
+		// A COPY leaves no hint. Its remedy is the merged statement, which does.
+		failure, remedy := classify(job, e, position{stage: atRows}, batch.NoSuspect)
+		if failure.Cause = batch.BadRow; e.Code == CodeLockTimeout {
+			failure.Cause = batch.BlockedRow
+		}
+		failure.Remedied = true
+		return RolledBack{Failure: failure, Err: e, Remedy: remedy & job.Plan.Guards}
+	}
 	failure, remedy := classify(job, e, at, b.reached(at))
 	if failure.Cause == batch.Broken && !b.lost {
 		// The usual reason is DDL, and then the rows need a new plan, not a replay.

@@ -9,21 +9,26 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-// encode prepares what job needs and writes its messages to b.out. It returns the table's check.
-func (b *Backend) encode(job *Job) (*prepared, error) {
-	check, err := b.stamped(job.Table)
-	if err != nil {
-		return nil, err
-	}
+// encode prepares what job needs and writes its messages to b.out.
+func (b *Backend) encode(job *Job, check *prepared) error {
 	insert, err := b.prepare(job.Statement)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	switch {
+	case !job.Plan.Tagged(job.Guards):
+		job.reset(Stored)
+	case job.Plan.SkipIsAnswer:
+		job.reset(Skipped)
+	default:
+		job.reset(TurnedAway)
+	}
+
 	out := b.out[:0]
 	if job.LockWait != 0 {
 		set, err := b.prepare(&setLockWait)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		out = appendCall(out, set, strconv.AppendInt(nil, job.LockWait.Milliseconds(), 10))
 	}
@@ -36,7 +41,7 @@ func (b *Backend) encode(job *Job) (*prepared, error) {
 		first = end
 	}
 	b.out = wire.AppendSync(appendCall(out, check, check.stamp))
-	return check, nil
+	return nil
 }
 
 // appendRound appends the Bind for job.Rows[first:end], whose ordinals count from first+1.
@@ -47,9 +52,16 @@ func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte 
 	dst = appendInt16(dst, len(job.Statement.Params))
 	dst = appendInt4Value(appendInt4Value(dst, first+1), end)
 	for i := range job.Plan.Slots {
-		for _, part := range job.Plan.Slots[i].Parts() {
-			dst = appendPart(dst, job.Rows[first:end], &job.Plan.Slots[i], i, part)
+		rows := job.Rows[first:end]
+		if job.Bulk != nil && !job.Bulk.reads[i] {
+			rows = nil
 		}
+		for _, part := range job.Plan.Slots[i].Parts() {
+			dst = appendPart(dst, rows, &job.Plan.Slots[i], i, part)
+		}
+	}
+	if job.Bulk != nil {
+		return wire.End(appendInt16(appendInt16(dst, 1), int(wire.Binary)), mark)
 	}
 
 	own := job.ownColumns()
@@ -65,7 +77,7 @@ func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte 
 
 // ownColumns counts the columns of a returned row that follow the client's.
 func (job *Job) ownColumns() (n int) {
-	if !job.Plan.Tagged(job.Guards) {
+	if job.Bulk != nil || !job.Plan.Tagged(job.Guards) {
 		return 0
 	}
 	for _, s := range job.Plan.Sequences {

@@ -8,6 +8,7 @@ package flush
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -26,6 +27,8 @@ type Row struct {
 	Fate      Fate
 	Reply     []byte  // the client's DataRow message, if the row is stored and it asked for one
 	Sequences []int64 // one for each of the plan's; zero for one that the role may not read
+
+	id int64 // drawn for a COPY
 }
 
 // Fate is what a committed flush did with a row.
@@ -46,6 +49,7 @@ type Job struct {
 	Plan      *plan.Plan
 	Guards    plan.Guards
 	Statement *Statement   // Plan.SQL(Guards)
+	Bulk      *Bulk        // if set, it is used in place of Statement, and neither LockWait nor CheckFirst is
 	Formats   wire.Formats // one for each column that the clients asked for
 	// LockWait is how long the flush may wait for each lock, if not as long as
 	// the backend's own setting says.
@@ -56,6 +60,16 @@ type Job struct {
 
 	Rows []*Row
 	Ends []int // where each round ends; the last is len(Rows)
+}
+
+// reset gives every row the fate that it has unless the server says otherwise.
+func (job *Job) reset(fate Fate) {
+	n := len(job.Plan.Sequences)
+	for _, row := range job.Rows {
+		row.Fate, row.Reply = fate, row.Reply[:0]
+		row.Sequences = slices.Grow(row.Sequences[:0], n)[:n]
+		clear(row.Sequences)
+	}
 }
 
 // Outcome is how a flush ended: Committed, RolledBack or Uncertain.
@@ -86,11 +100,19 @@ const inlineWrite = 16 << 10
 
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Outcome {
-	check, err := b.encode(job)
+	check, err := b.stamped(job.Table)
+	var copied int
+	switch {
+	case err != nil:
+	case job.Bulk != nil:
+		copied, err = b.encodeCopy(job, check)
+	default:
+		err = b.encode(job, check)
+	}
 	if err != nil {
 		return b.diagnose(job, err, position{})
 	}
-	replies := newReplies(job, b.values)
+	replies := newReplies(job, copied, b.values)
 	sent, err := b.send(job, replies.handle)
 	b.values = replies.values
 	if cap(b.out) > keepBuffer {

@@ -38,31 +38,20 @@ type replies struct {
 	round    int
 	ordinal  int // of the last row returned
 	returned int // in this round
+	copied   int // rows sent in a COPY
 	checked  bool
 	values   [][]byte
 }
 
 var errMismatch = errors.New("the server's replies do not match the batch")
 
-func newReplies(job *Job, scratch [][]byte) replies {
-	r := replies{job: job, own: job.ownColumns(), values: scratch, position: position{stage: atRows, end: job.Ends[0]}}
+func newReplies(job *Job, copied int, scratch [][]byte) replies {
+	r := replies{job: job, own: job.ownColumns(), copied: copied, values: scratch, position: position{stage: atRows, end: job.Ends[0]}}
 	for _, present := range []bool{job.LockWait != 0, job.CheckFirst} {
 		if present {
 			r.stage = atSetUp
 			r.setUp++
 		}
-	}
-	unreturned := TurnedAway
-	if r.own == 0 {
-		unreturned = Stored
-	} else if job.Plan.SkipIsAnswer {
-		unreturned = Skipped
-	}
-	n := len(job.Plan.Sequences)
-	for _, row := range job.Rows {
-		row.Fate, row.Reply = unreturned, row.Reply[:0]
-		row.Sequences = slices.Grow(row.Sequences[:0], n)[:n]
-		clear(row.Sequences)
 	}
 	return r
 }
@@ -126,11 +115,13 @@ func (r *replies) complete(body []byte) error {
 		r.stage++
 		return nil
 	}
-	want := r.returned
-	if r.own == 0 {
+	want, prefix := r.returned, "INSERT 0 "
+	if r.job.Bulk != nil {
+		want, prefix = r.copied, "COPY "
+	} else if r.own == 0 {
 		want = r.end - r.first
 	}
-	count, _ := bytes.CutPrefix(bytes.TrimSuffix(body, []byte{0}), []byte("INSERT 0 "))
+	count, _ := bytes.CutPrefix(bytes.TrimSuffix(body, []byte{0}), []byte(prefix))
 	if n, err := strconv.Atoi(string(count)); err != nil || n != want {
 		return errMismatch
 	}
@@ -147,7 +138,9 @@ func (r *replies) report() error {
 	if r.stage != atCheck || len(r.values) != 3 {
 		return errMismatch
 	}
-	r.checked = true
+	if r.checked = true; r.job.Bulk != nil {
+		return nil // the prelude has told all
+	}
 	rows := r.job.Rows
 	if drawn := slices.IndexFunc(r.job.Plan.Sequences, func(s plan.Sequence) bool { return s.Drawn }); drawn >= 0 {
 		n := 0

@@ -27,6 +27,9 @@ const (
 	hurryLasts      = time.Second
 	// After quietTime without a flush, or soon after DDL, a flush takes care to waste no IDs.
 	quietTime = 20 * time.Millisecond
+	// A smaller batch does not repay the second round trip of a COPY.
+	minCopyRows = 128
+	noCopyLasts = 250 * time.Millisecond
 	// brokenLasts is how long a shape whose statement fails goes without flushes.
 	brokenLasts = time.Second
 )
@@ -38,6 +41,7 @@ type flight struct {
 	lease   lease
 	guards  plan.Guards
 	hurried bool
+	failed  bool          // one of its flushes has
 	usual   time.Duration // for a flight of this shape
 
 	groups   [][]*row      // still to be flushed, last first
@@ -90,7 +94,7 @@ func (f *flight) board() (began time.Duration) {
 		s.engine.metrics.parkedTime.Observe((began - e.Arrived).Seconds())
 		s.stats.parkedTime.Add(int64(began - e.Arrived))
 	}
-	f.guards = s.activeGuards(began)
+	f.guards, f.failed = s.activeGuards(began), false
 	locked := s.lastLocked.load()
 	f.hurried = !s.plan.Upsert && locked != 0 && began < locked+hurryLasts
 	return began
@@ -157,10 +161,15 @@ func (f *flight) prepare(rows []*row, now time.Duration) *flush.Job {
 	for _, r := range rows {
 		flushRows = append(flushRows, &r.Row)
 	}
+	forms := s.statementsFor(f.guards)
 	f.job = flush.Job{
-		Table: s.table.Table, Plan: s.plan, Guards: f.guards, Statement: s.statement(f.guards),
+		Table: s.table.Table, Plan: s.plan, Guards: f.guards, Statement: forms.insert,
 		Formats: s.formats, LockWait: f.lockWait(), Rows: flushRows, Ends: ends,
 		CheckFirst: now > s.table.verified.load()+quietTime || now < s.engine.schemaChanged.load()+time.Second,
+	}
+	if forms.bulk != nil && len(rows) >= minCopyRows && !f.failed && now > s.noCopyTill.load() && f.job.LockWait == 0 && !f.job.CheckFirst &&
+		!slices.ContainsFunc(flushRows, func(r *flush.Row) bool { return !r.Copyable(s.plan) }) {
+		f.job.Bulk = forms.bulk
 	}
 	if len(ends) >= hotRepeats {
 		s.hotTill.store(now + hotLasts)
@@ -185,6 +194,9 @@ func (f *flight) lockWait() time.Duration {
 // recover decides what becomes of rows whose flush certainly rolled back.
 func (f *flight) recover(rows []*row, failed flush.RolledBack) {
 	s, now := f.shape, f.shape.engine.now()
+	if f.failed = true; f.job.Bulk != nil && failed.Cause != batch.Busy {
+		s.noCopyTill.store(now + noCopyLasts)
+	}
 	if failed.Remedy != 0 {
 		f.guards |= failed.Remedy
 		s.lastBad.store(now)

@@ -41,13 +41,20 @@ type shape struct {
 	lastRemedy instant       // when a guard was last turned on
 	hotTill    instant       // until then, its flushes would only wait for each other's locks
 	lastLocked instant       // when one was last found blocked
+	noCopyTill instant       // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill instant       // until then, rows are replayed without trying a flush
 
 	mu         sync.Mutex
 	queue      batch.Queue[*row]
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
-	statements map[plan.Guards]*flush.Statement
+	statements map[plan.Guards]statements
+}
+
+// statements are the forms of a shape's flush under one set of guards.
+type statements struct {
+	insert *flush.Statement
+	bulk   *flush.Bulk // may be nil
 }
 
 // shapeFor returns the shape of a template that has just been planned.
@@ -63,7 +70,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 			return &shape{
 				engine: e, scope: t.key.scope.Value(), table: table, plan: p.plan, formats: formats,
 				sample: withoutValues(t.form.sql), queue: batch.Queue[*row]{Policy: e.policy()},
-				timerAt: batch.Never, statements: map[plan.Guards]*flush.Statement{},
+				timerAt: batch.Never, statements: map[plan.Guards]statements{},
 			}
 		})
 	s.table.record(t.born, nil)
@@ -72,7 +79,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 
 func (e *Engine) policy() batch.Policy {
 	return batch.Policy{
-		MaxRows: 1024, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 256,
+		MaxRows: 1024, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 160,
 		// One shape leaves some backends to the others.
 		MaxFlights: max(1, e.pool.Limit(pool.Flush)*3/4),
 	}
@@ -100,12 +107,12 @@ func (s *shape) admits(r *row) bool {
 	return r.arrived > s.brokenTill.load()
 }
 
-func (s *shape) statement(guards plan.Guards) *flush.Statement {
+func (s *shape) statementsFor(guards plan.Guards) statements {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	guards = s.plan.InSQL(guards)
-	if s.statements[guards] == nil {
-		s.statements[guards] = &flush.Statement{SQL: s.plan.SQL(guards), Params: s.plan.Params()}
+	if s.statements[guards].insert == nil {
+		s.statements[guards] = statements{&flush.Statement{SQL: s.plan.SQL(guards), Params: s.plan.Params()}, flush.NewBulk(s.plan, guards)}
 	}
 	return s.statements[guards]
 }

@@ -56,6 +56,8 @@ type Plan struct {
 	// Guards lists the guards that exist for this plan, Required those that are always on.
 	Guards, Required Guards
 
+	Copy *Copy // nil if the plan has no such form
+
 	head, rows, conflict string
 	returning            []string
 	conditions           map[Guards]string
@@ -128,7 +130,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if slices.ContainsFunc(in.Names.Functions, func(f catalog.Function) bool { return strings.HasSuffix(f.Name, "to_tsvector") }) {
 		b.binding.MaxBytes = maxSearchBytes
 	}
-	for _, step := range []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
+	for _, step := range []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards, b.buildCopy} {
 		if err := step(); err != nil {
 			return nil, nil, err
 		}

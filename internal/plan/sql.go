@@ -79,6 +79,16 @@ func (p *Plan) InSQL(guards Guards) Guards {
 	return guards
 }
 
+// conditionsOf returns the conditions of the given guards, the cheapest first.
+func (p *Plan) conditionsOf(guards Guards) (conditions []string) {
+	for _, guard := range []Guards{GuardChecks, GuardKeys, GuardParents, GuardLockedParents} {
+		if p.InSQL(guards)&guard != 0 {
+			conditions = append(conditions, p.conditions[guard])
+		}
+	}
+	return conditions
+}
+
 // Tagged reports whether the statement returns a row for each one that it
 // stores, ending in its ordinal. Otherwise it stores all or none.
 func (p *Plan) Tagged(guards Guards) bool {
@@ -94,10 +104,8 @@ func (p *Plan) SQL(guards Guards) string {
 		return sql.String() + " THEN false ELSE true END"
 	}
 	fmt.Fprintf(&sql, " OR pg_catalog.set_config(%s, u.o::pg_catalog.text, true) IS NULL THEN false", tagSetting)
-	for _, guard := range []Guards{GuardChecks, GuardKeys, GuardParents, GuardLockedParents} {
-		if guards&guard != 0 {
-			fmt.Fprintf(&sql, "\n  WHEN (%s) IS NOT TRUE THEN %s IS NULL", p.conditions[guard], appendTo(RejectedSetting, "u.o, ' '"))
-		}
+	for _, condition := range p.conditionsOf(guards) {
+		fmt.Fprintf(&sql, "\n  WHEN (%s) IS NOT TRUE THEN %s IS NULL", condition, appendTo(RejectedSetting, "u.o, ' '"))
 	}
 	sql.WriteString("\n  ELSE true END\n")
 	if guards&GuardUnique != 0 {

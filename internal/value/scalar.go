@@ -24,13 +24,18 @@ func integerBits(oid uint32) int {
 
 func (c *Codec) integer(v []byte, format wire.Format, scratch *Scratch) (Cell, bool) {
 	n, ok := parseInteger(v, format, integerBits(c.From))
-	bits := integerBits(c.To.OID)
-	if bits == 0 {
+	if !IsInteger(c.To.OID) {
 		return Cell{strconv.AppendInt(scratch[:0], n, 10), wire.Text}, ok
 	}
+	encoded, fits := BinaryInteger(n, c.To.OID, scratch)
+	return Cell{encoded, wire.Binary}, ok && fits
+}
+
+// BinaryInteger returns the binary form of n in an integer type, and whether n is in its range.
+func BinaryInteger(n int64, oid uint32, scratch *Scratch) (encoded []byte, fits bool) {
 	binary.BigEndian.PutUint64(scratch[:], uint64(n))
-	spare := 64 - bits
-	return Cell{scratch[spare/8 : 8], wire.Binary}, ok && n<<spare>>spare == n
+	spare := 64 - integerBits(oid)
+	return scratch[spare/8 : 8], n<<spare>>spare == n
 }
 
 func parseInteger(v []byte, format wire.Format, bits int) (int64, bool) {

@@ -74,6 +74,9 @@ func Converts(from, to uint32) bool {
 		IsString(to) && (from == pgtype.TextOID || from == pgtype.VarcharOID)
 }
 
+// JSONBVersion precedes the text in the binary form of jsonb.
+const JSONBVersion = 1
+
 // Cell is a value as it travels. Nil Bytes are NULL.
 type Cell struct {
 	Bytes  []byte
@@ -108,8 +111,7 @@ func (c *Codec) Encode(v []byte, format wire.Format, scratch *Scratch) (Cell, bo
 		return Cell{v, wire.Text}, format == wire.Text && err == nil && (f != 0 || !math.Signbit(f))
 	case format == wire.Text:
 	case c.From == pgtype.JSONBOID:
-		const version = 1
-		if len(v) == 0 || v[0] != version {
+		if len(v) == 0 || v[0] != JSONBVersion {
 			return Cell{}, false
 		}
 		v = v[1:]
