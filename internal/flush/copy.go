@@ -23,7 +23,8 @@ type Bulk struct {
 
 // NewBulk returns the Bulk for a plan with the given guards, or nil if it cannot be copied.
 func NewBulk(p *plan.Plan, guards plan.Guards) *Bulk {
-	if p.Copy == nil || p.InSQL(guards)&plan.GuardUnique != 0 {
+	// A prelude must lock no rows, or a node that stops after it would keep them locked.
+	if p.Copy == nil || p.InSQL(guards)&(plan.GuardUnique|plan.GuardLockedParents) != 0 {
 		return nil
 	}
 	sql, reads := p.Prelude(guards)

@@ -3,7 +3,8 @@
 // A flush is one write: Bind and Execute for each round of rows, the same for
 // the table's check, and one Sync. That is one transaction with no COMMIT
 // statement, the only form in which an ERROR always means that nothing was
-// committed. Nothing counts as stored before ReadyForQuery.
+// committed. Nothing counts as stored before ReadyForQuery. A large batch may go
+// as a COPY instead, under the same rules; see Bulk.
 package flush
 
 import (

@@ -167,7 +167,7 @@ func (f *flight) prepare(rows []*row, now time.Duration) *flush.Job {
 		Formats: s.formats, LockWait: f.lockWait(), Rows: flushRows, Ends: ends,
 		CheckFirst: now > s.table.verified.load()+quietTime || now < s.engine.schemaChanged.load()+time.Second,
 	}
-	if forms.bulk != nil && len(rows) >= minCopyRows && !f.failed && now > s.noCopyTill.load() && f.job.LockWait == 0 && !f.job.CheckFirst &&
+	if forms.bulk != nil && len(rows) >= minCopyRows && !f.failed && now > s.noCopyTill.load() && f.job.LockWait == 0 &&
 		!slices.ContainsFunc(flushRows, func(r *flush.Row) bool { return !r.Copyable(s.plan) }) {
 		f.job.Bulk = forms.bulk
 	}
