@@ -1,0 +1,61 @@
+# The form of a flush
+
+## Problem
+
+Once rows are merged, the database's time goes to the rows themselves and to page locks. The form of the
+statement decides both, and it must also tell whose row is whose.
+
+## Forms, without a proxy
+
+PostgreSQL 18.6 on 8 cores, 8 connections, 500 reference rows a statement, random keys, three runs of 3 s.
+
+| Form | Thousand rows/s | Backend CPU, µs a row |
+|---|---|---|
+| `ROWS FROM (unnest ..) WITH ORDINALITY`, IDs drawn first | 173, 311, 276 | 15.2-19.5 |
+| `unnest` in a subquery's select list, IDs drawn first | 255, 350, 300 | 14.0-17.1 |
+| The same without RETURNING | 300, 366, 309 | 13.5-16.0 |
+| The same with RETURNING, the tag and the seed | 304, 351, 317 | 14.9-17.0 |
+| The same, IDs left to the default | 130, 141, 117 | 15.1-16.1 |
+| Binary COPY | 388, 368, 385 | 12.3-12.7 |
+
+- `ROWS FROM` stores each array in a tuplestore first. The select-list form does not, and pads short arrays
+  with NULL, which lets an unused array go empty. We chose it.
+- The tag and the seed cost less than the noise. We had planned a second path that matched by position, and dropped it.
+- Drawing IDs first more than doubles throughput. A role without a right on the sequence cannot.
+
+## Values
+
+The first idea was to convert every value to binary in the proxy. That would have made us a second parser
+of timestamps and numerics. Instead each column has a text array, which the statement casts row by row, and a
+binary array, and a value goes in the one of its own format. Formats then never divide a shape, and a bad text
+value fails at its row, where the seed names it. Only integers and UUIDs are rewritten, so that widths
+merge and upsert keys compare. Binary arrays cannot nest, so they are joined and sliced.
+
+## COPY as a second form
+
+With the proxy in front, saturation stayed near 60% of the bulk ceiling, and a quarter of the database's
+samples were wake-ups from lock waits. COPY extends the table in bulk and writes one WAL record a page. It
+returns nothing, but for `RETURNING id` the proxy already knows the drawn ID.
+
+Three proxies, 4,000 clients, alternate runs of 4 s. The host was busy during the third pair.
+
+| | Arrays only | With COPY from 128 rows |
+|---|---|---|
+| Clean, thousand rows/s | 196, 255, 121 | 261, 261, 165 |
+| Clean, database µs a row | 25, 21, 24 | 17, 17, 19 |
+| 1% bad, thousand rows/s | 188, 222, 87 | 250, 222, 165 |
+| 1% bad, database µs a row | 30, 26, 33 | 22, 24, 26 |
+
+Both forms stay. COPY costs a second round trip, during which a paused node holds table-level locks, and
+gives no hint when it fails; so small batches, and any batch soon after a failure, use the arrays.
+
+We expected COPY to help roles that hold only INSERT. It did not (100,000 rows/s either way), since their
+only guard against duplicates is `ON CONFLICT DO NOTHING`, which COPY lacks.
+
+## Noticing DDL
+
+The check after the rows compares a `'now'` literal, which the server re-reads only when it re-parses the
+statement, with the value seen when the table was last verified on that backend. At first, verifying meant
+reading all of the table's facts again: 17 ms on a new backend. It now compares the `xmin`s of the catalog
+rows. With only the trailing check, a lone client saw its IDs jump after DDL, which PostgreSQL's regression
+suite showed; a quiet shape now runs the check before its rows as well.

@@ -1,0 +1,50 @@
+# When to flush
+
+## Problem
+
+A flush costs the database about as much as 15 rows, and concurrent flushes fight over pages. Without a proxy,
+with 4,000 rows in flight (three runs of 3 s, thousand rows/s):
+
+| Connections x rows | Plain | Limited to 6 at a time by advisory locks |
+|---|---|---|
+| 8 x 500 | 304, 351, 317 | |
+| 16 x 250 | 274, 284, 270 | 221, 233, 215 |
+| 32 x 125 | 186, 222, 209 | 141, 173, 135 |
+| 8 x 125 | 191, 192, 201 | |
+
+We had expected a budget of concurrent flushes, shared through the database, to make many nodes harmless. It
+made things worse. Batch size matters more than the number of writers, so each node adapts alone and works on size.
+
+## What was tried
+
+All with 4,000 clients and 1% bad rows, unless said. Single runs of 4 s; runs on a busy host differed by a
+quarter, so only large or repeated differences decided anything.
+
+| Problem | Before | Change | After |
+|---|---|---|---|
+| 16 nodes at 70,000 rows/s cost 1.6x the CPU of three | batches of 30, 48 µs a row, p99 15 ms | A row waits a quarter of its client's pause (at most 12 ms), not an eighth (8 ms); the cheaper guard came with it | batches of 47, 33 µs against 26, p99 19 ms |
+| 16 saturated nodes: each node's clients took turns in two groups | batches of 124, 146,000-161,000 rows/s | Wait up to half a flush for the clients expected back | batches of 234, 188,000 against 183,000 on three |
+| The same for 8 and 64 clients | 5,200 and 33,000 rows/s | The same | 7,200 and 38,000 |
+| One node left the database idle | 128,000 rows/s with three flushes | More flushes as the queue grows | 168,000-202,000 |
+| A 2 ms round trip at 70,000 rows/s | p99 40 ms, on a busy host | A second flush when clients have slack | p99 16 ms |
+| Counter upserts timed out on each other's locks | 28,000 rows/s, 59% aborted | One flush a node while keys repeat; lock waits scaled to the flush time | 50,000, 0.5% aborted |
+
+The wait is tied to each client's own pause because that bounds the harm: no client is slowed by more than a
+quarter, and one that inserts back to back is not slowed at all. A fixed window has no such bound.
+
+At saturation on three nodes, at most one, two or three flushes a node gave 126,000-131,000, 140,000-199,000
+and 148,000-181,000 rows/s, at 22, 24-28 and 29-35 µs a row. Thresholds of 112, 160 and 256 waiting rows for each
+further flush could not be told apart. We took 160.
+
+Putting hot upsert keys last, so that flushes overlap until they reach them, was worked out and not built: with
+Zipf keys two batches of 500 share keys far down the tail, and the gain would be at most 1.4x.
+
+## A long tail of shapes
+
+With 1,000 tables and 20 roles the database did nothing but answer the planner's catalog queries: there are
+20,000 forms, at some 10 ms each on each node. Now a form is planned only when it is used, and when more than 256
+are in use, only if it has 32 rows in two seconds. The rest run alone. [backend-budget.md](backend-budget.md) has
+the other half of that problem.
+
+Fifty tables reach about 190,000 rows/s with batches of 28, limited by WAL writes. Several shapes under one
+commit might lift that, and was not tried.
