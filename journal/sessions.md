@@ -41,7 +41,8 @@ Answering BEGIN locally would save a round trip, but `now()` would then be later
 The price is a window in which DDL from elsewhere is unseen. The first rule, a check at most 10 ms before any call of a
 user's function, would have cost each busy node 7% of a database core, so extra checks became a ration with a burst: a
 quiet system gets one every time. Checking after each DDL statement made a restore of 8,000 objects take 42 s against
-2.4 s direct; DDL that calls nothing now only marks the catalog as old.
+2.4 s direct; DDL that calls nothing now only marks the catalog as old, and a table that the catalog already
+lists needs no check of its own at first use.
 
 The first version followed names only. Differential tests then leaked a custom setting through an operator, a cast, a
 domain's check, a default argument, a function written like a column, a name spliced into dynamic SQL and the protocol's

@@ -150,7 +150,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 			sc.out.Effects |= Holds
 		}
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
-		sc.form, sc.inert = definition, !c.finds("default") && !c.finds("using") && !c.finds("check")
+		sc.form, sc.inert = definition, !c.rewritesTable()
 		sc.out.Effects |= ChangesSchema | Releases
 	case "truncate":
 		c.take("table")
@@ -171,6 +171,12 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	case "do":
 		sc.do(c)
 	}
+}
+
+// rewritesTable reports whether an ALTER may compute a value for each row.
+func (c cursor) rewritesTable() bool {
+	return c.finds("add") && (c.finds("check") || c.finds("default") && !c.finds("by", "default")) ||
+		c.finds("type") && c.finds("using")
 }
 
 // finds reports whether the given tokens come anywhere in the rest of the statement.

@@ -250,7 +250,7 @@ func (sc *scanner) nest(word []byte) {
 
 // writes records that the relation named at c is written.
 func (sc *scanner) writes(c cursor, fills bool) {
-	if c.take("only"); c.is("set") {
+	if c.take("only"); c.is("set") || sc.inert {
 		return
 	}
 	var name []byte

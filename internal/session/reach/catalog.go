@@ -71,8 +71,8 @@ func (r *Reach) size() int {
 const (
 	lifetime = time.Second
 
-	// A new client and a call of a user's function each get an extra check. One costs the server about a
-	// millisecond, so under load they are rationed.
+	// A new client, a known table's first use and a call of a user's function each get an extra check. One
+	// costs the server about a millisecond, so under load they are rationed.
 	extraInterval = 100 * time.Millisecond
 	extraBurst    = 50
 
@@ -178,18 +178,25 @@ func (c *Catalog) Stale(f *classify.Footprint, connected time.Time) bool {
 	if changed := c.changed.Load(); st == nil || changed != nil && st.checked.Before(*changed) {
 		return true
 	}
-	callsUser := false
+	wantsExtra := st.checked.Before(connected)
 	for _, ref := range refs {
-		if ref.Kind() != classify.Use && !c.vetted.has(ref) {
-			return true
+		if ref.Kind() == classify.Use {
+			continue
 		}
-		callsUser = callsUser || ref.Kind() == classify.Call && st.graph != nil && st.graph.written[ref]
+		if !c.vetted.has(ref) {
+			if st.graph == nil || !st.graph.relations[ref.As(classify.Use)] {
+				return true
+			}
+			c.vetted.add(ref)
+			wantsExtra = true
+		}
+		wantsExtra = wantsExtra || st.graph != nil && st.graph.written[ref]
 	}
 	age := time.Since(st.checked)
 	if st.graph != nil && st.graph.size > largeCatalog {
 		return age > largeLifetime && c.claim(largeLifetime)
 	}
-	return (st.checked.Before(connected) || callsUser) && c.extra.Allow() || age > lifetime && c.claim(lifetime)
+	return wantsExtra && c.extra.Allow() || age > lifetime && c.claim(lifetime)
 }
 
 // claim lets one caller in each period make the routine check.

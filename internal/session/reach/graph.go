@@ -28,6 +28,7 @@ type graph struct {
 	size        int
 	effects     classify.Effects        // of all reaches together
 	reaches     map[classify.Ref]*Reach // only those that are not empty
+	relations   map[classify.Ref]bool   // by their Use
 	written     map[classify.Ref]bool   // functions that belong to no extension
 }
 
@@ -46,7 +47,10 @@ type builder struct {
 // newGraph builds a graph from the rows of graph.sql.
 func newGraph(fingerprint, size string, rows [][]string) (*graph, error) {
 	b := builder{
-		graph:   graph{fingerprint: fingerprint, reaches: map[classify.Ref]*Reach{}, written: map[classify.Ref]bool{}},
+		graph: graph{
+			fingerprint: fingerprint, reaches: map[classify.Ref]*Reach{},
+			relations: map[classify.Ref]bool{}, written: map[classify.Ref]bool{},
+		},
 		callers: map[classify.Ref][]classify.Ref{},
 	}
 	var err error
@@ -92,6 +96,8 @@ func (b *builder) addRow(row []string) error {
 		oid, err := strconv.ParseUint(value, 10, 32)
 		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
 		return err
+	case "exists":
+		b.relations[from] = true
 	case "namesakes":
 		r := Reach{Namesakes: []string{row[1]}}
 		if !plainName.MatchString(row[1]) {

@@ -18,6 +18,8 @@ WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
   WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
                     'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'));
 
+SELECT DISTINCT 'use', relname::text, 'exists', '' FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'S');
+
 -- With a schema for each tenant, one name stands for too many sequences to probe them all.
 SELECT 'fill', relname::text, CASE WHEN count(*) > 4 THEN 'namesakes' ELSE 'sequence' END,
   unnest(CASE WHEN count(*) > 4 THEN '{0}' ELSE array_agg(oid::text) END)
