@@ -132,6 +132,10 @@ func (s *session) run() error {
 // step serves the next message or, if it can be answered alone, the next request.
 func (s *session) step() error {
 	if s.between() {
+		// A pinned backend that has ended took the client's locks with it. No answer may hide that.
+		if l := s.link; l != nil && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
+			return s.receive()
+		}
 		s.offered, s.idleSince = false, time.Time{}
 		if s.cancelled.Load() {
 			s.cancelled.Store(false)
