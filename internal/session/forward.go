@@ -223,8 +223,8 @@ func (s *session) conclude() error {
 	}
 	resets := l.resets
 	l.inFlight = inFlight{}
-	if resets && s.tx != wire.TxFailed {
-		if err := s.restoreStartup(); err != nil && s.tx == wire.TxFailed {
+	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
+		if err := s.restoreStartup(); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}

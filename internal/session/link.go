@@ -52,20 +52,22 @@ type transaction struct {
 	portal  *statement                   // of the unnamed portal
 	portals map[classify.Name]*statement // named portals whose statements are followed
 	lent    []classify.Name              // the client's own statement names that may exist on the backend
-	lentAll bool
+	lentAll bool                         // all of them were lent
 	channel channelChanges
 
 	untouched bool // the message being forwarded is the first of its transaction
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
-	justReset bool // the last statement reset them all
-	replay    bool // this is a replay; its replies are held back until its outcome is certain
-	simple    bool // and the client sent it as a simple Query
-	vetted    int  // how many of the footprint's refs the catalog is fresh enough for
-	stale     bool // the catalog must be checked
-	probed    bool // sequences have been probed
-	doubtful  bool // its commit gave a warning
+	justReset bool // the last statement reset all settings
+
+	replay   bool // this is a replay; its replies are held back until its outcome is certain
+	simple   bool // and the client sent it as a simple Query
+	doubtful bool // and its commit gave a warning
+
+	vetted int  // how many of the footprint's refs the catalog is fresh enough for
+	stale  bool // the catalog must be checked
+	probed bool // sequences have been probed
 }
 
 // inFlight is what the statements since the last ReadyForQuery may do.

@@ -66,6 +66,11 @@ func (s *session) collect() error {
 	if r.Effects.Has(classify.Opaque) {
 		s.holds |= holdsOpaque
 	}
+	if r.Effects.Has(classify.Resets) {
+		if err := s.restoreStartup(); err != nil {
+			return err
+		}
+	}
 	if r.Effects.Has(classify.Deallocates) {
 		if err := s.probeStatements(); err != nil {
 			return err
@@ -78,11 +83,6 @@ func (s *session) collect() error {
 	}
 	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.fills()) {
 		if err := s.probeSequences(); err != nil {
-			return err
-		}
-	}
-	if r.Effects.Has(classify.Resets) && !l.footprint.Effects.Has(classify.Resets) { // by a function
-		if err := s.restoreStartup(); err != nil {
 			return err
 		}
 	}
