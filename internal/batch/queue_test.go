@@ -1,0 +1,94 @@
+package batch
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+type testQueue struct {
+	Queue[int]
+	t    *testing.T
+	rows int
+}
+
+// newTestQueue returns a queue whose flushes usually take about 4 ms, at time 1 s.
+func newTestQueue(t *testing.T) *testQueue {
+	q := &testQueue{t: t}
+	q.Policy = Policy{MaxRows: 100, MaxBytes: 1 << 20, EnoughRows: 10, BesideRows: 40, MaxFlights: 3}
+	q.usual, q.lastArrival = 4*ms, time.Second
+	return q
+}
+
+func (q *testQueue) add(n int, at, pause time.Duration) {
+	for range n {
+		q.rows++
+		q.Add(Entry[int]{Row: q.rows, Arrived: time.Second + at, Pause: pause})
+	}
+}
+
+func (q *testQueue) starts(at time.Duration) []Entry[int] {
+	q.t.Helper()
+	if start, askAt := q.Start(time.Second + at); !start {
+		q.t.Fatalf("no flush at %v, only at %v", at, askAt-time.Second)
+	}
+	return q.Take(nil, time.Second+at)
+}
+
+func (q *testQueue) waits(at, until time.Duration) {
+	q.t.Helper()
+	if start, askAt := q.Start(time.Second + at); start || askAt != time.Second+until {
+		q.t.Fatalf("at %v: start is %v, next look at %v, want %v", at, start, askAt-time.Second, until)
+	}
+}
+
+func TestLoneRowLeavesAtOnce(t *testing.T) {
+	for _, pause := range []time.Duration{Unknown, 0, time.Second} {
+		q := newTestQueue(t)
+		q.add(1, time.Second, pause)
+		q.starts(time.Second)
+	}
+}
+
+func TestRowWaitsForLikelyCompany(t *testing.T) {
+	q := newTestQueue(t)
+	q.add(9, 0, 20*ms)
+	q.waits(0, 5*ms)
+	q.add(1, ms, 20*ms)
+	q.starts(ms)
+}
+
+func TestLateFlushHoldsNobodyUp(t *testing.T) {
+	q := newTestQueue(t)
+	q.add(1, 0, 0)
+	q.starts(0)
+	q.add(1, ms, 0)
+	q.waits(ms, 12*ms)
+	q.starts(12 * ms)
+}
+
+func TestLongQueueStartsFlushesBesideUnlessSerial(t *testing.T) {
+	q := newTestQueue(t)
+	q.add(140, 0, 0)
+	q.starts(0)
+	q.Serial = true
+	q.waits(0, 12*ms)
+	q.Serial = false
+	q.starts(0)
+	q.add(40, 0, 0)
+	q.waits(0, 12*ms)
+}
+
+func TestQueueWaitsForClientsThatComeStraightBack(t *testing.T) {
+	q := newTestQueue(t)
+	q.add(12, 0, 0)
+	taken := q.starts(0)
+	q.add(12, ms, 0)
+	q.Finish(time.Second, time.Second+4*ms, taken)
+	q.waits(4*ms, 6*ms)
+	q.add(12, 5*ms, 0)
+	if got := len(q.starts(5 * ms)); got != 24 {
+		t.Fatalf("a batch of %d", got)
+	}
+}
