@@ -49,8 +49,8 @@ func (l *Link) PID() uint32 { return l.pid.Load() }
 // Busy reports whether a Bind or Query has been seen since the last ReadyForQuery.
 func (l *Link) Busy() bool { return l.busy.Load() }
 
-// Inserted reports whether the exchange under way has completed an INSERT and
-// has met no error since.
+// Inserted reports whether the exchange under way has completed an INSERT or a COPY
+// and has met no error since.
 func (l *Link) Inserted() bool { return l.inserted.Load() }
 
 // Cut shows both peers an orderly close and discards what they send afterwards.
@@ -148,7 +148,7 @@ func (l *Link) observe(m Message) {
 	switch {
 	case m.Type == 'Z':
 		l.busy.Store(false)
-	case m.Type == 'C' && bytes.HasPrefix(m.Body, []byte("INSERT ")):
+	case m.Type == 'C' && (bytes.HasPrefix(m.Body, []byte("INSERT ")) || bytes.HasPrefix(m.Body, []byte("COPY "))):
 		l.inserted.Store(true)
 	case m.Type == 'K' && len(m.Body) >= 4:
 		l.pid.Store(binary.BigEndian.Uint32(m.Body))

@@ -154,10 +154,12 @@ func (s *site) pause(ctx context.Context, n *node, d time.Duration) error {
 
 // cutFlush breaks a flush before or inside one of its first messages in either direction.
 func (s *site) cutFlush(ctx context.Context, n *node) error {
-	dir, index := relay.Direction(s.random.IntN(2)), s.random.IntN(5)
+	dir, index := relay.Direction(s.random.IntN(2)), s.random.IntN(10)
 	portion := []relay.Portion{relay.Nothing, relay.Half}[s.random.IntN(2)]
-	rule, hit := relay.Once(func(m relay.Message) bool { return m.Dir == dir && m.Index == index && m.Link.IsFlush() },
-		relay.Action{Send: portion, Then: relay.Cut})
+	rule, hit := relay.Once(func(m relay.Message) bool {
+		last := m.Is(relay.ToServer, 'S') || m.Is(relay.ToClient, 'Z')
+		return m.Dir == dir && (m.Index == index || last) && m.Link.IsFlush()
+	}, relay.Action{Send: portion, Then: relay.Cut})
 	return s.strike(ctx, n, rule, hit, recoveryLimit)
 }
 
