@@ -65,8 +65,8 @@ func (b *builder) buildCopy() error {
 // zero, and whether the guards let the row in.
 func (p *Plan) Prelude(guards Guards) (sql string, reads []bool) {
 	tests := "true"
-	for _, condition := range p.conditionsOf(guards) {
-		tests += fmt.Sprintf(" AND (%s) IS TRUE", condition)
+	if conditions := p.conditionsOf(guards); len(conditions) > 0 {
+		tests = "(" + strings.Join(conditions, ") IS TRUE AND (") + ") IS TRUE"
 	}
 	id := drawnColumn
 	if p.Copy.IDType == 0 {
