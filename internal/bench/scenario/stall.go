@@ -7,6 +7,7 @@ import (
 	"pgcarpool/internal/bench/record"
 	"pgcarpool/internal/bench/workload"
 	"pgcarpool/internal/relay"
+	"pgcarpool/internal/wire"
 )
 
 const stallLength = 200 * time.Millisecond
@@ -17,23 +18,39 @@ type tokenSet struct {
 	tokens map[record.Token]bool
 }
 
+func (s *tokenSet) add(data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for token := range workload.Tokens(data) {
+		s.tokens[token] = true
+	}
+}
+
 func (s *tokenSet) contains(token record.Token) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.tokens[token]
 }
 
-// stallFlushes starts stalling flushes if the options ask for it.
+// stallFlushes starts stalling flushes if the options ask for it. A flush may
+// carry its rows in any message up to its Sync, as a COPY does.
 func (b *Bench) stallFlushes() *tokenSet {
 	s := &tokenSet{tokens: map[record.Token]bool{}}
-	if every := b.options.Cluster.StallEvery; every > 0 {
-		b.cluster.Relay.SetRule(relay.StallFlushes(every, stallLength, func(m relay.Message) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			for token := range workload.Tokens(m.Body) {
-				s.tokens[token] = true
-			}
-		}))
+	every := b.options.Cluster.StallEvery
+	if every == 0 {
+		return s
 	}
+	var stalled sync.Map // the links whose current flush was stalled
+	stall := relay.StallFlushes(every, stallLength, func(m relay.Message) { stalled.Store(m.Link, true) })
+	b.cluster.Relay.SetRule(func(m relay.Message) relay.Action {
+		action := stall(m)
+		if _, ok := stalled.Load(m.Link); ok && m.Dir == relay.ToServer {
+			s.add(m.Body)
+			if m.Type == wire.MsgSync {
+				stalled.Delete(m.Link)
+			}
+		}
+		return action
+	})
 	return s
 }
