@@ -193,7 +193,8 @@ func TestValuesOfSequencesThatManySchemasHave(t *testing.T) {
 	}
 	c := newRig(t, setup).connect()
 	c.do(query("SET search_path = s1"), query("INSERT INTO t SELECT"), query("INSERT INTO s4.t SELECT"),
-		query("SELECT 1 / ((currval('t_id_seq'), currval('s4.t_id_seq'), lastval()) = (101, 401, 401))::int"))
+		query("SELECT 1 / ((currval('t_id_seq'), currval('s4.t_id_seq'), lastval()) = (101, 401, 401))::int"),
+		query("DO $$DECLARE n int := lastval(); BEGIN ASSERT n = 401; INSERT INTO t SELECT; ASSERT lastval() = 102; END$$"))
 }
 
 func TestDrainWaitsForATransaction(t *testing.T) {

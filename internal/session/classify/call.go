@@ -54,7 +54,7 @@ func (sc *scanner) arguments() (args []argument, end int) {
 	for depth, n := 1, 0; n < maxArgumentTokens; n++ {
 		c.advance()
 		switch p := c.punct(); {
-		case c.tok.Kind == sqltext.EOF:
+		case c.atEnd():
 			return args[:min(len(args), 1)], 0
 		case p == '(' || p == '[':
 			depth++
@@ -124,7 +124,7 @@ func (sc *scanner) runsText(args []argument, _ int) {
 	if len(args) > 0 {
 		if text, ok := args[0].literal(); ok {
 			inner := body(text, sc.dialect, sc.depth+1)
-			sc.out.Add(&inner)
+			sc.out.Add(&inner.Footprint)
 			return
 		}
 	}
@@ -150,7 +150,7 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	sc.out.Effects |= ReadsSequences
 	calls := sc.out.SequenceCalls
 	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
-	if sc.form != query && sc.form != invocation || sc.discarded || nested || end == 0 || len(args) > 1 {
+	if sc.form == definition || sc.form == utility && sc.depth == 0 || sc.discarded || nested || end == 0 || len(args) > 1 {
 		return
 	}
 	call := SequenceCall{Start: sc.nameStart, End: end, NoSubquery: sc.form == invocation, AfterEnd: sc.ended}

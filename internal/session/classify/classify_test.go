@@ -126,6 +126,7 @@ func TestSequenceCalls(t *testing.T) {
 		"INSERT INTO t VALUES (pg_catalog.lastval(), currval(f('a', 'b')))":                          "[pg_catalog.lastval()|][currval(f('a', 'b'))|f('a', 'b')]",
 		"SELECT a IS DISTINCT FROM lastval() FROM t":                                                 "[lastval()|]",
 		"SELECT substring(a FROM lastval()) FROM t, lastval() x, currval('s') ORDER BY 1, lastval()": "[lastval()|][lastval()|] table alias[currval('s')|'s'] table[lastval()|]",
+		"DO $x$DECLARE n int := lastval(); BEGIN PERFORM currval('s'); END$x$":                       "[lastval()|][currval('s')|'s']",
 		"CREATE VIEW v AS SELECT lastval()":                                                          "",
 	} {
 		got := ""
@@ -159,6 +160,7 @@ func FuzzClassify(f *testing.F) {
 	for _, sql := range []string{
 		"PREPARE p AS SELECT currval($1), lastval(); EXECUTE p", "DO $$BEGIN EXECUTE 'SET a.b = 1'; END$$",
 		"SELECT set_config($1, 'a', true), nextval('\"a\".b')", "CREATE TEMP TABLE t AS EXECUTE p",
+		"SELECT ) currval(; RESET a; ); DO $$currval(; DO $x$lastval()$x$)$$",
 	} {
 		f.Add(sql)
 	}
@@ -173,6 +175,11 @@ func FuzzClassify(f *testing.F) {
 		for _, c := range s.Commands {
 			if c.Index >= s.Count || c.Verb == Prepare && (c.Start > c.End || c.End > len(sql)) {
 				t.Fatalf("command %+v", c)
+			}
+			for _, call := range s.SequenceCalls {
+				if call.Start < c.End && c.End < call.End {
+					t.Fatalf("command %+v ends inside call %+v", c, call)
+				}
 			}
 		}
 	})

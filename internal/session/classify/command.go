@@ -62,6 +62,9 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 			sc.exactly(Begin, c)
 		}
 	case "commit", "end":
+		if sc.depth > 0 && string(verb) == "end" { // of a block
+			break
+		}
 		sc.ends(Commit, c)
 		if c.is("prepared") {
 			sc.out.Effects |= ChangesSchema
@@ -343,6 +346,19 @@ func (sc *scanner) do(c cursor) {
 			sc.out.Effects |= Unknown
 		}
 		inner := body(source, sc.dialect, sc.depth+1)
-		sc.out.Add(&inner)
+		sc.out.Add(&inner.Footprint)
+		if text := c.lexer.Text(c.tok); text[0] == '$' && !sc.discarded { // the block is there as it is
+			sc.adoptCalls(inner, c.tok.Start+(len(text)-len(source))/2)
+		}
+	}
+}
+
+// adoptCalls takes over the sequence calls of a block that starts at the given offset.
+func (sc *scanner) adoptCalls(block *Summary, offset int) {
+	sc.ended = sc.ended || block.Has(Commit, Rollback)
+	for _, call := range block.SequenceCalls {
+		call.Start, call.End, call.ArgStart, call.ArgEnd = call.Start+offset, call.End+offset, call.ArgStart+offset, call.ArgEnd+offset
+		call.AfterEnd = sc.ended // a loop may come back to it
+		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
 	}
 }

@@ -55,7 +55,7 @@ func (sc *scanner) followStrings(source []byte) {
 			continue
 		}
 		inner := body(text, sc.dialect, sc.depth+1)
-		sc.out.Add(&inner)
+		sc.out.Add(&inner.Footprint)
 		head := newCursor(text, sc.dialect)
 		foundSQL = foundSQL || head.startsQuery() || inner.Effects != 0 || len(inner.Settings) > 0
 		if splicedCall.Match(text) {

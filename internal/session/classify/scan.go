@@ -21,19 +21,20 @@ func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 }
 
 // Body returns the footprint of a function body in SQL or PL/pgSQL.
-func Body(source []byte, d sqltext.Dialect) Footprint { return body(source, d, 1) }
+func Body(source []byte, d sqltext.Dialect) Footprint { return body(source, d, 1).Footprint }
 
-func body(source []byte, d sqltext.Dialect, depth int) Footprint {
-	if depth > maxDepth {
-		return Footprint{Effects: Opaque}
-	}
+func body(source []byte, d sqltext.Dialect, depth int) *Summary {
 	var s Summary
+	if depth > maxDepth {
+		s.Effects = Opaque
+		return &s
+	}
 	sc := scanner{cursor: newCursor(source, d), out: &s, dialect: d, depth: depth}
 	sc.run()
 	if sc.dynamic {
 		sc.followStrings(source)
 	}
-	return s.Footprint
+	return &s
 }
 
 // cursor is a lexer and its current token. Copy it to look ahead.
