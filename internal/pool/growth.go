@@ -11,7 +11,7 @@ import (
 const (
 	roomyShare     = 8                      // with this many slots for each login, free ones are handed out at once
 	growAfter      = 10 * time.Millisecond  // a shorter wait is cheaper than another backend
-	stuckAfter     = 250 * time.Millisecond // a lease this old may not end soon, so nobody waits for it
+	stuckAfter     = 250 * time.Millisecond // a lease this old may not end soon, so it is not counted on
 	coldAfter      = 500 * time.Millisecond // a backend idle for this long is not needed where it is
 	rebalanceEvery = time.Second            // how often one that is in use may move to a login that is short
 )
@@ -22,9 +22,9 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	if free && len(p.groups)*roomyShare <= p.budget.size {
 		return move{action: open}
 	}
-	coming, waited := p.coming(q, now), now.Sub(r.arrived)
+	own, waited := p.supply(q, now), now.Sub(r.arrived)
 	switch {
-	case coming > 0 && (waited < growAfter || coming >= p.share(q)):
+	case own.coming > 0 && (waited < growAfter || own.coming >= p.share(q)):
 		return move{action: stay}
 	case free:
 		return move{action: open}
@@ -32,32 +32,40 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 		return move{action: stay}
 	}
 	// Look-up backends would only be opened again, at the cost of a warm one.
-	victim := p.victim(func(s *slot) bool { return coming == 0 || s.kind != backend.Internal })
+	victim := p.victim(func(s *slot) bool { return own == supply{} || s.kind != backend.Internal })
+	gap := rebalanceEvery
+	if own.coming == 0 {
+		gap = stuckAfter
+	}
 	switch {
 	case victim == nil:
-	case coming == 0 || now.Sub(victim.since) > coldAfter:
+	case own == supply{} || now.Sub(victim.since) > coldAfter:
 		return move{action: open, victim: victim}
-	case waited > stuckAfter && now.Sub(p.rebalanced) > rebalanceEvery:
+	case waited > stuckAfter && now.Sub(p.rebalanced) > gap:
 		return move{action: open, victim: victim, rebalances: true}
 	}
 	return move{action: stay}
 }
 
-// coming counts the backends that should soon be free for a queue.
-func (p *Pool) coming(q *queue, now time.Time) (n int) {
+// supply is the backends of a login that could serve a queue once they are free.
+type supply struct{ coming, stuck int }
+
+func (p *Pool) supply(q *queue, now time.Time) (own supply) {
 	if q.class.kind() == backend.Internal {
-		return 0
+		return supply{}
 	}
 	for _, s := range p.slots {
 		switch {
 		case s.group != q.group || s.kind != q.class.kind():
 		case s.state == idle:
-			return 0 // it does not suit, and the others may not either
-		case s.class == q.class && (s.state == dialing || s.returns() && now.Sub(s.since) < stuckAfter):
-			n++
+			return supply{} // it does not suit, and the others may not either
+		case s.state == dialing || s.returns() && now.Sub(s.since) < stuckAfter:
+			own.coming++
+		case s.returns():
+			own.stuck++
 		}
 	}
-	return n
+	return own
 }
 
 // share is a queue's part of its class's limit, by its part of the waiting requests.
