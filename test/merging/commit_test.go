@@ -43,12 +43,11 @@ func TestInterruptedCommitIsUncertain(t *testing.T) {
 func TestCancelledFlushesStoreNothingTwice(t *testing.T) {
 	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
 		s.admin(fmt.Sprintf("ALTER DATABASE %s SET log_min_duration_statement = 0", s.direct.Database))
-		l := s.startLoad(64, loadInsert, s.proxied())
+		// A slow row keeps flushes running for long enough to be hit, even on one core.
+		l := s.startLoad(64, "INSERT INTO t (token, v) VALUES ($1, length(md5(repeat('x', 100000)))) RETURNING id", s.proxied())
 		harness.Eventually(t, "flushes to be cancelled", func() bool {
-			for range 20 {
-				s.admin(`SELECT pg_cancel_backend(pid) FROM pg_stat_activity
-					WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
-			}
+			s.admin(`SELECT pg_cancel_backend(pid), pg_sleep(random() / 200) FROM pg_stat_activity, generate_series(1, 20)
+				WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
 			m := s.metrics() // an uncertain outcome ends its client
 			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32
 		})
