@@ -47,7 +47,9 @@ func TestBusyPinnedClientEndsWithItsBackend(t *testing.T) {
 		c.MustQuery(t, "INSERT INTO keyless VALUES ('before')")
 		pid := c.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
 		terminated := make(chan harness.Transcript, 1)
-		go func() { terminated <- admin.Query("SELECT pg_terminate_backend(" + pid + "); SELECT pg_advisory_lock(1)") }()
+		go func() {
+			terminated <- admin.Query("SELECT pg_terminate_backend(" + pid + "); SELECT pg_advisory_lock(1)")
+		}()
 		for lost := false; !c.Query("INSERT INTO keyless VALUES ('a')").Failed(); lost = len(terminated) > 0 {
 			if lost {
 				t.Fatal("an insert that was sent after another client got the lock has succeeded")
