@@ -67,6 +67,8 @@ The comparison leaves out the source line of two errors that the proxy raises fo
   races with its duplicate can fail on a second unique index; the generator now lets such rows race only if none is
   replayed. And two replays can start in the same microsecond and share `now()`, which happened once in 720 runs of the
   time-keyed cases. Those now have one backend for replays. A replay can still coincide with a flush; that has not been seen.
+- Cancelling flushes at random moments seemed sure to hit some. On two busy cores it did not abort 50 in a minute,
+  so that test's rows are now slow to compute. The cancel inside a commit has its own test, which holds the commit open.
 - A locked row's second waiter was first tested behind an `UPDATE`, and passed. That wait is on the updater's
   transaction and names the row. Only behind `SELECT FOR UPDATE` does it queue for the tuple's lock, without a context.
 
