@@ -117,8 +117,7 @@ func (p *Pool) dequeue(r *request) {
 	q.requests.Remove(r.place)
 	r.place = nil
 	if q.requests.Len() == 0 {
-		i := slices.Index(p.queues, q)
-		p.queues = slices.Delete(p.queues, i, i+1)
+		p.queues = without(p.queues, q)
 	}
 }
 

@@ -38,7 +38,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	p.budget.leased[class]++
 	p.outage.trying = true
 	g.dials++
-	dial, first := g.dials, g.slots == 0
+	dial, first := g.dials, len(g.slots) == 0
 	if victim != nil {
 		p.metrics.evictions.Inc()
 		p.budget.evicting[class]++
@@ -47,7 +47,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	}
 	s := &slot{group: g, kind: class.kind(), epoch: g.epoch, state: dialing, since: now, class: class}
 	p.slots = append(p.slots, s)
-	g.slots++
+	g.slots = append(g.slots, s)
 
 	login := backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret}
 	if r.fresh {

@@ -62,7 +62,7 @@ func (p *Pool) plan(r *request, now time.Time) move {
 			return m
 		}
 	case g.refusing(now) && !r.fresh:
-		if p.has(g, func(s *slot) bool { return s.kind == kind && s.returns() }) {
+		if g.has(func(s *slot) bool { return s.kind == kind && s.returns() }) {
 			return move{action: stay}
 		}
 		return move{action: refuse}
@@ -74,7 +74,7 @@ func (p *Pool) plan(r *request, now time.Time) move {
 // backend must make way for another. Dials go one at a time: the server counts
 // those under way, so that two can make each other fail. settled is false if an ordinary dial is due.
 func (p *Pool) planLimited(g *group, now time.Time) (m move, settled bool) {
-	if p.has(g, func(s *slot) bool { return s.state == dialing || s.state == closing }) {
+	if g.has(func(s *slot) bool { return s.state == dialing || s.state == closing }) {
 		return move{action: stay}, true
 	}
 	if !g.refusing(now) {
@@ -83,15 +83,13 @@ func (p *Pool) planLimited(g *group, now time.Time) (m move, settled bool) {
 	if victim := p.victim(func(s *slot) bool { return s.group == g }); victim != nil {
 		return move{action: open, victim: victim}, true
 	}
-	if p.has(g, (*slot).returns) {
+	if g.has((*slot).returns) {
 		return move{action: stay}, true
 	}
-	return move{action: refuse}, g.alone || g.slots > 0
+	return move{action: refuse}, g.alone || len(g.slots) > 0
 }
 
-func (p *Pool) has(g *group, match func(*slot) bool) bool {
-	return slices.ContainsFunc(p.slots, func(s *slot) bool { return s.group == g && match(s) })
-}
+func (g *group) has(match func(*slot) bool) bool { return slices.ContainsFunc(g.slots, match) }
 
 // returns reports whether a backend is leased and can be expected back soon.
 func (s *slot) returns() bool { return s.state == leased && !s.pinned && s.class != Listen }

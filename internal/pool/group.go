@@ -14,7 +14,7 @@ type group struct {
 	key     groupKey
 	secret  backend.Secret // the newest that the server has accepted
 	idle    []*slot        // the most recently used last
-	slots   int
+	slots   []*slot
 	queues  [classes]queue
 	members list.List // of member
 	active  time.Time // when it last had a client or a request

@@ -22,7 +22,7 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	if free && len(p.groups)*roomyShare <= p.budget.size {
 		return move{action: open}
 	}
-	own, waited := p.supply(q, now), now.Sub(r.arrived)
+	own, waited := q.supply(now), now.Sub(r.arrived)
 	switch {
 	case own.coming > 0 && (waited < growAfter || own.coming >= p.share(q)):
 		return move{action: stay}
@@ -31,8 +31,10 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	case !p.budget.mayEvict(q.class):
 		return move{action: stay}
 	}
-	// Look-up backends would only be opened again, at the cost of a warm one.
-	victim := p.victim(func(s *slot) bool { return own == supply{} || s.kind != backend.Internal })
+	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
+	victim := p.victim(func(s *slot) bool {
+		return own == supply{} || s.kind != backend.Internal && (now.Sub(s.since) > linger || s.hasTwin())
+	})
 	gap := rebalanceEvery
 	if own.coming == 0 {
 		gap = stuckAfter
@@ -50,13 +52,13 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 // supply is the backends of a login that could serve a queue once they are free.
 type supply struct{ coming, stuck int }
 
-func (p *Pool) supply(q *queue, now time.Time) (own supply) {
+func (q *queue) supply(now time.Time) (own supply) {
 	if q.class.kind() == backend.Internal {
 		return supply{}
 	}
-	for _, s := range p.slots {
+	for _, s := range q.group.slots {
 		switch {
-		case s.group != q.group || s.kind != q.class.kind():
+		case s.kind != q.class.kind():
 		case s.state == idle:
 			return supply{} // it does not suit, and the others may not either
 		case s.state == dialing || s.returns() && now.Sub(s.since) < stuckAfter:
@@ -68,7 +70,23 @@ func (p *Pool) supply(q *queue, now time.Time) (own supply) {
 	return own
 }
 
-// share is a queue's part of its class's limit, by its part of the waiting requests.
+// share is a login's part of a class's limit, by its part of the requests that wait for that kind of backend.
 func (p *Pool) share(q *queue) int {
-	return p.budget.limit[q.class] * q.requests.Len() / p.waiting(q.class)
+	own, all := 0, 0
+	for _, other := range p.queues {
+		if other.class.kind() == q.class.kind() {
+			all += other.requests.Len()
+			if other.group == q.group {
+				own += other.requests.Len()
+			}
+		}
+	}
+	return p.budget.limit[q.class] * own / all
+}
+
+// hasTwin reports whether s's login would have a backend of its kind without it.
+func (s *slot) hasTwin() bool {
+	return s.group.has(func(other *slot) bool {
+		return other != s && other.kind == s.kind && other.state != closing && !other.pinned
+	})
 }

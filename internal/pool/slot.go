@@ -64,9 +64,12 @@ func (p *Pool) takeIdle(g *group, class Class, want backend.Settings, now time.T
 	}
 }
 
-func (g *group) removeIdle(s *slot) {
-	i := slices.Index(g.idle, s)
-	g.idle = slices.Delete(g.idle, i, i+1)
+func (g *group) removeIdle(s *slot) { g.idle = without(g.idle, s) }
+
+// without removes an element that the list holds.
+func without[T comparable](list []T, element T) []T {
+	i := slices.Index(list, element)
+	return slices.Delete(list, i, i+1)
 }
 
 // park makes a slot idle, or closes it if it is out of date or not wanted.
@@ -101,9 +104,7 @@ func (p *Pool) closeSlot(s *slot, hangup func()) {
 }
 
 func (p *Pool) removeSlot(s *slot) {
-	i := slices.Index(p.slots, s)
-	p.slots = slices.Delete(p.slots, i, i+1)
-	s.group.slots--
+	p.slots, s.group.slots = without(p.slots, s), without(s.group.slots, s)
 }
 
 // closeIdle closes the idle backends that match.
@@ -131,11 +132,13 @@ func (p *Pool) victim(match func(*slot) bool) *slot {
 	cost := func(s *slot) int {
 		switch {
 		case s.group.refusal != nil:
-			return 2 // it cannot be opened again
+			return 3 // it cannot be opened again
 		case s.kind == backend.Internal:
 			return 0
+		case s.hasTwin():
+			return 1
 		}
-		return 1
+		return 2
 	}
 	var best *slot
 	for _, s := range p.slots {

@@ -43,8 +43,8 @@ func (p *Pool) Snapshot() Snapshot {
 	defer p.mu.Unlock()
 	snap := Snapshot{Max: p.config.MaxBackends, Budget: p.budget.size, Paused: p.paused, Primary: p.upstream.Primary()}
 	for _, g := range p.groups {
-		if g.slots > 0 || g.members.Len() > 0 || g.waiting() {
-			snap.Logins = append(snap.Logins, p.describe(g))
+		if len(g.slots) > 0 || g.members.Len() > 0 || g.waiting() {
+			snap.Logins = append(snap.Logins, g.describe())
 		}
 	}
 	slices.SortFunc(snap.Logins, func(a, b LoginInfo) int {
@@ -60,11 +60,10 @@ func (p *Pool) Snapshot() Snapshot {
 	return snap
 }
 
-func (p *Pool) describe(g *group) LoginInfo {
+func (g *group) describe() LoginInfo {
 	info := LoginInfo{Database: g.key.database, User: g.key.user, Clients: g.members.Len(), Idle: len(g.idle)}
-	for _, s := range p.slots {
+	for _, s := range g.slots {
 		switch {
-		case s.group != g:
 		case s.pinned:
 			info.Pinned++
 		case s.state == leased || s.state == dialing:

@@ -40,7 +40,7 @@ func (p *Pool) sweep(now time.Time) {
 	}
 	p.closeIdle(func(s *slot) bool { return p.spare(s, now) || !s.conn.Alive() })
 	for key, g := range p.groups {
-		if g.slots == 0 && g.members.Len() == 0 && !g.waiting() && now.Sub(g.active) > linger {
+		if len(g.slots) == 0 && g.members.Len() == 0 && !g.waiting() && now.Sub(g.active) > linger {
 			delete(p.groups, key)
 		}
 	}
@@ -75,9 +75,7 @@ func (p *Pool) spare(s *slot, now time.Time) bool {
 	case g.members.Len() == 0:
 		return now.Sub(s.since) > linger
 	}
-	return now.Sub(s.since) > p.config.IdleTimeout && slices.ContainsFunc(p.slots, func(other *slot) bool {
-		return other != s && other.group == g && other.kind == s.kind && other.state != closing && !other.pinned
-	})
+	return now.Sub(s.since) > p.config.IdleTimeout && s.hasTwin()
 }
 
 func (g *group) waiting() bool {
