@@ -1,0 +1,45 @@
+# Running PostgreSQL's and pgx's own tests through the proxy
+
+Our own tests cover the hazards that we thought of. These suites were written by people who had no proxy in mind. Both
+were kept outside the repository and run in a private network namespace, on a fresh server each time.
+
+The oracle was a direct run, not the expected files: directly, `create_index` fails on 18.6 (a plan differs), and `rules`
+and `alter_table` fail on 15.20, for which the suite at hand was a little older. The expectation had been that only a
+part of the schedule could run through a pooler. All of it ran, on the default 24 backends.
+
+| Run | Regression tests that differ from direct, of 231 on 18.6 | pgx tests that fail, of 939 |
+|---|---|---|
+| First builds | 13, and `create_table_like` in one run of two | 9 |
+| After the first fixes | 7 | 8 |
+| After the second | 6 | 8 |
+
+In the last run on 18.6, 703 inserts were merged, 268 replayed and 4,160 passed through. Each test has one connection and
+its own tables, so this checks what a merged statement means, not how rows share a batch.
+
+## What they found
+
+| Test | Fault | Outcome |
+|---|---|---|
+| `inet` | **A bad row was stored.** `cidr('192.168.1.2/30')` is a cast while its argument is a literal, and a call of `cidr(inet)` once that is a parameter. Alone it fails; merged it stored 192.168.1.0/30 | Fixed |
+| `partition_prune` | A function's `EXECUTE format('explain %s', $1)` missed the client's prepared statement. Asking why showed worse: such a function was taken to leave no state, and **a setting made through it was read by the next client** | Fixed: it pins |
+| `plancache` | `EXECUTE` returned wider rows after `ADD COLUMN`, instead of 0A000. One statement on a dropped table made every read of `pg_prepared_statements` fail | Fixed |
+| `identity`, `create_table_like` | A flush with a stale plan drew an ID and rolled back, so a lone client's first row in a new table got 3 | Fixed |
+| `psql` | Describing an `EXECUTE` gave no columns | Fixed |
+| `explain`, `functional_deps`, `guc` | A function could not see a prepared statement; an error gained a position; a fresh client's backend had PL/pgSQL loaded | No longer differ |
+| `stats` | A new client could not set `temp_buffers`, since its backend had held another's temporary table | Fixed |
+| `sequence` | `lastval()` outlived its sequence | Fixed |
+| pgx, `TestConnExecPreparedTooManyParams` | With 65,536 parameters the server's count wraps to 0, and the proxy dropped the backend as malformed | Fixed |
+
+What remains is in docs/compatibility.md. For `currval()` in a default, the only exact cure is to pin a client at its
+first draw, which would end merging in every database that has such a default or trigger; an error was judged better.
+
+## DDL is slow
+
+The suite took over three minutes through the proxy, against half a minute directly at a quieter time. The cleaner
+measure is `pg_restore --jobs 4` of its database: 42 s against 2.4 s at first. The proxy was checking the catalog after
+nearly every statement, 24,729 times in one run of the suite. Rationing the checks brought that to 13,204 and the restore
+to 16 to 20 s. A second round of rationing made no difference that could be measured. What takes the rest was not
+profiled.
+
+A dump made with `--inserts` and replayed by psql gave the same database, but none of its 398,567 inserts merged: something
+in its DDL pinned the session as having state that cannot be read back.
