@@ -28,11 +28,11 @@ var cuts = map[string]cut{
 	"reset before reply":   {relay.ToClient, relay.Action{Send: relay.Nothing, Then: relay.Reset}},
 }
 
-func eachCut(t *testing.T, test func(*rig, cut)) {
+func eachCut(t *testing.T, flags []string, test func(*rig, cut)) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		eachOf(t, cuts, func(t *testing.T, c cut) {
-			r := newRig(t, pg)
+			r := newRig(t, pg, flags...)
 			test(r, c)
 			r.audit()
 		})
@@ -55,7 +55,7 @@ func (r *rig) expectLastSentOn(a *attempt, link *relay.Link) {
 // The rows of a flush whose link breaks are uncertain and never sent again.
 // Rows that were parked, or in another flush, succeed.
 func TestFlushCutAtEveryBoundary(t *testing.T) {
-	eachCut(t, func(r *rig, c cut) {
+	eachCut(t, nil, func(r *rig, c cut) {
 		n := 0
 		for !r.cutSharedFlush(c, n) {
 			n++
@@ -111,7 +111,7 @@ func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
 }
 
 func TestReplayCutAtEveryBoundary(t *testing.T) {
-	eachCut(t, func(r *rig, c cut) {
+	eachCut(t, nil, func(r *rig, c cut) {
 		doubted := 0
 		for n := 0; ; n++ {
 			rule, hit := c.at(n)
@@ -160,7 +160,7 @@ func TestReplayCutBeforeItsRow(t *testing.T) {
 // A shape's first row needs catalog look-ups and prepared statements. Wherever
 // those break, the row has not been sent, so it cannot be uncertain.
 func TestFirstRowCutAtEveryBoundary(t *testing.T) {
-	eachCut(t, func(r *rig, c cut) {
+	eachCut(t, nil, func(r *rig, c cut) {
 		for n := 0; ; n++ {
 			client := r.dial()
 			rule, hit := c.at(n)

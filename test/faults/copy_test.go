@@ -1,0 +1,134 @@
+package faults
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/relay"
+	"pgcarpool/test/harness"
+)
+
+// A large batch goes as COPY, in two rounds of one transaction. The first draws
+// IDs and ends in a Flush message; the second carries the rows and the Sync.
+
+// oneFlight leaves a shape a single flush backend, behind which a large batch gathers.
+var oneFlight = []string{"--max-backends", "8"}
+
+func endsFirstRound(m relay.Message) bool { return m.Is(relay.ToServer, 'H') && m.Link.IsFlush() }
+
+// sendLargeBatch parks enough rows for a COPY, and then lets them go under a rule.
+func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
+	const rows = 200
+	gathered := make(chan struct{})
+	release := sync.OnceFunc(func() { close(gathered) })
+	defer release()
+	r.setRule(func(m relay.Message) relay.Action {
+		if m.Link.IsFlush() {
+			<-gathered
+		}
+		return rule(m)
+	})
+	attempts := r.sendMany(rows)
+	harness.Eventually(r, "the rows to be parked", func() bool { return r.proxy.Metrics(r).Parked() == rows })
+	return attempts
+}
+
+// A break in the first round costs nothing. One in the second leaves the copied rows uncertain.
+func TestCopyCutAtEveryBoundary(t *testing.T) {
+	eachCut(t, oneFlight, func(r *rig, c cut) {
+		r.insertMerged(r.dial())
+		n := 0
+		for !r.cutCopy(c, n) {
+			n++
+		}
+		if n < 7 {
+			r.Errorf("a COPY had only %d messages %v", n+1, c.dir)
+		}
+	})
+}
+
+// cutCopy breaks a COPY at its nth message from the end of the first round's
+// request, and reports whether that was its last. A run of data rows counts once.
+func (r *rig) cutCopy(c cut, n int) (last bool) {
+	var victim atomic.Pointer[relay.Link]
+	var seen, previous atomic.Int64
+	var wasLast, secondRound atomic.Bool
+	rule, hit := relay.Once(func(m relay.Message) bool {
+		if m.Link != victim.Load() || m.Dir != c.dir || (previous.Swap(int64(m.Type)) == 'D' && m.Type == 'D') {
+			return false
+		}
+		wasLast.Store(m.Is(relay.ToServer, 'S') || m.Is(relay.ToClient, 'Z'))
+		return seen.Add(1) > int64(n)
+	}, c.action)
+	var copied sync.Map
+	watch := func(m relay.Message) relay.Action {
+		if endsFirstRound(m) {
+			victim.CompareAndSwap(nil, m.Link)
+		} else if m.Link == victim.Load() && m.Dir == relay.ToServer {
+			secondRound.Store(true)
+			for _, token := range tokensIn(m) {
+				copied.Store(token, true)
+			}
+		}
+		return rule(m)
+	}
+
+	harness.Eventually(r, "a COPY", func() bool {
+		for _, a := range r.sendLargeBatch(watch) {
+			a.outcome()
+			switch _, sent := copied.Load(a.token); {
+			case sent:
+				r.expect(a, uncertain)
+				r.expectLastSentOn(a, victim.Load())
+			case c.action.Then == relay.Reset && secondRound.Load(): // the relay may not have read the rows
+				r.expect(a, acknowledged, uncertain)
+			default:
+				r.expect(a, acknowledged)
+			}
+			a.client.Close()
+		}
+		return len(hit) > 0
+	})
+	return wasLast.Load()
+}
+
+// Between its rounds a COPY holds no keys, only a lock on its table that DDL waits for.
+func TestNodePausedBetweenRoundsOfCopy(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		r := newRig(t, pg, oneFlight...)
+		other := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr)
+		r.insertMerged(r.dial())
+		rule, hit := relay.Once(endsFirstRound, relay.Action{Then: relay.Freeze})
+		attempts := r.sendLargeBatch(rule)
+		link := r.awaitLink(hit)
+		resumeNode, start := r.pause(), time.Now()
+		resume := sync.OnceFunc(func() {
+			link.Resume()
+			resumeNode()
+		})
+		r.awaitBackends(1, "xact_start IS NOT NULL AND wait_event = 'ClientRead'")
+
+		r.expect(r.send(other.Dial(t), insertPlain), acknowledged)
+		if pg.Install.Major < 17 { // nothing ends the transaction there
+			resume()
+		}
+		r.db.Dial(t).MustQuery(t, "ALTER TABLE plain ALTER id SET INCREMENT BY 2, ALTER token SET STATISTICS 10")
+		if took := time.Since(start); took > lockLimit {
+			t.Errorf("DDL waited for %v", took)
+		}
+		resume()
+		for _, a := range attempts {
+			// A node that wakes to the first round's replies may send the second before it sees the close.
+			if a.outcome(); slices.Contains(r.route(a), link) {
+				r.expect(a, acknowledged, uncertain)
+			} else {
+				r.expect(a, acknowledged)
+			}
+		}
+		r.audit()
+	})
+}
