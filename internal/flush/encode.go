@@ -44,6 +44,20 @@ func (b *Backend) encode(job *Job, check *prepared) error {
 	return nil
 }
 
+// setUpStatements counts the statements that precede the rows. A COPY has none.
+func (job *Job) setUpStatements() (n int) {
+	if job.Bulk != nil {
+		return 0
+	}
+	if job.LockWait != 0 {
+		n++
+	}
+	if job.CheckFirst {
+		n++
+	}
+	return n
+}
+
 // appendRound appends the Bind for job.Rows[first:end], whose ordinals count from first+1.
 func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte {
 	dst, mark := wire.Begin(dst, wire.MsgBind)

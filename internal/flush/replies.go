@@ -46,12 +46,12 @@ type replies struct {
 var errMismatch = errors.New("the server's replies do not match the batch")
 
 func newReplies(job *Job, copied int, scratch [][]byte) replies {
-	r := replies{job: job, own: job.ownColumns(), copied: copied, values: scratch, position: position{stage: atRows, end: job.Ends[0]}}
-	for _, present := range []bool{job.LockWait != 0, job.CheckFirst} {
-		if present {
-			r.stage = atSetUp
-			r.setUp++
-		}
+	r := replies{
+		position: position{stage: atRows, end: job.Ends[0]},
+		job:      job, own: job.ownColumns(), setUp: job.setUpStatements(), copied: copied, values: scratch,
+	}
+	if r.setUp > 0 {
+		r.stage = atSetUp
 	}
 	return r
 }

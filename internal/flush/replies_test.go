@@ -16,14 +16,17 @@ func replay(messages ...[]byte) (*Job, error) {
 		Formats: wire.Formats{wire.Text}, Rows: []*Row{{}, {}, {}}, Ends: []int{2, 3},
 	}
 	job.reset(Skipped)
-	r := newReplies(job, 0, nil)
+	return job, feed(newReplies(job, 0, nil), messages...)
+}
+
+func feed(r replies, messages ...[]byte) error {
 	for _, message := range messages {
 		typ, body, _, _ := wire.Cut(message)
 		if err := r.handle(typ, body); err != nil {
-			return job, err
+			return err
 		}
 	}
-	return job, r.settle()
+	return r.settle()
 }
 
 func dataRow(values ...string) []byte {
@@ -63,5 +66,12 @@ func TestRepliesThatDoNotAddUpAreNoSuccess(t *testing.T) {
 		if _, err := replay(messages...); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
+	}
+}
+
+func TestCopyExpectsNoCheckBeforeItsRows(t *testing.T) {
+	job := &Job{Plan: &plan.Plan{}, Bulk: &Bulk{}, CheckFirst: true, Rows: []*Row{{}, {}}, Ends: []int{2}}
+	if err := feed(newReplies(job, 2, nil), tag("COPY 2"), dataRow("stamp", "", ""), tag("SELECT 1")); err != nil {
+		t.Error(err)
 	}
 }
