@@ -59,7 +59,7 @@ func Shared(t testing.TB, install localpg.Install) *Postgres {
 	t.Helper()
 	start, _ := sharedServers.LoadOrStore(install, sync.OnceValues(func() (*Postgres, error) {
 		pg, err := startPostgres(localpg.Options{Install: install, Settings: map[string]string{
-			"fsync": "off", "full_page_writes": "off", "max_connections": "1000",
+			"fsync": "off", "full_page_writes": "off", "max_connections": "1000", "log_line_prefix": "%m [%p] %d ",
 		}})
 		if err == nil {
 			atExit(pg.Stop)

@@ -23,8 +23,8 @@ import (
 //	schema SQL     sets the database up; roles "writer" and "other" exist
 //	table COLUMNS  short for a table t of these columns, after an identity key "id"
 //	serial         the proxy gets one backend for replays, so that no two start in the same microsecond
-//	change SQL     DDL that meets the inserts (testdata/ddl only)
-//	watched        it uses a domain or function, and so passes through at REPEATABLE READ (likewise)
+//	change SQL     DDL that meets the inserts (in testdata/ddl and copy)
+//	watched        it uses a domain or function, and so passes through at REPEATABLE READ (in testdata/ddl)
 //	want HOW CODES how the inserts must run (see expectation), and every SQLSTATE they get
 //
 // These hold for the rows that follow them:

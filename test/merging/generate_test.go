@@ -16,6 +16,7 @@ type generator struct {
 	columns     []column
 	keys        [][]int // the unique keys, as column indexes
 	indexes     int     // unique ones, partial ones too
+	keyless     bool    // no row can affect another
 	hasID       bool
 	partitioned bool
 	role        string
@@ -54,7 +55,7 @@ func (g *generator) schema() []string {
 		definition, parent := g.define(c)
 		parts, before = append(parts, definition), append(before, parent...)
 	}
-	if first := g.columns[0]; !first.unkeyed && g.chance(15) { // a tree
+	if first := g.columns[0]; !g.keyless && !first.unkeyed && g.chance(15) { // a tree
 		g.columns, g.keys, g.indexes = append(g.columns, column{"parent", first.kind}), [][]int{{0}}, 1
 		parts = append(parts, fmt.Sprintf("parent %s REFERENCES t (c0)%s, UNIQUE (c0)", first.sql, pick(g, deferrals)))
 	}
@@ -105,7 +106,7 @@ func (g *generator) uniqueKey() []string {
 			key = append(key, i)
 		}
 	}
-	if key == nil {
+	if key == nil || g.keyless {
 		return nil
 	}
 	g.indexes++

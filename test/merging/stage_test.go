@@ -132,9 +132,19 @@ func (s *stage) together(r *round) {
 	s.gatherAndCommit(r)
 }
 
-// gatherAndCommit sends the inserts in order. They wait for a lock of the administrator's
-// open transaction, which commits once they have gathered.
+// gatherAndCommit lets the inserts gather behind a lock of the administrator's
+// open transaction, and then commits that.
 func (s *stage) gatherAndCommit(r *round) {
+	s.t.Helper()
+	s.sendHeld(r, func() {
+		s.regroup()
+		s.admin("COMMIT")
+	})
+}
+
+// sendHeld sends the inserts in order while something holds them back, then
+// calls release and waits for the replies.
+func (s *stage) sendHeld(r *round, release func()) {
 	s.t.Helper()
 	var receivers sync.WaitGroup
 	var answered atomic.Int64
@@ -154,8 +164,7 @@ func (s *stage) gatherAndCommit(r *round) {
 			return now.Parked()+queued+int(answered.Load())+s.lockWaiters() > i
 		})
 	}
-	s.regroup()
-	s.admin("COMMIT")
+	release()
 	receivers.Wait()
 }
 
