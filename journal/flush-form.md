@@ -49,6 +49,10 @@ Three proxies, 4,000 clients, alternate runs of 4 s. The host was busy during th
 Both forms stay. COPY costs a second round trip, during which a paused node holds table-level locks, and
 gives no hint when it fails; so small batches, and any batch soon after a failure, use the arrays.
 
+For a quarter of an hour main reported some committed COPY flushes as uncertain: a COPY on a quiet shape expected
+the reply to a leading check that it never sends. A late, untested edit had allowed the two together. The
+fault tests found it.
+
 We expected COPY to help roles that hold only INSERT. It did not (100,000 rows/s either way), since their
 only guard against duplicates is `ON CONFLICT DO NOTHING`, which COPY lacks.
 
