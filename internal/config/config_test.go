@@ -11,6 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"pgcarpool/internal/auth"
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pool"
+
 	"github.com/alecthomas/kong"
 )
 
@@ -45,6 +50,16 @@ func TestPrecedence(t *testing.T) {
 	got := []any{cfg.Pool.MaxBackends, cfg.Server.MaxClients, cfg.Cancel.NodeID, cfg.Server.DrainTimeout}
 	if want := []any{30, 20, 10, 30 * time.Second}; !slices.Equal(got, want) {
 		t.Errorf("flag, variable, file and default: got %v, want %v", got, want)
+	}
+}
+
+// Tests of other packages run with DefaultConfig, and a node with the tags.
+func TestDefaultConfigsAgreeWithTheTags(t *testing.T) {
+	cfg := mustLoad(t, upstream)
+	got := []any{cfg.Backend, cfg.Pool, cfg.Auth, cfg.Merge}
+	want := []any{backend.DefaultConfig(cfg.Backend.URL), pool.DefaultConfig(), auth.DefaultConfig(), merge.DefaultConfig()}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the tags give %+v, want %+v", got, want)
 	}
 }
 

@@ -2,7 +2,6 @@ package flush
 
 import (
 	"context"
-	"errors"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -20,9 +19,10 @@ func (b *Backend) Query(sql, param string) ([]byte, error) {
 // Evaluate returns the value of a text expression.
 func (b *Backend) Evaluate(expression string) (string, error) {
 	rows, err := b.conn.Query(context.Background(), "SELECT "+expression)
-	if e, ok := errors.AsType[*wire.Error](err); ok && !e.Fatal() {
+	if _, refused := wire.Refusal(err); refused {
 		return "", err
-	} else if err != nil {
+	}
+	if err != nil {
 		return "", b.lose(err)
 	}
 	return rows[0][0], nil

@@ -87,9 +87,10 @@ func (b *Backend) stamped(t *Table) (*prepared, error) {
 	}
 	// The stamp comes first, so that a change after it fails the next check.
 	stamp, err := b.value(&t.check, nil)
-	if e, ok := errors.AsType[*wire.Error](err); ok && e.Code == codeCheckFailed {
+	if wire.HasCode(err, codeCheckFailed) {
 		return nil, ErrStale
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	switch version, err := catalog.ReadVersion(b.Query, t.facts); {

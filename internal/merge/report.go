@@ -134,10 +134,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	if err != nil {
 		return Explanation{}, err
 	}
-	dialect := sqltext.Dialect{
-		StandardStrings: profile.Param("standard_conforming_strings") == "on",
-		UTF8:            profile.Param("client_encoding") == "UTF8" && profile.Param("server_encoding") == "UTF8",
-	}
+	dialect := sqltext.DialectOf(profile.Param)
 	var lifted sqltext.Lifted
 	if err := lifted.Lift([]byte(sql), dialect, false); err != nil {
 		return Explanation{Reason: err.Error()}, nil

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"errors"
 	"time"
 	"unique"
 
@@ -67,7 +66,7 @@ func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
 	if err != nil {
 		pooled.Discard()
 	}
-	if refused, ok := errors.AsType[*wire.Error](err); ok && !refused.Fatal() {
+	if refused, ok := wire.Refusal(err); ok {
 		err = refused.WithSeverity("FATAL") // no backend will take these settings
 	}
 	return l, err

@@ -140,7 +140,4 @@ func isFatal(err error) bool {
 	return ok && e.Fatal()
 }
 
-func isLockTimeout(err error) bool {
-	e, ok := errors.AsType[*wire.Error](err)
-	return ok && e.Code == flush.CodeLockTimeout
-}
+func isLockTimeout(err error) bool { return wire.HasCode(err, flush.CodeLockTimeout) }

@@ -13,6 +13,14 @@ type Dialect struct {
 	UTF8            bool // client_encoding and server_encoding are both UTF8
 }
 
+// DialectOf returns the dialect of a session, given the parameters that its server reports.
+func DialectOf(param func(name string) string) Dialect {
+	return Dialect{
+		StandardStrings: param("standard_conforming_strings") == "on",
+		UTF8:            param("client_encoding") == "UTF8" && param("server_encoding") == "UTF8",
+	}
+}
+
 // Kind classifies a token.
 type Kind uint8
 

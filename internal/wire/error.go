@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Error is an ErrorResponse or a NoticeResponse.
 type Error struct {
@@ -39,6 +42,18 @@ func DecodeError(body []byte) *Error {
 		}
 	}
 	return e
+}
+
+// Refusal returns the Error in err, if there is one and the connection outlives it.
+func Refusal(err error) (*Error, bool) {
+	e, ok := errors.AsType[*Error](err)
+	return e, ok && !e.Fatal()
+}
+
+// HasCode reports whether err holds an Error with that SQLSTATE.
+func HasCode(err error, code string) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == code
 }
 
 type errorField struct {
