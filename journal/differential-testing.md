@@ -59,6 +59,14 @@ planner existed, and the rest aimed after reading it. Those not marked otherwise
 The comparison leaves out the source line of two errors that the proxy raises for the server, and one's routine:
 0A000 for a changed result type, and 42501 from `lastval()`.
 
+## Batches that go by COPY
+
+Small batches never reach the COPY form, and neither does one that has met a lock, so the whole suite passed without
+running it. Its cases gather 130 rows behind the console's PAUSE, and the server's log proves that a COPY ran. Their
+first run showed two faults: COPY does not check the domain of an omitted column, so rows committed that alone fail, and
+`RETURNING old.id` was given the drawn ID. Generated tables without keys (`-run GeneratedCopy -seed 500 -schemas 500`)
+gave 606 batches of 160 rows on the two versions; 471 were tried as COPY, 249 were stored by it, and none differed.
+
 ## Wrong guesses
 
 - About one case in a hundred hung for a minute with its row committed, which looked like a lost wake-up in the session.
