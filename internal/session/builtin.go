@@ -98,12 +98,12 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 	}
 
 	s.m.metrics.builtin.Inc()
-	s.begin(r, st, desc)
+	s.acknowledge(r, st, desc)
 	if summary.Count == 0 {
 		s.out = wire.AppendEmpty(s.out, wire.MsgEmptyQueryResponse)
 	}
 	for i := range summary.Commands {
-		s.answer(r, &summary.Commands[i])
+		s.runBuiltin(r, &summary.Commands[i])
 	}
 	return true, s.ready()
 }
@@ -128,7 +128,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	return false
 }
 
-func (s *session) answer(r *request, c *classify.Command) {
+func (s *session) runBuiltin(r *request, c *classify.Command) {
 	var buf [48]byte
 	var row []byte
 	switch c.Verb {

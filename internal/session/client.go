@@ -46,7 +46,7 @@ func (s *session) await() error {
 		if s.in.Ready() && len(s.out) < chunk {
 			return nil
 		}
-		if err := s.flush(); err != nil {
+		if err := s.sendReplies(); err != nil {
 			return err
 		}
 		if s.link != nil && len(s.link.ops) > 0 && len(s.in.Buffered()) == 0 {
@@ -174,8 +174,8 @@ func (s *session) readError(err error) error {
 	return errClientLeft
 }
 
-// flush sends the pending replies.
-func (s *session) flush() error {
+// sendReplies sends the pending replies.
+func (s *session) sendReplies() error {
 	if len(s.out) == 0 {
 		return nil
 	}

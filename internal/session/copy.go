@@ -12,7 +12,7 @@ import (
 // copyIn relays one COPY FROM STDIN. The server may send notices or an error at any time, and stops reading
 // if they are not read, so a second goroutine carries the data while this one goes on with the replies.
 func (s *session) copyIn(o *op) error {
-	if err := s.flush(); err != nil {
+	if err := s.sendReplies(); err != nil {
 		return err
 	}
 	l := s.link
@@ -53,7 +53,7 @@ func (s *session) awaitCopyEnd() error {
 		if err := s.receive(); err != nil {
 			return err
 		}
-		if err := s.flush(); err != nil {
+		if err := s.sendReplies(); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // A session is one goroutine, and takes each request down one of two paths.
 //
-// Alone (alone.go, insert.go, builtin.go). A request that is a whole transaction is first offered to the
+// Locally (local.go, insert.go, builtin.go). A request that is a whole transaction is first offered to the
 // merge engine, or answered from the session's own state if it is a ping or a reset. No backend is held.
 //
 // Through a backend (lease.go, forward.go, reply.go, settle.go). Anything else leases a backend until the

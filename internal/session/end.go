@@ -50,6 +50,9 @@ func (s *session) end(cause error) {
 // statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
 func (s *session) part(linger bool) error {
 	s.client.Raw.SetDeadline(time.Now().Add(parting))
+	if linger { // this error must arrive, even if the node is held up for a moment
+		s.client.Raw.SetWriteDeadline(time.Now().Add(s.m.cfg.ClientStallTimeout))
+	}
 	for {
 		if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
 			return err
@@ -80,7 +83,7 @@ func (s *session) answerCleanUp() bool {
 		if c.Verb == classify.Rollback {
 			s.out = wire.AppendCommandComplete(s.out, "ROLLBACK")
 		} else {
-			s.answer(&request{simple: true}, &summary.Commands[i])
+			s.runBuiltin(&request{simple: true}, &summary.Commands[i])
 		}
 	}
 	s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)

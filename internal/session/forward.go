@@ -11,8 +11,8 @@ import (
 // reading while it writes, so that much must fit in the sockets' buffers.
 const maxAhead = 32 << 10
 
-// pass takes the client's next message, which has arrived, towards a backend.
-func (s *session) pass() error {
+// passMessage takes the client's next message, which has arrived, towards a backend.
+func (s *session) passMessage() error {
 	typ, body, err := s.in.Next()
 	if err != nil {
 		return s.readError(err)
@@ -55,7 +55,7 @@ func (s *session) forward(typ byte, body []byte) error {
 	if simple {
 		return s.forwardSimple(typ, body)
 	}
-	s.open = true
+	s.midPipeline = true
 	switch typ {
 	case wire.MsgParse:
 		return s.forwardParse(body)
@@ -73,14 +73,15 @@ func (s *session) forward(typ byte, body []byte) error {
 // refuseMessage fails the first message of a request for which there is no backend.
 func (s *session) refuseMessage(e *wire.Error, simple bool) error {
 	if e.Fatal() {
-		s.open = !simple
+		s.midPipeline = !simple
 		return s.tellLoss(e.WithSeverity("ERROR"))
 	}
-	if s.out = e.Append(s.out); simple {
+	s.out = e.Append(s.out)
+	if simple {
 		return s.ready()
 	}
 	s.skipping = true
-	return s.flush()
+	return s.sendReplies()
 }
 
 // awaitsRows reports whether the replies to the queued messages could be long.
@@ -111,7 +112,7 @@ func (s *session) forwardSync() error {
 	if l.replay && !s.skipping {
 		l.run(durableCommit)
 	}
-	s.open = false
+	s.midPipeline = false
 	l.sync(op{})
 	return s.conclude()
 }
@@ -126,13 +127,13 @@ func (s *session) forwardFlush() error {
 	l := s.link
 	switch {
 	case l == nil:
-	case s.tx == wire.TxIdle && s.open && !l.bound:
+	case s.tx == wire.TxIdle && s.midPipeline && !l.bound:
 		// Drivers prepare with Flush and may then idle. Nothing has run, so the backend need not wait for them.
 		l.sync(op{hidden: true})
 		if err := s.exchange(); err != nil {
 			return err
 		}
-		s.open, s.skipping = false, l.failed
+		s.midPipeline, s.skipping = false, l.failed
 		if err := s.settle(); err != nil {
 			return err
 		}
@@ -141,7 +142,7 @@ func (s *session) forwardFlush() error {
 			return err
 		}
 	}
-	return s.flush()
+	return s.sendReplies()
 }
 
 // admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
@@ -150,6 +151,10 @@ func (s *session) admit(st *statement) error {
 		return err
 	}
 	l, summary := s.link, s.summaryOf(st)
+	l.recovers = l.recovers || summary.Recovers()
+	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse it as it is
+		return nil
+	}
 	// A replay forgets in its own transaction, which costs no separate answer. A statement that reads values
 	// does not rely on drawn, which rests on a catalog that may be a moment old.
 	if l.replay && l.drawn || s.catalog.Has(&summary.Footprint, classify.ReadsSequences) && s.tx != wire.TxFailed && !l.footprint.Acts() {
@@ -168,7 +173,6 @@ func (s *session) admit(st *statement) error {
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
 	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
-	l.recovers = l.recovers || summary.Recovers()
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
 }
@@ -212,10 +216,11 @@ func (s *session) conclude() error {
 	l := s.link
 	last := len(l.ops)
 	probing := s.queueSequenceProbe()
-	if err := s.exchange(); err != nil && (!probing || l.head < last || l.broken == nil) {
+	err := s.exchange()
+	if onlyProbeLost := probing && l.broken != nil && l.head >= last; err != nil && !onlyProbeLost {
 		return err
 	}
-	if l.doubtful {
+	if l.unreplicated {
 		return l.lose(errUnreplicated)
 	}
 	if probing {
@@ -229,13 +234,9 @@ func (s *session) conclude() error {
 		}
 	}
 
-	var err error
-	if s.tx == wire.TxIdle {
-		err = s.settle()
-	} else {
+	if s.tx != wire.TxIdle {
 		s.reportParams()
-	}
-	if err != nil { // the request's outcome is known, so it is delivered before the session ends
+	} else if err := s.settle(); err != nil { // the request's outcome is known, so it is delivered before the session ends
 		s.out = wire.AppendReadyForQuery(s.out, s.tx)
 		return err
 	}

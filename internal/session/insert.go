@@ -40,7 +40,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 		if result.Count == 0 {
 			tag = "INSERT 0 0"
 		}
-		s.begin(r, st, result.Description)
+		s.acknowledge(r, st, result.Description)
 		s.appendResult(r, result.Description, result.Row, tag)
 		return true, s.ready()
 	case merge.Replay:
@@ -51,7 +51,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 		return true, s.refuse(r, st, result.Description, withSeverity(result.Err, "ERROR"))
 	case merge.Uncertain:
 		s.m.metrics.ended.uncertain.Inc()
-		s.begin(r, st, result.Description)
+		s.acknowledge(r, st, result.Description)
 		return true, s.tellLoss(result.Err)
 	}
 	return true, errClientLeft
@@ -59,7 +59,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 
 // refuse fails a request that has certainly not run.
 func (s *session) refuse(r *request, st *statement, desc *merge.Description, e *wire.Error) error {
-	s.begin(r, st, desc)
+	s.acknowledge(r, st, desc)
 	if e.Fatal() {
 		return s.tellLoss(e.WithSeverity("ERROR"))
 	}
@@ -88,7 +88,7 @@ func (s *session) replay(r *request, st *statement, class pool.Class) error {
 		s.statements.recycle(st)
 	}
 	for l.replay {
-		if err := s.pass(); err != nil || s.link != l {
+		if err := s.passMessage(); err != nil || s.link != l {
 			return err
 		}
 	}

@@ -159,7 +159,7 @@ func (s *session) abandon() {
 		return
 	}
 	s.setRunning(nil)
-	if l.broken == nil && !s.pinned && !s.open && len(l.ops) == 0 && len(l.lent) == 0 && s.ctx.Err() == nil {
+	if l.broken == nil && !s.pinned && !s.midPipeline && len(l.ops) == 0 && len(l.lent) == 0 && s.ctx.Err() == nil {
 		l.conn.SetDeadline(time.Now().Add(choreTimeout))
 		_, err := s.ask("ROLLBACK")
 		if err == nil {

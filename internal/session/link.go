@@ -61,9 +61,9 @@ type transaction struct {
 	ended     bool // a transaction has ended, and the lease went on
 	justReset bool // the last statement reset all settings
 
-	replay   bool // this is a replay; its replies are held back until its outcome is certain
-	simple   bool // and the client sent it as a simple Query
-	doubtful bool // and its commit gave a warning
+	replay       bool // this is a replay; its replies are held back until its outcome is certain
+	simple       bool // and the client sent it as a simple Query
+	unreplicated bool // and its commit gave a warning
 
 	vetted int  // how many of the footprint's refs the catalog is fresh enough for
 	stale  bool // the catalog must be checked

@@ -25,7 +25,7 @@ func (s *session) reportLoss() error {
 	if !l.bound && !s.pinned && s.tx == wire.TxIdle {
 		return s.surviveLoss()
 	}
-	underWay := s.open || l.replay || l.owesReplies()
+	underWay := s.midPipeline || l.replay || l.owesReplies()
 	mayCommit := underWay && (s.tx == wire.TxIdle || l.commits) && l.bound
 	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", mayCommit, "cause", l.broken)
 	if mayCommit {
@@ -62,11 +62,11 @@ func (s *session) surviveLoss() error {
 		s.out = wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run").Append(s.out)
 	}
 	s.discard()
-	if !s.open {
+	if !s.midPipeline {
 		return s.ready()
 	}
-	s.open, s.skipping = false, true
-	return s.flush()
+	s.midPipeline, s.skipping = false, true
+	return s.sendReplies()
 }
 
 func (l *link) owesReplies() bool {
@@ -102,7 +102,7 @@ func (s *session) tellLoss(e *wire.Error) error {
 	if e != nil {
 		s.out = e.Append(s.out)
 	}
-	if s.open {
+	if s.midPipeline {
 		if err := s.skipToSync(); err != nil {
 			return err
 		}

@@ -83,9 +83,6 @@ func (s *session) keyFor(st *statement) cacheKey {
 		return cacheKey{}
 	}
 	key := cacheKey{st.identity(), s.parsing}
-	if s.isDated(st) {
-		key.parsing = st.parsing
-	}
 	if s.link.adjusted && st.summary.Strings { // the settings are not known, so it is shared with nobody
 		rand.Read(key.digest[:])
 	}
@@ -110,15 +107,20 @@ func (s *session) locate(name []byte, st *statement) ([]byte, error) {
 		return s.missing(name), nil
 	case st.native:
 		return name, nil
-	case l.unnamed == st:
-		return nil, nil
-	case l.has(st.prepared):
-		return st.prepared.name, nil
 	case s.tx == wire.TxFailed && !l.recovers && !s.summaryOf(st).Recovers():
 		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
 		p := l.parse(nil, st.params(), op{hidden: true})
 		l.retire(p)
 		return p.name, nil
+	case s.needsOwnCopy(st):
+		sql, edits := s.rewrite(st)
+		p := s.parseAsBefore(st, sql, op{hidden: true, edited: edits})
+		defer l.retire(p)
+		return p.name, s.checkResult(st, p.name, nil)
+	case l.unnamed == st:
+		return nil, nil
+	case l.has(st.prepared):
+		return st.prepared.name, nil
 	case st.desc == nil && s.summaryOf(st).Plannable:
 		s.prepareAfresh(st, op{hidden: true})
 		return st.prepared.name, nil
@@ -133,6 +135,12 @@ func (s *session) locate(name []byte, st *statement) ([]byte, error) {
 	l.store(key, p)
 	st.prepared = p
 	return p.name, s.checkResult(st, p.name, p)
+}
+
+// needsOwnCopy reports whether a statement is parsed anew for each use. When the server plans a cached statement
+// again it also reads its literals again, so a dated one could be misled by a shared copy, or spoil it.
+func (s *session) needsOwnCopy(st *statement) bool {
+	return s.isDated(st) || len(s.summaryOf(st).SequenceCalls) > 0 && s.sequences.any()
 }
 
 // checkResult fails as the server would if DDL has changed the result of a statement just prepared again.
@@ -188,15 +196,7 @@ func (s *session) forwardBind(body []byte) error {
 		s.noteSettingParams(st.summary, b)
 	}
 	var err error
-	if st != nil && len(st.summary.SequenceCalls) > 0 && s.sequences.any() {
-		sql, edits := s.rewrite(st)
-		p := s.parseAsBefore(st, sql, op{hidden: true, edited: edits})
-		b.Statement = p.name
-		err = s.checkResult(st, p.name, nil)
-		l.retire(p)
-	} else {
-		b.Statement, err = s.locate(name, st)
-	}
+	b.Statement, err = s.locate(name, st)
 	if err != nil || s.skipping {
 		return err
 	}

@@ -14,11 +14,11 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	o := op{typ: typ}
 	sql, malformed := wire.DecodeString(body)
 	if typ == wire.MsgQuery && malformed == nil {
-		if !s.offered || !s.between() { // otherwise queryAlone has done this
+		if !s.offered || !s.between() { // otherwise queryLocally has done this
 			s.query.sql, s.query.classified = sql, false
 		}
 		o.stmt = &s.query
-		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.open {
+		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.midPipeline {
 			return err
 		} else if !runs {
 			return s.conclude()
@@ -34,7 +34,7 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	}
 	l.unnamed, l.bound = nil, true
 	l.push(o)
-	s.open = false
+	s.midPipeline = false
 	return s.conclude()
 }
 
@@ -43,8 +43,14 @@ func callsLargeObjects(body []byte) bool {
 	if len(body) < 4 {
 		return false
 	}
-	oid := binary.BigEndian.Uint32(body)
-	return oid == 715 || oid >= 952 && oid <= 958 || oid == 964 || oid == 1004 || oid >= 3170 && oid <= 3172
+	switch binary.BigEndian.Uint32(body) { // the OIDs of built-in functions never change
+	case 715, 957, 964, // lo_create, lo_creat, lo_unlink
+		952, 953, 954, 955, // lo_open, lo_close, loread, lowrite
+		956, 958, 1004, // lo_lseek, lo_tell, lo_truncate
+		3170, 3171, 3172: // their 64-bit forms
+		return true
+	}
+	return false
 }
 
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.
@@ -63,7 +69,7 @@ func (s *session) leadUpToQuery() (runs bool, err error) {
 	}
 	l.commits = l.commits || s.query.summary.Has(classify.Commit)
 	l.copies = s.query.summary.Has(classify.Copy)
-	if s.open { // the server skips the Query if the client's own messages fail, and may not commit after it
+	if s.midPipeline { // the server skips the Query if the client's own messages fail, and may not commit after it
 		l.opens = true
 		err := s.catchUp()
 		return !s.skipping, err

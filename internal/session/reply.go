@@ -21,13 +21,14 @@ func (s *session) exchange() error {
 	}
 	if len(l.send) > 0 {
 		err := l.conn.Write(l.send)
-		if l.send = l.send[:0]; err != nil {
+		l.send = l.send[:0]
+		if err != nil {
 			return l.lose(err)
 		}
 	}
 	for l.head < len(l.ops) {
-		if s.shouldFlush() {
-			if err := s.flush(); err != nil {
+		if s.shouldSend() {
+			if err := s.sendReplies(); err != nil {
 				return err
 			}
 		}
@@ -40,9 +41,9 @@ func (s *session) exchange() error {
 	return nil
 }
 
-// shouldFlush passes on what the server has sent before we wait for more. A replay's completion is held back
+// shouldSend passes on what the server has sent before we wait for more. A replay's completion is held back
 // until its outcome is certain.
-func (s *session) shouldFlush() bool {
+func (s *session) shouldSend() bool {
 	l := s.link
 	o, full := &l.ops[l.head], len(s.out) >= chunk
 	if l.replay {
@@ -60,12 +61,9 @@ func (s *session) ask(sql string) ([][]string, error) {
 	if err := s.exchange(); err != nil {
 		return nil, err
 	}
-	return l.takeAnswer()
-}
-
-func (l *link) takeAnswer() ([][]string, error) {
 	a := l.answer
-	if l.answer = (answer{}); a.err != nil {
+	l.answer = answer{}
+	if a.err != nil {
 		return nil, a.err
 	}
 	return a.rows, nil
@@ -117,7 +115,7 @@ func (s *session) receive() error {
 
 // stream relays a large message without holding it.
 func (s *session) stream() error {
-	if err := s.flush(); err != nil {
+	if err := s.sendReplies(); err != nil {
 		return err
 	}
 	if err := s.link.conn.R.Stream(s); err != nil {
@@ -204,7 +202,8 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 func (s *session) completed(o *op, tag []byte) {
 	l, index := s.link, o.done
 	l.justReset = l.justReset && o.hidden
-	if o.done++; o.stmt == nil {
+	o.done++
+	if o.stmt == nil {
 		return
 	}
 	commands := o.stmt.summary.Commands
@@ -241,7 +240,7 @@ func (s *session) notice(o *op, body []byte) {
 		}
 	case o != nil && o.hidden:
 	case o != nil && o.typ == wire.MsgSync && l.replay && !l.failed && isCommitWarning(wire.DecodeError(body)):
-		l.doubtful = true
+		l.unreplicated = true
 	default:
 		s.out = wire.Append(s.out, wire.MsgNoticeResponse, body)
 	}
@@ -249,75 +248,3 @@ func (s *session) notice(o *op, body []byte) {
 
 // isCommitWarning tells the server's own warnings from those of a deferred trigger, which have a context.
 func isCommitWarning(e *wire.Error) bool { return e.Severity == "WARNING" && e.Where == "" }
-
-// failure handles an ErrorResponse.
-func (s *session) failure(o *op, body []byte) error {
-	l := s.link
-	e := wire.DecodeError(body)
-	switch {
-	case o == nil || e.Fatal():
-		return l.lose(e)
-	case o.asked:
-		l.answer.err = e
-	case o.hidden && o.typ == wire.MsgQuery: // the set-up, which a cancel can hit
-		l.spoiled = true
-	default:
-		l.failed = true
-		l.channel.failed = true
-		s.relayError(o, e, body)
-	}
-	if o.endsInReady() {
-		return nil
-	}
-	s.skipping = true
-	s.skipToSyncOp(true)
-	return nil
-}
-
-// skipToSyncOp drops the ops that the server skips after an error, which may be that of the first.
-func (s *session) skipToSyncOp(firstFailed bool) {
-	l := s.link
-	end := l.head
-	for end < len(l.ops) && l.ops[end].typ != wire.MsgSync {
-		end++
-	}
-	for i := end - 1; i >= l.head; i-- {
-		s.undo(&l.ops[i], firstFailed && i == l.head)
-	}
-	l.head = end
-}
-
-func (s *session) relayError(o *op, e *wire.Error, body []byte) {
-	l := s.link
-	if l.simple { // a simple Query is not complete before its commit, and describes no rows if it has none
-		s.out = trimReplies(trimReplies(s.out, wire.MsgCommandComplete), wire.MsgRowDescription)
-	}
-	if o.reason != nil && e.Code == "26000" {
-		s.out = o.reason.Append(s.out)
-		return
-	}
-	if o.hidden && o.typ == wire.MsgParse && o.lends { // its text is not that of the client's message
-		body = editPosition(body, func(int) int { return 0 })
-	}
-	if o.edited != nil {
-		body = editPosition(body, o.edited.origin)
-	}
-	if bytes.HasPrefix(o.alias, []byte(namePrefix)) {
-		// A function has deallocated our statements.
-		l.spoiled = l.spoiled || e.Code == "26000" && string(o.alias) != absentName
-		body = bytes.ReplaceAll(body, o.alias, o.name)
-	}
-	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
-}
-
-// trimReplies cuts the messages of the given types off the end of out.
-func trimReplies(out []byte, types ...byte) []byte {
-	keep := 0
-	for rest := out; len(rest) > 0; {
-		var typ byte
-		if typ, _, rest, _ = wire.Cut(rest); !slices.Contains(types, typ) {
-			keep = len(out) - len(rest)
-		}
-	}
-	return out[:keep]
-}

@@ -36,9 +36,9 @@ type session struct {
 	writeBounded time.Time // when the write deadline was set; zero if there is none
 
 	// Where the client is in the protocol.
-	tx       byte // the last ReadyForQuery's status
-	open     bool // extended messages have gone to the backend since then
-	skipping bool // after an error, messages are dropped until Sync
+	tx          byte // the last ReadyForQuery's status
+	midPipeline bool // extended messages have gone to the backend since then
+	skipping    bool // after an error, messages are dropped until Sync
 
 	// State that follows the client from one backend to the next.
 	environment
@@ -108,7 +108,7 @@ func (s *session) returnScratch() {
 }
 
 // between reports whether the client is outside any transaction, so that its next request starts one.
-func (s *session) between() bool { return s.tx == wire.TxIdle && !s.open && !s.skipping }
+func (s *session) between() bool { return s.tx == wire.TxIdle && !s.midPipeline && !s.skipping }
 
 // run serves requests until the session must end, and returns why.
 func (s *session) run() error {
@@ -129,7 +129,7 @@ func (s *session) run() error {
 	}
 }
 
-// step serves the next message or, if it can be answered alone, the next request.
+// step serves the next message or, if it can be answered locally, the next request.
 func (s *session) step() error {
 	if s.between() {
 		// A pinned backend that has ended took the client's locks with it. No answer may hide that.
@@ -140,11 +140,11 @@ func (s *session) step() error {
 		if s.cancelled.Load() {
 			s.cancelled.Store(false)
 		}
-		if done, err := s.serveAlone(); done || err != nil {
+		if done, err := s.serveLocally(); done || err != nil {
 			return err
 		}
 	}
-	return s.pass()
+	return s.passMessage()
 }
 
 // ready ends a request.
@@ -155,9 +155,9 @@ func (s *session) ready() error {
 			return err
 		}
 	}
-	s.open, s.skipping, s.offered = false, false, false
+	s.midPipeline, s.skipping, s.offered = false, false, false
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
-	return s.flush()
+	return s.sendReplies()
 }
 
 // summaryOf classifies a statement, once.

@@ -56,7 +56,7 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 // until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || s.open || !summary.Has(classify.Execute) || !summary.Recovers() {
+	if s.tx != wire.TxFailed || s.midPipeline || !summary.Has(classify.Execute) || !summary.Recovers() {
 		return true, nil
 	}
 	end := summary.Commands[0].End

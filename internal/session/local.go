@@ -24,24 +24,24 @@ type request struct {
 	syncs             bool
 }
 
-// serveAlone answers the next request if that needs no backend of the session's own.
-func (s *session) serveAlone() (done bool, err error) {
+// serveLocally answers the next request if that needs no backend of the session's own.
+func (s *session) serveLocally() (done bool, err error) {
 	typ, body, err := s.peekAt(0)
 	if err != nil {
 		return false, err
 	}
 	switch typ {
 	case wire.MsgQuery:
-		return s.queryAlone(body)
+		return s.queryLocally(body)
 	case wire.MsgClose:
-		return s.closeAlone(body), nil
+		return s.closeLocally(body), nil
 	case wire.MsgParse, wire.MsgBind:
-		return s.extendedAlone()
+		return s.extendedLocally()
 	}
 	return false, nil
 }
 
-func (s *session) queryAlone(body []byte) (bool, error) {
+func (s *session) queryLocally(body []byte) (bool, error) {
 	sql, err := wire.DecodeString(body)
 	if err != nil {
 		return false, nil
@@ -55,8 +55,8 @@ func (s *session) queryAlone(body []byte) (bool, error) {
 	return s.builtin(&r, &s.query)
 }
 
-// closeAlone answers a Close, unless it could concern something on a pinned backend.
-func (s *session) closeAlone(body []byte) bool {
+// closeLocally answers a Close, unless it could concern something on a pinned backend.
+func (s *session) closeLocally(body []byte) bool {
 	var target wire.Target
 	if s.link != nil || target.Decode(body) != nil || target.Kind != wire.KindStatement && target.Kind != wire.KindPortal {
 		return false
@@ -69,7 +69,7 @@ func (s *session) closeAlone(body []byte) bool {
 	return true
 }
 
-func (s *session) extendedAlone() (done bool, err error) {
+func (s *session) extendedLocally() (done bool, err error) {
 	var r request
 	if r.size, err = s.measure(); r.size == 0 || !s.decode(&r) {
 		return false, err
@@ -79,16 +79,16 @@ func (s *session) extendedAlone() (done bool, err error) {
 		if st == nil {
 			return false, nil
 		}
-		return s.executeAlone(&r, st)
+		return s.executeLocally(&r, st)
 	}
 	if name := s.parse.Name; len(name) > 0 && (s.statements.get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
 		return false, nil
 	}
 	st := s.statements.create(&s.parse, s.parsing)
 	if r.binds {
-		done, err = s.executeAlone(&r, st)
+		done, err = s.executeLocally(&r, st)
 	} else {
-		done, err = s.prepareAlone(&r, st)
+		done, err = s.prepareLocally(&r, st)
 	}
 	if !done {
 		s.statements.recycle(st)
@@ -96,14 +96,14 @@ func (s *session) extendedAlone() (done bool, err error) {
 	return done, err
 }
 
-func (s *session) executeAlone(r *request, st *statement) (bool, error) {
+func (s *session) executeLocally(r *request, st *statement) (bool, error) {
 	if done, err := s.insert(r, st); done || err != nil {
 		return done, err
 	}
 	return s.builtin(r, st)
 }
 
-func (s *session) prepareAlone(r *request, st *statement) (bool, error) {
+func (s *session) prepareLocally(r *request, st *statement) (bool, error) {
 	var desc *merge.Description
 	if s.mayMerge() {
 		desc = s.merger.Describe(st.sql, st.declared)
@@ -113,14 +113,14 @@ func (s *session) prepareAlone(r *request, st *statement) (bool, error) {
 			return false, nil
 		}
 	}
-	s.begin(r, st, desc)
+	s.acknowledge(r, st, desc)
 	return true, s.finish(r)
 }
 
 // measure waits for the end of a request and returns its size, or zero as soon as the messages prove to be
 // something else. Waiting is safe, since a client may expect no reply before its Sync or Flush.
 func (s *session) measure() (size int, err error) {
-	for order := "PDBDE"; ; {
+	for order := []byte{wire.MsgParse, wire.MsgDescribe, wire.MsgBind, wire.MsgDescribe, wire.MsgExecute}; ; {
 		typ, body, err := s.peekAt(size)
 		if err != nil {
 			return 0, err
@@ -170,9 +170,9 @@ func (s *session) decode(r *request) bool {
 	return ok && r.binds == executes && (!r.binds || r.syncs && (s.link == nil || len(s.bind.Portal) == 0))
 }
 
-// begin takes the request out of the input, keeps its statement, and appends the replies that come before a
+// acknowledge takes the request out of the input, keeps its statement, and appends the replies that come before a
 // result. Without a description it stops where the first one would go.
-func (s *session) begin(r *request, st *statement, desc *merge.Description) {
+func (s *session) acknowledge(r *request, st *statement, desc *merge.Description) {
 	s.in.Discard(r.size)
 	if r.parses {
 		st.desc = desc
@@ -210,5 +210,5 @@ func (s *session) finish(r *request) error {
 	if r.syncs {
 		return s.ready()
 	}
-	return s.flush()
+	return s.sendReplies()
 }
