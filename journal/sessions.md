@@ -70,8 +70,8 @@ Sharing by text alone fails after DDL: an old client must get 0A000 while a new 
 reaches the server, and statements are shared by text, parameter types, result type and the settings that read literals.
 Mistakes that tests found:
 
-- Preparing again under the current settings turned January 2 into February 1 after `SET DateStyle`. Sharing such
-  a statement under its old settings then failed one test run: the server reads literals again whenever it plans again.
-  It is now parsed for each use.
+- Preparing again under the current settings turned January 2 into February 1 after `SET DateStyle`. Such a
+  statement was then shared under its old settings, until a test's direct connection read its literal anew: the server does
+  so whenever it plans again, so one client could have spoiled the copy for another. It is now parsed for each use.
 - Sharing unnamed statements saved a Parse, but gave lib/pq's queries generic plans that they never have directly.
 - `EXECUTE pgcarpool_1` ran another client's statement.
