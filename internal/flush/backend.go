@@ -41,8 +41,8 @@ type Backend struct {
 	clock    uint64                // counts uses of statements
 	lost     bool
 
-	out    []byte
-	values [][]byte
+	out    []byte   // the current flush's messages
+	values [][]byte // of the last DataRow; they die at the next read
 }
 
 // On returns the Backend for conn, whose deadline bounds all that is done on it.
@@ -83,7 +83,8 @@ func (b *Backend) receive(handle func(typ byte, body []byte) error) error {
 			return refused
 		case typ == wire.MsgErrorResponse:
 			e := wire.DecodeError(body)
-			if refused = e; e.Fatal() {
+			refused = e
+			if e.Fatal() {
 				err = e
 			}
 		case handle != nil:
@@ -107,7 +108,8 @@ func (b *Backend) prepare(s *Statement) (*prepared, error) {
 		messages = wire.AppendClose(messages, wire.KindStatement, b.forgetOldest())
 	}
 	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
-	if err := b.exchange(wire.AppendSync(wire.AppendParse(messages, p.name, s.SQL, s.Params)), nil); err != nil {
+	messages = wire.AppendParse(messages, p.name, s.SQL, s.Params)
+	if err := b.exchange(wire.AppendSync(messages), nil); err != nil {
 		return nil, err
 	}
 	b.prepared[s] = p
@@ -121,8 +123,9 @@ func (b *Backend) forgetOldest() (name []byte) {
 			oldest = s
 		}
 	}
-	defer delete(b.prepared, oldest)
-	return b.prepared[oldest].name
+	name = b.prepared[oldest].name
+	delete(b.prepared, oldest)
+	return name
 }
 
 var allBinary = wire.Formats{wire.Binary}
@@ -141,10 +144,12 @@ func (b *Backend) value(s *Statement, param []byte) (result []byte, err error) {
 		return nil, err
 	}
 	err = b.exchange(wire.AppendSync(appendCall(nil, p, param)), func(typ byte, body []byte) (err error) {
-		if typ == wire.MsgDataRow {
-			if b.values, err = wire.DecodeDataRow(b.values[:0], body); err == nil && len(b.values) > 0 {
-				result = slices.Clone(b.values[0])
-			}
+		if typ != wire.MsgDataRow {
+			return nil
+		}
+		b.values, err = wire.DecodeDataRow(b.values[:0], body)
+		if err == nil && len(b.values) > 0 {
+			result = slices.Clone(b.values[0])
 		}
 		return err
 	})

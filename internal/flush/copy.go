@@ -2,7 +2,6 @@ package flush
 
 import (
 	"encoding/binary"
-	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -12,23 +11,23 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-// Bulk holds the statements of a flush by COPY. Such a flush takes two round
+// Copy holds the statements of a flush by COPY. Such a flush takes two round
 // trips in one transaction: the prelude draws the IDs and tests the guards, and
 // then the rows that passed are copied, with the table's check and the Sync behind them.
-type Bulk struct {
-	copy    Statement
+type Copy struct {
+	copyIn  Statement
 	prelude Statement // its SQL may be empty
-	reads   []bool
+	reads   []bool    // which slots the prelude needs
 }
 
-// NewBulk returns the Bulk for a plan with the given guards, or nil if it cannot be copied.
-func NewBulk(p *plan.Plan, guards plan.Guards) *Bulk {
+// NewCopy returns the Copy for a plan with the given guards, or nil if it cannot be copied.
+func NewCopy(p *plan.Plan, guards plan.Guards) *Copy {
 	// A prelude must lock no rows, or a node that stops after it would keep them locked.
 	if p.Copy == nil || p.InSQL(guards)&(plan.GuardUnique|plan.GuardLockedParents) != 0 {
 		return nil
 	}
 	sql, reads := p.Prelude(guards)
-	return &Bulk{copy: Statement{SQL: p.Copy.SQL}, prelude: Statement{SQL: sql, Params: p.Params()}, reads: reads}
+	return &Copy{copyIn: Statement{SQL: p.Copy.SQL}, prelude: Statement{SQL: sql, Params: p.Params()}, reads: reads}
 }
 
 // Copyable reports whether all of the row's values have a binary form.
@@ -41,48 +40,53 @@ func (r *Row) Copyable(p *plan.Plan) bool {
 	return true
 }
 
+// copyHeader starts binary COPY data: the signature, no flags and no extension.
+const copyHeader = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
+
 // encodeCopy runs the prelude, and writes the rest of the flush to b.out. It
 // returns how many rows that copies, and has set what becomes of each.
 func (b *Backend) encodeCopy(job *Job, check *prepared) (int, error) {
-	copyIn, err := b.prepare(&job.Bulk.copy)
+	copyIn, err := b.prepare(&job.Copy.copyIn)
 	if err != nil {
 		return 0, err
 	}
-	prelude := copyIn
-	if job.Bulk.prelude.SQL != "" {
-		if prelude, err = b.prepare(&job.Bulk.prelude); err != nil {
-			return 0, err
-		}
-	}
 	job.reset(Stored)
-	if prelude != copyIn {
-		if err := b.runPrelude(job, prelude); err != nil {
+	if job.Copy.prelude.SQL != "" {
+		if err := b.runPrelude(job); err != nil {
 			return 0, err
 		}
 	}
 
 	out, mark := wire.Begin(appendCall(b.out[:0], copyIn), wire.MsgCopyData)
-	out = append(out, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
+	out = append(out, copyHeader...)
 	copied := 0
 	for _, row := range job.Rows {
 		if row.Fate == Stored {
-			out = appendCopyRow(out, job, row)
+			var scratch value.Scratch
+			id, _ := value.BinaryInteger(row.id, job.Plan.Copy.IDType, &scratch) // the prelude has seen that it fits
+			out = appendCopyRow(out, job.Plan, row, id)
+			row.Reply = appendIDReply(row.Reply, job.Formats, row.id, id)
 			copied++
 		}
 	}
-	out = wire.AppendEmpty(wire.End(appendInt16(out, -1), mark), wire.MsgCopyDone)
+	out = appendInt16(out, -1) // no more rows
+	out = wire.AppendEmpty(wire.End(out, mark), wire.MsgCopyDone)
 	b.out = wire.AppendSync(appendCall(out, check, check.stamp))
 	return copied, nil
 }
 
 // runPrelude leaves the transaction open, unless it fails.
-func (b *Backend) runPrelude(job *Job, prelude *prepared) error {
+func (b *Backend) runPrelude(job *Job) error {
+	prelude, err := b.prepare(&job.Copy.prelude)
+	if err != nil {
+		return err
+	}
 	out := appendRound(b.out[:0], job, prelude, 0, len(job.Rows))
-	b.out = wire.AppendEmpty(wire.AppendExecute(out, "", 0), wire.MsgFlush)
+	b.out = wire.AppendEmpty(out, wire.MsgFlush)
 	if err := b.conn.Write(b.out); err != nil {
 		return b.lose(err)
 	}
-	drawn := slices.IndexFunc(job.Plan.Sequences, func(s plan.Sequence) bool { return s.Drawn })
+	drawn := job.drawn()
 	for n := 0; ; {
 		typ, body, err := b.conn.Next()
 		switch {
@@ -98,8 +102,8 @@ func (b *Backend) runPrelude(job *Job, prelude *prepared) error {
 		case typ == wire.MsgCommandComplete:
 			err = errMismatch
 		case typ == wire.MsgDataRow:
-			b.values, err = wire.DecodeDataRow(b.values[:0], body)
-			if n++; err == nil {
+			n++
+			if b.values, err = wire.DecodeDataRow(b.values[:0], body); err == nil {
 				err = readPreludeRow(job, n, b.values, drawn)
 			}
 		}
@@ -109,19 +113,23 @@ func (b *Backend) runPrelude(job *Job, prelude *prepared) error {
 	}
 }
 
-func readPreludeRow(job *Job, ordinal int, values [][]byte, drawn int) error {
-	if len(values) != 3 || len(values[0]) != 4 || len(values[1]) != 8 || len(values[2]) != 1 ||
-		int(binary.BigEndian.Uint32(values[0])) != ordinal || ordinal > len(job.Rows) {
+// readPreludeRow reads the prelude's nth row, counted from 1.
+func readPreludeRow(job *Job, n int, values [][]byte, drawn int) error {
+	if len(values) != 3 || n > len(job.Rows) {
 		return errMismatch
 	}
-	row := job.Rows[ordinal-1]
-	if values[2][0] == 0 {
+	ordinal, id, passed := values[0], values[1], values[2]
+	if len(ordinal) != 4 || len(id) != 8 || len(passed) != 1 || int(binary.BigEndian.Uint32(ordinal)) != n {
+		return errMismatch
+	}
+	row := job.Rows[n-1]
+	if passed[0] == 0 {
 		row.Fate = TurnedAway
 	}
 	if drawn < 0 {
 		return nil
 	}
-	row.id = int64(binary.BigEndian.Uint64(values[1]))
+	row.id = int64(binary.BigEndian.Uint64(id))
 	row.Sequences[drawn] = row.id
 	if _, fits := value.BinaryInteger(row.id, job.Plan.Copy.IDType, new(value.Scratch)); !fits {
 		row.Fate = TurnedAway
@@ -129,34 +137,39 @@ func readPreludeRow(job *Job, ordinal int, values [][]byte, drawn int) error {
 	return nil
 }
 
-// appendCopyRow appends a row in COPY's binary format, and writes its client's reply.
-func appendCopyRow(dst []byte, job *Job, row *Row) []byte {
-	var scratch, digits value.Scratch
-	id, _ := value.BinaryInteger(row.id, job.Plan.Copy.IDType, &scratch)
-	dst = appendInt16(dst, len(job.Plan.Copy.Slots))
-	for _, slot := range job.Plan.Copy.Slots {
+// appendCopyRow appends a row in COPY's binary format.
+func appendCopyRow(dst []byte, p *plan.Plan, row *Row, id []byte) []byte {
+	dst = appendInt16(dst, len(p.Copy.Slots))
+	for _, slot := range p.Copy.Slots {
 		switch {
 		case slot == plan.DrawnSlot:
 			dst = wire.AppendValue(dst, id)
-		case job.Plan.Slots[slot].Type.OID == pgtype.JSONBOID && row.Cells[slot].Bytes != nil:
+		case p.Slots[slot].Type.OID == pgtype.JSONBOID && row.Cells[slot].Bytes != nil:
 			text := row.Cells[slot].Bytes
-			dst = append(append(binary.BigEndian.AppendUint32(dst, uint32(len(text)+1)), value.JSONBVersion), text...)
+			dst = binary.BigEndian.AppendUint32(dst, uint32(1+len(text)))
+			dst = append(dst, value.JSONBVersion)
+			dst = append(dst, text...)
 		default:
 			dst = wire.AppendValue(dst, row.Cells[slot].Bytes)
 		}
 	}
-
-	if len(job.Formats) > 0 {
-		reply, mark := wire.Begin(row.Reply, wire.MsgDataRow)
-		reply = appendInt16(reply, len(job.Formats))
-		for _, format := range job.Formats {
-			if format == wire.Binary {
-				reply = wire.AppendValue(reply, id)
-			} else {
-				reply = wire.AppendValue(reply, strconv.AppendInt(digits[:0], row.id, 10))
-			}
-		}
-		row.Reply = wire.End(reply, mark)
-	}
 	return dst
+}
+
+// appendIDReply appends the DataRow for a client whose every column is the drawn ID, if it asked for any.
+func appendIDReply(dst []byte, formats wire.Formats, id int64, binaryID []byte) []byte {
+	if len(formats) == 0 {
+		return dst
+	}
+	var digits value.Scratch
+	dst, mark := wire.Begin(dst, wire.MsgDataRow)
+	dst = appendInt16(dst, len(formats))
+	for _, format := range formats {
+		if format == wire.Binary {
+			dst = wire.AppendValue(dst, binaryID)
+		} else {
+			dst = wire.AppendValue(dst, strconv.AppendInt(digits[:0], id, 10))
+		}
+	}
+	return wire.End(dst, mark)
 }

@@ -13,8 +13,8 @@ import (
 	"pgcarpool/internal/wire"
 )
 
-// ErrRecheck means that the table may have changed. The next flush finds out.
-var ErrRecheck = errors.New("the table's check failed")
+// errRecheck means that the table may have changed. The next flush finds out.
+var errRecheck = errors.New("the table's check failed")
 
 // The SQLSTATEs that get their own treatment.
 const (
@@ -30,11 +30,33 @@ const (
 	CodeLockTimeout = "55P03"
 )
 
+// The classes of SQLSTATE that do.
+const (
+	classUnsupported      = "0A"
+	classData             = "22"
+	classIntegrity        = "23"
+	classTransactionState = "25"
+	classRollback         = "40"
+	classSyntaxOrAccess   = "42"
+	classResources        = "53"
+	classObjectState      = "55"
+	classSystem           = "58"
+	classInternal         = "XX"
+)
+
 // abortsCommit reports whether an error at Sync comes from a deferred check,
 // which precedes the commit. Any other may have followed it.
 func abortsCommit(e *wire.Error) bool {
-	return e.Code == CodeLockTimeout || slices.Contains([]string{"22", "23", "40", "42"}, e.Class()) || inForeignKeyCheck(e)
+	return e.Code == CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess) || inForeignKeyCheck(e)
 }
+
+// BlamesStatement reports whether err is of a kind that a statement's text, and not its rows, can cause.
+func BlamesStatement(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && inClass(e, classUnsupported, classSyntaxOrAccess, classObjectState)
+}
+
+func inClass(e *wire.Error, classes ...string) bool { return slices.Contains(classes, e.Class()) }
 
 // inForeignKeyCheck looks for the check's query, which the context quotes in any language.
 func inForeignKeyCheck(e *wire.Error) bool { return strings.Contains(e.Where, "FOR KEY SHARE") }
@@ -65,27 +87,31 @@ func (b *Backend) reached(at position) int {
 func (b *Backend) diagnose(job *Job, err error, at position) RolledBack {
 	e, ok := errors.AsType[*wire.Error](err)
 	if !ok {
-		return RolledBack{Failure: batch.Failure{Cause: batch.Busy}, Err: err}
+		return tryAgain(err)
 	}
-	if job.Bulk != nil {
-		// A COPY leaves no hint. Its remedy is the merged statement, which does.
-		failure, remedy := classify(job, e, position{stage: atRows}, batch.NoSuspect)
-		if failure.Cause = batch.BadRow; e.Code == CodeLockTimeout {
-			failure.Cause = batch.BlockedRow
-		}
-		failure.Remedied = true
-		return RolledBack{Failure: failure, Err: e, Remedy: remedy & job.Plan.Guards}
+	if job.Copy != nil {
+		return diagnoseCopy(job, e)
 	}
 	failure, remedy := classify(job, e, at, b.reached(at))
 	if failure.Cause == batch.Broken && !b.lost {
 		// The usual reason is DDL, and then the rows need a new plan, not a replay.
 		if err := b.Verify(job.Table); errors.Is(err, ErrStale) {
-			return RolledBack{Failure: batch.Failure{Cause: batch.Busy}, Err: err}
+			return tryAgain(err)
 		}
 	}
 	remedy &= job.Plan.Guards &^ job.Guards
 	failure.Remedied = remedy != 0
 	return RolledBack{Failure: failure, Err: e, Remedy: remedy}
+}
+
+// diagnoseCopy names no suspect, as a COPY leaves no hint. Its remedy is the merged statement, which does.
+func diagnoseCopy(job *Job, e *wire.Error) RolledBack {
+	_, remedy := classify(job, e, position{stage: atRows}, batch.NoSuspect)
+	failure := batch.Failure{Cause: batch.BadRow, Suspect: batch.NoSuspect, Remedied: true}
+	if e.Code == CodeLockTimeout {
+		failure.Cause = batch.BlockedRow
+	}
+	return RolledBack{Failure: failure, Err: e, Remedy: remedy & job.Plan.Guards}
 }
 
 // classify names the cause of an error, given the row that the server had reached.
@@ -98,12 +124,13 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 
 	switch e.Code {
 	case CodeLockTimeout, codeDeadlock:
+		// The table's lock, and the one for extending it, come without a context. So do
+		// a partition's lock and a place in a row's queue, which do blame a row.
+		tableLock := e.Code == CodeLockTimeout && e.Where == "" && !job.Plan.Table.Partitioned && !job.Plan.Upsert
 		switch {
 		case afterRows:
 			return failure(batch.BlockedRow, batch.NoSuspect), plan.GuardLockedParents
-		case reached == batch.NoSuspect, e.Code == CodeLockTimeout && e.Where == "" && !job.Plan.Table.Partitioned && !job.Plan.Upsert:
-			// The table's lock, or the one for extending it. A partition's lock and
-			// a place in a row's queue come without a context too, and do blame a row.
+		case reached == batch.NoSuspect, tableLock:
 			return failure(batch.Busy, batch.NoSuspect), 0
 		}
 		return failure(batch.BlockedRow, reached), 0
@@ -122,14 +149,14 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 		return failure(batch.BadRow, batch.NoSuspect), 0 // a smaller batch may fit
 	}
 
-	switch class := e.Class(); {
-	case at.stage == atSetUp, slices.Contains([]string{"25", "53", "58", "XX"}, class):
+	switch {
+	case at.stage == atSetUp, inClass(e, classTransactionState, classResources, classSystem, classInternal):
 		return failure(batch.Broken, batch.NoSuspect), 0
-	case class == "22":
+	case inClass(e, classData):
 		return failure(batch.BadRow, reached), plan.GuardValues
 	case afterRows:
 		return failure(batch.BadRow, batch.NoSuspect), 0
-	case reached == batch.NoSuspect && slices.Contains([]string{"0A", "42", "55"}, class):
+	case reached == batch.NoSuspect && BlamesStatement(e):
 		return failure(batch.Broken, batch.NoSuspect), 0
 	}
 	return failure(batch.BadRow, reached), 0

@@ -4,10 +4,14 @@ import (
 	"encoding/binary"
 	"strconv"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"pgcarpool/internal/plan"
 	"pgcarpool/internal/value"
 	"pgcarpool/internal/wire"
 )
+
+var setLockWait = Statement{SQL: "SELECT FROM pg_catalog.set_config('lock_timeout', $1, true)", Params: []uint32{pgtype.TextOID}}
 
 // encode prepares what job needs and writes its messages to b.out.
 func (b *Backend) encode(job *Job, check *prepared) error {
@@ -37,47 +41,40 @@ func (b *Backend) encode(job *Job, check *prepared) error {
 	}
 	first := 0
 	for _, end := range job.Ends {
-		out = wire.AppendExecute(appendRound(out, job, insert, first, end), "", 0)
+		out = appendRound(out, job, insert, first, end)
 		first = end
 	}
 	b.out = wire.AppendSync(appendCall(out, check, check.stamp))
 	return nil
 }
 
-// setUpStatements counts the statements that precede the rows. A COPY has none.
-func (job *Job) setUpStatements() (n int) {
-	if job.Bulk != nil {
-		return 0
-	}
-	if job.LockWait != 0 {
-		n++
-	}
-	if job.CheckFirst {
-		n++
-	}
-	return n
-}
-
-// appendRound appends the Bind for job.Rows[first:end], whose ordinals count from first+1.
-func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte {
+// appendRound appends Bind and Execute for job.Rows[first:end], whose ordinals count from first+1.
+func appendRound(dst []byte, job *Job, p *prepared, first, end int) []byte {
 	dst, mark := wire.Begin(dst, wire.MsgBind)
-	dst = wire.AppendString(wire.AppendString(dst, ""), insert.name)
-	dst = appendInt16(appendInt16(dst, 1), int(wire.Binary))
+	dst = wire.AppendString(dst, "") // the portal
+	dst = wire.AppendString(dst, p.name)
+	dst = appendAllBinary(dst)
 	dst = appendInt16(dst, len(job.Statement.Params))
-	dst = appendInt4Value(appendInt4Value(dst, first+1), end)
+	dst = appendInt4Value(dst, first+1)
+	dst = appendInt4Value(dst, end)
 	for i := range job.Plan.Slots {
 		rows := job.Rows[first:end]
-		if job.Bulk != nil && !job.Bulk.reads[i] {
+		if job.Copy != nil && !job.Copy.reads[i] {
 			rows = nil
 		}
 		for _, part := range job.Plan.Slots[i].Parts() {
 			dst = appendPart(dst, rows, &job.Plan.Slots[i], i, part)
 		}
 	}
-	if job.Bulk != nil {
-		return wire.End(appendInt16(appendInt16(dst, 1), int(wire.Binary)), mark)
-	}
+	dst = appendResultFormats(dst, job)
+	return wire.AppendExecute(wire.End(dst, mark), "", 0)
+}
 
+// appendResultFormats asks for the clients' columns in their formats, and for all else in binary.
+func appendResultFormats(dst []byte, job *Job) []byte {
+	if job.Copy != nil {
+		return appendAllBinary(dst)
+	}
 	own := job.ownColumns()
 	dst = appendInt16(dst, len(job.Formats)+own)
 	for _, format := range job.Formats {
@@ -86,20 +83,7 @@ func appendRound(dst []byte, job *Job, insert *prepared, first, end int) []byte 
 	for range own {
 		dst = appendInt16(dst, int(wire.Binary))
 	}
-	return wire.End(dst, mark)
-}
-
-// ownColumns counts the columns of a returned row that follow the client's.
-func (job *Job) ownColumns() (n int) {
-	if job.Bulk != nil || !job.Plan.Tagged(job.Guards) {
-		return 0
-	}
-	for _, s := range job.Plan.Sequences {
-		if s.Returned() {
-			n++
-		}
-	}
-	return n + 1
+	return dst
 }
 
 // appendPart appends one array for the slot at index. An array that would hold
@@ -131,7 +115,7 @@ func appendPart(dst []byte, rows []*Row, slot *plan.Slot, index int, part plan.P
 			dst = append(dst, encoded...)
 		case plan.FirstIndex:
 			dst = appendInt4Value(dst, elements+1)
-		default:
+		case plan.LastIndex:
 			dst = appendInt4Value(dst, elements+n)
 		}
 		elements += n
@@ -141,6 +125,9 @@ func appendPart(dst []byte, rows []*Row, slot *plan.Slot, index int, part plan.P
 	}
 	return value.EndArray(dst, mark, length)
 }
+
+// appendAllBinary appends the list of one format, which stands for all values.
+func appendAllBinary(dst []byte) []byte { return appendInt16(appendInt16(dst, 1), int(wire.Binary)) }
 
 func appendInt16(dst []byte, n int) []byte { return binary.BigEndian.AppendUint16(dst, uint16(n)) }
 

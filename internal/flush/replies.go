@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
-	"pgcarpool/internal/plan"
 	"pgcarpool/internal/wire"
 )
 
@@ -75,7 +73,7 @@ func (r *replies) handle(typ byte, body []byte) (err error) {
 	return r.report()
 }
 
-// row gives a returned row to the client whose ordinal it ends in.
+// row gives a returned row to the client whose ordinal is its last value.
 func (r *replies) row() error {
 	asked := len(r.job.Formats)
 	if r.own == 0 || len(r.values) != asked+r.own {
@@ -99,7 +97,8 @@ func (r *replies) row() error {
 			if len(currvals[0]) != 8 {
 				return errMismatch
 			}
-			row.Sequences[i], currvals = int64(binary.BigEndian.Uint64(currvals[0])), currvals[1:]
+			row.Sequences[i] = int64(binary.BigEndian.Uint64(currvals[0]))
+			currvals = currvals[1:]
 		}
 	}
 	return nil
@@ -116,7 +115,7 @@ func (r *replies) complete(body []byte) error {
 		return nil
 	}
 	want, prefix := r.returned, "INSERT 0 "
-	if r.job.Bulk != nil {
+	if r.job.Copy != nil {
 		want, prefix = r.copied, "COPY "
 	} else if r.own == 0 {
 		want = r.end - r.first
@@ -125,7 +124,8 @@ func (r *replies) complete(body []byte) error {
 	if n, err := strconv.Atoi(string(count)); err != nil || n != want {
 		return errMismatch
 	}
-	if r.round++; r.round == len(r.job.Ends) {
+	r.round++
+	if r.round == len(r.job.Ends) {
 		r.stage = atCheck
 	} else {
 		r.first, r.end, r.returned = r.end, r.job.Ends[r.round], 0
@@ -133,30 +133,45 @@ func (r *replies) complete(body []byte) error {
 	return nil
 }
 
-// report reads the check's row: the IDs drawn, and the rows that guards turned away.
+// report reads the check's row: its stamp, the IDs drawn, and the rows that guards turned away.
 func (r *replies) report() error {
 	if r.stage != atCheck || len(r.values) != 3 {
 		return errMismatch
 	}
-	if r.checked = true; r.job.Bulk != nil {
+	r.checked = true
+	if r.job.Copy != nil {
 		return nil // the prelude has told all
 	}
-	rows := r.job.Rows
-	if drawn := slices.IndexFunc(r.job.Plan.Sequences, func(s plan.Sequence) bool { return s.Drawn }); drawn >= 0 {
-		n := 0
-		for text := range bytes.FieldsFuncSeq(r.values[1], func(c rune) bool { return c == ',' || c == '{' || c == '}' }) {
-			id, err := strconv.ParseInt(string(text), 10, 64)
-			if err != nil || n == len(rows) {
-				return errMismatch
-			}
-			rows[n].Sequences[drawn] = id
-			n++
-		}
-		if n != len(rows) {
+	if err := readDrawn(r.job, r.values[1]); err != nil {
+		return err
+	}
+	return readRejected(r.job.Rows, r.values[2])
+}
+
+// readDrawn gives each row its ID from the value of plan.DrawnSetting.
+func readDrawn(job *Job, setting []byte) error {
+	drawn := job.drawn()
+	if drawn < 0 {
+		return nil
+	}
+	n := 0
+	for text := range bytes.FieldsFuncSeq(setting, func(c rune) bool { return c == ',' || c == '{' || c == '}' }) {
+		id, err := strconv.ParseInt(string(text), 10, 64)
+		if err != nil || n == len(job.Rows) {
 			return errMismatch
 		}
+		job.Rows[n].Sequences[drawn] = id
+		n++
 	}
-	for text := range bytes.FieldsSeq(r.values[2]) {
+	if n != len(job.Rows) {
+		return errMismatch
+	}
+	return nil
+}
+
+// readRejected marks the rows that the value of plan.RejectedSetting names.
+func readRejected(rows []*Row, setting []byte) error {
+	for text := range bytes.FieldsSeq(setting) {
 		ordinal, err := strconv.Atoi(string(text))
 		if err != nil || ordinal < 1 || ordinal > len(rows) || rows[ordinal-1].Fate == Stored {
 			return errMismatch

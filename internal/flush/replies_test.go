@@ -70,7 +70,7 @@ func TestRepliesThatDoNotAddUpAreNoSuccess(t *testing.T) {
 }
 
 func TestCopyExpectsNoCheckBeforeItsRows(t *testing.T) {
-	job := &Job{Plan: &plan.Plan{}, Bulk: &Bulk{}, CheckFirst: true, Rows: []*Row{{}, {}}, Ends: []int{2}}
+	job := &Job{Plan: &plan.Plan{}, Copy: &Copy{}, CheckFirst: true, Rows: []*Row{{}, {}}, Ends: []int{2}}
 	if err := feed(newReplies(job, 2, nil), tag("COPY 2"), dataRow("stamp", "", ""), tag("SELECT 1")); err != nil {
 		t.Error(err)
 	}

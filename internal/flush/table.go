@@ -57,10 +57,11 @@ func NewTable(id Identity, facts *catalog.Table) *Table {
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
 	}
-	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID), cmp.Or(id.Condition, "true"))
+	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
+	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, cmp.Or(id.Condition, "true"))
 	if facts.Readable {
 		// A COPY stands in for RETURNING without needing this right, and a role can lose it without DDL.
-		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", plan.Regclass(facts.OID))
+		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
 	}
 	sql := fmt.Sprintf(checkSQL, holds, strings.Join(relations, ", "))
 	return &Table{facts: facts, version: id.Version, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"pgcarpool/internal/batch"
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
-	"pgcarpool/internal/wire"
 )
 
 const (
@@ -169,7 +167,7 @@ func (f *flight) prepare(rows []*row, now time.Duration) *flush.Job {
 	}
 	if forms.bulk != nil && len(rows) >= minCopyRows && !f.failed && now > s.noCopyTill.load() && f.job.LockWait == 0 &&
 		!slices.ContainsFunc(flushRows, func(r *flush.Row) bool { return !r.Copyable(s.plan) }) {
-		f.job.Bulk = forms.bulk
+		f.job.Copy = forms.bulk
 	}
 	if len(ends) >= hotRepeats {
 		s.hotTill.store(now + hotLasts)
@@ -194,7 +192,7 @@ func (f *flight) lockWait() time.Duration {
 // recover decides what becomes of rows whose flush certainly rolled back.
 func (f *flight) recover(rows []*row, failed flush.RolledBack) {
 	s, now := f.shape, f.shape.engine.now()
-	if f.failed = true; f.job.Bulk != nil && failed.Cause != batch.Busy {
+	if f.failed = true; f.job.Copy != nil && failed.Cause != batch.Busy {
 		s.noCopyTill.store(now + noCopyLasts)
 	}
 	if failed.Remedy != 0 {
@@ -257,7 +255,7 @@ func (f *flight) outwait(rows []*row, cause error, now time.Duration) []*row {
 func (f *flight) dropGuards(cause error) bool {
 	p := f.shape.plan
 	optional := f.guards &^ (p.Required | plan.GuardValues)
-	if e, ok := errors.AsType[*wire.Error](cause); !ok || optional == 0 || !slices.Contains([]string{"0A", "42", "55"}, e.Class()) {
+	if optional == 0 || !flush.BlamesStatement(cause) {
 		return false
 	}
 	f.shape.badGuards.Or(uint32(optional))

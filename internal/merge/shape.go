@@ -54,7 +54,7 @@ type shape struct {
 // statements are the forms of a shape's flush under one set of guards.
 type statements struct {
 	insert *flush.Statement
-	bulk   *flush.Bulk // may be nil
+	bulk   *flush.Copy // may be nil
 }
 
 // shapeFor returns the shape of a template that has just been planned.
@@ -112,7 +112,7 @@ func (s *shape) statementsFor(guards plan.Guards) statements {
 	defer s.mu.Unlock()
 	guards = s.plan.InSQL(guards)
 	if s.statements[guards].insert == nil {
-		s.statements[guards] = statements{&flush.Statement{SQL: s.plan.SQL(guards), Params: s.plan.Params()}, flush.NewBulk(s.plan, guards)}
+		s.statements[guards] = statements{&flush.Statement{SQL: s.plan.SQL(guards), Params: s.plan.Params()}, flush.NewCopy(s.plan, guards)}
 	}
 	return s.statements[guards]
 }
