@@ -62,7 +62,9 @@ func (c *cache) replace(old, fresh *template) *template {
 
 // evict keeps the most recently used templates, up to half the limit, and what they need.
 func (c *cache) evict() {
-	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int { return cmp.Compare(b.heat.window.load(), a.heat.window.load()) })
+	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int {
+		return cmp.Compare(b.heat.window.load(), a.heat.window.load())
+	})
 	shapes, tables := map[*shape]bool{}, map[*table]bool{}
 	for i, t := range byUse {
 		if i >= c.limit/2 {

@@ -1,9 +1,15 @@
 // Package merge parks the single-row inserts of many clients, flushes them
 // together, and gives each client its own outcome.
 //
-// A row's path: Client.Insert finds the statement's template, which binds its
-// parameters to a shape. The row parks in that shape's queue. A flight takes a
-// batch from the queue, flushes it on a backend, and wakes each row's client.
+// A row's path:
+//
+//  1. Client.Insert (client.go) reduces the statement to its form, which is its
+//     text without values, and finds the form's template (find.go).
+//  2. A template is the verdict on a form (template.go, study.go): a refusal, or
+//     a shape and the way in which the form's parameters fill a row of it.
+//  3. The row parks in that shape's queue (park.go), and its client waits (waiter.go).
+//  4. A flight (flight.go) takes a batch from the queue, flushes it on a backend,
+//     recovers if that rolls back (recovery.go), and wakes each row's client.
 //
 // The promises rest on four rules.
 //
@@ -19,7 +25,6 @@ package merge
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"log/slog"
 	"sync"
@@ -31,31 +36,6 @@ import (
 	"pgcarpool/internal/pool"
 )
 
-// Config holds the limits of merging.
-type Config struct {
-	ParkTimeout  time.Duration `name:"park-timeout" default:"30s" help:"Time that an insert may wait unsent before it is refused."`
-	FlushTimeout time.Duration `name:"flush-timeout" default:"30s" help:"Time that the database gets to answer a flush. After it, the outcome of the flush's rows is uncertain."`
-	MaxTemplates int           `name:"max-insert-forms" default:"10000" help:"Most forms of INSERT whose plans are kept. Past it, the least recently used are planned again when they return."`
-}
-
-// DefaultConfig returns the default settings.
-func DefaultConfig() Config {
-	return Config{ParkTimeout: 30 * time.Second, FlushTimeout: 30 * time.Second, MaxTemplates: 10000}
-}
-
-// Validate checks the settings.
-func (c Config) Validate() error {
-	switch {
-	case c.ParkTimeout <= 0:
-		return errors.New("park-timeout: must be more than 0")
-	case c.FlushTimeout <= 0:
-		return errors.New("flush-timeout: must be more than 0")
-	case c.MaxTemplates < 2:
-		return errors.New("max-insert-forms: must be at least 2")
-	}
-	return nil
-}
-
 // Engine merges the inserts of one node. It is safe for concurrent use.
 type Engine struct {
 	config  Config
@@ -65,7 +45,7 @@ type Engine struct {
 	began   time.Time
 
 	ctx    context.Context // ends at Close
-	noWait context.Context // has ended already
+	noWait context.Context // has ended already, so a lease is granted at once or not at all
 	stop   context.CancelFunc
 	tasks  sync.RWMutex // each background task holds it for reading
 
@@ -85,7 +65,7 @@ func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logge
 	noWait, cancel := context.WithCancel(e.ctx)
 	cancel()
 	e.noWait = noWait
-	e.cache.init(config.MaxTemplates)
+	e.cache.init(config.MaxForms)
 	e.spellings.seed = maphash.MakeSeed()
 	return e
 }
@@ -95,14 +75,15 @@ func (e *Engine) Close() {
 	e.stop()
 	e.tasks.Lock()
 	defer e.tasks.Unlock()
-	e.cache.init(e.config.MaxTemplates)
+	e.cache.init(e.config.MaxForms)
 }
 
 // SchemaChanged tells the engine that DDL may have committed, so that no
 // description from before it is given out unchecked.
 func (e *Engine) SchemaChanged() { e.schemaChanged.store(e.now()) }
 
-// spawn runs task in the background. One that starts after Close ends at once, as e.ctx has.
+// spawn runs task in the background, and Close waits for it. A task that starts
+// after Close finds that e.ctx has ended.
 func (e *Engine) spawn(task func()) {
 	go func() {
 		e.tasks.RLock()

@@ -33,7 +33,8 @@ func (c *crowd) enter(window time.Duration) {
 	if window > c.window {
 		c.window, c.forms = window, 0
 	}
-	if c.forms++; c.forms > crowdForms {
+	c.forms++
+	if c.forms > crowdForms {
 		c.crowdedTill.store(window + 2*heatWindow)
 	}
 }
@@ -47,7 +48,7 @@ type heat struct {
 
 // use records a use, and reports whether the form is worth merging.
 func (h *heat) use(c *crowd, now time.Duration) bool {
-	window := now - now%heatWindow + 1
+	window := now - now%heatWindow + 1 // never zero, which stands for no use yet
 	if last := h.window.load(); window > last && h.window.ns.CompareAndSwap(int64(last), int64(window)) {
 		h.wasHot.Store(h.uses.Swap(0) >= hotRows && window == last+heatWindow)
 		c.enter(window)

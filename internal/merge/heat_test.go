@@ -29,10 +29,3 @@ func TestOnlyHotFormsMergeInACrowd(t *testing.T) {
 		t.Fatal("a rare form must merge again once the crowd has gone")
 	}
 }
-
-func TestReportedStatementsHoldNoValues(t *testing.T) {
-	got := withoutValues(`insert into t values ($1) on conflict (k) do update set a = 'secret', b = 42`)
-	if want := `insert into t values ($1) on conflict (k) do update set a = ?, b = ?`; got != want {
-		t.Fatalf("got %s", got)
-	}
-}

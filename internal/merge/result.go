@@ -61,6 +61,20 @@ type Result struct {
 
 func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequences: r.Sequences[:0]} }
 
+// setCommitted fills in the answer to a row whose flush has committed.
+func (r *Result) setCommitted(t *template, row *row) {
+	r.Description = t.description
+	if row.Fate == flush.Stored {
+		r.Count = 1
+	}
+	if len(row.Reply) > 0 {
+		r.Row = row.Reply
+	}
+	for i, s := range t.shape.plan.Sequences {
+		r.Sequences = append(r.Sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: s.Readable})
+	}
+}
+
 // SequenceValue is what a row drew from a sequence.
 type SequenceValue struct {
 	OID      uint32
@@ -68,18 +82,24 @@ type SequenceValue struct {
 	Readable bool // if not, the role may not read it, and Value means nothing
 }
 
-// The text of these is fixed, because some drivers resend a statement whose
-// error mentions a broken connection.
+// The texts of the errors below are fixed, because some drivers resend a
+// statement whose error mentions a broken connection.
+
+var errUncertain = &wire.Error{
+	Severity: "ERROR", Code: "08007", Message: "the outcome of this insert is unknown",
+	Hint: "The row may or may not be committed. Look for it before sending it again.",
+}
+
+// The results of a statement that stops waiting. They are shared, and never change.
 var (
-	errUncertain = &wire.Error{
-		Severity: "ERROR", Code: "08007", Message: "the outcome of this insert is unknown",
-		Hint: "The row may or may not be committed. Look for it before sending it again.",
-	}
-	errCancelled = wire.Errorf("57014", "canceling statement due to user request")
-	errTimedOut  = wire.Errorf("57014", "canceling statement due to statement timeout")
-	errClosing   = wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down")
-	errOverdue   = &wire.Error{
+	stopCancelled = refused(wire.Errorf("57014", "canceling statement due to user request"))
+	stopTimedOut  = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
+	stopClosing   = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
+	stopOverdue   = refused(&wire.Error{
 		Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
 		Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
-	}
+	})
+	stopGone = &Result{Outcome: Gone}
 )
+
+func refused(e *wire.Error) *Result { return &Result{Outcome: Refused, Err: e} }

@@ -61,7 +61,8 @@ func (p parameters) equal(pairs [][2]int) bool {
 // fill makes the row's cells, and reports whether it may join a batch.
 func (r *row) fill(binding *plan.Binding, params parameters) bool {
 	n := len(binding.Sources)
-	r.Cells, r.scratch = slices.Grow(r.Cells[:0], n)[:n], slices.Grow(r.scratch[:0], n)[:n]
+	r.Cells = slices.Grow(r.Cells[:0], n)[:n]
+	r.scratch = slices.Grow(r.scratch[:0], n)[:n]
 	r.binding, r.bytes, r.screened = binding, 0, false
 	for i := range binding.Sources {
 		source := &binding.Sources[i]
@@ -69,21 +70,26 @@ func (r *row) fill(binding *plan.Binding, params parameters) bool {
 		if source.Textual {
 			format = wire.Text
 		}
-		var ok bool
-		if r.bytes += len(v) + 4; r.bytes > binding.MaxBytes {
+		r.bytes += 4 + len(v) // with its length
+		if r.bytes > binding.MaxBytes {
 			return false
 		}
-		if r.Cells[i], ok = source.Codec.Encode(v, format, &r.scratch[i]); !ok {
+		cell, ok := source.Codec.Encode(v, format, &r.scratch[i])
+		if !ok {
 			return false
 		}
+		r.Cells[i] = cell
 	}
 	return true
 }
 
 // plausible screens the row's values, once.
 func (r *row) plausible() bool {
-	for i := 0; i < len(r.Cells) && !r.screened; i++ {
-		if !r.binding.Sources[i].Codec.Plausible(r.Cells[i]) {
+	if r.screened {
+		return true
+	}
+	for i, cell := range r.Cells {
+		if !r.binding.Sources[i].Codec.Plausible(cell) {
 			return false
 		}
 	}
@@ -107,7 +113,8 @@ func (r *row) entry() batch.Entry[*row] {
 // still be equal to the server, which then fails the statement.
 func compareKeys(a, b *row, key []int) int {
 	for _, slot := range key {
-		if c := cmp.Or(bytes.Compare(a.Cells[slot].Bytes, b.Cells[slot].Bytes), int(a.Cells[slot].Format-b.Cells[slot].Format)); c != 0 {
+		x, y := a.Cells[slot], b.Cells[slot]
+		if c := cmp.Or(bytes.Compare(x.Bytes, y.Bytes), cmp.Compare(x.Format, y.Format)); c != 0 {
 			return c
 		}
 	}

@@ -1,15 +1,10 @@
 package merge
 
 import (
-	"context"
-	"time"
 	"unique"
 
 	"pgcarpool/internal/backend"
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/pool"
 	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
 )
 
 // scope is all of a session that can change what a statement means.
@@ -45,42 +40,4 @@ func newScope(login backend.Login, settings backend.Settings, dialect sqltext.Di
 		settings = settings.With(name, value)
 	}
 	return unique.Make(scope{login, settings, dialect})
-}
-
-// lease is a flush backend that has been given a scope's settings.
-type lease struct {
-	*flush.Backend
-	pooled *pool.Lease
-}
-
-// acquire waits for a backend until ctx ends.
-func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
-	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
-	if err != nil {
-		return lease{}, err
-	}
-	l := lease{flush.On(pooled.Conn), pooled}
-	if err = e.extend(l); err == nil {
-		err = pooled.Conn.Configure(e.ctx, s.settings)
-	}
-	if err != nil {
-		pooled.Discard()
-	}
-	if refused, ok := wire.Refusal(err); ok {
-		err = refused.WithSeverity("FATAL") // no backend will take these settings
-	}
-	return l, err
-}
-
-// extend gives the backend a new time to answer in.
-func (e *Engine) extend(l lease) error {
-	return l.pooled.Conn.SetDeadline(time.Now().Add(e.config.FlushTimeout))
-}
-
-func (l lease) release() {
-	if l.Lost() {
-		l.pooled.Discard()
-	} else {
-		l.pooled.Release()
-	}
 }

@@ -61,6 +61,7 @@ func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
 	return p, asRefusal(err)
 }
 
+// planOn completes in with what the server says about f, and builds the plan.
 func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 	own, err := describe(b, f)
 	if err != nil {
@@ -69,7 +70,9 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 	in.Params = own.Params
 	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
 	for i := f.clientParams; i < len(own.Params); i++ {
-		p.literalsParsed = p.literalsParsed || f.declared[i] == 0 && !value.IsString(own.Params[i])
+		if f.declared[i] == 0 && !value.IsString(own.Params[i]) {
+			p.literalsParsed = true
+		}
 	}
 	p.identity.Name = in.Insert.Table
 	if p.identity.Version, err = catalog.ReadVersion(b.Query, in.Table); err != nil {
@@ -85,35 +88,48 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		}
 	}
 	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
-	if in.Bounds, err = catalog.ReadBounds(b.Query, in.Table); err != nil && !isLockTimeout(err) {
+	in.Bounds, err = catalog.ReadBounds(b.Query, in.Table)
+	if err != nil && !isLockTimeout(err) {
 		return nil, err
 	}
 	if p.plan, p.binding, err = plan.Build(in); err != nil {
 		return nil, err
 	}
-	merged, err := b.Describe(p.plan.SQL(0), p.plan.Params())
-	switch {
-	case err != nil:
+	if err := vetResult(b, p.plan, own.Fields, f.formats); err != nil {
 		return nil, err
-	case len(merged.Fields) < len(own.Fields) || !sameResult(merged.Fields[:len(own.Fields)], own.Fields):
-		return nil, &plan.Refusal{Reason: "the merged statement would return other types"}
-	case !f.formats.Fits(len(own.Fields)):
-		return nil, &plan.Refusal{Reason: "its result formats do not fit it"}
 	}
 	return p, nil
+}
+
+// vetResult checks that the merged statement returns what the client's own would.
+func vetResult(b *flush.Backend, p *plan.Plan, own []wire.Field, formats wire.Formats) error {
+	merged, err := b.Describe(p.SQL(0), p.Params())
+	switch {
+	case err != nil:
+		return err
+	case len(merged.Fields) < len(own) || !sameResult(merged.Fields[:len(own)], own):
+		return &plan.Refusal{Reason: "the merged statement would return other types"}
+	case !formats.Fits(len(own)):
+		return &plan.Refusal{Reason: "its result formats do not fit it"}
+	}
+	return nil
 }
 
 // resolve answers ask, and returns a condition under which the answer holds.
 func resolve(b *flush.Backend, ask *catalog.Ask) (*catalog.Names, string, error) {
 	names, err := catalog.Resolve(b.Query, ask)
-	if err != nil || names.Digest(ask) == "" {
-		return names, "", err
+	if err != nil {
+		return nil, "", err
 	}
 	digest := names.Digest(ask)
-	before, err := b.Evaluate(digest)
-	if err == nil {
-		names, err = catalog.Resolve(b.Query, ask) // this answer is no older than the digest
+	if digest == "" {
+		return names, "", nil
 	}
+	before, err := b.Evaluate(digest)
+	if err != nil {
+		return nil, "", err
+	}
+	names, err = catalog.Resolve(b.Query, ask) // this answer is no older than the digest
 	return names, digest + " = " + sqltext.QuoteLiteral(before), err
 }
 
@@ -123,7 +139,8 @@ var paramInMessage = regexp.MustCompile(`\$(\d+)`)
 // function such as concat has no type to infer, and the function reads it as text.
 func describe(b *flush.Backend, f form) (*Description, error) {
 	const codeIndeterminateType = "42P18"
-	for declared := slices.Clone(f.declared); ; {
+	declared := slices.Clone(f.declared)
+	for {
 		d, err := b.Describe(f.sql, declared)
 		e, ok := errors.AsType[*wire.Error](err)
 		if !ok || e.Code != codeIndeterminateType || !paramInMessage.MatchString(e.Message) {

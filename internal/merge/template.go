@@ -6,9 +6,7 @@ import (
 	"time"
 	"unique"
 
-	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
-	"pgcarpool/internal/wire"
 )
 
 const (
@@ -17,8 +15,11 @@ const (
 	lifetime = time.Minute
 	// A refusal lasts for firstRefusal, and twice as long each time it is repeated.
 	firstRefusal = time.Second
-	// retryPause follows an attempt that found the table locked or the database away.
-	retryPause = 10 * time.Millisecond
+	// A refusal lasts only this long if DDL, which may have removed its cause, has followed it.
+	refusalAfterDDL = 100 * time.Millisecond
+	// A pause follows an attempt that found the table locked or the database away.
+	retryPause    = 10 * time.Millisecond
+	maxRetryPause = 100 * time.Millisecond
 )
 
 type templateKey struct {
@@ -33,8 +34,8 @@ type template struct {
 	form       form
 	engine     *Engine
 	heat       *heat        // shared with its successors
-	started    atomic.Bool  // its planning has been
-	spellings  atomic.Int32 // how often it has entered the engine's
+	started    atomic.Bool  // its planning has begun
+	spellings  atomic.Int32 // how often it has been added to engine.spellings
 	superseded atomic.Bool  // a successor is being planned, or has been
 
 	decided  chan struct{}
@@ -51,7 +52,7 @@ func (t *template) stale() bool { return t.shape != nil && t.shape.table.stale.L
 // expired reports whether a planned template should be planned again.
 func (t *template) expired(now time.Duration) bool {
 	if t.shape == nil && t.born < t.engine.schemaChanged.load() {
-		return now > t.born+firstRefusal/10
+		return now > t.born+refusalAfterDDL
 	}
 	return now > t.born+t.lifetime
 }
@@ -95,23 +96,23 @@ func (t *template) use(now time.Duration) bool {
 		return false
 	case !t.isPlanned():
 		if t.started.CompareAndSwap(false, true) {
-			e.spawn(func() { e.plan(t, 0) })
+			e.spawn(func() { e.decide(t, 0) })
 		}
 	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
 		e.spawn(func() {
 			fresh := e.newTemplate(t.key, t.form, t.heat)
-			e.plan(fresh, t.lifetime)
+			e.decide(fresh, t.lifetime)
 			e.cache.replace(t, fresh)
 		})
 	}
 	return true
 }
 
-// plan decides t. While the table is locked or the database is away, it keeps
+// decide plans t or refuses it. While the table is locked or the database is away, it keeps
 // trying for as long as a client may be waiting.
-func (e *Engine) plan(t *template, lastLifetime time.Duration) {
+func (e *Engine) decide(t *template, lastLifetime time.Duration) {
 	defer close(t.decided)
-	for pause := retryPause; ; pause = min(2*pause, 10*retryPause) {
+	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		t.born = e.now()
 		p, err := e.study(e.ctx, t.key.scope.Value(), t.form)
 		if err == nil {
@@ -123,7 +124,8 @@ func (e *Engine) plan(t *template, lastLifetime time.Duration) {
 			t.refusal, t.lifetime = refusal, min(max(2*lastLifetime, firstRefusal), lifetime)
 			return
 		}
-		if e.ctx.Err() != nil || isFatal(err) || e.now() > t.heat.window.load()+heatWindow+e.config.ParkTimeout {
+		lastUse := t.heat.window.load() + heatWindow // at the latest
+		if e.ctx.Err() != nil || isFatal(err) || e.now() > lastUse+e.config.ParkTimeout {
 			t.refusal = &plan.Refusal{Reason: "the database could not be asked about it"}
 			return
 		}
@@ -133,11 +135,3 @@ func (e *Engine) plan(t *template, lastLifetime time.Duration) {
 		time.Sleep(pause)
 	}
 }
-
-// isFatal reports whether the database no longer admits a login.
-func isFatal(err error) bool {
-	e, ok := errors.AsType[*wire.Error](err)
-	return ok && e.Fatal()
-}
-
-func isLockTimeout(err error) bool { return wire.HasCode(err, flush.CodeLockTimeout) }

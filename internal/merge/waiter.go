@@ -3,8 +3,6 @@ package merge
 import (
 	"sync/atomic"
 	"time"
-
-	"pgcarpool/internal/wire"
 )
 
 // A waiting client's socket is looked at after firstLook, and then ever less often, up to maxLook.
@@ -25,7 +23,7 @@ type waiter struct {
 
 	began    time.Duration
 	deadline time.Duration
-	overdue  *wire.Error // the error at the deadline
+	overdue  *Result // at the deadline
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
@@ -46,9 +44,9 @@ func (w *waiter) init(e *Engine, gone func() bool) {
 
 // begin starts a statement that may wait for limit, or for the client's own timeout if that is shorter.
 func (w *waiter) begin(now, limit, timeout time.Duration) {
-	w.began, w.deadline, w.overdue = now, now+limit, errOverdue
+	w.began, w.deadline, w.overdue = now, now+limit, stopOverdue
 	if timeout > 0 && timeout < limit {
-		w.deadline, w.overdue = now+timeout, errTimedOut
+		w.deadline, w.overdue = now+timeout, stopTimedOut
 	}
 	w.cancelled.Store(false) // one that came between statements means nothing
 }
@@ -58,8 +56,8 @@ func (w *waiter) cancel() {
 	w.bell.ring()
 }
 
-// wait waits until done is closed and returns a zero Result, or returns why the statement must stop.
-func (w *waiter) wait(done <-chan struct{}) Result {
+// wait waits until done is closed and returns nil, or returns why the statement must stop.
+func (w *waiter) wait(done <-chan struct{}) (stop *Result) {
 	return w.until(func() bool {
 		select {
 		case <-done:
@@ -71,10 +69,10 @@ func (w *waiter) wait(done <-chan struct{}) Result {
 }
 
 // waitFor is wait for a row to be given back.
-func (w *waiter) waitFor(r *row) Result {
-	if r.returned.Load() && len(w.bell) > 0 {
+func (w *waiter) waitFor(r *row) (stop *Result) {
+	if r.returned.Load() && len(w.bell) > 0 { // as when the client ran the flight itself; no timer is needed
 		<-w.bell
-		return Result{}
+		return nil
 	}
 	return w.until(func() bool {
 		<-w.bell
@@ -83,30 +81,32 @@ func (w *waiter) waitFor(r *row) Result {
 }
 
 // until calls sleep, which must return when the bell rings, until it reports true.
-func (w *waiter) until(sleep func() bool) Result {
+func (w *waiter) until(sleep func() bool) (stop *Result) {
 	defer w.timer.Stop()
-	for look, now := firstLook, w.began; ; look, now = min(2*look, maxLook), w.engine.now() {
+	now := w.began
+	for look := firstLook; ; look = min(2*look, maxLook) {
 		w.timer.Reset(min(look, w.deadline-now))
 		if sleep() {
-			return Result{}
+			return nil
 		}
-		if stop := w.interrupted(); stop.Outcome != Pass {
+		if stop := w.interrupted(); stop != nil {
 			return stop
 		}
+		now = w.engine.now()
 	}
 }
 
-// interrupted returns why the statement must stop, or a zero Result.
-func (w *waiter) interrupted() Result {
+// interrupted returns why the statement must stop, or nil.
+func (w *waiter) interrupted() (stop *Result) {
 	switch {
 	case w.cancelled.Load():
-		return Result{Outcome: Refused, Err: errCancelled}
+		return stopCancelled
 	case w.engine.now() >= w.deadline:
-		return Result{Outcome: Refused, Err: w.overdue}
+		return w.overdue
 	case w.engine.ctx.Err() != nil:
-		return Result{Outcome: Refused, Err: errClosing}
+		return stopClosing
 	case w.gone():
-		return Result{Outcome: Gone}
+		return stopGone
 	}
-	return Result{}
+	return nil
 }
