@@ -4,7 +4,6 @@ import (
 	_ "embed" // for the queries
 	"encoding/json"
 	"fmt"
-	"regexp"
 
 	"pgcarpool/internal/sqltext"
 )
@@ -50,6 +49,19 @@ type Type struct {
 	Checks   []string // conditions on VALUE
 }
 
+// Values of Type.Kind.
+const (
+	KindComposite = "c"
+	KindDomain    = "d"
+	KindPseudo    = "p"
+)
+
+// Values of Type.Category.
+const (
+	CategoryDateTime = "D"
+	CategoryRange    = "R"
+)
+
 // Function is a function that the statement may call.
 type Function struct {
 	// Asked is the name or decimal OID that led to it. It is empty for one
@@ -74,43 +86,4 @@ func Resolve(query Query, ask *Ask) (*Names, error) {
 	}
 	names := &Names{}
 	return names, decode(text, names)
-}
-
-// Effect is what a function's result depends on, from the most harmless up.
-type Effect uint8
-
-const (
-	// Pure functions depend on their arguments and the session's settings.
-	Pure Effect = iota
-	// Shared functions give one result to all rows of a batch, such as now().
-	Shared
-	// Fresh functions give a new result at each call.
-	Fresh
-	// Unsafe functions may read tables, change state or name the backend.
-	Unsafe
-)
-
-var (
-	sharedFunctions = regexp.MustCompile(`^(now|(transaction|statement)_timestamp|age|txid_current|pg_current_xact_id)$`)
-	// random() is missing because a flush sets its seed.
-	freshFunctions = regexp.MustCompile(`^(nextval|clock_timestamp|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4))$`)
-	// Functions that are not immutable only because a setting or a type's output affects them.
-	settingFunctions = regexp.MustCompile(`^(time|date|interval|json|enum_|cash_|convert|quote_|concat|array_to_|row_to_json|` +
-		`to_(char|date|timestamp|number|json|tsvector)|(extract|make_timestamptz|overlaps|format|textanycat|anytextcat|` +
-		`length|money|numeric|(current|session)_user|current_(database|schema|setting))$)`)
-)
-
-// Effect classifies f.
-func (f Function) Effect() Effect {
-	switch {
-	case !f.Native || !f.Scalar:
-		return Unsafe
-	case sharedFunctions.MatchString(f.Name):
-		return Shared
-	case freshFunctions.MatchString(f.Name):
-		return Fresh
-	case f.Volatility == "i", f.Volatility == "s" && settingFunctions.MatchString(f.Name):
-		return Pure
-	}
-	return Unsafe
 }

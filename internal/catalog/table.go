@@ -64,12 +64,15 @@ type Column struct {
 	TypeSQL    string // with the modifier
 	Collation  uint32
 	NotNull    bool
-	Identity   string // "a" for always, "d" for by default, or empty
+	Identity   string // pg_attribute.attidentity; empty unless it is an identity column
 	Generated  bool
 	Insertable bool       // by this role
 	Referenced bool       // a change to it can fire a foreign key's action
 	Sequences  []Sequence // that its default or identity draws from
 }
+
+// IdentityAlways is the Identity of a column that is GENERATED ALWAYS.
+const IdentityAlways = "a"
 
 // Sequence is a sequence with the role's rights on it.
 type Sequence struct {

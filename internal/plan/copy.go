@@ -13,7 +13,7 @@ import (
 // DrawnSlot stands in Copy.Slots for the ID that was drawn for the row.
 const DrawnSlot = -1
 
-// Copy is a plan's second form, a binary COPY. It stores rows in bulk, and so
+// Copy is a binary COPY that can stand in for the merged statement. It stores rows in bulk, and so
 // costs the server less, but returns nothing and computes nothing. It suits
 // rows that go straight into their columns, for clients that ask for no more
 // than the ID that was drawn for them.
@@ -25,38 +25,45 @@ type Copy struct {
 
 var bareColumn = regexp.MustCompile(`^("?\w+"? ?\. ?)?"?\w+"?( (?i:as) "?\w+"?)?$`)
 
+// buildCopy sets the plan's Copy, if the statement suits one. It refuses nothing.
 func (b *builder) buildCopy() error {
 	if b.Insert.Conflict != nil || b.plan.Required != 0 || b.Table.RowSecurity || slices.ContainsFunc(b.plan.Sequences, Sequence.Returned) {
 		return nil
 	}
-	form := &Copy{}
+	result := &Copy{}
 	var names []string
-	for _, tableColumn := range b.Table.Columns {
-		switch c := b.columns[tableColumn.Name]; {
+	for _, c := range b.row {
+		switch {
 		case !c.listed:
 			continue
 		case c.direct:
-			form.Slots = append(form.Slots, c.slots[0])
+			result.Slots = append(result.Slots, c.slots[0])
 		case c.sql == drawnColumn && value.IsInteger(c.Type):
-			form.Slots, form.IDType = append(form.Slots, DrawnSlot), c.Type
+			result.Slots, result.IDType = append(result.Slots, DrawnSlot), c.Type
 		default:
 			return nil
 		}
-		names = append(names, sqltext.QuoteIdent(tableColumn.Name))
+		names = append(names, sqltext.QuoteIdent(c.Name))
 	}
 	for _, e := range b.Insert.Returning {
-		if len(e.Columns) != 1 || !bareColumn.MatchString(e.SQL(nil)) {
-			return nil
-		}
-		if c := b.columns[e.Columns[0].Name]; c == nil || c.sql != drawnColumn || !b.Table.Readable {
+		if !b.isDrawnID(e) || !b.Table.Readable {
 			return nil
 		}
 	}
 	if len(names) > 0 {
-		form.SQL = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", b.tableSQL(), strings.Join(names, ", "))
-		b.plan.Copy = form
+		result.SQL = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", b.tableSQL(), strings.Join(names, ", "))
+		b.plan.Copy = result
 	}
 	return nil
+}
+
+// isDrawnID reports whether an item of RETURNING is just the column that takes the drawn ID.
+func (b *builder) isDrawnID(e sqltext.Expr) bool {
+	if len(e.Columns) != 1 || !bareColumn.MatchString(e.SQL(nil)) {
+		return false
+	}
+	c := b.columns[e.Columns[0].Name]
+	return c != nil && c.sql == drawnColumn
 }
 
 // Prelude returns the query that comes before a COPY, or nothing if none is
@@ -70,13 +77,14 @@ func (p *Plan) Prelude(guards Guards) (sql string, reads []bool) {
 	}
 	id := drawnColumn
 	if p.Copy.IDType == 0 {
-		if id = "0::pg_catalog.int8"; tests == "true" {
+		if tests == "true" {
 			return "", nil
 		}
+		id = "0::pg_catalog.int8"
 	}
 	reads = make([]bool, len(p.Slots))
 	for i := range reads {
 		reads[i] = regexp.MustCompile(fmt.Sprintf(`\bu\.[tb]%d\b`, i)).MatchString(tests)
 	}
-	return fmt.Sprintf("SELECT u.o, %s, %s FROM (%s) AS u", id, tests, p.rows), reads
+	return fmt.Sprintf("SELECT u.o, %s, %s FROM (%s) AS u", id, tests, p.sourceSQL), reads
 }

@@ -74,9 +74,10 @@ func (b *builder) keyConditions() (conditions []string) {
 	if !b.Table.Readable || b.Table.Partitioned {
 		return nil
 	}
+	fresh := func(name string) bool { return b.columns[name].effect == catalog.Fresh }
 	for _, key := range b.Table.Keys {
 		match, _, ok := b.match(key.Columns, key.Columns)
-		if ok && key.Plain && !slices.ContainsFunc(key.Columns, func(name string) bool { return b.columns[name].effect == catalog.Fresh }) {
+		if ok && key.Plain && !slices.ContainsFunc(key.Columns, fresh) {
 			conditions = append(conditions, fmt.Sprintf("(SELECT true FROM ONLY %s AS p WHERE %s LIMIT 1) IS NULL", b.tableSQL(), match))
 		}
 	}
@@ -107,8 +108,7 @@ func (b *builder) checkConditions() (conditions []string) {
 			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s) AS r)", check, row))
 		}
 	}
-	for _, tableColumn := range b.Table.Columns {
-		c := b.columns[tableColumn.Name]
+	for _, c := range b.row {
 		if sql, ok := c.repeatable(); ok && c.listed && len(c.base.checks) > 0 {
 			check := strings.Join(c.base.checks, " AND ")
 			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s AS value) AS r)", check, sql))

@@ -16,7 +16,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"pgcarpool/internal/catalog"
@@ -56,11 +55,14 @@ type Plan struct {
 	// Guards lists the guards that exist for this plan, Required those that are always on.
 	Guards, Required Guards
 
-	Copy *Copy // nil if the plan has no such form
+	Copy *Copy // nil if a COPY cannot stand in
 
-	head, rows, conflict string
-	returning            []string
-	conditions           map[Guards]string
+	// The pieces that SQL puts together.
+	head       string // up to the end of the select list
+	sourceSQL  string // the subquery u
+	conflict   string
+	returning  []string
+	conditions map[Guards]string
 }
 
 // Slot is one value of each row.
@@ -114,23 +116,31 @@ const (
 	maxSearchBytes = 2046
 )
 
+func maxBytes(names *catalog.Names) int {
+	for _, f := range names.Functions {
+		if strings.HasSuffix(f.Name, "to_tsvector") {
+			return maxSearchBytes
+		}
+	}
+	return maxRowBytes
+}
+
 // builder holds what the steps of Build hand to each other.
 type builder struct {
 	Input
 	plan    Plan
 	binding Binding
-	columns map[string]*column // every column of the table
+	row     []*column          // every column of the table, in its order
+	columns map[string]*column // the same, by name
 	used    map[int]bool       // parameters, counted from 1
 }
 
-// Build plans in. Its error is a *Refusal.
+// Build plans a statement. Its error is a *Refusal.
 func Build(in Input) (*Plan, *Binding, error) {
 	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}}
-	b.plan.Table, b.binding.MaxBytes = in.Table, maxRowBytes
-	if slices.ContainsFunc(in.Names.Functions, func(f catalog.Function) bool { return strings.HasSuffix(f.Name, "to_tsvector") }) {
-		b.binding.MaxBytes = maxSearchBytes
-	}
-	for _, step := range []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards, b.buildCopy} {
+	b.plan.Table, b.binding.MaxBytes = in.Table, maxBytes(in.Names)
+	steps := []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards, b.buildCopy}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, nil, err
 		}

@@ -41,13 +41,14 @@ func (b *builder) buildRow() error {
 	for i := range b.Table.Columns {
 		c := &column{Column: &b.Table.Columns[i]}
 		c.base = b.baseOf(c.Type, c.Modifier)
+		b.row = append(b.row, c)
 		b.columns[c.Name] = c
 		if err := b.fill(c, given[c.Name]); err != nil {
 			return err
 		}
 		if c.listed {
 			names, values = append(names, sqltext.QuoteIdent(c.Name)), append(values, c.sql)
-			overriding = overriding || c.Identity == "a"
+			overriding = overriding || c.Identity == catalog.IdentityAlways
 		}
 	}
 
@@ -62,7 +63,7 @@ func (b *builder) buildRow() error {
 		head += " OVERRIDING SYSTEM VALUE"
 	}
 	b.plan.head = head + "\nSELECT " + strings.Join(values, ", ")
-	b.plan.rows = b.plan.source()
+	b.plan.sourceSQL = b.plan.source()
 	return nil
 }
 
@@ -82,7 +83,7 @@ func (b *builder) fill(c *column, e *sqltext.Expr) error {
 	}
 	def := b.Table.Default(c.Column)
 	switch {
-	case c.Generated:
+	case c.Generated: // only the server can compute it
 	case c.Identity != "" && len(c.Sequences) != 1:
 		return refuse("", "the sequence of identity column %s was not found", c.Name)
 	case c.Identity != "":

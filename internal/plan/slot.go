@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -21,7 +20,7 @@ type baseType struct {
 
 func (b *builder) baseOf(oid uint32, modifier int32) baseType {
 	base := baseType{Type: b.Names.Types[oid], modifier: modifier}
-	for base.Kind == "d" {
+	for base.Kind == catalog.KindDomain {
 		base.modifier = max(base.modifier, base.Modifier)
 		base.notNull = base.notNull || base.NotNull
 		base.checks = append(base.checks, base.Checks...)
@@ -32,16 +31,17 @@ func (b *builder) baseOf(oid uint32, modifier int32) baseType {
 
 // innermost returns the type under t's domains, or that of its elements.
 func (b *builder) innermost(t *catalog.Type) *catalog.Type {
-	if t = b.baseOf(t.OID, -1).Type; t.Element != 0 {
-		return b.innermost(b.Names.Types[t.Element])
+	base := b.baseOf(t.OID, -1).Type
+	if base.Element != 0 {
+		return b.innermost(b.Names.Types[base.Element])
 	}
-	return t
+	return base
 }
 
 // temporal reports whether t's input may read the word "now".
 func (b *builder) temporal(t *catalog.Type) bool {
 	category := b.innermost(t).Category
-	return category == "D" || category == "R"
+	return category == catalog.CategoryDateTime || category == catalog.CategoryRange
 }
 
 // directSlot carries a parameter as its column's own type, if that gives the
@@ -104,11 +104,19 @@ func (b *builder) ownTypeSlot(c *column, param int) (string, error) {
 	return b.addSlot(c, t, Source{Param: param - 1, Codec: value.Codec{From: t.OID, Modifier: -1}})
 }
 
+// travels reports whether values of type t can be sent in a batch's arrays.
+func (b *builder) travels(t *catalog.Type) bool {
+	const tsqueryOID = 3615 // its input can raise a notice
+	if t.Kind == catalog.KindDomain || !t.Usable || t.CastFromText {
+		return false
+	}
+	inner := b.innermost(t)
+	return inner.Kind != catalog.KindComposite && inner.Kind != catalog.KindPseudo && inner.OID != tsqueryOID
+}
+
 // addSlot adds a slot of type t, and returns the expression that reads it.
 func (b *builder) addSlot(c *column, t *catalog.Type, source Source) (string, error) {
-	const tsqueryOID = 3615 // its input can raise a notice
-	inner := b.innermost(t)
-	if t.Kind == "d" || !t.Usable || t.CastFromText || inner.Kind == "c" || inner.Kind == "p" || inner.OID == tsqueryOID {
+	if !b.travels(t) {
 		return "", refuse("Send it as a built-in type, an enum, or an array of one.", "a value of type %s cannot travel in an array", t.SQL)
 	}
 	slot := Slot{Array: t.Array, Type: value.Type{
@@ -121,50 +129,5 @@ func (b *builder) addSlot(c *column, t *catalog.Type, source Source) (string, er
 	b.used[source.Param+1] = true
 	b.plan.Slots = append(b.plan.Slots, slot)
 	b.binding.Sources = append(b.binding.Sources, source)
-
-	switch text := fmt.Sprintf("u.t%d::%s", i, t.SQL); slot.Type.Carrier() {
-	case value.AsText:
-		return "(" + text + ")", nil
-	case value.AsBinary:
-		return fmt.Sprintf("u.b%d", i), nil
-	case value.AsEither:
-		return fmt.Sprintf("COALESCE(u.b%d, %s)", i, text), nil
-	default:
-		return fmt.Sprintf("COALESCE(($%d)[u.f%d:u.l%d], %s)", param, i, i, text), nil
-	}
-}
-
-// Part is one array parameter of the merged statement.
-type Part uint8
-
-// The parts that carry slots. Their values name the columns of the row source.
-const (
-	TextCells   Part = 't' // each row's value if it is text, else NULL
-	BinaryCells Part = 'b' // each row's value if it is binary, else NULL
-	Elements    Part = 'e' // the elements of all rows' binary arrays
-	FirstIndex  Part = 'f' // where each row's elements start
-	LastIndex   Part = 'l' // and end
-)
-
-var carrierParts = [...][]Part{
-	value.AsText:   {TextCells},
-	value.AsBinary: {BinaryCells},
-	value.AsEither: {BinaryCells, TextCells},
-	value.AsSlices: {Elements, FirstIndex, LastIndex, TextCells},
-}
-
-// Parts lists the parameters that carry the slot, in order.
-func (s *Slot) Parts() []Part { return carrierParts[s.Type.Carrier()] }
-
-// Types returns the type of a part, and of its elements.
-func (s *Slot) Types(part Part) (array, element uint32) {
-	switch part {
-	case TextCells:
-		return pgtype.TextArrayOID, pgtype.TextOID
-	case BinaryCells:
-		return s.Array, s.Type.OID
-	case Elements:
-		return s.Type.OID, s.Type.Element
-	}
-	return pgtype.Int4ArrayOID, pgtype.Int4OID
+	return slot.read(i, param, t.SQL), nil
 }

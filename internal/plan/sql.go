@@ -44,11 +44,13 @@ func (p *Plan) Params() []uint32 {
 // functions in a select list advance together, and pad a short array with NULL.
 func (p *Plan) source() string {
 	const ordinals = "pg_catalog.generate_series($1, $2)"
-	list, param := []string{ordinals + " AS o"}, 2
+	list := []string{ordinals + " AS o"}
+	param := 2 // the last one used
 	for i := range p.Slots {
 		for _, part := range p.Slots[i].Parts() {
-			if param++; part != Elements {
-				list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS %c%d", param, part, i))
+			param++
+			if part != Elements {
+				list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS %s", param, part.column(i)))
 			}
 		}
 	}
@@ -63,6 +65,7 @@ func (p *Plan) source() string {
 	return "SELECT " + strings.Join(list, ", ")
 }
 
+// appendTo returns a call that adds text to a setting, for the rest of the transaction.
 func appendTo(setting, text string) string {
 	return fmt.Sprintf("pg_catalog.set_config(%[1]s, pg_catalog.concat(pg_catalog.current_setting(%[1]s, true), %s), true)", setting, text)
 }
@@ -99,7 +102,7 @@ func (p *Plan) Tagged(guards Guards) bool {
 func (p *Plan) SQL(guards Guards) string {
 	guards = p.InSQL(guards)
 	var sql strings.Builder
-	fmt.Fprintf(&sql, "%s\nFROM (%s) AS u\nWHERE CASE WHEN %s IS NULL", p.head, p.rows, Seed("u.o"))
+	fmt.Fprintf(&sql, "%s\nFROM (%s) AS u\nWHERE CASE WHEN %s IS NULL", p.head, p.sourceSQL, Seed("u.o"))
 	if !p.Tagged(guards) {
 		return sql.String() + " THEN false ELSE true END"
 	}

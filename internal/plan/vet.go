@@ -12,46 +12,6 @@ import (
 
 const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."
 
-// Ask lists the names and types that Build needs resolved.
-func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog.Ask {
-	ask := &catalog.Ask{Types: slices.Clone(params)}
-	for _, c := range table.Columns {
-		ask.Types = append(ask.Types, c.Type)
-	}
-	for _, e := range table.Expressions {
-		ask.Calls = append(ask.Calls, e.Calls...)
-	}
-	slices.Sort(ask.Calls)
-	ask.Calls = slices.Compact(ask.Calls)
-	for _, e := range slices.Concat(insert.Values, tail(insert)) {
-		ask.Functions = append(ask.Functions, e.Funcs...)
-		ask.Operators = append(ask.Operators, e.Operators...)
-		ask.Sequences = append(ask.Sequences, e.Sequences...)
-		for _, f := range e.Funcs {
-			ask.TypeNames = append(ask.TypeNames, f.String())
-		}
-		for _, t := range e.Types {
-			ask.TypeNames = append(ask.TypeNames, t.SQL)
-		}
-	}
-	return ask
-}
-
-// tail returns the expressions that follow VALUES.
-func tail(insert *sqltext.Insert) []sqltext.Expr {
-	exprs := slices.Clone(insert.Returning)
-	if c := insert.Conflict; c != nil {
-		exprs = append(exprs, c.Target)
-		for _, a := range c.Set {
-			exprs = append(exprs, a.Value)
-		}
-		if c.Where != nil {
-			exprs = append(exprs, *c.Where)
-		}
-	}
-	return exprs
-}
-
 // effect returns the strongest effect among the functions that asked led to,
 // and the name of one that has it.
 func (b *builder) effect(asked ...string) (effect catalog.Effect, name string) {
@@ -84,7 +44,7 @@ func (b *builder) vetTable() error {
 	for i := range b.Table.Expressions {
 		e := &b.Table.Expressions[i]
 		if e.Column != 0 {
-			continue
+			continue // a default is vetted only if the row uses it
 		}
 		if _, err := b.vetStored(e, 0); err != nil {
 			return err
@@ -136,6 +96,9 @@ func (b *builder) vetCalls(e sqltext.Expr) (catalog.Effect, error) {
 	return effect, nil
 }
 
+// otherColumns may be named beside the table's own.
+var otherColumns = []string{"*", "xmin", "xmax", "ctid", "tableoid"}
+
 func (b *builder) vetStatement() error {
 	if b.Insert.Overriding == "USER" {
 		return refuse("Leave the column out.", "the statement has OVERRIDING USER VALUE")
@@ -149,7 +112,7 @@ func (b *builder) vetStatement() error {
 		}
 		for _, ref := range e.Columns {
 			// Any other name could be a function of the whole row.
-			if b.Table.Column(ref.Name) == nil && !slices.Contains([]string{"*", "xmin", "xmax", "ctid", "tableoid"}, ref.Name) {
+			if b.Table.Column(ref.Name) == nil && !slices.Contains(otherColumns, ref.Name) {
 				return refuse("Name the table's columns.", "%s is not a column", strings.TrimPrefix(ref.Table+"."+ref.Name, "."))
 			}
 		}

@@ -35,7 +35,8 @@ func (c *Codec) integer(v []byte, format wire.Format, scratch *Scratch) (Cell, b
 func BinaryInteger(n int64, oid uint32, scratch *Scratch) (encoded []byte, fits bool) {
 	binary.BigEndian.PutUint64(scratch[:], uint64(n))
 	spare := 64 - integerBits(oid)
-	return scratch[spare/8 : 8], n<<spare>>spare == n
+	fits = n<<spare>>spare == n // the spare bits only repeat the sign
+	return scratch[spare/8 : 8], fits
 }
 
 func parseInteger(v []byte, format wire.Format, bits int) (int64, bool) {

@@ -53,7 +53,9 @@ func (c *Codec) plausibleNumber(text []byte) bool {
 	if err != nil || c.Modifier < modifierBase {
 		return err == nil
 	}
-	precision, scale := (c.Modifier-modifierBase)>>16, (c.Modifier-modifierBase)<<21>>21
+	packed := c.Modifier - modifierBase
+	precision := packed >> 16
+	scale := packed << 21 >> 21 // the low 11 bits, signed
 	return math.IsNaN(f) || math.Abs(f) < math.Pow10(int(precision-scale))
 }
 

@@ -130,5 +130,10 @@ func (c *Codec) sendable(text []byte) bool {
 	if bytes.IndexByte(text, 0) >= 0 || c.UTF8 && !utf8.Valid(text) {
 		return false
 	}
-	return !c.To.Temporal || !bytes.ContainsAny(text, "wW") || !bytes.Contains(bytes.ToLower(text), []byte("now"))
+	return !c.To.Temporal || !mentionsNow(text)
+}
+
+// mentionsNow looks for a w first, since ToLower may allocate.
+func mentionsNow(text []byte) bool {
+	return bytes.ContainsAny(text, "wW") && bytes.Contains(bytes.ToLower(text), []byte("now"))
 }

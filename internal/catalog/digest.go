@@ -9,6 +9,9 @@ import (
 	"pgcarpool/internal/sqltext"
 )
 
+// firstUserOID is the lowest OID of an object that is not built in.
+const firstUserOID = 16384
+
 // Digest returns a SQL expression whose text changes when any domain, function
 // or operator that n depends on does, when one gains an overload, or when a name
 // comes to mean another type or sequence. Such DDL neither locks nor invalidates
@@ -16,7 +19,7 @@ import (
 func (n *Names) Digest(ask *Ask) string {
 	var domains, functions []string
 	for _, t := range n.Types {
-		if t.Kind == "d" {
+		if t.Kind == KindDomain {
 			domains = append(domains, strconv.Itoa(int(t.OID)))
 		}
 	}
@@ -58,5 +61,3 @@ func (n *Names) Digest(ask *Ask) string {
 	}
 	return "pg_catalog.concat(" + strings.Join(parts, ", ") + ")"
 }
-
-const firstUserOID = 16384
