@@ -69,7 +69,8 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 		return merge.Explanation{}, err
 	}
 	defer backends.Close()
-	defer backends.Join(upstream.Own(), func() {})()
+	leave := backends.Join(upstream.Own(), func() {})
+	defer leave()
 	engine := merge.New(cmd.Merge, backends, metrics, log)
 	defer engine.Close()
 	admin.ApplyNoMerge(engine, nil, cmd.Admin.NoMerge)

@@ -17,7 +17,8 @@ type invocation struct {
 func parse(query []byte) ([]invocation, error) {
 	p := parser{Lexer: sqltext.NewLexer(query, sqltext.Dialect{StandardStrings: true, UTF8: true})}
 	var parsed []invocation
-	for p.advance(); p.token.Kind != sqltext.EOF; {
+	p.advance()
+	for p.token.Kind != sqltext.EOF {
 		if p.accept(";") {
 			continue
 		}
@@ -78,6 +79,7 @@ func (p *parser) name() (string, bool) {
 }
 
 func (p *parser) ident() (string, bool) {
-	defer p.advance()
-	return p.Ident(p.token)
+	name, ok := p.Ident(p.token)
+	p.advance()
+	return name, ok
 }

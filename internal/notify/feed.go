@@ -127,7 +127,8 @@ func (f *feed) unlisten(s *Subscriber, name string) {
 	delete(c.active, s)
 	if len(c.waiting)+len(c.active) == 0 {
 		delete(f.channels, name)
-		f.send(wire.AppendQuery(f.unsent, "UNLISTEN "+sqltext.QuoteIdent(name))).channel = name
+		r := f.send(wire.AppendQuery(f.unsent, "UNLISTEN "+sqltext.QuoteIdent(name)))
+		r.channel = name
 	}
 }
 
@@ -167,7 +168,8 @@ func (f *feed) end(cause error) {
 	h.mu.Lock()
 	defer h.unlock()
 	f.retire()
-	lost, count := missed("08006", "the connection to the database that received them ended"), 0
+	lost := missed("08006", "the connection to the database that received them ended")
+	count := 0
 	for _, c := range f.channels {
 		for s := range c.active {
 			s.lose("backend", lost)

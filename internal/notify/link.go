@@ -71,11 +71,13 @@ func (f *feed) read(conn *backend.Conn) error {
 			err = f.receive(body)
 		case wire.MsgErrorResponse:
 			e := wire.DecodeError(body)
-			if refusal = e; e.Fatal() {
+			refusal = e
+			if e.Fatal() {
 				return e
 			}
 		case wire.MsgReadyForQuery:
-			err, refusal = f.ready(refusal), nil
+			err = f.ready(refusal)
+			refusal = nil
 		}
 		if err != nil {
 			return err

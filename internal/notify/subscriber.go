@@ -111,7 +111,8 @@ func (s *Subscriber) unlisten(channel string) {
 		return
 	}
 	delete(s.channels, channel)
-	if s.feed.unlisten(s, channel); len(s.channels) == 0 {
+	s.feed.unlisten(s, channel)
+	if len(s.channels) == 0 {
 		s.feed.leave(s)
 		s.feed, s.channels = nil, nil
 	}
@@ -141,7 +142,8 @@ func (s *Subscriber) Sync(ctx context.Context) error {
 func (s *Subscriber) Take(dst []byte) ([]byte, error) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
-	for limit := len(dst) + takeSize; len(s.queue) > 0; {
+	limit := len(dst) + takeSize
+	for len(s.queue) > 0 {
 		n := s.queue[0]
 		if len(dst) >= limit {
 			s.hub.waking = append(s.hub.waking, s)
@@ -156,7 +158,8 @@ func (s *Subscriber) Take(dst []byte) ([]byte, error) {
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.release(n)
 	}
-	if s.queue = nil; s.lost != nil {
+	s.queue = nil
+	if s.lost != nil {
 		return dst, s.lost
 	}
 	return dst, nil
@@ -168,12 +171,14 @@ func (s *Subscriber) push(n *notification) {
 		h.behind[s] = struct{}{}
 		h.waking = append(h.waking, s)
 	}
-	if n.waiting++; n.waiting == 1 {
+	n.waiting++
+	if n.waiting == 1 {
 		h.backlog += len(n.message)
 	}
 	h.backlog += referenceSize
 	s.queue = append(s.queue, n)
-	if s.backlog += len(n.message); s.backlog > h.clientLimit {
+	s.backlog += len(n.message)
+	if s.backlog > h.clientLimit {
 		s.overflow()
 	}
 }
@@ -181,11 +186,13 @@ func (s *Subscriber) push(n *notification) {
 // release accounts for a notification that has left the queue.
 func (s *Subscriber) release(n *notification) {
 	h := s.hub
-	if n.waiting--; n.waiting == 0 {
+	n.waiting--
+	if n.waiting == 0 {
 		h.backlog -= len(n.message)
 	}
 	h.backlog -= referenceSize
-	if s.backlog -= len(n.message); s.backlog == 0 {
+	s.backlog -= len(n.message)
+	if s.backlog == 0 {
 		delete(h.behind, s)
 	}
 }

@@ -101,7 +101,8 @@ func isNumberType(typ uint32) bool { return typ == oidInt4 || typ == oidInt8 || 
 func (w *lifter) elementCast(e *elements, first bool) bool {
 	var castTo []byte
 	if e.typ == oidUnknown && w.accept("::") {
-		if e.cast = w.cursor; !w.skipSimpleType() {
+		e.cast = w.cursor
+		if !w.skipSimpleType() {
 			return false
 		}
 		castTo = w.lex.sql[e.cast.tok.Start:w.prevEnd]

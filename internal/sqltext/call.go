@@ -17,7 +17,8 @@ func (p *parser) valueFunction() bool {
 	}
 	takesPrecision := name == "now" && !p.is("current_date")
 	p.builtin(name)
-	if p.next(); takesPrecision {
+	p.next()
+	if takesPrecision {
 		if _, ok := p.skipModifiers(1); !ok {
 			p.unexpected()
 		}
@@ -76,7 +77,8 @@ func (p *parser) call(name Name) (f form) {
 		if !strings.Contains(p.nameArgument(name), ".") {
 			p.refuse("current_setting reads a built-in setting")
 		}
-		if p.accept("::", "text"); p.accept(",") {
+		p.accept("::", "text")
+		if p.accept(",") {
 			p.expression()
 		}
 	case !p.isByte(')'):

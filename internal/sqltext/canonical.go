@@ -66,7 +66,8 @@ func (w *lifter) openList() {
 // name copies a name and any qualifiers.
 func (w *lifter) name() {
 	for w.isName() {
-		if w.copyName(); !w.isByte('.') {
+		w.copyName()
+		if !w.isByte('.') {
 			return
 		}
 		w.copyPunct()
@@ -137,7 +138,8 @@ func (w *lifter) copyParam() {
 // copyString writes a string that stays in the text, and returns its value.
 func (w *lifter) copyString() []byte {
 	national, value := lower(w.text()[0]) == 'n', w.stringValue()
-	if w.space(); national {
+	w.space()
+	if national {
 		w.out.Text = append(w.out.Text, "nchar "...)
 	}
 	w.finish(appendLiteral(w.out.Text, value))

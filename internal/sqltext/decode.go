@@ -200,7 +200,8 @@ func (l *Lexer) appendCodePoint(dst, text []byte, syntax codePointSyntax) (out, 
 	if utf16.IsSurrogate(r) {
 		var second rune
 		second, text = syntax.read(text)
-		if r = utf16.DecodeRune(r, second); r == utf8.RuneError {
+		r = utf16.DecodeRune(r, second)
+		if r == utf8.RuneError {
 			return dst, nil, false
 		}
 	}

@@ -27,7 +27,8 @@ func (p *parser) outsideRow(texts ...string) bool {
 }
 
 func (p *parser) expression() form {
-	if p.depth++; p.depth > maxDepth {
+	p.depth++
+	if p.depth > maxDepth {
 		p.fail(errTooDeep)
 	}
 	f := p.negation()
@@ -57,7 +58,8 @@ func (p *parser) test() bool {
 	if !p.outsideRow("is") {
 		return p.outsideRow("isnull") || p.outsideRow("notnull")
 	}
-	if p.accept("not"); p.accept("distinct", "from") {
+	p.accept("not")
+	if p.accept("distinct", "from") {
 		p.operator("=")
 		p.comparison()
 	} else if !p.acceptAny("null", "true", "false", "unknown") {
@@ -206,7 +208,8 @@ func (p *parser) parenthesised() form {
 
 // arrayElements parses the rest of an ARRAY[..].
 func (p *parser) arrayElements() {
-	if p.depth++; p.depth > maxDepth {
+	p.depth++
+	if p.depth > maxDepth {
 		p.fail(errTooDeep)
 	}
 	if p.isByte('[') {
@@ -254,7 +257,8 @@ func (p *parser) caseExpression() bool {
 	for p.expect("when"); ; {
 		p.expression()
 		p.expect("then")
-		if p.expression(); !p.accept("when") {
+		p.expression()
+		if !p.accept("when") {
 			break
 		}
 	}

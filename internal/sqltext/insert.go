@@ -176,7 +176,8 @@ func (p *parser) columnName() string {
 func (p *parser) insert() *Insert {
 	var in Insert
 	p.expect("into")
-	if in.Table.Name = p.columnName(); p.accept(".") {
+	in.Table.Name = p.columnName()
+	if p.accept(".") {
 		in.Table = Name{in.Table.Name, p.label()}
 	}
 	if p.accept("as") {
@@ -234,7 +235,8 @@ func (p *parser) gather(parse func() form) Expr {
 
 // value parses what may be given to a column.
 func (p *parser) value() form {
-	if p.expr.Default = p.accept("default"); p.expr.Default {
+	p.expr.Default = p.accept("default")
+	if p.expr.Default {
 		return form{}
 	}
 	return p.expression()
@@ -298,7 +300,8 @@ func (p *parser) indexTarget() (columns []string) {
 		bare = false
 		p.indexExpression()
 	})
-	if p.expect(")"); p.accept("where") {
+	p.expect(")")
+	if p.accept("where") {
 		bare = false
 		p.expression()
 	}

@@ -157,7 +157,8 @@ func (l *Lexer) commentEnd(i int) (int, bool) {
 			i += 2
 		case "*/":
 			i += 2
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return i, true
 			}
 		default:
@@ -223,7 +224,8 @@ func (l *Lexer) scanPunct(i int) (Kind, int) {
 func (l *Lexer) scanOperator(start int) (Kind, int) {
 	end := start + 1
 	for classes[l.at(end)] == classOperator && !l.commentAt(end) {
-		if end++; end-start > 4*maxName {
+		end++
+		if end-start > 4*maxName {
 			return Invalid, end // refused, so that a long run of signs is not scanned again for each sign
 		}
 	}
@@ -255,7 +257,8 @@ func (l *Lexer) scanNumber(i int) (Kind, int) {
 	}
 	i = l.skipDigits(i, 10)
 	if l.at(i) == '.' && l.at(i+1) != '.' {
-		if i++; classes[l.at(i)] == classDigit {
+		i++
+		if classes[l.at(i)] == classDigit {
 			i = l.skipDigits(i, 10)
 		}
 	}
@@ -309,7 +312,8 @@ func radix(c byte) int {
 
 // digitValue returns the value of a hexadecimal digit, or 16 for any other byte.
 func digitValue(c byte) int {
-	switch c = lower(c); {
+	c = lower(c)
+	switch {
 	case '0' <= c && c <= '9':
 		return int(c - '0')
 	case 'a' <= c && c <= 'f':

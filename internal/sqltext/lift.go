@@ -177,7 +177,8 @@ func (w *lifter) row() {
 		}
 		w.copy()
 	}
-	if w.expect(")"); w.isByte(',') {
+	w.expect(")")
+	if w.isByte(',') {
 		w.fail(errManyRows)
 	}
 }
@@ -208,7 +209,8 @@ func (w *lifter) expression(afterOperand bool) {
 			afterOperand = true
 		default:
 			afterOperand = w.tok.Kind != Operator && !w.isAny("(", "[", ",", "zone", "from")
-			if depth += w.nesting(); depth > maxDepth {
+			depth += w.nesting()
+			if depth > maxDepth {
 				w.fail(errTooDeep)
 			}
 			w.copy()
@@ -257,7 +259,8 @@ func (w *lifter) typedLiteral() bool {
 
 // endTypedLiteral passes a string that has been written as a cast, and refuses what would join the cast's type.
 func (w *lifter) endTypedLiteral() {
-	switch w.next(); {
+	w.next()
+	switch {
 	case w.isIntervalField():
 		w.fail(errInterval)
 	case w.isAny(".", "[", "(", "array", "with", "without", "varying", "precision"):
@@ -290,9 +293,11 @@ func (w *lifter) cast() {
 // castTo writes a cast to the type that runs from typ to end, and leaves the cursor where it was.
 func (w *lifter) castTo(typ cursor, end int) {
 	w.out.Text, w.tight = append(w.out.Text, "::"...), true
-	w.cursor, typ = typ, w.cursor
-	if w.copyUntil(end); w.err == nil {
-		w.cursor = typ
+	resume := w.cursor
+	w.cursor = typ
+	w.copyUntil(end)
+	if w.err == nil {
+		w.cursor = resume
 	}
 }
 
@@ -327,69 +332,12 @@ func (w *lifter) fixedArguments() {
 		w.cast()
 	}
 	if w.isByte(',') {
-		if w.copy(); !w.literal() {
+		w.copy()
+		if !w.literal() {
 			w.fail(errSyntax)
 		}
 	}
 	w.expect(")")
-}
-
-// tail copies what follows the row. Its literals stay.
-func (w *lifter) tail() {
-	assigning := false
-	for depth := 0; w.tok.Kind != EOF && !w.isByte(';'); {
-		depth += w.nesting()
-		if depth == 0 && w.tok.Kind == Word {
-			assigning = w.is("set") || assigning && !w.isAny("where", "returning")
-		}
-		assignmentNext := assigning && depth == 0 && (w.isByte(',') || w.is("set"))
-		if w.copy(); assignmentNext && len(w.out.Literals) > 0 {
-			w.assignment()
-		}
-	}
-	for w.accept(";") {
-	}
-	if w.tok.Kind != EOF {
-		w.fail(errSeveral)
-	}
-}
-
-// assignment reuses a column's parameter if SET gives the column the very text that the row gave it.
-func (w *lifter) assignment() {
-	if ahead := w.peek(); !w.isName() || !ahead.isByte('=') {
-		return
-	}
-	w.space()
-	start := len(w.out.Text)
-	w.copy()
-	name := span{start, len(w.out.Text)}
-	w.copy()
-	for _, c := range w.out.columns {
-		if c.source.end == 0 || !bytes.Equal(c.name.of(w.out.Text), name.of(w.out.Text)) {
-			continue
-		}
-		if w.acceptValue(c.source.of(w.lex.sql)) {
-			w.space()
-			w.out.Text, w.tight = append(w.out.Text, c.value.of(w.out.Text)...), false
-		}
-		return
-	}
-}
-
-// acceptValue passes the right side of an assignment if it is exactly text.
-func (w *lifter) acceptValue(text []byte) bool {
-	if !bytes.HasPrefix(w.lex.sql[w.tok.Start:], text) {
-		return false
-	}
-	ahead, end := w.cursor, w.tok.Start+len(text)
-	for ahead.tok.Start < end {
-		ahead.next()
-	}
-	if ahead.prevEnd != end || ahead.tok.Kind != EOF && !ahead.isAny(",", ";", "where", "returning") {
-		return false
-	}
-	w.cursor = ahead
-	return true
 }
 
 func (w *lifter) param(n int) {

@@ -162,7 +162,8 @@ func findClockWord(value []byte, dropQuoting bool) bool {
 	var word [len("yesterday") + 1]byte
 	n := 0
 	for _, c := range value {
-		switch c = lower(c); {
+		c = lower(c)
+		switch {
 		case 'a' <= c && c <= 'z':
 			if n < len(word) {
 				word[n] = c

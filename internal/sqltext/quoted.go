@@ -26,7 +26,8 @@ func (l *Lexer) scanString(open int, style quoteStyle) (Kind, int) {
 		if closing < 0 {
 			return Invalid, open
 		}
-		if open = l.continuation(closing + 1); open >= 0 {
+		open = l.continuation(closing + 1)
+		if open >= 0 {
 			continue
 		}
 		if style == bitStyle {

@@ -34,8 +34,10 @@ func (c *cursor) skipType() (t typeSyntax, ok bool) {
 // skipNamedType passes a type that the server looks up by name.
 func (c *cursor) skipNamedType() (t typeSyntax, ok bool) {
 	last := *c
-	if c.next(); c.accept(".") {
-		if last = *c; !c.isName() {
+	c.next()
+	if c.accept(".") {
+		last = *c
+		if !c.isName() {
 			return t, false
 		}
 		c.next()
@@ -68,7 +70,8 @@ func (c *cursor) skipKeywordType() (t typeSyntax, ok bool) {
 		t.modified, ok = c.skipModifiers(1)
 		t.modified = t.modified || !varying
 	case c.accept("interval"):
-		if t.fields = c.isIntervalField(); t.fields {
+		t.fields = c.isIntervalField()
+		if t.fields {
 			t.modified = true
 			return t, c.skipIntervalFields()
 		}
