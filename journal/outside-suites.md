@@ -13,7 +13,7 @@ part of the schedule could run through a pooler. All of it ran, on the default 2
 | After the first fixes | 7 | 8 |
 | After the second | 6 | 8 |
 
-In the last run on 18.6, 703 inserts were merged, 268 replayed and 4,160 passed through. Each test has one connection and
+In one run on 18.6 after those, 703 inserts were merged, 268 replayed and 4,160 passed through. Each test has one connection and
 its own tables, so this checks what a merged statement means, not how rows share a batch.
 
 ## What they found
@@ -35,7 +35,7 @@ first draw, which would end merging in every database that has such a default or
 
 ## DDL is slow
 
-The suite took over three minutes through the proxy, against half a minute directly at a quieter time. The cleaner
+The suite took about three minutes through the proxy, against half a minute directly at a quieter time. The cleaner
 measure is `pg_restore --jobs 4` of its database: 42 s against 2.4 s at first. The proxy was checking the catalog after
 nearly every statement, 24,729 times in one run of the suite. Rationing the checks brought that to 13,204 and the restore
 to 16 to 20 s. A second round of rationing made no difference that could be measured. What takes the rest was not
