@@ -34,6 +34,8 @@ func (b *builder) buildCopy() error {
 	var names []string
 	for _, c := range b.row {
 		switch {
+		case !c.listed && c.sql == "NULL" && c.Type != c.base.OID:
+			return nil // COPY does not test the NULL of an omitted column against its domain
 		case !c.listed:
 			continue
 		case c.direct:
@@ -62,8 +64,9 @@ func (b *builder) isDrawnID(e sqltext.Expr) bool {
 	if len(e.Columns) != 1 || !bareColumn.MatchString(e.SQL(nil)) {
 		return false
 	}
-	c := b.columns[e.Columns[0].Name]
-	return c != nil && c.sql == drawnColumn
+	ref := e.Columns[0]
+	c := b.columns[ref.Name]
+	return c != nil && c.sql == drawnColumn && ref.Table != "old" // a new row's old values are NULL
 }
 
 // Prelude returns the query that comes before a COPY, or nothing if none is
