@@ -34,7 +34,12 @@ func (g *guardState) active(now time.Duration) plan.Guards {
 	if on&both == both && now > g.lastRemedy.load()+uniqueGuardLasts {
 		g.on.And(^uint32(plan.GuardUnique))
 	}
-	return plan.Guards(on &^ g.banned.Load())
+	return g.allowed(plan.Guards(on))
+}
+
+// allowed returns those of the guards that are not banned.
+func (g *guardState) allowed(guards plan.Guards) plan.Guards {
+	return guards &^ plan.Guards(g.banned.Load())
 }
 
 func (g *guardState) turnOn(guards plan.Guards, now time.Duration) {

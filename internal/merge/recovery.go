@@ -23,6 +23,11 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 	if f.job.Copy != nil && failed.Cause != batch.Busy {
 		s.noCopyTill.store(now + noCopyLasts)
 	}
+	if allowed := s.guards.allowed(failed.Remedy); allowed != failed.Remedy {
+		// A banned guard remedies nothing, and counting on it would repeat this flush for ever.
+		failed.Remedy = allowed
+		failed.Remedied = allowed != 0 || f.job.Copy != nil
+	}
 	if failed.Remedy != 0 {
 		f.guards |= failed.Remedy
 		s.guards.turnOn(failed.Remedy, now)
