@@ -59,6 +59,8 @@ func NewTable(id Identity, facts *catalog.Table) *Table {
 	}
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
 	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, cmp.Or(id.Condition, "true"))
+	// A role can gain or lose BYPASSRLS without DDL.
+	holds += fmt.Sprintf(" AND pg_catalog.row_security_active(%s) = %t", table, facts.RowSecurity)
 	if facts.Readable {
 		// A COPY stands in for RETURNING without needing this right, and a role can lose it without DDL.
 		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
