@@ -30,15 +30,16 @@ type position struct {
 // that does not add up is an error, and makes the flush uncertain.
 type replies struct {
 	position
-	job      *Job
-	own      int // job.ownColumns()
-	setUp    int // statements before the rows that have yet to complete
-	round    int
-	ordinal  int // of the last row returned
-	returned int // in this round
-	copied   int // rows sent in a COPY
-	checked  bool
-	values   [][]byte
+	job        *Job
+	own        int // job.ownColumns()
+	setUp      int // statements before the rows that have yet to complete
+	round      int
+	ordinal    int // of the last row returned
+	returned   int // in this round
+	copied     int // rows sent in a COPY
+	checked    bool
+	miscounted bool // a command tag was wrong. If DDL is the reason, the check will fail.
+	values     [][]byte
 }
 
 var errMismatch = errors.New("the server's replies do not match the batch")
@@ -122,7 +123,7 @@ func (r *replies) complete(body []byte) error {
 	}
 	count, _ := bytes.CutPrefix(bytes.TrimSuffix(body, []byte{0}), []byte(prefix))
 	if n, err := strconv.Atoi(string(count)); err != nil || n != want {
-		return errMismatch
+		r.miscounted = true
 	}
 	r.round++
 	if r.round == len(r.job.Ends) {
@@ -183,7 +184,7 @@ func readRejected(rows []*Row, setting []byte) error {
 
 // settle checks that a flush without an error ran to its end.
 func (r *replies) settle() error {
-	if r.stage != atCommit || !r.checked {
+	if r.stage != atCommit || !r.checked || r.miscounted {
 		return errMismatch
 	}
 	return nil
