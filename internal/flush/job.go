@@ -10,7 +10,8 @@ import (
 )
 
 // Row is one client's row. A flush reads Cells and writes the rest, which
-// means something only once the flush has committed.
+// means something only once the flush has committed. The exception is a COPY
+// with an uncertain outcome, in which a row that is TurnedAway took no part.
 type Row struct {
 	Cells []value.Cell // one for each of the plan's slots
 

@@ -16,7 +16,7 @@
 //   - A row has one owner at a time: its client, a queue, or a flight. A client
 //     can take it back only from a queue, so a row that was sent always gets its
 //     true outcome.
-//   - A row is sent again only after flush.RolledBack. After flush.Uncertain its
+//   - A row is sent again only if it is certainly not stored. If it may be, its
 //     client is told so, and nothing else happens to it.
 //   - No error of a batch is given to a client. A row that may be at fault is
 //     replayed alone by its session, and the server's answer to that is relayed.

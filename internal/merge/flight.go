@@ -118,7 +118,13 @@ func (f *flight) send(rows []*row) {
 		f.recoverFrom(rows, outcome)
 	case flush.Uncertain:
 		e.log.Warn("a flush has an uncertain outcome", "table", s.plan.Table.QualifiedName(), "rows", len(rows), "error", outcome.Err)
-		f.answer(rows, Uncertain)
+		for i, r := range rows {
+			if f.job.Copy != nil && r.Fate == flush.TurnedAway { // the prelude kept it out of the COPY
+				f.replay(rows[i:i+1], Replay)
+			} else {
+				f.answer(rows[i:i+1], Uncertain)
+			}
+		}
 	}
 }
 
