@@ -28,6 +28,9 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	if err := lifted.Lift([]byte(sql), dialect, false); err != nil {
 		return Explanation{Reason: err.Error()}, nil
 	}
+	if tooLong(&lifted) {
+		return Explanation{Reason: errTooLong.Error()}, nil
+	}
 	p, err := e.study(ctx, newScope(login, settings, dialect).Value(), newForm(&lifted, nil, nil))
 	if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
 		return Explanation{Reason: refusal.Reason, Hint: refusal.Hint}, nil

@@ -1,12 +1,26 @@
 package merge
 
 import (
+	"errors"
 	"sync"
 	"unique"
 
 	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
+
+// The cache counts forms, not bytes, and a literal after VALUES stays in its
+// form. So a form's text is bounded, with room for a wide table's column names.
+const (
+	maxFormBytes      = 4 << 10
+	formBytesPerValue = 80
+)
+
+var errTooLong = errors.New("it is too long, apart from its values")
+
+func tooLong(l *sqltext.Lifted) bool {
+	return len(l.Text) > maxFormBytes+formBytesPerValue*(l.Params+len(l.Literals))
+}
 
 // statement is what selects a template.
 type statement struct {
@@ -41,6 +55,9 @@ func (c *Client) findTemplate(st *statement) (*template, error) {
 	l.large = len(st.sql) > keepText
 	if err := l.Lift(st.sql, st.scope.Value().dialect, st.prepared); err != nil {
 		return nil, err
+	}
+	if tooLong(&l.Lifted) {
+		return nil, errTooLong
 	}
 	if len(st.declared) > l.Params {
 		return nil, errMisfit
