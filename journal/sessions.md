@@ -23,6 +23,10 @@ Two cases broke that, and each borrows a goroutine. In COPY FROM the server may 
 A client idle in a transaction must hear that the server has ended it; the backend is watched only after a pause, so a
 busy transaction never pays for it.
 
+Against Debian's PgBouncer 1.18, alternately on the same two cores, with pgbench (`-S`, `-N`, and a transaction of one
+insert; runs of 2 to 4 s), our throughput was 0.6x to 1.3x of its own while the machine was partly busy, and 0.5x to 0.85x
+while it was overloaded several times over. Neither settles the target of 0.8x; that needs a quiet machine.
+
 A profile of `pgbench -N` had 78% of the proxy's time in system calls and 2% in classifying SQL, so there is little left
 to gain in our own code. With one client the proxy uses twice PgBouncer's CPU. The guess that waking a second scheduler
 thread was the cause was wrong: `GOMAXPROCS=1` changed little (230-270 µs a query against 180-260).

@@ -72,8 +72,8 @@ func asServerError(err error) *wire.Error {
 
 // isRefusal reports whether err is the answer of a living server.
 func isRefusal(err error) bool {
-	e, ok := errors.AsType[*wire.Error](err)
-	return ok && !e.Fatal()
+	_, refused := wire.Refusal(err)
+	return refused
 }
 
 // withSeverity keeps a server's error whole if it already has the severity.

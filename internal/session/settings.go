@@ -62,10 +62,7 @@ func (s *session) reportParams() {
 func (s *session) setSettings(settings backend.Settings) {
 	s.settings = settings
 	encoding, name := s.param("client_encoding"), s.param(applicationName)
-	s.dialect = sqltext.Dialect{
-		StandardStrings: s.param("standard_conforming_strings") == "on",
-		UTF8:            encoding == "UTF8" && s.param("server_encoding") == "UTF8",
-	}
+	s.dialect = sqltext.DialectOf(s.param)
 	s.asciiSafe = !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, encoding)
 
 	s.parsing = backend.Settings{}
