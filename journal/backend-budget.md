@@ -37,6 +37,32 @@ backends stand idle. Capping evictions leaves leases for those. Rare roles wait 
 mostly logging in. This remains far below the rate with enough backends. A login itself took 3.3 ms of the server's CPU, and the query
 that identifies a new backend another 2.8 ms on its cold caches (medians of 21); the rest of a turn is catalog reads and plans.
 
+## Many roles and many tables
+
+`carpoolbench suite tables1000`: 20 roles, 1,000 tables, three nodes of 64 backends, 4,000 clients, on a quiet 32-core machine with
+8 cores for the database. Median and range of three runs, taken in turn. Direct connections reached 20,000 to 23,200 rows/s.
+
+| Policy | rows/s | p99, ms | Database CPU a row, µs |
+|---|---|---|---|
+| Evict whenever a login has no idle backend | 4,212 (3,983-4,515) | 2,005 | 1,853 |
+| Wait for the login's own backends of that class | 4,425 (2,756-4,650) | 1,141 | 1,767 |
+| **Count them across classes, and spare each login's last** | 10,400 (9,502-10,800) | 744 | 709 |
+
+The builds also differ by other changes of the same half hour. Some other login's backend is always idle for a moment, and a new
+one is cold for every table, so eviction on demand kept the server warming up. The obvious rule gained nothing. Counters showed 498
+evictions on one node still: sessions evicted while their login's backends were only replaying, and rarely used flush backends were
+taken as cold and then reopened at the cost of a warm one. With both closed there were 21.
+
+That is about half of the direct rate, and the goal was all of it. The rest is not the pool's. Of 20,000 forms on a node few ever have two
+rows waiting, so 85% of rows run alone. Each of those pays for a durable commit's extra statement, a probe of its sequence that
+often cost as much as the insert, and usually a Parse on a backend, since 4,000 clients each meet each table anew. At 2,500 rows/s the
+rarest tables' p99 was 15 to 17 ms; half of the peak was not measured.
+
+## Flushes' reserve
+
+It began as a third. With half the work in transactions, sessions then had 12 of 24 backends while that reserve stood idle, and ran at
+0.79 of PgBouncer's rate. The reserve is now a sixth and the limit still a third.
+
 ## Custom settings
 
 A backend that has had a custom setting cannot serve a client without it. Taking the most recently used backend let tenants

@@ -33,6 +33,8 @@ type storedPassword struct {
 const (
 	maxCached = 10000 // logins, and stored passwords
 
+	codeBadEncoding = "22021"
+
 	mayReadSQL = "SELECT pg_catalog.bool_and(pg_catalog.has_column_privilege('pg_catalog.pg_authid', c, 'SELECT')) " +
 		"FROM pg_catalog.unnest('{rolname,rolpassword,rolvaliduntil}'::pg_catalog.text[]) c"
 	storedSQL = "SELECT rolpassword FROM pg_catalog.pg_authid " +
@@ -79,7 +81,8 @@ func (l *liveAuthority) loadLogin(login backend.Login) (backend.Method, error) {
 }
 
 func (l *liveAuthority) lookUp(ctx context.Context, user string) (found storedPassword, err error) {
-	if found.available = l.query != ""; !found.available {
+	found.available = l.query != ""
+	if !found.available {
 		found.available, err = l.mayRead.Get(ctx, struct{}{})
 	}
 	if found.available {
@@ -110,7 +113,7 @@ func (l *liveAuthority) loadStored(user string) (password.Verifier, error) {
 func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 	l.checks.WithLabelValues("lookup").Inc()
 	rows, err := l.db.QueryOwn(context.Background(), sql, args...)
-	if e, ok := errors.AsType[*wire.Error](err); ok && e.Code == "22021" {
+	if wire.HasCode(err, codeBadEncoding) {
 		return "", nil // no role has a name that is not valid text
 	}
 	if err != nil {
@@ -124,3 +127,10 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 }
 
 func (l *liveAuthority) doubt(user string) { l.stored.Doubt(user) }
+
+// CanLookUp tries the password look-up on the proxy's own role. It reports
+// whether a look-up is available, which clients need in order to use SCRAM.
+func (g *Gate) CanLookUp(ctx context.Context) (bool, error) {
+	found, err := g.live.lookUp(ctx, g.db.Own().User)
+	return found.available, err
+}

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +17,10 @@ const (
 	settingRole          = "role"
 )
 
-const settingLimit = "transaction_timeout"
+const (
+	settingLimit  = "transaction_timeout"
+	codeCancelled = "57014"
+)
 
 // limitTransactions makes the server end a transaction that lasts too long. A
 // paused node's kernel still acknowledges packets, so nothing else frees the
@@ -74,12 +76,13 @@ func (c *Conn) Configure(ctx context.Context, want Settings) error {
 	return c.within(ctx, func() (err error) {
 		// The last user's statement_timeout, or its late cancel, can hit the first step.
 		for range 3 {
-			if err = c.Write(c.AppendConfigure(nil, want)); err == nil {
-				err = c.FinishConfigure(want)
-			}
-			if e, ok := errors.AsType[*wire.Error](err); !ok || e.Code != "57014" {
+			if _, err = c.roundTrip(c.configuring(want)); !wire.HasCode(err, codeCancelled) {
 				break
 			}
+		}
+		c.noteCustom(want) // a name outlives a rollback
+		if err == nil {
+			c.settings = want
 		}
 		return err
 	})
@@ -91,34 +94,15 @@ func (c *Conn) OnlyRenames(want Settings) bool {
 	return c.settings.Without(name) == want.Without(name)
 }
 
-// AppendConfigure appends Configure's messages, up to their own Sync. Write
-// them, and call FinishConfigure before reading anything else. If the server
-// refuses them, messages sent behind them run under the old settings.
-func (c *Conn) AppendConfigure(dst []byte, want Settings) []byte {
-	if want == c.settings {
-		return dst
-	}
-	dst = wire.AppendParse(dst, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
+// configuring returns the messages that take c to the wanted settings in one transaction.
+func (c *Conn) configuring(want Settings) []byte {
+	dst := wire.AppendParse(nil, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
 	for _, step := range changes(c.settings, want) {
 		if !c.limited || step.name != settingLimit {
 			dst = appendRun(dst, []byte(step.name), step.value)
 		}
 	}
 	return wire.AppendSync(dst)
-}
-
-// FinishConfigure reads the replies to AppendConfigure's messages.
-func (c *Conn) FinishConfigure(want Settings) error {
-	if want == c.settings {
-		return nil
-	}
-	_, err := c.readRows()
-	if err != nil {
-		c.noteCustom(want) // the name outlives a rollback
-		return err
-	}
-	c.Adopt(want)
-	return nil
 }
 
 // change is one call of set_config. A nil value resets.

@@ -66,13 +66,12 @@ func (c *Conn) Write(p []byte) error {
 func (c *Conn) Next() (typ byte, body []byte, err error) {
 	typ, body, err = c.R.Next()
 	if typ == wire.MsgParameterStatus && err == nil {
-		c.Record(body)
+		c.record(body)
 	}
 	return typ, body, err
 }
 
-// Record notes a ParameterStatus that was read through R.
-func (c *Conn) Record(body []byte) {
+func (c *Conn) record(body []byte) {
 	name, value, err := wire.DecodeParameterStatus(body)
 	if err != nil {
 		c.broken.Store(true)

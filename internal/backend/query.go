@@ -57,7 +57,8 @@ func (c *Conn) readRows() (rows [][]string, failure error) {
 			rows = append(rows, row)
 		case typ == wire.MsgErrorResponse:
 			e := wire.DecodeError(body)
-			if failure = e; e.Fatal() {
+			failure = e
+			if e.Fatal() {
 				err = e
 			}
 		case typ == wire.MsgReadyForQuery && failure != nil:

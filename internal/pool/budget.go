@@ -55,10 +55,11 @@ func (b *budget) resize(size int) {
 		return max(1, share)
 	}
 	b.reserve = [classes]int{
-		Flush: from(2, n/3), Session: from(3, 1), Lookup: from(4, 1), Replay: from(5, n/12), Waiter: from(8, 1),
+		Flush: from(2, min(n/3, max(2, n/6))), Session: from(3, 1), Lookup: from(4, 1), Replay: from(5, n/12), Waiter: from(8, 1),
 	}
 	sessions := n - b.reserve[Flush] - b.reserve[Lookup] - b.reserve[Replay] - b.reserve[Waiter]
-	b.maxHeld = max(1, sessions*3/4)
+	// Pins never end by themselves, so they leave flushes their whole limit.
+	b.maxHeld = max(1, (sessions+b.reserve[Flush]-max(1, n/3))*3/4)
 	b.limit = [classes]int{
 		Flush: max(1, n/3), Replay: max(1, n/3), Waiter: max(1, n/8),
 		Session: sessions, Lookup: max(2, n/8), Listen: b.maxHeld,

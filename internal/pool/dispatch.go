@@ -86,7 +86,10 @@ func (p *Pool) planLimited(g *group, now time.Time) (m move, settled bool) {
 	if g.has((*slot).returns) {
 		return move{action: stay}, true
 	}
-	return move{action: refuse}, g.alone || len(g.slots) > 0
+	if len(g.slots) == 0 && !g.alone { // the backends that filled the limit have gone since
+		return move{}, false
+	}
+	return move{action: refuse}, true
 }
 
 func (g *group) has(match func(*slot) bool) bool { return slices.ContainsFunc(g.slots, match) }

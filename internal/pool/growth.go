@@ -31,22 +31,37 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	case !p.budget.mayEvict(q.class):
 		return move{action: stay}
 	}
+	if own.coming+own.stuck == 0 { // nothing else will serve it
+		return evict(p.victim(func(*slot) bool { return true }))
+	}
+	return p.planMove(own, waited, now)
+}
+
+// planMove takes a backend from another login for one that already has some.
+func (p *Pool) planMove(own supply, waited time.Duration, now time.Time) move {
 	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
 	victim := p.victim(func(s *slot) bool {
-		return own == supply{} || s.kind != backend.Internal && (now.Sub(s.since) > linger || s.hasTwin())
+		return s.kind != backend.Internal && (now.Sub(s.since) > linger || s.hasTwin())
 	})
+	if victim == nil || now.Sub(victim.since) > coldAfter {
+		return evict(victim)
+	}
 	gap := rebalanceEvery
 	if own.coming == 0 {
 		gap = stuckAfter
 	}
-	switch {
-	case victim == nil:
-	case own == supply{} || now.Sub(victim.since) > coldAfter:
-		return move{action: open, victim: victim}
-	case waited > stuckAfter && now.Sub(p.rebalanced) > gap:
+	if waited > stuckAfter && now.Sub(p.rebalanced) > gap {
 		return move{action: open, victim: victim, rebalances: true}
 	}
 	return move{action: stay}
+}
+
+// evict opens a backend in the victim's place, if there is a victim.
+func evict(victim *slot) move {
+	if victim == nil {
+		return move{action: stay}
+	}
+	return move{action: open, victim: victim}
 }
 
 // supply is the backends of a login that could serve a queue once they are free.

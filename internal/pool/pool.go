@@ -93,58 +93,8 @@ func (p *Pool) Generation() uint64 { return p.upstream.Generation() }
 // Own returns the proxy's own login.
 func (p *Pool) Own() backend.Login { return p.upstream.Own() }
 
-// Vouches is the upstream's Vouches.
+// Vouches reports whether the server may admit a login for who the proxy is, with no password.
 func (p *Pool) Vouches() bool { return p.upstream.Vouches() }
 
 // LoginCache returns how long an answer about a login may be reused.
 func (p *Pool) LoginCache() time.Duration { return p.config.LoginCache }
-
-// Pause holds back clients' requests and closes idle backends until Resume. It
-// returns when only pins, listeners and look-ups are left. If ctx ends first, the pool stays paused.
-func (p *Pool) Pause(ctx context.Context) error {
-	p.mu.Lock()
-	p.paused = true
-	p.mu.Unlock()
-	poll := time.NewTicker(10 * time.Millisecond)
-	defer poll.Stop()
-	for {
-		if quiet, err := p.quiesce(); quiet || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-poll.C:
-		}
-	}
-}
-
-func (p *Pool) quiesce() (quiet bool, err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.paused {
-		return false, errResumed
-	}
-	p.closeIdle(func(s *slot) bool { return s.kind != backend.Internal })
-	for _, s := range p.slots {
-		if s.kind != backend.Internal && !s.pinned {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-// Resume ends a pause.
-func (p *Pool) Resume() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.paused = false
-	p.dispatch()
-}
-
-// Paused reports whether the pool is paused.
-func (p *Pool) Paused() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.paused
-}
