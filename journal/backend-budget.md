@@ -61,7 +61,7 @@ rarest tables' p99 was 15 to 17 ms; half of the peak was not measured.
 ## Flushes' reserve
 
 It began as a third. With half the work in transactions, sessions then had 12 of 24 backends while that reserve stood idle, and ran at
-0.79 of PgBouncer's rate. The reserve is now a sixth and the limit still a third.
+0.79 of PgBouncer's rate. The reserve is now a sixth, or up to 4 of a small budget, and the limit still a third.
 
 ## Custom settings
 

@@ -55,7 +55,7 @@ func (b *budget) resize(size int) {
 		return max(1, share)
 	}
 	b.reserve = [classes]int{
-		Flush: from(2, min(n/3, max(2, n/6))), Session: from(3, 1), Lookup: from(4, 1), Replay: from(5, n/12), Waiter: from(8, 1),
+		Flush: from(2, min(n/3, max(4, n/6))), Session: from(3, 1), Lookup: from(4, 1), Replay: from(5, n/12), Waiter: from(8, 1),
 	}
 	sessions := n - b.reserve[Flush] - b.reserve[Lookup] - b.reserve[Replay] - b.reserve[Waiter]
 	// Pins never end by themselves, so they leave flushes their whole limit.

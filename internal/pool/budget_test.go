@@ -11,7 +11,7 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 	for size := 1; size <= 100; size++ {
 		var b budget
 		b.resize(size)
-		if size >= 8 && (b.reserve[Flush] != max(2, size/6) || min(b.reserve[Replay], b.reserve[Lookup], b.reserve[Waiter]) == 0) {
+		if size >= 8 && (b.reserve[Flush] != min(size/3, max(4, size/6)) || min(b.reserve[Replay], b.reserve[Lookup], b.reserve[Waiter]) == 0) {
 			t.Fatalf("size %d reserves %v", size, b.reserve)
 		}
 		if size >= 4 && b.maxHeld >= b.limit[Session] {
