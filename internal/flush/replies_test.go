@@ -75,3 +75,15 @@ func TestCopyExpectsNoCheckBeforeItsRows(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A new trigger can change the count. The check's error then shows that nothing was stored.
+func TestWrongCountIsJudgedOnlyAfterTheCheck(t *testing.T) {
+	r := newReplies(&Job{Plan: &plan.Plan{}, Rows: []*Row{{}}, Ends: []int{1}}, 0, nil)
+	typ, body, _, _ := wire.Cut(tag("INSERT 0 0"))
+	if err := r.handle(typ, body); err != nil || r.stage != atCheck {
+		t.Fatalf("at stage %d: %v", r.stage, err)
+	}
+	if err := feed(r, dataRow("stamp", "", ""), tag("SELECT 1")); err == nil {
+		t.Error("a commit with a wrong count was accepted")
+	}
+}
