@@ -61,7 +61,8 @@ lock that lasts as long as the transaction, so `pg_locks` tells. As a subquery t
 
 Reading the values back was first a `DO` block in a round trip of its own. It now travels behind the COMMIT, and turns into
 the prepared form, a seventh of the cost, once that kind of transaction has drawn eight times running. The prepared form
-alone would put an error in the server's log whenever an insert brings its own key.
+alone would put an error in the server's log whenever an insert brings its own key. Streaks were first kept for each
+backend; with 1,000 tables on 192 backends few were ever completed, so a node now shares them.
 
 Backends forget their values between leases. Comparing with the last known values instead would keep a sequence's cache,
 but mistakes a restarted sequence for no draw, and leaves another client's ID where a function can read it. So
@@ -79,3 +80,9 @@ Mistakes that tests found:
   so whenever it plans again, so one client could have spoiled the copy for another. It is now parsed for each use.
 - Sharing unnamed statements saved a Parse, but gave lib/pq's queries generic plans that they never have directly.
 - `EXECUTE pgcarpool_1` ran another client's statement.
+
+## Notifications on two backends
+
+While a leased backend listens too, both it and the shared listener get each notification. Matching the copies after
+a round trip to the shared listener still gave one duplicate in a test of 1,000, probably because the server signals its
+listeners one by one. For channels that the session already had, the leased backend's copies are now simply dropped.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
@@ -77,7 +78,7 @@ func (s *session) probeSequences() error {
 		s.sequences, s.link.drawn = sequences{}, true
 		return nil
 	}
-	s.link.score(s.absorb(rows))
+	s.score(s.absorb(rows))
 	return err
 }
 
@@ -93,7 +94,7 @@ func (s *session) queueSequenceProbe() bool {
 	if !l.reach.MayDraw() || l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 || s.catalogStale() {
 		return false
 	}
-	sure := s.sequencesNamed() && l.drawsSurely()
+	sure := s.sequencesNamed() && s.streak().Load() == sureStreak
 	if l.replay && !sure { // it will probably fail, and then needs no probe
 		return false
 	}
@@ -115,20 +116,25 @@ func (s *session) queueSequenceProbe() bool {
 // finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again.
 func (s *session) finishSequenceProbe() {
 	l := s.link
-	l.score(s.absorb(l.answer.rows))
+	s.score(s.absorb(l.answer.rows))
 	l.probed = l.answer.err == nil && l.broken == nil
 	l.answer = answer{}
 }
 
 // score counts a probe that found so many values towards the streak of the transaction's kind.
-func (l *link) score(found int) {
-	switch key := l.streakKey(); {
-	case found > len(l.reach.Sequences) && !l.failed:
-		l.streaks[key] = min(l.streaks[key]+1, sureStreak)
-	case l.streaks[key] == sureStreak && !l.failed:
-		l.streaks[key] = -missPenalty
-	default:
-		l.streaks[key] = min(l.streaks[key], 0)
+func (s *session) score(found int) {
+	l, streak := s.link, s.streak()
+	old := streak.Load()
+	next := min(old, 0)
+	switch {
+	case l.failed:
+	case found > len(l.reach.Sequences):
+		next = min(old+1, sureStreak)
+	case old == sureStreak:
+		next = -missPenalty
+	}
+	if next != old {
+		streak.Store(next)
 	}
 }
 
@@ -137,20 +143,18 @@ func (l *link) score(found int) {
 const (
 	sureStreak  = 8
 	missPenalty = 1000
-	maxStreaks  = 1024
 )
 
-func (l *link) drawsSurely() bool { return l.streaks[l.streakKey()] == sureStreak }
+// streaks is shared by a node's sessions. Kinds that collide, or updates that race, only choose the other probe.
+type streaks [1 << 16]atomic.Int32
 
-// streakKey tells kinds of transaction apart by the names in them.
-func (l *link) streakKey() (key uint64) {
-	if l.streaks == nil || len(l.streaks) > maxStreaks {
-		l.streaks = map[uint64]int{}
+// streak tells kinds of transaction apart by their database and the names in them.
+func (s *session) streak() *atomic.Int32 {
+	key := classify.NewRef(classify.Use, s.client.Login.Database)
+	for _, ref := range s.link.footprint.Refs {
+		key += ref
 	}
-	for _, ref := range l.footprint.Refs {
-		key += uint64(ref)
-	}
-	return key
+	return &s.m.streaks[uint64(key^key>>32)%uint64(len(s.m.streaks))]
 }
 
 // absorb takes a probe's answer, and returns how many values it held.

@@ -23,11 +23,10 @@ type link struct {
 	retired  []*prepared // still to be closed
 	unnamed  *statement  // what the unnamed statement is, if that is known
 
-	surprises    uint64         // the catalog's count when sessions first used the backend
-	hadTemporary bool           // the backend has had temporary tables, which fixes its temp_buffers
-	drawn        bool           // the backend may remember the values of sequences
-	catalog      string         // the version of the catalog by which that was judged
-	streaks      map[uint64]int // see drawsSurely
+	surprises    uint64 // the catalog's count when sessions first used the backend
+	hadTemporary bool   // the backend has had temporary tables, which fixes its temp_buffers
+	drawn        bool   // the backend may remember the values of sequences
+	catalog      string // the version of the catalog by which that was judged
 
 	// The messages under way.
 	send     []byte

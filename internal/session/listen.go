@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 
 	"pgcarpool/internal/session/classify"
@@ -129,7 +130,10 @@ func (s *session) settleChannels(effects classify.Effects) error {
 	l := s.link
 	ch := &l.channel
 	ch.end(!ch.failed)
-	var moved []string
+	var moved, before []string
+	if s.listener != nil && effects.Has(classify.Listens) {
+		before = s.listener.Channels()
+	}
 	if effects.Has(classify.Listens) {
 		s.m.metrics.probes.channels.Inc()
 		rows, err := s.ask("SELECT pg_catalog.pg_listening_channels()")
@@ -160,14 +164,15 @@ func (s *session) settleChannels(effects classify.Effects) error {
 		}
 	}
 	if len(ch.received) > 0 || effects.Has(classify.Notifies) {
-		return s.catchUpNotifications()
+		return s.catchUpNotifications(before)
 	}
 	return nil
 }
 
 // catchUpNotifications delivers all that has been committed, as the server does before it answers a NOTIFY.
 // While both the hub and the leased backend listened, each got a copy, and the client must get only one.
-func (s *session) catchUpNotifications() error {
+// The hub alone serves the channels that it had before the lease, since its copy may come later than Sync.
+func (s *session) catchUpNotifications(before []string) error {
 	err := s.listener.Sync(s.ctx)
 	var taken []byte
 	for size := -1; err == nil && len(taken) > size && len(taken) < s.m.cfg.maxMessage(); {
@@ -179,7 +184,10 @@ func (s *session) catchUpNotifications() error {
 		copies[string(body)]++
 	}
 	for typ, body, rest, ok := wire.Cut(s.link.channel.received); ok; typ, body, rest, ok = wire.Cut(rest) {
-		if copies[string(body)]--; copies[string(body)] < 0 {
+		const pidSize = 4
+		channel, _, _ := bytes.Cut(body[min(pidSize, len(body)):], []byte{0})
+		copies[string(body)]--
+		if copies[string(body)] < 0 && !slices.Contains(before, string(channel)) {
 			s.out = wire.Append(s.out, typ, body)
 		}
 	}

@@ -53,6 +53,7 @@ type Manager struct {
 	log      *slog.Logger
 	metrics  metrics
 	scratch  sync.Pool // of *scratch
+	streaks  streaks
 	draining atomic.Bool
 
 	mu       sync.Mutex

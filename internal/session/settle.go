@@ -17,7 +17,7 @@ func (s *session) settle() error {
 	l.unnamed = nil                                               // between transactions the session replaces it without telling the backend
 	if l.replay && l.failed && !l.probed && !s.sequences.wanted { // bad rows must stay cheap
 		l.probed, l.drawn = true, true
-		l.score(0)
+		s.score(0)
 	}
 	err := s.collect()
 	s.reportParams()
