@@ -77,8 +77,14 @@ func (r *rig) cutCopy(c cut, n int) (last bool) {
 	}
 
 	harness.Eventually(r, "a COPY", func() bool {
-		for _, a := range r.sendLargeBatch(watch) {
+		attempts := r.sendLargeBatch(watch)
+		for _, a := range attempts {
 			a.outcome()
+		}
+		if len(hit) > 0 {
+			r.awaitEnd(victim.Load())
+		}
+		for _, a := range attempts {
 			switch _, sent := copied.Load(a.token); {
 			case sent:
 				r.expect(a, uncertain)

@@ -150,7 +150,8 @@ func TestReplayCutBeforeItsRow(t *testing.T) {
 		a := r.sendStep(client, func(token string) harness.Step {
 			return harness.Step{harness.Bind("named", token, nil), harness.Execute(0), harness.Sync()}
 		})
-		if a.outcome(); !slices.Contains(r.route(a), r.awaitLink(hit)) {
+		link := r.awaitLink(hit)
+		if r.awaitEnd(link); !slices.Contains(r.route(a), link) {
 			r.expect(a, failed)
 		}
 		r.audit()
@@ -178,8 +179,10 @@ func TestFirstRowCutAtEveryBoundary(t *testing.T) {
 				r.Logf("cut at %d boundaries", n)
 				return
 			}
+			link := <-hit
+			r.awaitEnd(link)
 			// A reset keeps the relay from reading the rest of what was sent.
-			if link := <-hit; slices.Contains(r.route(a), link) || c.action.Then == relay.Reset {
+			if slices.Contains(r.route(a), link) || c.action.Then == relay.Reset {
 				r.expect(a, acknowledged, failed, uncertain)
 			} else {
 				r.expect(a, acknowledged, failed)
@@ -210,6 +213,9 @@ func TestParkedRowsOutliveTheirBackends(t *testing.T) {
 		held := r.relay.Links()
 		r.setRule(nil)
 		r.relay.CutAll()
+		for _, link := range held {
+			r.awaitEnd(link)
+		}
 
 		parked := 0
 		for _, a := range attempts {

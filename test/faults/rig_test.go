@@ -248,6 +248,13 @@ func (r *rig) awaitLink(hit <-chan *relay.Link) *relay.Link {
 	return <-hit
 }
 
+// awaitEnd waits until the relay has read all that was sent into a broken link.
+// A node can answer its clients before that.
+func (r *rig) awaitEnd(link *relay.Link) {
+	r.Helper()
+	harness.Eventually(r, "the link to end", func() bool { return !slices.Contains(r.relay.Links(), link) })
+}
+
 // sendReplayed starts an insert that conflicts in every flush and succeeds when
 // replayed, because the stored row is deleted just before the replay passes the
 // relay. The rule sees the replay's link from that message on.
