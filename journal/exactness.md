@@ -1,7 +1,7 @@
 # Where merging gave wrong answers
 
 The planner was written from a list of known differences between a merged insert and a lone one, and its first
-version passed the benchmark's audit. A differential suite by another author, a generator and PostgreSQL's
+version passed the benchmark's audit. A separately written differential suite, a generator and PostgreSQL's
 regression suite then found these. Each is now a test.
 
 | Wrong answer | The assumption behind it | Now |

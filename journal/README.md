@@ -1,0 +1,39 @@
+# Journal
+
+Each entry records one design decision or investigation: the problem, what was tried with its numbers, and what went
+wrong. Its figures are those of the time; [docs/](../README.md#documentation) describes the product as it is.
+
+## Merging
+
+- [first-version](first-version.md): the first complete build, which later ones are measured against.
+- [flush-form](flush-form.md): why a flush is an insert over arrays or a COPY, and how it notices DDL.
+- [flush-policy](flush-policy.md): when a batch leaves, and why there is no fixed window.
+- [bad-rows](bad-rows.md): finding a bad or blocked row without halving its batch.
+- [lifting-literals](lifting-literals.md): turning literal SQL into a form and values, without a parser on every row.
+- [exactness](exactness.md): where merging gave wrong answers, and the belief behind each.
+- [assumptions](assumptions.md): what merging takes for granted, checked against PostgreSQL's source.
+
+## Sessions, logins and backends
+
+- [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client.
+- [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
+- [client-io](client-io.md): where the proxy's CPU goes, and why each client keeps a goroutine.
+- [logins](logins.md): letting the database decide a login without a round trip for each.
+- [login-storm](login-storm.md): pacing logins so that connected clients do not stall.
+- [backend-budget](backend-budget.md): sharing one budget of backends among all uses and roles.
+
+## Failures and operation
+
+- [stuck-flushes](stuck-flushes.md): which server settings free the locks of a stuck flush.
+- [drivers](drivers.md): testing real drivers, and ending a session so that none resends.
+- [balancer](balancer.md): keeping a node's death a reset behind HAProxy.
+- [cancel-keys](cancel-keys.md): getting a cancel request to the right node.
+- [settings](settings.md): defining each setting once.
+
+## Testing
+
+- [benchmark](benchmark.md): a load generator whose every run is audited.
+- [differential-testing](differential-testing.md): judging merged inserts against lone ones.
+- [testing-sessions](testing-sessions.md): finding state that leaks between clients.
+- [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
+- [design-review](design-review.md): what a reading of the code changed, and what it missed.
