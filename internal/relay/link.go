@@ -20,7 +20,7 @@ type Link struct {
 	ctx            context.Context // ends when both sockets are closed
 	cancel         context.CancelFunc
 
-	cut         atomic.Bool
+	cut         [2]atomic.Bool                // by Direction: what is read is discarded
 	frozen      atomic.Pointer[chan struct{}] // closed by Resume; nil while running
 	application atomic.Value                  // a string
 	pid         atomic.Uint32
@@ -55,7 +55,8 @@ func (l *Link) Inserted() bool { return l.inserted.Load() }
 
 // Cut shows both peers an orderly close and discards what they send afterwards.
 func (l *Link) Cut() {
-	l.cut.Store(true)
+	l.cut[ToServer].Store(true)
+	l.cut[ToClient].Store(true)
 	_ = l.client.CloseWrite()
 	_ = l.server.CloseWrite()
 	l.Resume()
@@ -63,7 +64,8 @@ func (l *Link) Cut() {
 
 // Reset closes both sockets with a TCP reset.
 func (l *Link) Reset() {
-	l.cut.Store(true)
+	l.cut[ToServer].Store(true)
+	l.cut[ToClient].Store(true)
 	abort(l.client)
 	abort(l.server)
 	l.cancel()

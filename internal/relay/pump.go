@@ -96,6 +96,9 @@ func (p *pump) judge(raw []byte) Action {
 func (p *pump) apply(a Action, raw []byte) {
 	p.link.sleep(a.Stall)
 	n := [...]int{Whole: len(raw), Half: len(raw) / 2, Nothing: 0}[a.Send]
+	if a.Then == Cut || a.Then == Reset {
+		p.link.cut[1-p.dir].Store(true) // or a quick answer to this message could overtake the fault
+	}
 	p.send(raw[:n])
 	if a.Then != None {
 		p.undelivered.Wait()
@@ -129,7 +132,7 @@ func (p *pump) deliverDelayed() {
 // this one goes on showing the Rule what the sender believes it has sent.
 func (p *pump) write(data []byte) {
 	p.link.awaitResume()
-	if !p.link.cut.Load() {
+	if !p.link.cut[p.dir].Load() {
 		_, _ = p.to.Write(data)
 	}
 }
