@@ -74,7 +74,7 @@ gave 606 batches of 160 rows on the two versions; 471 were tried as COPY, 249 we
 - "Lone inserts are serializable" is false in two ways, and both gave false alarms. An insert with a conflict target that
   races with its duplicate can fail on a second unique index; the generator now lets such rows race only if none is
   replayed. And two replays can start in the same microsecond and share `now()`, which happened once in 720 runs of the
-  time-keyed cases. Those now have one backend for replays. A replay can still coincide with a flush; that has not been seen.
+  time-keyed cases. Those now run on a server with one CPU.
 - Cancelling flushes at random moments seemed sure to hit some. On two busy cores it did not abort 50 in a minute,
   so that test's rows are now slow to compute. The cancel inside a commit has its own test, which holds the commit open.
 - A locked row's second waiter was first tested behind an `UPDATE`, and passed. That wait is on the updater's

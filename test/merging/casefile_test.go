@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,9 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	"golang.org/x/sys/unix"
 
+	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -22,7 +25,7 @@ import (
 //	since 18       only on this version and later ones
 //	schema SQL     sets the database up; roles "writer" and "other" exist
 //	table COLUMNS  short for a table t of these columns, after an identity key "id"
-//	serial         the proxy gets one backend for replays, so that no two start in the same microsecond
+//	serial         the server gets one CPU, so that no two transactions start in the same microsecond
 //	change SQL     DDL that meets the inserts (in testdata/ddl and copy)
 //	watched        it uses a domain or function, and so passes through at REPEATABLE READ (in testdata/ddl)
 //	want HOW CODES how the inserts must run (see expectation), and every SQLSTATE they get
@@ -61,9 +64,18 @@ type testCase struct {
 func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
 	t.Helper()
 	if c.serial {
-		return newStage(t, pg, c.schema, "--max-backends", "4")
+		pg = harness.StartPostgres(t, localpg.Options{Install: pg.Install, CPUs: anyCPU(t), Settings: map[string]string{"fsync": "off"}})
 	}
 	return newStage(t, pg, c.schema, fewBackends...)
+}
+
+// anyCPU picks one of the CPUs that this process may use.
+func anyCPU(t *testing.T) string {
+	var allowed unix.CPUSet
+	harness.Must(t, unix.SchedGetaffinity(0, &allowed))
+	const cpuSetSize = 1024
+	cpus := rand.Perm(cpuSetSize)
+	return strconv.Itoa(cpus[slices.IndexFunc(cpus, allowed.IsSet)])
 }
 
 // eachCase runs test on every case of a folder of testdata, on every version.

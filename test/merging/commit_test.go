@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"pgcarpool/internal/localpg"
@@ -41,15 +42,30 @@ func TestInterruptedCommitIsUncertain(t *testing.T) {
 // TestCancelledFlushesStoreNothingTwice cancels flushes at random moments. With
 // statement logging on, the server can report such a cancel after the commit.
 func TestCancelledFlushesStoreNothingTwice(t *testing.T) {
+	t.Parallel()
+	// Slow rows make sure that flushes are hit, even on one core.
+	t.Run("slow rows", func(t *testing.T) {
+		const insert = "INSERT INTO t (token, v) VALUES ($1, length(md5(repeat('x', 100000)))) RETURNING id"
+		cancelFlushes(t, insert, "random() / 200", math.MaxInt)
+	})
+	// With quick rows most cancels miss, but far more of the hits are near a commit.
+	t.Run("quick rows", func(t *testing.T) { cancelFlushes(t, loadInsert, "0", 200) })
+}
+
+// cancelFlushes sends volleys of cancels, with pauses of so many seconds, until
+// enough flushes are hit or the volleys are spent. Then it audits the load.
+func cancelFlushes(t *testing.T, insert, pause string, volleys int) {
 	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
 		s.admin(fmt.Sprintf("ALTER DATABASE %s SET log_min_duration_statement = 0", s.direct.Database))
-		// A slow row keeps flushes running for long enough to be hit, even on one core.
-		l := s.startLoad(64, "INSERT INTO t (token, v) VALUES ($1, length(md5(repeat('x', 100000)))) RETURNING id", s.proxied())
+		l, sent := s.startLoad(64, insert, s.proxied()), 0
 		harness.Eventually(t, "flushes to be cancelled", func() bool {
-			s.admin(`SELECT pg_cancel_backend(pid), pg_sleep(random() / 200) FROM pg_stat_activity, generate_series(1, 20)
-				WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
+			for range 20 {
+				s.admin(`SELECT pg_cancel_backend(pid), pg_sleep(` + pause + `) FROM pg_stat_activity
+					WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
+			}
+			sent++
 			m := s.metrics() // an uncertain outcome ends its client
-			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32
+			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32 || sent == volleys
 		})
 		l.finish("57014", "08007")
 	})

@@ -3,6 +3,7 @@ package merging
 import (
 	"testing"
 
+	"pgcarpool/internal/localpg"
 	h "pgcarpool/test/harness"
 )
 
@@ -11,12 +12,14 @@ const (
 	scriptInsert = "INSERT INTO t (k) VALUES ($1) RETURNING *"
 )
 
-// scripts are whole conversations of one client, around inserts that could merge.
-var scripts = []struct {
+// script is a whole conversation of one client, around inserts that could merge.
+type script struct {
 	name   string
 	merged int
 	steps  []h.Step
-}{
+}
+
+var scripts = []script{
 	{"a prepared statement in steady state", 3, []h.Step{
 		{h.Parse("s", scriptInsert), h.DescribeStatement("s"), h.Sync()},
 		{h.Bind("s", 1), h.Execute(0), h.Sync()},
@@ -79,16 +82,6 @@ var scripts = []struct {
 		h.Query("BEGIN"), h.Extended(scriptInsert, 0), h.Extended(scriptInsert, 1), h.Query("COMMIT"),
 		h.Extended(scriptInsert, 2),
 	}},
-	{"a literal in a prepared statement keeps its meaning when settings change", 0, []h.Step{
-		{h.Parse("s", "INSERT INTO t VALUES ($1, '01/02/2020 00:00'::timestamptz) RETURNING v"), h.Sync()},
-		h.Query("SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Asia/Tokyo'"),
-		{h.Bind("s", 1), h.Execute(0), h.Sync()},
-	}},
-	{"the time in a prepared statement is frozen at Parse", 0, []h.Step{
-		{h.Parse("s", "INSERT INTO t VALUES ($1, ('now'::timestamptz < now())::text) RETURNING v"), h.Sync()},
-		{h.Bind("s", 1), h.Execute(0), h.Sync()},
-		{h.Bind("s", 2), h.Execute(0), h.Sync()},
-	}},
 	{"a client's own DDL holds for its next insert", 3, []h.Step{
 		h.Extended(scriptInsert, 1),
 		h.Query("ALTER TABLE t ADD w int DEFAULT 7"),
@@ -100,22 +93,51 @@ var scripts = []struct {
 	}},
 }
 
+var literalScripts = []script{
+	{"a literal in a prepared statement keeps its meaning when settings change", 0, []h.Step{
+		{h.Parse("s", "INSERT INTO t VALUES ($1, '01/02/2020 00:00'::timestamptz) RETURNING v"), h.Sync()},
+		h.Query("SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Asia/Tokyo'"),
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+	}},
+	{"the time in a prepared statement is frozen at Parse", 0, []h.Step{
+		{h.Parse("s", "INSERT INTO t VALUES ($1, ('now'::timestamptz < now())::text) RETURNING v"), h.Sync()},
+		{h.Bind("s", 1), h.Execute(0), h.Sync()},
+		{h.Bind("s", 2), h.Execute(0), h.Sync()},
+	}},
+}
+
+func (s script) play(t *testing.T, pg *h.Postgres) {
+	direct, twin := pg.NewTwins(t, scriptTable)
+	proxy := h.StartProxy(t, twin.URL())
+	alone, proxied := direct.Dial(t), twin.Via(proxy.Addr).Dial(t)
+	alone.Rewrite, proxied.Rewrite = normalise, normalise
+	h.Compare(t, alone, proxied, s.steps...)
+	h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
+	if got := proxy.Metrics(t).Inserts("merged"); got != s.merged {
+		t.Errorf("%d inserts were merged, want %d", got, s.merged)
+	}
+}
+
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	h.EachVersion(t, func(t *testing.T, pg *h.Postgres) {
-		for _, script := range scripts {
-			t.Run(script.name, func(t *testing.T) {
+		for _, s := range scripts {
+			t.Run(s.name, func(t *testing.T) {
 				t.Parallel()
-				direct, twin := pg.NewTwins(t, scriptTable)
-				proxy := h.StartProxy(t, twin.URL())
-				alone, proxied := direct.Dial(t), twin.Via(proxy.Addr).Dial(t)
-				alone.Rewrite, proxied.Rewrite = normalise, normalise
-				h.Compare(t, alone, proxied, script.steps...)
-				h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
-				if got := proxy.Metrics(t).Inserts("merged"); got != script.merged {
-					t.Errorf("%d inserts were merged, want %d", got, script.merged)
-				}
+				s.play(t, pg)
 			})
+		}
+	})
+}
+
+// The server reads a literal again whenever it drops its cached plans, which DDL
+// in any database can cause. So these scripts take turns on a server of their own.
+func TestLiteralScripts(t *testing.T) {
+	t.Parallel()
+	h.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := h.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
+		for _, s := range literalScripts {
+			t.Run(s.name, func(t *testing.T) { s.play(t, pg) })
 		}
 	})
 }

@@ -15,6 +15,7 @@ const leakProbe = `SELECT current_user, session_user, current_setting('app.secre
 	current_setting('search_path'), current_setting('work_mem'), current_setting('statement_timeout'),
 	current_setting('DateStyle'), current_setting('client_encoding'), current_setting('application_name'),
 	current_setting('transaction_isolation'), current_setting('transaction_read_only'), to_regclass('scratch'),
+	coalesce(current_setting('app.computed', true), ''),
 	(SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()),
 	(SELECT count(*) FROM pg_cursors WHERE is_holdable), (SELECT count(*) FROM pg_listening_channels())`
 

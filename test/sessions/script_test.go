@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -28,6 +29,7 @@ import (
 //	await                read one message that comes unasked
 //	until SQL            wait until the query returns true on new connections to both twins
 //	outside SQL          run the statement on both twins, without the proxy
+//	undisturbed          as the first line: play on a server of its own, where no other test's DDL drops cached plans
 //	pins N               wait until N backends are pinned
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -39,7 +41,10 @@ func TestScripts(t *testing.T) {
 		for _, sc := range readScripts(t, path) {
 			for _, protocol := range sc.protocols() {
 				t.Run(strings.TrimSuffix(filepath.Base(path), ".txt")+"/"+sc.title+"/"+protocol, func(t *testing.T) {
-					eachBusyStage(t, func(t *testing.T, s *stage) { play(t, s, sc.lines, protocol == "extended") })
+					t.Parallel()
+					harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+						play(t, busyStage(t, sc.server(t, install)), sc.lines, protocol == "extended")
+					})
 				})
 			}
 		}
@@ -47,8 +52,16 @@ func TestScripts(t *testing.T) {
 }
 
 type script struct {
-	title string
-	lines []line
+	title       string
+	lines       []line
+	undisturbed bool
+}
+
+func (sc script) server(t *testing.T, install localpg.Install) *harness.Postgres {
+	if !sc.undisturbed {
+		return harness.Shared(t, install)
+	}
+	return harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
 }
 
 type line struct {
@@ -76,6 +89,8 @@ func readScripts(t *testing.T, path string) (scripts []script) {
 		last := &scripts[len(scripts)-1]
 		if instead, ok := strings.CutPrefix(row, "~ "); ok {
 			last.lines[len(last.lines)-1].instead = instead
+		} else if row == "undisturbed" {
+			last.undisturbed = true
 		} else {
 			last.lines = append(last.lines, parseLine(fmt.Sprint(path, ":", i+1), row))
 		}

@@ -1,0 +1,23 @@
+# Tests that were changed after they failed
+
+Each was reviewed apart from its change, with two questions: was the old test wrong, and is the new one as strict?
+The fault tests and the driver client were judged by reading, and their first versions of the full-disk, read-only and
+black-hole checks only from a description. The three old session scripts were run again.
+
+| Change | Verdict |
+|---|---|
+| Full disk: merging need not resume with the first row. Read-only: a lone host stays ready | The old tests were wrong. Every row's answer is still checked |
+| The relay's black hole waits for its last acknowledgment | The relay was wrong. The time limit is the same |
+| The campaign accepts a close after a failed statement | Sound: only during a fault, and the audit demands that the row be absent |
+| A half-sent flush of a paused node before PostgreSQL 17 | **The old test was right.** The key stays locked, which is now a documented limit. The other ten cases became stricter |
+| Cancelled flushes use slow rows | The old test could starve, but the new one missed its purpose: slow rows gave an uncertain flush in 0 of 8 runs, and quick rows in 8 of 8. It now runs with both |
+| Cases keyed on `now()` got one backend for replays | The old ones were wrong, as direct inserts can share a microsecond too. But replays no longer raced, and one could still meet a flush. They have their backends back, on a server with one CPU |
+| The generator pins the plan mode, and keeps some upserts on two unique indexes from racing | Sound: a direct connection varies in the same ways. It leaves `lastval()` after a failure, a documented difference, to the session scripts |
+| The psycopg client sets `autocommit` once | No assertion changed, but **the old program was legal**, and after 08007 it never reconnected |
+| The lost-lock test takes the lock from another connection | Stricter |
+| Session scripts for a cached sequence, and for a setting that has become invalid | **The old scripts were right, and still fail.** The new ones check the documented, weaker behaviour |
+| The script for a local setting with a computed name | The old one was right about the server. The new one had lost the bystanders' check for a leak, which is back |
+| Lines marked `~` | Each is a real difference, not a test's mistake. All were documented but one: a client may read its own computed setting as NULL |
+
+Scripts on a literal's meaning at Parse could fail on the direct side, since DDL in any database can make the server
+drop its plans and read the literal again. They now have a server of their own, and compare as before.
