@@ -35,7 +35,7 @@ dist-%: NAME = pgcarpool-$(VERSION)-$*
 dist-%:
 	rm -rf $(DIST)/$(NAME)
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
-	cp -R README.md LICENSE CHANGELOG.md docs packaging $(DIST)/$(NAME)/
+	cp -R README.md LICENSE CHANGELOG.md docs journal packaging $(DIST)/$(NAME)/
 	tar -C $(DIST) --owner=0 --group=0 -czf $(DIST)/$(NAME).tar.gz $(NAME)
 	rm -rf $(DIST)/$(NAME)
 
