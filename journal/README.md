@@ -36,4 +36,5 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [differential-testing](differential-testing.md): judging merged inserts against lone ones.
 - [testing-sessions](testing-sessions.md): finding state that leaks between clients.
 - [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
+- [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
 - [design-review](design-review.md): what a reading of the code changed, and what it missed.

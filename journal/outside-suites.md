@@ -30,7 +30,7 @@ its own tables, so this checks what a merged statement means, not how rows share
 | `sequence` | `lastval()` outlived its sequence | Fixed |
 | pgx, `TestConnExecPreparedTooManyParams` | With 65,536 parameters the server's count wraps to 0, and the proxy dropped the backend as malformed | Fixed |
 
-What remains is in docs/compatibility.md. For `currval()` in a default, the only exact cure is to pin a client at its
+What remains is in [compatibility](../docs/compatibility.md). For `currval()` in a default, the only exact cure is to pin a client at its
 first draw, which would end merging in every database that has such a default or trigger; an error was judged better.
 
 ## DDL is slow

@@ -25,7 +25,7 @@ busy transaction never pays for it.
 
 Against Debian's PgBouncer 1.18, alternately on the same two cores, with pgbench (`-S`, `-N`, and a transaction of one
 insert; runs of 2 to 4 s), our throughput was 0.6x to 1.3x of its own while the machine was partly busy, and 0.5x to 0.85x
-while it was overloaded several times over. Neither settles the target of 0.8x; that needs a quiet machine.
+while it was overloaded several times over. Neither settles our aim of 0.8x; that needs a quiet machine.
 
 A profile of `pgbench -N` had 78% of the proxy's time in system calls and 2% in classifying SQL, so there is little left
 to gain in our own code. With one client the proxy uses twice PgBouncer's CPU. The guess that waking a second scheduler
@@ -44,8 +44,8 @@ Answering BEGIN locally would save a round trip, but `now()` would then be later
 
 The price is a window in which DDL from elsewhere is unseen. The first rule, a check at most 10 ms before any call of a
 user's function, would have cost each busy node 7% of a database core, so extra checks became a ration with a burst: a
-quiet system gets one every time. Checking after each DDL statement made a restore of 8,000 objects take 42 s against
-2.4 s direct; DDL that calls nothing now only marks the catalog as old, and a table that the catalog already
+quiet system gets one every time. Checking after each DDL statement made a restore
+[many times slower](outside-suites.md#ddl-is-slow) than a direct one; DDL that calls nothing now only marks the catalog as old, and a table that the catalog already
 lists needs no check of its own at first use.
 
 The first version followed names only. Differential tests then leaked a custom setting through an operator, a cast, a

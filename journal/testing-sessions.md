@@ -32,7 +32,7 @@ fix, and 0 in 20 after it.
 ## What is not compared
 
 Source files and lines in errors, OIDs of objects made after the twins, numbers of temporary schemas, tuple addresses
-and the order of ParameterStatus messages. Differences that remain in the product are listed in docs/sessions.md; the
+and the order of ParameterStatus messages. Differences that remain in the product are listed in [sessions](../docs/sessions.md); the
 scripts that meet one accept that answer alone, on a line marked `~`.
 
 One expectation was wrong about the server itself: a session that already listens on one channel can receive a
