@@ -34,6 +34,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 
 - [benchmark](benchmark.md): a load generator whose every run is audited.
 - [differential-testing](differential-testing.md): judging merged inserts against lone ones.
+- [fault-campaign](fault-campaign.md): checking the promises while nodes, links and the database fail.
 - [testing-sessions](testing-sessions.md): finding state that leaks between clients.
 - [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
 - [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
