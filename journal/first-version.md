@@ -17,3 +17,26 @@ clients, the reference row. Single runs of 4 to 6 s, all audits clean.
 | 1,000 tables and 20 roles (a few commits later) | no rows at all | |
 
 It also gave wrong answers in some twenty corners; [exactness.md](exactness.md) lists them.
+
+## Against a later build
+
+`29c285a` and `028b54e` ran alternately on one such machine, in three pairs of 6 s runs, all audits clean. Ratios are to
+the unbatched ceiling in the same run.
+
+| Measure | `29c285a` | `028b54e` |
+|---|---|---|
+| Highest rate with p99 within 25 ms, 1% bad rows | 141,000, 144,000, 145,000 | 222,000, 208,000, 201,000 |
+| Its ratio | 5.02x, 4.62x, 4.52x | 7.04x, 6.96x, 6.24x |
+| Saturation, clean | 230,000, 267,000, 274,000 | 315,000, 296,000, 330,000 |
+| Its ratio | 7.43x, 8.17x, 9.15x | 10.10x, 9.66x, 10.45x |
+| p99 at 70,000 rows/s, 1% bad rows | 8.2, 9.2, 6.7 ms | 9.1, 7.3, 26.1 ms |
+
+Both rates rose by more than their spread: the medians by 44% and 18%. Latency at 70,000 rows/s did not improve, and the
+worst run is the later build's; the host was visibly busy during it. With 1% bad rows the later build saturated at 260,000,
+260,000 and 258,000, over ceilings of 31,500, 30,000 and 32,300. With clean rows the database used 15 to 16 µs a row, and
+the bulk ceiling was 483,000, 428,000 and 463,000.
+
+Short runs flatter the first measure. Made to hold its rate for 70 s across a checkpoint, `2e0fbda` failed at 176,000 (p99
+534 ms) and held 157,000, over a ceiling of 25,000. That machine waited for its host's processors for 212 s in a run of
+226 s on 32 cores, and saturated at only 196,000 against 237,000 a few minutes later, so one run cannot say how much of the
+fall is the checkpoint's.
