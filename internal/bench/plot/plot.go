@@ -83,7 +83,7 @@ func SVG(curves []Curve) []byte {
 		draw(`<path d="M%d %.1fH%d" stroke="#ddd"/><text x="%d" y="%.1f" text-anchor="end">%g</text>`, left, y(ms), right, left-8, y(ms)+4, ms)
 	}
 	for rate := 0.0; rate <= maxRate; rate += tick {
-		draw(`<path d="M%.1f %dV%d" stroke="#ddd"/><text x="%[1].1f" y="%[4]d" text-anchor="middle">%g</text>`, x(rate), top, bottom, bottom+18, rate/1000)
+		draw(`<path d="M%.1f %dV%d" stroke="#ddd"/><text x="%.1f" y="%d" text-anchor="middle">%g</text>`, x(rate), top, bottom, x(rate), bottom+18, rate/1000)
 	}
 	draw(`<text x="%d" y="%d" text-anchor="middle">offered load, thousand rows a second</text>`, (left+right)/2, height-12)
 	draw(`<text transform="translate(18 %d) rotate(-90)" text-anchor="middle">p99 latency, ms</text>`, (top+bottom)/2)

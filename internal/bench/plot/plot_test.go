@@ -27,6 +27,13 @@ func TestCurvesSurviveTheirTextAndAreDrawn(t *testing.T) {
 	}
 }
 
+func TestRateLabelsStandUnderTheirLines(t *testing.T) {
+	svg := string(SVG([]Curve{{"a", []Point{{10000, 1}}}}))
+	if want := `<text x="730.0" y="384" text-anchor="middle">10</text>`; !strings.Contains(svg, want) {
+		t.Errorf("no %s in\n%s", want, svg)
+	}
+}
+
 func TestOtherTextIsRefused(t *testing.T) {
 	for _, text := range []string{"", "a 1", "a x:1", "a Inf:1", "a 1:NaN"} {
 		if _, err := Parse(text); err == nil {
