@@ -29,7 +29,8 @@ type Client struct {
 
 	row    row
 	result Result
-	lexed  *lexed // of the current statement, if it had to be lexed
+	turn   chan struct{} // where to give back the turn of the running replay
+	lexed  *lexed        // of the current statement, if it had to be lexed
 }
 
 // NewClient returns a Client. While a row waits, gone is called now and then,
@@ -109,6 +110,9 @@ func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
 		c.result.reset(Replay)
 	default:
 		c.merge(t)
+	}
+	if c.result.Outcome == Replay {
+		c.takeTurn(t.shape)
 	}
 }
 

@@ -44,6 +44,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 		s.appendResult(r, result.Description, result.Row, tag)
 		return true, s.ready()
 	case merge.Replay:
+		defer s.merger.Replayed()
 		return true, s.replay(r, st, pool.Replay)
 	case merge.Blocked:
 		return true, s.replay(r, st, pool.Waiter)
