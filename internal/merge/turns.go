@@ -27,6 +27,7 @@ func (c *Client) takeTurn(s *shape) {
 }
 
 // Replayed must be called when the replay that Insert asked for has ended.
+// At any other time it does nothing.
 func (c *Client) Replayed() {
 	if c.turn != nil {
 		c.turn <- struct{}{}
