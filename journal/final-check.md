@@ -1,6 +1,40 @@
 # The final check
 
-A last check of the promises, by a model that wrote none of the code or tests, on the proxy of commit `7cd0412`.
+A last check of the promises, by a model that wrote none of the code or tests. It was repeated on commit `cd15f18`, which
+answers the one failure of [the first check](#the-first-check).
+
+**In the repeat, every promise [listed below](#the-promises) held, and all 26 fault tests passed.**
+
+## The repeat
+
+These ran side by side, once each, on one machine with 32 cores and a load average of up to about 180.
+
+| Run | Result |
+|---|---|
+| `go test -count=1 ./test/faults`, with 15 and 18 installed | 26 passed, none failed or skipped, in 123 s |
+| `bin/carpoolbench faults --clients 4000 --faults 60 --forms nokey,counter --seed 614207` | Both audits clean, no failure unexplained |
+
+Of the 60 faults, 33 hit a flush. Of 5,780,048 attempts, 5,683,500 were acknowledged, 57,396 got errors of their own, 12,125
+were refused and 27,027 were uncertain (7,159 of them stored). 11,323 rows were read back. The `returning` and `upsert`
+campaigns were not repeated, and [what was not checked](#what-was-not-checked) still applies.
+
+Two throw-away tests looked for the failure's cause, once on each commit:
+
+| Test | Before the fix (`7113a06`) | After (`cd15f18`) |
+|---|---|---|
+| `TestFloodOnOneTableHurtsNoOther`, sleeping 2 s after the lock | Passed, though it was expected to fail | Passed |
+| Lock a table, send it 40 rows of 70 KB, which must be replayed, then use other tables | **Failed** with the same 53300; 8 backends waited for the lock | Passed; 6 waited, and the others were served in 57 ms |
+
+The second confirms the mechanism and the fix. The first shows that waiting longer does not bring the failure about, so
+**the committed test catches it only by chance.**
+
+Reading the fix found no leak or hang. In the second test, 20 clients left while they waited, and a new lock again found all
+6 turns in use. Two limits remain, from reading alone: two locked tables can take every replay backend, as
+[merging.md](../docs/merging.md) says, and rows replayed because their form is rare take no turn, so one table's can too.
+
+## The first check
+
+The rest of this page is the first check, on the proxy of commit `7cd0412`.
 
 **The five promises of correctness held, but one fault test failed:** a locked table kept another table's bad row from
 being replayed. See [the failure](#the-failure).
