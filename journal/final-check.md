@@ -1,22 +1,24 @@
 # The final check
 
 A last check of the promises, by a model that wrote none of the code or tests. It was repeated on commit `cd15f18`, which
-answers the one failure of [the first check](#the-first-check).
+answers the one failure of [the first check](#the-first-check), and again on `04d2382`, which amends that fix.
 
-**In the repeat, every promise [listed below](#the-promises) held, and all 26 fault tests passed.**
+**In both repeats, every promise [listed below](#the-promises) held, and all 26 fault tests passed.**
 
-## The repeat
+## The repeats
 
-These ran side by side, once each, on one machine with 32 cores and a load average of up to about 180.
+On each commit, `go test -count=1 ./test/faults` (with 15 and 18 installed) and
+`bin/carpoolbench faults --clients 4000 --faults 60 --forms nokey,counter` ran side by side, once each, on one machine
+with 32 cores.
 
-| Run | Result |
-|---|---|
-| `go test -count=1 ./test/faults`, with 15 and 18 installed | 26 passed, none failed or skipped, in 123 s |
-| `bin/carpoolbench faults --clients 4000 --faults 60 --forms nokey,counter --seed 614207` | Both audits clean, no failure unexplained |
+| Commit | Fault tests | Seed | Faults | Hit a flush | Acknowledged | Own errors | Refused | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|---|---|
+| `04d2382` | 26 of 26 | 270953 | 60 | 33 | 12,840,309 | 129,988 | 8,076 | 32,635 | 6,161 |
+| `cd15f18` | 26 of 26 | 614207 | 60 | 33 | 5,683,500 | 57,396 | 12,125 | 27,027 | 7,159 |
 
-Of the 60 faults, 33 hit a flush. Of 5,780,048 attempts, 5,683,500 were acknowledged, 57,396 got errors of their own, 12,125
-were refused and 27,027 were uncertain (7,159 of them stored). 11,323 rows were read back. The `returning` and `upsert`
-campaigns were not repeated, and [what was not checked](#what-was-not-checked) still applies.
+Every audit was clean and no failure was unexplained. The `returning` and `upsert` campaigns were not repeated, and
+[what was not checked](#what-was-not-checked) still applies. The case that `04d2382` is for, a client that stops reading
+during a replay, was not tested by itself.
 
 Two throw-away tests looked for the failure's cause, once on each commit:
 
@@ -25,7 +27,8 @@ Two throw-away tests looked for the failure's cause, once on each commit:
 | `TestFloodOnOneTableHurtsNoOther`, sleeping 2 s after the lock | Passed, though it was expected to fail | Passed |
 | Lock a table, send it 40 rows of 70 KB, which must be replayed, then use other tables | **Failed** with the same 53300; 8 backends waited for the lock | Passed; 6 waited, and the others were served in 57 ms |
 
-The second confirms the mechanism and the fix. The first shows that waiting longer does not bring the failure about, so
+The second, which also passed on `04d2382`, confirms the mechanism and the fix.
+The first shows that waiting longer does not bring the failure about, so
 **the committed test catches it only by chance.**
 
 Reading the fix found no leak or hang. In the second test, 20 clients left while they waited, and a new lock again found all
