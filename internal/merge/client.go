@@ -76,6 +76,9 @@ func (c *Client) Insert(r *Request) *Result {
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome)
+	if c.result.Outcome == Replay && t.isPlanned() && t.shape != nil {
+		c.takeTurn(t.shape)
+	}
 	c.pace.Answered(c.engine.now())
 	return &c.result
 }
@@ -110,9 +113,6 @@ func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
 		c.result.reset(Replay)
 	default:
 		c.merge(t)
-	}
-	if c.result.Outcome == Replay {
-		c.takeTurn(t.shape)
 	}
 }
 

@@ -1,0 +1,35 @@
+package faults
+
+import (
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// Rows too large to merge are replayed, and wait on backends for their locked table.
+func TestReplaysOnLockedTableLeaveRoomForOthers(t *testing.T) {
+	const sql, waiting = "INSERT INTO hot (v) VALUES ($1)", 40
+	r := newRig(t, harness.Newest(t))
+	r.db.Exec(t, "CREATE TABLE hot (v text)")
+	if replies := r.dial().Do(harness.Extended(sql, "small")); replies.Failed() {
+		t.Fatal(replies)
+	}
+	holder := r.db.Dial(t)
+	holder.MustQuery(t, "BEGIN; LOCK TABLE hot IN SHARE MODE")
+	var clients []*harness.Client
+	for range waiting {
+		c := r.dial()
+		harness.Must(t, c.Send(harness.Extended(sql, strings.Repeat("x", 70<<10))))
+		clients = append(clients, c)
+	}
+	harness.Eventually(t, "the large rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") >= waiting })
+	r.expectServed()
+
+	holder.MustQuery(t, "COMMIT")
+	for _, c := range clients {
+		if replies := c.Receive(); replies.Failed() {
+			t.Error(replies)
+		}
+	}
+}
