@@ -27,7 +27,7 @@ drop its plans and read the literal again. They now have a server of their own, 
 | Change | Verdict |
 |---|---|
 | The campaign gives the code 08003 to a close that it counts as a failure | The judge was wrong: the audit took its empty code for a misdirected error. As strict: no further close is accepted, and the row must still be absent |
-| Four cut tests wait for the link's end before reading the relay's record (`932847a`) | The old ones were wrong, as they could take a sent row for an unsent one. No expectation changed, and a link that never ends now fails. A log line added for one run showed that the checks for unsent rows are still reached: in both cases of the replay's test, and at 263 of 424 cuts of the first row's |
-| The relay mutes the opposite direction before it forwards and cuts (`85cc66c`) | The relay was wrong: a reply could pass before the cut, and the node was right to report it. As strict: the tests still demand 08007, and the request still reaches the server |
+| Four cut tests wait for the link's end before reading the relay's record (`48ba77e`) | The old ones were wrong, as they could take a sent row for an unsent one. No expectation changed, and a link that never ends now fails. A log line added for one run showed that the checks for unsent rows are still reached: in both cases of the replay's test, and at 263 of 424 cuts of the first row's |
+| The relay mutes the opposite direction before it forwards and cuts (`b8b8a2c`) | The relay was wrong: a reply could pass before the cut, and the node was right to report it. As strict: the tests still demand 08007, and the request still reaches the server |
 
 `TestOutageIsReportedAndWaitsAreBounded` was to be reviewed too, but the history holds no change to it since `fd6a710` added it.

@@ -83,7 +83,7 @@ gave 606 batches of 160 rows on the two versions; 471 were tried as COPY, 249 we
 ## The long run
 
 `go test -count=1 -timeout 25m ./test/merging -run Generated -seed 10000 -schemas 1000 -parallel 32 -v` at commit
-594cb55, on 22 shared cores, took 483 s and found no difference. The seeds had not been run before.
+e865b31, on 22 shared cores, took 483 s and found no difference. The seeds had not been run before.
 
 | PostgreSQL | Rounds | With a shared commit | Inserts | Stored | Answered from a flush | Replayed | SQLSTATEs |
 |---|---|---|---|---|---|---|---|

@@ -43,13 +43,13 @@ length could overlap some fault. A client left waiting now fails the round.
 
 ## Does the check catch a retry?
 
-We changed one line of 7e4e554 to park an uncertain flush's rows again, and ran one round of 14 faults on each table.
+We changed one line of 1b70968 to park an uncertain flush's rows again, and ran one round of 14 faults on each table.
 The table with no key had 1,617 duplicated rows, and 330 counters were too high. The boundary and parked-row tests
 failed too.
 
 ## The long run
 
-bb369dd with the two COPY fixes applied; 4,000 clients a campaign; three campaigns at once for 20 minutes, on 22 cores
+0d18824 with the two COPY fixes applied; 4,000 clients a campaign; three campaigns at once for 20 minutes, on 22 cores
 that other work also used.
 
 | Seed | Server | Forms | Faults | Left a sent flush uncertain | Rows acknowledged | Refused | Uncertain (stored) | Result |
@@ -59,12 +59,12 @@ that other work also used.
 | 13 | 18 | returning, nokey, plain, counter | 420 | 226 | 38,753,639 | 70,219 | 180,376 (45,091) | clean |
 
 Most refusals were clients that a draining node told to leave. The same seeds had failed on the two builds before, with
-the COPY findings above. Before COPY, 8c05f87 was clean over 424 faults and 19.5 million rows; afterwards, 7cd0412 was
+the COPY findings above. Before COPY, 2605909 was clean over 424 faults and 19.5 million rows; afterwards, 9e6625e was
 clean over 124 faults and 16.5 million.
 
 ## Losing a node at 70,000 rows/s
 
-7cd0412, 8 cores for the database and 7 each for nodes and load. The aim was no error elsewhere, clients back within 1 s,
+9e6625e, 8 cores for the database and 7 each for nodes and load. The aim was no error elsewhere, clients back within 1 s,
 and p99 under 25 ms within 2 s.
 
 | Machine | Errors elsewhere | Clients back within | p99 before | p99 of the first four half seconds | Worst later |

@@ -1,7 +1,7 @@
 # The final check
 
-A last check of the promises, by a model that wrote none of the code or tests. It was repeated on commit `cd15f18`, which
-answers the one failure of [the first check](#the-first-check), and again on `04d2382`, which amends that fix.
+A last check of the promises, by a model that wrote none of the code or tests. It was repeated on commit `7268f41`, which
+answers the one failure of [the first check](#the-first-check), and again on `54035e8`, which amends that fix.
 
 **In both repeats, every promise [listed below](#the-promises) held, and all 26 fault tests passed.**
 
@@ -13,21 +13,21 @@ with 32 cores.
 
 | Commit | Fault tests | Seed | Faults | Hit a flush | Acknowledged | Own errors | Refused | Uncertain | Of them, stored |
 |---|---|---|---|---|---|---|---|---|---|
-| `04d2382` | 26 of 26 | 270953 | 60 | 33 | 12,840,309 | 129,988 | 8,076 | 32,635 | 6,161 |
-| `cd15f18` | 26 of 26 | 614207 | 60 | 33 | 5,683,500 | 57,396 | 12,125 | 27,027 | 7,159 |
+| `54035e8` | 26 of 26 | 270953 | 60 | 33 | 12,840,309 | 129,988 | 8,076 | 32,635 | 6,161 |
+| `7268f41` | 26 of 26 | 614207 | 60 | 33 | 5,683,500 | 57,396 | 12,125 | 27,027 | 7,159 |
 
 Every audit was clean and no failure was unexplained. The `returning` and `upsert` campaigns were not repeated, and
-[what was not checked](#what-was-not-checked) still applies. The case that `04d2382` is for, a client that stops reading
+[what was not checked](#what-was-not-checked) still applies. The case that `54035e8` is for, a client that stops reading
 during a replay, was not tested by itself.
 
 Two throw-away tests looked for the failure's cause, once on each commit:
 
-| Test | Before the fix (`7113a06`) | After (`cd15f18`) |
+| Test | Before the fix (`eea30dd`) | After (`7268f41`) |
 |---|---|---|
 | `TestFloodOnOneTableHurtsNoOther`, sleeping 2 s after the lock | Passed, though it was expected to fail | Passed |
 | Lock a table, send it 40 rows of 70 KB, which must be replayed, then use other tables | **Failed** with the same 53300; 8 backends waited for the lock | Passed; 6 waited, and the others were served in 57 ms |
 
-The second, which also passed on `04d2382`, confirms the mechanism and the fix.
+The second, which also passed on `54035e8`, confirms the mechanism and the fix.
 The first shows that waiting longer does not bring the failure about, so
 **the committed test catches it only by chance.**
 
@@ -37,7 +37,7 @@ Reading the fix found no leak or hang. In the second test, 20 clients left while
 
 ## The first check
 
-The rest of this page is the first check, on the proxy of commit `7cd0412`.
+The rest of this page is the first check, on the proxy of commit `9e6625e`.
 
 **The five promises of correctness held, but one fault test failed:** a locked table kept another table's bad row from
 being replayed. See [the failure](#the-failure).

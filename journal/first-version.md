@@ -20,10 +20,10 @@ It also gave wrong answers in some twenty corners; [exactness.md](exactness.md) 
 
 ## Against a later build
 
-`29c285a` and `028b54e` ran alternately on one such machine, in three pairs of 6 s runs, all audits clean. Ratios are to
+`29c285a` and `f0d5d3d` ran alternately on one such machine, in three pairs of 6 s runs, all audits clean. Ratios are to
 the unbatched ceiling in the same run.
 
-| Measure | `29c285a` | `028b54e` |
+| Measure | `29c285a` | `f0d5d3d` |
 |---|---|---|
 | Highest rate with p99 within 25 ms, 1% bad rows | 141,000, 144,000, 145,000 | 222,000, 208,000, 201,000 |
 | Its ratio | 5.02x, 4.62x, 4.52x | 7.04x, 6.96x, 6.24x |
@@ -36,7 +36,7 @@ worst run is the later build's; the host was visibly busy during it. With 1% bad
 260,000 and 258,000, over ceilings of 31,500, 30,000 and 32,300. With clean rows the database used 15 to 16 µs a row, and
 the bulk ceiling was 483,000, 428,000 and 463,000.
 
-Short runs flatter the first measure. Made to hold its rate for 70 s across a checkpoint, `2e0fbda` failed at 176,000 (p99
+Short runs flatter the first measure. Made to hold its rate for 70 s across a checkpoint, `5cff01d` failed at 176,000 (p99
 534 ms) and held 157,000, over a ceiling of 25,000. That machine waited for its host's processors for 212 s in a run of
 226 s on 32 cores, and saturated at only 196,000 against 237,000 a few minutes later, so one run cannot say how much of the
 fall is the checkpoint's.
