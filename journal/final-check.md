@@ -1,18 +1,19 @@
 # The final check
 
 A last check of the promises, by a model that wrote none of the code or tests. It was repeated on commit `7268f41`, which
-answers the one failure of [the first check](#the-first-check), and again on `54035e8`, which amends that fix.
+answers the one failure of [the first check](#the-first-check), and again on `54035e8` and `9f5545e`, which amend that fix.
 
-**In both repeats, every promise [listed below](#the-promises) held, and all 26 fault tests passed.**
+**In all three repeats, every promise [listed below](#the-promises) held, and every fault test passed.**
 
 ## The repeats
 
 On each commit, `go test -count=1 ./test/faults` (with 15 and 18 installed) and
 `bin/carpoolbench faults --clients 4000 --faults 60 --forms nokey,counter` ran side by side, once each, on one machine
-with 32 cores.
+with 32 cores. On `9f5545e` the fault tests ran as part of CI, and the campaign was held to 16 cores.
 
 | Commit | Fault tests | Seed | Faults | Hit a flush | Acknowledged | Own errors | Refused | Uncertain | Of them, stored |
 |---|---|---|---|---|---|---|---|---|---|
+| `9f5545e` | 27 of 27 | 831467 | 60 | 35 | 5,446,580 | 55,043 | 8,391 | 25,220 | 2,730 |
 | `54035e8` | 26 of 26 | 270953 | 60 | 33 | 12,840,309 | 129,988 | 8,076 | 32,635 | 6,161 |
 | `7268f41` | 26 of 26 | 614207 | 60 | 33 | 5,683,500 | 57,396 | 12,125 | 27,027 | 7,159 |
 
@@ -28,12 +29,15 @@ Two throw-away tests looked for the failure's cause, once on each commit:
 | Lock a table, send it 40 rows of 70 KB, which must be replayed, then use other tables | **Failed** with the same 53300; 8 backends waited for the lock | Passed; 6 waited, and the others were served in 57 ms |
 
 The second, which also passed on `54035e8`, confirms the mechanism and the fix.
-The first shows that waiting longer does not bring the failure about, so
-**the committed test catches it only by chance.**
+The first shows that waiting longer does not bring the failure about, so the flood test catches it only by chance.
+The second's case is now a committed test, `TestReplaysOnLockedTableLeaveRoomForOthers`. It passed on `9f5545e`;
+this check did not run it without the fix.
 
 Reading the fix found no leak or hang. In the second test, 20 clients left while they waited, and a new lock again found all
 6 turns in use. Two limits remain, from reading alone: two locked tables can take every replay backend, as
-[merging.md](../docs/merging.md) says, and rows replayed because their form is rare take no turn, so one table's can too.
+[merging.md](../docs/merging.md) says, and rows replayed because their form is rare take no turn unless the form
+has been planned, so one table's can too. On `9f5545e` a row counts as replayed before it has its turn, even if it then
+stops waiting and never runs.
 
 ## The first check
 
