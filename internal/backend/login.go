@@ -39,25 +39,34 @@ func startupParams(t *target, login Login, kind Kind, silence time.Duration) map
 }
 
 // logIn runs the startup exchange up to the first ReadyForQuery.
-func (c *Conn) logIn(login Login, params map[string]string, channelBinding string) error {
+func (c *Conn) logIn(t *target, login Login, params map[string]string) error {
 	err := c.send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: params})
 	if err == nil {
-		err = c.authenticate(login, channelBinding)
+		err = c.authenticate(login, t.channelBinding)
 	}
 	authenticated := err == nil
 	if authenticated {
 		err = c.awaitReady()
 	}
 	if errors.Is(err, password.ErrUnfit) {
-		e := wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
-		e.Detail = "The proxy has no password for this role in the form that the database asks for."
-		return &Refusal{Err: e, Method: c.Method, Unfit: true}
+		return &Refusal{Err: errUnfit(login, login == t.own), Method: c.Method, Unfit: true}
 	}
 	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us.
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() != "57" && e.Class() != "08" {
 		return &Refusal{Err: e, Method: c.Method, Late: authenticated}
 	}
 	return err
+}
+
+// errUnfit says why a login was given up before any password was sent.
+func errUnfit(login Login, own bool) *wire.Error {
+	if own && login.Secret.IsZero() {
+		return wire.Fatalf("28P01", `the database asks for the password of user "%s", and none is set; `+
+			"give it in the upstream URL or in upstream-password-file", login.User)
+	}
+	e := wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
+	e.Detail = "The proxy has no password for this role in the form that the database asks for."
+	return e
 }
 
 var errUnbound = errors.New("channel_binding=require, but the server offers no channel binding")

@@ -171,7 +171,7 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 		return nil, err
 	}
 	err = c.within(ctx, func() error {
-		if err := c.logIn(login, startupParams(t, login, kind, silence), t.channelBinding); err != nil {
+		if err := c.logIn(t, login, startupParams(t, login, kind, silence)); err != nil {
 			return err
 		}
 		if err := c.inspect(len(t.hosts) > 1); err != nil || kind != Flushing {

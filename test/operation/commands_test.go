@@ -70,6 +70,7 @@ func TestCheck(t *testing.T) {
 		wantRun(t, check(admin, "--tls-cert=absent", "--tls-key=absent"), 1, "tls-cert")
 		wantRun(t, check(admin, "--listen=:6432"), 0, "without encryption")
 		wantRun(t, check(admin.As("plain", "wrong")), 1, "password authentication failed")
+		wantRun(t, check(admin.As("plain", "")), 1, "none is set; give it in the upstream URL or in upstream-password-file")
 		wantRun(t, check(admin.As("plain", ""), "--upstream-password-file", tempFile(t, "right\r\n")), 0, "may not read pg_authid")
 		wantRun(t, check(admin.Via(harness.FreeAddr(t))), 1, "connection refused")
 
