@@ -1,11 +1,9 @@
 package session
 
 import (
-	"bytes"
 	"slices"
 
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
 
@@ -18,6 +16,7 @@ type channelChanges struct {
 	committed []classify.Command
 	failed    bool   // the open transaction will roll back unless it returns to a savepoint
 	lent      bool   // the backend listened on all of them, so its list is the whole truth
+	touched   bool   // a statement has listened, or ceased to, so it is too late to lend
 	received  []byte // notifications that came to the leased backend
 }
 
@@ -109,91 +108,4 @@ func (s *session) unlisten(c *classify.Command) {
 func (s *session) takeNotifications() (err error) {
 	s.out, err = s.listener.Take(s.out)
 	return err
-}
-
-// lendChannels has the backend listen too, if a transaction starts with a statement that looks at the channels.
-func (s *session) lendChannels(summary *classify.Summary) {
-	l := s.link
-	if s.listener == nil || s.tx != wire.TxIdle || l.bound || !s.catalog.Has(&summary.Footprint, classify.ListsChannels) {
-		return
-	}
-	for _, channel := range s.listener.Channels() {
-		l.run("LISTEN " + sqltext.QuoteIdent(channel))
-	}
-	l.sync(op{hidden: true})
-	l.footprint.Effects |= classify.Listens
-	l.channel.lent = true
-}
-
-// settleChannels moves the lease's changes to the hub.
-func (s *session) settleChannels(effects classify.Effects) error {
-	l := s.link
-	ch := &l.channel
-	ch.end(!ch.failed)
-	var moved, before []string
-	if s.listener != nil && effects.Has(classify.Listens) {
-		before = s.listener.Channels()
-	}
-	if effects.Has(classify.Listens) {
-		s.m.metrics.probes.channels.Inc()
-		rows, err := s.ask("SELECT pg_catalog.pg_listening_channels()")
-		if err != nil {
-			return err
-		}
-		for _, row := range rows {
-			if e := s.listen(row[0]); e != nil {
-				return e.WithSeverity("FATAL")
-			}
-			moved = append(moved, row[0])
-		}
-	}
-	if s.listener == nil {
-		s.out = append(s.out, ch.received...)
-		return nil
-	}
-	if len(ch.committed) > 0 || ch.lent && !l.failed {
-		for _, channel := range s.listener.Channels() {
-			if !slices.Contains(moved, channel) && (ch.lent && !l.failed || ch.drops(channel)) {
-				s.listener.Unlisten(channel)
-			}
-		}
-	}
-	if len(moved) > 0 {
-		if _, err := s.ask("UNLISTEN *"); err != nil {
-			return err
-		}
-	}
-	if len(ch.received) > 0 || effects.Has(classify.Notifies) {
-		return s.catchUpNotifications(before)
-	}
-	return nil
-}
-
-// catchUpNotifications delivers all that has been committed, as the server does before it answers a NOTIFY.
-// While both the hub and the leased backend listened, each got a copy, and the client must get only one.
-// The hub alone serves the channels that it had before the lease, since its copy may come later than Sync.
-func (s *session) catchUpNotifications(before []string) error {
-	err := s.listener.Sync(s.ctx)
-	var taken []byte
-	for size := -1; err == nil && len(taken) > size && len(taken) < s.m.cfg.maxMessage(); {
-		size = len(taken)
-		taken, err = s.listener.Take(taken)
-	}
-	copies := map[string]int{}
-	for _, body, rest, ok := wire.Cut(taken); ok; _, body, rest, ok = wire.Cut(rest) {
-		copies[string(body)]++
-	}
-	for typ, body, rest, ok := wire.Cut(s.link.channel.received); ok; typ, body, rest, ok = wire.Cut(rest) {
-		const pidSize = 4
-		channel, _, _ := bytes.Cut(body[min(pidSize, len(body)):], []byte{0})
-		copies[string(body)]--
-		if copies[string(body)] < 0 && !slices.Contains(before, string(channel)) {
-			s.out = wire.Append(s.out, typ, body)
-		}
-	}
-	s.out, s.link.channel.received = append(s.out, taken...), nil
-	if err != nil {
-		return asServerError(err).WithSeverity("FATAL")
-	}
-	return nil
 }

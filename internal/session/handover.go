@@ -1,0 +1,225 @@
+package session
+
+import (
+	"bytes"
+	"crypto/rand"
+	"iter"
+	"slices"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// While a channel moves from a leased backend to the hub, both get its notifications, each in its own time.
+// All listeners read one queue, though, so a notification of our own marks the same place in both streams:
+// the backend supplies what precedes the mark, and the hub what follows.
+
+// lendChannels has the backend listen on the session's channels too, before a statement that looks at them or
+// changes them. Its stream then has the order of notifications on old and new channels.
+func (s *session) lendChannels(summary *classify.Summary) {
+	l := s.link
+	ch := &l.channel
+	if s.listener == nil {
+		return
+	}
+	switch {
+	case s.tx == wire.TxIdle && !l.bound && s.catalog.Has(&summary.Footprint, classify.ListsChannels):
+		s.queueListens()
+		l.sync(op{hidden: true})
+		ch.lent, ch.touched = true, true
+	case !ch.lent && listsChannels(summary) && len(s.listener.Channels()) > 0:
+		l.fail(errListedLate())
+	case summary.Has(classify.DiscardAll):
+		ch.touched = true
+	case summary.Has(classify.Listen, classify.Unlisten, classify.UnlistenAll):
+		if !ch.touched && s.tx != wire.TxFailed {
+			s.queueListens()
+		}
+		ch.touched = true
+	}
+}
+
+func listsChannels(summary *classify.Summary) bool {
+	return !summary.Effects.Has(classify.ChangesSchema) && slices.Contains(summary.Refs, classify.NewRef(classify.Call, "pg_listening_channels"))
+}
+
+// errListedLate stands in for an incomplete list: a LISTEN lent now would take effect only at the commit.
+func errListedLate() *wire.Error {
+	e := wire.Errorf("0A000", "pgcarpool cannot list a session's channels inside a transaction block")
+	e.Hint = "Call pg_listening_channels() outside one."
+	return e
+}
+
+func (s *session) queueListens() {
+	for _, channel := range s.listener.Channels() {
+		s.link.run("LISTEN " + sqltext.QuoteIdent(channel))
+		s.link.footprint.Effects |= classify.Listens
+	}
+}
+
+// settleChannels moves the lease's changes to the hub.
+func (s *session) settleChannels(effects classify.Effects) error {
+	ch := &s.link.channel
+	ch.end(!ch.failed)
+	var listed []string
+	if effects.Has(classify.Listens) {
+		s.m.metrics.probes.channels.Inc()
+		rows, err := s.ask("SELECT pg_catalog.pg_listening_channels()")
+		if err != nil {
+			return err
+		}
+		listed = slices.Concat(rows...)
+	}
+	kept := s.keepChannels(listed)
+	if slices.ContainsFunc(listed, func(channel string) bool { return !kept[channel] }) {
+		return missed(s.handOver(listed))
+	}
+	if len(listed) > 0 {
+		if _, err := s.ask("UNLISTEN *"); err != nil {
+			return err
+		}
+	}
+	for n := range notifications(ch.received) {
+		if !kept[n.channel()] { // the hub has the others
+			s.out = append(s.out, n...)
+		}
+	}
+	// The server delivers all that has been committed before it answers a NOTIFY.
+	if len(kept) > 0 && (len(ch.received) > 0 || effects.Has(classify.Notifies)) {
+		return missed(s.catchUpNotifications())
+	}
+	return nil
+}
+
+// missed makes an error end the session, whose client may have missed notifications.
+func missed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return asServerError(err).WithSeverity("FATAL")
+}
+
+// keepChannels drops the hub's channels that the lease has left, and returns the others.
+func (s *session) keepChannels(listed []string) map[string]bool {
+	l := s.link
+	if s.listener == nil {
+		return nil
+	}
+	kept := map[string]bool{}
+	for _, channel := range s.listener.Channels() {
+		if (l.channel.lent && !l.failed || l.channel.drops(channel)) && !slices.Contains(listed, channel) {
+			s.listener.Unlisten(channel)
+		} else {
+			kept[channel] = true
+		}
+	}
+	return kept
+}
+
+// catchUpNotifications delivers what the hub has for the client, up to the present.
+func (s *session) catchUpNotifications() error {
+	err := s.listener.Sync(s.ctx)
+	limit := len(s.out) + s.m.cfg.maxMessage()
+	for size := -1; err == nil && len(s.out) > size && len(s.out) < limit; {
+		size = len(s.out)
+		err = s.takeNotifications()
+	}
+	return err
+}
+
+// handOver moves the backend's channels to the hub, and delivers all notifications up to then, each once.
+func (s *session) handOver(channels []string) error {
+	mark := namePrefix + rand.Text()
+	for _, channel := range append(channels, mark) {
+		if e := s.listen(channel); e != nil {
+			return e
+		}
+	}
+	defer s.listener.Unlisten(mark)
+	quoted := sqltext.QuoteIdent(mark)
+	// A backend reads the queue when it is idle, so each query's effect is complete before the next.
+	for _, sql := range []string{
+		"SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; LISTEN " + quoted + "; NOTIFY " + quoted,
+		"UNLISTEN *",
+	} {
+		if _, err := s.ask(sql); err != nil {
+			return err
+		}
+	}
+	shared, later, err := s.takeUpTo(mark)
+	if err != nil {
+		return err
+	}
+	own, _, _ := cutAt(s.link.channel.received, mark)
+	s.out = slices.Concat(s.out, without(shared, own), own, later)
+	s.link.channel.received = nil
+	return nil
+}
+
+// takeUpTo takes the hub's notifications until that on the channel mark, and cuts them there.
+func (s *session) takeUpTo(mark string) (before, after []byte, err error) {
+	for found := false; !found; {
+		var taken []byte
+		if err = s.listener.Sync(s.ctx); err == nil {
+			taken, err = s.listener.Take(nil)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		taken, after, found = cutAt(taken, mark)
+		before = append(before, taken...)
+	}
+	return before, after, nil
+}
+
+// notification is a whole NotificationResponse.
+type notification []byte
+
+func (n notification) channel() string {
+	const pidSize = 4
+	name, _, _ := bytes.Cut(n[min(wire.HeaderLen+pidSize, len(n)):], []byte{0})
+	return string(name)
+}
+
+func notifications(stream []byte) iter.Seq[notification] {
+	return func(yield func(notification) bool) {
+		for {
+			_, _, rest, ok := wire.Cut(stream)
+			if !ok || !yield(stream[:len(stream)-len(rest)]) {
+				return
+			}
+			stream = rest
+		}
+	}
+}
+
+// cutAt cuts a stream around the first notification on a channel.
+func cutAt(stream []byte, channel string) (before, after []byte, found bool) {
+	at := 0
+	for n := range notifications(stream) {
+		if n.channel() == channel {
+			return stream[:at], stream[at+len(n):], true
+		}
+		at += len(n)
+	}
+	return stream, nil, false
+}
+
+// without returns a stream less the notifications of another that ends at the same place.
+func without(stream, other []byte) []byte {
+	surplus := map[string]int{}
+	for n := range notifications(stream) {
+		surplus[string(n)]++
+	}
+	for n := range notifications(other) {
+		surplus[string(n)]--
+	}
+	var rest []byte
+	for n := range notifications(stream) {
+		if surplus[string(n)]--; surplus[string(n)] >= 0 {
+			rest = append(rest, n...)
+		}
+	}
+	return rest
+}
