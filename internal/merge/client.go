@@ -29,8 +29,7 @@ type Client struct {
 
 	row    row
 	result Result
-	turn   chan struct{} // where to give back the turn of the running replay
-	lexed  *lexed        // of the current statement, if it had to be lexed
+	lexed  *lexed // of the current statement, if it had to be lexed
 }
 
 // NewClient returns a Client. While a row waits, gone is called now and then,
@@ -76,8 +75,8 @@ func (c *Client) Insert(r *Request) *Result {
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome)
-	if c.result.Outcome == Replay && t.isPlanned() && t.shape != nil {
-		c.takeTurn(t.shape)
+	if c.result.Outcome == Replay || c.result.Outcome == Blocked {
+		c.result.Table = t.lane()
 	}
 	c.pace.Answered(c.engine.now())
 	return &c.result

@@ -51,7 +51,6 @@ type Engine struct {
 
 	cache     cache
 	spellings spellings
-	turns     turns
 	crowd     crowd
 	passed    passedLog
 	switches  switches
@@ -67,7 +66,6 @@ func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logge
 	cancel()
 	e.noWait = noWait
 	e.cache.init(config.MaxForms)
-	e.turns.init(p.Limit(pool.Replay))
 	e.spellings.seed = maphash.MakeSeed()
 	return e
 }

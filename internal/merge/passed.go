@@ -1,31 +1,44 @@
 package merge
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
 	"pgcarpool/internal/sqltext"
 )
 
-// maxPassed bounds passedLog, which starts afresh when it is full.
-const maxPassed = 1000
+// These bound passedLog's maps, each of which starts afresh when it is full.
+const (
+	maxPassed  = 1000
+	maxSchemas = 100_000
+)
 
-type passedKey struct{ database, user, table, reason string }
+// written is a table's name as one login writes it.
+type written struct {
+	database, user string
+	name           sqltext.Name
+}
+
+type passedKey struct {
+	written
+	reason string
+}
 
 // passedLog counts the inserts that did not merge.
 type passedLog struct {
-	mu     sync.RWMutex
-	counts map[passedKey]*atomic.Int64
+	mu      sync.RWMutex
+	counts  map[passedKey]*atomic.Int64
+	schemas map[written]string // in which unqualified names were last found
 }
 
 func (l *passedLog) add(s scope, sql []byte, reason string) {
-	table := targetOf(sql, s.dialect)
+	key := passedKey{written{s.login.Database, s.login.User, targetOf(sql, s.dialect)}, reason}
 	l.mu.RLock()
-	// A key that is only looked up needs no copy of the name.
-	count := l.counts[passedKey{s.login.Database, s.login.User, string(table), reason}]
+	count := l.counts[key]
 	l.mu.RUnlock()
 	if count == nil {
-		count = l.open(passedKey{s.login.Database, s.login.User, string(table), reason})
+		count = l.open(key)
 	}
 	count.Add(1)
 }
@@ -42,33 +55,44 @@ func (l *passedLog) open(key passedKey) *atomic.Int64 {
 	return l.counts[key]
 }
 
+// found records the schema in which a name was found, so that it is reported as a shape's table is.
+func (l *passedLog) found(s scope, name sqltext.Name, schema string) {
+	if name.Schema != "" {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.schemas == nil || len(l.schemas) >= maxSchemas {
+		l.schemas = map[written]string{}
+	}
+	l.schemas[written{s.login.Database, s.login.User, name}] = schema
+}
+
 func (l *passedLog) report() (list []ShapeInfo) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for key, count := range l.counts {
+		table := key.name.Name
+		if schema := cmp.Or(key.name.Schema, l.schemas[key.written]); schema != "" {
+			table = schema + "." + table
+		}
 		list = append(list, ShapeInfo{
-			Database: key.database, User: key.user, Table: key.table, Statement: "INSERT INTO " + key.table + " ...",
+			Database: key.database, User: key.user, Table: table, Statement: "INSERT INTO " + table + " ...",
 			Reason: key.reason, Passed: count.Load(),
 		})
 	}
 	return list
 }
 
-// targetOf returns the table's name, as written, in a statement that starts with INSERT INTO.
-func targetOf(sql []byte, dialect sqltext.Dialect) []byte {
-	const longest = 2*63 + 5 // two quoted names and a dot
-	isName := func(t sqltext.Token) bool { return t.Kind == sqltext.Word || t.Kind == sqltext.QuotedIdent }
+// targetOf returns the table's name in a statement that starts with INSERT INTO.
+func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
 	lexer := sqltext.NewLexer(sql, dialect)
 	lexer.Next() // INSERT
 	lexer.Next() // INTO
-	name := lexer.Next()
-	if !isName(name) {
-		return nil
+	name.Name, _ = lexer.Ident(lexer.Next())
+	for lexer.Is(lexer.Next(), ".") {
+		name.Schema = name.Name
+		name.Name, _ = lexer.Ident(lexer.Next())
 	}
-	if lexer.Is(lexer.Next(), ".") {
-		if last := lexer.Next(); isName(last) {
-			name.End = last.End
-		}
-	}
-	return sql[name.Start:min(name.End, name.Start+longest)]
+	return name
 }

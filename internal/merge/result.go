@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/flush"
+	"pgcarpool/internal/pool"
 	"pgcarpool/internal/wire"
 )
 
@@ -51,6 +52,8 @@ const (
 type Result struct {
 	Outcome Outcome
 	Err     *wire.Error
+
+	Table pool.Table // set if Replay or Blocked
 
 	// Set if Committed:
 	Description *Description

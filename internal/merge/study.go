@@ -47,6 +47,7 @@ func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
 	if err != nil {
 		return nil, asRefusal(err)
 	}
+	e.passed.found(s, insert.Table, facts.Schema)
 	p, err := planOn(l.Backend, plan.Input{Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts}, f)
 	if l.Lost() || isLockTimeout(err) {
 		return nil, err

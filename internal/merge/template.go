@@ -2,11 +2,14 @@ package merge
 
 import (
 	"errors"
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 	"unique"
 
 	"pgcarpool/internal/plan"
+	"pgcarpool/internal/pool"
+	"pgcarpool/internal/sqltext"
 )
 
 const (
@@ -69,6 +72,25 @@ func (t *template) isPlanned() bool {
 	default:
 		return false
 	}
+}
+
+// lane identifies the table that t writes, as far as that is known. In doubt it
+// errs towards two lanes for a table, which costs a backend and holds up nobody.
+func (t *template) lane() pool.Table {
+	type table struct {
+		database string
+		oid      uint32
+		name     sqltext.Name
+		scope    unique.Handle[scope]
+	}
+	s := t.key.scope.Value()
+	key := table{database: s.login.Database}
+	if t.isPlanned() && t.shape != nil {
+		key.oid = t.plan.Table.OID
+	} else if key.name = targetOf([]byte(t.form.sql), s.dialect); key.name.Schema == "" {
+		key.scope = t.key.scope
+	}
+	return pool.Table(maphash.Comparable(t.engine.spellings.seed, key))
 }
 
 // template returns the template under a key, which may not be planned yet.

@@ -12,6 +12,8 @@ import (
 // request is a caller that waits for a lease.
 type request struct {
 	queue    *queue
+	table    Table
+	lane     *lane // while it is queued, if it has a table
 	want     backend.Settings
 	fresh    bool           // it wants a new login, with secret
 	secret   backend.Secret // if fresh
@@ -37,6 +39,8 @@ type queue struct {
 
 func (q *queue) head() *request { return q.requests.Front().Value.(*request) }
 
+func (r *request) use() use { return use{r.queue.class, r.table} }
+
 func (r *request) before(other *request) bool {
 	if r.urgent != other.urgent {
 		return r.urgent
@@ -50,17 +54,22 @@ func (r *request) before(other *request) bool {
 // An error is ctx's or a *wire.Error. That is FATAL if the database no longer
 // admits the login and no backend of it is left.
 func (p *Pool) Acquire(ctx context.Context, class Class, login backend.Login, want backend.Settings) (*Lease, error) {
+	return p.AcquireFor(ctx, class, 0, login, want)
+}
+
+// AcquireFor is Acquire for a statement that may have to wait for a lock on the given table.
+func (p *Pool) AcquireFor(ctx context.Context, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
 	now := time.Now()
 	p.mu.Lock()
 	g := p.group(login)
 	// After every dispatch no queued request can go on, so this overtakes none that could.
 	if g.queues[class].requests.Len() == 0 && p.admits(class) {
-		if lease := p.takeIdle(g, class, want, now); lease != nil {
+		if lease := p.takeIdle(g, use{class, table}, want, now); lease != nil {
 			p.mu.Unlock()
 			return lease, nil
 		}
 	}
-	return p.wait(ctx, &request{queue: &g.queues[class], want: want, urgent: class == Lookup, arrived: now})
+	return p.wait(ctx, &request{queue: &g.queues[class], table: table, want: want, urgent: class == Lookup, arrived: now})
 }
 
 // wait queues r and waits for its answer. It is called with p.mu held, and releases it.
@@ -94,6 +103,7 @@ func (p *Pool) enqueue(r *request) {
 		return
 	}
 	q := r.queue
+	r.lane = p.lanes.count(r.use(), 0, 1)
 	switch {
 	case q.requests.Len() == 0:
 		p.queues = append(p.queues, q)
@@ -116,6 +126,7 @@ func (p *Pool) dequeue(r *request) {
 	q := r.queue
 	q.requests.Remove(r.place)
 	r.place = nil
+	p.lanes.count(r.use(), 0, -1)
 	if q.requests.Len() == 0 {
 		p.queues = without(p.queues, q)
 	}

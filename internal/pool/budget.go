@@ -61,7 +61,7 @@ func (b *budget) resize(size int) {
 	// Pins never end by themselves, so they leave flushes their whole limit.
 	b.maxHeld = max(1, (sessions+b.reserve[Flush]-max(1, n/3))*3/4)
 	b.limit = [classes]int{
-		Flush: max(1, n/3), Replay: max(1, n/3), Waiter: max(1, n/8),
+		Flush: max(1, n/3), Replay: max(1, n/4), Waiter: max(1, n/8),
 		Session: sessions, Lookup: max(2, n/8), Listen: b.maxHeld,
 	}
 }
@@ -70,9 +70,11 @@ func (b *budget) admits(c Class) bool {
 	if b.leased[c] < b.reserve[c] {
 		return true
 	}
-	if b.leased[c] >= b.limit[c] || c == Listen && !b.mayHold() {
-		return false
-	}
+	return b.leased[c] < b.limit[c] && (c != Listen || b.mayHold()) && b.hasRoom(c)
+}
+
+// hasRoom reports whether one more lease would leave every class its reserve.
+func (b *budget) hasRoom(c Class) bool {
 	spoken := 0
 	for k := range classes {
 		spoken += max(b.leased[k], b.reserve[k])

@@ -35,7 +35,6 @@ func (o *outage) allowsDial(now time.Time) bool {
 func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	g, class := r.queue.group, r.queue.class
 	p.dequeue(r)
-	p.budget.leased[class]++
 	p.outage.trying = true
 	g.dials++
 	dial, first := g.dials, len(g.slots) == 0
@@ -45,7 +44,8 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		victim.group.removeIdle(victim)
 		p.removeSlot(victim)
 	}
-	s := &slot{group: g, kind: class.kind(), epoch: g.epoch, state: dialing, since: now, class: class}
+	s := &slot{group: g, kind: class.kind(), epoch: g.epoch, state: dialing, since: now}
+	p.charge(s, r.use())
 	p.slots = append(p.slots, s)
 	g.slots = append(g.slots, s)
 
@@ -66,7 +66,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		if err == nil {
 			p.opened(r, s, conn, login.Secret)
 		} else {
-			p.budget.leased[class]--
+			p.refund(s)
 			p.removeSlot(s)
 			p.failed(r, err, login.Secret, first && dial == g.dials)
 		}
@@ -92,10 +92,10 @@ func (p *Pool) opened(r *request, s *slot, conn *backend.Conn, secret backend.Se
 	p.learnDefaults(s)
 
 	if !r.answered && p.current(s) && !p.held(s.class) && !p.closed {
-		p.reply(r, p.lease(s, s.class, now), nil)
+		p.reply(r, p.lease(s, now), nil)
 		return
 	}
-	p.budget.leased[s.class]--
+	p.refund(s)
 	p.park(s, now)
 	p.retry(r)
 }

@@ -12,14 +12,21 @@ func (p *Pool) dispatch() {
 	}
 	now := time.Now()
 	for {
-		var admitted [classes]bool
+		var admitted, starved [classes]bool
 		for class := range classes {
 			admitted[class] = p.admits(class)
+			starved[class] = p.lanes.starved[class] > 0 && !p.held(class) && p.budget.hasRoom(class)
 		}
 		var next *request
 		var step move
 		for _, q := range p.queues {
-			if r := q.head(); admitted[q.class] && (next == nil || r.before(next)) {
+			var r *request
+			if admitted[q.class] {
+				r = q.head()
+			} else if starved[q.class] {
+				r = q.firstStarved()
+			}
+			if r != nil && (next == nil || r.before(next)) {
 				if m := p.plan(r, now); m.action != stay {
 					next, step = r, m
 				}
@@ -101,7 +108,7 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 	switch q := r.queue; m.action {
 	case reuse:
 		// If the backend turns out to be dead, the next plan is another.
-		if lease := p.takeIdle(q.group, q.class, r.want, now); lease != nil {
+		if lease := p.takeIdle(q.group, r.use(), r.want, now); lease != nil {
 			p.reply(r, lease, nil)
 		}
 	case open:

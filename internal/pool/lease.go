@@ -14,9 +14,9 @@ type Lease struct {
 	slot *slot // nil once it has ended
 }
 
-// lease hands out a slot that the budget already counts under class.
-func (p *Pool) lease(s *slot, class Class, now time.Time) *Lease {
-	s.state, s.since, s.class = leased, now, class
+// lease hands out a slot that the budget already counts.
+func (p *Pool) lease(s *slot, now time.Time) *Lease {
+	s.state, s.since = leased, now
 	return &Lease{Conn: s.conn, pool: p, slot: s}
 }
 
@@ -38,7 +38,7 @@ func (l *Lease) end(reuse bool) {
 	reuse = reuse && !s.pinned && s.class != Listen && s.conn.Recycle()
 	l.unpin()
 	l.slot = nil
-	p.budget.leased[s.class]--
+	p.refund(s)
 	if reuse {
 		p.heard = now
 		p.park(s, now)

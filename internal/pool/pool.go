@@ -40,6 +40,7 @@ type Pool struct {
 
 	mu         sync.Mutex // guards the rest, and all groups, slots and requests
 	budget     budget
+	lanes      lanes
 	slots      []*slot
 	groups     map[groupKey]*group
 	queues     []*queue // those that are not empty
@@ -62,6 +63,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p := &Pool{config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, health: errUnchecked}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.profiles.MaxAge, p.profiles.Capacity, p.profiles.Load = config.LoginCache, maxProfiles, p.loadProfile
+	p.lanes.byKey = map[use]*lane{}
 	p.budget.resize(config.MaxBackends)
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
@@ -80,7 +82,7 @@ func (p *Pool) Close() {
 	p.workers.Wait()
 }
 
-// Limit returns how many leases a class can hold at once. It falls while the server is full.
+// Limit returns how many leases a class can hold at once, but for those of lanes. It falls while the server is full.
 func (p *Pool) Limit(class Class) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()

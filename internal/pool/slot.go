@@ -26,6 +26,7 @@ type slot struct {
 	state  slotState
 	since  time.Time // when it entered the state
 	class  Class     // of the lease or the dial
+	table  Table
 	pinned bool
 }
 
@@ -49,16 +50,16 @@ func (g *group) suitable(kind backend.Kind, want backend.Settings) *slot {
 }
 
 // takeIdle leases an idle backend, or returns nil.
-func (p *Pool) takeIdle(g *group, class Class, want backend.Settings, now time.Time) *Lease {
+func (p *Pool) takeIdle(g *group, u use, want backend.Settings, now time.Time) *Lease {
 	for {
-		s := g.suitable(class.kind(), want)
+		s := g.suitable(u.class.kind(), want)
 		if s == nil {
 			return nil
 		}
 		g.removeIdle(s)
 		if now.Sub(s.since) < trustedIdle || s.conn.Alive() {
-			p.budget.leased[class]++
-			return p.lease(s, class, now)
+			p.charge(s, u)
+			return p.lease(s, now)
 		}
 		p.closeSlot(s, s.conn.Hangup)
 	}

@@ -187,9 +187,6 @@ func (s *session) sendReplies() error {
 // Write sends bytes to the client. A client that stops reading may block its own goroutine for ever, but
 // not a backend.
 func (s *session) Write(p []byte) (int, error) {
-	if s.link == nil {
-		s.merger.Replayed() // this write may block for ever, and must not keep a table's turn
-	}
 	s.boundWrite()
 	n, err := s.client.Conn.Write(p)
 	if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -38,7 +38,7 @@ func (s *session) forward(typ byte, body []byte) error {
 		return nil
 	}
 	if s.link == nil {
-		if e := s.acquire(pool.Session, body); e != nil {
+		if e := s.acquire(pool.Session, 0, body); e != nil {
 			return s.refuseMessage(e, simple)
 		}
 	} else if s.between() && !s.link.replay {

@@ -44,10 +44,9 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 		s.appendResult(r, result.Description, result.Row, tag)
 		return true, s.ready()
 	case merge.Replay:
-		defer s.merger.Replayed()
-		return true, s.replay(r, st, pool.Replay)
+		return true, s.replay(r, st, pool.Replay, result.Table)
 	case merge.Blocked:
-		return true, s.replay(r, st, pool.Waiter)
+		return true, s.replay(r, st, pool.Waiter, result.Table)
 	case merge.Refused:
 		return true, s.refuse(r, st, result.Description, withSeverity(result.Err, "ERROR"))
 	case merge.Uncertain:
@@ -70,11 +69,11 @@ func (s *session) refuse(r *request, st *statement, desc *merge.Description, e *
 
 // replay runs an insert alone, and relays whatever the server says. It differs from a request that
 // is passed through in that its success must mean a durable commit.
-func (s *session) replay(r *request, st *statement, class pool.Class) error {
+func (s *session) replay(r *request, st *statement, class pool.Class, table pool.Table) error {
 	start := time.Now()
 	defer func() { s.m.metrics.replays.Observe(time.Since(start).Seconds()) }()
 	if s.link == nil {
-		if e := s.acquire(class, nil); e != nil {
+		if e := s.acquire(class, table, nil); e != nil {
 			return s.refuse(r, st, st.desc, e)
 		}
 	} else {

@@ -19,7 +19,7 @@ const (
 
 // acquire leases a backend that has the client's settings. An error is for the client, whose request has not run.
 // It is FATAL if the session cannot go on. The request's first message may be given.
-func (s *session) acquire(class pool.Class, first []byte) *wire.Error {
+func (s *session) acquire(class pool.Class, table pool.Table, first []byte) *wire.Error {
 	s.setState(Waiting)
 	ctx := s.waitContext()
 	if s.statementTimeout > 0 {
@@ -31,7 +31,7 @@ func (s *session) acquire(class pool.Class, first []byte) *wire.Error {
 		if s.cancelled.Load() {
 			return errCancelled()
 		}
-		lease, err := s.m.pool.Acquire(ctx, class, s.client.Login, s.settings)
+		lease, err := s.m.pool.AcquireFor(ctx, class, table, s.client.Login, s.settings)
 		if err != nil {
 			return waitError(ctx, err)
 		}

@@ -59,7 +59,7 @@ func TestShowShapesSaysWhatMergedAndWhyNot(t *testing.T) {
 	}
 
 	wantRows(t, s.show(t, "SHAPES", "table", "merged", "inserts", "replayed"),
-		"audited|false|1|0", "events|false|2|0", "public.events|true|4|1")
+		"public.audited|false|1|0", "public.events|false|2|0", "public.events|true|4|1")
 	text := strings.Join(s.show(t, "SHAPES", "reason", "statement"), "\n")
 	wantMentions(t, text, "audit_trail", "explicit transaction", "$1")
 	if strings.Contains(text+s.Log(t), "424242") {

@@ -1,0 +1,62 @@
+package faults
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// Eleven tables is what docs/backends.md promises for the default budget.
+func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
+	const tables, each = 11, 8
+	r := newRig(t, harness.Newest(t))
+	holder := r.db.Dial(t)
+	var clients []*harness.Client
+	for i := range tables {
+		r.db.Exec(t, fmt.Sprintf("CREATE TABLE hot%d (v text)", i))
+		if replies := r.dial().Do(harness.Extended(fmt.Sprintf("INSERT INTO hot%d VALUES ($1)", i), "small")); replies.Failed() {
+			t.Fatal(replies)
+		}
+	}
+	holder.MustQuery(t, "BEGIN")
+	for i := range tables {
+		holder.MustQuery(t, fmt.Sprintf("LOCK TABLE hot%d IN SHARE MODE", i))
+		for range each {
+			c := r.dial()
+			harness.Must(t, c.Send(harness.Extended(fmt.Sprintf("INSERT INTO hot%d VALUES ($1)", i), strings.Repeat("x", 70<<10))))
+			clients = append(clients, c)
+		}
+		harness.Eventually(t, "the large rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") >= len(clients) })
+		r.awaitBackends(6+i, "wait_event = 'relation'")
+	}
+	r.expectServed()
+
+	holder.MustQuery(t, "COMMIT")
+	for _, c := range clients {
+		if replies := c.Receive(); replies.Failed() {
+			t.Error(replies)
+		}
+	}
+}
+
+// Rows of one table fill the share of those that wait for a lock. A row of another must get its answer when its own lock ends.
+func TestRowsBlockedOnOneTableHoldUpNoOthers(t *testing.T) {
+	const blocked = 10
+	r := newRig(t, harness.Newest(t))
+	r.db.Exec(t, "CREATE TABLE hot (k int PRIMARY KEY)")
+	long, short := r.db.Dial(t), r.db.Dial(t)
+	long.MustQuery(t, fmt.Sprintf("BEGIN; INSERT INTO hot SELECT generate_series(1, %d)", blocked))
+	short.MustQuery(t, "BEGIN; INSERT INTO keyed (key) VALUES (1)")
+	for k := range blocked {
+		harness.Must(t, r.dial().Send(harness.Extended("INSERT INTO hot VALUES ($1)", k+1)))
+	}
+	harness.Eventually(t, "the blocked rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") == blocked })
+	other := r.send(r.dial(), insertKeyed, 1)
+	harness.Eventually(t, "the other row to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") > blocked })
+
+	short.MustQuery(t, "ROLLBACK")
+	r.expect(other, acknowledged)
+	long.MustQuery(t, "ROLLBACK")
+}
