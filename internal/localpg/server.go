@@ -10,7 +10,6 @@ import (
 	"os"
 	"strconv"
 	"syscall"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -18,10 +17,7 @@ import (
 // Superuser names both the server's first role and its first database.
 const Superuser = "postgres"
 
-const (
-	loopback     = "127.0.0.1"
-	pollInterval = 10 * time.Millisecond
-)
+const loopback = "127.0.0.1"
 
 // Options describe a server. The zero value is the newest install, with
 // PostgreSQL's default settings, trusting loopback clients on a free port.
@@ -46,8 +42,7 @@ type Server struct {
 	options Options
 	dir     string              // holds the data directory, the log and the socket
 	user    *syscall.Credential // nil: our own
-	process *os.Process         // nil while the server is down
-	exited  chan struct{}       // closed once process has ended
+	process *Process            // nil while the server is down
 }
 
 // Start creates a database cluster and returns once it accepts connections.
@@ -136,35 +131,16 @@ func (s *Server) Restart(ctx context.Context) error {
 	}
 	cmd := s.command(context.WithoutCancel(ctx), "postgres", "-D", s.DataDir())
 	cmd.Stdout, cmd.Stderr = log, log
-	err = cmd.Start()
+	s.process, err = Spawn(cmd)
 	_ = log.Close() // we wrote nothing, and the child has its own descriptor
 	if err != nil {
 		return fmt.Errorf("start postgres: %w", err)
 	}
-	exited := make(chan struct{})
-	s.process, s.exited = cmd.Process, exited
-	go func() {
-		_ = cmd.Wait() // the log says why it ended
-		close(exited)
-	}()
-	return s.awaitReady(ctx)
-}
-
-func (s *Server) awaitReady(ctx context.Context) error {
-	for {
-		err := s.Exec(ctx, "")
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-s.exited:
-			log, err := os.ReadFile(s.LogPath())
-			return errors.Join(fmt.Errorf("postgres ended while starting:\n%s", log), err)
-		case <-ctx.Done():
-			return fmt.Errorf("wait for postgres to start: %w", err)
-		case <-time.After(pollInterval):
-		}
+	if err := s.process.Await(ctx, func(ctx context.Context) error { return s.Exec(ctx, "") }); err != nil {
+		log, readErr := os.ReadFile(s.LogPath())
+		return errors.Join(fmt.Errorf("wait for postgres: %w\n%s", err, log), readErr)
 	}
+	return nil
 }
 
 // Exec runs SQL as the superuser, whatever the host rules say.
@@ -204,13 +180,9 @@ func (s *Server) Crash() error { return s.end(syscall.SIGQUIT) }
 func (s *Server) Stop() error { return errors.Join(s.Crash(), os.RemoveAll(s.dir)) }
 
 func (s *Server) end(signal syscall.Signal) error {
-	if s.process == nil {
-		return nil
+	if err := s.process.End(signal); err != nil {
+		return err
 	}
-	if err := s.process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
-		return fmt.Errorf("signal postgres: %w", err)
-	}
-	<-s.exited
 	s.process = nil
 	return nil
 }

@@ -22,7 +22,7 @@ type Proxy struct {
 
 	logPath string
 	cmd     *exec.Cmd
-	exited  chan struct{} // closed once cmd has ended
+	process *localpg.Process
 }
 
 var (
@@ -74,16 +74,13 @@ func (p *Proxy) Start(t testing.TB) {
 	t.Helper()
 	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	Must(t, err)
-	cmd, exited := exec.Command(Binary(t), p.Args...), make(chan struct{})
+	cmd := exec.Command(Binary(t), p.Args...)
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
-	Must(t, cmd.Start())
-	p.cmd, p.exited = cmd, exited
-	go func() {
-		_ = cmd.Wait() // Wait reports the exit code
-		close(exited)
-	}()
+	process, err := localpg.Spawn(cmd)
+	Must(t, err)
+	p.cmd, p.process = cmd, process
 	Must(t, log.Close())
 }
 
@@ -119,14 +116,13 @@ func (p *Proxy) Signal(t testing.TB, signal os.Signal) {
 
 // Kill ends the process at once and waits for it.
 func (p *Proxy) Kill() {
-	_ = p.cmd.Process.Kill() // fails only if it has already ended
-	<-p.exited
+	_ = p.process.End(syscall.SIGKILL) // our own child takes any signal
 }
 
 // Exited reports whether the process has ended.
 func (p *Proxy) Exited() bool {
 	select {
-	case <-p.exited:
+	case <-p.process.Exited:
 		return true
 	default:
 		return false

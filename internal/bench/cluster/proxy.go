@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -35,8 +34,7 @@ type Proxy struct {
 	HTTP string
 
 	options ProxyOptions
-	process *os.Process
-	exited  chan struct{} // closed once process has ended
+	process *localpg.Process
 }
 
 const startTimeout = 30 * time.Second
@@ -83,47 +81,41 @@ func (p *Proxy) Restart(ctx context.Context) error {
 	if len(o.CPUs) > 0 {
 		argv = append([]string{"taskset", "-c", o.CPUs.String()}, argv...)
 	}
-	cmd, exited := exec.Command(argv[0], argv[1:]...), make(chan struct{})
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), o.Env...)
 	cmd.Stdout, cmd.Stderr = o.Log, o.Log
 	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
-	if err := cmd.Start(); err != nil {
+	process, err := localpg.Spawn(cmd)
+	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)
 	}
-	p.process, p.exited = cmd.Process, exited
-	go func() {
-		_ = cmd.Wait() // its log says why it ended
-		close(exited)
-	}()
-	return p.awaitReady(ctx)
-}
-
-func (p *Proxy) awaitReady(ctx context.Context) error {
+	p.process = process
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if err := process.Await(ctx, p.checkReady); err != nil {
+		return fmt.Errorf("wait for the proxy: %w", err)
+	}
+	return nil
+}
+
+func (p *Proxy) checkReady(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTP+"/readyz", nil)
 	if err != nil {
 		return err
 	}
-	for {
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			_ = response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
-		}
-		select {
-		case <-p.exited:
-			return errors.New("the proxy ended while starting")
-		case <-ctx.Done():
-			return fmt.Errorf("wait for the proxy to be ready: %w", ctx.Err())
-		case <-time.After(10 * time.Millisecond):
-		}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
 	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("/readyz says %s", response.Status)
+	}
+	return nil
 }
 
 // Exited is closed once the current process has ended.
-func (p *Proxy) Exited() <-chan struct{} { return p.exited }
+func (p *Proxy) Exited() <-chan struct{} { return p.process.Exited }
 
 // Signal sends the process a signal.
 func (p *Proxy) Signal(signal os.Signal) error { return p.process.Signal(signal) }
@@ -135,8 +127,5 @@ func (p *Proxy) Stop() { p.end(syscall.SIGTERM) }
 func (p *Proxy) Kill() { p.end(syscall.SIGKILL) }
 
 func (p *Proxy) end(signal os.Signal) {
-	if p.process != nil {
-		_ = p.Signal(signal) // fails only if it has already ended
-		<-p.exited
-	}
+	_ = p.process.End(signal) // our own child takes any signal
 }
