@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/mattn/go-isatty"
+
 	"pgcarpool/internal/bench/scenario"
 )
 
@@ -34,27 +36,28 @@ func (c *demoCmd) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, bench.Close()) }()
 	fmt.Printf("%v.\nEach client sends one INSERT .. RETURNING id at a time; 1%% of the rows are bad.\n\n", bench)
-	bench.Progress = func(target string, answered int64, passed time.Duration) {
-		fmt.Printf("\r  %-10s %9d answered, %6s a second ", target, answered, scenario.Thousands(float64(answered)/passed.Seconds()))
+	if isatty.IsTerminal(os.Stdout.Fd()) {
+		bench.Progress = showProgress
 	}
 
 	direct, err := bench.Ceiling(ctx)
 	if err != nil {
 		return err
 	}
-	fmt.Println()
 	flatOut, err := bench.Measure(ctx, bench.Proxies, clients, 0, options.Timing)
 	if err != nil {
 		return err
 	}
-	fmt.Println()
 	paced, err := bench.Measure(ctx, bench.Proxies, clients, min(briefRate, flatOut.Summary.Rate()/2), options.Timing)
 	if err != nil {
 		return err
 	}
 
+	if bench.Progress != nil {
+		fmt.Print(clearLine)
+	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
-	fmt.Fprint(table, "\n\n\tclients\trows/s\tagainst direct\tp99, ms\trows a commit\n")
+	fmt.Fprint(table, "\tclients\trows/s\tagainst direct\tp99, ms\trows a commit\n")
 	labels := []string{"direct, best pool size", "pgcarpool, flat out", "pgcarpool, fixed rate"}
 	for i, m := range []*scenario.Measurement{direct, flatOut, paced} {
 		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.1fx\t%s\t%.0f\n", labels[i], m.Clients, m.Summary.Rate(),
@@ -62,4 +65,11 @@ func (c *demoCmd) Run(ctx context.Context) (err error) {
 	}
 	fmt.Fprintf(table, "\nAudit %v\n", &bench.Audit)
 	return errors.Join(table.Flush(), verdict(&bench.Audit))
+}
+
+const clearLine = "\r\x1b[K"
+
+// showProgress rewrites the terminal's last line.
+func showProgress(target string, answered int64, passed time.Duration) {
+	fmt.Printf("%s  %-10s %9d answered, %6s a second ", clearLine, target, answered, scenario.Thousands(float64(answered)/passed.Seconds()))
 }
