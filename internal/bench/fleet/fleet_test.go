@@ -9,15 +9,16 @@ import (
 	"pgcarpool/internal/bench/audit"
 	"pgcarpool/internal/bench/scenario"
 	"pgcarpool/internal/bench/workload"
+	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func newPlan(t *testing.T) Plan {
+func newPlan(t *testing.T, pg *harness.Postgres) Plan {
 	p := Plan{
 		Workload: workload.Defaults(), Timing: scenario.Timing{Duration: time.Second},
-		Database: harness.Newest(t).NewDatabase(t).URL(), Machines: 3, Lead: 2 * time.Second, Patience: harness.Patience,
+		Database: pg.NewDatabase(t).URL(), Machines: 3, Lead: 2 * time.Second, Patience: harness.Patience,
 	}
 	p.Workload.Clients, p.Workload.Bad, p.Load.Rate, p.StartAt = 7, 0.1, 300, time.Now().Unix()+6
 	return p
@@ -25,7 +26,7 @@ func newPlan(t *testing.T) Plan {
 
 func TestMachinesShareOneAudit(t *testing.T) {
 	t.Parallel()
-	p := newPlan(t)
+	p := newPlan(t, harness.Newest(t))
 	var machines errgroup.Group
 	for machine := range p.Machines {
 		machines.Go(func() error { return Load(t.Context(), p, machine) })
@@ -40,11 +41,34 @@ func TestMachinesShareOneAudit(t *testing.T) {
 
 func TestAMissingMachineFailsTheAudit(t *testing.T) {
 	t.Parallel()
-	p := newPlan(t)
+	p := newPlan(t, harness.Newest(t))
 	p.Patience = time.Second
 	m, err := Report(t.Context(), p, Observer{Cores: 1})
 	harness.Must(t, err)
 	if m.Audit.Violations[audit.Unrecorded] != 7 {
+		t.Error(m)
+	}
+}
+
+func TestAReportOutlivesACrashOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{})
+	p := newPlan(t, pg)
+	p.Machines, p.Timing.Duration = 1, 10*time.Second
+	var group errgroup.Group
+	var m *scenario.Measurement
+	group.Go(func() error { return Load(t.Context(), p, 0) })
+	group.Go(func() (err error) {
+		m, err = Report(t.Context(), p, Observer{Cores: 1})
+		return err
+	})
+	harness.Eventually(t, "a stored row", func() bool {
+		return workload.Exec(t.Context(), p.Database, "SELECT 1/count(*) FROM carpoolbench.history_0") == nil
+	})
+	harness.Must(t, pg.Crash())
+	harness.Must(t, pg.Restart(t.Context()))
+	harness.Must(t, group.Wait())
+	if !m.Audit.Clean() || m.Audit.Uncertain == 0 {
 		t.Error(m)
 	}
 }

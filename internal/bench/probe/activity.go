@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"pgcarpool/internal/bench/load"
 )
@@ -17,6 +18,7 @@ import (
 // Activity sums up samples of pg_stat_activity.
 type Activity struct {
 	Samples       int
+	Missed        int            // samples that the database did not give
 	Waits         map[string]int // by wait event, how often an active backend was seen in it
 	Backends      int            // the most client connections seen, other than the probe's
 	Checkpointing int            // samples taken during a checkpoint
@@ -25,10 +27,10 @@ type Activity struct {
 const activitySQL = `SELECT backend_type = 'checkpointer', coalesce(state = 'active', false), coalesce(wait_event, 'CPU'), count(*)
 	FROM pg_stat_activity WHERE backend_type IN ('client backend', 'checkpointer') AND pid <> pg_backend_pid() GROUP BY 1, 2, 3`
 
-func (a *Activity) sampleUntil(ctx context.Context, conn *pgx.Conn, end time.Time) error {
+func (a *Activity) sampleUntil(ctx context.Context, pool *pgxpool.Pool, end time.Time) error {
 	for time.Now().Before(end) {
-		if err := a.sample(ctx, conn); err != nil {
-			return fmt.Errorf("sample the database's activity: %w", err)
+		if a.sample(ctx, pool) != nil {
+			a.Missed++
 		}
 		if err := load.Sleep(ctx, min(sampleInterval, time.Until(end))); err != nil {
 			return err
@@ -37,11 +39,11 @@ func (a *Activity) sampleUntil(ctx context.Context, conn *pgx.Conn, end time.Tim
 	return nil
 }
 
-func (a *Activity) sample(ctx context.Context, conn *pgx.Conn) error {
+func (a *Activity) sample(ctx context.Context, pool *pgxpool.Pool) error {
 	var checkpointer, active bool
 	var event string
 	var count, backends int
-	rows, _ := conn.Query(ctx, activitySQL) // ForEachRow reports the error
+	rows, _ := pool.Query(ctx, activitySQL) // ForEachRow reports the error
 	_, err := pgx.ForEachRow(rows, []any{&checkpointer, &active, &event, &count}, func() error {
 		switch {
 		case checkpointer && event != "CheckpointerMain":
@@ -54,7 +56,9 @@ func (a *Activity) sample(ctx context.Context, conn *pgx.Conn) error {
 		}
 		return nil
 	})
-	a.Samples, a.Backends = a.Samples+1, max(a.Backends, backends)
+	if err == nil {
+		a.Samples, a.Backends = a.Samples+1, max(a.Backends, backends)
+	}
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"pgcarpool/internal/bench/load"
 	"pgcarpool/internal/bench/workload"
@@ -40,23 +41,29 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 	if interval <= 0 || interval > window {
 		interval = window
 	}
-	return u, workload.WithConn(ctx, p.URL, func(conn *pgx.Conn) error {
-		if err := load.Sleep(ctx, time.Until(from)); err != nil {
-			return err
+	pool, err := pgxpool.New(ctx, p.URL) // connects again if the database restarts
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	if err := pool.Ping(ctx); err != nil {
+		return nil, err
+	}
+	if err := load.Sleep(ctx, time.Until(from)); err != nil {
+		return nil, err
+	}
+	database, own, first := treeCPU(p.Postmaster), ownCPU(), p.scrape(ctx)
+	for passed := time.Duration(0); passed < window; {
+		passed = min(passed+interval, window)
+		if err := u.sampleUntil(ctx, pool, from.Add(passed)); err != nil {
+			return nil, err
 		}
-		database, own, first := treeCPU(p.Postmaster), ownCPU(), p.scrape(ctx)
-		for passed := time.Duration(0); passed < window; {
-			passed = min(passed+interval, window)
-			if err := u.sampleUntil(ctx, conn, from.Add(passed)); err != nil {
-				return err
-			}
-			u.DatabaseCPU, u.OwnCPU = treeCPU(p.Postmaster)-database, ownCPU()-own
-			var memory float64
-			u.Proxies, memory, u.Silent = growth(first, p.scrape(ctx))
-			u.Memory = append(u.Memory, memory)
-		}
-		return nil
-	})
+		u.DatabaseCPU, u.OwnCPU = treeCPU(p.Postmaster)-database, ownCPU()-own
+		var memory float64
+		u.Proxies, memory, u.Silent = growth(first, p.scrape(ctx))
+		u.Memory = append(u.Memory, memory)
+	}
+	return u, nil
 }
 
 // Memory returns the resident bytes of all proxies together.

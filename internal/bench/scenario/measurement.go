@@ -76,6 +76,7 @@ func (m *Measurement) Figures() string {
 	add(u.Proxies.CPU > 0, "px=%.0fus", m.perRow(u.Proxies.CPU))
 	add(u.Proxies.Inserts > 0, "batch=%.0f,%.0f%%", u.Proxies.Batch(), 100*u.Proxies.Merged/u.Proxies.Inserts)
 	add(u.Silent > 0, "silent=%d", u.Silent)
+	add(u.Missed > 0, "unsampled=%d", u.Missed)
 	add(u.Checkpointing > 0, "ckpt")
 	add(m.Audit.Refused > 0, "refused=%d", m.Audit.Refused)
 	add(m.Audit.Uncertain > 0, "uncertain=%d", m.Audit.Uncertain)
