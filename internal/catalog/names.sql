@@ -55,6 +55,7 @@ SELECT pg_catalog.json_build_object(
   'sequences', (
     SELECT pg_catalog.json_object_agg(name, pg_catalog.json_build_object(
       'oid', seqrelid::int8,
+      'cache', seqcache, 'values', pg_catalog.abs((seqmax::float8 - seqmin::float8) / seqincrement),
       'drawable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, UPDATE'),
       'readable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, SELECT')))
     FROM ask, pg_catalog.unnest(sequences) name, pg_catalog.pg_sequence WHERE seqrelid = pg_catalog.to_regclass(name)))

@@ -77,8 +77,10 @@ const IdentityAlways = "a"
 // Sequence is a sequence with the role's rights on it.
 type Sequence struct {
 	OID      uint32
-	Drawable bool // nextval is allowed
-	Readable bool // currval and lastval are
+	Drawable bool    // nextval is allowed
+	Readable bool    // currval and lastval are
+	Cache    int64   // how many values a backend takes at a time
+	Values   float64 // about how many it has in all
 }
 
 // Expression is stored code that an insert can run.

@@ -101,6 +101,7 @@ SELECT pg_catalog.json_build_object(
       'sequences', ARRAY(
         SELECT pg_catalog.json_build_object(
           'oid', seqrelid::int8,
+          'cache', seqcache, 'values', pg_catalog.abs((seqmax::float8 - seqmin::float8) / seqincrement),
           'drawable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, UPDATE'),
           'readable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, SELECT'))
         FROM pg_catalog.pg_sequence WHERE seqrelid = ANY (ARRAY(

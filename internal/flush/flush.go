@@ -47,6 +47,9 @@ const inlineWrite = 16 << 10
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Outcome {
 	check, err := b.stamped(job.Table)
+	if err == nil && job.Plan.DropsCache {
+		err = b.exchange(wire.AppendQuery(nil, "DISCARD SEQUENCES"), nil)
+	}
 	if err != nil {
 		return b.diagnose(job, err, position{})
 	}

@@ -42,6 +42,9 @@ type Plan struct {
 	Slots []Slot
 	// Sequences are those that each row draws from, in the order in which it would alone.
 	Sequences []Sequence
+	// DropsCache says that a backend must drop the sequence values that it has cached before each flush.
+	// Otherwise a client's next row could get an older value from another backend.
+	DropsCache bool
 
 	// Upsert is set for ON CONFLICT DO UPDATE.
 	Upsert bool

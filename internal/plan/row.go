@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/value"
@@ -134,11 +136,16 @@ func (b *builder) fillGiven(c *column) (err error) {
 	return err
 }
 
+// ampleCaches is how often a sequence must be able to fill a cache for flushes to waste one each: enough for
+// 1,000 flushes a second for 30 years.
+const ampleCaches = 1e12
+
 // draw records the sequences behind a column's value. If the value is nothing
 // but a draw, and the role could make it, the batch makes its draws first.
 func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) {
 	for _, s := range sequences {
 		c.effect = catalog.Fresh
+		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1 && c.base.OID == pgtype.Int8OID && s.Values/float64(s.Cache) >= ampleCaches
 		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
 		drawn := bare && s.Drawable && c.Insertable && !taken
 		if drawn {
