@@ -111,16 +111,17 @@ func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
 		t.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 	default:
-		c.merge(t)
+		c.merge(t, &t.shape.line)
 	}
 }
 
 // merge parks the row, waits for its outcome, and sets c.result.
-func (c *Client) merge(t *template) {
+func (c *Client) merge(t *template, l *line) {
 	row := &c.row
-	t.shape.park(row)
+	row.shape = t.shape
+	l.park(row)
 	if stop := c.waiter.waitFor(row); stop != nil {
-		c.takeBack(t.shape)
+		c.takeBack(l)
 		if row.outcome != Committed && row.outcome != Uncertain {
 			c.result = *stop
 			return
@@ -141,7 +142,7 @@ func (c *Client) merge(t *template) {
 }
 
 // takeBack makes the client its row's owner again. If a flight has the row, it waits for that flight.
-func (c *Client) takeBack(s *shape) {
+func (c *Client) takeBack(s *line) {
 	if s.withdraw(&c.row) {
 		return
 	}

@@ -13,7 +13,8 @@ import (
 // flight takes one batch from a queue, and sees each of its rows to an outcome
 // or back to the queue. It owns those rows, and one backend.
 type flight struct {
-	shape   *shape
+	line    *line
+	shape   *shape // if the line is one shape's
 	lease   lease
 	guards  plan.Guards
 	hurried bool          // its flushes hardly wait for locks
@@ -34,18 +35,18 @@ type flight struct {
 var flights = sync.Pool{New: func() any { return new(flight) }}
 
 // fly runs the flight that the queue has reserved, given a backend or the reason for having none.
-func (s *shape) fly(l lease, err error) {
+func (s *line) fly(l lease, err error) {
 	f := flights.Get().(*flight)
 	defer flights.Put(f)
 
-	f.shape, f.lease = s, l
+	f.line, f.shape, f.lease = s, nil, l
 	f.later, f.pause = f.later[:0], 0
 	began := f.takeBatch()
 	switch {
 	case err == nil:
 		f.sendAll()
 		f.lease.release()
-	case isFatal(err), s.table.stale.Load():
+	case isFatal(err), f.shape != nil && f.shape.table.stale.Load():
 		// The login may still have a backend for pass-through. If not, its session says so.
 		f.answer(f.rows, Replay)
 	default:
@@ -59,18 +60,23 @@ func (s *shape) fly(l lease, err error) {
 
 // takeBatch fills f.rows from the queue, and returns when it did.
 func (f *flight) takeBatch() (began time.Duration) {
-	s := f.shape
+	s := f.line
 	f.entries, began, f.usual = s.take(f.entries[:0])
 	f.rows = f.rows[:0]
 	for _, e := range f.entries {
 		f.rows = append(f.rows, e.Row)
 		s.engine.metrics.parkedTime.Observe((began - e.Arrived).Seconds())
-		s.stats.parkedTime.Add(int64(began - e.Arrived))
+		e.Row.shape.stats.parkedTime.Add(int64(began - e.Arrived))
 	}
-	f.guards, f.failed = s.guards.active(began), false
-	locked := s.lastLocked.load()
-	f.hurried = !s.plan.Upsert && locked != 0 && began < locked+hurryLasts
+	f.failed = false
+	s.sender.depart(f, began)
 	return began
+}
+
+func (s *shape) depart(f *flight, now time.Duration) {
+	f.shape, f.guards = s, s.guards.active(now)
+	locked := s.lastLocked.load()
+	f.hurried = !s.plan.Upsert && locked != 0 && now < locked+hurryLasts
 }
 
 // sendAll flushes the batch, and then each group that a recovery leaves.
@@ -81,13 +87,12 @@ func (f *flight) sendAll() {
 		last := len(f.groups) - 1
 		rows := f.groups[last]
 		f.groups = f.groups[:last]
-		f.send(rows)
+		f.line.sender.send(f, rows)
 	}
 }
 
-// send flushes one group of rows, and acts on the outcome.
-func (f *flight) send(rows []*row) {
-	s, e := f.shape, f.shape.engine
+func (s *shape) send(f *flight, rows []*row) {
+	e := s.engine
 	rows = slices.DeleteFunc(rows, f.dropOut)
 	switch {
 	case len(rows) == 0:

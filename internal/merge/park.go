@@ -1,11 +1,38 @@
 package merge
 
 import (
+	"sync"
 	"time"
 
 	"pgcarpool/internal/batch"
 	"pgcarpool/internal/pool"
 )
+
+// line is the parked rows that may share a commit, and what starts their flights.
+type line struct {
+	engine      *Engine
+	scope       scope
+	sender      sender
+	hotKeysTill instant // until then, its flushes would only wait for each other's locks
+
+	mu      sync.Mutex // guards the rest
+	queue   batch.Queue[*row]
+	timer   *time.Timer
+	timerAt time.Duration // when it will fire, or batch.Never
+}
+
+// sender flushes the rows of a line.
+type sender interface {
+	// depart readies a flight that has just taken its rows.
+	depart(f *flight, now time.Duration)
+	// send flushes one group of the flight's rows, and acts on the outcome.
+	send(f *flight, rows []*row)
+}
+
+func (s *line) init(e *Engine, in scope, by sender, policy batch.Policy) {
+	s.engine, s.scope, s.sender = e, in, by
+	s.queue.Policy, s.timerAt = policy, batch.Never
+}
 
 // ownFlightRows is the largest batch that a client flushes on its own goroutine.
 const ownFlightRows = 8
@@ -20,7 +47,7 @@ func (e *Engine) policy() batch.Policy {
 
 // park hands r over to the queue. If that starts a small flush and a backend is
 // free, the caller runs it, since waking another thread would take as long.
-func (s *shape) park(r *row) {
+func (s *line) park(r *row) {
 	r.abandoned.Store(false)
 	r.returned.Store(false)
 	r.outcome = Gone
@@ -44,7 +71,7 @@ func (s *shape) park(r *row) {
 
 // withdraw takes r back if it is parked. If a flight has it, the flight will
 // give it back at the first moment when it is certainly not stored.
-func (s *shape) withdraw(r *row) bool {
+func (s *line) withdraw(r *row) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.abandoned.Store(true)
@@ -52,7 +79,7 @@ func (s *shape) withdraw(r *row) bool {
 }
 
 // take cuts the batch of the flight that was reserved. It also returns how long a flight usually takes.
-func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], began, usual time.Duration) {
+func (s *line) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], began, usual time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	began = s.engine.now()
@@ -64,7 +91,7 @@ func (s *shape) take(dst []batch.Entry[*row]) (entries []batch.Entry[*row], bega
 
 // finish ends a flight, and parks again the rows that it could not place. It
 // returns those whose clients want them back.
-func (s *shape) finish(began time.Duration, taken []batch.Entry[*row], later []*row, pause time.Duration) (abandoned []*row) {
+func (s *line) finish(began time.Duration, taken []batch.Entry[*row], later []*row, pause time.Duration) (abandoned []*row) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.engine.now()
@@ -85,19 +112,19 @@ func (s *shape) finish(began time.Duration, taken []batch.Entry[*row], later []*
 }
 
 // advance starts a flight if one is due. The caller holds s.mu.
-func (s *shape) advance(now time.Duration) {
+func (s *line) advance(now time.Duration) {
 	if s.reserve(now) {
 		s.launch()
 	}
 }
 
-func (s *shape) launch() {
+func (s *line) launch() {
 	s.engine.spawn(func() { s.fly(s.engine.acquire(s.engine.ctx, s.scope)) })
 }
 
 // reserve reports whether a flight is due, which the caller must then run, and
 // otherwise sets the timer. The caller holds s.mu.
-func (s *shape) reserve(now time.Duration) bool {
+func (s *line) reserve(now time.Duration) bool {
 	start, askAt := s.queue.Start(now)
 	switch {
 	case askAt >= s.timerAt: // it fires soon enough
@@ -110,7 +137,7 @@ func (s *shape) reserve(now time.Duration) bool {
 	return start
 }
 
-func (s *shape) onTimer() {
+func (s *line) onTimer() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.timerAt = batch.Never

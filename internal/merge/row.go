@@ -20,6 +20,7 @@ import (
 type row struct {
 	flush.Row // the cells borrow from the client's request and from scratch
 	scratch   []value.Scratch
+	shape     *shape
 	binding   *plan.Binding
 	bytes     int
 	screened  bool
@@ -99,6 +100,7 @@ func (r *row) plausible() bool {
 
 // release lets go of the client's request, and of a large reply.
 func (r *row) release() {
+	r.shape = nil
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

@@ -2,10 +2,7 @@ package merge
 
 import (
 	"fmt"
-	"sync"
-	"time"
 
-	"pgcarpool/internal/batch"
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
 	"pgcarpool/internal/wire"
@@ -13,25 +10,19 @@ import (
 
 // shape is the rows that may share a statement, and their queue.
 type shape struct {
-	engine  *Engine
-	scope   scope
+	line
 	table   *table
 	plan    *plan.Plan
 	formats wire.Formats // one for each column that clients ask for
 	sample  string       // one statement of this shape, without values
 	stats   shapeStats
 
-	guards      guardState
-	hotKeysTill instant // until then, its flushes would only wait for each other's locks
-	lastLocked  instant // when a row was last found blocked
-	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
-	brokenTill  instant // until then, rows are replayed without trying a flush
+	guards     guardState
+	lastLocked instant // when a row was last found blocked
+	noCopyTill instant // until then, flushes are likely to fail, which a COPY does not explain
+	brokenTill instant // until then, rows are replayed without trying a flush
 
-	mu         sync.Mutex // guards the rest
-	queue      batch.Queue[*row]
-	timer      *time.Timer
-	timerAt    time.Duration // when it will fire, or batch.Never
-	statements map[plan.Guards]statements
+	statements map[plan.Guards]statements // guarded by mu
 }
 
 // statements are the forms of a shape's flush under one set of guards.
@@ -51,11 +42,12 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 	s := e.cache.share(tableKey{t.key.scope, p.identity, p.plan.Table.Fingerprint}, text,
 		func() *table { return &table{Table: flush.NewTable(p.identity, p.plan.Table)} },
 		func(table *table) *shape {
-			return &shape{
-				engine: e, scope: t.key.scope.Value(), table: table, plan: p.plan, formats: formats,
-				sample: withoutValues(t.form.sql), queue: batch.Queue[*row]{Policy: e.policy()},
-				timerAt: batch.Never, statements: map[plan.Guards]statements{},
+			s := &shape{
+				table: table, plan: p.plan, formats: formats,
+				sample: withoutValues(t.form.sql), statements: map[plan.Guards]statements{},
 			}
+			s.init(e, t.key.scope.Value(), s, e.policy())
+			return s
 		})
 	s.table.record(t.born, nil)
 	return s
