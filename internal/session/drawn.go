@@ -9,7 +9,6 @@ import (
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
 )
 
 // The probes here move the values that a backend has drawn into the session. Each gives "0 value" for
@@ -20,7 +19,7 @@ import (
 const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; latest int8; met bool; BEGIN
 BEGIN latest := pg_catalog.lastval(); RAISE INFO '0 %%', latest;
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
-%s END$$; ` + discardSequences
+%s END$$`
 
 // currvalLoop takes an array of sequences, and the condition on which to stop.
 const currvalLoop = `FOREACH s IN ARRAY %s LOOP
@@ -73,7 +72,7 @@ func plainSQL(oids []uint32) string {
 // probeSequences probes once the transaction has ended.
 func (s *session) probeSequences() error {
 	s.m.metrics.probes.sequences.Inc()
-	rows, err := s.ask(s.cautiousSQL())
+	rows, err := s.ask(s.cautiousSQL() + "; " + discardSequences)
 	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
 		s.sequences, s.link.drawn = sequences{}, true
 		return nil
@@ -82,42 +81,15 @@ func (s *session) probeSequences() error {
 	return err
 }
 
-// queueSequenceProbe saves a round trip: if the queued request is sure to end the transaction, the probe
-// goes behind it.
-func (s *session) queueSequenceProbe() bool {
-	l := s.link
-	ends := (s.tx == wire.TxIdle || l.commits) && !l.opens
-	if !ends || !l.bound || l.copies || l.failed || len(l.ops) == 0 {
-		return false
-	}
-	s.catalog.Resolve(&l.footprint, &l.reach)
-	if !l.reach.MayDraw() || l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 || s.catalogStale() {
-		return false
-	}
-	sure := s.sequencesNamed() && s.streak().Load() == sureStreak
-	if l.replay && !sure { // it will probably fail, and then needs no probe
-		return false
-	}
-	s.m.metrics.probes.sequences.Inc()
-	l.answer = answer{}
-	own := op{hidden: true, asked: true}
-	if sure {
-		l.execute(plainSQL(l.reach.Sequences), own)
-		l.execute(discardSequences, own)
-		l.sync(own)
-		return true
-	}
-	own.typ, l.unnamed = wire.MsgQuery, nil
-	l.send = wire.AppendQuery(l.send, s.cautiousSQL())
-	l.push(own)
-	return true
-}
+// sureToDraw reports whether transactions of this kind have lately drawn from all the sequences that they reach.
+func (s *session) sureToDraw() bool { return s.sequencesNamed() && s.streak().Load() == sureStreak }
 
-// finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again.
+// finishSequenceProbe takes the answer to a queued probe. If it failed, settle probes again. The backend keeps
+// its values until its next lease, in case the catalog turns out to have changed.
 func (s *session) finishSequenceProbe() {
 	l := s.link
 	s.score(s.absorb(l.answer.rows))
-	l.probed = l.answer.err == nil && l.broken == nil
+	l.probed, l.drawn = l.answer.err == nil && l.broken == nil, true
 	l.answer = answer{}
 }
 

@@ -43,6 +43,7 @@ func (s *session) forward(typ byte, body []byte) error {
 		}
 	} else if s.between() && !s.link.replay {
 		s.setRunning(s.link.conn)
+		s.arm()
 	}
 	s.setState(Active)
 	s.link.untouched = s.between()
@@ -130,6 +131,7 @@ func (s *session) forwardFlush() error {
 	case s.tx == wire.TxIdle && s.midPipeline && !l.bound:
 		// Drivers prepare with Flush and may then idle. Nothing has run, so the backend need not wait for them.
 		l.sync(op{hidden: true})
+		s.queueProbes()
 		if err := s.exchange(); err != nil {
 			return err
 		}
@@ -192,7 +194,7 @@ func (s *session) forwardExecute(body []byte) error {
 		return nil
 	}
 	summary := o.stmt.summary
-	l.commits = l.commits || summary.Has(classify.Commit)
+	l.noteEnds(summary)
 	if summary.Has(classify.Reset, classify.ResetAll) && s.startup != (backend.Settings{}) && !s.nextIs(wire.MsgSync) {
 		l.run(s.restoringSQL())
 	}
@@ -205,40 +207,13 @@ func (s *session) forwardExecute(body []byte) error {
 	return nil
 }
 
+func (f *inFlight) noteEnds(summary *classify.Summary) {
+	f.commits = f.commits || summary.Has(classify.Commit)
+	f.closes = f.closes || summary.Has(classify.Commit, classify.Rollback)
+}
+
 // nextIs reports whether the client's next message is known to be of the given type.
 func (s *session) nextIs(typ byte) bool {
 	rest := s.in.Buffered()
 	return len(rest) > 0 && rest[0] == typ
-}
-
-// conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
-func (s *session) conclude() error {
-	l := s.link
-	last := len(l.ops)
-	probing := s.queueSequenceProbe()
-	err := s.exchange()
-	if onlyProbeLost := probing && l.broken != nil && l.head >= last; err != nil && !onlyProbeLost {
-		return err
-	}
-	if l.unreplicated {
-		return l.lose(errUnreplicated)
-	}
-	if probing {
-		s.finishSequenceProbe()
-	}
-	resets := l.resets
-	l.inFlight = inFlight{}
-	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
-		if err := s.restoreStartup(); isRefusal(err) {
-			s.out = asServerError(err).Append(s.out)
-		}
-	}
-
-	if s.tx != wire.TxIdle {
-		s.reportParams()
-	} else if err := s.settle(); err != nil { // the request's outcome is known, so it is delivered before the session ends
-		s.out = wire.AppendReadyForQuery(s.out, s.tx)
-		return err
-	}
-	return s.ready()
 }

@@ -35,9 +35,8 @@ func (s *session) acquire(class pool.Class, table pool.Table, first []byte) *wir
 		if err != nil {
 			return waitError(ctx, err)
 		}
-		surprises := s.catalog.Surprises()
-		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements, surprises)
-		if s.link.surprises != surprises || s.link.hadTemporary && s.needsTempBuffers(first) {
+		s.lease, s.link = lease, linkOf(lease.Conn, s.m.cfg.BackendStatements)
+		if s.link.hadTemporary && s.needsTempBuffers(first) {
 			s.discard()
 			attempt--
 			continue
@@ -80,9 +79,6 @@ func waitError(ctx context.Context, err error) *wire.Error {
 // not run with the wrong role or settings. What cannot fail is only queued, to travel with that statement.
 func (s *session) setUp(class pool.Class) error {
 	l := s.link
-	if version := s.catalog.Version(); version != l.catalog {
-		l.catalog, l.drawn = version, true
-	}
 	var queued string
 	if l.conn.Settings() != s.settings {
 		if l.conn.OnlyRenames(s.settings) {
@@ -102,6 +98,7 @@ func (s *session) setUp(class pool.Class) error {
 		l.send = wire.AppendQuery(l.send, queued)
 		l.push(op{typ: wire.MsgQuery, hidden: true})
 	}
+	s.arm()
 	return nil
 }
 

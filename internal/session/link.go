@@ -23,10 +23,9 @@ type link struct {
 	retired  []*prepared // still to be closed
 	unnamed  *statement  // what the unnamed statement is, if that is known
 
-	surprises    uint64 // the catalog's count when sessions first used the backend
-	hadTemporary bool   // the backend has had temporary tables, which fixes its temp_buffers
-	drawn        bool   // the backend may remember the values of sequences
-	catalog      string // the version of the catalog by which that was judged
+	watch        reach.Watch
+	hadTemporary bool // the backend has had temporary tables, which fixes its temp_buffers
+	drawn        bool // the backend may remember the values of sequences
 
 	// The messages under way.
 	send     []byte
@@ -64,14 +63,16 @@ type transaction struct {
 	simple       bool // and the client sent it as a simple Query
 	unreplicated bool // and its commit gave a warning
 
-	vetted int  // how many of the footprint's refs the catalog is fresh enough for
-	stale  bool // the catalog must be checked
-	probed bool // sequences have been probed
+	reading  *reach.Reading // of the catalog, when the first statement came
+	listened bool           // the quiet probe has followed the last statement
+	quiet    bool           // and found that the backend has read no definition
+	probed   bool           // sequences have been probed
 }
 
 // inFlight is what the statements since the last ReadyForQuery may do.
 type inFlight struct {
 	commits  bool
+	closes   bool // end a transaction, one way or the other
 	opens    bool // leave a new transaction open
 	recovers bool // end the failed state of one
 	copies   bool // ask for COPY data
@@ -100,10 +101,10 @@ type cacheKey struct {
 // namePrefix starts the name of every statement that the proxy prepares for its clients.
 const namePrefix = "pgcarpool_"
 
-func linkOf(conn *backend.Conn, capacity int, surprises uint64) *link {
+func linkOf(conn *backend.Conn, capacity int) *link {
 	l, ok := conn.Local.(*link)
 	if !ok {
-		l = &link{conn: conn, cache: map[cacheKey]*prepared{}, capacity: capacity, surprises: surprises}
+		l = &link{conn: conn, cache: map[cacheKey]*prepared{}, capacity: capacity}
 		conn.Local = l
 	}
 	return l
@@ -190,7 +191,7 @@ func (l *link) parse(sql []byte, params []uint32, o op) *prepared {
 // run executes a statement of the proxy's own in the unnamed portal, and hides all but its failure.
 func (l *link) run(sql string) { l.execute(sql, op{hidden: true}) }
 
-func (l *link) execute(sql string, o op) {
+func (l *link) execute(sql string, o op, args ...string) {
 	sum := sha256.Sum256([]byte(sql))
 	key := cacheKey{digest: digest(sum[:len(digest{})])}
 	p := l.cache[key]
@@ -198,11 +199,15 @@ func (l *link) execute(sql string, o op) {
 		p = l.parse([]byte(sql), nil, o)
 		l.store(key, p)
 	}
-	l.bindAndExecute(p.name, o)
+	l.bindAndExecute(p.name, o, args...)
 }
 
-func (l *link) bindAndExecute(name []byte, o op) {
-	l.send = (&wire.Bind{Statement: name}).Append(l.send)
+func (l *link) bindAndExecute(name []byte, o op, args ...string) {
+	bind := wire.Bind{Statement: name}
+	for _, arg := range args {
+		bind.Params = append(bind.Params, []byte(arg))
+	}
+	l.send = bind.Append(l.send)
 	o.typ = wire.MsgBind
 	l.push(o)
 	l.send = wire.AppendExecute(l.send, "", 0)
@@ -221,11 +226,12 @@ const absentName = namePrefix + "0"
 
 // op is a message that the server has yet to answer.
 type op struct {
-	typ    byte
-	hidden bool // the proxy's own: the client sees none of its replies, except an error
-	asked  bool // nor that, which goes to link.answer with any rows
-	lends  bool // a Parse for an EXECUTE
-	learns bool // a Describe that fills in its statement's description
+	typ     byte
+	hidden  bool // the proxy's own: the client sees none of its replies, except an error
+	asked   bool // nor that, which goes to link.answer with any rows
+	lends   bool // a Parse for an EXECUTE
+	listens bool // the quiet probe
+	learns  bool // a Describe that fills in its statement's description
 
 	stmt     *statement
 	prepared *prepared

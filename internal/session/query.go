@@ -67,7 +67,7 @@ func (s *session) leadUpToQuery() (runs bool, err error) {
 	if err := s.admit(&s.query); err != nil {
 		return false, err
 	}
-	l.commits = l.commits || s.query.summary.Has(classify.Commit)
+	l.noteEnds(s.query.summary)
 	l.copies = s.query.summary.Has(classify.Copy)
 	if s.midPipeline { // the server skips the Query if the client's own messages fail, and may not commit after it
 		l.opens = true

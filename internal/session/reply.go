@@ -11,7 +11,10 @@ import (
 )
 
 // exchange sends the queued messages and relays replies until all are answered.
-func (s *session) exchange() error {
+func (s *session) exchange() error { return s.exchangeBut(0) }
+
+// exchangeBut is an exchange that does not wait for the answers to the last few messages.
+func (s *session) exchangeBut(few int) error {
 	l := s.link
 	if l.broken != nil {
 		return errBackendLost
@@ -26,7 +29,7 @@ func (s *session) exchange() error {
 			return l.lose(err)
 		}
 	}
-	for l.head < len(l.ops) {
+	for l.head < len(l.ops)-few {
 		if s.shouldSend() {
 			if err := s.sendReplies(); err != nil {
 				return err
@@ -36,8 +39,10 @@ func (s *session) exchange() error {
 			return err
 		}
 	}
-	clear(l.ops)
-	l.ops, l.head, l.names = l.ops[:0], 0, l.names[:0]
+	if few == 0 {
+		clear(l.ops)
+		l.ops, l.head, l.names = l.ops[:0], 0, l.names[:0]
+	}
 	return nil
 }
 
@@ -55,9 +60,16 @@ func (s *session) shouldSend() bool {
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
 func (s *session) ask(sql string) ([][]string, error) {
 	l := s.link
-	l.answer, l.unnamed = answer{}, nil
+	l.unnamed = nil
 	l.send = wire.AppendQuery(l.send, sql)
 	l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
+	return s.takeAnswer()
+}
+
+// takeAnswer runs the queued messages, and returns the rows of those that are asked.
+func (s *session) takeAnswer() ([][]string, error) {
+	l := s.link
+	l.answer = answer{}
 	if err := s.exchange(); err != nil {
 		return nil, err
 	}
@@ -138,6 +150,8 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 	case o.swallows:
 		o.swallows = typ != wire.MsgCommandComplete
 		return nil
+	case o.listens:
+		l.quiet = l.quiet || typ == wire.MsgDataRow
 	case o.hidden:
 		if err := l.answer.add(o, typ, body); err != nil {
 			return l.lose(err)

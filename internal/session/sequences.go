@@ -151,9 +151,3 @@ func addCurrvalCase(e *edited, call classify.SequenceCall, values []merge.Sequen
 		e.add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))
 	}
 }
-
-// fills reports whether the statements insert, or draw from a sequence by themselves.
-func (l *link) fills() bool {
-	return l.footprint.Effects.Has(classify.Draws) ||
-		slices.ContainsFunc(l.footprint.Refs, func(r classify.Ref) bool { return r.Kind() == classify.Fill })
-}

@@ -1,12 +1,6 @@
 package session
 
-import (
-	"cmp"
-	"errors"
-
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/reach"
-)
+import "pgcarpool/internal/session/classify"
 
 // settle runs when the backend has no transaction open. It moves what the client's statements have left
 // into the session, then releases the backend, or pins it if something cannot move. It returns an error only
@@ -32,7 +26,7 @@ func (s *session) settle() error {
 	case isRefusal(err): // a probe failed; the next settling tries again
 		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
 		s.holds |= holdsUnread
-		l.transaction = transaction{footprint: l.footprint, lent: l.lent, channel: l.channel}
+		l.transaction = transaction{footprint: l.footprint, reading: l.reading, lent: l.lent, channel: l.channel}
 	case err != nil:
 		return s.loseState(err)
 	default:
@@ -81,7 +75,7 @@ func (s *session) collect() error {
 			return err
 		}
 	}
-	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.fills()) {
+	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.footprint.Fills()) {
 		if err := s.probeSequences(); err != nil {
 			return err
 		}
@@ -96,76 +90,6 @@ func (s *session) collect() error {
 		return s.probeHolds()
 	}
 	return nil
-}
-
-// resolve works out all that the statements reached, by a catalog that is fresh enough.
-func (s *session) resolve() error {
-	l := s.link
-	ownDDL := l.footprint.Effects.Has(classify.ChangesSchema)
-	if ownDDL {
-		s.schemaChanged()
-	}
-	var err error
-	if l.bound && s.catalogStale() {
-		err = s.refreshCatalog(l.footprint.Refs)
-	}
-	s.catalog.Resolve(&l.footprint, &l.reach)
-	if !ownDDL && l.reach.Effects.Has(classify.ChangesSchema) {
-		s.schemaChanged()
-	}
-	return err
-}
-
-// refreshCatalog tries twice, since the client's own statement timeout or a late cancel can hit it.
-func (s *session) refreshCatalog(refs []classify.Ref) (err error) {
-	for range 2 {
-		s.m.metrics.probes.catalog.Inc()
-		err = s.catalog.Refresh(s.ask, refs)
-		if errors.Is(err, reach.ErrForbidden) {
-			s.m.log.Warn("probing after every call and write", "database", s.client.Login.Database, "cause", err)
-			return nil
-		}
-		if !isRefusal(err) {
-			break
-		}
-	}
-	return err
-}
-
-// vet brings the catalog up to date for a transaction's first statement, so that what must be done before
-// that runs is known. Later statements are judged by it as it stands, until the session settles.
-func (s *session) vet(st *statement) error {
-	l := s.link
-	if !l.untouched {
-		return nil
-	}
-	summary := s.summaryOf(st)
-	if !summary.Effects.Has(classify.ChangesSchema) && !s.catalog.Has(&summary.Footprint, classify.ChangesSchema) {
-		l.vetted = len(summary.Refs)
-	}
-	if !s.catalog.Stale(&summary.Footprint, s.connected) {
-		return nil
-	}
-	if err := s.refreshCatalog(st.summary.Refs); !isRefusal(err) && err != nil {
-		l.broken = cmp.Or(l.broken, err)
-		return errBackendLost
-	}
-	if s.cancelled.Load() {
-		l.fail(errCancelled())
-	}
-	return nil
-}
-
-func (s *session) catalogStale() bool {
-	l := s.link
-	l.stale = l.stale || len(l.footprint.Refs) != l.vetted && s.catalog.Stale(&l.footprint, s.connected)
-	l.vetted = len(l.footprint.Refs)
-	return l.stale
-}
-
-func (s *session) schemaChanged() {
-	s.m.engine.SchemaChanged()
-	s.catalog.Changed()
 }
 
 func (s *session) keepOrRelease() error {

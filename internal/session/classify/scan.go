@@ -137,6 +137,7 @@ func (sc *scanner) run() {
 		if commands < len(sc.out.Commands) {
 			sc.out.Commands[commands].End = end
 		}
+		sc.out.Queries = sc.out.Queries || sc.form == query || sc.form == invocation
 		sc.out.Count++
 	}
 }
@@ -182,8 +183,7 @@ func (sc *scanner) word() (opensBlock bool) {
 		sc.nameStart = sc.tok.Start
 	}
 	sc.qualified = false
-	ref := NewRef(Use, name)
-	sc.out.addRef(ref)
+	ref := sc.out.refer(Use, name)
 	sc.advance()
 	if sc.punct() == '(' && !sc.inert {
 		sc.out.addRef(ref.As(Call))
@@ -219,9 +219,12 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		}
 	case "into":
 		sc.selectInto()
+	case "copy", "refresh", "explain":
+		sc.out.Queries = true
 	case "distinct":
 		sc.take("from") // a comparison, not a FROM clause
 	case "from", "join", "lateral":
+		sc.out.Queries = sc.out.Queries || !sc.inert
 		sc.inFrom |= sc.selects & sc.level()
 		sc.afterFrom = sc.inFrom&sc.level() != 0
 	case "select", "group", "order", "returning", "window", "set":
@@ -265,8 +268,7 @@ func (sc *scanner) writes(c cursor, fills bool) {
 	if string(name) == "pg_settings" {
 		sc.out.Effects |= AnySetting
 	}
-	sc.target = NewRef(Write, name)
-	sc.out.addRef(sc.target)
+	sc.target = sc.out.refer(Write, name)
 	if fills {
 		sc.out.addRef(sc.target.As(Fill))
 	}

@@ -5,7 +5,11 @@
 // a Ref for package reach to resolve.
 package classify
 
-import "slices"
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
 
 // Effects is a set of things that a statement may do.
 type Effects uint32
@@ -44,17 +48,22 @@ type Footprint struct {
 	Settings []string // set for the session, by name
 	Locals   []string // custom settings set for the transaction; these read as '' afterwards, not as NULL
 	Refs     []Ref
+	Queries  bool // it may read relations, as plain DDL does not
+	Nameless bool // there were too many names to keep
+
+	names []byte // those behind Refs, each ended by a zero
 }
 
 // Limits on a Footprint's lists. Past them it falls back on broader effects.
 const (
-	maxSettings = 1024
-	maxRefs     = 1 << 14
+	maxSettings  = 1024
+	maxRefs      = 1 << 14
+	maxNameBytes = 64 << 10
 )
 
 // Reset empties f and keeps its memory.
 func (f *Footprint) Reset() {
-	*f = Footprint{Settings: f.Settings[:0], Locals: f.Locals[:0], Refs: f.Refs[:0]}
+	*f = Footprint{Settings: f.Settings[:0], Locals: f.Locals[:0], Refs: f.Refs[:0], names: f.names[:0]}
 }
 
 // Add widens f to cover other.
@@ -69,11 +78,43 @@ func (f *Footprint) Add(other *Footprint) {
 	for _, ref := range other.Refs {
 		f.addRef(ref)
 	}
+	f.Queries, f.Nameless = f.Queries || other.Queries, f.Nameless || other.Nameless
+	f.names = append(f.names, other.names...)
+	f.boundNames()
+}
+
+// Names yields the names behind f's Refs, unless it is Nameless. They may repeat.
+func (f *Footprint) Names() iter.Seq[[]byte] {
+	return bytes.FieldsFuncSeq(f.names, func(r rune) bool { return r == 0 })
+}
+
+// refer records a use of a name, and returns its Ref.
+func (f *Footprint) refer(kind RefKind, name []byte) Ref {
+	ref := NewRef(kind, name)
+	f.addRef(ref)
+	f.names = append(append(f.names, name[:min(len(name), len(Name{})-1)]...), 0)
+	f.boundNames()
+	return ref
+}
+
+func (f *Footprint) boundNames() {
+	if len(f.names) <= maxNameBytes {
+		return
+	}
+	distinct := slices.CompactFunc(slices.SortedFunc(f.Names(), bytes.Compare), bytes.Equal)
+	if f.names = append(bytes.Join(distinct, []byte{0}), 0); len(f.names) > maxNameBytes/2 {
+		f.names, f.Nameless = f.names[:0], true
+	}
 }
 
 // Acts reports whether the statements call or write anything.
 func (f *Footprint) Acts() bool {
 	return slices.ContainsFunc(f.Refs, func(r Ref) bool { return r.Kind() != Use })
+}
+
+// Fills reports whether the statements insert, or draw from a sequence by themselves.
+func (f *Footprint) Fills() bool {
+	return f.Effects.Has(Draws) || slices.ContainsFunc(f.Refs, func(r Ref) bool { return r.Kind() == Fill })
 }
 
 // AddSetting records a change to the setting of this lower-case name.

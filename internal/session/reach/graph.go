@@ -11,25 +11,16 @@ import (
 	"pgcarpool/internal/sqltext"
 )
 
-// preamble shields a query, for its own transaction, from the settings of the client whose backend it borrows.
-const preamble = `SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = '1s'; SET LOCAL jit = off;
-SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL transaction_deferrable = off;`
-
-var (
-	//go:embed fingerprint.sql
-	fingerprintSQL string
-	//go:embed graph.sql
-	graphSQL string
-)
+//go:embed graph.sql
+var graphSQL string
 
 // graph is an immutable reading of the catalog.
 type graph struct {
-	fingerprint string
-	size        int
-	effects     classify.Effects        // of all reaches together
-	reaches     map[classify.Ref]*Reach // only those that are not empty
-	relations   map[classify.Ref]bool   // by their Use
-	written     map[classify.Ref]bool   // functions that belong to no extension
+	versions versions
+	effects  classify.Effects                // of all reaches together
+	reaches  map[classify.Ref]*Reach         // only those that are not empty
+	callees  map[classify.Ref][]classify.Ref // what each object leads to directly
+	names    map[classify.Ref]string         // by their Use; see remember
 }
 
 // eventTriggers is the Ref that all DDL reaches. No real name is empty.
@@ -45,18 +36,15 @@ type builder struct {
 }
 
 // newGraph builds a graph from the rows of graph.sql.
-func newGraph(fingerprint, size string, rows [][]string) (*graph, error) {
+func newGraph(v versions, names map[classify.Ref]string, rows [][]string) (*graph, error) {
 	b := builder{
 		graph: graph{
-			fingerprint: fingerprint, reaches: map[classify.Ref]*Reach{},
-			relations: map[classify.Ref]bool{}, written: map[classify.Ref]bool{},
+			versions: v, reaches: map[classify.Ref]*Reach{},
+			callees: map[classify.Ref][]classify.Ref{}, names: names,
 		},
 		callers: map[classify.Ref][]classify.Ref{},
 	}
-	var err error
-	if b.size, err = strconv.Atoi(size); err != nil {
-		return nil, fmt.Errorf("read the catalog's size: %w", err)
-	}
+	b.name("")
 	for _, row := range rows {
 		if err := b.addRow(row); err != nil {
 			return nil, fmt.Errorf("read the catalog: %w", err)
@@ -84,11 +72,12 @@ func (b *builder) addRow(row []string) error {
 	}
 	kind, _ := refKind(row[0])
 	from, what, value := classify.NewRef(kind, row[1]), row[2], row[3]
+	b.name(row[1])
 	if kind == classify.Call && (what == "source" || what == "language") {
 		b.link(classify.AnyFunction(), from)
 	}
 	if kind, ok := refKind(what); ok {
-		b.link(from, classify.NewRef(kind, value))
+		b.link(from, b.name(value).As(kind))
 		return nil
 	}
 	switch what {
@@ -96,8 +85,6 @@ func (b *builder) addRow(row []string) error {
 		oid, err := strconv.ParseUint(value, 10, 32)
 		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
 		return err
-	case "exists":
-		b.relations[from] = true
 	case "namesakes":
 		r := Reach{Namesakes: []string{row[1]}}
 		if !plainName.MatchString(row[1]) {
@@ -108,13 +95,14 @@ func (b *builder) addRow(row []string) error {
 		var r Reach
 		r.AddSetting(classify.FoldSetting([]byte(value)), true)
 		b.widen(from, &r)
-	case "source", "extension source":
-		b.written[from] = b.written[from] || what == "source"
+	case "source":
 		body := classify.Body([]byte(value), sqltext.Dialect{StandardStrings: true})
 		for _, ref := range body.Refs {
 			b.link(from, ref)
 		}
-		body.Refs = nil
+		for name := range body.Names() {
+			b.name(string(name))
+		}
 		b.widen(from, &Reach{Footprint: body})
 	default:
 		b.addForeign(from, value)
@@ -138,14 +126,18 @@ func (b *builder) addForeign(function classify.Ref, source string) {
 	}
 	b.widen(function, &Reach{Footprint: classify.Footprint{Effects: effects}})
 	for _, match := range foreignCall.FindAllStringSubmatch(source, -1) {
-		b.link(function, classify.NewRef(classify.Call, match[1]))
-		b.link(function, classify.NewRef(classify.Call, strings.ToLower(match[1])))
+		b.link(function, b.name(match[1]).As(classify.Call))
+		b.link(function, b.name(strings.ToLower(match[1])).As(classify.Call))
 	}
 }
+
+// name records a name, and returns its Use.
+func (b *builder) name(name string) classify.Ref { return remember(b.names, name) }
 
 func (b *builder) link(from, to classify.Ref) {
 	if callers := b.callers[to]; len(callers) == 0 || callers[len(callers)-1] != from {
 		b.callers[to] = append(callers, from)
+		b.callees[from] = append(b.callees[from], to)
 	}
 }
 

@@ -2,10 +2,7 @@
 -- a sequence's OID, a setting made for a while, source text, or a language that cannot be read.
 
 SELECT 'call', p.proname::text,
-  CASE WHEN l.lanname NOT IN ('sql', 'plpgsql') THEN 'language'
-       WHEN EXISTS (SELECT FROM pg_depend d WHERE (d.classid, d.objid, d.deptype) = (p.tableoid, p.oid, 'e'))
-         THEN 'extension source'
-       ELSE 'source' END,
+  CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN 'source' ELSE 'language' END,
   coalesce(nullif(p.prosrc, ''), pg_get_function_sqlbody(p.oid))
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
 WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal');
@@ -18,8 +15,6 @@ WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
   WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
                     'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'));
 
-SELECT DISTINCT 'use', relname::text, 'exists', '' FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'S');
-
 -- With a schema for each tenant, one name stands for too many sequences to probe them all.
 SELECT 'fill', relname::text, CASE WHEN count(*) > 4 THEN 'namesakes' ELSE 'sequence' END,
   unnest(CASE WHEN count(*) > 4 THEN '{0}' ELSE array_agg(oid::text) END)
@@ -29,7 +24,7 @@ SELECT 'call', proname::text, 'setting', split_part(setting, '=', 1)
 FROM pg_proc, unnest(proconfig) setting WHERE oid >= 16384 AND split_part(setting, '=', 1) LIKE '%.%';
 
 -- Built-in functions under other names.
-SELECT 'call', p.proname::text, 'extension source', 'SELECT ' || quote_ident(b.proname) || '(x)'
+SELECT 'call', p.proname::text, 'source', 'SELECT ' || quote_ident(b.proname) || '(x)'
 FROM pg_proc p JOIN pg_proc b USING (prosrc, prolang)
 WHERE p.oid >= 16384 AND p.provolatile = 'v' AND b.oid < 16384 AND b.provolatile = 'v' AND p.prokind = 'f';
 

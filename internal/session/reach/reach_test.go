@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
@@ -33,8 +32,11 @@ CREATE VIEW writable AS SELECT * FROM log`
 
 func asker(t *testing.T, db harness.Target) reach.Ask {
 	conn := db.Pgx(t).PgConn()
-	return func(sql string) (rows [][]string, err error) {
-		results, err := conn.Exec(t.Context(), sql).ReadAll()
+	return func(sql string, args ...string) (rows [][]string, err error) {
+		if len(args) > 0 {
+			sql = strings.Replace(sql, "$1", sqltext.QuoteLiteral(args[0]), 1)
+		}
+		results, err := conn.Exec(t.Context(), strings.Join(append(reach.Shield(), sql), ";")).ReadAll()
 		for _, result := range results {
 			for _, values := range result.Rows {
 				row := make([]string, len(values))
@@ -63,7 +65,7 @@ func resolve(c *reach.Catalog, sql string) *reach.Reach {
 func TestResolve(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		c := reach.NewCatalog()
-		harness.Must(t, c.Refresh(asker(t, pg.NewDatabase(t, schema)), nil))
+		harness.Must(t, c.Refresh(asker(t, pg.NewDatabase(t, schema))))
 		for _, want := range []struct {
 			sql       string
 			effects   classify.Effects
@@ -89,47 +91,73 @@ func TestResolve(t *testing.T) {
 	})
 }
 
-func TestRefreshSeesAReplacedFunction(t *testing.T) {
+func TestVerifySeesAReplacedFunction(t *testing.T) {
 	db := harness.Newest(t).NewDatabase(t, schema)
-	ask, call := asker(t, db), footprint("SELECT pure(1)")
-	c := reach.NewCatalog()
-	harness.Must(t, c.Refresh(ask, call.Refs))
-	version := c.Version()
+	ask, call, c := asker(t, db), footprint("SELECT pure(a) FROM keyed"), reach.NewCatalog()
+	var watch reach.Watch
+	harness.Must(t, c.Verify(ask, call, &watch))
+	if !watch.Covers(call) || c.Unvetted(call) {
+		t.Error("what has just been verified needs verifying")
+	}
+	if other := footprint("SELECT never_met()"); watch.Covers(other) || !c.Unvetted(other) {
+		t.Error("a new name needs no verifying")
+	}
 
-	db.Exec(t, "CREATE TEMP TABLE scratch (id serial CHECK (id > 0)); ANALYZE")
-	if harness.Must(t, c.Refresh(ask, nil)); c.Version() != version {
-		t.Error("a temporary table or ANALYZE changed the version")
+	reading := c.Reading()
+	db.Exec(t, `CREATE TEMP TABLE keyed (id serial CHECK (id > 0)); ANALYZE; TRUNCATE public.keyed CASCADE;
+		CREATE FUNCTION unused() RETURNS void LANGUAGE sql AS 'SET app.y = 1'`)
+	watch.Trip()
+	if harness.Must(t, c.Verify(ask, call, &watch)); c.Reading() != reading {
+		t.Error("the catalog was read again for changes that the statement does not reach")
 	}
+
 	db.Exec(t, "CREATE OR REPLACE FUNCTION pure(int) RETURNS int LANGUAGE sql AS 'SET app.x = 1; SELECT 1'")
-	if !c.Stale(call, time.Now()) {
-		t.Error("not stale for a client that connected after the check")
+	if watch.Trip(); watch.Covers(call) {
+		t.Error("a tripped watch covers a call")
 	}
-	if !c.Stale(footprint("SELECT never_met()"), time.Time{}) {
-		t.Error("not stale for a new name")
-	}
-	harness.Must(t, c.Refresh(ask, nil))
+	harness.Must(t, c.Verify(ask, call, &watch))
 	if got := resolve(c, "SELECT pure(1)"); !slices.Equal(got.Settings, []string{"app.x"}) {
 		t.Errorf("got %+v", got)
 	}
-	if c.Surprises() != 1 {
-		t.Errorf("%d surprises after a function in use came to leave state", c.Surprises())
-	}
-	db.Exec(t, "CREATE FUNCTION unused() RETURNS void LANGUAGE sql AS 'SET app.y = 1'")
-	if harness.Must(t, c.Refresh(ask, nil)); c.Surprises() != 1 {
-		t.Error("a function that nobody has called was a surprise")
-	}
+}
+
+func TestWatchIsQuietUntilADefinitionIsRead(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, schema)
+		backend := db.Dial(t)
+		quietAfter := func(sql string) bool {
+			for _, arming := range new(reach.Watch).Arm() {
+				backend.MustQuery(t, arming)
+			}
+			backend.MustQuery(t, sql)
+			return backend.MustQuery(t, "SELECT EXISTS ("+reach.QuietSQL+")")[0] == "t"
+		}
+		const work = "INSERT INTO keyed (a) VALUES (pure(1))"
+		for _, ddl := range []string{
+			"CREATE OR REPLACE FUNCTION pure(int) RETURNS int LANGUAGE sql RETURN 2",
+			"ALTER TABLE keyed ADD CHECK (a > 0)",
+		} {
+			harness.Eventually(t, "a quiet backend", func() bool { return quietAfter(work) })
+			if db.Exec(t, ddl); quietAfter(work) {
+				t.Errorf("quiet after %s", ddl)
+			}
+		}
+		if backend.MustQuery(t, "SET track_counts = off"); quietAfter("SELECT") {
+			t.Error("quiet although nothing is counted")
+		}
+	})
 }
 
 func TestFailedRefresh(t *testing.T) {
 	c := reach.NewCatalog()
-	harness.Must(t, c.Refresh(asker(t, harness.Newest(t).NewDatabase(t, schema)), nil))
+	harness.Must(t, c.Refresh(asker(t, harness.Newest(t).NewDatabase(t, schema))))
 	failing := func(code string) reach.Ask {
-		return func(string) ([][]string, error) { return nil, wire.Errorf(code, "no") }
+		return func(string, ...string) ([][]string, error) { return nil, wire.Errorf(code, "no") }
 	}
-	if err := c.Refresh(failing("57014"), nil); err == nil || len(resolve(c, "SELECT tenant()").Settings) != 1 {
+	if err := c.Refresh(failing("57014")); err == nil || len(resolve(c, "SELECT tenant()").Settings) != 1 {
 		t.Errorf("a cancelled check gave %v, and must leave what was known", err)
 	}
-	if err := c.Refresh(failing("42501"), nil); !errors.Is(err, reach.ErrForbidden) || resolve(c, "SELECT pure(1)").Effects != classify.Unknown {
+	if err := c.Refresh(failing("42501")); !errors.Is(err, reach.ErrForbidden) || resolve(c, "SELECT pure(1)").Effects != classify.Unknown {
 		t.Errorf("a forbidden check gave %v, and must make every call suspect", err)
 	}
 }

@@ -33,3 +33,13 @@ func (s *refSet) add(ref classify.Ref) {
 	}
 	bucket[rand.IntN(len(bucket))].Store(uint64(ref))
 }
+
+func (s *refSet) clear() {
+	for i := range s {
+		for j := range s[i] {
+			if s[i][j].Load() != 0 {
+				s[i][j].Store(0)
+			}
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package session
+
+import (
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
+)
+
+// conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
+func (s *session) conclude() error {
+	l := s.link
+	request := len(l.ops)
+	drawing := s.queueProbes()
+	if err := s.exchangeBut(len(l.ops) - request); err != nil {
+		return err
+	}
+	if l.unreplicated {
+		return l.lose(errUnreplicated)
+	}
+	answered := s.mayAnswerEarly()
+	if answered {
+		s.reportParams()
+		if err := s.ready(); err != nil {
+			return err
+		}
+	}
+	_ = s.exchange() // only probes are left, so losing the backend now loses no outcome
+	if drawing {
+		s.finishSequenceProbe()
+	}
+	resets := l.resets
+	l.inFlight = inFlight{}
+	switch {
+	case answered:
+		return s.settle()
+	case s.tx == wire.TxIdle:
+		if err := s.settle(); err != nil { // the request's outcome is known, so it is delivered before the session ends
+			s.out = wire.AppendReadyForQuery(s.out, s.tx)
+			return err
+		}
+		return s.ready()
+	}
+	l.listened = false
+	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
+		if err := s.restoreStartup(); isRefusal(err) {
+			s.out = asServerError(err).Append(s.out)
+		}
+	}
+	s.reportParams()
+	return s.ready()
+}
+
+// queueProbes saves round trips: if the queued request is sure to end the transaction, and is expected to leave
+// nothing but sequences' values, the probes go behind it. It reports whether one asks for those values.
+func (s *session) queueProbes() (drawing bool) {
+	l := s.link
+	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens
+	if !ends || l.copies || l.failed || len(l.ops) == 0 || s.catalog.Closed() {
+		return false
+	}
+	if s.catalog.Resolve(&l.footprint, &l.reach); l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 {
+		return false
+	}
+	l.answer = answer{}
+	own := op{hidden: true, asked: true}
+	s.queueQuietProbe()
+	drawing = l.bound && l.reach.MayDraw() && !s.pinned
+	switch {
+	case drawing && s.sureToDraw():
+		l.execute(plainSQL(l.reach.Sequences), own)
+		l.sync(own)
+	case drawing && !l.replay: // a replay will probably fail, and then needs no probe
+		l.sync(own)
+		own.typ, l.unnamed = wire.MsgQuery, nil
+		l.send = wire.AppendQuery(l.send, s.cautiousSQL())
+		l.push(own)
+	default:
+		l.sync(own)
+		return false
+	}
+	s.m.metrics.probes.sequences.Inc()
+	return true
+}
+
+// mayAnswerEarly reports whether the client need not wait for the queued probes, since they will most likely
+// find nothing that it must be told of. Its next request waits for them all the same.
+func (s *session) mayAnswerEarly() bool {
+	l := s.link
+	return l.listened && s.tx == wire.TxIdle && !s.pinned && s.listener == nil && !l.leftState() &&
+		len(l.reach.Locals) == 0 && l.watch.Covers(&l.footprint)
+}
