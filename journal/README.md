@@ -16,6 +16,8 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 ## Sessions, logins and backends
 
 - [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client.
+- [stale-catalog](stale-catalog.md): noticing DDL from elsewhere before its effects can reach another client.
+- [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
 - [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
 - [client-io](client-io.md): where the proxy's CPU goes, and why each client keeps a goroutine.
 - [logins](logins.md): letting the database decide a login without a round trip for each.

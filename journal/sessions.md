@@ -42,15 +42,11 @@ Answering BEGIN locally would save a round trip, but `now()` would then be later
 | Pin on any function that is not built in | Safe, but 4,000 clients that call a pure function would need 4,000 backends |
 | **Read function bodies, triggers and defaults from the catalog** | Chosen. It finds custom settings by name, and most statements need no probe |
 
-The price is a window in which DDL from elsewhere is unseen. The first rule, a check at most 10 ms before any call of a
-user's function, would have cost each busy node 7% of a database core, so extra checks became a ration with a burst: a
-quiet system gets one every time. Checking after each DDL statement made a restore
-[many times slower](outside-suites.md#ddl-is-slow) than a direct one; DDL that calls nothing now only marks the catalog as old, and a table that the catalog already
-lists needs no check of its own at first use.
-
 The first version followed names only. Differential tests then leaked a custom setting through an operator, a cast, a
 domain's check, a default argument, a function written like a column, a name spliced into dynamic SQL and the protocol's
 FunctionCall. Those that no name leads to are now charged to every statement in that database.
+
+Keeping that reading true while others run DDL is the subject of [stale-catalog.md](stale-catalog.md).
 
 ## lastval and currval
 

@@ -54,7 +54,7 @@ func TestUnlistenFollowsSavepoints(t *testing.T) {
 }
 
 func TestTheLeastRecentlyUsedStatementIsClosed(t *testing.T) {
-	l := linkOf(new(backend.Conn), 2, 0)
+	l := linkOf(new(backend.Conn), 2)
 	a, b := l.newPrepared(), l.newPrepared()
 	l.store(cacheKey{digest: digest{1}}, a)
 	l.store(cacheKey{digest: digest{2}}, b)
@@ -64,7 +64,7 @@ func TestTheLeastRecentlyUsedStatementIsClosed(t *testing.T) {
 	if !l.has(a) || l.has(b) || !bytes.Equal(l.send, wire.AppendClose(nil, wire.KindStatement, b.name)) {
 		t.Errorf("sent %q", l.send)
 	}
-	if linkOf(new(backend.Conn), 2, 0).has(a) {
+	if linkOf(new(backend.Conn), 2).has(a) {
 		t.Error("another backend claims the statement")
 	}
 }

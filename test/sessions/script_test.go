@@ -128,7 +128,10 @@ func play(t *testing.T, s *stage, lines []line, extended bool) {
 	p := player{s, map[string]pair{}, extended}
 	for _, l := range lines {
 		p.do(t, l)
-		if s.crowd.shuffle(t); t.Failed() && l.anyAnswer {
+		if s.crowd != nil {
+			s.crowd.shuffle(t)
+		}
+		if t.Failed() && l.anyAnswer {
 			t.FailNow() // in a random script, what follows a difference means nothing
 		}
 	}
@@ -136,7 +139,9 @@ func play(t *testing.T, s *stage, lines []line, extended bool) {
 		p.close(name)
 	}
 	s.awaitPins(t, 0)
-	s.crowd.shuffle(t)
+	if s.crowd != nil {
+		s.crowd.shuffle(t)
+	}
 }
 
 func (p player) do(t *testing.T, l line) {
