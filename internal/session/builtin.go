@@ -114,7 +114,6 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll:
 		return true
 	case classify.LastVal:
-		s.sequences.wanted = true
 		return s.sequences.last.Readable && s.sequences.judged == s.judgement()
 	case classify.Deallocate:
 		return only && s.statements.get(c.Name.Bytes()) != nil

@@ -31,7 +31,7 @@ END LOOP;`
 func (s *session) cautiousSQL() string {
 	l := s.link
 	ifUndefined := "RETURN"
-	if slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval")) || s.sequencesNamed() {
+	if l.callsSetval() || s.sequencesNamed() {
 		ifUndefined = "NULL" // setval sets currval only
 	}
 	if s.needsEverySequence() {
@@ -48,6 +48,10 @@ func (s *session) cautiousSQL() string {
 			" IF met IS NOT TRUE THEN " + fmt.Sprintf(currvalLoop, all, "met") + " END IF;"
 	}
 	return fmt.Sprintf(cautiousProbe, ifUndefined, loops)
+}
+
+func (l *link) callsSetval() bool {
+	return slices.Contains(l.footprint.Refs, classify.NewRef(classify.Call, "setval"))
 }
 
 func (s *session) needsEverySequence() bool {
@@ -71,14 +75,22 @@ func plainSQL(oids []uint32) string {
 
 // probeSequences probes once the transaction has ended.
 func (s *session) probeSequences() error {
+	if s.link.replay && s.link.failed {
+		return s.probeWasted()
+	}
+	found, err := s.probeCautiously()
+	s.score(found)
+	return err
+}
+
+func (s *session) probeCautiously() (found int, err error) {
 	s.m.metrics.probes.sequences.Inc()
 	rows, err := s.ask(s.cautiousSQL() + "; " + discardSequences)
 	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
 		s.sequences, s.link.drawn = sequences{}, true
-		return nil
+		return 0, nil
 	}
-	s.score(s.absorb(rows))
-	return err
+	return s.absorb(rows), err
 }
 
 // sureToDraw reports whether transactions of this kind have lately drawn from all the sequences that they reach.
@@ -95,12 +107,18 @@ func (s *session) finishSequenceProbe() {
 
 // score counts a probe that found so many values towards the streak of the transaction's kind.
 func (s *session) score(found int) {
-	l, streak := s.link, s.streak()
+	if streak := s.streak(); s.link.failed {
+		streak.Store(min(streak.Load(), 0))
+	} else {
+		advance(streak, found > len(s.link.reach.Sequences))
+	}
+}
+
+func advance(streak *atomic.Int32, drewAll bool) {
 	old := streak.Load()
 	next := min(old, 0)
 	switch {
-	case l.failed:
-	case found > len(l.reach.Sequences):
+	case drewAll:
 		next = min(old+1, sureStreak)
 	case old == sureStreak:
 		next = -missPenalty
@@ -121,8 +139,10 @@ const (
 type streaks [1 << 16]atomic.Int32
 
 // streak tells kinds of transaction apart by their database and the names in them.
-func (s *session) streak() *atomic.Int32 {
-	key := classify.NewRef(classify.Use, s.client.Login.Database)
+func (s *session) streak() *atomic.Int32 { return s.streakOf(0) }
+
+func (s *session) streakOf(variant classify.Ref) *atomic.Int32 {
+	key := classify.NewRef(classify.Use, s.client.Login.Database) + variant
 	for _, ref := range s.link.footprint.Refs {
 		key += ref
 	}
@@ -146,6 +166,8 @@ func (s *session) absorb(rows [][]string) (found int) {
 		}
 		if v.Readable {
 			q.set(v)
+		} else if drewLast || s.link.callsSetval() {
+			q.forget(v.OID)
 		}
 		if drewLast && q.last.OID == 0 && q.last.Readable == v.Readable && q.last.Value == v.Value {
 			q.last = v

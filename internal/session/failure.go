@@ -21,6 +21,9 @@ func (s *session) failure(o *op, body []byte) error {
 	default:
 		l.failed = true
 		l.channel.failed = true
+		if slices.ContainsFunc(l.ops[:l.head+1], func(o op) bool { return o.typ == wire.MsgExecute && !o.hidden }) {
+			l.faultCode = e.Code
+		}
 		s.relayError(o, e, body)
 	}
 	if o.endsInReady() {

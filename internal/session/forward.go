@@ -174,7 +174,6 @@ func (s *session) admit(st *statement) error {
 	l.footprint.Add(&summary.Footprint)
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
-	s.sequences.wanted = s.sequences.wanted || summary.Effects.Has(classify.ReadsSequences)
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
 }

@@ -63,6 +63,8 @@ type transaction struct {
 	simple       bool // and the client sent it as a simple Query
 	unreplicated bool // and its commit gave a warning
 
+	faultCode string // the SQLSTATE of a replay's failure, unless that came before its Execute
+
 	reading  *reach.Reading // of the catalog, when the first statement came
 	listened bool           // the quiet probe has followed the last statement
 	quiet    bool           // and found that the backend has read no definition

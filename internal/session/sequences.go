@@ -23,7 +23,6 @@ type sequences struct {
 	current []merge.SequenceValue
 	last    merge.SequenceValue // its OID is zero if the sequence is not known
 	judged  judgement           // when last was found readable
-	wanted  bool                // the client has asked for a value, so even a failed replay is worth a probe
 }
 
 // judgement changes when a role's right to a sequence may have: with the role, or with DDL through this node.
@@ -39,6 +38,11 @@ func (q *sequences) any() bool { return len(q.current) > 0 || q.last.Readable }
 func (q *sequences) drew(v merge.SequenceValue) {
 	q.set(v)
 	q.last = v
+}
+
+// forget drops a value that may be out of date, so that asking for it fails.
+func (q *sequences) forget(oid uint32) {
+	q.current = slices.DeleteFunc(q.current, func(v merge.SequenceValue) bool { return v.OID == oid })
 }
 
 func (q *sequences) set(v merge.SequenceValue) {

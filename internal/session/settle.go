@@ -8,11 +8,7 @@ import "pgcarpool/internal/session/classify"
 func (s *session) settle() error {
 	l := s.link
 	s.setRunning(nil)
-	l.unnamed = nil                                               // between transactions the session replaces it without telling the backend
-	if l.replay && l.failed && !l.probed && !s.sequences.wanted { // bad rows must stay cheap
-		l.probed, l.drawn = true, true
-		s.score(0)
-	}
+	l.unnamed = nil // between transactions the session replaces it without telling the backend
 	err := s.collect()
 	s.reportParams()
 

@@ -31,8 +31,7 @@ func TestSerialKeyCollides(t *testing.T) {
 	})
 }
 
-// TestLastvalAfterAFailedInsert: a direct client gets the ID that was wasted.
-// The proxy may give the client's previous ID instead, but never another client's.
+// TestLastvalAfterAFailedInsert: a client gets the ID that its row wasted, which no stored row has.
 func TestLastvalAfterAFailedInsert(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (id bigserial, v int CHECK (v > 0))"}, func(t *testing.T, s *stage) {
 		const insert = "INSERT INTO t (v) VALUES ($1)"
@@ -47,6 +46,6 @@ func TestLastvalAfterAFailedInsert(t *testing.T) {
 			expect(t, mate, "")
 		}
 		id := client.MustQuery(t, "SELECT lastval()")[0]
-		s.expectNone("rows of other clients have the ID that lastval gave", "t WHERE v <> 1 AND id = "+id)
+		s.expectNone("stored rows have the ID that lastval gave", "t WHERE id = "+id)
 	}, fewBackends...)
 }
