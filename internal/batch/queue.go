@@ -28,6 +28,10 @@ const (
 	// A row may wait one part in patienceShare of its client's pause, so waiting slows no client by more.
 	patienceShare = 4
 	maxPatience   = 12 * time.Millisecond
+	// A database that takes under lightLoad rows a second has time for small flushes, so no row waits for
+	// company. Above that, it may wait a millisecond for each loadPerMillisecond.
+	lightLoad          = 12000
+	loadPerMillisecond = 4000
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 4
 	// Timers are too coarse for a shorter wait than this.
@@ -70,6 +74,8 @@ type Queue[R comparable] struct {
 	Policy Policy
 	// Serial says that flushes would only wait for each other, so that one should run at a time.
 	Serial bool
+	// Load is the rows a second that the database takes from all nodes.
+	Load int
 
 	entries  []Entry[R]
 	bytes    int
@@ -97,7 +103,7 @@ func (q *Queue[R]) Usual() time.Duration { return q.usual }
 func (q *Queue[R]) Add(e Entry[R]) {
 	q.gap += (min(max(e.Arrived-q.lastArrival, 0), time.Second) - q.gap) / smoothing
 	q.lastArrival = max(q.lastArrival, e.Arrived)
-	patience := min(e.Pause/patienceShare, maxPatience)
+	patience := min(e.Pause/patienceShare, maxPatience, time.Duration(q.Load-lightLoad)*time.Millisecond/loadPerMillisecond)
 	if patience < max(minCompany*q.gap, minPatience) {
 		patience = 0
 	}

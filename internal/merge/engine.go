@@ -52,6 +52,7 @@ type Engine struct {
 	cache     cache
 	spellings spellings
 	crowd     crowd
+	load      load
 	passed    passedLog
 	switches  switches
 	// schemaChanged is when DDL last passed through this node.

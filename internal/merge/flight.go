@@ -110,6 +110,7 @@ func (s *shape) send(f *flight, rows []*row) {
 	s.countFlush(outcome, len(rows), e.now()-began)
 	switch outcome := outcome.(type) {
 	case flush.Committed:
+		e.load.committed(e.now(), outcome.Transaction, len(rows))
 		s.table.record(began, nil)
 		for i, r := range rows {
 			if r.Fate == flush.TurnedAway {

@@ -53,6 +53,7 @@ func (s *line) park(r *row) {
 	r.outcome = Gone
 
 	s.mu.Lock()
+	s.queue.Load = int(s.engine.load.rate.Load())
 	s.queue.Add(r.entry())
 	start := s.reserve(s.engine.now())
 	small := s.queue.Len() <= ownFlightRows
