@@ -33,7 +33,7 @@ const (
 	lightLoad          = 12000
 	loadPerMillisecond = 4000
 	// A row waits for company only if this many rows are expected meanwhile.
-	minCompany = 4
+	minCompany = 2
 	// Timers are too coarse for a shorter wait than this.
 	minPatience = time.Millisecond
 	// Averages move by one part in smoothing at each sample.
@@ -62,7 +62,7 @@ type Entry[R comparable] struct {
 //     briefly for those that it expects back.
 //   - Clients that pause would get tiny batches as fast as the server answers,
 //     and many such nodes waste the server. So a row may wait a share of its
-//     client's pause, if others are likely to join it.
+//     client's pause, if the server is busy and others are likely to join it.
 //   - A flush starts beside running ones if very many rows wait, if they are
 //     late, or if there is one and its clients have slack, which they lack when
 //     the server is saturated.

@@ -17,7 +17,7 @@ type testQueue struct {
 func newTestQueue(t *testing.T) *testQueue {
 	q := &testQueue{t: t}
 	q.Policy = Policy{MaxRows: 100, MaxBytes: 1 << 20, EnoughRows: 10, BesideRows: 40, MaxFlights: 3}
-	q.usual, q.lastArrival = 4*ms, time.Second
+	q.usual, q.lastArrival, q.Load = 4*ms, time.Second, 70000
 	return q
 }
 
@@ -57,6 +57,19 @@ func TestRowWaitsForLikelyCompany(t *testing.T) {
 	q.waits(0, 5*ms)
 	q.add(1, ms, 20*ms)
 	q.starts(ms)
+}
+
+func TestWaitForCompanyGrowsWithTheDatabasesLoad(t *testing.T) {
+	for load, wait := range map[int]time.Duration{20000: 2 * ms, 40000: 7 * ms, 300000: maxPatience} {
+		q := newTestQueue(t)
+		q.Load = load
+		q.add(9, 0, time.Second)
+		q.waits(0, wait)
+	}
+	q := newTestQueue(t)
+	q.Load = 5000
+	q.add(9, 0, time.Second)
+	q.starts(0)
 }
 
 func TestLateFlushHoldsNobodyUp(t *testing.T) {

@@ -19,9 +19,7 @@ import (
 type Outcome interface{ outcome() }
 
 // Committed means that the commit is durable, and each Row says what became of it.
-type Committed struct {
-	Transaction uint64 // its ID, or zero if it wrote nothing
-}
+type Committed struct{}
 
 // RolledBack means that no row is stored or ever will be by this flush.
 type RolledBack struct {
@@ -77,7 +75,7 @@ func (b *Backend) Flush(job *Job) Outcome {
 		if err := replies.settle(); err != nil {
 			return Uncertain{b.lose(err)}
 		}
-		return Committed{Transaction: replies.transaction}
+		return Committed{}
 	case !sent && b.lost:
 		return tryAgain(err)
 	case !isRefusal, replies.stage == atCommit && !abortsCommit(refused):

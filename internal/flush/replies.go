@@ -40,8 +40,6 @@ type replies struct {
 	checked    bool
 	miscounted bool // a command tag was wrong. If DDL is the reason, the check will fail.
 	values     [][]byte
-
-	transaction uint64
 }
 
 var errMismatch = errors.New("the server's replies do not match the batch")
@@ -136,15 +134,12 @@ func (r *replies) complete(body []byte) error {
 	return nil
 }
 
-// report reads the check's row: its stamp, the IDs drawn, the rows that guards turned away, and the transaction.
+// report reads the check's row: its stamp, the IDs drawn, and the rows that guards turned away.
 func (r *replies) report() error {
-	if r.stage != atCheck || len(r.values) != 4 {
+	if r.stage != atCheck || len(r.values) != 3 {
 		return errMismatch
 	}
 	r.checked = true
-	if id := r.values[3]; len(id) == 8 {
-		r.transaction = binary.BigEndian.Uint64(id)
-	}
 	if r.job.Copy != nil {
 		return nil // the prelude has told all
 	}

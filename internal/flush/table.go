@@ -34,8 +34,7 @@ type Table struct {
 // The check also makes the commit wait for the disk, clears the seed that the
 // rows left, and returns what the inserts reported.
 const checkSQL = `SELECT 'now'::pg_catalog.timestamptz,
-  pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true),
-  pg_catalog.pg_current_xact_id_if_assigned()
+  pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true)
 WHERE (CASE WHEN ($1 IS NULL OR $1 = 'now') AND %s THEN '1'
        ELSE 'pgcarpool: the table changed or was analyzed, so this batch will be sent again' END)::pg_catalog.int4::pg_catalog.bool
   AND CASE WHEN pg_catalog.current_setting('synchronous_commit') = 'off'

@@ -46,6 +46,7 @@ func (s *line) fly(l lease, err error) {
 	case err == nil:
 		f.sendAll()
 		f.lease.release()
+		s.engine.noteFlushed(s.scope, len(f.rows))
 	case isFatal(err), f.shape != nil && f.shape.table.stale.Load():
 		// The login may still have a backend for pass-through. If not, its session says so.
 		f.answer(f.rows, Replay)
@@ -110,7 +111,6 @@ func (s *shape) send(f *flight, rows []*row) {
 	s.countFlush(outcome, len(rows), e.now()-began)
 	switch outcome := outcome.(type) {
 	case flush.Committed:
-		e.load.committed(e.now(), outcome.Transaction, len(rows))
 		s.table.record(began, nil)
 		for i, r := range rows {
 			if r.Fate == flush.TurnedAway {

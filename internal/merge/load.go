@@ -1,27 +1,59 @@
 package merge
 
 import (
-	"sync"
+	"strconv"
 	"sync/atomic"
 	"time"
-
-	"pgcarpool/internal/batch"
 )
 
-// load is the node's estimate of the database's rows a second, which all its lines share.
-type load struct {
-	rate atomic.Int64
+// The database is asked for its load after so long, and so many of the node's own rows. With fewer, no row
+// would wait for company anyway.
+const (
+	loadInterval = 200 * time.Millisecond
+	loadRows     = 64
+)
 
-	mu       sync.Mutex
-	estimate batch.Load
+// insertedSQL counts the rows that the server has ever taken. A backend adds its own to that count once a
+// second, so this one, which is likely the node's busiest, is told to do so now.
+const insertedSQL = `SELECT pg_catalog.sum(pg_catalog.pg_stat_get_db_tuples_inserted(oid))::pg_catalog.text
+FROM pg_catalog.pg_database, pg_catalog.pg_stat_force_next_flush()`
+
+// load estimates the rows a second that the database takes from all nodes together. A node cannot tell that
+// from its own rows: a sixteenth of a heavy load looks like all of a light one.
+type load struct {
+	rate   atomic.Int64
+	own    atomic.Int64 // rows flushed since the last reading
+	read   instant
+	asking atomic.Bool // whoever sets it owns inserted
+
+	inserted int64 // at the last reading; zero if that failed
 }
 
-func (l *load) committed(now time.Duration, transaction uint64, rows int) {
-	if transaction == 0 { // it wrote nothing
+// noteFlushed counts the rows of a flight that has released its backend, and now and then reads the load.
+func (e *Engine) noteFlushed(in scope, rows int) {
+	l := &e.load
+	if l.own.Add(int64(rows)) < loadRows || e.now()-l.read.load() < loadInterval || !l.asking.CompareAndSwap(false, true) {
 		return
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.estimate.Committed(now, transaction, rows)
-	l.rate.Store(int64(l.estimate.Rate()))
+	e.spawn(func() {
+		defer l.asking.Store(false)
+		if backend, err := e.acquire(e.noWait, in); err == nil {
+			text, _ := backend.Query(insertedSQL, "")
+			backend.release()
+			inserted, _ := strconv.ParseInt(string(text), 10, 64)
+			l.record(e.now(), inserted)
+		}
+	})
+}
+
+// record takes the server's count. The node's own rows are a floor, for where statistics are off or reset.
+func (l *load) record(now time.Duration, inserted int64) {
+	rows := l.own.Swap(0)
+	if l.inserted > 0 {
+		rows = max(rows, inserted-l.inserted)
+	}
+	rate := float64(rows) / (now - l.read.load()).Seconds()
+	l.rate.Store((l.rate.Load() + int64(rate)) / 2)
+	l.inserted = inserted
+	l.read.store(now)
 }
