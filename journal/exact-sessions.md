@@ -11,17 +11,21 @@ The client got the ID of its previous row, because a failed replay was not probe
 |---|---|
 | Forget the values, so that the first call fails with 55000 | Free and honest, but an error where PostgreSQL gives a value. Not built |
 | Always the `DO` block | 127 µs of the server's time for each bad row. Not built |
-| The prepared probe, sent behind the replay | Saves a round trip, but fails, into the server's log, for each row that is refused at Bind. Not built |
-| **Probe after the error** | Chosen. No probe if the Execute never began; the prepared one once that statement has failed with that SQLSTATE, and drawn, eight times running |
+| Probe after the error (`bd67bb0`) | No probe if the Execute never began; the prepared one once that statement has failed with that SQLSTATE, and drawn, eight times running. Costs a round trip |
+| **The prepared probe behind the replay, with the above to fall back on** | Chosen. That probe fails, into the server's log, for a row that is refused at Bind. But the proxy has mostly doubted a value of such a row, so those count apart |
 
-Thousands of rows a second at saturation, on 32 quiet cores, alternately, in runs of 4 s:
+Saturation on 32 cores, each pair alternately, in runs of 4 s. The machine was noisier for the second pair.
 
-| Bad rows | Before | After |
-|---|---|---|
-| 1% | 219, 237, 249 | 252, 246, 235 |
-| 10% | 175, 168, 176 | 153, 153, 150 |
+| Probe | Bad rows | Thousand rows/s | p99, ms |
+|---|---|---|---|
+| None | 1% | 219, 237, 249 | 30, 29, 26 |
+| After the error | 1% | 252, 246, 235 | 25, 26, 27 |
+| None | 10% | 175, 168, 176 | 34, 37, 34 |
+| After the error | 10% | 153, 153, 150 | 52, 43, 44 |
+| After the error, second pair | 10% | 120, 132, 153 | 90, 68, 53 |
+| Behind the replay | 10% | 142, 144, 154 | 44, 43, 41 |
 
-So exactness costs nothing that shows at 1%, and 12% at 10%.
+Exactness costs nothing that shows at 1%. At 10% it cost 12%, and saving the round trip mended the tail more clearly than the rate.
 
 A value drawn under a role that may not read it was said to be forgotten. In truth `currval` then gave the one before.
 It now fails with 55000.

@@ -110,6 +110,7 @@ func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
 		!c.row.fill(t.binding, values), !t.shape.admits(&c.row):
 		t.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
+		c.result.Doubtful = true
 	default:
 		c.merge(t, &t.shape.line)
 	}
@@ -135,6 +136,7 @@ func (c *Client) merge(t *template, l *line) {
 	case Uncertain:
 		c.result.Err = errUncertain
 	case Replay, Blocked:
+		c.result.Doubtful = !row.plausible()
 		if stop := c.waiter.interrupted(); stop != nil {
 			c.result = *stop
 		}

@@ -53,7 +53,9 @@ type Result struct {
 	Outcome Outcome
 	Err     *wire.Error
 
-	Table pool.Table // set if Replay or Blocked
+	// Set if Replay or Blocked:
+	Table    pool.Table
+	Doubtful bool // the server may well refuse one of the row's values before the insert runs
 
 	// Set if Committed:
 	Description *Description

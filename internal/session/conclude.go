@@ -68,7 +68,7 @@ func (s *session) queueProbes() (drawing bool) {
 	case drawing && s.sureToDraw():
 		l.execute(plainSQL(l.reach.Sequences), own)
 		l.sync(own)
-	case drawing && !l.replay: // a replay will probably fail, and its error says which probe it needs
+	case drawing && !l.replay: // a replay's error will say which probe it needs
 		l.sync(own)
 		own.typ, l.unnamed = wire.MsgQuery, nil
 		l.send = wire.AppendQuery(l.send, s.cautiousSQL())

@@ -75,10 +75,11 @@ func plainSQL(oids []uint32) string {
 
 // probeSequences probes once the transaction has ended.
 func (s *session) probeSequences() error {
+	probe := s.probeCautiously
 	if s.link.replay && s.link.failed {
-		return s.probeWasted()
+		probe = s.probeWasted
 	}
-	found, err := s.probeCautiously()
+	found, err := probe()
 	s.score(found)
 	return err
 }
@@ -100,6 +101,9 @@ func (s *session) sureToDraw() bool { return s.sequencesNamed() && s.streak().Lo
 // its values until its next lease, in case the catalog turns out to have changed.
 func (s *session) finishSequenceProbe() {
 	l := s.link
+	if l.replay && l.failed && l.faultCode == "" { // the row never ran, so any values are another client's
+		l.answer.rows = nil
+	}
 	s.score(s.absorb(l.answer.rows))
 	l.probed, l.drawn = l.answer.err == nil && l.broken == nil, true
 	l.answer = answer{}
@@ -107,7 +111,7 @@ func (s *session) finishSequenceProbe() {
 
 // score counts a probe that found so many values towards the streak of the transaction's kind.
 func (s *session) score(found int) {
-	if streak := s.streak(); s.link.failed {
+	if streak := s.streak(); s.link.failed && !s.link.replay {
 		streak.Store(min(streak.Load(), 0))
 	} else {
 		advance(streak, found > len(s.link.reach.Sequences))
@@ -138,11 +142,20 @@ const (
 // streaks is shared by a node's sessions. Kinds that collide, or updates that race, only choose the other probe.
 type streaks [1 << 16]atomic.Int32
 
-// streak tells kinds of transaction apart by their database and the names in them.
-func (s *session) streak() *atomic.Int32 { return s.streakOf(0) }
+// streak tells kinds of transaction apart by their database and the names in them. Replays count
+// apart, and their failures count too, since most bad rows draw before they fail.
+func (s *session) streak() *atomic.Int32 {
+	switch l := s.link; {
+	case l.doubtful:
+		return s.streakOf("doubtful")
+	case l.replay:
+		return s.streakOf("replay")
+	}
+	return s.streakOf("")
+}
 
-func (s *session) streakOf(variant classify.Ref) *atomic.Int32 {
-	key := classify.NewRef(classify.Use, s.client.Login.Database) + variant
+func (s *session) streakOf(variant string) *atomic.Int32 {
+	key := classify.NewRef(classify.Use, s.client.Login.Database) + classify.NewRef(classify.Call, variant)
 	for _, ref := range s.link.footprint.Refs {
 		key += ref
 	}

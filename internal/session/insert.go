@@ -44,9 +44,9 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 		s.appendResult(r, result.Description, result.Row, tag)
 		return true, s.ready()
 	case merge.Replay:
-		return true, s.replay(r, st, pool.Replay, result.Table)
+		return true, s.replay(r, st, pool.Replay, result)
 	case merge.Blocked:
-		return true, s.replay(r, st, pool.Waiter, result.Table)
+		return true, s.replay(r, st, pool.Waiter, result)
 	case merge.Refused:
 		return true, s.refuse(r, st, result.Description, withSeverity(result.Err, "ERROR"))
 	case merge.Uncertain:
@@ -69,18 +69,18 @@ func (s *session) refuse(r *request, st *statement, desc *merge.Description, e *
 
 // replay runs an insert alone, and relays whatever the server says. It differs from a request that
 // is passed through in that its success must mean a durable commit.
-func (s *session) replay(r *request, st *statement, class pool.Class, table pool.Table) error {
+func (s *session) replay(r *request, st *statement, class pool.Class, result *merge.Result) error {
 	start := time.Now()
 	defer func() { s.m.metrics.replays.Observe(time.Since(start).Seconds()) }()
 	if s.link == nil {
-		if e := s.acquire(class, table, nil); e != nil {
+		if e := s.acquire(class, result.Table, nil); e != nil {
 			return s.refuse(r, st, st.desc, e)
 		}
 	} else {
 		s.setRunning(s.link.conn)
 	}
 	l := s.link
-	l.replay = true
+	l.replay, l.doubtful = true, result.Doubtful
 	if r.simple {
 		return s.replayQuery(r, st)
 	}

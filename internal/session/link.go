@@ -60,6 +60,7 @@ type transaction struct {
 	justReset bool // the last statement reset all settings
 
 	replay       bool // this is a replay; its replies are held back until its outcome is certain
+	doubtful     bool // and a value may be refused before it runs
 	simple       bool // and the client sent it as a simple Query
 	unreplicated bool // and its commit gave a warning
 

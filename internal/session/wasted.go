@@ -1,30 +1,26 @@
 package session
 
-import "pgcarpool/internal/session/classify"
-
-// probeWasted reads the values that a failed replay has drawn, which lastval and currval must now give.
-// Bad rows must stay cheap, and whether one has drawn depends on how it failed. So the probe waits for the
-// error, and each SQLSTATE has a streak of its own.
-func (s *session) probeWasted() error {
+// probeWasted reads the values that a failed replay has drawn, which lastval and currval must now give, if no
+// probe went behind it. Bad rows must stay cheap, and whether one has drawn depends on how it failed. So each
+// SQLSTATE has a streak of its own.
+func (s *session) probeWasted() (found int, err error) {
 	l := s.link
-	s.score(0)
 	l.drawn = true // even if the row never ran, as the backend may have skipped its DISCARD too
 	if l.faultCode == "" {
-		return nil
+		return 0, nil
 	}
-	streak := s.streakOf(classify.NewRef(classify.Call, l.faultCode))
+	streak := s.streakOf(l.faultCode)
 	if s.sequencesNamed() && streak.Load() == sureStreak {
 		s.m.metrics.probes.sequences.Inc()
 		own := op{hidden: true, asked: true}
 		l.execute(plainSQL(l.reach.Sequences), own)
 		l.sync(own)
 		if rows, err := s.takeAnswer(); !isRefusal(err) {
-			s.absorb(rows)
-			return err
+			return s.absorb(rows), err
 		}
 		advance(streak, false)
 	}
-	found, err := s.probeCautiously()
+	found, err = s.probeCautiously()
 	advance(streak, found > len(l.reach.Sequences))
-	return err
+	return found, err
 }
