@@ -18,6 +18,7 @@ const (
 	readBuffer = 512 // holds any reply but an error
 	maxReply   = 1 << 20
 	maxBackoff = 200 * time.Millisecond
+	maxRoom    = 50_000_000 // attempts, or 2 GB, for which a run makes room before it starts
 )
 
 // client is one connection's state. Only its goroutine touches it, but for answered.
@@ -50,9 +51,21 @@ func newClient(r *Run, id int) *client {
 	offset := rand.New(rand.NewPCG(r.workload.Seed, uint64(id))).Float64()
 	return &client{
 		run: r, id: id, node: id % len(r.dialer.configs),
-		rows: make([]workload.Row, r.config.Pipeline),
-		next: time.Duration(offset * float64(r.interval)),
+		rows:     make([]workload.Row, r.config.Pipeline),
+		next:     time.Duration(offset * float64(r.interval)),
+		attempts: r.roomForAttempts(),
 	}
+}
+
+// roomForAttempts returns an empty record that will not have to grow, if the run's rate and length are fixed.
+// All clients' records would grow at the same moment, and that pause would count as the server's latency.
+func (r *Run) roomForAttempts() record.Attempts {
+	if r.interval == 0 {
+		return nil
+	}
+	room := make(record.Attempts, min(int(r.config.Duration/r.interval)+1, r.config.Limit, maxRoom/r.workload.Clients))
+	clear(room) // so that its pages are there
+	return room[:0]
 }
 
 // connect tries the addresses in turn until one admits the client, or the context ends.
