@@ -12,8 +12,9 @@ import (
 )
 
 type faultsCmd struct {
-	Campaign campaignCmd `cmd:"" default:"withargs" help:"Inject faults under load, and check every promise (the default)."`
-	NodeLoss nodeLossCmd `cmd:"" help:"Kill one node at a fixed rate, and measure how soon clients recover."`
+	Campaign  campaignCmd  `cmd:"" default:"withargs" help:"Inject faults under load, and check every promise (the default)."`
+	NodeLoss  nodeLossCmd  `cmd:"" help:"Kill one node at a fixed rate, and measure how soon clients recover."`
+	PowerLoss powerLossCmd `cmd:"" help:"Cut the power of the database's disk under load, and audit. Needs root."`
 }
 
 type campaignCmd struct {
@@ -55,10 +56,7 @@ func (c *nodeLossCmd) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, local.Stop()) }()
 	fmt.Println(local)
-	config.URL = local.URL
-	for _, proxy := range local.Proxies {
-		config.Addrs = append(config.Addrs, proxy.Addr)
-	}
+	config.URL, config.Addrs = local.URL, local.ProxyAddrs()
 	return c.measure(ctx, config, func() { local.Proxies[0].Kill() })
 }
 
@@ -69,4 +67,17 @@ func (c *nodeLossCmd) measure(ctx context.Context, config load.Config, kill func
 	}
 	fmt.Println(loss)
 	return verdict(loss.Audit)
+}
+
+type powerLossCmd struct {
+	fault.PowerLoss `embed:""`
+}
+
+func (c *powerLossCmd) Run(ctx context.Context) error {
+	report, err := c.PowerLoss.Run(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d cuts; audit %v\n", c.Cuts, report)
+	return verdict(report)
 }

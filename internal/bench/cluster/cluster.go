@@ -127,6 +127,14 @@ func (c *Cluster) startProxies(ctx context.Context, o Options) error {
 	return nil
 }
 
+// ProxyAddrs returns the addresses on which the proxies take clients.
+func (c *Cluster) ProxyAddrs() (addrs []string) {
+	for _, proxy := range c.Proxies {
+		addrs = append(addrs, proxy.Addr)
+	}
+	return addrs
+}
+
 // Stop ends every process and deletes the database.
 func (c *Cluster) Stop() error {
 	for _, proxy := range c.Proxies {

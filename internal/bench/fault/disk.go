@@ -18,8 +18,7 @@ import (
 // checkOwnFileSystem refuses to fill a disk that anything else may depend on.
 func checkOwnFileSystem(dir string) error {
 	refusal := fmt.Errorf("--fill-disk needs --dir to be an empty file system of its own, and %q is not", dir)
-	var own, parent syscall.Stat_t
-	if syscall.Stat(dir, &own) != nil || syscall.Stat(filepath.Join(dir, ".."), &parent) != nil || own.Dev == parent.Dev {
+	if !isMountPoint(dir) {
 		return refusal
 	}
 	entries, err := os.ReadDir(dir)
@@ -27,6 +26,11 @@ func checkOwnFileSystem(dir string) error {
 		return refusal
 	}
 	return err
+}
+
+func isMountPoint(dir string) bool {
+	var own, parent syscall.Stat_t
+	return syscall.Stat(dir, &own) == nil && syscall.Stat(filepath.Join(dir, ".."), &parent) == nil && own.Dev != parent.Dev
 }
 
 // fillDisk takes all free space. A server that then cannot write its WAL stops,

@@ -155,7 +155,12 @@ func (s *site) awaitRecovery(ctx context.Context, run *load.Run) error {
 			return err
 		}
 	}
-	want := run.Answered() + int64(s.config.Clients)
+	return awaitAnswers(ctx, run, s.config.Clients)
+}
+
+// awaitAnswers waits until the load has had n more answers.
+func awaitAnswers(ctx context.Context, run *load.Run, n int) error {
+	want := run.Answered() + int64(n)
 	return await(ctx, "the load", func(context.Context) error {
 		if missing := want - run.Answered(); missing > 0 {
 			return fmt.Errorf("%d answers are missing", missing)
