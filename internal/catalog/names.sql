@@ -51,7 +51,8 @@ SELECT pg_catalog.json_build_object(
       'asked', asked, 'name', proname, 'volatility', provolatile, 'scalar', prokind = 'f' AND NOT proretset,
       'builtIn', p.oid < 16384,
       'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang))
-    FROM calls JOIN pg_catalog.pg_proc p ON p.oid = calls.oid),
+    -- OFFSET keeps the planner from hashing every function there is.
+    FROM calls, LATERAL (SELECT * FROM pg_catalog.pg_proc WHERE oid = calls.oid OFFSET 0) p),
   'sequences', (
     SELECT pg_catalog.json_object_agg(name, pg_catalog.json_build_object(
       'oid', seqrelid::int8,

@@ -32,15 +32,17 @@ var tableSQL string
 type Table struct {
 	Fingerprint Fingerprint `json:"-"`
 
-	OID         uint32
-	Schema      string
-	Name        string
-	Partitioned bool
-	Partition   bool
-	OneSnapshot bool     // transactions are REPEATABLE READ
-	RowSecurity bool     // policies apply to the role
-	Readable    bool     // the role sees all of its rows
-	Members     []uint32 // the table and its partitions
+	OID            uint32
+	Schema         string
+	Name           string
+	Partitioned    bool
+	Partition      bool
+	OneSnapshot    bool     // transactions are REPEATABLE READ
+	RowSecurity    bool     // policies apply to the role
+	HasRowSecurity bool     // they may apply to some role
+	Deferred       bool     // a constraint is checked at the commit
+	Readable       bool     // the role sees all of its rows
+	Members        []uint32 // the table and its partitions
 
 	Obstacles       []string // why no insert may merge
 	UpdateObstacles []string // why no ON CONFLICT DO UPDATE may

@@ -83,6 +83,8 @@ SELECT pg_catalog.json_build_object(
   'partitioned', t.relkind = 'p',
   'oneSnapshot', pg_catalog.current_setting('transaction_isolation') = 'repeatable read',
   'rowSecurity', pg_catalog.row_security_active(t.oid),
+  'hasRowSecurity', t.relrowsecurity,
+  'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT pg_catalog.row_security_active(t.oid),
   'members', (SELECT oids::int8[] FROM members),

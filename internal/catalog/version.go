@@ -6,9 +6,14 @@ import (
 	"strings"
 )
 
+// ContextSQL is an expression for what a role's own rights and defaults can change about a table's facts and a statement's names.
+const ContextSQL = `pg_catalog.concat_ws(' ', pg_catalog.current_schemas(true), pg_catalog.current_setting('transaction_isolation'),
+  pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'))`
+
+// VersionOfR is an expression for the version of the table whose RelationList is r.
 // Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
-const versionSQL = `SELECT pg_catalog.concat(
-  pg_catalog.current_setting('transaction_isolation'), pg_catalog.row_security_active(r[1]),
+const VersionOfR = `pg_catalog.concat(
+  (SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]),
   ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid = ANY (r) ORDER BY oid),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = ANY (r) AND attnum > 0 ORDER BY attrelid, attnum),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = ANY (r) ORDER BY adrelid, adnum),
@@ -18,19 +23,26 @@ const versionSQL = `SELECT pg_catalog.concat(
   ARRAY(SELECT xmin FROM pg_catalog.pg_policy WHERE polrelid = ANY (r) ORDER BY polrelid, polname),
   ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = ANY (r) ORDER BY ev_class, rulename),
   ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (r) ORDER BY inhparent, inhrelid),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_namespace WHERE oid = (SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = r[1])))
+  ARRAY(SELECT xmin FROM pg_catalog.pg_namespace WHERE oid = (SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = r[1])))`
+
+const versionSQL = `SELECT ` + VersionOfR + `
 FROM (SELECT $1::pg_catalog.oid[] AS r OFFSET 0) AS relations`
 
 // ReadVersion returns a text that changes whenever DDL changes t's facts. It
 // costs a new backend a fraction of what ReadTable does, and takes no lock.
 func ReadVersion(query Query, t *Table) (string, error) {
-	oids := []string{strconv.Itoa(int(t.OID))}
-	for _, oid := range t.Relations() {
-		oids = append(oids, strconv.Itoa(int(oid)))
-	}
-	text, err := query(versionSQL, "{"+strings.Join(oids, ",")+"}")
+	text, err := query(versionSQL, t.RelationList())
 	if err != nil {
 		return "", fmt.Errorf("reading the version of table %s: %w", t.QualifiedName(), err)
 	}
 	return string(text), nil
+}
+
+// RelationList returns the text of an array of t and its Relations.
+func (t *Table) RelationList() string {
+	oids := []string{strconv.Itoa(int(t.OID))}
+	for _, oid := range t.Relations() {
+		oids = append(oids, strconv.Itoa(int(oid)))
+	}
+	return "{" + strings.Join(oids, ",") + "}"
 }

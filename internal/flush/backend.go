@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxPrepared bounds the statements on one backend, which cost it about 100 KB each.
-	maxPrepared = 512
+	// maxWeight bounds the statements on one backend. A light one costs it about 25 KB, any other 100 KB.
+	maxWeight, heavy = 2048, 4
 	// keepBuffer is the largest buffer that a backend keeps between flushes.
 	keepBuffer = 2 << 20
 )
@@ -21,6 +21,14 @@ const (
 type Statement struct {
 	SQL    string
 	Params []uint32
+	light  bool
+}
+
+func (s *Statement) weight() int {
+	if s.light {
+		return 1
+	}
+	return heavy
 }
 
 // prepared is a Statement on one backend.
@@ -37,12 +45,14 @@ type prepared struct {
 type Backend struct {
 	conn     *backend.Conn
 	prepared map[*Statement]*prepared
-	queries  map[string]*Statement // catalog queries by text
+	queries  map[string]*Statement // by text, those that mean the same under any settings
+	weight   int                   // of all that are prepared
 	clock    uint64                // counts uses of statements
 	lost     bool
 
-	out    []byte   // the current flush's messages
-	values [][]byte // of the last DataRow; they die at the next read
+	out      []byte   // the current flush's messages
+	values   [][]byte // of the last DataRow; they die at the next read
+	pipeline pipeline
 }
 
 // On returns the Backend for conn, whose deadline bounds all that is done on it.
@@ -98,34 +108,66 @@ func (b *Backend) receive(handle func(typ byte, body []byte) error) error {
 
 // prepare returns s as it is prepared on this backend.
 func (b *Backend) prepare(s *Statement) (*prepared, error) {
-	b.clock++
-	if p := b.prepared[s]; p != nil {
-		p.lastUse = b.clock
+	if p := b.use(s); p != nil {
 		return p, nil
 	}
-	var messages []byte
-	if len(b.prepared) >= maxPrepared {
-		messages = wire.AppendClose(messages, wire.KindStatement, b.forgetOldest())
-	}
-	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
-	messages = wire.AppendParse(messages, p.name, s.SQL, s.Params)
-	if err := b.exchange(wire.AppendSync(messages), nil); err != nil {
+	messages := b.appendEvictions(nil)
+	p := b.add(s)
+	if err := b.exchange(wire.AppendSync(wire.AppendParse(messages, p.name, s.SQL, s.Params)), nil); err != nil {
+		b.forget(s)
 		return nil, err
 	}
-	b.prepared[s] = p
 	return p, nil
 }
 
-func (b *Backend) forgetOldest() (name []byte) {
-	var oldest *Statement
-	for s, p := range b.prepared {
-		if oldest == nil || p.lastUse < b.prepared[oldest].lastUse {
-			oldest = s
-		}
+// use returns s if it is prepared, and counts that as a use.
+func (b *Backend) use(s *Statement) *prepared {
+	b.clock++
+	p := b.prepared[s]
+	if p != nil {
+		p.lastUse = b.clock
 	}
-	name = b.prepared[oldest].name
-	delete(b.prepared, oldest)
-	return name
+	return p
+}
+
+// add names a statement that use has not found. If its Parse does not succeed, forget it.
+func (b *Backend) add(s *Statement) *prepared {
+	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
+	b.prepared[s] = p
+	b.weight += s.weight()
+	return p
+}
+
+func (b *Backend) forget(s *Statement) {
+	b.weight -= s.weight()
+	delete(b.prepared, s)
+	if b.queries[s.SQL] == s {
+		delete(b.queries, s.SQL)
+	}
+}
+
+// appendEvictions closes the least recently used statements, if there are too many.
+func (b *Backend) appendEvictions(dst []byte) []byte {
+	for b.weight >= maxWeight {
+		var oldest *Statement
+		lastUse := b.clock + 1
+		for s, p := range b.prepared {
+			if p.lastUse < lastUse {
+				oldest, lastUse = s, p.lastUse
+			}
+		}
+		dst = wire.AppendClose(dst, wire.KindStatement, b.prepared[oldest].name)
+		b.forget(oldest)
+	}
+	return dst
+}
+
+// constant returns the one Statement of a text that means the same under any settings.
+func (b *Backend) constant(sql string, params ...uint32) *Statement {
+	if b.queries[sql] == nil {
+		b.queries[sql] = &Statement{SQL: sql, Params: params}
+	}
+	return b.queries[sql]
 }
 
 var allBinary = wire.Formats{wire.Binary}

@@ -4,7 +4,7 @@
 // the table's check, and one Sync. That is one transaction with no COMMIT
 // statement, the only form in which an ERROR always means that nothing was
 // committed. Nothing counts as stored before ReadyForQuery. A large batch may go
-// as a COPY instead, under the same rules; see Copy.
+// as a COPY instead, under the same rules; see Copy. So may rows for different tables; see Mixed.
 package flush
 
 import (
@@ -48,7 +48,7 @@ const inlineWrite = 16 << 10
 func (b *Backend) Flush(job *Job) Outcome {
 	check, err := b.stamped(job.Table)
 	if err == nil && job.Plan.DropsCache {
-		err = b.exchange(wire.AppendQuery(nil, "DISCARD SEQUENCES"), nil)
+		err = b.exchange(wire.AppendQuery(nil, dropSequences.SQL), nil)
 	}
 	if err != nil {
 		return b.diagnose(job, err, position{})
@@ -63,11 +63,8 @@ func (b *Backend) Flush(job *Job) Outcome {
 		return b.diagnose(job, err, position{})
 	}
 	replies := newReplies(job, copied, b.values)
-	sent, err := b.send(job, replies.handle)
+	sent, err := b.send(len(job.Ends) > 1, replies.handle)
 	b.values = replies.values
-	if cap(b.out) > keepBuffer {
-		b.out = nil
-	}
 
 	refused, isRefusal := errors.AsType[*wire.Error](err)
 	switch {
@@ -88,8 +85,13 @@ func (b *Backend) Flush(job *Job) Outcome {
 }
 
 // send is exchange for a flush. If sent is false the Sync never left, so nothing can commit.
-func (b *Backend) send(job *Job, handle func(typ byte, body []byte) error) (sent bool, err error) {
-	if len(job.Ends) == 1 || len(b.out) <= inlineWrite {
+func (b *Backend) send(answersEarly bool, handle func(typ byte, body []byte) error) (sent bool, err error) {
+	defer func() {
+		if cap(b.out) > keepBuffer {
+			b.out = nil
+		}
+	}()
+	if !answersEarly || len(b.out) <= inlineWrite {
 		if err := b.conn.Write(b.out); err != nil {
 			return false, b.lose(err)
 		}

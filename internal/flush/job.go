@@ -18,6 +18,7 @@ type Row struct {
 	Fate      Fate
 	Reply     []byte  // the client's DataRow message, if the row is stored and it asked for one
 	Sequences []int64 // one for each of the plan's; zero for one that the role may not read
+	Readable  []bool  // which of them it may
 
 	id int64 // drawn for a COPY
 }
@@ -55,11 +56,15 @@ type Job struct {
 
 // reset gives every row the fate that it has unless the server says otherwise.
 func (job *Job) reset(fate Fate) {
-	n := len(job.Plan.Sequences)
 	for _, row := range job.Rows {
-		row.Fate, row.Reply = fate, row.Reply[:0]
-		row.Sequences = slices.Grow(row.Sequences[:0], n)[:n]
-		clear(row.Sequences)
+		row.reset(fate, job.Plan)
+	}
+}
+
+func (r *Row) reset(fate Fate, p *plan.Plan) {
+	r.Fate, r.Reply, r.Sequences, r.Readable = fate, r.Reply[:0], r.Sequences[:0], r.Readable[:0]
+	for i := range p.Sequences {
+		r.Sequences, r.Readable = append(r.Sequences, 0), append(r.Readable, p.Sequences[i].Readable)
 	}
 }
 

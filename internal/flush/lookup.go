@@ -10,10 +10,7 @@ import (
 
 // Query is a catalog.Query. It keeps sql prepared, so pass only constants.
 func (b *Backend) Query(sql, param string) ([]byte, error) {
-	if b.queries[sql] == nil {
-		b.queries[sql] = &Statement{SQL: sql, Params: []uint32{pgtype.TextOID}}
-	}
-	return b.value(b.queries[sql], []byte(param))
+	return b.value(b.constant(sql, pgtype.TextOID), []byte(param))
 }
 
 // Evaluate returns the value of a text expression.

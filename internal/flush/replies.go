@@ -44,6 +44,11 @@ type replies struct {
 
 var errMismatch = errors.New("the server's replies do not match the batch")
 
+// commitWarning is the error for a notice at the commit. The server warns when it stops waiting for a synchronous standby.
+func commitWarning(body []byte) error {
+	return fmt.Errorf("the commit drew a warning: %w", wire.DecodeError(body))
+}
+
 func newReplies(job *Job, copied int, scratch [][]byte) replies {
 	r := replies{
 		position: position{stage: atRows, end: job.Ends[0]},
@@ -60,8 +65,7 @@ func (r *replies) handle(typ byte, body []byte) (err error) {
 	case typ == wire.MsgCommandComplete:
 		return r.complete(body)
 	case typ == wire.MsgNoticeResponse && r.stage == atCommit:
-		// The server warns when it stops waiting for a synchronous standby.
-		return fmt.Errorf("the commit drew a warning: %w", wire.DecodeError(body))
+		return commitWarning(body)
 	case typ != wire.MsgDataRow || r.stage == atSetUp:
 		return nil
 	}

@@ -29,17 +29,28 @@ type Table struct {
 	facts   *catalog.Table
 	version string
 	check   Statement
+
+	// For the check of a Mixed:
+	asParams  [3][]byte // its name, relations and version
+	condition string    // a statement that fails unless Identity.Condition is true, or empty
 }
 
 // The check also makes the commit wait for the disk, clears the seed that the
 // rows left, and returns what the inserts reported.
 const checkSQL = `SELECT 'now'::pg_catalog.timestamptz,
   pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true)
-WHERE (CASE WHEN ($1 IS NULL OR $1 = 'now') AND %s THEN '1'
-       ELSE 'pgcarpool: the table changed or was analyzed, so this batch will be sent again' END)::pg_catalog.int4::pg_catalog.bool
-  AND CASE WHEN pg_catalog.current_setting('synchronous_commit') = 'off'
-      THEN pg_catalog.set_config('synchronous_commit', 'on', true) IS NOT NULL ELSE true END
+WHERE %s
+  AND ` + commitDurably + `
   AND pg_catalog.random() IS NOT NULL AND ARRAY[%s] IS NOT NULL`
+
+const commitDurably = `CASE WHEN pg_catalog.current_setting('synchronous_commit') = 'off'
+      THEN pg_catalog.set_config('synchronous_commit', 'on', true) IS NOT NULL ELSE true END`
+
+// failUnless returns an expression that is true if condition is, and otherwise raises codeCheckFailed.
+func failUnless(condition string) string {
+	return `(CASE WHEN ` + condition + ` THEN '1'
+       ELSE 'pgcarpool: the table changed or was analyzed, so this batch will be sent again' END)::pg_catalog.int4::pg_catalog.bool`
+}
 
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
 const codeCheckFailed = "22P02"
@@ -65,8 +76,13 @@ func NewTable(id Identity, facts *catalog.Table) *Table {
 		// A COPY stands in for RETURNING without needing this right, and a role can lose it without DDL.
 		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
 	}
-	sql := fmt.Sprintf(checkSQL, holds, strings.Join(relations, ", "))
-	return &Table{facts: facts, version: id.Version, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
+	sql := fmt.Sprintf(checkSQL, failUnless("($1 IS NULL OR $1 = 'now') AND "+holds), strings.Join(relations, ", "))
+	t := &Table{facts: facts, version: id.Version, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
+	t.asParams = [3][]byte{[]byte(id.Name.String()), []byte(facts.RelationList()), []byte(id.Version)}
+	if id.Condition != "" {
+		t.condition = "SELECT WHERE " + failUnless(id.Condition)
+	}
+	return t
 }
 
 // Verify returns ErrStale unless t's facts hold now.

@@ -53,17 +53,28 @@ func (c *cache) replace(old, fresh *template) *template {
 	if there := c.templates[fresh.key]; there != nil && there != old {
 		return there
 	}
+	c.store(fresh)
+	return fresh
+}
+
+// put enters t in the place of any other.
+func (c *cache) put(t *template) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.store(t)
+}
+
+func (c *cache) store(t *template) {
 	if len(c.templates) >= c.limit || len(c.shapes) >= 2*c.limit {
 		c.evict()
 	}
-	c.templates[fresh.key] = fresh
-	return fresh
+	c.templates[t.key] = t
 }
 
 // evict keeps the most recently used templates, up to half the limit, and what they need.
 func (c *cache) evict() {
 	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int {
-		return cmp.Compare(b.heat.window.load(), a.heat.window.load())
+		return cmp.Or(cmp.Compare(b.heat.window.load(), a.heat.window.load()), cmp.Compare(b.heat.uses.Load(), a.heat.uses.Load()))
 	})
 	shapes, tables := map[*shape]bool{}, map[*table]bool{}
 	for i, t := range byUse {

@@ -24,6 +24,7 @@ var (
 type Client struct {
 	engine *Engine
 	scope  unique.Handle[scope]
+	mixer  *mixer // of scope; nil until it is needed
 	waiter waiter
 	pace   batch.Pace
 
@@ -43,7 +44,7 @@ func (e *Engine) NewClient(gone func() bool) *Client {
 
 // SetSession says whose statements follow, and under which settings.
 func (c *Client) SetSession(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) {
-	c.scope = newScope(login, settings, dialect)
+	c.scope, c.mixer = newScope(login, settings, dialect), nil
 }
 
 // Cancel withdraws the row of a running Insert, unless it has been sent.
@@ -68,10 +69,10 @@ func (c *Client) Insert(r *Request) *Result {
 
 	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
 	c.engine.metrics.parked.Add(1)
-	c.attempt(t, r, bind)
+	t = c.attempt(t, r, bind)
 	for c.result.Outcome == replan {
 		t, _ = c.findTemplate(&st) // it has been read once already
-		c.attempt(t, r, bind)
+		t = c.attempt(t, r, bind)
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome)
@@ -82,17 +83,23 @@ func (c *Client) Insert(r *Request) *Result {
 	return &c.result
 }
 
-// attempt merges the row under t if it can, and sets c.result.
-func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
-	if !t.use(c.waiter.began) {
+// attempt merges the row if it can, and sets c.result. It returns the template that says most about found's form.
+func (c *Client) attempt(found *template, r *Request, bind *wire.Bind) *template {
+	switch t, stop := c.verdict(found); {
+	case stop != nil:
+		c.result = *stop
+	case t == nil:
 		c.engine.passed.add(c.scope.Value(), r.SQL, reasonRare)
 		c.result.reset(Replay) // it may be eligible, and then its commit must be durable
-		return
+	default:
+		c.offer(t, r, bind)
+		return t
 	}
-	if stop := c.await(t); stop != nil {
-		c.result = *stop
-		return
-	}
+	return found
+}
+
+// offer is attempt under a planned template.
+func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
 	values := parameters{bind: bind}
 	if c.lexed != nil {
 		values.literals = c.lexed.Literals
@@ -111,8 +118,13 @@ func (c *Client) attempt(t *template, r *Request, bind *wire.Bind) {
 		t.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 		c.result.Doubtful = true
-	default:
+	case !t.isShared():
 		c.merge(t, &t.shape.line)
+	case !bind.ResultFormats.Fits(len(t.description.Fields)):
+		c.pass(r, "its result formats do not fit it")
+	default:
+		c.row.keepOwn(values)
+		c.merge(t, &c.mixer.line)
 	}
 }
 

@@ -21,29 +21,50 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
 	c.waiter.begin(c.engine.now(), describeWait, 0)
 	for {
-		t, err := c.findTemplate(&statement{scope: c.scope, sql: sql, declared: declared, prepared: true})
-		if err != nil || !t.use(c.waiter.began) || c.await(t) != nil {
+		found, err := c.findTemplate(&statement{scope: c.scope, sql: sql, declared: declared, prepared: true})
+		if err != nil {
 			return nil
 		}
-		if t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
+		t, stop := c.verdict(found)
+		if stop != nil || t == nil || t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
 			return nil
 		}
-		table := t.shape.table
-		if table.verified.load() > max(c.engine.now()-describeFresh, c.engine.schemaChanged.load()) {
+		switch c.confirm(found, t) {
+		case Committed:
 			return t.description
-		}
-		check := c.engine.verify(c.scope.Value(), table)
-		if c.waiter.wait(check.done) != nil {
+		case replan:
+		default:
 			return nil
-		}
-		switch {
-		case errors.Is(check.err, flush.ErrStale): // the form is planned again
-		case check.err != nil:
-			return nil
-		case check.began > c.engine.schemaChanged.load():
-			return t.description
 		}
 	}
+}
+
+// confirm makes sure that t's description still holds for found's scope.
+// The outcome is Committed if it does, and replan if it is worth asking again.
+func (c *Client) confirm(found, t *template) Outcome {
+	e, table := c.engine, t.shape.table
+	recent := max(e.now()-describeFresh, e.schemaChanged.load())
+	if t.isShared() {
+		if found.described.load() > recent {
+			return Committed
+		}
+		c.row.arrived, c.row.bytes, c.row.Cells, c.row.parseOnly = c.waiter.began, 0, c.row.Cells[:0], true
+		if c.merge(t, &c.mixer.line); c.result.Outcome == Committed {
+			found.described.store(c.waiter.began)
+		}
+		return c.result.Outcome
+	}
+	if table.verified.load() > recent {
+		return Committed
+	}
+	check := e.verify(c.scope.Value(), table)
+	switch {
+	case c.waiter.wait(check.done) != nil, check.err != nil && !errors.Is(check.err, flush.ErrStale):
+		return Pass
+	case check.err == nil && check.began > e.schemaChanged.load():
+		return Committed
+	}
+	return replan
 }
 
 // sameResult compares what the server compares before it reuses a prepared statement.

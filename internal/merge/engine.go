@@ -11,6 +11,9 @@
 //  4. A flight (flight.go) takes a batch from the queue, flushes it on a backend,
 //     recovers if that rolls back (recovery.go), and wakes each row's client.
 //
+// Among very many forms, the rare ones share their verdicts between roles (family.go),
+// and their rows park in one queue for each scope, whatever their tables (mixer.go).
+//
 // The promises rest on four rules.
 //
 //   - A row has one owner at a time: its client, a queue, or a flight. A client
@@ -32,6 +35,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"pgcarpool/internal/pool"
 )
@@ -50,6 +54,9 @@ type Engine struct {
 	tasks  sync.RWMutex // each background task holds it for reading
 
 	cache     cache
+	shared    cache         // of rare forms, by family
+	studies   *rate.Limiter // of those
+	mixers    mixers
 	spellings spellings
 	crowd     crowd
 	load      load
@@ -67,6 +74,9 @@ func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logge
 	cancel()
 	e.noWait = noWait
 	e.cache.init(config.MaxForms)
+	e.shared.init(config.MaxForms)
+	e.crowd.limit = min(crowdForms, config.MaxForms/plansAForm)
+	e.studies = rate.NewLimiter(studiesASecond, studiesAtOnce)
 	e.spellings.seed = maphash.MakeSeed()
 	return e
 }
@@ -77,6 +87,7 @@ func (e *Engine) Close() {
 	e.tasks.Lock()
 	defer e.tasks.Unlock()
 	e.cache.init(e.config.MaxForms)
+	e.shared.init(e.config.MaxForms)
 }
 
 // SchemaChanged tells the engine that DDL may have committed, so that no

@@ -3,6 +3,7 @@ package merge
 import (
 	"errors"
 	"sync"
+	"time"
 	"unique"
 
 	"pgcarpool/internal/sqltext"
@@ -63,17 +64,42 @@ func (c *Client) findTemplate(st *statement) (*template, error) {
 		return nil, errMisfit
 	}
 	l.key = appendFormKey(l.key[:0], &l.Lifted, st.declared, st.formats)
-	t := e.template(st.scope, l.key, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
+	t := e.cache.template(e, st.scope, l.key, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
 	if st.prepared && len(l.Literals) == 0 && t.isPlanned() && t.current(now) {
 		e.spellings.add(st, t)
 	}
 	return t, nil
 }
 
-// await waits until t is planned. It returns why the statement must stop, or nil.
+// verdict returns the planned template under which a row of t's form goes: t itself, or a shared one if the
+// form is rare. It is nil if the row should run alone. stop is what else must become of the statement, or nil.
+func (c *Client) verdict(t *template) (_ *template, stop *Result) {
+	crowd, now := &c.engine.crowd, c.waiter.began
+	worthAShape := t.heat.use(crowd, now)
+	if !t.heat.reaches(busyRows, crowd, now) {
+		switch shared, stop := c.borrow(t); {
+		case stop != nil:
+			return nil, stop
+		case shared != nil && (shared.mixes() || shared.shape == nil && shared.asker == c.scope):
+			return shared, nil
+		case !worthAShape:
+			return nil, nil
+		}
+	}
+	t.study(now, c.scope)
+	return t, c.await(t)
+}
+
+// await waits until t is planned, and returns nil unless the statement must stop. Planning
+// waits for the table's lock, so a client whose lock timeout has passed gets its error alone.
 func (c *Client) await(t *template) (stop *Result) {
 	if t.isPlanned() {
 		return nil
 	}
-	return c.waiter.wait(t.decided)
+	w := &c.waiter
+	if limit := c.row.lockTimeout; limit > 0 && w.began+limit < w.deadline {
+		defer func(deadline time.Duration, overdue *Result) { w.deadline, w.overdue = deadline, overdue }(w.deadline, w.overdue)
+		w.deadline, w.overdue = w.began+limit, stopBlocked
+	}
+	return w.wait(t.decided)
 }

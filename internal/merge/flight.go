@@ -29,6 +29,7 @@ type flight struct {
 	entries []batch.Entry[*row]
 	rows    []*row
 	job     flush.Job
+	mixed   flush.Mixed
 }
 
 // flights keeps the buffers of past flights.
@@ -112,13 +113,7 @@ func (s *shape) send(f *flight, rows []*row) {
 	switch outcome := outcome.(type) {
 	case flush.Committed:
 		s.table.record(began, nil)
-		for i, r := range rows {
-			if r.Fate == flush.TurnedAway {
-				f.replay(rows[i:i+1], Replay)
-			} else {
-				f.answer(rows[i:i+1], Committed)
-			}
-		}
+		f.answerCommitted(rows)
 	case flush.RolledBack:
 		s.table.record(began, outcome.Err)
 		f.recoverFrom(rows, outcome)
@@ -130,6 +125,16 @@ func (s *shape) send(f *flight, rows []*row) {
 			} else {
 				f.answer(rows[i:i+1], Uncertain)
 			}
+		}
+	}
+}
+
+func (f *flight) answerCommitted(rows []*row) {
+	for i, r := range rows {
+		if r.Fate == flush.TurnedAway {
+			f.replay(rows[i:i+1], Replay)
+		} else {
+			f.answer(rows[i:i+1], Committed)
 		}
 	}
 }
@@ -149,11 +154,13 @@ func (f *flight) dropOut(r *row) bool {
 
 // replay answers rows that must run alone. The outcome is Replay or Blocked.
 func (f *flight) replay(rows []*row, outcome Outcome) {
-	if len(rows) > 0 {
-		f.shape.guards.noteBadRow(f.shape.engine.now())
-		f.shape.stats.replayed.Add(int64(len(rows)))
-		f.answer(rows, outcome)
+	for _, r := range rows {
+		if !r.parseOnly {
+			r.shape.guards.noteBadRow(f.line.engine.now())
+			r.shape.stats.replayed.Add(1)
+		}
 	}
+	f.answer(rows, outcome)
 }
 
 // answer sets the outcome of rows. They remain the flight's until wake.

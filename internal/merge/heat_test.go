@@ -7,7 +7,7 @@ import (
 
 func TestOnlyHotFormsMergeInACrowd(t *testing.T) {
 	var (
-		c     crowd
+		c     = crowd{limit: crowdForms}
 		forms [crowdForms + 1]heat
 		now   = time.Minute
 	)

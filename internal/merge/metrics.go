@@ -54,18 +54,25 @@ type shapeStats struct {
 }
 
 func (s *shape) countFlush(outcome flush.Outcome, rows int, took time.Duration) {
-	m := s.engine.metrics
-	m.flushTime.Observe(took.Seconds())
+	s.engine.metrics.countFlush(outcome, rows, took)
 	s.stats.flushTime.Add(int64(took) * int64(rows))
+	switch outcome.(type) {
+	case flush.Committed:
+		s.stats.flushes.Add(1)
+		s.stats.rows.Add(int64(rows))
+	case flush.RolledBack:
+		s.stats.rolledBack.Add(1)
+	}
+}
+
+func (m *metrics) countFlush(outcome flush.Outcome, rows int, took time.Duration) {
+	m.flushTime.Observe(took.Seconds())
 	switch outcome.(type) {
 	case flush.Committed:
 		m.committed.Inc()
 		m.batchRows.Observe(float64(rows))
-		s.stats.flushes.Add(1)
-		s.stats.rows.Add(int64(rows))
 	case flush.RolledBack:
 		m.rolledBack.Inc()
-		s.stats.rolledBack.Add(1)
 	case flush.Uncertain:
 		m.uncertain.Inc()
 	}

@@ -49,8 +49,12 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 		}
 		s.brokenTill.store(now + brokenLasts)
 	}
+	f.isolate(rows, failed.Failure)
+}
 
-	recovery := batch.Isolate(rows, failed.Failure)
+// isolate sets a failure's suspects aside, and has the other rows sent again.
+func (f *flight) isolate(rows []*row, failure batch.Failure) {
+	recovery := batch.Isolate(rows, failure)
 	f.replay(recovery.Alone, Replay)
 	f.replay(recovery.Blocked, Blocked)
 	f.later = append(f.later, recovery.Later...)

@@ -26,7 +26,7 @@ type ShapeInfo struct {
 // Shapes lists what has merged and what has not, in no order.
 func (e *Engine) Shapes() []ShapeInfo {
 	var list []ShapeInfo
-	for _, s := range e.cache.liveShapes() {
+	for _, s := range append(e.cache.liveShapes(), e.shared.liveShapes()...) {
 		if s.stats.flushTime.Load() == 0 && s.stats.replayed.Load() == 0 {
 			continue // it was only described
 		}

@@ -76,7 +76,7 @@ func (r *Result) setCommitted(t *template, row *row) {
 		r.Row = row.Reply
 	}
 	for i, s := range t.shape.plan.Sequences {
-		r.Sequences = append(r.Sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: s.Readable})
+		r.Sequences = append(r.Sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: row.Readable[i]})
 	}
 }
 
@@ -104,7 +104,8 @@ var (
 		Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
 		Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
 	})
-	stopGone = &Result{Outcome: Gone}
+	stopGone    = &Result{Outcome: Gone}
+	stopBlocked = &Result{Outcome: Blocked}
 )
 
 func refused(e *wire.Error) *Result { return &Result{Outcome: Refused, Err: e} }

@@ -25,6 +25,11 @@ type row struct {
 	bytes     int
 	screened  bool
 
+	// In a mixed batch; see flush.Item.
+	params    []value.Cell
+	formats   wire.Formats
+	parseOnly bool
+
 	arrived     time.Duration
 	pause       time.Duration // that its client usually makes between inserts
 	lockTimeout time.Duration
@@ -84,6 +89,15 @@ func (r *row) fill(binding *plan.Binding, params parameters) bool {
 	return true
 }
 
+// keepOwn adds what a mixed batch needs.
+func (r *row) keepOwn(params parameters) {
+	r.params, r.formats = r.params[:0], params.bind.ResultFormats
+	for i := range len(params.bind.Params) + len(params.literals) {
+		v, format := params.at(i)
+		r.params = append(r.params, value.Cell{Bytes: v, Format: format})
+	}
+}
+
 // plausible screens the row's values, once.
 func (r *row) plausible() bool {
 	if r.screened {
@@ -100,7 +114,8 @@ func (r *row) plausible() bool {
 
 // release lets go of the client's request, and of a large reply.
 func (r *row) release() {
-	r.shape = nil
+	r.shape, r.formats, r.parseOnly = nil, nil, false
+	clear(r.params)
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

@@ -12,6 +12,7 @@ type scope struct {
 	login    backend.Login
 	settings backend.Settings // those of its flushes
 	dialect  sqltext.Dialect
+	context  string // set only in a family; see catalog.ContextSQL
 }
 
 // inertSettings do not change what an insert stores or returns.
@@ -39,5 +40,5 @@ func newScope(login backend.Login, settings backend.Settings, dialect sqltext.Di
 	for name, value := range flushSettings {
 		settings = settings.With(name, value)
 	}
-	return unique.Make(scope{login, settings, dialect})
+	return unique.Make(scope{login: login, settings: settings, dialect: dialect})
 }

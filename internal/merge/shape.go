@@ -16,6 +16,7 @@ type shape struct {
 	formats wire.Formats // one for each column that clients ask for
 	sample  string       // one statement of this shape, without values
 	stats   shapeStats
+	own     *flush.Form // if set, its rows go in mixed batches and not in its own line
 
 	guards     guardState
 	lastLocked instant // when a row was last found blocked
@@ -39,7 +40,10 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 	}
 	// Forms that agree in all of this can share a batch.
 	text := fmt.Sprint(p.plan.SQL(0), p.plan.Params(), p.plan.Sequences, p.plan.SkipIsAnswer, formats)
-	s := e.cache.share(tableKey{t.key.scope, p.identity, p.plan.Table.Fingerprint}, text,
+	if t.isShared() {
+		text += fmt.Sprint(t.form.sql, p.whole.Params)
+	}
+	s := t.cache.share(tableKey{t.key.scope, p.identity, p.plan.Table.Fingerprint}, text,
 		func() *table { return &table{Table: flush.NewTable(p.identity, p.plan.Table)} },
 		func(table *table) *shape {
 			s := &shape{
@@ -47,6 +51,9 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 				sample: withoutValues(t.form.sql), statements: map[plan.Guards]statements{},
 			}
 			s.init(e, t.key.scope.Value(), s, e.policy())
+			if t.isShared() {
+				s.own = flush.NewForm(table.Table, p.plan, t.form.sql, p.whole)
+			}
 			return s
 		})
 	s.table.record(t.born, nil)

@@ -23,6 +23,7 @@ type planned struct {
 	plan        *plan.Plan
 	binding     *plan.Binding
 	description *Description
+	whole       *Description // with the lifted literals among its parameters
 	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
 	literalsParsed bool
 }
@@ -69,7 +70,7 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		return nil, err
 	}
 	in.Params = own.Params
-	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	p := &planned{whole: own, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
 	for i := f.clientParams; i < len(own.Params); i++ {
 		if f.declared[i] == 0 && !value.IsString(own.Params[i]) {
 			p.literalsParsed = true

@@ -36,12 +36,15 @@ type template struct {
 	key        templateKey
 	form       form
 	engine     *Engine
+	cache      *cache       // that holds it
 	heat       *heat        // shared with its successors
 	started    atomic.Bool  // its planning has begun
 	spellings  atomic.Int32 // how often it has been added to engine.spellings
 	superseded atomic.Bool  // a successor is being planned, or has been
+	described  instant      // when its scope last found a shared verdict on it to hold
 
 	decided  chan struct{}
+	asker    unique.Handle[scope] // on whose backend it was planned
 	born     time.Duration
 	lifetime time.Duration
 	refusal  *plan.Refusal // set if shape is not
@@ -65,9 +68,11 @@ func (t *template) current(now time.Duration) bool {
 	return !t.stale() && !t.expired(now)
 }
 
-func (t *template) isPlanned() bool {
+func (t *template) isPlanned() bool { return isClosed(t.decided) }
+
+func isClosed(done <-chan struct{}) bool {
 	select {
-	case <-t.decided:
+	case <-done:
 		return true
 	default:
 		return false
@@ -94,52 +99,55 @@ func (t *template) lane() pool.Table {
 }
 
 // template returns the template under a key, which may not be planned yet.
-func (e *Engine) template(s unique.Handle[scope], text []byte, makeForm func() form) *template {
-	switch t := e.cache.lookUp(s, text); {
+func (c *cache) template(e *Engine, s unique.Handle[scope], text []byte, makeForm func() form) *template {
+	switch t := c.lookUp(s, text); {
 	case t == nil:
-		return e.cache.replace(nil, e.newTemplate(templateKey{s, string(text)}, makeForm(), new(heat)))
+		return c.replace(nil, c.newTemplate(e, templateKey{s, string(text)}, makeForm(), new(heat)))
 	case t.isPlanned() && t.stale():
-		return e.cache.replace(t, e.newTemplate(t.key, t.form, t.heat))
+		return c.replace(t, c.newTemplate(e, t.key, t.form, t.heat))
 	default:
 		return t
 	}
 }
 
-func (e *Engine) newTemplate(key templateKey, f form, h *heat) *template {
-	return &template{key: key, form: f, engine: e, heat: h, decided: make(chan struct{})}
+func (c *cache) newTemplate(e *Engine, key templateKey, f form, h *heat) *template {
+	return &template{key: key, form: f, engine: e, cache: c, heat: h, decided: make(chan struct{})}
 }
 
-// use records a use of t, and reports whether it is worth merging. If so, t is
-// being planned or has been.
-func (t *template) use(now time.Duration) bool {
-	e := t.engine
-	switch {
-	case !t.heat.use(&e.crowd, now):
-		return false
+// isShared reports whether t is a family's, so that its rows go in mixed batches.
+func (t *template) isShared() bool { return t.cache == &t.engine.shared }
+
+// study has t planned on a backend of the given scope, unless that has begun and t has not expired.
+func (t *template) study(now time.Duration, on unique.Handle[scope]) {
+	switch e := t.engine; {
 	case !t.isPlanned():
 		if t.started.CompareAndSwap(false, true) {
-			e.spawn(func() { e.decide(t, 0) })
+			e.spawn(func() { e.decide(t, on, 0) })
 		}
 	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
 		e.spawn(func() {
-			fresh := e.newTemplate(t.key, t.form, t.heat)
-			e.decide(fresh, t.lifetime)
-			e.cache.replace(t, fresh)
+			fresh := t.cache.newTemplate(e, t.key, t.form, t.heat)
+			fresh.started.Store(true)
+			e.decide(fresh, on, t.lifetime)
+			t.cache.replace(t, fresh)
 		})
 	}
-	return true
 }
 
 // decide plans t or refuses it. While the table is locked or the database is away, it keeps
 // trying for as long as a client may be waiting.
-func (e *Engine) decide(t *template, lastLifetime time.Duration) {
+func (e *Engine) decide(t *template, on unique.Handle[scope], lastLifetime time.Duration) {
 	defer close(t.decided)
+	t.asker = on
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		t.born = e.now()
-		p, err := e.study(e.ctx, t.key.scope.Value(), t.form)
+		p, err := e.study(e.ctx, on.Value(), t.form)
 		if err == nil {
 			t.shape, t.planned = e.shapeFor(t, p), p
 			t.lifetime = lifetime
+			if t.isShared() {
+				t.cache.addAsDescribed(t)
+			}
 			return
 		}
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {

@@ -61,12 +61,12 @@ type testCase struct {
 	codes   []string
 }
 
-func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
+func (c testCase) stage(t *testing.T, pg *harness.Postgres, flags ...string) *stage {
 	t.Helper()
 	if c.serial {
 		pg = harness.StartPostgres(t, localpg.Options{Install: pg.Install, CPUs: anyCPU(t), Settings: map[string]string{"fsync": "off"}})
 	}
-	return newStage(t, pg, c.schema, fewBackends...)
+	return newStage(t, pg, c.schema, slices.Concat(fewBackends, flags)...)
 }
 
 // anyCPU picks one of the CPUs that this process may use.

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,7 +44,9 @@ func (y *tally) add(r *round) {
 	}
 }
 
-func TestGenerated(t *testing.T) {
+func TestGenerated(t *testing.T) { generate(t) }
+
+func generate(t *testing.T, flags ...string) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		y := &tally{codes: map[string]int{}}
@@ -57,13 +60,13 @@ func TestGenerated(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*schemas; seed++ {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				runSeed(t, pg, seed, y)
+				runSeed(t, pg, seed, y, flags)
 			})
 		}
 	})
 }
 
-func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
+func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally, flags []string) {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	schema := g.schema()
 	var story []string
@@ -72,7 +75,7 @@ func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
 			t.Logf("repeat with -seed %d -schemas 1; the schema:\n%s\nits rows:\n%s", seed, strings.Join(schema, ";\n"), indent(story))
 		}
 	}()
-	s := newStage(t, pg, append([]string{paletteSchema}, schema...), fewBackends...)
+	s := newStage(t, pg, append([]string{paletteSchema}, schema...), slices.Concat(fewBackends, flags)...)
 	for round := range roundsPerSchema {
 		inserts := g.inserts()
 		// An insert with a conflict target that races with its duplicate can fail on a

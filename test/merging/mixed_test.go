@@ -1,0 +1,230 @@
+package merging
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// On a node that keeps so few plans every form is rare, so rows go in mixed batches.
+var mixing = []string{"--max-insert-forms", "31"}
+
+// TestMixedCases is TestCases for mixed batches. A lock does not gather their rows
+// reliably, so that they share commits is left to the tests below.
+func TestMixedCases(t *testing.T) {
+	t.Parallel()
+	eachCase(t, "cases", func(t *testing.T, pg *harness.Postgres, c testCase) {
+		s := c.stage(t, pg, mixing...)
+		s.compare(c.inserts, true)
+		r := s.compare(c.inserts, false)
+		c.checkCodes(t, r)
+		if strings.Contains(fmt.Sprint(c.inserts), "repeatable read") || strings.Contains(c.name, "REPEATABLE") {
+			passes.check(t, r, false)
+		} else {
+			c.how.check(t, r, false)
+		}
+		s.compare(c.inserts, true)
+	})
+}
+
+func TestMixedDDL(t *testing.T) {
+	t.Parallel()
+	eachCase(t, "ddl", func(t *testing.T, pg *harness.Postgres, c testCase) {
+		for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
+			t.Run(when, func(t *testing.T) {
+				t.Parallel()
+				s := c.stage(t, pg, mixing...)
+				flushes.check(t, s.compare(c.inserts, false), false)
+				r := s.meetChange(c.inserts, c.change, during)
+				c.checkCodes(t, r)
+				c.how.check(t, r, false)
+			})
+		}
+	})
+}
+
+func TestMixedGenerated(t *testing.T) { generate(t, mixing...) }
+
+// abreast sends the inserts so that they wait in the proxy for one flush. Their forms must be known.
+func (s *stage) abreast(r *round) {
+	s.t.Helper()
+	console := s.proxied()
+	console.Database = "pgcarpool"
+	console.Exec(s.t, "PAUSE")
+	s.sendHeld(r, func() { console.Exec(s.t, "RESUME") })
+}
+
+// compareAbreast runs the inserts one by one and then abreast, and checks both outcomes.
+func (s *stage) compareAbreast(inserts []insert) *round {
+	s.t.Helper()
+	s.compare(inserts, false)
+	r := s.connect(s.proxied(), inserts)
+	s.play(r, s.abreast)
+	s.check("abreast", r, false, func(i int) harness.Transcript { return s.alone(inserts[i]) })
+	return r
+}
+
+// ask is a literal insert by a role, and what its client asks next.
+func ask(role, sql string, then ...string) insert {
+	in := insert{role: role, step: harness.Query(sql)}
+	for _, query := range then {
+		in.after = append(in.after, harness.Query(query))
+	}
+	return in
+}
+
+func TestMixedTablesShareACommit(t *testing.T) {
+	schema := []string{`CREATE TABLE a (id bigserial, k int PRIMARY KEY); CREATE TABLE b (id bigserial, v text CHECK (v <> 'bad'));
+		CREATE TABLE c (k int PRIMARY KEY, n int); INSERT INTO c VALUES (1, 1)`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		r := s.compareAbreast([]insert{
+			ask("", "INSERT INTO a (k) VALUES (1) RETURNING *", "SELECT k FROM a WHERE id = lastval()"),
+			ask("", "INSERT INTO b (v) VALUES ('x')", "SELECT v FROM b WHERE id = currval('b_id_seq')", "SELECT currval('a_id_seq')"),
+			ask("", "INSERT INTO b (v) VALUES ('bad')"),
+			ask("", "INSERT INTO a (k) VALUES (2)", "SELECT k FROM a WHERE id = lastval()"),
+			ask("", "INSERT INTO c VALUES (1, 5) ON CONFLICT DO NOTHING", "SELECT lastval()"),
+			ask("", "INSERT INTO c VALUES (2, 5) ON CONFLICT (k) DO UPDATE SET n = c.n + 1 RETURNING n"),
+		})
+		if m := r.counted; m.Inserts("merged") != 5 || m.Inserts("replayed") != 1 || m.Flushes("committed") != 1 {
+			t.Errorf("want five rows in one commit and one replay, got %s", r.summary())
+		}
+	}, mixing...)
+}
+
+// Alone, neither row finds its parent.
+func TestMixedRowsAreNotEachOthersParents(t *testing.T) {
+	schema := []string{`CREATE TABLE a (k int PRIMARY KEY, p int); CREATE TABLE b (k int PRIMARY KEY, p int REFERENCES a DEFERRABLE INITIALLY DEFERRED);
+		ALTER TABLE a ADD FOREIGN KEY (p) REFERENCES b DEFERRABLE INITIALLY DEFERRED`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		r := s.compareAbreast([]insert{
+			ask("", "INSERT INTO a VALUES (1, 2)"), ask("", "INSERT INTO b VALUES (2, 1)"), ask("", "INSERT INTO b VALUES (3, NULL)"),
+		})
+		if r.stores() != 1 || r.counted.Inserts("merged") != 1 {
+			t.Errorf("want one row merged, got %s", r.summary())
+		}
+	}, mixing...)
+}
+
+// Each role in turn is the first to use the form, and so the one for which it is studied.
+func TestMixedRolesShareAVerdictAndNoRights(t *testing.T) {
+	const table, loud = "CREATE TABLE t (id bigserial, v int); GRANT ALL ON t, t_id_seq TO writer;",
+		"CREATE FUNCTION leave(int) RETURNS bool LANGUAGE sql AS $$ SELECT set_config('app.seen', $1::text, false) IS NOT NULL $$;"
+	t.Parallel()
+	for name, c := range map[string]struct {
+		schema string
+		merged [2]int // of four rows, with each role first
+	}{
+		"equal rights":              {table + "GRANT ALL ON t, t_id_seq TO other", [2]int{4, 4}},
+		"no right on the table":     {table, [2]int{2, 2}},
+		"no right to read":          {table + "GRANT INSERT ON t TO other; GRANT UPDATE ON t_id_seq TO other", [2]int{2, 2}},
+		"an unreadable sequence":    {table + "GRANT ALL ON t TO other; GRANT UPDATE ON t_id_seq TO other", [2]int{4, 4}},
+		"a table in its own schema": {table + "CREATE SCHEMA AUTHORIZATION other CREATE TABLE t (id bigserial, w text, v numeric)", [2]int{4, 4}},
+		"a policy for one role": {table + loud + `GRANT ALL ON t, t_id_seq TO other; ALTER TABLE t OWNER TO writer;
+			ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (true) WITH CHECK (leave(v))`, [2]int{2, 0}},
+	} {
+		for first, roles := range [][]string{{"writer", "other"}, {"other", "writer"}} {
+			t.Run(name+", "+roles[0]+" first", func(t *testing.T) {
+				eachStage(t, []string{c.schema}, func(t *testing.T, s *stage) {
+					var inserts []insert
+					for i, role := range slices.Repeat(roles, 2) {
+						sql := fmt.Sprintf("INSERT INTO t (v) VALUES (%d) RETURNING *", i)
+						inserts = append(inserts, ask(role, sql, "SELECT v FROM t WHERE id = lastval()", "SELECT coalesce(current_setting('app.seen', true), '')"))
+					}
+					if r := s.compare(inserts, false); r.counted.Inserts("merged") != c.merged[first] {
+						t.Errorf("want %d rows merged, got %s", c.merged[first], r.summary())
+					}
+				}, mixing...)
+			})
+		}
+	}
+}
+
+// A role is told nothing about a table that another role has had described, unless the server would tell it.
+func TestMixedParseNeedsTheRolesOwnRights(t *testing.T) {
+	schema := []string{"CREATE SCHEMA secret; CREATE TABLE secret.t (v int); GRANT USAGE ON SCHEMA secret TO writer"}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		prepare := harness.Step{harness.Parse("", "INSERT INTO secret.t VALUES ($1) RETURNING *"), harness.DescribeStatement(""), harness.Sync()}
+		r := s.compare([]insert{{role: "writer", step: prepare}, {role: "other", step: prepare}}, false)
+		if got := r.codes(); !slices.Equal(got, []string{"42501"}) {
+			t.Errorf("got the errors %v", got)
+		}
+	}, mixing...)
+}
+
+// More tables are locked than replays could wait for.
+func TestMixedRowsOfLockedTablesStayParked(t *testing.T) {
+	const locked = 12
+	var schema []string
+	for i := range locked + 1 {
+		schema = append(schema, fmt.Sprintf("CREATE TABLE t%d (k int PRIMARY KEY)", i))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		step := func(table, k int) harness.Step {
+			return harness.Extended(fmt.Sprintf("INSERT INTO t%d VALUES ($1)", table), k)
+		}
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN")
+		var waiting []*harness.Client
+		for i := range locked {
+			expect(t, s.send(s.proxied(), step(i, 0)), "")
+			holder.MustQuery(t, fmt.Sprintf("LOCK TABLE t%d IN SHARE MODE", i))
+			waiting = append(waiting, s.send(s.proxied(), step(i, 1)), s.send(s.proxied(), step(i, 2)))
+		}
+		for k := range 5 {
+			expect(t, s.send(s.proxied(), step(locked, k)), "")
+			expect(t, s.send(s.proxied(), step(locked, k)), "23505")
+		}
+		if m := s.metrics(); m.Parked() != len(waiting) || s.lockWaiters() > 0 {
+			t.Errorf("%d of %d rows are parked, and %d wait on backends", m.Parked(), len(waiting), s.lockWaiters())
+		}
+		expect(t, s.send(s.proxied().With("lock_timeout", "50ms"), step(0, 3)), "55P03")
+		holder.MustQuery(t, "COMMIT")
+		for _, client := range waiting {
+			expect(t, client, "")
+		}
+	}, mixing...)
+}
+
+func TestMixedBlockedRowsWaitAlone(t *testing.T) {
+	t.Parallel()
+	for _, blocker := range blockers {
+		t.Run(blocker.name, func(t *testing.T) {
+			eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+				const blocked = 5
+				hold := fmt.Sprintf(blocker.hold, blocker.first, blocker.first+blocked-1)
+				s.block(lockInsert+blocker.tail, hold, "COMMIT", blocker.first, blocked)
+			}, mixing...)
+		})
+	}
+}
+
+// The application holds a key of b and then wants one of a. Run alone, neither row holds one key and waits for another.
+func TestMixedBatchMakesNoDeadlockAcrossTables(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE a (k int PRIMARY KEY); CREATE TABLE b (k int PRIMARY KEY)"}, func(t *testing.T, s *stage) {
+		inserts := []insert{ask("", "INSERT INTO a VALUES (1)"), ask("", "INSERT INTO b VALUES (1)")}
+		s.compare(inserts, false)
+		application, console := s.direct.Dial(t), s.proxied()
+		application.MustQuery(t, "BEGIN; INSERT INTO b VALUES (1)")
+		console.Database = "pgcarpool"
+		first, second := s.proxied().Dial(t), s.proxied().Dial(t)
+		console.Exec(t, "PAUSE")
+		harness.Must(t, first.Send(inserts[0].step))
+		harness.Must(t, second.Send(inserts[1].step))
+		harness.Eventually(t, "the rows to be parked", func() bool { return s.metrics().Parked() == 2 })
+		console.Exec(t, "RESUME")
+		expect(t, first, "")
+		application.MustQuery(t, "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK")
+		expect(t, second, "")
+	}, mixing...)
+}
+
+// A form that is new to the node cannot be studied while its table is locked.
+func TestLockTimeoutEndsTheWaitForAPlan(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		s.direct.Dial(t).MustQuery(t, "BEGIN; LOCK TABLE t IN SHARE MODE")
+		expect(t, s.send(s.proxied().With("lock_timeout", "50ms"), harness.Extended(lockInsert, 1, 0)), "55P03")
+	})
+}
