@@ -77,7 +77,31 @@ and p99 under 25 ms within 2 s.
 All audits were clean. The first two aims hold. The third is not shown: the kill's own effect is gone within a second,
 but p99 was over 25 ms before it, and other work was on those cores by the end of every run.
 
-## Not done
+## Power loss
 
-Power loss on the primary. It needs a separate machine, and none could be had. An immediate shutdown loses the server's
-WAL buffers but not the kernel's cache, so we have shown that a node waits for the commit's write, and taken its fsync on trust.
+An immediate shutdown loses the server's WAL buffers but not the kernel's cache. So the campaign shows that a node waits for the
+commit's write, and takes its fsync on trust. We first thought that only a separate machine could close that gap, and for long
+none could be had.
+
+One machine will do. Ext4 has a request, made for its own crash tests, that stops a file system without writing its cache or its
+journal. On a loop device, what is then left is what a disk would hold. Copying the image while mounted would need no such request,
+but takes seconds, during which writeback goes on. The server is stopped first, by an immediate shutdown, which syncs nothing. The
+other order would hand it I/O errors, which a machine without power never reports.
+
+It is a command of its own, and not a card in the campaign's deck, because it needs root, and because a promoted standby would
+bring back what the primary had lost.
+
+Build 52501ad, 1% bad rows, closed loop, ten cuts each. Each line was run once.
+
+| Server | Form, mode | Clients | `synchronous_commit=off` in | Acknowledged | Uncertain (stored) | Audit |
+|---|---|---|---|---|---|---|
+| 18 | nokey, prepared | 4,000 | neither | 582,492 | 6,244 (387) | clean |
+| 18 | nokey, prepared | 4,000 | the server | 787,841 | 9,151 (1,410) | clean |
+| 18 | returning with contested keys, prepared | 4,000 | the clients | 923,098 | 8,832 (921) | clean |
+| 18 | counter, literal | 4,000 | the clients | 511,435 | 13,405 (172) | clean |
+| 15 | upsert, unnamed | 4,000 | the server | 822,696 | 13,370 (1,652) | clean |
+| 15 | returning, prepared | 8 | the clients | 44,299 | 66 (23) | clean |
+| 18 | returning, prepared | 1 | the clients | 7,706 | 9 (4) | clean |
+
+The check can fail: with `fsync=off` one cut took 96% of the acknowledged rows, and direct clients with asynchronous commits lost
+about 1,500 a cut.
