@@ -10,10 +10,12 @@ import (
 const ContextSQL = `pg_catalog.concat_ws(' ', pg_catalog.current_schemas(true), pg_catalog.current_setting('transaction_isolation'),
   pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'))`
 
+// VersionStartOfR is an expression for the start of VersionOfR: the part that can differ between roles, or change without DDL.
+const VersionStartOfR = `pg_catalog.concat((SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]))`
+
 // VersionOfR is an expression for the version of the table whose RelationList is r.
 // Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
-const VersionOfR = `pg_catalog.concat(
-  (SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]),
+const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `,
   ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid = ANY (r) ORDER BY oid),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = ANY (r) AND attnum > 0 ORDER BY attrelid, attnum),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = ANY (r) ORDER BY adrelid, adnum),

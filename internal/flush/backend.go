@@ -53,6 +53,7 @@ type Backend struct {
 	out      []byte   // the current flush's messages
 	values   [][]byte // of the last DataRow; they die at the next read
 	pipeline pipeline
+	watcher  watcher
 }
 
 // On returns the Backend for conn, whose deadline bounds all that is done on it.
@@ -156,8 +157,16 @@ func (b *Backend) appendEvictions(dst []byte) []byte {
 				oldest, lastUse = s, p.lastUse
 			}
 		}
-		dst = wire.AppendClose(dst, wire.KindStatement, b.prepared[oldest].name)
-		b.forget(oldest)
+		dst = b.appendClose(dst, oldest)
+	}
+	return dst
+}
+
+// appendClose closes s, if it is prepared.
+func (b *Backend) appendClose(dst []byte, s *Statement) []byte {
+	if p := b.prepared[s]; p != nil {
+		dst = wire.AppendClose(dst, wire.KindStatement, p.name)
+		b.forget(s)
 	}
 	return dst
 }

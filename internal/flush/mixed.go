@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strconv"
@@ -20,11 +21,11 @@ import (
 // a failure names its row. They share one transaction, and end as any flush does.
 //
 // That is exact only for forms that could merge, so one statement before the Sync
-// compares the version of every table, which is locked by then. It reads the
-// catalog each time. A stamp, as in Table, would cost far more for each table and
-// backend than the few rows that follow could repay.
+// compares the version of every table, which is locked by then. Table's own
+// check would cost more to prepare on each backend than a few rows could repay.
 type Mixed struct {
 	Items    []Item
+	Watch    *Watch        // of their database
 	LockWait time.Duration // as in Job
 }
 
@@ -56,12 +57,15 @@ func NewForm(t *Table, p *plan.Plan, sql string, d *Description) *Form {
 var ErrLocked = errors.New("the table is locked")
 
 var (
-	// checkTables takes each table's name, relations and version.
+	// checkTables takes each table's name, relations and version, and how many of the first a Watch covers.
 	checkTables = Statement{
 		SQL: `SELECT WHERE ` + failUnless(`NOT EXISTS (
-  SELECT FROM (SELECT pg_catalog.unnest($1) AS name, pg_catalog.unnest($2)::pg_catalog.oid[] AS r, pg_catalog.unnest($3) AS version OFFSET 0) AS t
-  WHERE pg_catalog.to_regclass(name) IS DISTINCT FROM r[1] OR version <> `+catalog.VersionOfR+`)`) + ` AND ` + commitDurably,
-		Params: []uint32{pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.TextArrayOID},
+  SELECT FROM (SELECT pg_catalog.unnest($1) AS name, pg_catalog.unnest($2)::pg_catalog.oid[] AS r, pg_catalog.unnest($3) AS version,
+                      pg_catalog.generate_series(1, $4) AS covered OFFSET 0) AS t
+  WHERE pg_catalog.to_regclass(name) IS DISTINCT FROM r[1]
+     OR CASE WHEN covered IS NOT NULL AND (SELECT pg_catalog.current_setting(`+watchedSetting+`, true) = 'true')
+        THEN NOT pg_catalog.starts_with(version, `+catalog.VersionStartOfR+`) ELSE version <> `+catalog.VersionOfR+` END)`) + ` AND ` + commitDurably,
+		Params: []uint32{pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.Int4OID},
 	}
 	// Otherwise a later row could supply the parent that an earlier one lacks. Outside a block, SET would draw a warning.
 	checkAtOnce   = Statement{SQL: "DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'"}
@@ -70,7 +74,16 @@ var (
 
 // FlushMixed runs m. The Suspect of a failure is an index into m.Items.
 func (b *Backend) FlushMixed(m *Mixed) Outcome {
+	var tables []*Table
+	for i := range m.Items {
+		if t := m.Items[i].Form.table; !slices.Contains(tables, t) {
+			tables = append(tables, t)
+		}
+	}
+	began := time.Now()
+	covered, retired := b.watcher.cover(m.Watch, tables, began)
 	p := b.newPipeline()
+	b.out = b.appendClose(b.out, retired)
 	if m.LockWait != 0 {
 		p.call(&setLockWait, strconv.AppendInt(nil, m.LockWait.Milliseconds(), 10))
 	}
@@ -80,19 +93,24 @@ func (b *Backend) FlushMixed(m *Mixed) Outcome {
 	if slices.ContainsFunc(m.Items, func(it Item) bool { return it.Form.table.facts.Deferred && !it.ParseOnly }) {
 		p.call(&checkAtOnce)
 	}
-	var tables []*Table
 	for i := range m.Items {
 		p.insert(&m.Items[i], i)
-		if t := m.Items[i].Form.table; !slices.Contains(tables, t) {
-			tables = append(tables, t)
-		}
 	}
-	p.check(tables)
+	if w := &b.watcher; w.statement != nil && began.After(w.restsTill) {
+		p.call(w.statement, w.stamp)
+		p.steps[len(p.steps)-1].stamps = true
+	} else {
+		covered = 0
+	}
+	p.check(tables, covered)
 
 	sent, err := p.run()
 	refused, isRefusal := errors.AsType[*wire.Error](err)
 	switch {
 	case err == nil && p.atCommit() && !p.misfit:
+		for _, t := range tables {
+			t.compared.Store(&began)
+		}
 		return Committed{}
 	case err == nil:
 		return Uncertain{b.lose(errMismatch)}
@@ -107,7 +125,7 @@ func (b *Backend) FlushMixed(m *Mixed) Outcome {
 // Holds is Verify by the check of a Mixed.
 func (b *Backend) Holds(t *Table) error {
 	p := b.newPipeline()
-	p.check([]*Table{t})
+	p.check([]*Table{t}, 0)
 	_, err := p.run()
 	if wire.HasCode(err, codeCheckFailed) {
 		return ErrStale
@@ -116,7 +134,7 @@ func (b *Backend) Holds(t *Table) error {
 }
 
 // check queues the statements that fail unless the tables' facts hold.
-func (p *pipeline) check(tables []*Table) {
+func (p *pipeline) check(tables []*Table, covered int) {
 	var conditions []string
 	for _, t := range tables {
 		if t.condition != "" && !slices.Contains(conditions, t.condition) {
@@ -124,16 +142,17 @@ func (p *pipeline) check(tables []*Table) {
 			p.call(p.backend.constant(t.condition))
 		}
 	}
-	var arrays [3][]byte
-	for i := range arrays {
+	var params [4][]byte
+	for i := range p.arrays {
 		array, mark := value.BeginArray(p.arrays[i][:0], pgtype.TextOID)
 		for _, t := range tables {
 			array = wire.AppendValue(array, t.asParams[i])
 		}
 		p.arrays[i] = value.EndArray(array, mark, len(tables))
-		arrays[i] = p.arrays[i][4:] // without its length
+		params[i] = p.arrays[i][4:] // without its length
 	}
-	p.call(&checkTables, arrays[:]...)
+	params[3] = binary.BigEndian.AppendUint32(nil, uint32(covered))
+	p.call(&checkTables, params[:]...)
 }
 
 // blame explains a pipeline that has rolled back.

@@ -26,6 +26,7 @@ type step struct {
 	parses *Statement
 	item   *Item // nil for a statement of our own
 	index  int   // of the item, or NoSuspect
+	stamps bool  // it runs the watcher's statement
 }
 
 func (b *Backend) newPipeline() *pipeline {
@@ -112,12 +113,23 @@ func (p *pipeline) handle(typ byte, body []byte) error {
 		return nil
 	case typ == wire.MsgDataRow && it != nil:
 		return p.row(it, body)
+	case typ == wire.MsgDataRow && p.steps[p.next].stamps:
+		return p.stamp(body)
 	case typ == wire.MsgDataRow:
 		return nil
 	case it != nil:
 		p.complete(it, body)
 	}
 	p.next, p.bound, p.rows = p.next+1, false, 0
+	return nil
+}
+
+func (p *pipeline) stamp(body []byte) (err error) {
+	b := p.backend
+	if b.values, err = wire.DecodeDataRow(b.values[:0], body); err != nil || len(b.values) == 0 {
+		return errMismatch
+	}
+	b.watcher.saw(b.values[0])
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -31,8 +33,9 @@ type Table struct {
 	check   Statement
 
 	// For the check of a Mixed:
-	asParams  [3][]byte // its name, relations and version
-	condition string    // a statement that fails unless Identity.Condition is true, or empty
+	asParams  [3][]byte                 // its name, relations and version
+	condition string                    // a statement that fails unless Identity.Condition is true, or empty
+	compared  atomic.Pointer[time.Time] // when a flush began that found it unchanged
 }
 
 // The check also makes the commit wait for the disk, clears the seed that the

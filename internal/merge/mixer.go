@@ -24,6 +24,7 @@ const (
 // mixer is the line of one scope's rare forms. Whatever their tables, their rows share a commit; see flush.Mixed.
 type mixer struct {
 	line
+	watch      *flush.Watch
 	family     atomic.Pointer[family]
 	lastLocked instant // when a row was last found blocked
 }
@@ -38,6 +39,7 @@ func (t *template) mixes() bool {
 type mixers struct {
 	mu      sync.Mutex
 	byScope map[unique.Handle[scope]]*mixer
+	watches map[string]*flush.Watch // by database
 }
 
 func (e *Engine) mixerFor(s unique.Handle[scope]) *mixer {
@@ -48,9 +50,13 @@ func (e *Engine) mixerFor(s unique.Handle[scope]) *mixer {
 		return m
 	}
 	if all.byScope == nil || len(all.byScope) >= e.config.MaxForms {
-		all.byScope = map[unique.Handle[scope]]*mixer{}
+		all.byScope, all.watches = map[unique.Handle[scope]]*mixer{}, map[string]*flush.Watch{}
 	}
-	m, policy := new(mixer), e.policy()
+	database := s.Value().login.Database
+	if all.watches[database] == nil {
+		all.watches[database] = new(flush.Watch)
+	}
+	m, policy := &mixer{watch: all.watches[database]}, e.policy()
 	policy.MaxRows, policy.EnoughRows, policy.BesideRows = mixedRows, mixedRows/2, 2*mixedRows
 	m.init(e, s.Value(), m, policy)
 	all.byScope[s] = m
@@ -73,7 +79,7 @@ func (m *mixer) send(f *flight, rows []*row) {
 		return
 	}
 
-	outcome := f.lease.FlushMixed(f.mix(rows))
+	outcome := f.lease.FlushMixed(f.mix(rows, m.watch))
 	m.countFlush(outcome, rows, e.now()-began)
 	switch outcome := outcome.(type) {
 	case flush.Committed:
@@ -100,14 +106,14 @@ func (m *mixer) dropOut(f *flight, r *row) bool {
 }
 
 // mix returns the batch for rows. It sorts them, so that batches take their locks in the same order.
-func (f *flight) mix(rows []*row) *flush.Mixed {
+func (f *flight) mix(rows []*row, watch *flush.Watch) *flush.Mixed {
 	slices.SortStableFunc(rows, func(a, b *row) int {
 		if p := a.shape.plan; a.shape == b.shape && p.Keyed && !a.parseOnly && !b.parseOnly {
 			return compareKeys(a, b, p.Key)
 		}
 		return cmp.Compare(a.shape.plan.Table.OID, b.shape.plan.Table.OID)
 	})
-	f.mixed = flush.Mixed{Items: f.mixed.Items[:0]}
+	f.mixed = flush.Mixed{Items: f.mixed.Items[:0], Watch: watch}
 	if f.hurried {
 		f.mixed.LockWait = hurriedLockWait
 	}

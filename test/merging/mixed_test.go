@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -227,4 +228,47 @@ func TestLockTimeoutEndsTheWaitForAPlan(t *testing.T) {
 		s.direct.Dial(t).MustQuery(t, "BEGIN; LOCK TABLE t IN SHARE MODE")
 		expect(t, s.send(s.proxied().With("lock_timeout", "50ms"), harness.Extended(lockInsert, 1, 0)), "55P03")
 	})
+}
+
+// Each round lets both roles' backends come to trust their stamps. One role then uses the changed table first.
+func TestMixedFlushesNoticeDDLAndOutliveAnalyze(t *testing.T) {
+	const tables = 4
+	schema := []string{"CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE NOTICE ''row %'', NEW.k; RETURN NEW; END'"}
+	for i := range tables {
+		schema = append(schema, fmt.Sprintf("CREATE TABLE t%d (k int); GRANT ALL ON t%[1]d TO writer, other", i))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		clients := []*harness.Client{s.dial(s.proxied(), "writer"), s.dial(s.proxied(), "other")}
+		noticed := func(client *harness.Client, table int) bool {
+			harness.Must(t, client.Send(harness.Extended(fmt.Sprintf("INSERT INTO t%d VALUES ($1)", table), 1)))
+			return strings.Contains(expect(t, client, "").String(), "row 1")
+		}
+		useFrom := func(first int) {
+			for range 4 {
+				for table := first; table < tables; table++ {
+					for _, client := range clients {
+						noticed(client, table)
+					}
+				}
+			}
+		}
+		useFrom(0)
+		s.admin("ANALYZE")
+		useFrom(0)
+		if m := s.metrics(); m.Flushes("rolled_back") > 0 || m.Inserts("replayed")+m.Inserts("passed") > 0 {
+			t.Errorf("ANALYZE cost %d flushes and %d replays", m.Flushes("rolled_back"), m.Inserts("replayed"))
+		}
+		for table := range tables {
+			time.Sleep(600 * time.Millisecond) // the stimulus: backends use their stamps again after half a second
+			useFrom(table)
+			s.admin(fmt.Sprintf("CREATE TRIGGER g BEFORE INSERT ON t%d FOR EACH ROW EXECUTE FUNCTION f()", table))
+			if table%2 == 1 { // the backends get new stamps before they meet the changed table
+				useFrom(table + 1)
+				time.Sleep(600 * time.Millisecond)
+			}
+			if !noticed(clients[table/2], table) || !noticed(clients[1-table/2], table) {
+				t.Errorf("a row of t%d was merged in spite of its new trigger", table)
+			}
+		}
+	}, mixing...)
 }
