@@ -58,6 +58,23 @@ rows waiting, so 85% of rows run alone. Each of those pays for a durable commit'
 often cost as much as the insert, and usually a Parse on a backend, since 4,000 clients each meet each table anew. At 2,500 rows/s the
 rarest tables' p99 was 15 to 17 ms; half of the peak was not measured.
 
+[long-tail.md](long-tail.md) has what closed that gap.
+
+## Replays on locked tables
+
+A replay keeps its backend while it waits, so one locked table's bad rows took all eight, and other tables' got 53300. The first cure
+was a cap of six for each table, in front of the pool. Two locked tables defeated it, and forms without a plan had no table.
+
+| Option | Outcome |
+|---|---|
+| A table may hold no more than are left free | Worked out: 4, 2, 1, 1, so the fourth locked table takes the last |
+| Replay with a short lock timeout first, and wait in the proxy | No limit, but the session would have to take back messages that it has forwarded, and a trigger would run twice |
+| **A table with no replay under way may exceed the class's limit** | Chosen. Each further locked table costs one backend, from what sessions could also have taken |
+
+The limit fell from a third to a quarter, which is the six that one table had. Rows that wait for a row lock had the same fault, with
+three backends, and got the same cure. A form without a plan is keyed by the name that it writes. A row counts as replayed when it
+is handed to its session, as one that passes through does; if the pool then refuses it, `pgcarpool_backend_refusals_total` says so.
+
 ## Flushes' reserve
 
 It began as a third. With half the work in transactions, sessions then had 12 of 24 backends while that reserve stood idle, and ran at
