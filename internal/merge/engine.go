@@ -59,6 +59,7 @@ type Engine struct {
 	mixers    mixers
 	spellings spellings
 	crowd     crowd
+	recent    keyMemory
 	load      load
 	passed    passedLog
 	switches  switches

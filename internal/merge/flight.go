@@ -76,7 +76,7 @@ func (f *flight) takeBatch() (began time.Duration) {
 }
 
 func (s *shape) depart(f *flight, now time.Duration) {
-	f.shape, f.guards = s, s.guards.active(now)
+	f.shape, f.guards = s, s.recall.standIn(s.guards.active(now), f.rows, now)
 	locked := s.lastLocked.load()
 	f.hurried = !s.plan.Upsert && locked != 0 && now < locked+hurryLasts
 }
@@ -113,6 +113,7 @@ func (s *shape) send(f *flight, rows []*row) {
 	switch outcome := outcome.(type) {
 	case flush.Committed:
 		s.table.record(began, nil)
+		s.recall.learn(&f.job, began)
 		f.answerCommitted(rows)
 	case flush.RolledBack:
 		s.table.record(began, outcome.Err)
@@ -144,7 +145,7 @@ func (f *flight) dropOut(r *row) bool {
 	switch {
 	case r.abandoned.Load():
 		f.answer([]*row{r}, Gone)
-	case f.guards&plan.GuardValues != 0 && !r.plausible():
+	case f.guards&plan.GuardValues != 0 && !r.plausible(), f.guards&plan.GuardRecent != 0 && r.shape.recall.repeats(&r.Row):
 		f.replay([]*row{r}, Replay)
 	default:
 		return false

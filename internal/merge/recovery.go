@@ -32,6 +32,9 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 		f.guards |= failed.Remedy
 		s.guards.turnOn(failed.Remedy, now)
 	}
+	if failed.Remedy&duplicateGuards != 0 {
+		s.recall.distrust(now)
+	}
 	switch failed.Cause {
 	case batch.BlockedRow:
 		f.hurried = true
@@ -89,7 +92,7 @@ func (f *flight) outwait(rows []*row, cause error, now time.Duration) []*row {
 // reports whether there were any.
 func (f *flight) dropGuards(cause error) bool {
 	p := f.shape.plan
-	optional := f.guards &^ (p.Required | plan.GuardValues)
+	optional := f.guards &^ (p.Required | plan.InProxy)
 	if optional == 0 || !flush.BlamesStatement(cause) {
 		return false
 	}

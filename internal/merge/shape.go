@@ -19,6 +19,7 @@ type shape struct {
 	own     *flush.Form // if set, its rows go in mixed batches and not in its own line
 
 	guards     guardState
+	recall     recall
 	lastLocked instant // when a row was last found blocked
 	noCopyTill instant // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill instant // until then, rows are replayed without trying a flush
@@ -54,6 +55,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 			if t.isShared() {
 				s.own = flush.NewForm(table.Table, p.plan, t.form.sql, p.whole)
 			}
+			s.recall.init(&e.recent, s.scope.login.Database, s.plan)
 			return s
 		})
 	s.table.record(t.born, nil)

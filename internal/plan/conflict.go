@@ -69,18 +69,23 @@ func (b *builder) conflictKey() []string {
 	return ordered
 }
 
-// buildKey lists the slots of an upsert's key, unless a column of it is drawn or computed for each row.
+// buildKey lists the slots of an upsert's key.
 func (b *builder) buildKey(key []string) error {
 	if b.shared(key) {
 		return refuse("Send the time as a parameter.", "the conflict key depends on the transaction's time, which a batch shares")
 	}
-	for _, name := range key {
-		if c := b.columns[name]; c.effect == catalog.Fresh || c.Generated {
-			b.plan.Key = nil
-			return nil
-		}
-		b.plan.Key = append(b.plan.Key, b.columns[name].slots...)
-	}
-	b.plan.Keyed = true
+	b.plan.Key, b.plan.Keyed = b.slotsOf(key)
 	return nil
+}
+
+// slotsOf returns the slots that decide the columns' values, or false if one is drawn or generated.
+func (b *builder) slotsOf(names []string) (slots []int, ok bool) {
+	for _, name := range names {
+		c := b.columns[name]
+		if c.effect == catalog.Fresh || c.Generated {
+			return nil, false
+		}
+		slots = append(slots, c.slots...)
+	}
+	return slots, true
 }

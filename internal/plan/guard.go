@@ -17,6 +17,8 @@ type Guards uint8
 const (
 	// GuardValues screens values in the proxy.
 	GuardValues Guards = 1 << iota
+	// GuardRecent looks for the row's key among those that the proxy has lately stored.
+	GuardRecent
 	// GuardKeys looks for a stored row with the same key.
 	GuardKeys
 	// GuardUnique adds ON CONFLICT DO NOTHING. It costs three times as much as
@@ -28,6 +30,9 @@ const (
 	GuardParents
 	// GuardLockedParents also turns away rows whose parent is locked.
 	GuardLockedParents
+
+	// InProxy are the guards that leave the statement as it is.
+	InProxy = GuardValues | GuardRecent
 )
 
 func (b *builder) buildGuards() error {
@@ -36,7 +41,7 @@ func (b *builder) buildGuards() error {
 	conditions := map[Guards][]string{GuardChecks: b.checkConditions()}
 	if b.Insert.Conflict == nil && len(b.Table.Keys) > 0 {
 		p.Guards |= GuardUnique
-		conditions[GuardKeys] = b.keyConditions()
+		conditions[GuardKeys], p.UniqueKeys = b.keyConditions(), b.uniqueKeys()
 	}
 	for _, key := range b.Table.ForeignKeys {
 		exists, unlocked, ok := b.parentConditions(key)
@@ -67,6 +72,18 @@ func (b *builder) buildGuards() error {
 func (b *builder) roundedByDomain(name string) bool {
 	c := b.columns[name]
 	return c.Type != c.base.OID && c.base.modifier >= 0
+}
+
+// uniqueKeys returns the slots of each plain key that is not new for every row or batch.
+func (b *builder) uniqueKeys() (keys [][]int) {
+	for _, key := range b.Table.Keys {
+		slots, ok := b.slotsOf(key.Columns)
+		listed := slices.ContainsFunc(keys, func(k []int) bool { return slices.Equal(k, slots) }) // for another partition
+		if ok && key.Plain && !b.shared(key.Columns) && !listed {
+			keys = append(keys, slots)
+		}
+	}
+	return keys
 }
 
 // keyConditions returns tests that a row repeats no stored key. Drawn IDs are taken to be new.

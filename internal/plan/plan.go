@@ -51,6 +51,8 @@ type Plan struct {
 	// Keyed says that rows may repeat a key, which one statement must not. Key lists its slots.
 	Keyed bool
 	Key   []int
+	// UniqueKeys lists the slots of each key whose repetition would fail a row, as far as slots decide that.
+	UniqueKeys [][]int
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool

@@ -72,7 +72,7 @@ func appendTo(setting, text string) string {
 
 // InSQL returns those of the guards that change the statement's text.
 func (p *Plan) InSQL(guards Guards) Guards {
-	guards = (guards&p.Guards | p.Required) &^ GuardValues
+	guards = (guards&p.Guards | p.Required) &^ InProxy
 	if guards&GuardLockedParents != 0 {
 		guards &^= GuardParents
 	}
