@@ -119,7 +119,7 @@ func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
 		c.result.reset(Replay)
 		c.result.Doubtful = true
 	case !t.isShared():
-		c.merge(t, &t.shape.line)
+		c.merge(t, t.shape.lineFor(&c.row))
 	case !bind.ResultFormats.Fits(len(t.description.Fields)):
 		c.pass(r, "its result formats do not fit it")
 	default:

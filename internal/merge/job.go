@@ -53,7 +53,7 @@ func (f *flight) jobFor(rows []*row, now time.Duration) *flush.Job {
 		f.job.Copy = statements.copy
 	}
 	if len(ends) >= hotKeyRepeats {
-		s.hotKeysTill.store(now + hotKeysLast)
+		s.noteHotKeys(f, now)
 	}
 	return &f.job
 }

@@ -11,6 +11,7 @@ import (
 // shape is the rows that may share a statement, and their queue.
 type shape struct {
 	line
+	stripes []line // for an upsert's hot keys
 	table   *table
 	plan    *plan.Plan
 	formats wire.Formats // one for each column that clients ask for
@@ -18,11 +19,12 @@ type shape struct {
 	stats   shapeStats
 	own     *flush.Form // if set, its rows go in mixed batches and not in its own line
 
-	guards     guardState
-	recall     recall
-	lastLocked instant // when a row was last found blocked
-	noCopyTill instant // until then, flushes are likely to fail, which a COPY does not explain
-	brokenTill instant // until then, rows are replayed without trying a flush
+	guards      guardState
+	recall      recall
+	lastLocked  instant // when a row was last found blocked
+	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
+	brokenTill  instant // until then, rows are replayed without trying a flush
+	stripedTill instant // until then, rows park in stripes
 
 	statements map[plan.Guards]statements // guarded by mu
 }
@@ -56,6 +58,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 				s.own = flush.NewForm(table.Table, p.plan, t.form.sql, p.whole)
 			}
 			s.recall.init(&e.recent, s.scope.login.Database, s.plan)
+			s.stripes = newStripes(s)
 			return s
 		})
 	s.table.record(t.born, nil)
