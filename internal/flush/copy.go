@@ -1,8 +1,10 @@
 package flush
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -75,6 +77,12 @@ func (b *Backend) encodeCopy(job *Job, check *prepared) (int, error) {
 	return copied, nil
 }
 
+// The server ends a flush's transaction that lasts too long, as when the node is paused. Rows sent into one
+// that has ended would be uncertain, so they do not follow a prelude that has taken more than latePrelude.
+const latePrelude = 500 * time.Millisecond
+
+var errLatePrelude = wire.Errorf("25P04", "the transaction is too old for its rows to follow")
+
 // runPrelude leaves the transaction open, unless it fails.
 func (b *Backend) runPrelude(job *Job) error {
 	prelude, err := b.prepare(&job.Copy.prelude)
@@ -83,6 +91,7 @@ func (b *Backend) runPrelude(job *Job) error {
 	}
 	out := appendRound(b.out[:0], job, prelude, 0, len(job.Rows))
 	b.out = wire.AppendEmpty(out, wire.MsgFlush)
+	began := time.Now()
 	if err := b.conn.Write(b.out); err != nil {
 		return b.lose(err)
 	}
@@ -92,15 +101,13 @@ func (b *Backend) runPrelude(job *Job) error {
 		switch {
 		case err != nil:
 		case typ == wire.MsgErrorResponse:
-			refused := wire.DecodeError(body)
-			if err := b.exchange(wire.AppendSync(nil), nil); err != nil {
-				return err
-			}
-			return refused
-		case typ == wire.MsgCommandComplete && n == len(job.Rows):
-			return nil
-		case typ == wire.MsgCommandComplete:
+			return b.abandon(wire.DecodeError(body))
+		case typ == wire.MsgCommandComplete && n != len(job.Rows):
 			err = errMismatch
+		case typ == wire.MsgCommandComplete && time.Since(began) > latePrelude:
+			return b.abandon(errLatePrelude)
+		case typ == wire.MsgCommandComplete:
+			return nil
 		case typ == wire.MsgDataRow:
 			n++
 			if b.values, err = wire.DecodeDataRow(b.values[:0], body); err == nil {
@@ -111,6 +118,11 @@ func (b *Backend) runPrelude(job *Job) error {
 			return b.lose(err)
 		}
 	}
+}
+
+// abandon ends a prelude's transaction, which has stored nothing. It returns the cause, unless the backend is lost.
+func (b *Backend) abandon(cause error) error {
+	return cmp.Or(b.exchange(wire.AppendSync(nil), nil), cause)
 }
 
 // readPreludeRow reads the prelude's nth row, counted from 1.
