@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"errors"
 	"unique"
 
@@ -14,12 +13,18 @@ import (
 // keepText is the longest statement whose buffers a client keeps.
 const keepText = 8 << 10
 
-var (
-	noParams  wire.Bind
-	errMisfit = errors.New("its parameters do not fit it")
-)
+var errMisfit = errors.New("its parameters do not fit it")
 
-// Client is one session's way into the engine. Only that session's goroutine
+// Session is what the engine needs of a client's connection.
+type Session interface {
+	// Gone reports whether the client has left. Finish asks now and then.
+	Gone() bool
+	// Kick says that Progress may have changed, and reports whether the session is following it. It is called
+	// from any goroutine, and must not block.
+	Kick() bool
+}
+
+// Client is one session's way into the engine. Only one goroutine at a time
 // may use it, except for Cancel.
 type Client struct {
 	engine *Engine
@@ -30,15 +35,19 @@ type Client struct {
 
 	row    row
 	result Result
-	lexed  *lexed // of the current statement, if it had to be lexed
+
+	// The current statement.
+	request  *Request
+	template *template // nil if it is no insert that could merge
+	lexed    *lexed    // if it had to be lexed
+	line     *line     // where its row has been parked, until the client has it back
 }
 
-// NewClient returns a Client. While a row waits, gone is called now and then,
-// on the session's goroutine, to ask whether the client has left.
-func (e *Engine) NewClient(gone func() bool) *Client {
+// NewClient returns a Client for a session.
+func (e *Engine) NewClient(s Session) *Client {
 	c := &Client{engine: e}
-	c.waiter.init(e, gone)
-	c.row.bell = c.waiter.bell
+	c.waiter.init(e, s)
+	c.row.bell = &c.waiter.bell
 	return c
 }
 
@@ -47,43 +56,72 @@ func (c *Client) SetSession(login backend.Login, settings backend.Settings, dial
 	c.scope, c.mixer = newScope(login, settings, dialect), nil
 }
 
-// Cancel withdraws the row of a running Insert, unless it has been sent.
+// Cancel withdraws the row of the current statement, unless it has been sent.
 func (c *Client) Cancel() { c.waiter.cancel() }
 
-// Insert runs r as part of a batch if it can, and blocks until its outcome is
-// known. It borrows r's bytes until it returns.
-func (c *Client) Insert(r *Request) *Result {
-	defer c.release()
-	bind := cmp.Or(r.Bind, &noParams)
-	st := statement{scope: c.scope, sql: r.SQL, declared: r.Params, formats: bind.ResultFormats, prepared: r.Bind != nil}
+// Start begins to run r as part of a batch, if it can. Finish must follow, and r is borrowed until that returns.
+// If mayBlock is false, Start returns at once, and the session may follow Progress before it calls Finish.
+func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
+	c.request, c.waiter.hasty = r, !mayBlock
 	c.waiter.begin(now, c.engine.config.ParkTimeout, r.StatementTimeout)
-	t, err := c.findTemplate(&st)
+	t, err := c.findTemplate(r)
 	if err != nil {
 		if !errors.Is(err, sqltext.ErrNotInsert) {
 			c.NotePassed(r.SQL, err.Error())
 		}
 		c.result.reset(Pass)
-		return &c.result
+		return
 	}
-
 	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
 	c.engine.metrics.parked.Add(1)
-	t = c.attempt(t, r, bind)
-	for c.result.Outcome == replan {
-		t, _ = c.findTemplate(&st) // it has been read once already
-		t = c.attempt(t, r, bind)
+	c.template = c.attempt(t, r, r.bind())
+}
+
+// Progress says how far a statement is.
+type Progress uint8
+
+// The stages of Progress.
+const (
+	Underway Progress = iota // the session will be kicked
+	Stored                   // Finish will return Committed at once
+	Involved                 // Finish may block, or return something else
+)
+
+// Progress tells how far the statement is, without blocking.
+func (c *Client) Progress() Progress {
+	switch {
+	case c.line == nil:
+		return Involved
+	case !c.row.returned.Load() && c.waiter.stayAlert():
+		return Underway
+	case c.row.returned.Load() && c.row.outcome == Committed:
+		return Stored
+	}
+	return Involved
+}
+
+// Finish waits for the outcome of the statement that was started.
+func (c *Client) Finish() *Result {
+	defer c.release()
+	if c.waiter.hasty = false; c.template == nil {
+		return &c.result
+	}
+	for c.collect(); c.result.Outcome == replan; c.collect() {
+		t, _ := c.findTemplate(c.request) // it has been read once already
+		c.template = c.attempt(t, c.request, c.request.bind())
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome)
 	if c.result.Outcome == Replay || c.result.Outcome == Blocked {
-		c.result.Table = t.lane()
+		c.result.Table = c.template.lane()
 	}
 	c.pace.Answered(c.engine.now())
 	return &c.result
 }
 
-// attempt merges the row if it can, and sets c.result. It returns the template that says most about found's form.
+// attempt parks the row if it can, and otherwise sets c.result. It returns the template that
+// says most about found's form.
 func (c *Client) attempt(found *template, r *Request, bind *wire.Bind) *template {
 	switch t, stop := c.verdict(found); {
 	case stop != nil:
@@ -128,11 +166,19 @@ func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
 	}
 }
 
-// merge parks the row, waits for its outcome, and sets c.result.
+// merge parks the row.
 func (c *Client) merge(t *template, l *line) {
-	row := &c.row
-	row.shape = t.shape
-	l.park(row)
+	c.row.shape, c.template, c.line = t.shape, t, l
+	l.park(&c.row, !c.waiter.hasty)
+}
+
+// collect waits for the outcome of the row, if it is parked, and sets c.result.
+func (c *Client) collect() {
+	t, row, l := c.template, &c.row, c.line
+	if l == nil {
+		return
+	}
+	c.line = nil
 	if stop := c.waiter.waitFor(row); stop != nil {
 		c.takeBack(l)
 		if row.outcome != Committed && row.outcome != Uncertain {
@@ -161,7 +207,7 @@ func (c *Client) takeBack(s *line) {
 		return
 	}
 	for !c.row.returned.Load() {
-		<-c.row.bell
+		<-c.row.bell.rung
 	}
 }
 
@@ -182,5 +228,5 @@ func (c *Client) release() {
 	if c.lexed != nil && !c.lexed.large {
 		lexedPool.Put(c.lexed)
 	}
-	c.lexed = nil
+	c.request, c.template, c.lexed = nil, nil, nil
 }

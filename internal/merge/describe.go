@@ -21,7 +21,7 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
 	c.waiter.begin(c.engine.now(), describeWait, 0)
 	for {
-		found, err := c.findTemplate(&statement{scope: c.scope, sql: sql, declared: declared, prepared: true})
+		found, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
 		if err != nil {
 			return nil
 		}
@@ -49,7 +49,8 @@ func (c *Client) confirm(found, t *template) Outcome {
 			return Committed
 		}
 		c.row.arrived, c.row.bytes, c.row.Cells, c.row.parseOnly = c.waiter.began, 0, c.row.Cells[:0], true
-		if c.merge(t, &c.mixer.line); c.result.Outcome == Committed {
+		c.merge(t, &c.mixer.line)
+		if c.collect(); c.result.Outcome == Committed {
 			found.described.store(c.waiter.began)
 		}
 		return c.result.Outcome

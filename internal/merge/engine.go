@@ -3,7 +3,7 @@
 //
 // A row's path:
 //
-//  1. Client.Insert (client.go) reduces the statement to its form, which is its
+//  1. Client.Start (client.go) reduces the statement to its form, which is its
 //     text without values, and finds the form's template (find.go).
 //  2. A template is the verdict on a form (template.go, study.go): a refusal, or
 //     a shape and the way in which the form's parameters fill a row of it.

@@ -42,8 +42,9 @@ type lexed struct {
 var lexedPool = sync.Pool{New: func() any { return new(lexed) }}
 
 // findTemplate returns the template of an insert, which may still be in planning.
-func (c *Client) findTemplate(st *statement) (*template, error) {
+func (c *Client) findTemplate(r *Request) (*template, error) {
 	e, now := c.engine, c.waiter.began
+	st := &statement{scope: c.scope, sql: r.SQL, declared: r.Params, formats: r.bind().ResultFormats, prepared: r.Bind != nil}
 	if st.prepared {
 		if t := e.spellings.find(st); t != nil && t.current(now) {
 			return t, nil

@@ -66,7 +66,7 @@ func (f *flight) takeBatch() (began time.Duration) {
 	f.entries, began, f.usual = s.take(f.entries[:0])
 	f.rows = f.rows[:0]
 	for _, e := range f.entries {
-		f.rows = append(f.rows, e.Row)
+		f.rows, e.Row.batch = append(f.rows, e.Row), len(f.entries)
 		s.engine.metrics.parkedTime.Observe((began - e.Arrived).Seconds())
 		e.Row.shape.stats.parkedTime.Add(int64(began - e.Arrived))
 	}

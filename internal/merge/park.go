@@ -46,8 +46,8 @@ func (e *Engine) policy() batch.Policy {
 }
 
 // park hands r over to the queue. If that starts a small flush and a backend is
-// free, the caller runs it, since waking another thread would take as long.
-func (s *line) park(r *row) {
+// free, a caller that may block runs it, since waking another thread would take as long.
+func (s *line) park(r *row, mayBlock bool) {
 	r.abandoned.Store(false)
 	r.returned.Store(false)
 	r.outcome = Gone
@@ -61,7 +61,7 @@ func (s *line) park(r *row) {
 	if !start {
 		return
 	}
-	if small {
+	if small && mayBlock {
 		if l, err := s.engine.acquire(s.engine.noWait, s.scope); err == nil {
 			s.fly(l, nil)
 			return

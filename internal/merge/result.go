@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"time"
 
 	"pgcarpool/internal/flush"
@@ -23,6 +24,10 @@ type Request struct {
 	// The client's own timeouts; zero is none.
 	StatementTimeout, LockTimeout time.Duration
 }
+
+var noParams wire.Bind
+
+func (r *Request) bind() *wire.Bind { return cmp.Or(r.Bind, &noParams) }
 
 // Outcome is what became of a Request.
 type Outcome uint8
@@ -59,6 +64,7 @@ type Result struct {
 
 	// Set if Committed:
 	Description *Description
+	Batch       int             // how many rows left the queue together
 	Count       int             // for the command tag: 0 or 1
 	Row         []byte          // a whole DataRow message, or nil
 	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
@@ -68,7 +74,7 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 
 // setCommitted fills in the answer to a row whose flush has committed.
 func (r *Result) setCommitted(t *template, row *row) {
-	r.Description = t.description
+	r.Description, r.Batch = t.description, row.batch
 	if row.Fate == flush.Stored {
 		r.Count = 1
 	}
@@ -104,8 +110,9 @@ var (
 		Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
 		Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
 	})
-	stopGone    = &Result{Outcome: Gone}
-	stopBlocked = &Result{Outcome: Blocked}
+	stopGone     = &Result{Outcome: Gone}
+	stopBlocked  = &Result{Outcome: Blocked}
+	stopToReplan = &Result{Outcome: replan}
 )
 
 func refused(e *wire.Error) *Result { return &Result{Outcome: Refused, Err: e} }

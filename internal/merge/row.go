@@ -37,7 +37,8 @@ type row struct {
 	abandoned atomic.Bool // the client wants it back; do not send it again
 	outcome   Outcome
 	returned  atomic.Bool
-	bell      bell // the client's; it never changes
+	batch     int
+	bell      *bell // the client's; it never changes
 }
 
 // parameters are a statement's bound values, followed by its lifted literals.

@@ -16,9 +16,10 @@ const (
 // bell, because a plain receive costs much less than a select.
 type waiter struct {
 	engine    *Engine
-	gone      func() bool
 	bell      bell
-	timer     *time.Timer // rings the bell
+	timer     *time.Timer   // rings the bell
+	alarm     time.Duration // when it will, if stayAlert set it
+	hasty     bool          // the client must not block
 	cancelled atomic.Bool
 
 	began    time.Duration
@@ -27,17 +28,23 @@ type waiter struct {
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
-type bell chan struct{}
+type bell struct {
+	session Session
+	rung    chan struct{}
+}
 
-func (b bell) ring() {
+func (b *bell) ring() {
+	if b.session.Kick() {
+		return
+	}
 	select {
-	case b <- struct{}{}:
+	case b.rung <- struct{}{}:
 	default:
 	}
 }
 
-func (w *waiter) init(e *Engine, gone func() bool) {
-	w.engine, w.gone, w.bell = e, gone, make(bell, 1)
+func (w *waiter) init(e *Engine, s Session) {
+	w.engine, w.bell = e, bell{session: s, rung: make(chan struct{}, 1)}
 	w.timer = time.AfterFunc(time.Hour, w.bell.ring)
 	w.timer.Stop()
 }
@@ -56,13 +63,30 @@ func (w *waiter) cancel() {
 	w.bell.ring()
 }
 
+// stayAlert reports whether the statement may go on waiting, and if so has the bell ring by its deadline.
+// A timer left from an earlier statement will mostly do.
+func (w *waiter) stayAlert() bool {
+	now := w.engine.now()
+	if w.cancelled.Load() || now >= w.deadline {
+		return false
+	}
+	if w.alarm <= now || w.alarm > w.deadline {
+		w.alarm = w.deadline
+		w.timer.Reset(w.deadline - now)
+	}
+	return true
+}
+
 // wait waits until done is closed and returns nil, or returns why the statement must stop.
 func (w *waiter) wait(done <-chan struct{}) (stop *Result) {
+	if w.hasty {
+		return stopToReplan
+	}
 	return w.until(func() bool {
 		select {
 		case <-done:
 			return true
-		case <-w.bell:
+		case <-w.bell.rung:
 			return false
 		}
 	})
@@ -70,12 +94,15 @@ func (w *waiter) wait(done <-chan struct{}) (stop *Result) {
 
 // waitFor is wait for a row to be given back.
 func (w *waiter) waitFor(r *row) (stop *Result) {
-	if r.returned.Load() && len(w.bell) > 0 { // as when the client ran the flight itself; no timer is needed
-		<-w.bell
+	if r.returned.Load() { // as when the client ran the flight itself; no timer is needed
+		select {
+		case <-w.bell.rung:
+		default:
+		}
 		return nil
 	}
 	return w.until(func() bool {
-		<-w.bell
+		<-w.bell.rung
 		return r.returned.Load()
 	})
 }
@@ -83,16 +110,18 @@ func (w *waiter) waitFor(r *row) (stop *Result) {
 // until calls sleep, which must return when the bell rings, until it reports true.
 func (w *waiter) until(sleep func() bool) (stop *Result) {
 	defer w.timer.Stop()
-	now := w.began
+	w.alarm = 0
 	for look := firstLook; ; look = min(2*look, maxLook) {
-		w.timer.Reset(min(look, w.deadline-now))
+		if w.cancelled.Load() { // its ring may have been a kick
+			look = 0
+		}
+		w.timer.Reset(min(look, w.deadline-w.engine.now()))
 		if sleep() {
 			return nil
 		}
 		if stop := w.interrupted(); stop != nil {
 			return stop
 		}
-		now = w.engine.now()
 	}
 }
 
@@ -105,7 +134,7 @@ func (w *waiter) interrupted() (stop *Result) {
 		return w.overdue
 	case w.engine.ctx.Err() != nil:
 		return stopClosing
-	case w.gone():
+	case w.bell.session.Gone():
 		return stopGone
 	}
 	return nil

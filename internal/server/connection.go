@@ -3,12 +3,12 @@ package server
 import (
 	"context"
 	"io"
-	"net"
 	"runtime/debug"
 	"time"
 
 	"pgcarpool/internal/auth"
 	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/dock"
 	"pgcarpool/internal/wire"
 )
 
@@ -18,12 +18,12 @@ const hangUpTimeout = time.Second
 // connection is an accepted socket, until end.
 type connection struct {
 	*Server
-	raw     *net.TCPConn
+	raw     *dock.Conn
 	unwatch func() bool
 }
 
 // open runs on the accept loop, so it must not block.
-func (s *Server) open(ctx context.Context, raw *net.TCPConn) {
+func (s *Server) open(ctx context.Context, raw *dock.Conn) {
 	if !s.sockets.take() {
 		s.metrics.refused.WithLabelValues("sockets").Inc()
 		_, _ = raw.Write(s.tooMany().Append(nil)) // fits in an empty socket's buffer
@@ -94,7 +94,7 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		// From here on, the death of this process must reach the client as a
 		// reset. Some drivers take an orderly close to mean that their insert
 		// was never read, and send it again.
-		c.raw.SetLinger(0)
+		_ = c.raw.ResetOnClose(true)
 		c.handlers.Session(ctx, client)
 	}
 }

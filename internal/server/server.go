@@ -19,6 +19,7 @@ import (
 
 	"pgcarpool/internal/auth"
 	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/dock"
 )
 
 // acceptRetry is the pause after a failed accept, which would otherwise fail
@@ -43,6 +44,7 @@ type Handlers struct {
 // Server is one node's listener for clients.
 type Server struct {
 	listener net.Listener
+	dock     *dock.Dock
 	handlers Handlers
 	fit      int // the most clients that the limit on open files allows
 	metrics  metrics
@@ -71,7 +73,12 @@ func New(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *s
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{listener: listener, handlers: h, fit: fit, log: log}
+	clients, err := dock.New()
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	s := &Server{listener: listener, dock: clients, handlers: h, fit: fit, log: log}
 	s.metrics = newMetrics(reg, s)
 	s.Reload(cfg)
 	return s, nil
@@ -117,7 +124,7 @@ func (s *Server) accept(ctx context.Context) {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		s.open(ctx, raw.(*net.TCPConn))
+		s.open(ctx, s.dock.Wrap(raw.(*net.TCPConn)))
 	}
 }
 
@@ -151,4 +158,5 @@ func (s *Server) Close() {
 	_ = s.handlers.Drain(grace) // whoever is left is cut off
 	s.cut()
 	s.running.Wait()
+	s.dock.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"pgcarpool/internal/dock"
 	"pgcarpool/internal/wire"
 )
 
@@ -162,8 +163,8 @@ func (s *session) peekAt(offset int) (typ byte, body []byte, err error) {
 
 func (s *session) readError(err error) error {
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, dock.ErrNoInput):
+		return err
 	case errors.Is(err, wire.ErrTooLarge):
 		e := wire.Fatalf("54000", "message is larger than %d MiB", s.m.cfg.MaxMessageMB)
 		e.Hint = "Send less at a time, or raise pgcarpool's max-message-mb."

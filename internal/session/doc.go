@@ -5,6 +5,8 @@
 // Locally (local.go, insert.go, builtin.go). A request that is a whole transaction is first offered to the
 // merge engine, or answered from the session's own state if it is a ping or a reset. No backend is held.
 //
+// While a client does nothing but insert among many others, that path runs in the dock instead (docked.go).
+//
 // Through a backend (lease.go, forward.go, reply.go, settle.go). Anything else leases a backend until the
 // server reports that no transaction is open. The session's settings are applied first, and its prepared
 // statements as they are needed. Before the backend goes back, the session settles: it reads out whatever

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"io"
-	"net"
 	"slices"
 	"time"
 
@@ -34,9 +33,7 @@ func (s *session) end(cause error) {
 	if s.part(errors.Is(cause, errTold)) != nil {
 		return
 	}
-	if tcp, ok := s.client.Raw.(*net.TCPConn); ok {
-		tcp.SetLinger(-1)
-	}
+	_ = s.socket.ResetOnClose(false)
 	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
 		// Closing with input unread would send a reset too.
 		if half.CloseWrite() == nil {

@@ -1,11 +1,6 @@
 package session
 
-import (
-	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 // A session does not read its client while it waits for the pool or the server. Directly, a statement whose
 // client has left wastes only its own backend; here it would hold one that others need.
@@ -33,27 +28,8 @@ func (m *Manager) sweep() {
 	m.mu.Unlock()
 
 	for _, s := range slow {
-		if s.gone() {
+		if s.socket.Gone() {
 			s.abort()
 		}
 	}
-}
-
-// gone reports whether the client has closed its connection. Any goroutine may call it.
-func (s *session) gone() bool {
-	socket, ok := s.client.Raw.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return true
-	}
-	closed := false
-	err = raw.Control(func(fd uintptr) {
-		fds := []unix.PollFd{{Fd: int32(fd), Events: pollClosed}}
-		n, _ := unix.Poll(fds, 0)
-		closed = n > 0
-	})
-	return closed || err != nil
 }

@@ -12,10 +12,11 @@ import (
 // mayMerge reports whether an insert would mean the same on another backend.
 func (s *session) mayMerge() bool { return s.asciiSafe && s.holds&(holdsTemporary|holdsUnknown) == 0 }
 
-// insert offers a request to the merge engine, and answers it unless the engine lets it pass.
-func (s *session) insert(r *request, st *statement) (done bool, err error) {
-	if !s.mayMerge() || !r.simple && s.isDated(st) {
-		return false, nil
+// offer gives the current request to the merge engine, if that could take it. Then answerInsert must follow.
+func (s *session) offer(st *statement) bool {
+	r := &s.current
+	if !r.runs() || !s.mayMerge() || !r.simple && s.isDated(st) {
+		return false
 	}
 	s.request = merge.Request{
 		SQL: st.sql, Params: st.params(), Described: st.desc,
@@ -26,9 +27,13 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 	}
 	s.offered = true
 	s.setState(Merging)
-	result := s.merger.Insert(&s.request)
+	s.merger.Start(&s.request, !s.docked)
+	return true
+}
 
-	switch result.Outcome {
+// answerInsert waits for the merge engine, and answers the request unless the engine lets it pass.
+func (s *session) answerInsert(r *request, st *statement) (done bool, err error) {
+	switch result := s.merger.Finish(); result.Outcome {
 	case merge.Pass:
 		return false, nil
 	case merge.Committed:
@@ -36,6 +41,7 @@ func (s *session) insert(r *request, st *statement) (done bool, err error) {
 			s.sequences.drew(drawn)
 			s.sequences.judged = s.judgement()
 		}
+		s.habit.note(r, result)
 		tag := "INSERT 0 1"
 		if result.Count == 0 {
 			tag = "INSERT 0 0"

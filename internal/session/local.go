@@ -24,35 +24,86 @@ type request struct {
 	syncs             bool
 }
 
+func (r *request) runs() bool { return r.simple || r.binds }
+
 // serveLocally answers the next request if that needs no backend of the session's own.
 func (s *session) serveLocally() (done bool, err error) {
 	typ, body, err := s.peekAt(0)
-	if err != nil {
+	if typ == wire.MsgClose && err == nil {
+		return s.closeLocally(body), nil
+	}
+	st, err := s.recognise()
+	if st == nil {
 		return false, err
 	}
-	switch typ {
-	case wire.MsgQuery:
-		return s.queryLocally(body)
-	case wire.MsgClose:
-		return s.closeLocally(body), nil
-	case wire.MsgParse, wire.MsgBind:
-		return s.extendedLocally()
-	}
-	return false, nil
+	return s.answerLocally(st, s.offer(st))
 }
 
-func (s *session) queryLocally(body []byte) (bool, error) {
+// recognise reads the next messages into s.current, and returns their statement if they are a request.
+func (s *session) recognise() (*statement, error) {
+	typ, body, err := s.peekAt(0)
+	switch {
+	case err != nil:
+		return nil, err
+	case typ == wire.MsgQuery:
+		return s.recogniseQuery(body), nil
+	case typ == wire.MsgParse, typ == wire.MsgBind:
+		return s.recogniseExtended()
+	}
+	return nil, nil
+}
+
+func (s *session) recogniseQuery(body []byte) *statement {
 	sql, err := wire.DecodeString(body)
 	if err != nil {
-		return false, nil
+		return nil
 	}
 	s.statements.recycle(s.statements.put(nil, nil))
 	s.query.sql, s.query.classified = sql, false
-	r := request{size: wire.HeaderLen + len(body), simple: true, syncs: true}
-	if done, err := s.insert(&r, &s.query); done || err != nil {
-		return done, err
+	s.current = request{size: wire.HeaderLen + len(body), simple: true, syncs: true}
+	return &s.query
+}
+
+func (s *session) recogniseExtended() (st *statement, err error) {
+	r := &s.current
+	*r = request{}
+	if r.size, err = s.measure(); r.size == 0 || !s.decode(r) {
+		return nil, err
 	}
-	return s.builtin(&r, &s.query)
+	if !r.parses {
+		return s.statements.get(s.bind.Statement), nil
+	}
+	if name := s.parse.Name; len(name) > 0 && (s.statements.get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
+		return nil, nil
+	}
+	return s.statements.create(&s.parse, s.parsing), nil
+}
+
+// answerLocally answers the current request if it can. The merge engine may have been offered it.
+func (s *session) answerLocally(st *statement, offered bool) (done bool, err error) {
+	r := &s.current
+	if offered {
+		if done, err = s.answerInsert(r, st); done {
+			return true, err
+		}
+	}
+	s.habit = outOfHabit
+	if r.runs() {
+		done, err = s.builtin(r, st)
+	} else {
+		done, err = s.prepareLocally(r, st)
+	}
+	if !done {
+		s.forget(st)
+	}
+	return done, err
+}
+
+// forget undoes recognise.
+func (s *session) forget(st *statement) {
+	if s.current.parses {
+		s.statements.recycle(st)
+	}
 }
 
 // closeLocally answers a Close, unless it could concern something on a pinned backend.
@@ -67,40 +118,6 @@ func (s *session) closeLocally(body []byte) bool {
 	s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 	s.in.Discard(wire.HeaderLen + len(body))
 	return true
-}
-
-func (s *session) extendedLocally() (done bool, err error) {
-	var r request
-	if r.size, err = s.measure(); r.size == 0 || !s.decode(&r) {
-		return false, err
-	}
-	if !r.parses {
-		st := s.statements.get(s.bind.Statement)
-		if st == nil {
-			return false, nil
-		}
-		return s.executeLocally(&r, st)
-	}
-	if name := s.parse.Name; len(name) > 0 && (s.statements.get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
-		return false, nil
-	}
-	st := s.statements.create(&s.parse, s.parsing)
-	if r.binds {
-		done, err = s.executeLocally(&r, st)
-	} else {
-		done, err = s.prepareLocally(&r, st)
-	}
-	if !done {
-		s.statements.recycle(st)
-	}
-	return done, err
-}
-
-func (s *session) executeLocally(r *request, st *statement) (bool, error) {
-	if done, err := s.insert(r, st); done || err != nil {
-		return done, err
-	}
-	return s.builtin(r, st)
 }
 
 func (s *session) prepareLocally(r *request, st *statement) (bool, error) {

@@ -9,6 +9,7 @@ import (
 
 	"pgcarpool/internal/auth"
 	"pgcarpool/internal/backend"
+	"pgcarpool/internal/dock"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/notify"
 	"pgcarpool/internal/pool"
@@ -23,6 +24,7 @@ type session struct {
 	m         *Manager
 	ctx       context.Context
 	client    *auth.Client
+	socket    *dock.Conn // client.Raw
 	merger    *merge.Client
 	pid       uint32
 	connected time.Time
@@ -31,6 +33,10 @@ type session struct {
 	*scratch      // nil while the session waits between requests
 	armed    bool // a read deadline is set
 	grown    bool // the read buffer may have outgrown its first size
+
+	habit     habit
+	docked    bool
+	inserting *statement // while docked: of the request that the merge engine has
 
 	idleSince    time.Time // kept only while the client has an idle-session timeout
 	writeBounded time.Time // when the write deadline was set; zero if there is none
@@ -69,6 +75,7 @@ type session struct {
 // scratch is the memory that a request needs. Idle sessions share it.
 type scratch struct {
 	out     []byte // whole messages for the client
+	current request
 	parse   wire.Parse
 	bind    wire.Bind
 	request merge.Request
@@ -85,10 +92,10 @@ const (
 
 func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 	s := &session{
-		m: m, ctx: ctx, client: client, connected: time.Now(), tx: wire.TxIdle,
+		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), tx: wire.TxIdle,
 		in: wire.NewReader(client.Conn, readBuffer, m.cfg.maxMessage()),
 	}
-	s.merger = m.engine.NewClient(s.gone)
+	s.merger = m.engine.NewClient(s.socket)
 	s.takeScratch()
 	return s
 }
@@ -113,8 +120,10 @@ func (s *session) between() bool { return s.tx == wire.TxIdle && !s.midPipeline 
 // run serves requests until the session must end, and returns why.
 func (s *session) run() error {
 	for {
-		err := s.await()
-		if err == nil {
+		var err error
+		if s.mayDock() {
+			err = s.stayDocked()
+		} else if err = s.await(); err == nil {
 			err = s.step()
 		}
 		if err != nil && s.aborted.Load() {
@@ -136,15 +145,20 @@ func (s *session) step() error {
 		if l := s.link; l != nil && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
 			return s.receive()
 		}
-		s.offered, s.idleSince = false, time.Time{}
-		if s.cancelled.Load() {
-			s.cancelled.Store(false)
-		}
+		s.beginRequest()
 		if done, err := s.serveLocally(); done || err != nil {
 			return err
 		}
+		s.habit = outOfHabit
 	}
 	return s.passMessage()
+}
+
+func (s *session) beginRequest() {
+	s.offered, s.idleSince = false, time.Time{}
+	if s.cancelled.Load() {
+		s.cancelled.Store(false)
+	}
 }
 
 // ready ends a request.

@@ -18,6 +18,7 @@ import (
 	"pgcarpool/internal/auth"
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/dock"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/notify"
 	"pgcarpool/internal/pool"
@@ -33,6 +34,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type rig struct {
 	*Manager
 	t        *testing.T
+	dock     *dock.Dock
 	listener net.Listener
 	login    backend.Login
 	served   sync.WaitGroup
@@ -58,9 +60,12 @@ func newRig(t *testing.T, setup ...string) *rig {
 	t.Cleanup(p.Join(r.login, func() {}))
 	r.listener, err = net.Listen("tcp", "127.0.0.1:0")
 	harness.Must(t, err)
+	r.dock, err = dock.New()
+	harness.Must(t, err)
 	t.Cleanup(func() {
 		r.listener.Close()
 		r.served.Wait()
+		r.dock.Close()
 	})
 	return r
 }
@@ -76,8 +81,9 @@ func (r *rig) connect() *rawClient {
 	harness.Must(r.t, err)
 	r.t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(harness.Patience))
-	raw, err := r.listener.Accept()
+	accepted, err := r.listener.Accept()
 	harness.Must(r.t, err)
+	raw := r.dock.Wrap(accepted.(*net.TCPConn))
 	r.served.Go(func() { r.Serve(r.ctx, &auth.Client{Conn: raw, Raw: raw, Login: r.login}) })
 	c := &rawClient{t: r.t, conn: conn, in: wire.NewReader(conn, 64, 1<<20)}
 	c.do(nil)

@@ -1,0 +1,91 @@
+// Package dock serves many busy connections on a few goroutines.
+//
+// A goroutine for each connection is woken twice for each request, often on a sleeping thread, and its read
+// first finds nothing. That is a good part of what a merged row costs. So a connection whose requests need no
+// blocking can be docked: its socket leaves the runtime's poller for the dock's, which looks at all sockets at
+// intervals, and a small crew does each one's work. Its own goroutine sleeps until that work needs it again.
+package dock
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// Sockets are looked at no more often than every nap, unless many have been ready.
+const (
+	manyEvents = 64
+)
+
+// Dock watches the sockets of docked connections.
+type Dock struct {
+	poller  *poller
+	crew    crew
+	closing sync.Once
+	done    chan struct{}
+
+	mu     sync.Mutex
+	berths map[int]*Conn // by descriptor
+}
+
+// event says that a socket has input, or has been closed by its peer.
+type event struct {
+	fd     int
+	hungUp bool
+}
+
+// New returns a running Dock.
+func New() (*Dock, error) {
+	p, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("make a poller for clients: %w", err)
+	}
+	d := &Dock{poller: p, done: make(chan struct{}), berths: map[int]*Conn{}}
+	go d.watch()
+	return d, nil
+}
+
+// Close stops the Dock. No connection may be docked.
+func (d *Dock) Close() {
+	d.closing.Do(d.poller.close)
+	<-d.done
+
+}
+
+func (d *Dock) watch() {
+	defer close(d.done)
+	var ready []*Conn
+	for events := range d.poller.events {
+		ready = ready[:0]
+		d.mu.Lock()
+		for _, e := range events {
+			// An event may be left from a descriptor's last owner. That only costs the new one a look.
+			if c := d.berths[e.fd]; c != nil && c.notice(e) {
+				ready = append(ready, c)
+			}
+		}
+		d.mu.Unlock()
+		own := min(len(ready), Own)
+		d.crew.add(ready[own:]...)
+		for _, c := range ready[:own] {
+			c.serve()
+		}
+		if len(events) < manyEvents && Nap > 0 {
+			d.poller.nap(time.Duration(Nap) * time.Microsecond)
+		}
+	}
+}
+
+func (d *Dock) add(c *Conn) error {
+	d.mu.Lock()
+	d.berths[c.fd] = c
+	d.mu.Unlock()
+	return d.poller.add(c.fd)
+}
+
+func (d *Dock) remove(c *Conn) {
+	d.poller.remove(c.fd)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.berths, c.fd)
+}

@@ -1,0 +1,192 @@
+package dock
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newDock(t *testing.T) *Dock {
+	d, err := New()
+	must(t, err)
+	t.Cleanup(d.Close)
+	return d
+}
+
+// connect returns the two ends of a connection.
+func connect(t *testing.T, d *Dock) (*Conn, net.Conn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer listener.Close()
+	peer, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	must(t, peer.SetDeadline(time.Now().Add(time.Minute)))
+	tcp, err := listener.AcceptTCP()
+	must(t, err)
+	c := d.Wrap(tcp)
+	t.Cleanup(func() {
+		peer.Close()
+		c.Close()
+	})
+	return c, peer
+}
+
+// echo copies c's input to it until its end, and leaves the dock for one read after every few.
+func echo(c *Conn) error {
+	buf := make([]byte, 100)
+	for {
+		reads := 0
+		if err := c.Stay(func() bool {
+			for ; reads < 5; reads++ {
+				n, err := c.Read(buf)
+				if err != nil {
+					return errors.Is(err, ErrNoInput)
+				}
+				_, _ = c.Write(buf[:n])
+			}
+			return false
+		}); err != nil {
+			return err
+		}
+		n, err := c.Read(buf)
+		if err == nil {
+			_, err = c.Write(buf[:n])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func TestNoByteIsLostOrReorderedAcrossStays(t *testing.T) {
+	d := newDock(t)
+	var running sync.WaitGroup
+	for size := 1; size < 300; size += 3 {
+		c, peer := connect(t, d)
+		running.Go(func() {
+			if err := echo(c); !errors.Is(err, io.EOF) {
+				t.Errorf("the echo ended with %v", err)
+			}
+		})
+		running.Go(func() {
+			defer peer.Close()
+			sent, got := make([]byte, size), make([]byte, size)
+			for range 100 {
+				_, _ = rand.Read(sent)
+				_, _ = peer.Write(sent)
+				if _, err := io.ReadFull(peer, got); err != nil || !bytes.Equal(got, sent) {
+					t.Errorf("%d bytes came back changed, or with %v", size, err)
+					return
+				}
+			}
+		})
+	}
+	running.Wait()
+}
+
+func TestWriteThatWouldBlockEndsTheStayAndIsFinished(t *testing.T) {
+	c, peer := connect(t, newDock(t))
+	sent := make([]byte, 32<<20)
+	_, _ = rand.Read(sent)
+	written, stayed := make(chan struct{}), make(chan error)
+	go func() {
+		stayed <- c.Stay(func() bool {
+			_, _ = c.Write(sent[:len(sent)-1])
+			_, _ = c.Write(sent[len(sent)-1:])
+			close(written)
+			return true
+		})
+	}()
+	<-written
+	got := make([]byte, len(sent))
+	_, err := io.ReadFull(peer, got)
+	must(t, errors.Join(err, <-stayed))
+	if !bytes.Equal(got, sent) {
+		t.Error("the peer got other bytes")
+	}
+}
+
+func TestWhatEndsAStay(t *testing.T) {
+	for name, c := range map[string]struct {
+		end  func(c *Conn, peer net.Conn) error
+		then error
+	}{
+		"the peer closes": {func(_ *Conn, peer net.Conn) error { return peer.Close() }, io.EOF},
+		"Close":           {func(c *Conn, _ net.Conn) error { return c.Close() }, os.ErrClosed},
+		"a deadline":      {func(c *Conn, _ net.Conn) error { return c.SetReadDeadline(time.Now()) }, os.ErrDeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn, peer := connect(t, newDock(t))
+			var once sync.Once
+			must(t, conn.Stay(func() bool {
+				once.Do(func() { go c.end(conn, peer) })
+				return true
+			}))
+			if c.then == os.ErrDeadlineExceeded {
+				must(t, conn.SetReadDeadline(time.Now()))
+			}
+			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, c.then) {
+				t.Errorf("the next read gave %v", err)
+			}
+			if conn.Kick() {
+				t.Error("still docked")
+			}
+		})
+	}
+}
+
+func TestWorkFollowsEveryKickAndNeverOverlaps(t *testing.T) {
+	const kickers, kicks = 8, 5000
+	c, _ := connect(t, newDock(t))
+	var given, inside atomic.Int32
+	var once sync.Once
+	must(t, c.Stay(func() bool {
+		defer inside.Add(-1)
+		if inside.Add(1) > 1 {
+			t.Error("work runs twice at once")
+		}
+		once.Do(func() {
+			for range kickers {
+				go func() {
+					for range kicks {
+						given.Add(1)
+						c.Kick()
+					}
+				}()
+			}
+		})
+		return given.Load() < kickers*kicks
+	}))
+}
+
+func TestPanicReachesTheOwner(t *testing.T) {
+	c, peer := connect(t, newDock(t))
+	defer func() {
+		if cause := fmt.Sprint(recover()); !strings.HasPrefix(cause, "bug") {
+			t.Errorf("the owner met %s", cause)
+		}
+	}()
+	go peer.Write([]byte{1})
+	_ = c.Stay(func() bool {
+		if n, _ := c.Read(make([]byte, 2)); n > 0 {
+			panic("bug")
+		}
+		return true
+	})
+}

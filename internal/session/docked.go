@@ -1,0 +1,97 @@
+package session
+
+import (
+	"errors"
+
+	"pgcarpool/internal/dock"
+	"pgcarpool/internal/merge"
+)
+
+// A docked session's requests are served by the dock's goroutines, as long as each is an insert that parks and
+// commits. For anything else its own goroutine takes over, from wherever the request has got to.
+
+// habit counts a client's recent inserts that were cheaper docked, less those that were not. Docking takes
+// several system calls, and pays only where many rows arrive together.
+type habit int8
+
+const (
+	outOfHabit habit = -8 // after any other request, so that a client that mixes them stays undocked
+	firmHabit  habit = 8
+
+	dockedRequest = 4 << 10 // the largest request, and the largest buffer kept
+)
+
+func (h *habit) note(r *request, result *merge.Result) {
+	if result.Batch >= dock.Company && r.size <= dockedRequest {
+		*h = min(*h+1, firmHabit)
+	} else {
+		*h = max(*h-1, min(*h, 0))
+	}
+}
+
+func (s *session) mayDock() bool {
+	return s.habit >= habit(dock.Streak) && s.between() && s.link == nil && s.listener == nil && s.idleTimeout == 0 &&
+		len(s.out) == 0 && s.writeBounded.IsZero()
+}
+
+// stayDocked serves requests in the dock, and then the first that could not be served there.
+func (s *session) stayDocked() error {
+	s.disarm()
+	s.docked = true
+	err := s.socket.Stay(s.workDocked)
+	s.docked = false
+	s.takeScratch()
+
+	st := s.inserting
+	s.inserting = nil
+	switch {
+	case st == nil && err == nil:
+		if err := s.await(); err != nil {
+			return err
+		}
+		return s.step()
+	case st == nil:
+		return errReset
+	case err != nil:
+		s.merger.Cancel()
+		s.merger.Finish()
+		return errReset
+	}
+	if done, err := s.answerLocally(st, true); done || err != nil {
+		return err
+	}
+	return s.passMessage()
+}
+
+// workDocked does what can be done without blocking, and reports whether the session stays docked.
+func (s *session) workDocked() bool {
+	for s.takeScratch(); ; {
+		if st := s.inserting; st != nil {
+			if progress := s.merger.Progress(); progress != merge.Stored {
+				return progress == merge.Underway
+			}
+			s.inserting = nil
+			if _, err := s.answerInsert(&s.current, st); err != nil {
+				return false
+			}
+		}
+		if s.habit <= 0 || s.woken.Load() || s.m.draining.Load() {
+			return false
+		}
+		s.beginRequest()
+		st, err := s.recognise()
+		switch {
+		case errors.Is(err, dock.ErrNoInput):
+			s.in.Shrink(dockedRequest)
+			s.setState(Idle)
+			s.returnScratch()
+			return true
+		case st == nil:
+			return false
+		case !s.offer(st):
+			s.forget(st)
+			return false
+		}
+		s.inserting = st
+	}
+}
