@@ -45,6 +45,7 @@ linters:
         - (*net.TCPConn).SetLinger
         - (*pgcarpool/internal/backend.Conn).SetDeadline
         - (*net.conn).SetDeadline
+        - (*pgcarpool/internal/dock.Conn).SetDeadline
     gocognit:
       min-complexity: 30
     nolintlint:

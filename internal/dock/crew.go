@@ -5,7 +5,10 @@ import (
 	"sync"
 )
 
-// crew serves the connections that have work, in order. It has a goroutine for each shift of them that waits.
+// shift is how many waiting connections are worth a goroutine.
+const shift = 32
+
+// crew serves the connections that have work, in order.
 type crew struct {
 	mu      sync.Mutex
 	waiting []*Conn // from head on
@@ -20,7 +23,7 @@ func (w *crew) add(conns ...*Conn) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.waiting = append(w.waiting, conns...)
-	for len(w.waiting)-w.head > w.hands*Shift && w.hands < runtime.GOMAXPROCS(0) {
+	for len(w.waiting)-w.head > w.hands*shift && w.hands < runtime.GOMAXPROCS(0) {
 		w.hands++
 		go w.work()
 	}

@@ -2,27 +2,20 @@
 //
 // A goroutine for each connection is woken twice for each request, often on a sleeping thread, and its read
 // first finds nothing. That is a good part of what a merged row costs. So a connection whose requests need no
-// blocking can be docked: its socket leaves the runtime's poller for the dock's, which looks at all sockets at
-// intervals, and a small crew does each one's work. Its own goroutine sleeps until that work needs it again.
+// blocking can be docked: its socket leaves the runtime's poller for the dock's, and a small crew does its
+// work. Its own goroutine sleeps until that work needs it again.
 package dock
 
 import (
 	"fmt"
 	"sync"
-	"time"
-)
-
-// Sockets are looked at no more often than every nap, unless many have been ready.
-const (
-	manyEvents = 64
 )
 
 // Dock watches the sockets of docked connections.
 type Dock struct {
-	poller  *poller
-	crew    crew
-	closing sync.Once
-	done    chan struct{}
+	poller *poller
+	crew   crew
+	done   chan struct{}
 
 	mu     sync.Mutex
 	berths map[int]*Conn // by descriptor
@@ -47,9 +40,16 @@ func New() (*Dock, error) {
 
 // Close stops the Dock. No connection may be docked.
 func (d *Dock) Close() {
-	d.closing.Do(d.poller.close)
+	d.poller.close()
 	<-d.done
 
+}
+
+// Len returns the number of docked connections.
+func (d *Dock) Len() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.berths)
 }
 
 func (d *Dock) watch() {
@@ -65,13 +65,10 @@ func (d *Dock) watch() {
 			}
 		}
 		d.mu.Unlock()
-		own := min(len(ready), Own)
+		own := min(len(ready), shift) // a few are not worth waking another thread
 		d.crew.add(ready[own:]...)
 		for _, c := range ready[:own] {
 			c.serve()
-		}
-		if len(events) < manyEvents && Nap > 0 {
-			d.poller.nap(time.Duration(Nap) * time.Microsecond)
 		}
 	}
 }

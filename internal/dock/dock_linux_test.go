@@ -135,10 +135,10 @@ func TestWhatEndsAStay(t *testing.T) {
 			conn, peer := connect(t, newDock(t))
 			var once sync.Once
 			must(t, conn.Stay(func() bool {
-				once.Do(func() { go c.end(conn, peer) })
+				once.Do(func() { go func() { _ = c.end(conn, peer) }() })
 				return true
 			}))
-			if c.then == os.ErrDeadlineExceeded {
+			if errors.Is(c.then, os.ErrDeadlineExceeded) {
 				must(t, conn.SetReadDeadline(time.Now()))
 			}
 			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, c.then) {
@@ -182,7 +182,7 @@ func TestPanicReachesTheOwner(t *testing.T) {
 			t.Errorf("the owner met %s", cause)
 		}
 	}()
-	go peer.Write([]byte{1})
+	go func() { _, _ = peer.Write([]byte{1}) }()
 	_ = c.Stay(func() bool {
 		if n, _ := c.Read(make([]byte, 2)); n > 0 {
 			panic("bug")

@@ -4,7 +4,6 @@ package dock
 
 import (
 	"errors"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +21,5 @@ func (*poller) add(int) error             { return errors.ErrUnsupported }
 func (*poller) remove(int)                {}
 func (*poller) close()                    {}
 func (*poller) events(func([]event) bool) {}
-func (*poller) nap(time.Duration)         {}
 func receive(int, []byte) (int, error)    { return 0, errors.ErrUnsupported }
 func send(int, []byte) int                { return 0 }

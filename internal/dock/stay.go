@@ -1,6 +1,7 @@
 package dock
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -144,7 +145,7 @@ func (c *Conn) readDocked(p []byte) (int, error) {
 	case n == len(p):
 		c.readable.Store(true)
 	case n > 0:
-	case err == unix.EAGAIN:
+	case errors.Is(err, unix.EAGAIN):
 		return 0, ErrNoInput
 	default: // the owner will meet the end again
 		c.evicted.Store(true)

@@ -37,8 +37,9 @@ type row struct {
 	abandoned atomic.Bool // the client wants it back; do not send it again
 	outcome   Outcome
 	returned  atomic.Bool
-	batch     int
-	bell      *bell // the client's; it never changes
+	// batch is how many rows left the queue with it.
+	batch int
+	bell  *bell // the client's; it never changes
 }
 
 // parameters are a statement's bound values, followed by its lifted literals.

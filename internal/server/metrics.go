@@ -16,6 +16,7 @@ func newMetrics(reg prometheus.Registerer, s *Server) metrics {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("pgcarpool_connections", "Open connections from clients, logins under way and consoles included.", s.sockets.used.Load)
+	gauge("pgcarpool_docked_connections", "Connections of busy inserters that share a few goroutines.", func() int64 { return int64(s.dock.Len()) })
 	gauge("pgcarpool_max_clients", "Most clients that this node takes.", s.clients.limit.Load)
 
 	m := metrics{

@@ -15,14 +15,16 @@ import (
 type habit int8
 
 const (
-	outOfHabit habit = -8 // after any other request, so that a client that mixes them stays undocked
-	firmHabit  habit = 8
+	outOfHabit   habit = -8 // after any other request, so that a client that mixes them stays undocked
+	dockingHabit habit = 2
+	firmHabit    habit = 8
 
+	dockedBatch   = 16      // the smallest batch
 	dockedRequest = 4 << 10 // the largest request, and the largest buffer kept
 )
 
 func (h *habit) note(r *request, result *merge.Result) {
-	if result.Batch >= dock.Company && r.size <= dockedRequest {
+	if result.Batch >= dockedBatch && r.size <= dockedRequest {
 		*h = min(*h+1, firmHabit)
 	} else {
 		*h = max(*h-1, min(*h, 0))
@@ -30,7 +32,7 @@ func (h *habit) note(r *request, result *merge.Result) {
 }
 
 func (s *session) mayDock() bool {
-	return s.habit >= habit(dock.Streak) && s.between() && s.link == nil && s.listener == nil && s.idleTimeout == 0 &&
+	return s.habit >= dockingHabit && s.between() && s.link == nil && s.listener == nil && s.idleTimeout == 0 &&
 		len(s.out) == 0 && s.writeBounded.IsZero()
 }
 

@@ -92,6 +92,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	defer m.remove(s)
 
 	err := s.login(key)
+	client.Startup = nil // an idle client should cost little
 	if err == nil {
 		err = s.run()
 	}
