@@ -81,6 +81,9 @@ func (c *Conn) leave() {
 	}
 }
 
+// Evicted reports whether the stay will end when work returns, whatever that says.
+func (c *Conn) Evicted() bool { return c.evicted.Load() }
+
 // Kick has work called, and reports false if c is not docked. Any goroutine may call it. A kick that comes as
 // the stay ends is lost, so after Stay the owner must look for all that a kick could have meant.
 func (c *Conn) Kick() bool {

@@ -46,18 +46,11 @@ func (s *session) stayDocked() error {
 
 	st := s.inserting
 	s.inserting = nil
-	switch {
-	case st == nil && err == nil:
-		if err := s.await(); err != nil {
-			return err
-		}
-		return s.step()
-	case st == nil:
+	if err != nil { // of a reply, after which no request was begun
 		return errReset
-	case err != nil:
-		s.merger.Cancel()
-		s.merger.Finish()
-		return errReset
+	}
+	if st == nil {
+		return s.serveNext()
 	}
 	if done, err := s.answerLocally(st, true); done || err != nil {
 		return err
@@ -77,7 +70,7 @@ func (s *session) workDocked() bool {
 				return false
 			}
 		}
-		if s.habit <= 0 || s.woken.Load() || s.m.draining.Load() {
+		if s.habit <= 0 || s.socket.Evicted() || s.woken.Load() || s.m.draining.Load() {
 			return false
 		}
 		s.beginRequest()

@@ -123,8 +123,8 @@ func (s *session) run() error {
 		var err error
 		if s.mayDock() {
 			err = s.stayDocked()
-		} else if err = s.await(); err == nil {
-			err = s.step()
+		} else {
+			err = s.serveNext()
 		}
 		if err != nil && s.aborted.Load() {
 			return errReset
@@ -138,8 +138,11 @@ func (s *session) run() error {
 	}
 }
 
-// step serves the next message or, if it can be answered locally, the next request.
-func (s *session) step() error {
+// serveNext waits for the next message, and serves it or, if that can be answered locally, its whole request.
+func (s *session) serveNext() error {
+	if err := s.await(); err != nil {
+		return err
+	}
 	if s.between() {
 		// A pinned backend that has ended took the client's locks with it. No answer may hide that.
 		if l := s.link; l != nil && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
