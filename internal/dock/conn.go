@@ -1,8 +1,10 @@
 package dock
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,7 +58,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.stream == nil {
 		return c.readDocked(p)
 	}
-	return c.stream.Read(p)
+	n, err := c.stream.Read(p)
+	if ofFile, ok := errors.AsType[*os.PathError](err); ok {
+		err = ofFile.Err // TLS reads on after a timeout only if that is a net.Error
+	}
+	return n, err
 }
 
 // Write neither waits nor fails while c is docked. If it would, the stay ends, and Stay sends the rest.

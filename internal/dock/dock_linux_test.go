@@ -3,10 +3,13 @@ package dock
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"sync"
@@ -98,6 +101,37 @@ func TestNoByteIsLostOrReorderedAcrossStays(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+func TestTLSGoesOnAfterMissingInputAndTimeouts(t *testing.T) {
+	c, peer := connect(t, newDock(t))
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(certified.Certificate())
+	server, client := tls.Server(c, certified.TLS), tls.Client(peer, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})
+	go func() { _, _ = io.Copy(client, client) }()
+	must(t, server.Handshake())
+
+	got := make([]byte, 1)
+	var once sync.Once
+	must(t, c.Stay(func() bool {
+		_, err := server.Read(got)
+		once.Do(func() { _, _ = server.Write([]byte{1}) })
+		return errors.Is(err, ErrNoInput)
+	}))
+	if got[0] != 1 {
+		t.Fatal("no echo while docked")
+	}
+	must(t, c.SetReadDeadline(time.Now()))
+	if _, err := server.Read(got); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a late read gave %v", err)
+	}
+	must(t, c.SetReadDeadline(time.Time{}))
+	_, _ = server.Write([]byte{2})
+	if _, err := server.Read(got); err != nil || got[0] != 2 {
+		t.Fatalf("after the timeout, a read gave %v and %v", got, err)
+	}
 }
 
 func TestWriteThatWouldBlockEndsTheStayAndIsFinished(t *testing.T) {
