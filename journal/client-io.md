@@ -29,10 +29,48 @@ processes, 4,000 clients, about 300,000 requests a second, three runs each:
 | The same, but the flush writes the replies, and the goroutine goes straight back to reading | 19.1-21.7 |
 | Two threads on their own epoll sets, with no goroutine for a connection | 15.0-15.2 |
 
-We had expected the second to save a wake-up's worth; it saved nothing. The third saves 4 µs, which would leave
-us near 26, at the price of a second, non-blocking copy of the session's protocol code that could not serve
-TLS. The database is the bottleneck and nodes are cheap to add, so we kept the goroutines, and the aim of 25 µs
-is missed on this machine. The sketches were not proxies, and were not kept.
+We had expected the second to save a wake-up's worth; it saved nothing. The third saves 4 µs. At first we left it, believing
+that it needed a second, non-blocking copy of the protocol code and could not serve TLS. Both beliefs were wrong.
+
+## The dock
+
+A request stays in the read buffer until it is answered, so the ordinary code can try it without blocking and give up at no
+cost. And Go's TLS lets a read be repeated after a temporary error. So a client keeps its goroutine, and lends its socket to
+an event loop only while it does nothing but insert into batches of 16 or more. Whatever else happens, a bad row or a cancel
+included, wakes the goroutine to carry on from there. Pass-through and lone clients never meet the loop.
+
+Dropping the goroutine altogether would have saved its 8 KB of stack. It would also have needed our own deadlines and blocking
+reads for every client, and put the loop between each passed-through query and its backend.
+
+The socket must leave Go's poller, or each packet wakes both. Go lets go of one only by closing it, so docking duplicates the
+descriptor. A docked row sets no timer, since one left from an earlier row will do, and makes no read that finds nothing.
+
+Ways for the loop to wait, one run each in turn on one machine (commit `b9b687a` has them all, behind switches):
+
+| Design | Clean, saturated: thousand rows/s | µs a row | At 70,000 a second: µs a row | 512 clients: thousand rows/s |
+|---|---|---|---|---|
+| No dock (the host was busy in this run) | 239 | 32 | 58 | 96 |
+| A thread blocks in `epoll_wait` | 263 | 21 | 34 | 114 |
+| The same, sleeping 100 µs between looks to gather events | 261 | 24 | 36 | 106 |
+| That sleep on a timer in Go's poller | 197 | 23 | 44 | 49 |
+
+We had expected the sleep to save most of the wake-ups at moderate load. It saved nothing. With the timer, the likely cause of
+the collapse is that the thread which had been in Go's poller went on to block in ours, and left the backends' replies unseen.
+A blocking thread can cause that too, if rarely, so the epoll set is itself watched by Go's poller. On another machine that gave
+324,000 rows/s at 22 µs and 39 µs at 70,000, against 293,000, 22 and 35 for the blocking thread, and 293,000, 29 and 59 with no dock.
+
+Two bugs got past the first tests. A client that stopped reading had its next row parked behind the unsent reply, which a fault
+test noticed. And a socket that came back from the dock reported timeouts as a file does, which TLS took for final; those
+sessions spun until their clients gave up, and the benchmark's count of uncertain rows showed it.
+
+## What stops 12 µs
+
+Of the 22 µs that a clean row now takes, the one `send` is 9.2, of which about half is the kernel delivering the packet to the
+load generator on loopback. The one `recv` is 1.6 and epoll 0.9. That is 11.7 µs before any work of ours. Encoding and sending
+the flush is 1.8, and most of the rest is the first touch of each session's memory. Batching system calls through io_uring
+would save their entry, about 0.4 µs by this profile, and none of the TCP work.
+
+## A lone client
 
 A client that is alone pays for every hand-over between threads, so a batch of up to 8 rows is flushed on the
 goroutine of the client that starts it. That took a lone client's proxy CPU from 290 to 222 µs a row.

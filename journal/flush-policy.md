@@ -39,6 +39,22 @@ further flush could not be told apart. We took 160.
 Putting hot upsert keys last, so that flushes overlap until they reach them, was worked out and not built: with
 Zipf keys two batches of 500 share keys far down the tail, and the gain would be at most 1.4x.
 
+## Light loads
+
+That wait made a light load slow: at 5,000 rows/s the median was 9 ms against PgBouncer's 1.2, with the database 4% busy. A node
+cannot see the difference by itself, since one of 16 at 70,000 a second has about the rows of one of three at 13,000. It needs
+the load of the whole database.
+
+| Signal | Outcome |
+|---|---|
+| The gap between the IDs of the node's own transactions, times its batch size (commit `d0687fd`) | Free and prompt, and right at 5,000 and 70,000. At 20,000 the p99 was 10 ms where 4 was due. A node that waits takes the others' small flushes for large ones, and waits longer |
+| The position in the WAL | Not built: it depends on the size of rows, and some hosted servers refuse the function |
+| **The statistics' count of inserted rows, read five times a second** | No feedback. Backends report once a second, so the query makes its own report at once |
+
+Rows now wait only above 12,000 a second, which unbatched inserts can still reach comfortably, and a millisecond more for each
+4,000 above that. Letting two more flushes run beside the first under a light load took the median from 1.1 to 1.0 ms, for a third
+more of the database's CPU, and was left out.
+
 ## A long tail of shapes
 
 With 1,000 tables and 20 roles the database did nothing but answer the planner's catalog queries: there are
