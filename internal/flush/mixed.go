@@ -72,14 +72,6 @@ var (
 	dropSequences = Statement{SQL: "DISCARD SEQUENCES"}
 )
 
-// statement_timeout starts anew with each row, so checkTime keeps long waits from adding up to a deadlock_timeout. It fails
-// once halfTime has passed, and comes often enough for no more than that to pass in between.
-const halfTime = 400 * time.Millisecond
-
-var checkTime = Statement{
-	SQL: "SELECT WHERE " + failUnless("pg_catalog.clock_timestamp() < pg_catalog.now() + '"+halfTime.String()+"'::pg_catalog.interval"),
-}
-
 // FlushMixed runs m. The Suspect of a failure is an index into m.Items.
 func (b *Backend) FlushMixed(m *Mixed) Outcome {
 	var tables []*Table
@@ -102,9 +94,6 @@ func (b *Backend) FlushMixed(m *Mixed) Outcome {
 		p.call(&checkAtOnce)
 	}
 	for i := range m.Items {
-		if i > 0 && m.LockWait > 0 && i%max(1, int(halfTime/m.LockWait)) == 0 {
-			p.call(&checkTime)
-		}
 		p.insert(&m.Items[i], i)
 	}
 	if w := &b.watcher; w.statement != nil && began.After(w.restsTill) {

@@ -114,10 +114,7 @@ func (f *flight) mix(rows []*row, watch *flush.Watch) *flush.Mixed {
 		return cmp.Compare(a.shape.plan.Table.OID, b.shape.plan.Table.OID)
 	})
 	f.mixed = flush.Mixed{Items: f.mixed.Items[:0], Watch: watch}
-	switch upserts := slices.ContainsFunc(rows, func(r *row) bool { return r.shape.plan.Upsert }); {
-	case upserts && !f.hurried: // they queue behind other flushes for hot keys
-		f.mixed.LockWait = minUpsertLockWait
-	case f.hurried && !upserts:
+	if f.hurried {
 		f.mixed.LockWait = hurriedLockWait
 	}
 	for _, r := range rows {
