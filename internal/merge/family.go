@@ -3,6 +3,7 @@ package merge
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 	"unique"
 
 	"pgcarpool/internal/backend"
@@ -20,11 +21,17 @@ const (
 	studiesAtOnce  = 4096
 )
 
+// othersStudy is how long a client waits for another scope's study before it begins
+// its own. That scope's role may have no backend free, which must not hold up others.
+const othersStudy = 250 * time.Millisecond
+
+var stopToAskAlone = &Result{Outcome: replan}
+
 // family is the scopes under which a mixer's forms are studied. They are set before known is closed.
 type family struct {
 	known chan struct{}
 	// The first is common to all roles that read statements alike. The second is the
-	// role's own, for tables with row security. It is empty if the database could not be asked.
+	// role's own, for tables with row security, or if that takes too long. It is empty if the database could not be asked.
 	scopes []unique.Handle[scope]
 }
 
@@ -75,16 +82,26 @@ func (c *Client) borrow(rare *template) (t *template, stop *Result) {
 	}
 	var buf [512]byte
 	key := appendSharedKey(buf[:0], &rare.form)
-	for _, s := range family.scopes {
+	for i, s := range family.scopes {
 		t = e.shared.template(e, s, key, func() form {
 			return form{sql: rare.form.sql, declared: rare.form.declared, clientParams: rare.form.clientParams}
 		})
 		t.heat.touch(c.waiter.began)
-		if !t.started.Load() && !e.studies.Allow() {
+		if t.asked.Load() == nil && !e.studies.Allow() {
 			return nil, nil
 		}
 		t.study(c.waiter.began, c.scope)
-		if stop := c.await(t); stop != nil {
+		if asked := t.asked.Load(); i == 0 && asked.on != c.scope && !t.isPlanned() {
+			restore := c.waiter.shorten(asked.since+othersStudy, stopToAskAlone)
+			stop = c.await(t)
+			restore()
+		} else {
+			stop = c.await(t)
+		}
+		if stop == stopToAskAlone {
+			continue
+		}
+		if stop != nil {
 			return nil, stop
 		}
 		if t.shape == nil || !t.shape.plan.Table.HasRowSecurity {
@@ -110,7 +127,7 @@ func (c *cache) addAsDescribed(t *template) {
 	f.declared = slices.Concat(t.description.Params, f.declared[f.clientParams:])
 	twin := c.newTemplate(t.engine, templateKey{t.key.scope, string(appendSharedKey(nil, &f))}, f, t.heat)
 	twin.born, twin.lifetime, twin.shape, twin.planned = t.born, t.lifetime, t.shape, t.planned
-	twin.started.Store(true)
+	twin.asked.Store(t.asked.Load())
 	close(twin.decided)
 	if twin.key != t.key {
 		c.put(twin)

@@ -81,7 +81,7 @@ func (c *Client) verdict(t *template) (_ *template, stop *Result) {
 		switch shared, stop := c.borrow(t); {
 		case stop != nil:
 			return nil, stop
-		case shared != nil && (shared.mixes() || shared.shape == nil && shared.asker == c.scope):
+		case shared != nil && (shared.mixes() || shared.shape == nil && shared.asked.Load().on == c.scope):
 			return shared, nil
 		case !worthAShape:
 			return nil, nil
@@ -97,10 +97,17 @@ func (c *Client) await(t *template) (stop *Result) {
 	if t.isPlanned() {
 		return nil
 	}
-	w := &c.waiter
-	if limit := c.row.lockTimeout; limit > 0 && w.began+limit < w.deadline {
-		defer func(deadline time.Duration, overdue *Result) { w.deadline, w.overdue = deadline, overdue }(w.deadline, w.overdue)
-		w.deadline, w.overdue = w.began+limit, stopBlocked
+	if limit := c.row.lockTimeout; limit > 0 {
+		defer c.waiter.shorten(c.waiter.began+limit, stopBlocked)()
 	}
-	return w.wait(t.decided)
+	return c.waiter.wait(t.decided)
+}
+
+// shorten has waits end at the given time and in the given way, if they would last longer, until restore is called.
+func (w *waiter) shorten(deadline time.Duration, overdue *Result) (restore func()) {
+	oldDeadline, oldOverdue := w.deadline, w.overdue
+	if deadline < w.deadline {
+		w.deadline, w.overdue = deadline, overdue
+	}
+	return func() { w.deadline, w.overdue = oldDeadline, oldOverdue }
 }

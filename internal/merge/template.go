@@ -36,20 +36,25 @@ type template struct {
 	key        templateKey
 	form       form
 	engine     *Engine
-	cache      *cache       // that holds it
-	heat       *heat        // shared with its successors
-	started    atomic.Bool  // its planning has begun
-	spellings  atomic.Int32 // how often it has been added to engine.spellings
-	superseded atomic.Bool  // a successor is being planned, or has been
-	described  instant      // when its scope last found a shared verdict on it to hold
+	cache      *cache                 // that holds it
+	heat       *heat                  // shared with its successors
+	asked      atomic.Pointer[asking] // set when its planning begins
+	spellings  atomic.Int32           // how often it has been added to engine.spellings
+	superseded atomic.Bool            // a successor is being planned, or has been
+	described  instant                // when its scope last found a shared verdict on it to hold
 
 	decided  chan struct{}
-	asker    unique.Handle[scope] // on whose backend it was planned
 	born     time.Duration
 	lifetime time.Duration
 	refusal  *plan.Refusal // set if shape is not
 	shape    *shape
 	*planned
+}
+
+// asking says on whose backends a template is planned, and since when.
+type asking struct {
+	on    unique.Handle[scope]
+	since time.Duration
 }
 
 // stale reports whether a planned template must not be used.
@@ -121,14 +126,14 @@ func (t *template) isShared() bool { return t.cache == &t.engine.shared }
 func (t *template) study(now time.Duration, on unique.Handle[scope]) {
 	switch e := t.engine; {
 	case !t.isPlanned():
-		if t.started.CompareAndSwap(false, true) {
-			e.spawn(func() { e.decide(t, on, 0) })
+		if t.asked.Load() == nil && t.asked.CompareAndSwap(nil, &asking{on, now}) {
+			e.spawn(func() { e.decide(t, 0) })
 		}
 	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
 		e.spawn(func() {
 			fresh := t.cache.newTemplate(e, t.key, t.form, t.heat)
-			fresh.started.Store(true)
-			e.decide(fresh, on, t.lifetime)
+			fresh.asked.Store(&asking{on, now})
+			e.decide(fresh, t.lifetime)
 			t.cache.replace(t, fresh)
 		})
 	}
@@ -136,12 +141,11 @@ func (t *template) study(now time.Duration, on unique.Handle[scope]) {
 
 // decide plans t or refuses it. While the table is locked or the database is away, it keeps
 // trying for as long as a client may be waiting.
-func (e *Engine) decide(t *template, on unique.Handle[scope], lastLifetime time.Duration) {
+func (e *Engine) decide(t *template, lastLifetime time.Duration) {
 	defer close(t.decided)
-	t.asker = on
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		t.born = e.now()
-		p, err := e.study(e.ctx, on.Value(), t.form)
+		p, err := e.study(e.ctx, t.asked.Load().on.Value(), t.form)
 		if err == nil {
 			t.shape, t.planned = e.shapeFor(t, p), p
 			t.lifetime = lifetime

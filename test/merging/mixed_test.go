@@ -272,3 +272,25 @@ func TestMixedFlushesNoticeDDLAndOutliveAnalyze(t *testing.T) {
 		}
 	}, mixing...)
 }
+
+// The role that is first to send a form cannot get a backend to study it on.
+func TestMixedRoleAtItsLimitHoldsUpNoOther(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE a (k int); CREATE TABLE b (k int); GRANT ALL ON a, b TO PUBLIC"}, func(t *testing.T, s *stage) {
+		role := s.direct.Database + "_limited"
+		s.admin("CREATE ROLE " + role + " LOGIN CONNECTION LIMIT 1")
+		holder, first := s.dial(s.proxied(), role), s.dial(s.proxied(), role)
+		first.MustQuery(t, "INSERT INTO a VALUES (1)")
+		holder.MustQuery(t, "BEGIN; SELECT 1")
+		harness.Must(t, first.Send(harness.Query("INSERT INTO b VALUES (1)")))
+		harness.Eventually(t, "the row to be parked", func() bool { return s.metrics().Parked() == 1 })
+		before := s.metrics()
+		for range 3 {
+			expect(t, s.send(s.proxied().As("other", ""), harness.Query("INSERT INTO b VALUES (2)")), "")
+		}
+		if merged := s.metrics().Since(before).Inserts("merged"); merged != 3 {
+			t.Errorf("%d of the other role's 3 rows merged", merged)
+		}
+		holder.MustQuery(t, "COMMIT")
+		expect(t, first, "")
+	}, mixing...)
+}
