@@ -31,3 +31,20 @@ drop its plans and read the literal again. They now have a server of their own, 
 | The relay mutes the opposite direction before it forwards and cuts (`b8b8a2c`) | The relay was wrong: a reply could pass before the cut, and the node was right to report it. As strict: the tests still demand 08007, and the request still reaches the server |
 
 `TestOutageIsReportedAndWaitsAreBounded` was to be reviewed too, but the history holds no change to it since `fd6a710` added it.
+
+## Changed after `b9c3436`
+
+| Change | Verdict |
+|---|---|
+| `lastval()` after a failed insert, in a script and in `TestLastvalAfterAFailedInsert` | Stricter. The script has lost its `~` line, and the test no longer accepts the client's own earlier ID |
+| The script for a cached sequence orders its rows by ID, and demands that two of them merge | Stricter, and again what the old script rightly asked |
+| A new `~` line: `currval()` of a value drawn under a role with no right to it | A real difference, and documented. The line checks that an error comes instead of an old value |
+| `SHOW SHAPES` gives `public.audited` for `audited` | Follows a change in the product, which the changelog names. Still an exact comparison |
+| The queue's tests run at a load of 70,000 rows a second | No expectation changed. Lighter loads, which now behave differently, have a test of their own |
+| `TestRefreshSeesAReplacedFunction` became `TestVerifySeesAReplacedFunction` | As strict for the look-up by name, which must now also ignore `TRUNCATE` and a temporary namesake. That the comparison of the *whole* catalog ignores temporary tables and `ANALYZE` is no longer checked; a fault there would cost only time. The count of surprises went with its mechanism |
+| Flags for the case and generated tests, an optional crowd for scripts, the harness's process handling, the rigs of the session, heat and fleet tests, one more line in `TestCheck` | No assertion was changed or lost |
+
+One weakness was older than these changes. The scripts' schema had an operator and a domain that call `set_secret`. No name leads to
+those, so the proxy probed `app.secret` after *every* statement, and a script on that setting passed whether or not the proxy had found
+the trigger, view or new body that it was about. The binary of `b9c3436` passed all such scripts on DDL from elsewhere.
+With the operator and the domain on another setting, the scripts about other objects still passed.
