@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"pgcarpool/internal/socket"
 	"pgcarpool/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type Conn struct {
 	Defaults   string // changes when ALTER ROLE or ALTER DATABASE changes what a login starts with
 
 	stream    net.Conn // raw, or TLS over it
-	raw       socket
+	raw       link
 	probe     *probe
 	host      host
 	directTLS bool
@@ -43,12 +44,21 @@ type Conn struct {
 	hasDeadline atomic.Bool
 }
 
-// socket is a TCP or Unix connection.
-type socket interface {
+// link is a TCP or Unix connection.
+type link interface {
 	net.Conn
 	syscall.Conn
 	CloseWrite() error
 }
+
+// quick is a link that is read and written as a socket.Stream.
+type quick struct {
+	link
+	io *socket.Stream
+}
+
+func (q quick) Read(p []byte) (int, error)  { return q.io.Read(p) }
+func (q quick) Write(p []byte) (int, error) { return q.io.Write(p) }
 
 // Param is the content of a ParameterStatus.
 type Param struct{ Name, Value string }

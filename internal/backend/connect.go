@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"pgcarpool/internal/socket"
 	"pgcarpool/internal/wire"
 )
 
@@ -33,13 +34,14 @@ func connect(ctx context.Context, h host, directTLS bool, silence time.Duration)
 	interval := time.Duration(keepaliveSeconds(silence)) * time.Second
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes}}
 	if h.network != "unix" {
-		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return limitSilence(socket, silence) }
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return limitSilence(raw, silence) }
 	}
-	raw, err := dialer.DialContext(ctx, h.network, h.address)
+	dialled, err := dialer.DialContext(ctx, h.network, h.address)
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{stream: raw, raw: raw.(socket), host: h, directTLS: directTLS, silence: silence}
+	raw := quick{dialled.(link), socket.NewStream(dialled.(link))}
+	c := &Conn{stream: raw, raw: raw, host: h, directTLS: directTLS, silence: silence}
 	c.server.address = h.address
 	if c.probe, err = newProbe(c.raw); err == nil && h.tls != nil {
 		err = c.within(ctx, c.encrypt)

@@ -1,22 +1,22 @@
 package dock
 
 import (
-	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pgcarpool/internal/socket"
 )
 
 // stream is a socket that the runtime polls.
 type stream interface {
-	io.ReadWriteCloser
-	syscall.Conn
+	socket.Polled
+	io.Closer
 	SetDeadline(time.Time) error
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
@@ -28,9 +28,10 @@ type Conn struct {
 	dock          *Dock
 	local, remote net.Addr
 
-	mu     sync.Mutex // held to change these, and by all but the owner to read them
-	stream stream     // nil while docked
-	fd     int        // while docked
+	mu     sync.Mutex     // held to change these, and by all but the owner to read them
+	stream stream         // nil while docked
+	io     *socket.Stream // of stream
+	fd     int            // while docked
 	closed bool
 
 	// While docked.
@@ -44,7 +45,7 @@ type Conn struct {
 
 // Wrap takes tcp over.
 func (d *Dock) Wrap(tcp *net.TCPConn) *Conn {
-	return &Conn{dock: d, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), stream: tcp}
+	return &Conn{dock: d, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), stream: tcp, io: socket.NewStream(tcp)}
 }
 
 // LocalAddr implements net.Conn.
@@ -58,11 +59,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.stream == nil {
 		return c.readDocked(p)
 	}
-	n, err := c.stream.Read(p)
-	if ofFile, ok := errors.AsType[*os.PathError](err); ok {
-		err = ofFile.Err // TLS reads on after a timeout only if that is a net.Error
-	}
-	return n, err
+	return c.io.Read(p)
 }
 
 // Write neither waits nor fails while c is docked. If it would, the stay ends, and Stay sends the rest.
@@ -71,7 +68,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.writeDocked(p)
 		return len(p), nil
 	}
-	return c.stream.Write(p)
+	return c.io.Write(p)
 }
 
 // Close implements net.Conn.

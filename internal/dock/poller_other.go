@@ -21,5 +21,3 @@ func (*poller) add(int) error             { return errors.ErrUnsupported }
 func (*poller) remove(int)                {}
 func (*poller) close()                    {}
 func (*poller) events(func([]event) bool) {}
-func receive(int, []byte) (int, error)    { return 0, errors.ErrUnsupported }
-func send(int, []byte) int                { return 0 }

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
+
+	"pgcarpool/internal/socket"
 )
 
 // ErrNoInput is what a docked connection's Read gives when it would have to wait. It is temporary, so that
@@ -47,7 +49,7 @@ func (c *Conn) Stay(work func() bool) error {
 	if c.unsent = nil; len(unsent) == 0 {
 		return nil
 	}
-	_, err := c.stream.Write(unsent)
+	_, err := c.io.Write(unsent)
 	return err
 }
 
@@ -62,7 +64,7 @@ func (c *Conn) enter(work func() bool) bool {
 		return false
 	}
 	c.stream.Close()
-	c.stream, c.work = nil, work
+	c.stream, c.io, c.work = nil, nil, work
 	if c.left == nil {
 		c.left = make(chan any, 1)
 	}
@@ -76,7 +78,8 @@ func (c *Conn) leave() {
 	c.dock.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stream = os.NewFile(uintptr(c.fd), "client"); c.closed {
+	c.stream = os.NewFile(uintptr(c.fd), "client")
+	if c.io = socket.NewStream(c.stream); c.closed {
 		c.stream.Close()
 	}
 }
@@ -143,7 +146,7 @@ func (c *Conn) readDocked(p []byte) (int, error) {
 		return 0, ErrNoInput
 	}
 	c.readable.Store(false)
-	n, err := receive(c.fd, p)
+	n, err := socket.Receive(c.fd, p)
 	switch {
 	case n == len(p):
 		c.readable.Store(true)
@@ -160,7 +163,7 @@ func (c *Conn) readDocked(p []byte) (int, error) {
 func (c *Conn) writeDocked(p []byte) {
 	n := 0
 	if len(c.unsent) == 0 && len(p) > 0 {
-		n = send(c.fd, p)
+		n = socket.Send(c.fd, p)
 	}
 	if n < len(p) {
 		c.unsent = append(c.unsent, p[n:]...)
