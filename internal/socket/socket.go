@@ -59,23 +59,27 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.n >= bulk || len(p) == 0 {
-		t.n, err = s.conn.Read(p)
-		if ofFile, ok := errors.AsType[*os.PathError](err); ok {
-			err = ofFile.Err
-		}
-		return t.n, err
+		return s.readOrdinarily(p)
 	}
 	t.p = p
 	err = s.raw.Read(t.try)
 	switch t.p = nil; {
-	case err != nil:
-		return 0, err
+	case err != nil: // it is closed or out of time, which the ordinary way says in the usual words
+		return s.readOrdinarily(p)
 	case t.err != nil:
 		return 0, os.NewSyscallError("read", t.err)
 	case t.n == 0:
 		return 0, io.EOF
 	}
 	return t.n, nil
+}
+
+func (s *Stream) readOrdinarily(p []byte) (n int, err error) {
+	s.in.n, err = s.conn.Read(p)
+	if ofFile, ok := errors.AsType[*os.PathError](err); ok {
+		err = ofFile.Err
+	}
+	return s.in.n, err
 }
 
 // Write implements io.Writer.
