@@ -23,6 +23,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [logins](logins.md): letting the database decide a login without a round trip for each.
 - [login-storm](login-storm.md): pacing logins so that connected clients do not stall.
 - [backend-budget](backend-budget.md): sharing one budget of backends among all uses and roles.
+- [long-tail](long-tail.md): a thousand tables and twenty roles, whose rows seldom meet.
 
 ## Failures and operation
 
