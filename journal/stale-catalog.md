@@ -41,6 +41,18 @@ A backend cannot act on a new definition without reading it, and it counts the b
 
 The periodic check, its ration, and the closing of backends that might have been spoiled are all gone.
 
+## What review found
+
+- A definition may be gone by the time that it is looked up, as after `BEGIN; SELECT helper(); DROP FUNCTION helper(); COMMIT`.
+  Reading the catalog inside the client's transaction would show uncommitted definitions to all. So a transaction that both
+  runs something and meets DDL, its own or a change in what it reached, gets every probe and costs its backend.
+- Writes to a table with 3,000 partitions fell from 12,640 to 309 a second. Each partition's first write on each backend is a
+  read of the catalog, and each look-up covered all 3,000. A parent's version now stands for its children's: it sums the
+  triggers and checks that any child could have of its own, which are few.
+- Most of the new tests asserted nothing. Their schema had an operator that made the same setting, so every statement was probed
+  for it anyway.
+- A domain's default was in neither the catalog's reading nor its versions.
+
 ## Cost
 
 Two runs each, in turn, on a machine with other work:

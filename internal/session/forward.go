@@ -157,9 +157,7 @@ func (s *session) admit(st *statement) error {
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse it as it is
 		return nil
 	}
-	// A replay forgets in its own transaction, which costs no separate answer. A statement that reads values
-	// does not rely on drawn, which rests on a catalog that may be a moment old.
-	if l.replay && l.drawn || s.catalog.Has(&summary.Footprint, classify.ReadsSequences) && s.tx != wire.TxFailed && !l.footprint.Acts() {
+	if l.replay && l.drawn { // a replay forgets in its own transaction, which costs no separate answer
 		l.run(discardSequences)
 		l.drawn = false
 	}

@@ -10,6 +10,7 @@ func (s *session) settle() error {
 	s.setRunning(nil)
 	l.unnamed = nil // between transactions the session replaces it without telling the backend
 	err := s.collect()
+	l.drawn = l.drawn || l.replay && l.failed // the server may have skipped its DISCARD
 	s.reportParams()
 
 	switch {

@@ -44,9 +44,15 @@ func (s *session) resolve() error {
 	}
 	err := s.confirm()
 	s.catalog.Resolve(&l.footprint, &l.reach)
-	if l.reading != nil && l.reading != s.catalog.Reading() { // they may have run under the old definitions
+	outdated := l.reading != nil && l.reading.Differs(s.catalog.Reading())
+	if outdated { // they may have run under the old definitions
 		l.reading.Widen(&l.footprint, &l.reach)
 		l.probed = false
+	}
+	// Or under ones that are gone again, and that nobody has read. A temporary table's own DROP does not count.
+	if l.footprint.Runs && !l.quiet && (outdated || ownDDL && !l.footprint.Effects.Has(classify.Holds)) {
+		l.reach.Effects |= classify.Unknown
+		l.probed, l.spoiled = false, true
 	}
 	if !ownDDL && l.reach.Effects.Has(classify.ChangesSchema) {
 		s.schemaChanged()
@@ -70,6 +76,7 @@ func (s *session) confirm() error {
 	}
 	if !l.quiet {
 		l.watch.Trip()
+		l.drawn = true // by a table that has been dropped since, for all that is known
 	}
 	if !l.bound || l.watch.Covers(&l.footprint) {
 		return nil

@@ -5,7 +5,6 @@ package session
 // SQLSTATE has a streak of its own.
 func (s *session) probeWasted() (found int, err error) {
 	l := s.link
-	l.drawn = true // even if the row never ran, as the backend may have skipped its DISCARD too
 	if l.faultCode == "" {
 		return 0, nil
 	}

@@ -137,7 +137,8 @@ func (sc *scanner) run() {
 		if commands < len(sc.out.Commands) {
 			sc.out.Commands[commands].End = end
 		}
-		sc.out.Queries = sc.out.Queries || sc.form == query || sc.form == invocation
+		sc.out.Runs = sc.out.Runs || sc.form == query || sc.form == invocation
+		sc.out.Queries = sc.out.Queries || sc.form != utility && !sc.inert
 		sc.out.Count++
 	}
 }
@@ -219,12 +220,11 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		}
 	case "into":
 		sc.selectInto()
-	case "copy", "refresh", "explain":
+	case "copy", "explain":
 		sc.out.Queries = true
 	case "distinct":
 		sc.take("from") // a comparison, not a FROM clause
 	case "from", "join", "lateral":
-		sc.out.Queries = sc.out.Queries || !sc.inert
 		sc.inFrom |= sc.selects & sc.level()
 		sc.afterFrom = sc.inFrom&sc.level() != 0
 	case "select", "group", "order", "returning", "window", "set":

@@ -64,6 +64,9 @@ func (c *Catalog) Closed() bool {
 	return r != nil && r.graph == nil && time.Since(r.began) < time.Second
 }
 
+// Differs reports whether DDL has come between two readings.
+func (r *Reading) Differs(other *Reading) bool { return r.known() != other.known() }
+
 func (r *Reading) known() *graph {
 	if r == nil {
 		return nil

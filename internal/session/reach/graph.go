@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,7 +33,8 @@ func ambient() classify.Ref { return classify.NewRef(classify.Use, "") }
 // builder gathers what each object does itself, and which objects lead to it.
 type builder struct {
 	graph
-	callers map[classify.Ref][]classify.Ref
+	callers  map[classify.Ref][]classify.Ref
+	children map[classify.Ref][]classify.Ref
 }
 
 // newGraph builds a graph from the rows of graph.sql.
@@ -42,7 +44,7 @@ func newGraph(v versions, names map[classify.Ref]string, rows [][]string) (*grap
 			versions: v, reaches: map[classify.Ref]*Reach{},
 			callees: map[classify.Ref][]classify.Ref{}, names: names,
 		},
-		callers: map[classify.Ref][]classify.Ref{},
+		callers: map[classify.Ref][]classify.Ref{}, children: map[classify.Ref][]classify.Ref{},
 	}
 	b.name("")
 	for _, row := range rows {
@@ -51,6 +53,9 @@ func newGraph(v versions, names map[classify.Ref]string, rows [][]string) (*grap
 		}
 	}
 	b.spread()
+	for parent := range b.children {
+		b.adopt(parent)
+	}
 	return &b.graph, nil
 }
 
@@ -81,6 +86,9 @@ func (b *builder) addRow(row []string) error {
 		return nil
 	}
 	switch what {
+	case "child":
+		child := classify.NewRef(classify.Write, value)
+		b.callers[child], b.children[from] = append(b.callers[child], from), append(b.children[from], child)
 	case "sequence":
 		oid, err := strconv.ParseUint(value, 10, 32)
 		b.widen(from, &Reach{Sequences: []uint32{uint32(oid)}})
@@ -153,6 +161,19 @@ func (b *builder) widen(ref classify.Ref, more *Reach) bool {
 	b.reaches[ref] = r
 	b.effects |= r.Effects
 	return true
+}
+
+// adopt makes a table lead directly to whatever its descendants do. Its version answers for theirs.
+func (b *builder) adopt(parent classify.Ref) {
+	callees, met := b.callees[parent], refs{}
+	for work := slices.Clone(b.children[parent]); len(work) > 0; work = work[1:] {
+		if child := work[0]; !met[child] {
+			met[child] = true
+			callees, work = append(callees, b.callees[child]...), append(work, b.children[child]...)
+		}
+	}
+	slices.Sort(callees)
+	b.callees[parent] = slices.Compact(callees)
 }
 
 // spread passes what each object does on to all that lead to it.

@@ -1,5 +1,5 @@
 -- Each row says: doing <kind> to <name> leads to <what> <value>. The last two are another kind and name,
--- a sequence's OID, a setting made for a while, source text, or a language that cannot be read.
+-- a child table, a sequence's OID, a setting made for a while, source text, or a language that cannot be read.
 
 SELECT 'call', p.proname::text,
   CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN 'source' ELSE 'language' END,
@@ -61,6 +61,8 @@ FROM (
   SELECT tableoid, oid, 'write', tgrelid FROM pg_trigger WHERE NOT tgisinternal
   UNION ALL SELECT tableoid, oid, 'write', conrelid FROM pg_constraint WHERE contype = 'c'
   UNION ALL SELECT tableoid, oid, 'fill', adrelid FROM pg_attrdef
+  UNION ALL
+  SELECT t.tableoid, t.oid, 'fill', attrelid FROM pg_type t JOIN pg_attribute ON atttypid = t.oid WHERE typdefaultbin IS NOT NULL
   UNION ALL SELECT tableoid, oid, 'use', polrelid FROM pg_policy
   UNION ALL SELECT tableoid, oid, 'use', ev_class FROM pg_rewrite WHERE oid >= 16384
 ) o (classid, objid, kind, relid)
@@ -76,8 +78,12 @@ FROM (
   UNION ALL
   SELECT 'fill', d.refobjid, 'fill', d.objid
   FROM pg_sequence s JOIN pg_depend d ON (d.classid, d.objid, d.deptype) = ('pg_class'::regclass, s.seqrelid, 'i')
+  UNION ALL
+  SELECT 'fill', attrelid, 'fill', d.refobjid FROM pg_type t JOIN pg_attribute ON atttypid = t.oid
+  JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (t.tableoid, t.oid, 'pg_class'::regclass)
+  WHERE typdefaultbin IS NOT NULL
   UNION ALL SELECT 'fill', inhrelid, 'fill', inhparent FROM pg_inherits
-  UNION ALL SELECT 'write', inhparent, 'write', inhrelid FROM pg_inherits
+  UNION ALL SELECT 'write', inhparent, 'child', inhrelid FROM pg_inherits
   UNION ALL
   SELECT 'write', confrelid, 'write', conrelid FROM pg_constraint
   WHERE contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))

@@ -22,10 +22,9 @@ type versions map[classify.Ref]int64
 func readVersions(ask Ask, only []string) (versions, map[classify.Ref]string, error) {
 	sql, args := versionsSQL+" GROUP BY name", []string(nil)
 	if only != nil {
-		for i, name := range only {
-			only[i] = strconv.Quote(name)
-		}
-		sql, args = versionsSQL+" WHERE name = ANY ($1::name[]) GROUP BY name", []string{"{" + strings.Join(only, ",") + "}"}
+		// No name here has a line break, and a list of lines needs no escapes in any encoding.
+		sql = versionsSQL + ` WHERE name = ANY (string_to_array($1, chr(10))::name[]) GROUP BY name`
+		args = []string{strings.Join(append(only, "pg_class"), "\n")} // one more, or the empty name alone would be none
 	}
 	rows, err := ask(sql, args...)
 	if err != nil {
@@ -42,7 +41,7 @@ func readVersions(ask Ask, only []string) (versions, map[classify.Ref]string, er
 	return found, names, nil
 }
 
-// unspeakable stands for a name that reads differently in some encodings, and so cannot be asked for.
+// unspeakable stands for a name that was read in an encoding that the next client may not share.
 const unspeakable = "\x00"
 
 // remember adds a name to names, and returns its Use.
@@ -100,18 +99,22 @@ func (g *graph) matches(ask Ask, f *classify.Footprint, some refs) bool {
 	if g == nil || f.Nameless || some[classify.AnyFunction()] {
 		return false
 	}
-	own := map[classify.Ref]string{}
+	names, named := []string{}, refs{}
 	for name := range f.Names() {
-		remember(own, string(name))
+		ref := classify.NewRef(classify.Use, name)
+		if some[ref] || some[ref.As(classify.Call)] || some[ref.As(classify.Write)] || some[ref.As(classify.Fill)] {
+			names, named[ref] = append(names, string(name)), true
+		}
 	}
-	names := []string{}
 	for ref := range some {
-		name, ours := g.names[ref.As(classify.Use)]
-		written, theirs := own[ref.As(classify.Use)]
-		if name == unspeakable || written == unspeakable || !ours && !theirs {
+		if name, known := g.names[ref.As(classify.Use)]; known {
+			names = append(names, name)
+		} else if !named[ref.As(classify.Use)] {
 			return false
 		}
-		names = append(names, max(name, written)) // they are equal, or one is missing
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.ContainsAny(name, unspeakable+"\n") }) {
+		return false
 	}
 	slices.Sort(names)
 	now, _, err := readVersions(ask, slices.Compact(names))

@@ -23,6 +23,7 @@ type Watch struct {
 const QuietSQL = `SELECT WHERE pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_ts_template'::pg_catalog.regclass) > 0
 AND pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_class'::pg_catalog.regclass)
   + pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_proc'::pg_catalog.regclass)
+  + pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_type'::pg_catalog.regclass)
   + pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_constraint'::pg_catalog.regclass)
   + pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_operator'::pg_catalog.regclass)
   + pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_cast'::pg_catalog.regclass)

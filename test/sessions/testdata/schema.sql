@@ -36,8 +36,10 @@ CREATE PROCEDURE set_secret_and_commit(v text) LANGUAGE plpgsql AS $$ BEGIN PERF
 -- Ways to run a function without naming it.
 CREATE VIEW secret_view AS SELECT set_secret('from a view') AS v;
 CREATE VIEW lock_view AS SELECT pg_try_advisory_lock(9) AS locked;
-CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = set_secret);
-CREATE DOMAIN telling AS text CHECK (set_secret(VALUE) IS NOT NULL);
+-- Every statement is taken to reach these two, so they have a setting of their own.
+CREATE FUNCTION set_ambient(v text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.ambient', v, false) $$;
+CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = set_ambient);
+CREATE DOMAIN telling AS text CHECK (set_ambient(VALUE) IS NOT NULL);
 CREATE TABLE with_default (v text DEFAULT set_secret('from a default'));
 CREATE TABLE with_domain (v telling);
 CREATE TABLE with_policy (v text);
