@@ -35,3 +35,43 @@ counts towards the login timeout. The runs that timed out had 30 s, and it is no
 load of 180 to 250, admitted all 10,000 in 19 s with ECDSA and 33 s with RSA, at a p99 of 524 and 227 ms.
 
 A cancel request skips the line, unless it comes over TLS, where it cannot be told from a login.
+
+## At 70,000 rows a second
+
+`carpoolbench suite storm` runs the same storm against three nodes of 4 cores, beside 4,000 busy TLS clients whose p99 is
+otherwise under 10 ms. The aim was 25 ms. Each row below is six runs on 32 cores that ran nothing else, with the rows of a table in turn;
+the host was noisy in the first runs. The measured time was 4 s, so most of it lies within the storm. "Cheap" clients have
+`--pg-setting scram_iterations=1`, which makes up for their few cores: the storm then takes 2 s, and otherwise 3 or 4.
+
+With a goroutine serving each busy client:
+
+| Variant | p99, ms |
+|---|---|
+| The storm's clients share cores with the measured ones | 168, 75, 111, 69, 88, 71 |
+| They have 6 of their own | 84, 39, 38, 35, 47, 50 |
+| And are cheap | 38, 116, 69, 55, 51, 52 |
+| And a login starts only once a yield returns within 50 µs | 58, 57, 81, 33, 37, 36 |
+| Or a node starts 1,000 logins a second | 64, 60, 45, 52, 34, 57 |
+
+So the benchmark was a part of it, and now gives the storm its own cores. The guess that the rest was a matter of pace was
+wrong: logins at half the rate changed nothing. An execution trace showed goroutines waiting over 10 ms at two kinds of moment:
+
+- **Garbage collections.** A login leaves about 50 KB of garbage, so a node collects up to four times a second, and marks for 25
+  to 30 ms. Assists then take one or two of the 4 cores, beside the collector's own. Busy sessions most likely share in them:
+  `crypto/tls` allocates for each record that it reads, and the least assist scans 64 KB.
+- **The crowd's first rows.** The benchmark waits until all 10,000 are in, and then has each prepare and insert at the same
+  instant. That puts 3,000 goroutines in a node's run queue, and is a seventh of a second's load.
+
+With busy clients in the dock:
+
+| Variant | p99, ms | Memory for each, KB |
+|---|---|---|
+| Shared cores | 109, 44, 52, 41, 62, 35 | 30-32 |
+| Own cores, cheap | 90, 42, 42, 56, 40, 27 | 30-32 |
+| And each inserts as soon as it is in | 43, 21, 26, 29, 20, 20 | 31-32 |
+| And the heap gets 128 MB of ballast for the storm | 58, 23, 17, 20, 18, 27 | 52-58 |
+
+The logins alone thus keep connected clients at about the aim, and the scenario as it stands misses it. Its burst of first rows
+stays, since removing that would only make the load easier. Ballast gains a few milliseconds, at the price of memory just when a
+node is fullest, and was dropped. Holding logins while the node collects, or while goroutines are queued, showed no gain in two
+runs each before the dock, on a machine too busy to settle it.

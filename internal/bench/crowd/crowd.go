@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"syscall"
 
+	"pgcarpool/internal/bench/cluster"
 	"pgcarpool/internal/bench/load"
 	"pgcarpool/internal/bench/record"
 	"pgcarpool/internal/bench/workload"
@@ -28,6 +29,7 @@ const perProcess = 10_000
 type job struct {
 	Spec workload.Spec
 	Load load.Config
+	CPUs cluster.CPUs
 }
 
 // Crowd is the child processes.
@@ -40,7 +42,8 @@ type child struct {
 }
 
 // Gather returns once each of the workload's clients has connected and had its one reply.
-func Gather(ctx context.Context, spec workload.Spec, config load.Config) (_ *Crowd, err error) {
+// The children run on the given processors.
+func Gather(ctx context.Context, spec workload.Spec, config load.Config, cpus cluster.CPUs) (_ *Crowd, err error) {
 	c := &Crowd{}
 	defer func() {
 		if err != nil {
@@ -50,7 +53,7 @@ func Gather(ctx context.Context, spec workload.Spec, config load.Config) (_ *Cro
 	config.Limit, config.Rate, config.Pipeline = 1, 0, 1
 	config.Machines = (spec.Clients + perProcess - 1) / perProcess
 	for config.Machine = 0; config.Machine < config.Machines; config.Machine++ {
-		if err := c.spawn(ctx, job{spec, config}); err != nil {
+		if err := c.spawn(ctx, job{spec, config, cpus}); err != nil {
 			return nil, err
 		}
 	}
@@ -111,6 +114,9 @@ func (c *Crowd) kill() {
 func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 	var j job
 	if err := json.NewDecoder(in).Decode(&j); err != nil {
+		return err
+	}
+	if err := j.CPUs.Pin(); err != nil {
 		return err
 	}
 	w, err := workload.New(j.Spec)

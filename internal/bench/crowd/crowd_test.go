@@ -29,7 +29,7 @@ func TestACrowdStaysUntilItIsDispersed(t *testing.T) {
 	w, err := workload.New(spec)
 	harness.Must(t, err)
 	harness.Must(t, w.Create(t.Context(), db.URL()))
-	c, err := Gather(t.Context(), spec, load.Config{URL: db.With("application_name", "crowd").URL()})
+	c, err := Gather(t.Context(), spec, load.Config{URL: db.With("application_name", "crowd").URL()}, nil)
 	harness.Must(t, err)
 
 	var connected int

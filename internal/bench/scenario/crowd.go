@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/bench/audit"
+	"pgcarpool/internal/bench/cluster"
 	"pgcarpool/internal/bench/crowd"
 	"pgcarpool/internal/bench/load"
 	"pgcarpool/internal/bench/workload"
@@ -43,9 +44,13 @@ func (b *Bench) amongCrowd(ctx context.Context, measure func() error) (_ string,
 	defer endCrowd()
 	gathered := make(chan gathering, 1)
 	if o.Idle > 0 {
-		gathered <- b.gather(ctx, spec, 0)
+		gathered <- b.gather(ctx, spec, 0, nil)
 	} else {
-		b.atWindow = func() { gathered <- b.gather(ctx, spec, o.Storm) }
+		cpus, err := b.spareProcessors()
+		if err != nil {
+			return "", err
+		}
+		b.atWindow = func() { gathered <- b.gather(ctx, spec, o.Storm, cpus) }
 	}
 	if err := measure(); err != nil {
 		return "", err
@@ -66,12 +71,22 @@ func (b *Bench) amongCrowd(ctx context.Context, measure func() error) (_ string,
 	return fmt.Sprintf("crowd=%d/%d,%.1fs,%.1fKB,logins:%d", report.Acked, spec.Clients, g.took.Seconds(), g.memory/1000, g.logins), nil
 }
 
-func (b *Bench) gather(ctx context.Context, spec workload.Spec, dialers int) (g gathering) {
+// spareProcessors gives up half of the load's processors. A storm's clients compute for milliseconds each, which
+// would otherwise count as the latency of the measured ones.
+func (b *Bench) spareProcessors() (cluster.CPUs, error) {
+	if b.cluster == nil {
+		return nil, nil
+	}
+	all := b.cluster.Layout.Load
+	return all.Share(1, 2), all.Share(0, 2).Pin()
+}
+
+func (b *Bench) gather(ctx context.Context, spec workload.Spec, dialers int, cpus cluster.CPUs) (g gathering) {
 	p := b.probe(b.Proxies)
 	config := load.Config{URL: b.url, Addrs: b.Proxies.Addrs, Mode: b.options.Load.Mode, Timeout: b.options.Load.Timeout, Dialers: dialers}
 	loginsBefore, errBefore := p.Logins(ctx)
 	memory, began := p.Memory(ctx), time.Now()
-	g.crowd, g.err = crowd.Gather(ctx, spec, config)
+	g.crowd, g.err = crowd.Gather(ctx, spec, config, cpus)
 	g.took = time.Since(began)
 	errSleep := load.Sleep(ctx, time.Second) // for the database to count its sessions
 	logins, errAfter := p.Logins(ctx)
