@@ -46,6 +46,6 @@ drop its plans and read the literal again. They now have a server of their own, 
 
 One weakness was older than these changes. The scripts' schema had an operator and a domain that call `set_secret`. No name leads to
 those, so the proxy probed `app.secret` after *every* statement, and a script on that setting passed whether or not the proxy had found
-the trigger, view or new body that it was about. The binary of `b9c3436` passed all such scripts on DDL from elsewhere.
+the trigger, view or new body that it was about. Eight new scripts that showed a leak with another setting all passed with this one.
 The operator and the domain now have a setting of their own, which their two scripts read instead. That is stricter: those two check
 what they did, and the others can now fail.
