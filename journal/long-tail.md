@@ -74,6 +74,9 @@ The benchmark warms the proxies up for 10 s, and direct connections for one. Giv
 the proxies reached 2,100: **three cold nodes took 7 s to catch up with 11,000 rows/s**, with a p99 of up to 4.3 s. In that time they open 192
 backends, plan the catalog queries on most of them at 20 ms each, and make some 5,000 studies, a quarter of them because another role's was late.
 
+`tables50`, `bad1` and `fixed` do not mix, and did not move: 240,000 and 246,000 rows/s, 299,000 and 297,000, and a p99 of 4.9 ms both times
+(`52501ad` and `34e4c1f`, 3 s each). Two more pairs ran at a load of over 100, and show only a like CPU a row, but for one run of `tables50` at 43 µs before.
+
 ## What was tried and left
 
 - **Mixed batches for 50 tables** cost 41 µs a row against 25 for shapes of their own (one run each). They stay off below 256 forms.
