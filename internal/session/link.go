@@ -57,6 +57,7 @@ type transaction struct {
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
+	undone    bool // something has been rolled back
 	justReset bool // the last statement reset all settings
 
 	replay       bool // this is a replay; its replies are held back until its outcome is certain

@@ -239,7 +239,9 @@ func (s *session) completed(o *op, tag []byte) {
 		case classify.DiscardSequences:
 			s.sequences = sequences{}
 		case classify.Commit, classify.Rollback:
-			l.ended = true
+			l.ended, l.undone = true, l.undone || c.Verb == classify.Rollback
+		case classify.RollbackTo:
+			l.undone = true
 		}
 		l.channel.follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
 	}

@@ -49,8 +49,7 @@ func (s *session) resolve() error {
 		l.reading.Widen(&l.footprint, &l.reach)
 		l.probed = false
 	}
-	// Or under ones that are gone again, and that nobody has read. A temporary table's own DROP does not count.
-	if l.footprint.Runs && !l.quiet && (outdated || ownDDL && !l.footprint.Effects.Has(classify.Holds)) {
+	if l.footprint.Runs && !l.quiet && (outdated || ownDDL && l.mayHaveDropped()) { // or under ones that nobody has read
 		l.reach.Effects |= classify.Unknown
 		l.probed, l.spoiled = false, true
 	}
@@ -58,6 +57,13 @@ func (s *session) resolve() error {
 		s.schemaChanged()
 	}
 	return err
+}
+
+// mayHaveDropped reports whether the transaction's own DDL can have taken a definition away. One that makes a
+// temporary table is taken to drop or roll back no other table, or each such transaction would cost a backend.
+func (t *transaction) mayHaveDropped() bool {
+	effects := t.footprint.Effects
+	return t.footprint.Drops || (effects.Has(classify.Releases) || t.undone || t.failed) && !effects.Has(classify.Holds)
 }
 
 // confirm brings the catalog up to date for the statements that have run, which mostly takes nothing.

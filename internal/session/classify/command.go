@@ -155,6 +155,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
 		sc.form, sc.inert = definition, !c.rewritesTable()
 		sc.out.Effects |= ChangesSchema | Releases
+		sc.out.Drops = sc.out.Drops || string(verb) == "drop" && !c.is("table") && !c.is("index")
 	case "truncate":
 		c.take("table")
 		for sc.writes(c, false); !c.atEnd(); c.advance() {
@@ -172,6 +173,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	case "call", "execute":
 		sc.form = invocation
 	case "do":
+		sc.out.Runs = true
 		sc.do(c)
 	}
 }

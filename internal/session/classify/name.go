@@ -34,16 +34,19 @@ const (
 	Fill                 // fills in its defaults or, for a sequence, draws from it
 )
 
-// NewRef returns the Ref to a folded name. It leaves out non-ASCII bytes, which vary with the encoding.
+// NewRef returns the Ref to a folded name. Of non-ASCII bytes, which vary with the encoding, it takes only
+// whether there are any.
 func NewRef[S string | []byte](kind RefKind, name S) Ref {
 	const offset, prime = 14695981039346656037, 1099511628211 // FNV-1a
-	hash := Ref(offset)
+	hash, foreign := Ref(offset), Ref(0)
 	for i := range min(len(name), len(Name{})-1) {
 		if name[i] < 0x80 {
 			hash = (hash ^ Ref(name[i])) * prime
+		} else {
+			foreign = prime
 		}
 	}
-	return hash.As(kind)
+	return (hash + foreign).As(kind)
 }
 
 // AnyFunction is the Ref of a call whose name is not known.

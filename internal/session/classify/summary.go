@@ -49,6 +49,7 @@ type Footprint struct {
 	Locals   []string // custom settings set for the transaction; these read as '' afterwards, not as NULL
 	Refs     []Ref
 	Runs     bool // it has a query, a write or a call of its own
+	Drops    bool // it drops something other than a table or an index
 	Queries  bool // it may read relations, as plain DDL does not
 	Nameless bool // there were too many names to keep
 
@@ -79,7 +80,7 @@ func (f *Footprint) Add(other *Footprint) {
 	for _, ref := range other.Refs {
 		f.addRef(ref)
 	}
-	f.Runs = f.Runs || other.Runs
+	f.Runs, f.Drops = f.Runs || other.Runs, f.Drops || other.Drops
 	f.Queries, f.Nameless = f.Queries || other.Queries, f.Nameless || other.Nameless
 	f.names = append(f.names, other.names...)
 	f.boundNames()

@@ -12,7 +12,9 @@ SELECT name, sum(hashtext(version)) FROM (
       ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
       ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = c.oid ORDER BY polname),
       ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
-      (SELECT sum(hashtext(concat_ws(' ', version, (SELECT sum(inhparent::int8) FROM pg_inherits WHERE inhrelid = relid))))
+      (SELECT sum(hashtext(concat_ws(' ', version, (
+         WITH RECURSIVE line (id) AS (SELECT relid UNION SELECT inhparent FROM pg_inherits, line WHERE inhrelid = id)
+         SELECT sum(id::int8) FROM line))))
        FROM (
          SELECT xmin, tgrelid FROM pg_trigger
          WHERE tgparentid = 0 AND tgfoid NOT IN (1644, 1645, 1648, 1649, 1654, 1655) -- a foreign key's checks
