@@ -29,8 +29,8 @@ quarter, so only large or repeated differences decided anything.
 | A 2 ms round trip at 70,000 rows/s | p99 40 ms, on a busy host | A second flush when clients have slack | p99 16 ms |
 | Counter upserts timed out on each other's locks | 28,000 rows/s, 59% aborted | One flush a node while keys repeat; lock waits scaled to the flush time | 50,000, 0.5% aborted |
 
-The wait is tied to each client's own pause because that bounds the harm: no client is slowed by more than a
-quarter, and one that inserts back to back is not slowed at all. A fixed window has no such bound.
+The wait is tied to each client's own pause because that bounds the harm: no client is slowed by more than
+that share, and one that inserts back to back is not slowed at all. A fixed window has no such bound.
 
 At saturation on three nodes, at most one, two or three flushes a node gave 126,000-131,000, 140,000-199,000
 and 148,000-181,000 rows/s, at 22, 24-28 and 29-35 µs a row. Thresholds of 112, 160 and 256 waiting rows for each
@@ -38,6 +38,17 @@ further flush could not be told apart. We took 160.
 
 Putting hot upsert keys last, so that flushes overlap until they reach them, was worked out and not built: with
 Zipf keys two batches of 500 share keys far down the tail, and the gain would be at most 1.4x.
+
+## Sixteen nodes again
+
+Cheaper guards helped three nodes more than sixteen, which then cost 1.4 times as much at the same batch size. The gap was
+there with clean rows too, so replays are not the cause; our guess is the caches of a backend that works once in 11 ms. A queue now
+wants one more row for each millisecond that it has waited, up to a third of the client's pause and 14 ms. In two pairs of runs
+sixteen nodes went from 28 µs a row to 24 and 25, and from a p99 of 14.6 ms to 16.8. Three stayed at 20 or 21 µs. Smaller batches on
+three nodes would have met the ratio as well, by making nothing better.
+
+At saturation with the [dock](client-io.md#the-dock), a further flush for every 160, 100 or 64 waiting rows gave 361,000 to 380,000, 352,000
+and 294,000 clean rows/s, at 12 or 13, 14 and 16 µs of the database's CPU. More writers only make smaller batches.
 
 ## Light loads
 

@@ -26,14 +26,16 @@ const (
 	lateFactor = 3
 	minLate    = 3 * time.Millisecond
 	// A row may wait one part in patienceShare of its client's pause, so waiting slows no client by more.
-	patienceShare = 4
-	maxPatience   = 12 * time.Millisecond
+	patienceShare = 3
+	maxPatience   = 14 * time.Millisecond
 	// A database that takes under lightLoad rows a second has time for small flushes, so no row waits for
 	// company. Above that, it may wait a millisecond for each loadPerMillisecond.
 	lightLoad          = 12000
 	loadPerMillisecond = 4000
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 2
+	// A backend that has idled has cold caches, so each chill of waiting calls for one row more.
+	chill = time.Millisecond
 	// Timers are too coarse for a shorter wait than this.
 	minPatience = time.Millisecond
 	// Averages move by one part in smoothing at each sample.
@@ -158,7 +160,7 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	case len(q.entries) < q.expected && q.expected < 2*q.Policy.BesideRows && now < q.expectTill:
 		at = q.expectTill
 	case allowed > 0:
-	case len(q.entries) < q.Policy.EnoughRows:
+	case len(q.entries) < q.Policy.EnoughRows+int((now-q.entries[0].Arrived)/chill):
 		at = q.due
 	case q.slack:
 		allowed = 1

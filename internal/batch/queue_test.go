@@ -53,10 +53,19 @@ func TestLoneRowLeavesAtOnce(t *testing.T) {
 
 func TestRowWaitsForLikelyCompany(t *testing.T) {
 	q := newTestQueue(t)
-	q.add(9, 0, 20*ms)
+	q.add(9, 0, 15*ms)
 	q.waits(0, 5*ms)
-	q.add(1, ms, 20*ms)
-	q.starts(ms)
+	q.add(1, ms/2, 15*ms)
+	q.starts(ms / 2)
+}
+
+func TestSlowQueueWantsMoreRows(t *testing.T) {
+	q := newTestQueue(t)
+	q.add(9, 0, 15*ms)
+	q.add(3, 3*ms, 15*ms)
+	q.waits(3*ms, 5*ms)
+	q.add(1, 3*ms, 15*ms)
+	q.starts(3 * ms)
 }
 
 func TestWaitForCompanyGrowsWithTheDatabasesLoad(t *testing.T) {
