@@ -25,13 +25,17 @@ func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
 	gathered := make(chan struct{})
 	release := sync.OnceFunc(func() { close(gathered) })
 	defer release()
+	var held atomic.Bool
 	r.setRule(func(m relay.Message) relay.Action {
 		if m.Link.IsFlush() {
+			held.Store(true)
 			<-gathered
 		}
 		return rule(m)
 	})
-	attempts := r.sendMany(rows)
+	attempts := r.sendMany(1) // alone, or its flush could take so many that too few are left
+	harness.Eventually(r, "the first row's flush", held.Load)
+	attempts = append(attempts, r.sendMany(rows-1)...)
 	harness.Eventually(r, "the rows to be parked", func() bool { return r.proxy.Metrics(r).Parked() == rows })
 	return attempts
 }

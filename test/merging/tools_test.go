@@ -32,6 +32,7 @@ func (s *stage) whileGathering(clients int, run func(*sync.WaitGroup)) {
 	defer s.admin("COMMIT")
 	run(&running)
 	harness.Eventually(s.t, "a row from each client", func() bool { return s.metrics().Parked() >= clients })
+	s.regroup()
 }
 
 func TestPsql(t *testing.T) {
