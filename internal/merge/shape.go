@@ -3,6 +3,7 @@ package merge
 import (
 	"fmt"
 
+	"pgcarpool/internal/batch"
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
 	"pgcarpool/internal/wire"
@@ -53,7 +54,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 				table: table, plan: p.plan, formats: formats,
 				sample: withoutValues(t.form.sql), statements: map[plan.Guards]statements{},
 			}
-			s.init(e, t.key.scope.Value(), s, e.policy())
+			s.init(e, t.key.scope.Value(), s, e.policyFor(p.plan))
 			if t.isShared() {
 				s.own = flush.NewForm(table.Table, p.plan, t.form.sql, p.whole)
 			}
@@ -63,6 +64,17 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 		})
 	s.table.record(t.born, nil)
 	return s
+}
+
+// crowdedBesideRows makes flushes that fight over one page fewer and larger.
+const crowdedBesideRows = 400
+
+func (e *Engine) policyFor(p *plan.Plan) batch.Policy {
+	policy := e.policy()
+	if p.Interleaves && p.Copy == nil { // a COPY draws for all of its rows before it stores one
+		policy.BesideRows = crowdedBesideRows
+	}
+	return policy
 }
 
 // admits reports whether a row that has just arrived should be parked.

@@ -45,6 +45,8 @@ type Plan struct {
 	// DropsCache says that a backend must drop the sequence values that it has cached before each flush.
 	// Otherwise a client's next row could get an older value from another backend.
 	DropsCache bool
+	// Interleaves says that a key takes its values from a sequence row by row, so concurrent batches all write to one page.
+	Interleaves bool
 
 	// Upsert is set for ON CONFLICT DO UPDATE.
 	Upsert bool

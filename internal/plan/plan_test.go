@@ -165,6 +165,13 @@ func TestPreludeReadsOnlyWhatItsGuardsNeed(t *testing.T) {
 	}
 }
 
+func TestBatchesInterleaveOnlyInAKeyThatIsNotDrawnFirst(t *testing.T) {
+	unindexed := func(t *catalog.Table) { undrawable(t); t.Keys = t.Keys[1:] }
+	if (insert{}).plan(t).Interleaves || (insert{alter: unindexed}).plan(t).Interleaves || !(insert{alter: undrawable}).plan(t).Interleaves {
+		t.Error("Interleaves is wrong")
+	}
+}
+
 func TestOnlyALargeCachedSequenceIsDropped(t *testing.T) {
 	for _, test := range []struct {
 		cache  int64

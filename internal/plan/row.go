@@ -150,6 +150,8 @@ func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) {
 		drawn := bare && s.Drawable && c.Insertable && !taken
 		if drawn {
 			c.sql, c.listed = drawnColumn, true
+		} else if slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return slices.Contains(k.Columns, c.Name) }) {
+			b.plan.Interleaves = true
 		}
 		b.plan.Sequences = append(b.plan.Sequences, Sequence{Sequence: s, Drawn: drawn})
 	}
