@@ -53,8 +53,13 @@ For a quarter of an hour main reported some committed COPY flushes as uncertain:
 the reply to a leading check that it never sends. A late, untested edit had allowed the two together. The
 fault tests found it.
 
+A node that was paused between the rounds woke, read the prelude's replies, and wrote its rows into a transaction that the
+server had ended. They were rightly called uncertain, but needlessly, and a fault test failed when its relay closed before reading
+them. No rows now follow a prelude that is older than half a second. Taking the server's FATAL as proof of a rollback would have
+made an exception to the rule that a lost connection proves nothing.
+
 We expected COPY to help roles that hold only INSERT. It did not (100,000 rows/s either way), since their
-only guard against duplicates is `ON CONFLICT DO NOTHING`, which COPY lacks.
+only guard against duplicates is `ON CONFLICT DO NOTHING`, which COPY lacks. [Remembered keys](recent-keys.md) have since changed that.
 
 ## Noticing DDL
 
