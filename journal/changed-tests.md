@@ -41,6 +41,7 @@ drop its plans and read the literal again. They now have a server of their own, 
 | A new `~` line: `currval()` of a value drawn under a role with no right to it | A real difference, and documented. The line checks that an error comes instead of an old value |
 | `SHOW SHAPES` gives `public.audited` for `audited` | Follows a change in the product, which the changelog names. Still an exact comparison |
 | The queue's tests run at a load of 70,000 rows a second | No expectation changed. Lighter loads, which now behave differently, have a test of their own |
+| `TestRowWaitsForLikelyCompany` has a pause of 15 ms for 20, and its tenth row comes after half a millisecond | Follows a change of policy: a row may wait a third of its client's pause, and a slow queue wants more rows, which a new test checks. The times are still exact |
 | `TestRefreshSeesAReplacedFunction` became `TestVerifySeesAReplacedFunction` | As strict for the look-up by name, which must now also ignore `TRUNCATE` and a temporary namesake. That the comparison of the *whole* catalog ignores temporary tables and `ANALYZE` is no longer checked; a fault there would cost only time. The count of surprises went with its mechanism |
 | Flags for the case and generated tests, an optional crowd for scripts, the harness's process handling, the rigs of the session, heat and fleet tests, one more line in `TestCheck` | No assertion was changed or lost |
 
