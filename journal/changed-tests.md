@@ -42,6 +42,8 @@ drop its plans and read the literal again. They now have a server of their own, 
 | `SHOW SHAPES` gives `public.audited` for `audited` | Follows a change in the product, which the changelog names. Still an exact comparison |
 | The queue's tests run at a load of 70,000 rows a second | No expectation changed. Lighter loads, which now behave differently, have a test of their own |
 | `TestRowWaitsForLikelyCompany` has a pause of 15 ms for 20, and its tenth row comes after half a millisecond | Follows a change of policy: a row may wait a third of its client's pause, and a slow queue wants more rows, which a new test checks. The times are still exact |
+| The COPY fault tests hold the first row's flush before they send the other 199 | The old set-up was wrong: that flush could take so many rows that the rest made no COPY, and the fault never struck. The rows, limits and expectations are the same |
+| The psql and pgbench tests let early flushes give up on the lock before they release it | The old set-up could send each row by itself through no fault of the proxy. The other cases already waited so. A shared commit is still demanded |
 | `TestRefreshSeesAReplacedFunction` became `TestVerifySeesAReplacedFunction` | As strict for the look-up by name, which must now also ignore `TRUNCATE` and a temporary namesake. That the comparison of the *whole* catalog ignores temporary tables and `ANALYZE` is no longer checked; a fault there would cost only time. The count of surprises went with its mechanism |
 | Flags for the case and generated tests, an optional crowd for scripts, the harness's process handling, the rigs of the session, heat and fleet tests, one more line in `TestCheck` | No assertion was changed or lost |
 
