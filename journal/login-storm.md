@@ -71,7 +71,16 @@ With busy clients in the dock:
 | And each inserts as soon as it is in | 43, 21, 26, 29, 20, 20 | 31-32 |
 | And the heap gets 128 MB of ballast for the storm | 58, 23, 17, 20, 18, 27 | 52-58 |
 
-The logins alone thus keep connected clients at about the aim, and the scenario as it stands misses it. Its burst of first rows
-stays, since removing that would only make the load easier. Ballast gains a few milliseconds, at the price of memory just when a
-node is fullest, and was dropped. Holding logins while the node collects, or while goroutines are queued, showed no gain in two
-runs each before the dock, on a machine too busy to settle it.
+The burst of first rows stays in the scenario, since removing it would only make the load easier. Ballast gains a few milliseconds,
+at the price of memory just when a node is fullest, and was dropped. What helps is to keep logins and collections apart: when the
+heap nears its goal during a storm, the next login collects, and the others wait. On a busy machine that had shown no gain. On the
+quiet one, with own cores and cheap clients:
+
+| Variant | p99, ms | Memory for each, KB | All in, s |
+|---|---|---|---|
+| 32 logins and 2 handshakes at a time | 52, 26, 30, 42, 42, 29 | 30-32 | 2.0-2.7 |
+| 8 logins and 1 handshake | 42, 22, 37, 27, 48, 30 | 30-31 | 2.1-2.2 |
+| **The same, and logins wait for collections** | 23, 32, 22, 21, 27, 22 | 25-28 | 2.2-2.4 |
+
+So four runs of six meet the aim. In these a login counted for 32 ms at most. That is now 8 ms, which keeps the floor for silent
+clients at 250 logins a second for each core.

@@ -14,24 +14,28 @@ import (
 type pace struct {
 	tickets semaphore // one for each login under way
 	turns   semaphore // one for each TLS handshake that is computing
+	heap    *collector
 }
 
 const (
-	ticketsPerCore = 8
+	ticketsPerCore = 2
 	// ticketLife is how long a slow or silent client can keep another waiting.
 	// So however slow they are, 250 logins start each second on each core.
-	ticketLife = 32 * time.Millisecond
+	ticketLife = 8 * time.Millisecond
 )
 
 func newPace() pace {
 	cores := runtime.GOMAXPROCS(0)
-	return pace{make(semaphore, ticketsPerCore*cores), make(semaphore, max(1, cores/2))}
+	return pace{make(semaphore, ticketsPerCore*cores), make(semaphore, max(1, cores/4)), new(collector)}
 }
 
 // begin waits until a login may go on. Call end when it is over.
 func (p pace) begin(ctx context.Context) (end func(), err error) {
 	if err := p.tickets.take(ctx); err != nil {
 		return nil, err
+	}
+	if len(p.tickets) > cap(p.tickets)/2 { // a lone login does not wait for a collection
+		p.heap.collectIfDue()
 	}
 	giveBack := sync.OnceFunc(p.tickets.give)
 	expiry := time.AfterFunc(ticketLife, giveBack)
