@@ -22,7 +22,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [stale-catalog](stale-catalog.md): noticing DDL from elsewhere before its effects can reach another client.
 - [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
 - [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
-- [client-io](client-io.md): where the proxy's CPU goes, and why each client keeps a goroutine.
+- [client-io](client-io.md): where the proxy's CPU goes, and how busy clients share a few goroutines.
 - [logins](logins.md): letting the database decide a login without a round trip for each.
 - [login-storm](login-storm.md): pacing logins so that connected clients do not stall.
 - [backend-budget](backend-budget.md): sharing one budget of backends among all uses and roles.

@@ -74,3 +74,7 @@ would save their entry, about 0.4 µs by this profile, and none of the TCP work.
 
 A client that is alone pays for every hand-over between threads, so a batch of up to 8 rows is flushed on the
 goroutine of the client that starts it. That took a lone client's proxy CPU from 290 to 222 µs a row.
+
+A lone client's query still cost 125 µs of proxy CPU, and 45% of that was Go's monitor thread, which the first system call after
+an idle moment wakes. Small reads and writes now bypass the scheduler's hooks (`internal/socket`). In two pairs of runs that
+gave 84 and 89 µs against 120 and 125, and 2 to 8% more queries a second.

@@ -93,5 +93,5 @@ backends, plan the catalog queries on most of them at 20 ms each, and make some 
 - That showed an older fault: a client's `lock_timeout` did not end its wait for a study.
 - The first draft forgot that at `REPEATABLE READ` the check reads an old snapshot. Such forms do not mix.
 - A review found that a role at its connection limit, if first to send a form, kept other roles waiting for its study. They now begin their own after 250 ms.
-- Replays of a simple query send their RowDescription before a trigger's notices, where the server sends it after. The differential
-  cases found that when refused forms were replayed. The role that a form was refused for now passes through; other roles' rare rows are still replayed.
+- Replays of a simple query sent their RowDescription before a trigger's notices, where the server sends it after. The differential
+  cases found that when refused forms were replayed.

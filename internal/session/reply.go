@@ -257,6 +257,9 @@ func (s *session) notice(o *op, body []byte) {
 	case o != nil && o.hidden:
 	case o != nil && o.typ == wire.MsgSync && l.replay && !l.failed && isCommitWarning(wire.DecodeError(body)):
 		l.unreplicated = true
+	case l.simple: // a simple Query describes its rows only once it has run
+		before := trimReplies(s.out, wire.MsgRowDescription)
+		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
 	default:
 		s.out = wire.Append(s.out, wire.MsgNoticeResponse, body)
 	}

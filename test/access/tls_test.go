@@ -141,7 +141,10 @@ func TestUpstreamIsVerified(t *testing.T) {
 	s := newSite(t, id.serverOptions())
 	proxy := harness.NewProxy(t, trusted.verifiedBy(s.admin).URL())
 	proxy.Start(t)
-	harness.Eventually(t, "the failure to be reported", func() bool { return strings.Contains(proxy.Log(t), "unknown authority") })
+	harness.Eventually(t, "the node to listen, and to report the failure", func() bool {
+		log := proxy.Log(t)
+		return strings.Contains(log, "msg=listening") && strings.Contains(log, "unknown authority")
+	})
 	expect(t, "ready", proxy.Ready(), false)
 	expectLogin(t, "unverified", s.app.Via(proxy.Addr), "57P03")
 
