@@ -13,10 +13,13 @@ Each client appends its attempts to a slice. At a fixed rate all 4,000 slices fi
 to copy them, while latency ran from the time an attempt was due. It now makes the room beforehand. This changes the measurement
 and not the proxy, so earlier long runs understate every build.
 
-With the room made, 30 s at 150,000 rows/s had a p99 of 6 to 12 ms in every interval. The checkpoint hardly lowers the ceiling: a
-saturated 70 s run on a slow host gave 204,000 to 242,000 rows/s before it and 204,000 to 247,000 during it and an autovacuum. The only
-new waits were for extending files and writing WAL, at 0.3 backends each. That host saturated at 8.1x, so there the limit of the long
-run is the one of [the closed loop](#clean-rows-against-the-bulk-ceiling).
+With the room made, one 70 s run held 175,000 rows/s with a p99 of 23.8 ms. That is 6.9x, on a host that saturated at 8.5x. Five of its
+24 intervals passed 25 ms: the first three, while the table was small, the one in which the checkpoint began (43 ms), and one under
+the checkpoint and an autovacuum (48 ms). The others had 17 to 24 ms.
+
+The checkpoint hardly lowers the ceiling. A saturated 70 s run gave 204,000 to 242,000 rows/s before it, and 204,000 to 247,000 during
+it. Extending files and writing WAL each held up about 0.3 backends. So 8x needs a saturation of about 10x, and what limits that is
+[the closed loop](#clean-rows-against-the-bulk-ceiling): the database was 58% busy.
 
 ## Where a row's CPU goes
 
