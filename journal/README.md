@@ -39,7 +39,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 ## Testing
 
 - [benchmark](benchmark.md): a load generator whose every run is audited.
-- [scaling](scaling.md): one audited run from many machines, and what 47 of them showed.
+- [scaling](scaling.md): one audited run from many machines, and what 1,000 of them showed.
 - [differential-testing](differential-testing.md): judging merged inserts against lone ones.
 - [fault-campaign](fault-campaign.md): checking the promises while nodes, links and the database fail.
 - [testing-sessions](testing-sessions.md): finding state that leaks between clients.

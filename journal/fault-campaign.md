@@ -105,3 +105,12 @@ Build 52501ad, 1% bad rows, closed loop, ten cuts each. Each line was run once.
 
 The check can fail: with `fsync=off` one cut took 96% of the acknowledged rows, and direct clients with asynchronous commits lost
 about 1,500 a cut.
+
+Separate machines came later, and agreed (142ae2a; three nodes, 4,000 clients on 11 machines). The report had to be mended first, since it gave up
+when its own connection to the database broke.
+
+| Run | Cuts | Acknowledged | Uncertain (stored) | Audit |
+|---|---|---|---|---|
+| nokey, closed loop | The primary three times, a node once | 5,612,610 | 5,606 (337) | clean |
+| returning, 70,000 a second, clients with `synchronous_commit=off` | The primary twice | 2,216,953 | 974 (171) | clean |
+| Control, `fsync=off` | The primary once | 276,813 | 389 (0) | 132,015 lost |
