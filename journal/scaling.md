@@ -26,7 +26,7 @@ The second round showed three things that loopback had not:
 | Finding | Figure then | Since |
 |---|---|---|
 | With a 2 ms round trip, three nodes kept about one flush each in flight, and rows queued while the database idled | p99 66 ms at 70,000 rows/s, database 26% busy | A second flush when clients have slack ([flush-policy.md](flush-policy.md)) |
-| Fifteen nodes made batches of 31 | 1.47 times the database CPU of three | Rows wait longer; 1.35 times, on one machine |
+| Fifteen nodes made batches of 31 | 1.47 times the database CPU of three | Rows wait longer; 1.2 to 1.4 times, on one machine |
 | A new table flatters the tail | p99 34 ms, against 203 with 100 million rows | Nothing: the disk is the limit |
 
 The same machines then ran all named scenarios once, each on 4 shared cores. Two had collapsed. With 100 roles on 24 backends the
@@ -35,7 +35,7 @@ last read the catalog. [backend-budget.md](backend-budget.md) has the repair, an
 
 ## The run on 1,000 machines
 
-Machines were scarce. Seven requests, for anything from 6 to 1,000, were refused over several hours, and asking for fewer did not help.
+Machines were scarce. Eight requests, for anything from 6 to 1,000, were refused over several hours, and asking for fewer did not help.
 When they came there was room for one run, so it had to need no thinking.
 
 - **One timetable.** Each machine got one command, with a common time, and went through the measurements by the clock. The gaps came from
@@ -46,7 +46,7 @@ When they came there was room for one run, so it had to need no thinking.
   connection to each node's HTTP port every 10 s, so that a client's move to another node would not measure that.
 - **The generator's own pauses** were removed shortly before: at a fixed rate all clients' records had outgrown their slices together.
 
-All twelve audits were clean, over 18.9 million acknowledged rows. [scaling.md](../docs/scaling.md#1000-machines) has the figures. With four clients
+All twelve audits were clean, over 18.8 million acknowledged rows. [scaling.md](../docs/scaling.md#1000-machines) has the figures. With four clients
 on a load machine the audit's check of order between connections is weak, since it compares times only within one process.
 
 **The wrong guess.** The rehearsal had three nodes carry 151,000 rows/s, so we expected three to do for 70,000, and sixteen to be the hard
