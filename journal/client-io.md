@@ -59,6 +59,17 @@ the collapse is that the thread which had been in Go's poller went on to block i
 A blocking thread can cause that too, if rarely, so the epoll set is itself watched by Go's poller. On another machine that gave
 324,000 rows/s at 22 µs and 39 µs at 70,000, against 293,000, 22 and 35 for the blocking thread, and 293,000, 29 and 59 with no dock.
 
+Saturated with 1% bad rows, that dock then lost about 4% to no dock at all, and its p99 was 4 ms longer. Its batches gave the cause away:
+395 rows where the policy cuts at 330. A client's own goroutine blocks just after it starts a flush, so the flush runs next; the
+loop went on to other clients first. Now it yields there, and the poller serves nobody itself. Two runs each, in turn:
+
+| Design | Thousand rows/s | p99, ms | Batch |
+|---|---|---|---|
+| No dock | 393, 402 | 16.0, 15.6 | 332 |
+| The dock, with the poller serving four clients itself | 374, 394 | 19.4, 18.3 | 379, 388 |
+| The same, yielding to a new flush | 379, 391 | 17.4, 17.9 | 332 |
+| **Yielding, and the poller only polls** | 403, 427 | 15.4, 14.8 | 328 |
+
 Two bugs got past the first tests. A client that stopped reading had its next row parked behind the unsent reply, which a fault
 test noticed. And a socket that came back from the dock reported timeouts as a file does, which TLS took for final; those
 sessions spun until their clients gave up, and the benchmark's count of uncertain rows showed it.

@@ -6,7 +6,7 @@ import (
 )
 
 // shift is how many waiting connections are worth a goroutine.
-const shift = 32
+const shift = 8
 
 // crew serves the connections that have work, in order.
 type crew struct {
@@ -30,7 +30,7 @@ func (w *crew) add(conns ...*Conn) {
 }
 
 func (w *crew) work() {
-	var few [8]*Conn
+	var few [shift]*Conn
 	for n := w.take(few[:]); n > 0; n = w.take(few[:]) {
 		for _, c := range few[:n] {
 			c.serve()

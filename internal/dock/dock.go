@@ -65,11 +65,7 @@ func (d *Dock) watch() {
 			}
 		}
 		d.mu.Unlock()
-		own := min(len(ready), shift) // a few are not worth waking another thread
-		d.crew.add(ready[own:]...)
-		for _, c := range ready[:own] {
-			c.serve()
-		}
+		d.crew.add(ready...)
 	}
 }
 

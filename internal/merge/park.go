@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -67,7 +68,9 @@ func (s *line) park(r *row, mayBlock bool) {
 			return
 		}
 	}
-	s.launch()
+	if s.launch(); !mayBlock {
+		runtime.Gosched() // the caller has other clients to serve, and the flight would wait behind them
+	}
 }
 
 // withdraw takes r back if it is parked. If a flight has it, the flight will
