@@ -52,3 +52,13 @@ those, so the proxy probed `app.secret` after *every* statement, and a script on
 the trigger, view or new body that it was about. Eight new scripts that showed a leak with another setting all passed with this one.
 The operator and the domain now have a setting of their own, which their two scripts read instead. That is stricter: those two check
 what they did, and the others can now fail.
+
+## Changed after `d76baa4`
+
+These are all the changes to tests up to `6131a8c`. Each was read, and passed when run.
+
+| Change | Verdict |
+|---|---|
+| `TestUpstreamIsVerified` also waits for `msg=listening` | The old test was wrong: a node starts to check the primary before it binds its ports, so the failure could be logged while a login would still find the port closed. Slightly stricter: the failure must still be logged and the login must still get 57P03, and "not ready" can no longer come from an unbound port |
+| A case with a trigger that raises a notice, in `TestMixedRolesShareAVerdictAndNoRights` | An addition. With the fix in `2b8f4c9` taken out it fails, on the order of the notice and the row description |
+| `TestWhenAStormCollects` | An addition |
