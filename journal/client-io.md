@@ -81,6 +81,15 @@ load generator on loopback. The one `recv` is 1.6 and epoll 0.9. That is 11.7 µ
 the flush is 1.8, and most of the rest is the first touch of each session's memory. Batching system calls through io_uring
 would save their entry, about 0.4 µs by this profile, and none of the TCP work.
 
+Those are a fast host's figures, where the final build takes 17 µs. On most hosts everything costs half as much again: 27 to 30 µs, with the
+aim at 25. Taking turns on such a host with 1% bad rows, the dock used 26 to 29 µs and no dock 30 to 34. So the aim is met only on the fast one.
+
+## Passing through
+
+Against PgBouncer a lone client gets 0.81 to 0.95, and 256 clients' transactions 0.78 to 0.88. The latter leave the database 80% busy on the
+backends that sessions may use, and each pays for the probes that keep its state exact. Sending `DISCARD SEQUENCES` with the probe and not
+with the next lease would save the server one reply, but [loses values after DDL](stale-catalog.md#what-the-counts-needed). No other design was built.
+
 ## A lone client
 
 A client that is alone pays for every hand-over between threads, so a batch of up to 8 rows is flushed on the

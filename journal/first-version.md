@@ -40,3 +40,20 @@ Short runs flatter the first measure. Made to hold its rate for 70 s across a ch
 534 ms) and held 157,000, over a ceiling of 25,000. That machine waited for its host's processors for 212 s in a run of
 226 s on 32 cores, and saturated at only 196,000 against 237,000 a few minutes later, so one run cannot say how much of the
 fall is the checkpoint's.
+
+## Against the dock and remembered keys
+
+`29c285a` and `6131a8c` ran alternately under the later load generator, in three pairs of 5 s runs, all audits clean. The host was
+busy, most of all in the first pair.
+
+| Measure | `29c285a` | `6131a8c` |
+|---|---|---|
+| Highest rate with p99 within 25 ms, 1% bad rows | 97,600, 16,500, 103,000 | 162,000, 182,000, 212,000 |
+| Its ratio | 4.20x, 0.70x, 4.24x | 6.09x, 7.35x, 7.94x |
+| Saturation, clean | 184,000, 188,000, 251,000 | 205,000, 251,000, 261,000 |
+| Its ratio | 7.88x, 7.90x, 9.16x | 8.34x, 10.48x, 10.17x |
+| Proxy µs a clean row | 39, 40, 34 | 30, 28, 28 |
+| p99 at 70,000 rows/s, 1% bad rows | 12.1, 74.5, 10.3 ms | 8.9, 7.2, 8.0 ms |
+
+The 16,500 is a search whose steps kept failing, in the run where 70,000 had a p99 of 74.5 ms; it says more about the host than the build. The first
+measure rose by far more than its spread. The ranges of the clean rate overlap.
