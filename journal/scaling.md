@@ -46,7 +46,7 @@ When they came there was room for one run, so it had to need no thinking.
   connection to each node's HTTP port every 10 s, so that a client's move to another node would not measure that.
 - **The generator's own pauses** were removed shortly before: at a fixed rate all clients' records had outgrown their slices together.
 
-All twelve audits were clean, over 18.8 million acknowledged rows. [scaling.md](../docs/scaling.md#1000-machines) has the figures. With four clients
+All twelve audits were clean, over 18.8 million acknowledged rows. [performance.md](../docs/performance.md#1000-machines) has the figures. With four clients
 on a load machine the audit's check of order between connections is weak, since it compares times only within one process.
 
 **The wrong guess.** The rehearsal had three nodes carry 151,000 rows/s, so we expected three to do for 70,000, and sixteen to be the hard
