@@ -66,22 +66,33 @@ func (b *Backend) Flush(job *Job) Outcome {
 	sent, err := b.send(len(job.Ends) > 1, replies.handle)
 	b.values = replies.values
 
-	refused, isRefusal := errors.AsType[*wire.Error](err)
-	switch {
-	case err == nil:
+	if err == nil {
 		if err := replies.settle(); err != nil {
 			return Uncertain{b.lose(err)}
 		}
 		return Committed{}
-	case !sent && b.lost:
-		return tryAgain(err)
-	case !isRefusal, replies.stage == atCommit && !abortsCommit(refused):
-		return Uncertain{b.lose(err)}
+	}
+	switch outcome, refused := b.judge(err, sent, replies.stage == atCommit); {
+	case outcome != nil:
+		return outcome
 	case replies.stage == atCheck, replies.stage == atSetUp && refused.Code == codeCheckFailed:
 		check.stamp = nil
 		return tryAgain(errRecheck)
 	}
 	return b.diagnose(job, err, replies.position)
+}
+
+// judge says what the failure of send means for any kind of flush. It returns the outcome, unless the server
+// has certainly rolled back. Then it returns the server's error, for the caller to explain.
+func (b *Backend) judge(err error, sent, atCommit bool) (Outcome, *wire.Error) {
+	refused, isRefusal := errors.AsType[*wire.Error](err)
+	switch {
+	case !sent && b.lost:
+		return tryAgain(err), nil
+	case !isRefusal, atCommit && !abortsCommit(refused):
+		return Uncertain{b.lose(err)}, nil
+	}
+	return nil, refused
 }
 
 // send is exchange for a flush. If sent is false the Sync never left, so nothing can commit.

@@ -105,7 +105,6 @@ func (b *Backend) FlushMixed(m *Mixed) Outcome {
 	p.check(tables, covered)
 
 	sent, err := p.run()
-	refused, isRefusal := errors.AsType[*wire.Error](err)
 	switch {
 	case err == nil && p.atCommit() && !p.misfit:
 		for _, t := range tables {
@@ -114,10 +113,10 @@ func (b *Backend) FlushMixed(m *Mixed) Outcome {
 		return Committed{}
 	case err == nil:
 		return Uncertain{b.lose(errMismatch)}
-	case !sent && b.lost:
-		return tryAgain(err)
-	case !isRefusal, p.atCommit() && !abortsCommit(refused):
-		return Uncertain{b.lose(err)}
+	}
+	outcome, refused := b.judge(err, sent, p.atCommit())
+	if outcome != nil {
+		return outcome
 	}
 	return p.blame(refused)
 }
