@@ -82,7 +82,7 @@ func (c *Catalog) Resolve(f *classify.Footprint, out *Reach) {
 
 // Widen adds to out what f reached by this reading.
 func (r *Reading) Widen(f *classify.Footprint, out *Reach) {
-	out.add(&Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}})
+	out.add(stateOf(f))
 	g := r.known()
 	switch {
 	case g == nil && f.Acts():

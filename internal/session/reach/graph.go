@@ -111,7 +111,7 @@ func (b *builder) addRow(row []string) error {
 		for name := range body.Names() {
 			b.name(string(name))
 		}
-		b.widen(from, &Reach{Footprint: body})
+		b.widen(from, stateOf(&body))
 	default:
 		b.addForeign(from, value)
 	}

@@ -22,6 +22,11 @@ type Reach struct {
 	Namesakes []string // and the names of others, each of which many schemas have; letters, digits and _ only
 }
 
+// stateOf returns the Reach of what f leaves by itself. It has none of f's names, which would be copied with it.
+func stateOf(f *classify.Footprint) *Reach {
+	return &Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}}
+}
+
 // maxSequences is how many sequences a Reach names before it has the Draws effect instead.
 const maxSequences = 16
 
