@@ -42,7 +42,6 @@ func New() (*Dock, error) {
 func (d *Dock) Close() {
 	d.poller.close()
 	<-d.done
-
 }
 
 // Len returns the number of docked connections.

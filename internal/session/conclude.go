@@ -70,9 +70,7 @@ func (s *session) queueProbes() (drawing bool) {
 		l.sync(own)
 	case drawing && !l.replay: // a replay's error will say which probe it needs
 		l.sync(own)
-		own.typ, l.unnamed = wire.MsgQuery, nil
-		l.send = wire.AppendQuery(l.send, s.cautiousSQL())
-		l.push(own)
+		l.queueAsk(s.cautiousSQL())
 	default:
 		l.sync(own)
 		return false

@@ -14,7 +14,7 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	o := op{typ: typ}
 	sql, malformed := wire.DecodeString(body)
 	if typ == wire.MsgQuery && malformed == nil {
-		if !s.offered || !s.between() { // otherwise queryLocally has done this
+		if !s.offered || !s.between() { // otherwise recogniseQuery has done this
 			s.query.sql, s.query.classified = sql, false
 		}
 		o.stmt = &s.query

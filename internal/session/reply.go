@@ -59,11 +59,14 @@ func (s *session) shouldSend() bool {
 
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
 func (s *session) ask(sql string) ([][]string, error) {
-	l := s.link
-	l.unnamed = nil
-	l.send = wire.AppendQuery(l.send, sql)
-	l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
+	s.link.queueAsk(sql)
 	return s.takeAnswer()
+}
+
+// queueAsk queues a query of the session's own, which takes the place of the unnamed statement.
+func (l *link) queueAsk(sql string) {
+	l.send, l.unnamed = wire.AppendQuery(l.send, sql), nil
+	l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
 }
 
 // takeAnswer runs the queued messages, and returns the rows of those that are asked.

@@ -7,7 +7,6 @@ import (
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
-	"pgcarpool/internal/wire"
 )
 
 // What a transaction has left behind is worked out from the catalog, which DDL from elsewhere may have
@@ -18,10 +17,8 @@ func (s *session) arm() {
 	if s.catalog.Closed() {
 		return
 	}
-	l := s.link
-	for _, sql := range l.watch.Arm() {
-		l.send, l.unnamed = wire.AppendQuery(l.send, sql), nil
-		l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
+	for _, sql := range s.link.watch.Arm() {
+		s.link.queueAsk(sql)
 	}
 }
 
