@@ -166,3 +166,9 @@ second table still merged. The next, a bad row for a third, waited 30 s and got 
 The test is right, and was not run again. The likely cause, from reading alone: the locked table's bad rows are replayed,
 wait for the lock on their backends, and take all eight that replays may have. Other tables' rows that need a replay are
 then refused until the lock ends. The refusal says truly that nothing ran, but that client would not have got it alone.
+
+## A short repeat on `fcde509`
+
+Two campaigns ran side by side on 18, once each, with 4,000 clients and 30 faults (one round): the default (`--seed 730419`, nokey), and a throw-away copy with 100 tables and 4 writer roles (`--seed 284651`, returning), whose mixed batches were not counted.
+In that order, 16 and 17 faults hit a flush; 2,629,434 and 1,399,892 rows were acknowledged, 4,301 and 3,353 refused, and 11,925 and 5,640 uncertain (3,986 and 901 of them stored). **Both audits were clean and no failure was unexplained.** `test/faults` and `test/sessions` were not run.
+By reading, the last three commits keep the rule for uncertain flushes. One harmless difference: function bodies that together name over 8,192 objects no longer overflow a reach's unused list of them, which could mark its effects unknown.
