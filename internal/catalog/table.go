@@ -22,6 +22,7 @@ type Query func(sql, param string) ([]byte, error)
 // Reasons why there are no facts to give.
 var (
 	ErrNoTable  = errors.New("the table does not exist")
+	ErrChanging = errors.New("the table changed while it was being read")
 	ErrEncoding = errors.New("the table's definition has characters beyond ASCII, and client_encoding is not UTF8")
 )
 
@@ -121,7 +122,10 @@ func ReadTable(query Query, name sqltext.Name) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading table %s: %w", name, err)
 	}
-	if text == nil {
+	switch string(text) {
+	case "":
+		return nil, ErrChanging
+	case "null":
 		return nil, ErrNoTable
 	}
 	t := &Table{Fingerprint: sha256.Sum256(text)}

@@ -1,6 +1,7 @@
 -- Everything about the table named by $1 that decides whether and how inserts
 -- merge, as one JSON value. Every list is ordered, so that equal facts give
--- equal text. No row comes back if there is no such table.
+-- equal text. It is null if there is no such table. No row comes back if DDL has
+-- just given the name another table, since to_regclass ignores the snapshot.
 WITH RECURSIVE target AS (
   SELECT c.*, coalesce(pg_catalog.pg_partition_root(c.oid)::oid, c.oid) AS root
   FROM pg_catalog.pg_class c WHERE c.oid = pg_catalog.to_regclass($1)
@@ -153,3 +154,5 @@ SELECT pg_catalog.json_build_object(
     FROM constraints k JOIN pg_catalog.pg_class p ON p.oid = k.confrelid
     WHERE contype = 'f' AND conrelid = t.oid AND conparentid NOT IN (SELECT oid FROM constraints) ORDER BY k.oid))
 FROM target t
+UNION ALL
+SELECT 'null' WHERE pg_catalog.to_regclass($1) IS NULL

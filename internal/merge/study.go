@@ -28,8 +28,6 @@ type planned struct {
 	literalsParsed bool
 }
 
-var errRaced = errors.New("the table changed while it was being read")
-
 // study asks the database about a form, and plans it. If the form does not
 // merge the error is a *plan.Refusal. Any other error may pass.
 func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
@@ -58,7 +56,7 @@ func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
 	case afterErr != nil:
 		return nil, asRefusal(afterErr)
 	case after.Fingerprint != facts.Fingerprint:
-		return nil, errRaced
+		return nil, catalog.ErrChanging
 	}
 	return p, asRefusal(err)
 }
