@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/bench/fault"
+	"pgcarpool/internal/bench/workload"
 	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
@@ -15,6 +16,7 @@ func TestShortCampaign(t *testing.T) {
 		result, err := fault.Run(t.Context(), fault.Config{
 			Faults: 28, Forms: []string{"nokey", "counter"}, Modes: []string{"prepared", "literal"},
 			Clients: 200, Rate: 4000, Repeats: 1, Outage: 2 * time.Second, Seed: 1,
+			Spread: workload.Spread{Tables: 2, Roles: 1, Rights: "owner"},
 			Binary: harness.Binary(t), Proxies: 3, Install: install,
 		}, t.Output())
 		t.Log("\n", result)

@@ -37,13 +37,18 @@ type Spec struct {
 	LargePayload int     `default:"4096" help:"Mean bytes of a large payload."`
 	Workflows    int     `default:"100000" help:"Distinct workflow IDs; their use follows Zipf's law."`
 
-	Tables  int    `default:"1" help:"Tables; their use follows Zipf's law."`
-	Roles   int    `default:"1" help:"Roles that clients log in as; their use follows Zipf's law."`
-	Rights  string `default:"owner" enum:"owner,writer,insert,insert-sequence" help:"Clients own the tables, may read and write them, may only insert, or may insert and use the sequence: ${enum}."`
-	Prefill int    `default:"0" help:"Small rows put in the table beforehand."`
+	Spread  `embed:""`
+	Prefill int `default:"0" help:"Small rows put in the table beforehand."`
 
 	Schema string `default:"carpoolbench" help:"Schema for the tables, which is dropped first. It must begin with carpoolbench."`
 	Seed   uint64 `default:"1" help:"Seed of all rows."`
+}
+
+// Spread says over how many tables and roles the rows are spread. A command may set the variable "tables" for another default.
+type Spread struct {
+	Tables int    `default:"${tables=1}" help:"Tables; their use follows Zipf's law."`
+	Roles  int    `default:"1" help:"Roles that clients log in as; their use follows Zipf's law."`
+	Rights string `default:"owner" enum:"owner,writer,insert,insert-sequence" help:"Clients own the tables, may read and write them, may only insert, or may insert and use the sequence: ${enum}."`
 }
 
 // Defaults returns the reference workload, with no bad rows.
