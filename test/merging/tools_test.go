@@ -38,7 +38,7 @@ func (s *stage) whileGathering(clients int, run func(*sync.WaitGroup)) {
 func TestPsql(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		s := newStage(t, pg, []string{"CREATE TABLE t (k int CHECK (k > 0), v text)"})
+		s := newStage(t, pg, []string{"CREATE TABLE t (k int CHECK (k > 0), v text)"}, fewBackends...)
 		psql := func(target harness.Target, k int) string {
 			cmd := exec.CommandContext(t.Context(), pg.Install.Path("psql"), "--no-psqlrc", "--set", "VERBOSITY=verbose", target.URL())
 			cmd.Stdin = strings.NewReader(fmt.Sprintf(`INSERT INTO t VALUES (%d, E'a\tb') RETURNING *; INSERT INTO t VALUES (-1, 'x');
@@ -47,6 +47,8 @@ func TestPsql(t *testing.T) {
 			return fmt.Sprint(string(out), err)
 		}
 		got := make([]string, 4)
+		psql(s.proxied(), len(got)+1) // rows that wait for a plan are not yet in one queue, and may leave one at a time
+		s.tables.restore(t)
 		s.whileGathering(len(got), func(running *sync.WaitGroup) {
 			for i := range got {
 				running.Go(func() { got[i] = psql(s.proxied(), i+1) })
