@@ -100,20 +100,6 @@ func (l *Link) SetLoss(share float64) error {
 	return errors.Join(dropPackets(l.client, share), dropPackets(l.server, share))
 }
 
-func (l *Link) inflict(f Fault) {
-	switch f {
-	case None:
-	case Cut:
-		l.Cut()
-	case Reset:
-		l.Reset()
-	case Freeze:
-		l.Freeze()
-	case Blackhole:
-		_ = l.Blackhole() // without packet filters the link is still frozen
-	}
-}
-
 func (l *Link) awaitResume() {
 	if resumed := l.frozen.Load(); resumed != nil {
 		select {

@@ -96,13 +96,27 @@ func (p *pump) judge(raw []byte) Action {
 func (p *pump) apply(a Action, raw []byte) {
 	p.link.sleep(a.Stall)
 	n := [...]int{Whole: len(raw), Half: len(raw) / 2, Nothing: 0}[a.Send]
-	if a.Then == Cut || a.Then == Reset {
-		p.link.cut[1-p.dir].Store(true) // or a quick answer to this message could overtake the fault
-	}
-	p.send(raw[:n])
-	if a.Then != None {
+	// A fault begins before the message goes, or a quick answer could overtake it.
+	switch a.Then {
+	case None:
+		p.send(raw[:n])
+	case Cut, Reset:
+		p.link.cut[1-p.dir].Store(true)
+		p.send(raw[:n])
 		p.undelivered.Wait()
-		p.link.inflict(a.Then)
+		if a.Then == Cut {
+			p.link.Cut()
+		} else {
+			p.link.Reset()
+		}
+	case Freeze, Blackhole:
+		p.undelivered.Wait()
+		p.link.awaitResume()
+		p.link.Freeze()
+		p.writeNow(raw[:n])
+		if a.Then == Blackhole {
+			_ = p.link.Blackhole() // without packet filters the link is still frozen
+		}
 		p.send(raw[n:])
 	}
 }
@@ -128,10 +142,14 @@ func (p *pump) deliverDelayed() {
 	}
 }
 
-// write ignores failure: the opposite pump reads it from the same socket, and
-// this one goes on showing the Rule what the sender believes it has sent.
 func (p *pump) write(data []byte) {
 	p.link.awaitResume()
+	p.writeNow(data)
+}
+
+// writeNow ignores failure: the opposite pump reads it from the same socket, and
+// this one goes on showing the Rule what the sender believes it has sent.
+func (p *pump) writeNow(data []byte) {
 	if !p.link.cut[p.dir].Load() {
 		_, _ = p.to.Write(data)
 	}

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,13 +43,7 @@ func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
 func TestCopyCutAtEveryBoundary(t *testing.T) {
 	eachCut(t, oneFlight, func(r *rig, c cut) {
 		r.insertMerged(r.dial())
-		n := 0
-		for !r.cutCopy(c, n) {
-			n++
-		}
-		if n < 7 {
-			r.Errorf("a COPY had only %d messages %v", n+1, c.dir)
-		}
+		r.cutEachMessage(c, 8, r.cutCopy)
 	})
 }
 
@@ -132,12 +125,7 @@ func TestNodePausedBetweenRoundsOfCopy(t *testing.T) {
 		}
 		resume()
 		for _, a := range attempts {
-			// A node that wakes to the first round's replies may send the second before it sees the close.
-			if a.outcome(); slices.Contains(r.route(a), link) {
-				r.expect(a, acknowledged, uncertain)
-			} else {
-				r.expect(a, acknowledged)
-			}
+			r.expect(a, acknowledged)
 		}
 		r.audit()
 	})

@@ -45,6 +45,17 @@ func (c cut) at(n int) (relay.Rule, <-chan *relay.Link) {
 	return relay.Once(func(m relay.Message) bool { return m.Dir == c.dir && seen.Add(1) > int64(n) }, c.action)
 }
 
+// cutEachMessage breaks one flush at each of its messages, of which it must have at least so many.
+func (r *rig) cutEachMessage(c cut, atLeast int, cutAt func(c cut, n int) (last bool)) {
+	n := 0
+	for !cutAt(c, n) {
+		n++
+	}
+	if n+1 < atLeast {
+		r.Errorf("the flush had only %d messages %v", n+1, c.dir)
+	}
+}
+
 func (r *rig) expectLastSentOn(a *attempt, link *relay.Link) {
 	r.Helper()
 	if route := r.route(a); route[len(route)-1] != link {
@@ -55,15 +66,7 @@ func (r *rig) expectLastSentOn(a *attempt, link *relay.Link) {
 // The rows of a flush whose link breaks are uncertain and never sent again.
 // Rows that were parked, or in another flush, succeed.
 func TestFlushCutAtEveryBoundary(t *testing.T) {
-	eachCut(t, nil, func(r *rig, c cut) {
-		n := 0
-		for !r.cutSharedFlush(c, n) {
-			n++
-		}
-		if n < 4 {
-			r.Errorf("a flush had only %d messages %v", n+1, c.dir)
-		}
-	})
+	eachCut(t, nil, func(r *rig, c cut) { r.cutEachMessage(c, 5, r.cutSharedFlush) })
 }
 
 // cutSharedFlush breaks a flush of several rows at its nth message, or at its
