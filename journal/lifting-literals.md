@@ -32,9 +32,24 @@ wrong must come out as text that `ParseInsert` refuses: `char 'abc'` becomes `ch
   column's whole value, because a cast further out, even beyond parentheses, is applied to each element as written.
   Strings are always quoted, so a type with another delimiter (`box`) fails instead of being misread, and the row
   runs alone. An array with a NULL is lifted element by element, since the text form depends on `array_nulls`.
-- **Refused, because the text alone does not decide the meaning:** `\'` (`backslash_quote`), `0xff`, `1_000` and
-  `\v` (the server's version), restricted intervals, and clock words in a prepared statement. Clock words are matched
+- **Refused, because the text alone does not decide the meaning:** `\v` (the server's version),
+  restricted intervals, and clock words in a prepared statement. Clock words are matched
   as whole words; a substring match would have refused every payload with "unknown" in it.
+
+## Spellings that a server may refuse
+
+`E'\''` fails under `backslash_quote = off`, and `0xff`, `0o7`, `0b1` and `1_000` before PostgreSQL 16. At first they passed through.
+But a server that accepts them always reads them alike, so the only question is whether it does.
+
+| Option | Verdict |
+|---|---|
+| Put the answer in the session's dialect | The server does not report `backslash_quote`, so a reload would go unseen |
+| Merge nothing while it is off, as with `array_nulls` | Such sessions merge today |
+| **Make it a condition of the form, which each flush checks before its commit** | Exact across a reload or a new primary. Such rows get a batch of their own |
+
+The default, `safe_encoding`, refuses `\'` only in encodings such as SJIS, whose sessions never merge. Three things still pass through.
+`\v` has two meanings, so it would need two decoders. A plain string with a backslash under `standard_conforming_strings = off` may
+draw a warning with a position in the client's text. Hexadecimal beyond 64 bits would need long arithmetic on client input.
 
 ## How it was checked, and what that found
 

@@ -8,7 +8,7 @@ import (
 
 // ContextSQL is an expression for what a role's own rights and defaults can change about a table's facts and a statement's names.
 const ContextSQL = `pg_catalog.concat_ws(' ', pg_catalog.current_schemas(true), pg_catalog.current_setting('transaction_isolation'),
-  pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'))`
+  pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('backslash_quote'))`
 
 // VersionStartOfR is an expression for the start of VersionOfR: the part that can differ between roles, or change without DDL.
 const VersionStartOfR = `pg_catalog.concat((SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]))`

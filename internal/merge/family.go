@@ -84,7 +84,7 @@ func (c *Client) borrow(rare *template) (t *template, stop *Result) {
 	key := appendSharedKey(buf[:0], &rare.form)
 	for i, s := range family.scopes {
 		t = e.shared.template(e, s, key, func() form {
-			return form{sql: rare.form.sql, declared: rare.form.declared, clientParams: rare.form.clientParams}
+			return form{sql: rare.form.sql, declared: rare.form.declared, clientParams: rare.form.clientParams, needs: rare.form.needs}
 		})
 		t.heat.touch(c.waiter.began)
 		if t.asked.Load() == nil && !e.studies.Allow() {
@@ -113,7 +113,7 @@ func (c *Client) borrow(rare *template) (t *template, stop *Result) {
 
 // appendSharedKey is appendFormKey without the result formats, which each row of a mixed batch brings along.
 func appendSharedKey(dst []byte, f *form) []byte {
-	dst = binary.LittleEndian.AppendUint16(append(append(dst, f.sql...), 0), uint16(f.clientParams))
+	dst = binary.LittleEndian.AppendUint16(append(append(dst, f.sql...), 0, byte(f.needs)), uint16(f.clientParams))
 	for _, oid := range f.declared {
 		dst = binary.LittleEndian.AppendUint32(dst, oid)
 	}

@@ -14,10 +14,11 @@ type form struct {
 	declared     []uint32
 	clientParams int
 	formats      wire.Formats
+	needs        sqltext.Needs
 }
 
 func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) form {
-	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats)}
+	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs}
 	for i := range lifted.Params + len(lifted.Literals) {
 		f.declared = append(f.declared, declaredType(lifted, declared, i))
 	}
@@ -26,7 +27,7 @@ func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) fo
 
 // appendFormKey appends bytes that identify what newForm would return.
 func appendFormKey(dst []byte, lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) []byte {
-	dst = wire.AppendString(dst, lifted.Text)
+	dst = append(wire.AppendString(dst, lifted.Text), byte(lifted.Needs))
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(lifted.Params))
 	for i := range lifted.Params + len(lifted.Literals) {
 		dst = binary.LittleEndian.AppendUint32(dst, declaredType(lifted, declared, i))

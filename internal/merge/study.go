@@ -87,6 +87,9 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 			Hint:   "Use READ COMMITTED as the default isolation level.",
 		}
 	}
+	if p.identity.Condition, err = addNeeds(b, p.identity.Condition, f.needs); err != nil {
+		return nil, err
+	}
 	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
 	in.Bounds, err = catalog.ReadBounds(b.Query, in.Table)
 	if err != nil && !isLockTimeout(err) {
@@ -99,6 +102,23 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// addNeeds extends a condition to the spellings that were lifted out of a form. The server never sees
+// those, and a reload or another primary can make it refuse them.
+func addNeeds(b *flush.Backend, condition string, needs sqltext.Needs) (string, error) {
+	for _, need := range needs.Conditions() {
+		switch holds, err := b.Evaluate(need); {
+		case err != nil:
+			return "", err
+		case holds != "t":
+			return "", &plan.Refusal{Reason: `the server does not accept the spelling of a literal, such as \' or 0xff`}
+		case condition != "":
+			condition += " AND "
+		}
+		condition += need
+	}
+	return condition, nil
 }
 
 // vetResult checks that the merged statement returns what the client's own would.

@@ -19,8 +19,8 @@ var (
 	errNonASCII     = &Unsupported{"the statement has non-ASCII text outside its values, and the client or the server does not use UTF8"}
 	errEscape       = &Unsupported{"a string has an escape that is invalid or depends on the server's encoding"}
 	errBackslash    = &Unsupported{"a string has a backslash while standard_conforming_strings is off"}
-	errQuoteEscape  = &Unsupported{`a string has \', which depends on backslash_quote; write '' instead`}
-	errRecentSyntax = &Unsupported{"the statement has syntax that depends on the server's version, such as 0xff or 1_000"}
+	errWideNumber   = &Unsupported{"a number that is not in base ten has more than 64 bits"}
+	errRecentSyntax = &Unsupported{`the statement has a vertical tab or \v, whose meaning depends on the server's version`}
 	errLongName     = &Unsupported{"an identifier is longer than 63 bytes"}
 	errClockWord    = &Unsupported{"a literal holds now, today, tomorrow or yesterday, which the server may fix when it prepares the statement"}
 	errInterval     = &Unsupported{"an interval is restricted to some fields, so a literal and a parameter are read differently"}

@@ -93,7 +93,10 @@ func oracleConstant(tree any) (Literal, bool) {
 	case c["fval"] == nil:
 		return Literal{}, false
 	}
-	text := lookup[string](c, "fval", "fval")
+	text := strings.ReplaceAll(lookup[string](c, "fval", "fval"), "_", "")
+	if n, ok := new(big.Int).SetString(text, 0); ok && strings.ContainsAny(text, "xXoObB") {
+		text = n.String()
+	}
 	n, whole := new(big.Int).SetString(text, 10)
 	switch {
 	case !whole || !n.IsInt64():

@@ -54,7 +54,8 @@ type Lexer struct {
 	sql     []byte
 	pos     int
 	dialect Dialect
-	recent  bool // met syntax that some supported servers refuse: 0xff, 1_000, a vertical tab
+	recent  bool  // met a vertical tab, which servers read differently
+	needs   Needs // of the numbers that it has met
 }
 
 // NewLexer returns a lexer that borrows sql.
@@ -248,7 +249,7 @@ func (l *Lexer) commentAt(i int) bool {
 
 func (l *Lexer) scanNumber(i int) (Kind, int) {
 	if base := radix(l.at(i + 1)); l.sql[i] == '0' && base != 0 {
-		l.recent = true
+		l.needs |= NewNumbers
 		end := l.skipDigits(i+2, base)
 		if end == i+2 {
 			return Invalid, end
@@ -289,7 +290,7 @@ func (l *Lexer) skipDigits(i, base int) int {
 		case digitValue(c) < base:
 			i++
 		case c == '_' && digitValue(l.at(i+1)) < base:
-			l.recent = true
+			l.needs |= NewNumbers
 			i += 2
 		default:
 			return i

@@ -19,6 +19,7 @@ type Lifted struct {
 	Text     []byte    // canonical SQL, in which Literals[i] is $(Params+i+1)
 	Params   int       // the client's own highest $n
 	Literals []Literal // they may borrow from the statement
+	Needs    Needs     // of the statement as it was written
 
 	values  []byte   // decoded literals
 	columns []column // the column list
@@ -40,7 +41,8 @@ func (s span) of(text []byte) []byte { return text[s.start:s.end] }
 // only while l's buffers grow, and the result lasts until the next call or until sql changes.
 //
 // Lift looks at tokens, not grammar. If ParseInsert accepts Text, then Text with Literals bound means what
-// sql means, under three conditions that only the server can check:
+// sql means, under four conditions that only the server can check:
+//   - it accepts the spellings in Needs;
 //   - it can infer the types of the literals that have none, as it cannot in to_json($1);
 //   - no string is bound for an interval that a column or domain restricts to some fields;
 //   - the values are accepted; if not, the client's own statement decides the error.
@@ -83,7 +85,7 @@ func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
 	if w.lex.recent {
 		w.fail(errRecentSyntax)
 	}
-	l.values = w.values
+	l.values, l.Needs = w.values, w.needs|w.lex.needs
 	return w.err
 }
 
@@ -109,6 +111,7 @@ type lifter struct {
 	cursor
 	out      *Lifted
 	values   []byte
+	needs    Needs // of its strings
 	prepared bool
 	tight    bool // no space is due before the next token
 	err      *Unsupported

@@ -49,6 +49,9 @@ var liftedRows = []struct{ row, text, literals string }{
 	{`ARRAY['a'::uuid,'b'::uuid], ARRAY['a'::uuid]::UUID[]`, `$1::uuid[], $2::uuid[]::uuid[]`, `{"a","b"}|{"a"}`},
 	{`ARRAY['a', NULL], ARRAY[1, '2'], ARRAY[[1],[2]]`, `array[$1, $2], array[$3, $4], array[[$5],[$6]]`, `a|<null>|23:1|2|23:1|23:2`},
 	{`ARRAY['a']::dom, (ARRAY['a'])::date[], ARRAY[1,2.5]::text[]`, `array[$1]::dom, (array[$2])::date[], array[$3, $4]::text[]`, `a|a|23:1|1700:2.5`},
+	{`E'it\'s', e'\'''\\\'', ARRAY[E'\'']`, `$1, $2, $3`, `it's|''\'|1009:{"'"}`},
+	{`0xfF, 0O17, 0b_1_0, 1_000, 0_7, 1_0.0_1e1_0, -0x0`, `$1, $2, $3, $4, $5, $6, $7`, `23:255|23:15|23:2|23:1000|23:7|1700:10.01e10|23:0`},
+	{`-0x80000000, 0x80000000, 0xffffffffffffffff, ARRAY[0x1,-0x2,3_0]`, `$1, $2, $3, $4`, `23:-2147483648|20:2147483648|1700:18446744073709551615|1007:{1,-2,30}`},
 	{`'a', $2, 5, $1::jsonb`, `$3, $2, $4, $1::jsonb`, `a|23:5`},
 }
 
@@ -121,9 +124,7 @@ var refusedByLift = []struct {
 	{`INSERT INTO t VALUES (E'\xff')`, errEscape},
 	{`INSERT INTO t VALUES (E'\0')`, errEscape},
 	{`INSERT INTO t VALUES (E'\ud800')`, errEscape},
-	{`INSERT INTO t VALUES (E'it\'s')`, errQuoteEscape},
-	{`INSERT INTO t VALUES (0x1f)`, errRecentSyntax},
-	{`INSERT INTO t VALUES (1_000)`, errRecentSyntax},
+	{`INSERT INTO t VALUES (0x1_0000_0000_0000_0000)`, errWideNumber},
 	{`INSERT INTO t VALUES (E'\v')`, errRecentSyntax},
 	{`INSERT INTO t VALUES ('5'::interval year)`, errInterval},
 	{`INSERT INTO t VALUES (interval '5' year)`, errInterval},
@@ -148,6 +149,28 @@ func TestLiftRefuses(t *testing.T) {
 	}
 	if err := l.Lift([]byte(`INSERT INTO t VALUES (1`+strings.Repeat("+1", 100_000)+`)`), standard, false); !errors.Is(err, errTooLong) {
 		t.Errorf("a long sum: got %v", err)
+	}
+}
+
+func TestLiftTellsWhatTheServerMustAccept(t *testing.T) {
+	var l Lifted
+	for _, c := range []struct {
+		rest string
+		want Needs
+	}{
+		{`(E'\'')`, QuoteEscapes},
+		{"(E'a'\n'\\'')", QuoteEscapes},
+		{`(text E'\'', $1)`, QuoteEscapes},
+		{`(1) RETURNING E'\''`, QuoteEscapes},
+		{`(E'\\', '\', E'''', '0xff', 10)`, 0},
+		{`(ARRAY[0b1])`, NewNumbers},
+		{`(ARRAY[1_0, NULL])`, NewNumbers},
+		{`(1) RETURNING 0o7`, NewNumbers},
+		{`(-1_0, E'\'')`, NewNumbers | QuoteEscapes},
+	} {
+		if err := l.Lift([]byte("INSERT INTO t VALUES "+c.rest), standard, false); err != nil || l.Needs != c.want {
+			t.Errorf("%s: got %b and %v, want %b", c.rest, l.Needs, err, c.want)
+		}
 	}
 }
 

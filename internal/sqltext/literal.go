@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // OIDs of the types that literals have.
@@ -93,7 +94,7 @@ func (w *lifter) negative() (Literal, bool) {
 }
 
 func (w *lifter) number(negative bool) Literal {
-	digits := w.text()
+	digits := w.decimal()
 	typ := numberType(digits, negative)
 	for typ != oidNumeric && len(digits) > 1 && digits[0] == '0' {
 		digits = digits[1:]
@@ -106,12 +107,36 @@ func (w *lifter) number(negative bool) Literal {
 	return Literal{typ, w.valuesFrom(start)}
 }
 
+// decimal returns the number under the cursor in base ten, without underscores.
+func (w *lifter) decimal() []byte {
+	text, start := w.text(), len(w.values)
+	switch {
+	case len(text) > 1 && radix(text[1]) != 0:
+		n, base := uint64(0), uint64(radix(text[1]))
+		for _, c := range text[2:] {
+			if n > math.MaxUint64/base {
+				w.fail(errWideNumber)
+			} else if c != '_' {
+				n = n*base + uint64(digitValue(c))
+			}
+		}
+		w.values = strconv.AppendUint(w.values, n, 10)
+	case bytes.IndexByte(text, '_') >= 0:
+		for digits := range bytes.SplitSeq(text, []byte("_")) {
+			w.values = append(w.values, digits...)
+		}
+	default:
+		return text
+	}
+	return w.valuesFrom(start)
+}
+
 // stringValue decodes the string under the cursor. The result is never nil.
 func (w *lifter) stringValue() []byte {
 	text := w.text()
 	first := lower(text[0])
 	if first == 'e' && hasEscapedQuote(text) {
-		w.fail(errQuoteEscape)
+		w.needs |= QuoteEscapes
 	} else if !w.lex.dialect.StandardStrings && (first == '\'' || first == 'n') && bytes.IndexByte(text, '\\') >= 0 {
 		w.fail(errBackslash)
 	}

@@ -66,7 +66,7 @@ func items(tree any, path ...string) []any { return lookup[[]any](tree, path...)
 // Mutated bytes are seldom SQL, so the fuzzers also write from a grammar: see expand. § is an expression and
 // ¶ a type. Some productions are valid only in some places or in none.
 var grammar = map[rune][]string{
-	'§': strings.Split(`1|$1|$2|0|007|2147483648|9223372036854775808|2.50|1e3|'a'|''|'a"\'|E'\\'|N'a'|B'1'|x'f'|U&'\0061'|$$a$$|`+
+	'§': strings.Split(`1|$1|$2|0|007|2147483648|9223372036854775808|2.50|1e3|0x8000_0000|0b1|1_0.5|E'\''|'a'|''|'a"\'|E'\\'|N'a'|B'1'|x'f'|U&'\0061'|$$a$$|`+
 		`null|true|false|default|"a"|a|t.a|excluded.a|t.*|*|(§)|(§,§)|§,§|-§|- §|+§|~§|§-§|§ - §|§*§|§^§|§->>§|§=§|§<§|§!=§|`+
 		`§::¶|§::¶|cast(§ as ¶)|¶ 'a'|¶ §|array[]|array[§]|array[§,§]|array[[§],[§]]|array[1,2]|array['a'::¶,'b'::¶]|array['a']::¶|`+
 		`§ at time zone §|now()|f(§)|f(§,§)|s.f(§)|¶(§)|nextval(§)|nextval('s'::¶)|current_setting('a.b',§)|current_timestamp|`+

@@ -5,6 +5,7 @@ package sqltext
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -59,10 +60,11 @@ func compareOnServer(t *testing.T, conn *pgconn.PgConn, row string) bool {
 		values, types = append(values, lit.Value), append(types, lit.Type)
 	}
 	var batch pgconn.Batch // one transaction, for one now()
-	batch.ExecParams("select "+joinWith(insert.Values, exprText), values, types, nil, nil)
+	accepted := strings.Join(append(lifted.Needs.Conditions(), "true"), " and ")
+	batch.ExecParams("select "+joinWith(insert.Values, exprText)+" where "+accepted, values, types, nil, nil)
 	batch.ExecParams("select "+row, nil, nil, nil, nil)
 	results, err := conn.ExecBatch(t.Context(), &batch).ReadAll()
-	if len(results) == 0 || results[0].Err != nil {
+	if len(results) == 0 || results[0].Err != nil || len(results[0].Rows) == 0 {
 		return false
 	}
 	if err != nil {
