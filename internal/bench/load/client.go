@@ -18,7 +18,7 @@ const (
 	readBuffer = 512 // holds any reply but an error
 	maxReply   = 1 << 20
 	maxBackoff = 200 * time.Millisecond
-	maxRoom    = 50_000_000 // attempts, or 2 GB, for which a run makes room before it starts
+	maxRoom    = 50_000_000 // attempts, or 2 GB, for which a process makes room before it starts
 )
 
 // client is one connection's state. Only its goroutine touches it, but for answered.
@@ -63,7 +63,7 @@ func (r *Run) roomForAttempts() record.Attempts {
 	if r.interval == 0 {
 		return nil
 	}
-	room := make(record.Attempts, min(int(r.config.Duration/r.interval)+1, r.config.Limit, maxRoom/r.workload.Clients))
+	room := make(record.Attempts, min(int(r.config.Duration/r.interval)+1, r.config.Limit, maxRoom*r.config.Machines/r.workload.Clients))
 	clear(room) // so that its pages are there
 	return room[:0]
 }
