@@ -53,6 +53,18 @@ func TestAStallIsChargedToTheAttemptsBehindIt(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSendersOwnDelayIsLateness(t *testing.T) {
+	l := stalledLog()
+	if late := Summarize(l, 0, time.Second, nil).Lateness(100); late != 0 {
+		t.Errorf("attempts that waited only for a reply were %v late", late)
+	}
+	a := &l.Clients[0].Attempts[50]
+	a.Sent, a.Done = a.Sent+2*ms, a.Done+2*ms
+	if late := Summarize(l, 0, time.Second, nil).Lateness(100); late != 2*ms {
+		t.Errorf("an attempt that was sent 2ms late counts as %v late", late)
+	}
+}
+
 func TestAnExcludedAttemptTakesItsBacklogWithIt(t *testing.T) {
 	s := Summarize(stalledLog(), 0, time.Second, func(token Token, _ *Attempt) bool { return token.Index() == 1 })
 	if s.Succeeded != 100 || s.Latency(100) != ms {

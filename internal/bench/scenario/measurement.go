@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"pgcarpool/internal/bench/audit"
@@ -43,9 +44,15 @@ func (m *Measurement) Assess(ctx context.Context, url string, w *workload.Worklo
 			return int(w.Row(token, a.Due).Table) >= w.Tables*9/10
 		})
 	}
-	for from := t.WarmUp; t.Every > 0 && from < end; from += t.Every {
-		m.Timeline = append(m.Timeline, record.SummarizeAll(logs, from, min(from+t.Every, end), exclude, nil))
+	if t.Every > 0 {
+		m.Timeline = make([]*record.Summary, (t.Duration+t.Every-1)/t.Every)
 	}
+	var intervals sync.WaitGroup // each is a pass over all attempts
+	for i := range m.Timeline {
+		from := t.WarmUp + time.Duration(i)*t.Every
+		intervals.Go(func() { m.Timeline[i] = record.SummarizeAll(logs, from, min(from+t.Every, end), exclude, nil) })
+	}
+	intervals.Wait()
 	m.Audit, err = audit.Check(ctx, url, w, logs...)
 	return err
 }
@@ -87,6 +94,9 @@ func (m *Measurement) Figures() string {
 func (m *Measurement) Costs() string {
 	u := m.Usage
 	text := fmt.Sprintf("waits=%s backends=%d load=%.0fus", u.TopWaits(4), u.Backends, m.perRow(u.OwnCPU))
+	if m.Offered > 0 {
+		text += " late=" + Milliseconds(m.Summary.Lateness(99))
+	}
 	if p := u.Proxies; p.Inserts > 0 {
 		text += fmt.Sprintf(" allocs=%.1f aborted=%.1f%%", p.Allocations/p.Inserts, 100*(p.Flushes-p.Committed)/max(p.Flushes, 1))
 	}
