@@ -62,9 +62,17 @@ the load of the whole database.
 | The position in the WAL | Not built: it depends on the size of rows, and some hosted servers refuse the function |
 | **The statistics' count of inserted rows, read five times a second** | No feedback. Backends report once a second, so the query makes its own report at once |
 
-Rows now wait only above 12,000 a second, which unbatched inserts can still reach comfortably, and a millisecond more for each
-4,000 above that. Letting two more flushes run beside the first under a light load took the median from 1.1 to 1.0 ms, for a third
-more of the database's CPU, and was left out.
+At first rows waited above 12,000 a second, which left a band in which a pooler was several times quicker, with our database a tenth
+busy. Waiting pays only where unbatched inserts would fill the server, so the threshold moved there, and the wait rises more steeply to be the
+same at 70,000. Medians of three runs in turn, on a host whose direct ceiling was 29,000:
+
+| Policy | At 18,000 a second: p50, p99, ms | Database CPU | At 30,000: p50, p99, ms | Database CPU |
+|---|---|---|---|---|
+| Wait above 12,000 | 2.8, 5.9 | 12% | 5.3, 9.1 | 10% |
+| Wait above 35,000 | 2.2, 4.9 | 16% | 2.7, 5.7 | 18% |
+| **The same, and a second flush for few rows too if their clients have slack** | 2.0, 4.2 | 24% | 2.2, 4.5 | 25% |
+
+At 70,000 a second nothing moved: p99 7.2 to 9.1 ms against 7.3 to 8.6, at the same CPU.
 
 ## A long tail of shapes
 
@@ -73,5 +81,6 @@ With 1,000 tables and 20 roles the database did nothing but answer the planner's
 are in use, only if it has 32 rows in two seconds. The rest run alone. [backend-budget.md](backend-budget.md) has
 the other half of that problem.
 
-Fifty tables reach about 190,000 rows/s with batches of 28, limited by WAL writes. Several shapes under one
-commit might lift that, and was not tried.
+Fifty tables reach about 200,000 rows/s with batches of 32, limited by WAL writes. At a fixed 70,000 their batches have 6 to 8 rows, and the
+database is 76% busy. [Mixed batches](long-tail.md) for all but the busiest four or so saved a third of its CPU at 20,000 a second, but cut the
+peak to 126,000, and at 70,000 with 1% bad rows raised the p99 from 17 ms to hundreds (three runs each). Several shapes' merged statements under one commit were not tried.

@@ -28,10 +28,10 @@ const (
 	// A row may wait one part in patienceShare of its client's pause, so waiting slows no client by more.
 	patienceShare = 3
 	maxPatience   = 14 * time.Millisecond
-	// A database that takes under lightLoad rows a second has time for small flushes, so no row waits for
+	// A database that takes under lightLoad rows a second might do so unbatched, so no row waits for
 	// company. Above that, it may wait a millisecond for each loadPerMillisecond.
-	lightLoad          = 12000
-	loadPerMillisecond = 4000
+	lightLoad          = 35000
+	loadPerMillisecond = 2500
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 2
 	// A backend that has idled has cold caches, so each chill of waiting calls for one row more.
@@ -159,11 +159,13 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 		allowed = 0
 	case len(q.entries) < q.expected && q.expected < 2*q.Policy.BesideRows && now < q.expectTill:
 		at = q.expectTill
-	case allowed > 0:
-	case len(q.entries) < q.Policy.EnoughRows+int((now-q.entries[0].Arrived)/chill):
-		at = q.due
-	case q.slack:
-		allowed = 1
+	case allowed == 0:
+		if len(q.entries) < q.Policy.EnoughRows+int((now-q.entries[0].Arrived)/chill) {
+			at = q.due
+		}
+		if q.slack {
+			allowed = 1
+		}
 	}
 	if extra := len(q.flights) - allowed; extra > 0 {
 		at = max(at, q.flights[extra-1]+q.late())

@@ -69,16 +69,27 @@ func TestSlowQueueWantsMoreRows(t *testing.T) {
 }
 
 func TestWaitForCompanyGrowsWithTheDatabasesLoad(t *testing.T) {
-	for load, wait := range map[int]time.Duration{20000: 2 * ms, 40000: 7 * ms, 300000: maxPatience} {
+	for load, wait := range map[int]time.Duration{40000: 2 * ms, 52500: 7 * ms, 300000: maxPatience} {
 		q := newTestQueue(t)
 		q.Load = load
 		q.add(9, 0, time.Second)
 		q.waits(0, wait)
 	}
 	q := newTestQueue(t)
-	q.Load = 5000
+	q.Load = 30000
 	q.add(9, 0, time.Second)
 	q.starts(0)
+}
+
+func TestClientsWithSlackGetASecondFlushButNoThird(t *testing.T) {
+	q := newTestQueue(t)
+	q.Load, q.slack = 30000, true
+	for range 2 {
+		q.add(1, 0, time.Second)
+		q.starts(0)
+	}
+	q.add(1, 0, time.Second)
+	q.waits(0, 12*ms)
 }
 
 func TestLateFlushHoldsNobodyUp(t *testing.T) {
