@@ -153,6 +153,9 @@ func TestClientsWithAndWithoutCustomSettingsSettleOnTheirBackends(t *testing.T) 
 				c, want = clients[4+(2*round+i)%8], "f"
 			}
 			expect(t, "the setting is empty", value(c, "SELECT current_setting('app.tenant', true) = ''"), want)
+			harness.Eventually(t, "the backend to come back", func() bool { // the answer does not wait for that
+				return proxy.Metrics(t).Sum("pgcarpool_backends_leased", `class="session"`) == 0
+			})
 		}
 	}
 	if opened := dials(t, proxy, "opened") - before; opened > 4 {
