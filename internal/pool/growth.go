@@ -32,7 +32,7 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 		return move{action: stay}
 	}
 	if own.coming+own.stuck == 0 { // nothing else will serve it
-		return evict(p.victim(func(*slot) bool { return true }))
+		return evict(p.victim(anySlot))
 	}
 	return p.planMove(own, waited, now)
 }
@@ -43,6 +43,9 @@ func (p *Pool) planMove(own supply, waited time.Duration, now time.Time) move {
 	victim := p.victim(func(s *slot) bool {
 		return s.kind != backend.Internal && (now.Sub(s.since) > linger || s.hasTwin())
 	})
+	if victim == nil && own.coming == 0 && waited > stuckAfter { // its own may be in transactions that never end
+		victim = p.victim(anySlot)
+	}
 	if victim == nil || now.Sub(victim.since) > coldAfter {
 		return evict(victim)
 	}
@@ -55,6 +58,8 @@ func (p *Pool) planMove(own supply, waited time.Duration, now time.Time) move {
 	}
 	return move{action: stay}
 }
+
+func anySlot(*slot) bool { return true }
 
 // evict opens a backend in the victim's place, if there is a victim.
 func evict(victim *slot) move {

@@ -70,7 +70,7 @@ func (p *Pool) check() error {
 		// A silent or demoted server still holds its sockets open. Work sent
 		// there would hang or fail, whereas work that waits here is safe.
 		if errors.Is(err, backend.ErrNotPrimary) {
-			p.closeIdle(func(*slot) bool { return true })
+			p.closeIdle(anySlot)
 		}
 		p.extendOutage(err, time.Now())
 	}

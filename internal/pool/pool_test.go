@@ -243,3 +243,31 @@ func TestParallelDialsUnderAConnectionLimitAreNotFinal(t *testing.T) {
 		callers.Wait()
 	}
 }
+
+// The pool is full of backends that are each their login's last, and seldom idle for long.
+func TestLongTransactionHoldsUpNoOtherOfItsLogin(t *testing.T) {
+	const size = 8
+	p, login, db := start(t, size)
+	acquire(t, p, pool.Session, login, none)
+	others := slices.Repeat([]backend.Login{login}, size-2) // the health check has one too
+	for i := range others {
+		others[i].User = fmt.Sprint(db.Database, "_", i)
+		db.Exec(t, "CREATE ROLE "+others[i].User+" LOGIN")
+	}
+	useOthers := func() {
+		for _, other := range others {
+			acquire(t, p, pool.Flush, other, none).Release()
+		}
+	}
+	useOthers()
+	served := make(chan error, 1)
+	go func() {
+		_, err := p.Acquire(t.Context(), pool.Session, login, none)
+		served <- err
+	}()
+	harness.Eventually(t, "an answer", func() bool {
+		useOthers()
+		return len(served) > 0
+	})
+	harness.Must(t, <-served)
+}

@@ -36,7 +36,7 @@ func (p *Pool) sweep(now time.Time) {
 	defer p.mu.Unlock()
 	p.expireRequests(now)
 	if p.hung(now) {
-		p.closeSlots(func(*slot) bool { return true })
+		p.closeSlots(anySlot)
 	}
 	p.closeIdle(func(s *slot) bool { return p.spare(s, now) || !s.conn.Alive() })
 	for key, g := range p.groups {
