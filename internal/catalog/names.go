@@ -39,7 +39,7 @@ type Type struct {
 	Array        uint32 // the type of arrays of this type
 	Element      uint32
 	Usable       bool // the role may name it
-	CastFromText bool // a cast from text runs a function, and not the type's input
+	CastFromText bool // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
 	Labels       []string
 
 	// Of a domain:

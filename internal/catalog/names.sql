@@ -41,7 +41,8 @@ SELECT pg_catalog.json_build_object(
       'base', typbasetype::int8, 'modifier', typtypmod, 'notNull', typnotnull,
       'usable', pg_catalog.has_schema_privilege(typnamespace, 'USAGE'),
       'castFromText', EXISTS (
-        SELECT FROM pg_catalog.pg_cast WHERE castsource = 'pg_catalog.text'::regtype AND casttarget = t.oid AND castmethod = 'f'),
+        SELECT FROM pg_catalog.pg_cast WHERE castsource IN ('pg_catalog.text'::regtype, 'pg_catalog.varchar'::regtype)
+          AND casttarget = t.oid AND castsource <> t.oid AND (castmethod = 'f' OR castmethod = 'b' AND typcategory <> 'S')),
       'labels', CASE WHEN typtype = 'e' THEN ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid) END,
       'checks', ARRAY(
         SELECT pg_catalog.pg_get_expr(conbin, 0) FROM pg_catalog.pg_constraint WHERE contypid = t.oid AND conbin IS NOT NULL ORDER BY oid)))

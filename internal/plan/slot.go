@@ -54,7 +54,8 @@ func (b *builder) directSlot(c *column) (bool, error) {
 		return false, nil
 	}
 	from, literal := b.Params[plain.Param-1], plain.Param > b.ClientParams
-	if c.base.OID == pgtype.IntervalOID && c.base.modifier >= 0 && (literal || c.Type != c.base.OID) {
+	restricted := b.innermost(c.base.Type).OID == pgtype.IntervalOID && c.base.modifier >= 0
+	if restricted && (literal && c.base.Element == 0 || c.Type != c.base.OID) {
 		return false, refuse("Send the value as a parameter, into a plain interval type.",
 			"column %s is a restricted interval, which reads literals in its own way", c.Name)
 	}

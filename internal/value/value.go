@@ -8,7 +8,6 @@ package value
 
 import (
 	"bytes"
-	"math"
 	"strconv"
 	"unicode/utf8"
 
@@ -92,6 +91,9 @@ type Codec struct {
 	UTF8     bool  // the client's text must be valid UTF-8
 }
 
+// maxFloatText is far below the digits that a numeric can hold.
+const maxFloatText = 1000
+
 // Scratch is room for a rewritten value. A Cell may borrow from it.
 type Scratch [20]byte
 
@@ -106,9 +108,10 @@ func (c *Codec) Encode(v []byte, format wire.Format, scratch *Scratch) (Cell, bo
 	case c.From == pgtype.UUIDOID && format == wire.Text:
 		return Cell{scratch[:16], wire.Binary}, parseUUID(scratch[:16], v)
 	case c.From == pgtype.NumericOID && IsFloat(c.To.OID):
-		// Only a float has a negative zero.
+		// Only a float has a negative zero, or takes any number of decimals, as in 0e-20000.
 		f, err := strconv.ParseFloat(string(v), 64)
-		return Cell{v, wire.Text}, format == wire.Text && err == nil && (f != 0 || !math.Signbit(f))
+		plain := len(v) <= maxFloatText && (f != 0 || len(bytes.Trim(v, "0.")) == 0)
+		return Cell{v, wire.Text}, format == wire.Text && err == nil && plain
 	case format == wire.Text:
 	case c.From == pgtype.JSONBOID:
 		if len(v) == 0 || v[0] != JSONBVersion {
