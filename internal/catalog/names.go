@@ -24,7 +24,7 @@ type Ask struct {
 // Names answers an Ask.
 type Names struct {
 	TypeNames map[string]uint32
-	Types     map[uint32]*Type // with the types under and inside those asked for
+	Types     map[uint32]*Type // with the types under and inside those asked for, and those that their checks cast to
 	Functions []Function
 	Sequences map[string]Sequence
 }

@@ -9,10 +9,16 @@ WITH RECURSIVE ask AS (
 ), types(oid) AS (
   SELECT pg_catalog.unnest(types) FROM ask UNION SELECT oid FROM named WHERE oid IS NOT NULL
   UNION
-  SELECT (SELECT CASE t.typtype WHEN 'd' THEN t.typbasetype
-                 WHEN 'r' THEN (SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid = t.oid)
-                 WHEN 'm' THEN (SELECT rngtypid FROM pg_catalog.pg_range WHERE rngmultitypid = t.oid)
-                 ELSE t.typelem END FROM pg_catalog.pg_type t WHERE t.oid = types.oid)
+  SELECT pg_catalog.unnest((
+    SELECT CASE t.typtype
+      WHEN 'd' THEN t.typbasetype || ARRAY(
+        SELECT m[1]::oid FROM pg_catalog.pg_constraint, pg_catalog.regexp_matches(conbin::text, ':resulttype ([0-9]+)', 'g') m
+        WHERE contypid = t.oid)
+      WHEN 'c' THEN ARRAY(SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
+      WHEN 'r' THEN ARRAY(SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid = t.oid)
+      WHEN 'm' THEN ARRAY(SELECT rngtypid FROM pg_catalog.pg_range WHERE rngmultitypid = t.oid)
+      ELSE ARRAY[t.typelem] END
+    FROM pg_catalog.pg_type t WHERE t.oid = types.oid))
   FROM types WHERE oid <> 0
 ), calls(asked, oid) AS (
   -- Every overload that a name could mean, and every function that a cast could run.

@@ -14,7 +14,7 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Types = append(ask.Types, c.Type)
 	}
 	for _, e := range table.Expressions {
-		ask.Calls = append(ask.Calls, e.Calls...)
+		ask.Calls, ask.Types = append(ask.Calls, e.Calls...), append(ask.Types, e.Casts...)
 	}
 	slices.Sort(ask.Calls)
 	ask.Calls = slices.Compact(ask.Calls)
