@@ -107,12 +107,11 @@ func (b *builder) ownTypeSlot(c *column, param int) (string, error) {
 
 // travels reports whether values of type t can be sent in a batch's arrays.
 func (b *builder) travels(t *catalog.Type) bool {
-	const tsqueryOID = 3615 // its input can raise a notice
 	if t.Kind == catalog.KindDomain || !t.Usable || t.CastFromText {
 		return false
 	}
 	inner := b.innermost(t)
-	return inner.Kind != catalog.KindComposite && inner.Kind != catalog.KindPseudo && inner.OID != tsqueryOID
+	return inner.Kind != catalog.KindComposite && inner.Kind != catalog.KindPseudo
 }
 
 // addSlot adds a slot of type t, and returns the expression that reads it.

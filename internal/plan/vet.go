@@ -12,6 +12,10 @@ import (
 
 const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."
 
+const tsqueryOID = 3615
+
+var errSearchQuery = refuse("", "it may read a text search query, which can draw a notice")
+
 // effect returns the strongest effect among the functions that asked led to,
 // and the name of one that has it.
 func (b *builder) effect(asked ...string) (effect catalog.Effect, name string) {
@@ -40,6 +44,9 @@ func (b *builder) vetTable() error {
 	}
 	if effect, name := b.effect(""); effect > catalog.Pure {
 		return refuse(hintBuiltIn, "an operator, cast or domain may call function %s", name)
+	}
+	if b.Names.Types[tsqueryOID] != nil {
+		return errSearchQuery
 	}
 	for i := range b.Table.Expressions {
 		e := &b.Table.Expressions[i]
@@ -80,6 +87,9 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) (catalog.Effec
 
 // vetCalls checks the functions in one of the client's expressions.
 func (b *builder) vetCalls(e sqltext.Expr) (catalog.Effect, error) {
+	if slices.Contains(e.Operators, "@@") {
+		return 0, errSearchQuery
+	}
 	var asked []string
 	for _, f := range e.Funcs {
 		// A type's name before a literal is a cast, but before a parameter it may be a function.
