@@ -138,7 +138,7 @@ SELECT pg_catalog.json_build_object(
            OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])),
       'columns', ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0
-          AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text LIKE '%:varattno ' || attnum || ' %')
+          AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
         ORDER BY attnum))
     FROM indexes WHERE indisunique OR indisexclusion ORDER BY indexrelid),
   'foreignKeys', ARRAY(

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/sqltext"
 )
 
 // buildConflict writes the client's ON CONFLICT clause for the batch.
@@ -25,7 +26,7 @@ func (b *builder) buildConflict() error {
 	if len(b.Table.UpdateObstacles) > 0 {
 		return refuse("Plain inserts and DO NOTHING can merge on this table.", "%s", b.Table.UpdateObstacles[0])
 	}
-	b.plan.Upsert, b.plan.SkipIsAnswer = true, true
+	b.plan.Upsert, b.plan.SkipIsAnswer = true, conflict.Where == nil || !b.readsSharedTime(*conflict.Where)
 	if err := b.buildKey(b.conflictKey()); err != nil {
 		return err
 	}
@@ -45,6 +46,16 @@ func (b *builder) shared(names []string) bool {
 		}
 	}
 	return false
+}
+
+// readsSharedTime reports whether an upsert's condition could decline a row only because a batch mate has the same now().
+func (b *builder) readsSharedTime(where sqltext.Expr) bool {
+	call := func(f sqltext.Name) bool {
+		effect, _ := b.effect(f.Name)
+		return effect == catalog.Shared
+	}
+	column := func(ref sqltext.ColumnRef) bool { return b.columns[ref.Name] == nil || b.shared([]string{ref.Name}) } // nil for xmin and *
+	return slices.ContainsFunc(where.Funcs, call) || slices.ContainsFunc(where.Columns, column)
 }
 
 // conflictKey returns the columns that the conflict target reads.

@@ -8,6 +8,7 @@ package value
 
 import (
 	"bytes"
+	"regexp"
 	"strconv"
 	"unicode/utf8"
 
@@ -136,7 +137,10 @@ func (c *Codec) sendable(text []byte) bool {
 	return !c.To.Temporal || !mentionsNow(text)
 }
 
-// mentionsNow looks for a w first, since ToLower may allocate.
+// Arrays and ranges drop quotes and backslashes, even within a word.
+var quotedNow = regexp.MustCompile(`(?i)n["\\]*o["\\]*w`)
+
+// mentionsNow looks for a w first, which is cheaper and seldom there.
 func mentionsNow(text []byte) bool {
-	return bytes.ContainsAny(text, "wW") && bytes.Contains(bytes.ToLower(text), []byte("now"))
+	return bytes.ContainsAny(text, "wW") && quotedNow.Match(text)
 }
