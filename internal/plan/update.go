@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/value"
 )
@@ -25,6 +28,8 @@ var (
 	// it looks for a conflict, and may fail there. These forms have no such part.
 	besideColumn = regexp.MustCompile(strings.NewReplacer("C", columnPattern, "P", paramPattern, "O", ` ?[-+*<>=|!]+ ?`).Replace(
 		`^(\( ?)?(COP|POC|(?i:greatest|least|coalesce) ?\( ?(C ?, ?P|P ?, ?C) ?\))( ?\))?$`))
+	// It reduces this one to the parameter, and assigns that to the column.
+	firstOfCoalesce = regexp.MustCompile(`(?i:coalesce) ?\( ?\$`)
 )
 
 // updateAction writes what follows DO UPDATE SET.
@@ -65,12 +70,26 @@ func (b *builder) vetAssignment(c *column, e sqltext.Expr) error {
 	}
 	// The no-op upsert sets a key column to itself.
 	unchanged := slices.Contains(b.Insert.Conflict.Columns, c.Name) && len(e.Columns) == 1 && e.Columns[0].Name == c.Name &&
-		len(e.Params) == 0 && onlyColumn.MatchString(e.SQL(nil))
+		len(e.Params) == 0 && onlyColumn.MatchString(e.SQL(nil)) && (e.Columns[0].Table != "excluded" || b.equalIsSame(c))
 	if c.Referenced && !unchanged {
 		return refuse("Leave that column out of SET.", "the upsert changes column %s, to which a foreign key points", c.Name)
 	}
 	return nil
 }
+
+// sameIfEqual lists types whose equal values have the same bytes, unlike 1.0 and 1.00, or citext.
+var sameIfEqual = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.ByteaOID,
+	pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+}
+
+// equalIsSame reports whether a key finds two of c's values equal only if a foreign key's action sees no change between them.
+func (b *builder) equalIsSame(c *column) bool {
+	ownEquality := func(k catalog.Key) bool { return !k.Plain && slices.Contains(k.Columns, c.Name) }
+	return slices.Contains(sameIfEqual, c.base.OID) && c.collatesByDefault() && !slices.ContainsFunc(b.Table.Keys, ownEquality)
+}
+
+func (c *column) collatesByDefault() bool { return c.Collation == 0 || c.Collation == defaultCollation }
 
 // withExcluded writes an expression of DO UPDATE. It cannot see the batch's
 // arrays, so each parameter must be a value of the row itself, which it reads
@@ -107,17 +126,28 @@ func (b *builder) cannotFailEarly(e sqltext.Expr, target *column) bool {
 	if slices.ContainsFunc(b.castTypes(e.Types), func(t uint32) bool { return t != own }) {
 		return false
 	}
+	fits := target != nil && target.Type == own && target.base.modifier < 0
 	if e.Plain != nil {
-		return target != nil && target.Type == own && target.base.modifier < 0
+		return fits
 	}
-	return besideColumn.MatchString(e.SQL(func(int) string { return "$" }))
+	sql := e.SQL(func(int) string { return "$" })
+	if !besideColumn.MatchString(sql) {
+		return false
+	}
+	// These may be converted to a neighbour's type that cannot hold them.
+	if own == pgtype.NumericOID || b.temporal(b.Names.Types[own]) {
+		if beside := b.columns[e.Columns[0].Name]; beside == nil || beside.base.OID != own {
+			return false
+		}
+	}
+	return !firstOfCoalesce.MatchString(sql) || fits || target != nil && target.direct && target.given.Plain.Param == e.Params[0]
 }
 
 // keepsValue reports whether a direct column gives its parameter back unchanged.
 func (b *builder) keepsValue(c *column) bool {
 	from := b.Params[c.given.Plain.Param-1]
 	lossless := from == c.base.OID || value.IsInteger(from) && value.IsInteger(c.base.OID)
-	return lossless && c.base.modifier < 0 && (c.Collation == 0 || c.Collation == defaultCollation)
+	return lossless && c.base.modifier < 0 && c.collatesByDefault()
 }
 
 // sameValue arranges that a row merges only if two parameters are the same,
