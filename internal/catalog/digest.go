@@ -14,13 +14,16 @@ const firstUserOID = 16384
 
 // Digest returns a SQL expression whose text changes when any domain, function
 // or operator that n depends on does, when one gains an overload, or when a name
-// comes to mean another type or sequence. Such DDL neither locks nor invalidates
-// a table. It is empty if there are none.
+// comes to mean another type, sequence or enum value. Such DDL neither locks nor
+// invalidates a table. It is empty if there are none.
 func (n *Names) Digest(ask *Ask) string {
-	var domains, functions []string
+	var domains, enums, functions []string
 	for _, t := range n.Types {
 		if t.Kind == KindDomain {
 			domains = append(domains, strconv.Itoa(int(t.OID)))
+		}
+		if t.Labels != nil && ask.Strings {
+			enums = append(enums, strconv.Itoa(int(t.OID)))
 		}
 	}
 	for _, f := range n.Functions {
@@ -46,6 +49,7 @@ func (n *Names) Digest(ask *Ask) string {
 	}
 	watch("pg_type", "oid", domains)
 	watch("pg_constraint", "contypid", domains)
+	watch("pg_enum", "enumtypid", enums)
 	watch("pg_proc", "proname", functions)
 	watch("pg_operator", "oprname", ask.Operators)
 	for _, name := range ask.Sequences {

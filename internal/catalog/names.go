@@ -19,6 +19,8 @@ type Ask struct {
 	Functions []sqltext.Name `json:"functions"`
 	Operators []string       `json:"operators"`
 	Sequences []string       `json:"sequences"`
+	// Strings says that the statement keeps string literals. The server reads an enum's label once, when it parses them.
+	Strings bool `json:"-"`
 }
 
 // Names answers an Ask.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
@@ -29,6 +30,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 			ask.TypeNames = append(ask.TypeNames, t.SQL)
 		}
 	}
+	ask.Strings = slices.ContainsFunc(tail(insert), func(e sqltext.Expr) bool {
+		return strings.Contains(e.SQL(func(int) string { return "" }), "'")
+	})
 	return ask
 }
 
