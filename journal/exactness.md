@@ -22,3 +22,21 @@ regression suite then found these. Each is now a test.
 Most came from one belief: that lifting a literal changes nothing that the server's description would not show.
 The allow-list held up; the equivalences behind it did not. Where an exact rule was not cheap, the statement
 now passes through.
+
+## A later review
+
+Reading the planner for what it assumes, and trying each doubt on 15 and 18, found these.
+
+| Wrong answer | The assumption behind it | Now |
+|---|---|---|
+| Invalid `json` and other `bytea` bytes were stored after `CREATE CAST (text AS ..) WITHOUT FUNCTION` | That a cast from text is the type's input unless it has a function | Passes through |
+| `SET state = 'done'` stored another value after `ALTER TYPE .. RENAME VALUE`, for good | That a literal left in the statement means the same at each flush | The check's digest has the labels |
+| `DO UPDATE .. WHERE t.at < excluded.at` dropped a write | That the shared `now()` matters only in keys | Such a skip is replayed |
+| `DO NOTHING` lost rows to an index on `(t.*)`, and to `[n\ow,)` | That an index names its columns, and that a word is spelt plainly | Both count as shared time |
+| `SET k = excluded.k` cascaded into another table's triggers | That equal keys have equal bytes | Only for types where they do |
+| A domain that reads the table let in too many rows | That only columns and the statement name domains | Casts and composites are followed |
+| Notices about stop words were dropped | That only a parameter becomes a `tsquery` | Passes through |
+| `SET b = coalesce($2, t.b)` and `t.b + $2` succeeded with a value too large for `b` | That nothing is folded beside a column; the conversion is | Passes through |
+| `{5}` for a domain over `interval year[]` lost its years; `0e-20000` was stored as a float | That the earlier rules for intervals and negative zero were complete | Passes through; is replayed |
+
+One was left. Alone, `nextval('s') + $1` with a NULL draws nothing under a custom plan and draws under a generic one. Merged, it always draws.

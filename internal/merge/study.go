@@ -83,7 +83,7 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 	}
 	if p.identity.Condition != "" && in.Table.OneSnapshot {
 		return nil, &plan.Refusal{
-			Reason: "it depends on a domain, function or operator, whose change a REPEATABLE READ flush would not see",
+			Reason: "it depends on a domain, function, operator or enum label, whose change a REPEATABLE READ flush would not see",
 			Hint:   "Use READ COMMITTED as the default isolation level.",
 		}
 	}
