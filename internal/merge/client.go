@@ -64,7 +64,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
 	c.request, c.waiter.hasty = r, !mayBlock
-	c.waiter.begin(now, c.engine.config.ParkTimeout, r.StatementTimeout)
+	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, r.StatementTimeout)
 	t, err := c.findTemplate(r)
 	if err != nil {
 		if !errors.Is(err, sqltext.ErrNotInsert) {

@@ -23,6 +23,8 @@ type Request struct {
 	Described *Description
 	// The client's own timeouts; zero is none.
 	StatementTimeout, LockTimeout time.Duration
+	// Waited is how much of the park timeout has passed before the request could be read.
+	Waited time.Duration
 }
 
 var noParams wire.Bind

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
 )
@@ -22,6 +24,7 @@ func (s *session) conclude() error {
 		if err := s.ready(); err != nil {
 			return err
 		}
+		defer s.unheard.endNow(time.Now())
 	}
 	_ = s.exchange() // only probes are left, so losing the backend now loses no outcome
 	if drawing {

@@ -20,7 +20,7 @@ func (s *session) offer(st *statement) bool {
 	}
 	s.request = merge.Request{
 		SQL: st.sql, Params: st.params(), Described: st.desc,
-		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout,
+		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, Waited: s.unheard.take(),
 	}
 	if r.binds {
 		s.request.Bind = &s.bind

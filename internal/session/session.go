@@ -40,6 +40,7 @@ type session struct {
 
 	idleSince    time.Time // kept only while the client has an idle-session timeout
 	writeBounded time.Time // when the write deadline was set; zero if there is none
+	unheard      unheard
 
 	// Where the client is in the protocol.
 	tx          byte // the last ReadyForQuery's status

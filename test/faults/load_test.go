@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"bytes"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"pgcarpool/internal/bench/load"
 	"pgcarpool/internal/bench/record"
 	"pgcarpool/internal/bench/workload"
+	"pgcarpool/internal/relay"
 	"pgcarpool/test/harness"
 )
 
@@ -93,11 +96,14 @@ func TestStalledDatabase(t *testing.T) {
 	resume := r.stallDatabase()
 	stalled := time.Since(c.Began())
 	var memory float64
-	harness.Eventually(t, "every client to be refused or left uncertain", func() bool {
-		metrics := r.proxy.Metrics(t)
-		memory = max(memory, metrics.Sum("process_resident_memory_bytes"))
-		return metrics.Inserts("refused")+metrics.Inserts("uncertain") >= clients
-	})
+	// Clients whose rows were being replayed are not counted, so the rest may take a second park-timeout.
+	for _, answers := range []int{clients / 2, clients} {
+		harness.Eventually(t, "the clients to be refused or left uncertain", func() bool {
+			metrics := r.proxy.Metrics(t)
+			memory = max(memory, metrics.Sum("process_resident_memory_bytes"))
+			return metrics.Inserts("refused")+metrics.Inserts("uncertain") >= answers
+		})
+	}
 	resume()
 	r.proxy.AwaitReady(t)
 	c.awaitProgress()
@@ -107,6 +113,45 @@ func TestStalledDatabase(t *testing.T) {
 	t.Logf("longest wait %v, most memory %.0f MiB", longest, memory/(1<<20))
 	if report.Refused == 0 || longest > harness.Patience || memory == 0 || memory > memoryLimit {
 		t.Error("want refusals, bounded waits and bounded memory")
+	}
+}
+
+// A node answers a query, and then waits for its own probes before it reads the client's next row.
+func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
+	t.Parallel()
+	const query, parkTimeout = "SELECT count(*) AS marker FROM plain", 10 * time.Second
+	r := newRig(t, harness.Newest(t), "--park-timeout", parkTimeout.String())
+	client := r.dial()
+	r.insertMerged(client)
+	r.db.Dial(t).MustQuery(t, "BEGIN; LOCK TABLE plain IN SHARE MODE")
+	var probing *relay.Link
+	harness.Eventually(t, "an answer that does not wait for the probes", func() bool {
+		var queried atomic.Pointer[relay.Link]
+		rule, hit := relay.Once(func(m relay.Message) bool {
+			if m.Is(relay.ToClient, 'T') && bytes.Contains(m.Body, []byte("marker")) {
+				queried.Store(m.Link)
+			}
+			return m.Link == queried.Load() && m.Is(relay.ToClient, 'Z')
+		}, relay.Action{Then: relay.Freeze})
+		r.setRule(rule)
+		a := r.sendStep(client, func(string) harness.Step { return harness.Query(query) })
+		probing = r.awaitLink(hit)
+		select {
+		case <-a.done:
+			return true
+		case <-time.After(time.Second):
+			probing.Resume()
+			<-a.done
+			return false
+		}
+	})
+
+	start := time.Now()
+	a := r.send(client, insertPlain)
+	time.Sleep(parkTimeout) // the stimulus
+	probing.Resume()
+	if r.expectCode(a, "53000"); time.Since(start) >= 2*parkTimeout {
+		t.Errorf("the row was refused after %v", time.Since(start))
 	}
 }
 
