@@ -41,14 +41,16 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 	if interval <= 0 || interval > window {
 		interval = window
 	}
-	pool, err := pgxpool.New(ctx, p.URL) // connects again if the database restarts
+	config, err := pgxpool.ParseConfig(p.URL)
+	if err != nil {
+		return nil, err
+	}
+	config.MinConns = 1                             // in the background, or a slow login would delay the first reading into the window
+	pool, err := pgxpool.NewWithConfig(ctx, config) // connects again if the database restarts
 	if err != nil {
 		return nil, err
 	}
 	defer pool.Close()
-	if err := pool.Ping(ctx); err != nil {
-		return nil, err
-	}
 	if err := load.Sleep(ctx, time.Until(from)); err != nil {
 		return nil, err
 	}
