@@ -72,6 +72,17 @@ func TestFlushCutAtEveryBoundary(t *testing.T) {
 // cutSharedFlush breaks a flush of several rows at its nth message, or at its
 // last if it has fewer, and reports whether that was the last.
 func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
+	// A reply follows the Sync, so this is the case in which a retry would duplicate.
+	// But a flush that meets an automatic ANALYZE rolls back, and then another must be cut.
+	harness.Eventually(r, "a cut after the commit", func() bool {
+		var stored bool
+		last, stored = r.cutNextSharedFlush(c, n)
+		return stored || c.dir == relay.ToServer
+	})
+	return last
+}
+
+func (r *rig) cutNextSharedFlush(c cut, n int) (last, stored bool) {
 	var victim atomic.Pointer[relay.Link]
 	var seen atomic.Int64
 	var wasLast atomic.Bool
@@ -106,11 +117,8 @@ func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
 		}
 		return len(hit) > 0
 	})
-	if c.dir == relay.ToClient {
-		// Sync had arrived, so this is the case in which a retry would duplicate.
-		harness.Eventually(r, "the commit", func() bool { return len(r.stored()[(*victims.Load())[0]]) > 0 })
-	}
-	return wasLast.Load()
+	r.awaitBackends(0, fmt.Sprint("pid = ", victim.Load().PID()))
+	return wasLast.Load(), len(r.stored()[(*victims.Load())[0]]) > 0
 }
 
 func TestReplayCutAtEveryBoundary(t *testing.T) {
