@@ -2,7 +2,6 @@ package merging
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"pgcarpool/internal/localpg"
@@ -46,27 +45,36 @@ func TestCancelledFlushesStoreNothingTwice(t *testing.T) {
 	// Slow rows make sure that flushes are hit, even on one core.
 	t.Run("slow rows", func(t *testing.T) {
 		const insert = "INSERT INTO t (token, v) VALUES ($1, length(md5(repeat('x', 100000)))) RETURNING id"
-		cancelFlushes(t, insert, "random() / 200", math.MaxInt)
+		cancelFlushes(t, insert, "random() / 200", untilHit)
 	})
 	// With quick rows most cancels miss, but far more of the hits are near a commit.
 	t.Run("quick rows", func(t *testing.T) { cancelFlushes(t, loadInsert, "0", 200) })
 }
+
+const untilHit = 0 // as a number of volleys
 
 // cancelFlushes sends volleys of cancels, with pauses of so many seconds, until
 // enough flushes are hit or the volleys are spent. Then it audits the load.
 func cancelFlushes(t *testing.T, insert, pause string, volleys int) {
 	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
 		s.admin(fmt.Sprintf("ALTER DATABASE %s SET log_min_duration_statement = 0", s.direct.Database))
-		l, sent := s.startLoad(64, insert, s.proxied()), 0
-		harness.Eventually(t, "flushes to be cancelled", func() bool {
+		l := s.startLoad(64, insert, s.proxied())
+		volley := func() (enough bool) {
 			for range 20 {
 				s.admin(`SELECT pg_cancel_backend(pid), pg_sleep(` + pause + `) FROM pg_stat_activity
 					WHERE datname = current_database() AND application_name = 'pgcarpool flush'`)
 			}
-			sent++
 			m := s.metrics() // an uncertain outcome ends its client
-			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32 || sent == volleys
-		})
+			return m.Flushes("rolled_back") >= 50 || m.Inserts("uncertain") >= 32
+		}
+		if volleys == untilHit {
+			harness.Eventually(t, "flushes to be cancelled", volley)
+		}
+		for range volleys {
+			if volley() {
+				break
+			}
+		}
 		l.finish("57014", "08007")
 	})
 }

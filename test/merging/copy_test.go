@@ -23,7 +23,8 @@ type copyStage struct {
 
 func newCopyStage(t *testing.T, pg *harness.Postgres, schema []string) *copyStage {
 	const logWrites = `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET log_statement = mod', current_database()); END $$`
-	s := newStage(t, pg, append([]string{logWrites}, schema...), fewBackends...)
+	patient := []string{"--park-timeout", "10m", "--backend-wait", "10m"} // the first row waits until the test has sent the last
+	s := newStage(t, pg, append([]string{logWrites}, schema...), slices.Concat(fewBackends, patient)...)
 	console := s.proxied()
 	console.Database = "pgcarpool"
 	return &copyStage{stage: s, console: console.Dial(t), logPath: pg.LogPath()}
