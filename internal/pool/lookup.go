@@ -81,6 +81,16 @@ func (p *Pool) QueryOwn(ctx context.Context, sql string, args ...string) (rows [
 	return rows, err
 }
 
+// ScriptAs runs harmless statements under a client's login, on a backend that no client uses.
+func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
+	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
+	err = p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
+		rows, err = conn.Script(ctx, sql)
+		return err
+	})
+	return rows, err
+}
+
 // lookUp runs a harmless exchange under the given settings, and once more if it loses its backend.
 func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
 	for range 2 {

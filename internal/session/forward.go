@@ -170,6 +170,7 @@ func (s *session) admit(st *statement) error {
 	s.notePassed(st)
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
+	s.noteReach(&summary.Footprint)
 	l.resets = l.resets || summary.Effects.Has(classify.Resets)
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
 	l.opens = l.opens || summary.Opens

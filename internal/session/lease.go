@@ -162,7 +162,10 @@ func (s *session) abandon() {
 		if err == nil {
 			err = s.resolve()
 		}
-		if err == nil && !l.leftState() && len(l.reach.Locals) == 0 {
+		if err == nil && l.unsure {
+			err = s.probeHolds()
+		}
+		if err == nil && !l.leftState() && len(l.reach.Locals) == 0 && s.holds == 0 && (!l.unsure || !l.ended) {
 			l.conn.SetDeadline(time.Time{})
 			l.drawn = true
 			l.reset()

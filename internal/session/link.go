@@ -25,6 +25,7 @@ type link struct {
 
 	watch        reach.Watch
 	hadTemporary bool // the backend has had temporary tables, which fixes its temp_buffers
+	stained      bool // the backend may have settings that no probe has found
 	drawn        bool // the backend may remember the values of sequences
 
 	// The messages under way.
@@ -57,7 +58,6 @@ type transaction struct {
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
-	undone    bool // something has been rolled back
 	justReset bool // the last statement reset all settings
 
 	replay       bool // this is a replay; its replies are held back until its outcome is certain
@@ -70,6 +70,7 @@ type transaction struct {
 	reading  *reach.Reading // of the catalog, when the first statement came
 	listened bool           // the quiet probe has followed the last statement
 	quiet    bool           // and found that the backend has read no definition
+	unsure   bool           // a definition that nobody has read may have run
 	probed   bool           // sequences have been probed
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/reach"
 	"pgcarpool/internal/wire"
 )
 
@@ -59,6 +60,9 @@ func (s *session) shouldSend() bool {
 
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
 func (s *session) ask(sql string) ([][]string, error) {
+	if s.tx == wire.TxIdle && s.param("default_transaction_read_only") == "on" {
+		sql = reach.Undeferred + ";" + sql
+	}
 	s.link.queueAsk(sql)
 	return s.takeAnswer()
 }
@@ -242,9 +246,7 @@ func (s *session) completed(o *op, tag []byte) {
 		case classify.DiscardSequences:
 			s.sequences = sequences{}
 		case classify.Commit, classify.Rollback:
-			l.ended, l.undone = true, l.undone || c.Verb == classify.Rollback
-		case classify.RollbackTo:
-			l.undone = true
+			l.ended = true
 		}
 		l.channel.follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
 	}

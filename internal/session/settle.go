@@ -23,12 +23,14 @@ func (s *session) settle() error {
 	case isRefusal(err): // a probe failed; the next settling tries again
 		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
 		s.holds |= holdsUnread
-		l.transaction = transaction{footprint: l.footprint, reading: l.reading, lent: l.lent, channel: l.channel}
+		l.transaction = transaction{footprint: l.footprint, reading: l.reading, unsure: l.unsure, lent: l.lent, channel: l.channel}
 	case err != nil:
 		return s.loseState(err)
 	default:
 		s.holds &^= holdsUnread
-		l.reset()
+		if l.reset(); s.holds&holdsTemporary != 0 { // what a temporary view would set is in no reading
+			l.footprint.Locals = append(l.footprint.Locals, l.reach.Locals...)
+		}
 	}
 	return s.keepOrRelease()
 }
@@ -72,25 +74,32 @@ func (s *session) collect() error {
 			return err
 		}
 	}
-	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.footprint.Fills()) {
+	if l.unsure && !r.MayDraw() { // this costs little unless something has drawn
+		r.Effects, l.probed = r.Effects|classify.Draws, false
+	}
+	temporary := s.holds&holdsTemporary != 0
+	if !l.probed && (r.MayDraw() || temporary && l.footprint.Fills()) {
 		if err := s.probeSequences(); err != nil {
 			return err
 		}
 	}
+	if l.unsure || r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases) {
+		if err := s.probeHolds(); err != nil {
+			return err
+		}
+	}
+	if l.unsure = l.unsure || temporary && s.holds&holdsTemporary == 0; l.unsure { // no temporary definition is read
+		return s.sweep()
+	}
 	if err := s.probeSettings(&r.Footprint); err != nil {
 		return err
 	}
-	if err := s.settleChannels(r.Effects); err != nil {
-		return err
-	}
-	if r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases) {
-		return s.probeHolds()
-	}
-	return nil
+	return s.settleChannels(r.Effects)
 }
 
 func (s *session) keepOrRelease() error {
 	if s.holds == 0 {
+		s.scrub()
 		s.spareBackend()
 		s.release()
 		return nil

@@ -2,11 +2,14 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
+	"pgcarpool/internal/sqltext"
 )
 
 // What a transaction has left behind is worked out from the catalog, which DDL from elsewhere may have
@@ -32,21 +35,26 @@ func (s *session) queueQuietProbe() {
 	l.execute(reach.QuietSQL, op{hidden: true, asked: true, listens: true})
 }
 
-// resolve works out all that the statements reached.
+// resolve works out all that the statements reached, and whether they may have reached more.
 func (s *session) resolve() error {
-	l := s.link
-	ownDDL := l.footprint.Effects.Has(classify.ChangesSchema)
+	l, f := s.link, &s.link.footprint
+	ownDDL := f.Effects.Has(classify.ChangesSchema)
 	if ownDDL {
 		s.schemaChanged()
 	}
-	err := s.confirm()
-	s.catalog.Resolve(&l.footprint, &l.reach)
-	outdated := l.reading != nil && l.reading.Differs(s.catalog.Reading())
+	signs, err := s.confirm()
+	reading := s.catalog.Reading()
+	s.catalog.Resolve(f, &l.reach)
+	reading.Mention(f, &l.reach)
+	outdated := l.reading != nil && l.reading.Differs(reading)
 	if outdated { // they may have run under the old definitions
-		l.reading.Widen(&l.footprint, &l.reach)
+		l.reading.Widen(f, &l.reach)
 		l.probed = false
 	}
-	if l.footprint.Runs && !l.quiet && (outdated || ownDDL && l.mayHaveDropped()) { // or under ones that nobody has read
+	ran := f.Runs || f.Queries || f.Acts()
+	l.unsure = l.unsure || signs.MayHaveMissed(ran) || ran && (outdated && !l.quiet || s.catalog.Closed())
+	// What a function leaves, only closing the backend is sure to remove. The other signs are too common for that.
+	if f.Runs && (outdated && !l.quiet || signs.MayHaveMissedFunction()) {
 		l.reach.Effects |= classify.Unknown
 		l.probed, l.spoiled = false, true
 	}
@@ -56,53 +64,80 @@ func (s *session) resolve() error {
 	return err
 }
 
-// mayHaveDropped reports whether the transaction's own DDL can have taken a definition away. One that makes a
-// temporary table is taken to drop or roll back no other table, or each such transaction would cost a backend.
-func (t *transaction) mayHaveDropped() bool {
-	effects := t.footprint.Effects
-	return t.footprint.Drops || (effects.Has(classify.Releases) || t.undone || t.failed) && !effects.Has(classify.Holds)
-}
-
 // confirm brings the catalog up to date for the statements that have run, which mostly takes nothing.
-func (s *session) confirm() error {
+func (s *session) confirm() (signs reach.Signs, err error) {
 	l := s.link
 	if s.catalog.Closed() {
 		l.watch.Trip()
-		return nil
+		return 0, nil
 	}
 	if !l.listened {
 		s.queueQuietProbe()
 		l.sync(op{hidden: true, asked: true})
 		if err := s.exchange(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if !l.quiet {
-		l.watch.Trip()
+		signs = l.watch.Examine(s.askCatalog)
 		l.drawn = true // by a table that has been dropped since, for all that is known
 	}
 	if !l.bound || l.watch.Covers(&l.footprint) {
-		return nil
+		return signs, nil
 	}
-	return s.verify(&l.footprint)
+	err = s.verify(&l.footprint)
+	return signs | l.watch.Changes(s.askCatalog), err
 }
 
-// vet verifies a transaction's first statement before it runs, so that what must be done beforehand is known.
-// That is needed if it calls or writes something new, or reads a sequence that it may draw from.
+// vet verifies a statement before it runs, so that what must be done beforehand is known, and what is dropped
+// soon after. For a transaction's first, that is needed if it calls or writes something new, or reads a sequence
+// that it may draw from. Later ones need a second backend, so only a name that is new to the node counts.
 func (s *session) vet(st *statement) error {
-	l, f := s.link, &s.summaryOf(st).Footprint
-	if l.untouched && (s.catalog.Unvetted(f) || f.Effects.Has(classify.ReadsSequences) && f.Fills()) {
+	l, summary := s.link, s.summaryOf(st)
+	f := &summary.Footprint
+	novel := s.catalog.Meet(summary, l.footprint.Refs)
+	first := l.untouched && (novel || s.catalog.Unvetted(f) || f.Effects.Has(classify.ReadsSequences) && f.Fills())
+	if first {
+		l.watch.Changes(s.askCatalog)
 		l.watch.Trip()
 		if err := s.verify(f); !isRefusal(err) && err != nil {
 			l.broken = cmp.Or(l.broken, err)
 			return errBackendLost
 		}
-		if s.cancelled.Load() {
-			l.fail(errCancelled())
-		}
+		s.arm()
+	} else if novel {
+		s.verifyAside(f)
+	}
+	if (first || novel) && s.cancelled.Load() {
+		l.fail(errCancelled())
 	}
 	l.reading = cmp.Or(l.reading, s.catalog.Reading())
 	return nil
+}
+
+// verifyAside verifies on another backend, since the client's would show its uncommitted definitions to all.
+// If that fails, nothing is lost that the check after the transaction can find.
+func (s *session) verifyAside(f *classify.Footprint) {
+	ctx, cancel := context.WithTimeout(s.waitContext(), asideTimeout)
+	defer cancel()
+	s.m.metrics.probes.catalog.Inc()
+	_ = s.catalog.Verify(func(sql string, args ...string) ([][]string, error) {
+		for _, arg := range args {
+			sql = strings.Replace(sql, "$1", sqltext.QuoteLiteral(arg), 1)
+		}
+		return s.m.pool.ScriptAs(ctx, s.client.Login, reach.Shielded(sql))
+	}, f, new(reach.Watch))
+}
+
+const asideTimeout = time.Second
+
+// noteReach keeps what a statement reaches by a reading that is neither the transaction's first nor, perhaps, its last.
+func (s *session) noteReach(f *classify.Footprint) {
+	if l := s.link; l.reading.Differs(s.catalog.Reading()) {
+		var r reach.Reach
+		s.catalog.Resolve(f, &r)
+		l.footprint.Add(&r.Footprint)
+	}
 }
 
 // verify tries twice, since the client's own statement timeout or a late cancel can hit it.
@@ -124,7 +159,7 @@ func (s *session) verify(f *classify.Footprint) (err error) {
 // askCatalog is a reach.Ask.
 func (s *session) askCatalog(sql string, args ...string) ([][]string, error) {
 	if len(args) == 0 {
-		return s.ask(strings.Join(append(reach.Shield(), sql), ";"))
+		return s.ask(reach.Shielded(sql))
 	}
 	l, own := s.link, op{hidden: true, asked: true}
 	for _, statement := range reach.Shield() {

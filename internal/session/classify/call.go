@@ -38,6 +38,20 @@ func (sc *scanner) call(function []byte) {
 	}
 }
 
+// mention notes the custom settings that a definition would make, in case it is used and gone before it can be
+// read from the catalog. The cursor is just past a word of DDL.
+func (sc *scanner) mention(word []byte) {
+	switch {
+	case string(word) == "set_config" && sc.punct() == '(':
+		inner := scanner{cursor: sc.cursor, out: new(Summary), dialect: sc.dialect, depth: sc.depth + 1}
+		inner.setConfig(inner.arguments())
+		sc.out.Mention(&inner.out.Footprint)
+	case string(word) == "as" && sc.tok.Kind == sqltext.String:
+		source, _ := sc.lexer.AppendString(nil, sc.tok)
+		sc.out.Mention(&body(source, sc.dialect, sc.depth+1).Footprint)
+	}
+}
+
 // argument is one argument of a call.
 type argument struct {
 	first cursor

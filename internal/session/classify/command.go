@@ -155,7 +155,6 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
 		sc.form, sc.inert = definition, !c.rewritesTable()
 		sc.out.Effects |= ChangesSchema | Releases
-		sc.out.Drops = sc.out.Drops || string(verb) == "drop" && !c.is("table") && !c.is("index")
 	case "truncate":
 		c.take("table")
 		for sc.writes(c, false); !c.atEnd(); c.advance() {
@@ -181,7 +180,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 // rewritesTable reports whether an ALTER may compute a value for each row.
 func (c cursor) rewritesTable() bool {
 	return c.finds("add") && (c.finds("check") || c.finds("default") && !c.finds("by", "default")) ||
-		c.finds("type") && c.finds("using")
+		c.finds("type") && c.finds("using") || c.finds("validate", "constraint")
 }
 
 // finds reports whether the given tokens come anywhere in the rest of the statement.

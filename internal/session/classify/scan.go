@@ -13,7 +13,7 @@ const maxDepth = 4
 func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 	s.Reset()
 	*s = Summary{
-		Footprint: s.Footprint, Commands: s.Commands[:0],
+		Footprint: s.Footprint, Commands: s.Commands[:0], Sources: s.Sources[:0],
 		SettingParams: s.SettingParams[:0], SequenceCalls: s.SequenceCalls[:0],
 	}
 	sc := scanner{cursor: newCursor(sql, d), out: s, dialect: d}
@@ -186,9 +186,14 @@ func (sc *scanner) word() (opensBlock bool) {
 	sc.qualified = false
 	ref := sc.out.refer(Use, name)
 	sc.advance()
-	if sc.punct() == '(' && !sc.inert {
+	switch {
+	case sc.inert:
+		sc.mention(name)
+	case sc.punct() == '(':
 		sc.out.addRef(ref.As(Call))
 		sc.call(name)
+	case sc.afterFrom && sc.punct() != '.':
+		sc.out.Sources = append(sc.out.Sources, ref)
 	}
 	sc.afterFrom = sc.afterFrom && sc.punct() == '.'
 	switch string(name) {
@@ -227,6 +232,8 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 	case "from", "join", "lateral":
 		sc.inFrom |= sc.selects & sc.level()
 		sc.afterFrom = sc.inFrom&sc.level() != 0
+	case "table":
+		sc.afterFrom = sc.form == query
 	case "select", "group", "order", "returning", "window", "set":
 		sc.selects, sc.inFrom = sc.selects|sc.level(), sc.inFrom&^sc.level()
 	case "execute":

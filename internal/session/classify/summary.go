@@ -49,7 +49,6 @@ type Footprint struct {
 	Locals   []string // custom settings set for the transaction; these read as '' afterwards, not as NULL
 	Refs     []Ref
 	Runs     bool // it has a query, a write or a call of its own
-	Drops    bool // it drops something other than a table or an index
 	Queries  bool // it may read relations, as plain DDL does not
 	Nameless bool // there were too many names to keep
 
@@ -80,10 +79,18 @@ func (f *Footprint) Add(other *Footprint) {
 	for _, ref := range other.Refs {
 		f.addRef(ref)
 	}
-	f.Runs, f.Drops = f.Runs || other.Runs, f.Drops || other.Drops
-	f.Queries, f.Nameless = f.Queries || other.Queries, f.Nameless || other.Nameless
+	f.Runs, f.Queries, f.Nameless = f.Runs || other.Runs, f.Queries || other.Queries, f.Nameless || other.Nameless
 	f.names = append(f.names, other.names...)
 	f.boundNames()
+}
+
+// Mention adds the custom settings of other to f's Locals, so that the session looks for them.
+func (f *Footprint) Mention(other *Footprint) {
+	for _, name := range slices.Concat(other.Settings, other.Locals) {
+		if IsCustom(name) {
+			f.AddSetting(name, true)
+		}
+	}
 }
 
 // Names yields the names behind f's Refs, unless it is Nameless. They may repeat.
@@ -160,6 +167,7 @@ type Summary struct {
 	Footprint
 	Count         int            // statements, not counting empty ones
 	Commands      []Command      // those statements whose Verb is not Other
+	Sources       []Ref          // the names that it selects from
 	SettingParams []SettingParam // settings whose names arrive with Bind
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed

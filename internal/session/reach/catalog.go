@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,9 @@ func Shield() []string {
 pg_catalog.set_config('lock_timeout', '1s', true), pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true),
 pg_catalog.set_config('jit', 'off', true), pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true)) IS NULL`}
 }
+
+// Shielded returns the statements of Shield and then sql, as one text.
+func Shielded(sql string) string { return strings.Join(append(Shield(), sql), ";") }
 
 // Changed notes that DDL may have committed through this node.
 func (c *Catalog) Changed() {
@@ -96,6 +100,28 @@ func (r *Reading) Widen(f *classify.Footprint, out *Reach) {
 	}
 }
 
+// Mention adds to out, as Locals, the custom settings of the functions that f's DDL names. What it defines with
+// them may be used and gone before it can be read.
+func (r *Reading) Mention(f *classify.Footprint, out *Reach) {
+	g := r.known()
+	if g == nil || len(g.customs) == 0 || !f.Effects.Has(classify.MayHold|classify.ChangesSchema) {
+		return
+	}
+	for _, ref := range f.Refs {
+		if more := g.reaches[ref.As(classify.Call)]; more != nil {
+			out.Mention(&more.Footprint)
+		}
+	}
+}
+
+// Customs returns the names of the custom settings that any definition makes.
+func (r *Reading) Customs() []string {
+	if g := r.known(); g != nil {
+		return g.customs
+	}
+	return nil
+}
+
 // Has reports whether f is known to reach any of the effects.
 func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
 	if f.Effects.Has(effects) {
@@ -116,6 +142,30 @@ func (c *Catalog) Has(f *classify.Footprint, effects classify.Effects) bool {
 func (c *Catalog) Unvetted(f *classify.Footprint) bool {
 	return c.current.Load() == nil ||
 		slices.ContainsFunc(f.Refs, func(ref classify.Ref) bool { return ref.Kind() != classify.Use && !c.vetted.has(ref) })
+}
+
+// Meet reports whether a statement calls, writes or selects from a name that the database did not have when it was
+// read. It reports each name once for each reading, and none that is among the Refs of earlier statements.
+func (c *Catalog) Meet(s *classify.Summary, earlier []classify.Ref) (novel bool) {
+	g := c.current.Load().known()
+	meet := func(ref classify.Ref) {
+		if _, known := g.versions[ref]; !known && !g.met.has(ref) && !slices.Contains(earlier, ref) {
+			g.met.add(ref)
+			novel = true
+		}
+	}
+	if g == nil {
+		return false
+	}
+	for _, ref := range s.Sources {
+		meet(ref)
+	}
+	for _, ref := range s.Refs {
+		if ref.Kind() != classify.Use {
+			meet(ref.As(classify.Use))
+		}
+	}
+	return novel
 }
 
 // Verify compares all that f reaches with the server's catalog, and reads that again if they differ. It

@@ -22,6 +22,8 @@ type graph struct {
 	reaches  map[classify.Ref]*Reach         // only those that are not empty
 	callees  map[classify.Ref][]classify.Ref // what each object leads to directly
 	names    map[classify.Ref]string         // by their Use; see remember
+	customs  []string                        // the custom settings of all reaches together
+	met      *refSet                         // see Catalog.Meet; the one part that changes
 }
 
 // eventTriggers is the Ref that all DDL reaches. No real name is empty.
@@ -42,7 +44,7 @@ func newGraph(v versions, names map[classify.Ref]string, rows [][]string) (*grap
 	b := builder{
 		graph: graph{
 			versions: v, reaches: map[classify.Ref]*Reach{},
-			callees: map[classify.Ref][]classify.Ref{}, names: names,
+			callees: map[classify.Ref][]classify.Ref{}, names: names, met: new(refSet),
 		},
 		callers: map[classify.Ref][]classify.Ref{}, children: map[classify.Ref][]classify.Ref{},
 	}
@@ -52,6 +54,11 @@ func newGraph(v versions, names map[classify.Ref]string, rows [][]string) (*grap
 			return nil, fmt.Errorf("read the catalog: %w", err)
 		}
 	}
+	for _, r := range b.reaches {
+		b.customs = append(append(b.customs, r.Settings...), r.Locals...)
+	}
+	slices.Sort(b.customs)
+	b.customs = slices.DeleteFunc(slices.Compact(b.customs), func(name string) bool { return !classify.IsCustom(name) })
 	b.spread()
 	for parent := range b.children {
 		b.adopt(parent)

@@ -7,13 +7,28 @@ SELECT 'call', p.proname::text,
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
 WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal');
 
--- Built-in functions leave no dependencies, so views that call the stateful ones are read as text.
-SELECT 'use', c.relname::text, 'source', pg_get_viewdef(c.oid)
-FROM pg_rewrite r JOIN pg_class c ON c.oid = r.ev_class
-WHERE r.oid >= 16384 AND c.relkind = 'v' AND r.ev_action::text ~ (
+-- Built-in functions leave no dependencies, so definitions that call the stateful ones are read as text.
+WITH stateful (call) AS (
   SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM pg_proc
   WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
-                    'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'));
+                    'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'))
+SELECT o.kind, coalesce(c.relname::text, ''), 'source', 'SELECT ' || o.source
+FROM stateful, LATERAL (
+  SELECT CASE ev_type WHEN '1' THEN 'use' ELSE 'write' END, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+  WHERE oid >= 16384 AND concat(ev_qual, ev_action) ~ call
+  UNION ALL SELECT 'fill', adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adbin::text ~ call
+  UNION ALL SELECT 'write', tgrelid, pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual::text ~ call
+  UNION ALL
+  SELECT 'use', polrelid, concat_ws(', ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy
+  WHERE concat(polqual, polwithcheck) ~ call
+  UNION ALL
+  SELECT CASE conrelid WHEN 0 THEN 'use' ELSE 'write' END, conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint
+  WHERE conbin::text ~ call
+  UNION ALL
+  SELECT 'fill', attrelid, t.typdefault FROM pg_type t JOIN pg_attribute ON atttypid = t.oid WHERE typdefaultbin::text ~ call
+) o (kind, relid, source)
+LEFT JOIN pg_class c ON c.oid = o.relid
+WHERE c.relkind IS DISTINCT FROM 'm' AND o.source IS NOT NULL;
 
 -- With a schema for each tenant, one name stands for too many sequences to probe them all.
 SELECT 'fill', relname::text, CASE WHEN count(*) > 4 THEN 'namesakes' ELSE 'sequence' END,

@@ -16,7 +16,9 @@ import (
 // count is not zero, the others can be believed.
 type Watch struct {
 	armed   time.Time // zero if the counts are of no use
-	covered refs      // verified since the backend last read the catalog for a client
+	covered refs      // verified since the backend last read a definition that may be new
+	primed  bool      // the backend has the cache entries by which Signs notices DDL
+	behind  bool      // Signs has noticed some since covered was last emptied
 }
 
 // QuietSQL returns a row if the backend has read no definition since it was armed.
@@ -41,8 +43,12 @@ func (w *Watch) Arm() []string {
 		return nil
 	}
 	w.armed = time.Now()
+	flush := Undeferred + "; SELECT WHERE pg_catalog.pg_stat_force_next_flush() IS NULL"
+	if !w.primed {
+		flush, w.primed = flush+"; "+primingSQL, true
+	}
 	return []string{
-		Undeferred + "; SELECT WHERE pg_catalog.pg_stat_force_next_flush() IS NULL",
+		flush,
 		Undeferred + "; SELECT FROM pg_catalog.pg_ts_template WHERE tmpllexize IS NOT DISTINCT FROM 0",
 	}
 }
@@ -57,9 +63,9 @@ func (w *Watch) Covers(f *classify.Footprint) bool {
 	return true
 }
 
-// Trip forgets what has been verified. It must follow any client's statement that QuietSQL has not cleared.
+// Trip forgets what has been verified. It or Examine must follow any client's statement that QuietSQL has not cleared.
 func (w *Watch) Trip() {
-	w.armed = time.Time{}
+	w.armed, w.behind = time.Time{}, false
 	clear(w.covered)
 }
 
