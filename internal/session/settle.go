@@ -77,24 +77,21 @@ func (s *session) collect() error {
 	if l.unsure && !r.MayDraw() { // this costs little unless something has drawn
 		r.Effects, l.probed = r.Effects|classify.Draws, false
 	}
-	temporary := s.holds&holdsTemporary != 0
-	if !l.probed && (r.MayDraw() || temporary && l.footprint.Fills()) {
+	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.footprint.Fills()) {
 		if err := s.probeSequences(); err != nil {
 			return err
 		}
 	}
-	if l.unsure || r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases) {
-		if err := s.probeHolds(); err != nil {
-			return err
-		}
+	var err error
+	if l.unsure {
+		err = s.sweep()
+	} else if err = s.probeSettings(&r.Footprint); err == nil {
+		err = s.settleChannels(r.Effects)
 	}
-	if l.unsure = l.unsure || temporary && s.holds&holdsTemporary == 0; l.unsure { // no temporary definition is read
-		return s.sweep()
+	if err == nil && (l.unsure || r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases)) {
+		return s.probeHolds()
 	}
-	if err := s.probeSettings(&r.Footprint); err != nil {
-		return err
-	}
-	return s.settleChannels(r.Effects)
+	return err
 }
 
 func (s *session) keepOrRelease() error {

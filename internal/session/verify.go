@@ -51,12 +51,16 @@ func (s *session) resolve() error {
 		l.reading.Widen(f, &l.reach)
 		l.probed = false
 	}
-	ran := f.Runs || f.Queries || f.Acts()
-	l.unsure = l.unsure || signs.MayHaveMissed(ran) || ran && (outdated && !l.quiet || s.catalog.Closed())
+	// No reading has temporary definitions. So what they have left is looked for when they are dropped.
+	ran := f.MayRun() || s.holds&holdsTemporary != 0
+	l.unsure = l.unsure || l.watch.MayHaveMissed(signs, ran, l.reading) || ran && outdated && !l.quiet
 	// What a function leaves, only closing the backend is sure to remove. The other signs are too common for that.
 	if f.Runs && (outdated && !l.quiet || signs.MayHaveMissedFunction()) {
 		l.reach.Effects |= classify.Unknown
 		l.probed, l.spoiled = false, true
+	}
+	if l.unsure && err == nil {
+		s.catalog.Renew(s.askCatalog, &l.watch, signs)
 	}
 	if !ownDDL && l.reach.Effects.Has(classify.ChangesSchema) {
 		s.schemaChanged()
@@ -71,7 +75,9 @@ func (s *session) confirm() (signs reach.Signs, err error) {
 		l.watch.Trip()
 		return 0, nil
 	}
-	if !l.listened {
+	if l.footprint.Effects.Has(classify.ChangesSchema) { // no need to ask
+		l.quiet = false
+	} else if !l.listened {
 		s.queueQuietProbe()
 		l.sync(op{hidden: true, asked: true})
 		if err := s.exchange(); err != nil {
@@ -79,14 +85,16 @@ func (s *session) confirm() (signs reach.Signs, err error) {
 		}
 	}
 	if !l.quiet {
-		signs = l.watch.Examine(s.askCatalog)
+		signs = l.watch.Examine(s.askCatalog, &l.footprint)
 		l.drawn = true // by a table that has been dropped since, for all that is known
 	}
 	if !l.bound || l.watch.Covers(&l.footprint) {
 		return signs, nil
 	}
-	err = s.verify(&l.footprint)
-	return signs | l.watch.Changes(s.askCatalog), err
+	if err = s.verify(&l.footprint); l.footprint.MayRun() {
+		signs |= l.watch.Changes(s.askCatalog)
+	}
+	return signs, err
 }
 
 // vet verifies a statement before it runs, so that what must be done beforehand is known, and what is dropped

@@ -1,10 +1,25 @@
 package sessions
 
 import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
+
+// bareStage is a quiet stage without the definitions that every statement is taken to reach, which make the
+// proxy more careful than it is with most databases.
+func bareStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
+	s := quietStage(t, pg, args...)
+	for _, db := range []harness.Target{s.direct, s.behind} {
+		db.Exec(t, "DROP OPERATOR ### (NONE, text)", "DROP DOMAIN telling CASCADE")
+	}
+	return s
+}
 
 // TestVanishedDefinitionsOnAWarmBackend plays its scripts once more without a crowd, so that the proxy cannot
 // read a definition for another client's sake, and the next client gets the very same backend.
@@ -15,7 +30,7 @@ func TestVanishedDefinitionsOnAWarmBackend(t *testing.T) {
 			t.Run(sc.title+"/"+protocol, func(t *testing.T) {
 				t.Parallel()
 				harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-					play(t, quietStage(t, pg), sc.lines, protocol == "extended")
+					play(t, bareStage(t, pg), sc.lines, protocol == "extended")
 				})
 			})
 		}
@@ -25,7 +40,7 @@ func TestVanishedDefinitionsOnAWarmBackend(t *testing.T) {
 func TestAnEventTriggerComesAndGoes(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		s := quietStage(t, pg)
+		s := bareStage(t, pg)
 		admin := s.behind.As(pg.Admin().User, pg.Admin().Password)
 		admin.Exec(t, "CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_secret('event'); END $$")
 		a := s.proxied.Dial(t)
@@ -43,4 +58,103 @@ func TestAnEventTriggerComesAndGoes(t *testing.T) {
 			t.Errorf("its own client has %q", got)
 		}
 	})
+}
+
+func (s *stage) probes(t *testing.T, kind string) int {
+	return s.gauge(t, "pgcarpool_session_probes_total", `kind="`+kind+`"`)
+}
+
+func TestNewPartitionsAndSavepointsNeedNoLookUp(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		const partitions = 100
+		s := bareStage(t, script{undisturbed: true}.server(t, install))
+		s.behind.Exec(t, "CREATE TABLE split (id serial, k int) PARTITION BY LIST (k)", fmt.Sprintf(`DO $$ BEGIN FOR k IN 1..%d LOOP
+			EXECUTE format('CREATE TABLE part%%s PARTITION OF split FOR VALUES IN (%%1$s)', k); END LOOP; END $$`, partitions))
+		a := s.proxied.Dial(t)
+		for k := 1; k <= partitions; k++ {
+			a.MustQuery(t, fmt.Sprintf("BEGIN; SAVEPOINT s%d; INSERT INTO split (k) VALUES (%[1]d); COMMIT", k))
+		}
+		for _, kind := range []string{"catalog", "channels"} {
+			if n := s.probes(t, kind); n == 0 && kind == "catalog" || n > partitions/5 {
+				t.Errorf("%d probes of the %s for %d partitions", n, kind, partitions)
+			}
+		}
+	})
+}
+
+// The proxy is unsure after each of these transactions, since a temporary table's default is in no reading.
+func TestBeingUnsureChangesNothing(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		s := bareStage(t, pg)
+		pg.Admin().Exec(t, "ALTER ROLE app SET app.secret = 'default'")
+		a := s.proxied.With("statement_timeout", "50000").With("DateStyle", "ISO").With("temp_buffers", "2000").Dial(t)
+		const work = `CREATE TEMP TABLE beside (id serial) ON COMMIT DROP; INSERT INTO beside DEFAULT VALUES;
+			SELECT pg_backend_pid(), current_setting('statement_timeout'), current_setting('app.secret')`
+		first, before := a.MustQuery(t, work), s.probes(t, "settings")
+		for range 10 {
+			if got := a.MustQuery(t, work); !slices.Equal(got, first) {
+				t.Fatalf("got %q after %q", got, first)
+			}
+		}
+		if n := s.probes(t, "settings") - before; n != 10 {
+			t.Errorf("%d probes of the settings", n)
+		}
+		// This needs no backend while the client has just the settings that it logged in with, spelled as it did.
+		leases := s.gauge(t, "pgcarpool_session_leases_total")
+		if a.MustQuery(t, "RESET ALL"); s.gauge(t, "pgcarpool_session_leases_total") != leases {
+			t.Error("the client's settings have changed")
+		}
+	})
+}
+
+// TestDefinitionsComeAndGoUnderLoad has clients race with DDL from elsewhere. Each use leaves the client's mark
+// under a name that no lasting definition has, and nobody may see another's.
+func TestDefinitionsComeAndGoUnderLoad(t *testing.T) {
+	t.Parallel()
+	const mark = "set_config('app.passing', current_setting('application_name'), false)"
+	for name, c := range map[string]struct{ create, drop, use string }{
+		"function": {"CREATE FUNCTION passing() RETURNS text LANGUAGE sql AS $$ SELECT " + mark + " $$", "DROP FUNCTION passing", "SELECT passing()"},
+		"view":     {"CREATE VIEW passing AS SELECT " + mark, "DROP VIEW passing", "TABLE passing"},
+		"trigger": {
+			"CREATE TRIGGER passing AFTER DELETE ON keyless WHEN (" + mark + " = '') EXECUTE FUNCTION tell('never')",
+			"DROP TRIGGER passing ON keyless", "DELETE FROM keyless",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+				s := bareStage(t, pg, fewBackends...)
+				var done atomic.Bool
+				var clients sync.WaitGroup
+				defer func() { done.Store(true); clients.Wait() }()
+				var uses atomic.Int64
+				for i := range 6 {
+					own := fmt.Sprint("client", i)
+					client := s.proxied.With("application_name", own).Dial(t)
+					clients.Go(func() {
+						for !done.Load() && !t.Failed() {
+							if client.Query(c.use).Failed() {
+								continue
+							}
+							uses.Add(1)
+							replies := client.Query("SELECT coalesce(nullif(current_setting('app.passing', true), ''), '" + own + "')")
+							if !slices.Equal(replies.Rows(), []string{own}) {
+								t.Errorf("%s got:\n%v", own, replies)
+							}
+						}
+					})
+				}
+				elsewhere := s.behind.Dial(t)
+				for round := 0; (round < 100 || uses.Load() < 100) && !t.Failed(); round++ {
+					elsewhere.MustQuery(t, c.create)
+					elsewhere.MustQuery(t, fmt.Sprint("SELECT pg_sleep(", round%4, " / 1000.0)"))
+					elsewhere.MustQuery(t, c.drop)
+					elsewhere.MustQuery(t, "SELECT pg_sleep(0.005)")
+				}
+			})
+		})
+	}
 }

@@ -20,7 +20,12 @@ func (sc *scanner) command() {
 	}
 	verb := c.ident(&sc.out.word)
 	c.advance()
-	if !sc.transactionCommand(verb, c) && !sc.sessionCommand(verb, c) {
+	switch {
+	case sc.transactionCommand(verb, c):
+		if sc.depth == 0 {
+			sc.form = control
+		}
+	case !sc.sessionCommand(verb, c):
 		sc.otherCommand(verb, c)
 	}
 }

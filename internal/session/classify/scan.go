@@ -122,6 +122,7 @@ const (
 	query           // SELECT and DML
 	invocation      // CALL and EXECUTE, whose arguments allow no subquery
 	definition      // DDL
+	control         // a client's SAVEPOINT and the like, whose names are of no object, and often new each time
 )
 
 func (sc *scanner) run() {
@@ -138,7 +139,7 @@ func (sc *scanner) run() {
 			sc.out.Commands[commands].End = end
 		}
 		sc.out.Runs = sc.out.Runs || sc.form == query || sc.form == invocation
-		sc.out.Queries = sc.out.Queries || sc.form != utility && !sc.inert
+		sc.out.Queries = sc.out.Queries || sc.form != utility && sc.form != control && !sc.inert
 		sc.out.Count++
 	}
 }
@@ -179,6 +180,10 @@ func (sc *scanner) statement() (end int) {
 
 // word passes an identifier or keyword. It reports whether a statement of a body may start next.
 func (sc *scanner) word() (opensBlock bool) {
+	if sc.form == control {
+		sc.advance()
+		return false
+	}
 	name, keyword := sc.ident(&sc.out.word), sc.tok.Kind == sqltext.Word && !sc.qualified
 	if !sc.qualified {
 		sc.nameStart = sc.tok.Start

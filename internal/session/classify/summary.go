@@ -122,6 +122,9 @@ func (f *Footprint) Acts() bool {
 	return slices.ContainsFunc(f.Refs, func(r Ref) bool { return r.Kind() != Use })
 }
 
+// MayRun reports whether the statements can make the server evaluate a stored expression.
+func (f *Footprint) MayRun() bool { return f.Runs || f.Queries || f.Acts() }
+
 // Fills reports whether the statements insert, or draw from a sequence by themselves.
 func (f *Footprint) Fills() bool {
 	return f.Effects.Has(Draws) || slices.ContainsFunc(f.Refs, func(r Ref) bool { return r.Kind() == Fill })

@@ -25,8 +25,10 @@ func NewCatalog() *Catalog { return &Catalog{} }
 
 // Reading is what was known at one time. A nil Reading knows nothing.
 type Reading struct {
-	graph *graph // nil if the catalog is closed
-	began time.Time
+	graph   *graph // nil if the catalog is closed
+	began   time.Time
+	took    time.Duration // to compare the versions
+	renewed atomic.Bool   // someone has set out to replace it
 }
 
 // ErrForbidden means that the server does not let the role read the catalog.
@@ -193,8 +195,8 @@ func (c *Catalog) Verify(ask Ask, f *classify.Footprint, w *Watch) error {
 // Refresh compares the versions of all objects, and reads the catalog again if any has changed.
 func (c *Catalog) Refresh(ask Ask) error {
 	next := &Reading{began: time.Now()}
-	var err error
-	if next.graph, err = c.read(ask); err != nil {
+	err := c.read(ask, next)
+	if err != nil {
 		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Class() != "42" {
 			return err
 		}
@@ -209,17 +211,20 @@ func (c *Catalog) Refresh(ask Ask) error {
 }
 
 // read takes the versions first, so that DDL between the two queries leaves them looking old.
-func (c *Catalog) read(ask Ask) (*graph, error) {
+func (c *Catalog) read(ask Ask, next *Reading) error {
 	now, names, err := readVersions(ask, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	next.took = time.Since(next.began)
 	if g := c.current.Load().known(); g != nil && maps.Equal(g.versions, now) {
-		return g, nil
+		next.graph = g
+		return nil
 	}
 	rows, err := ask(graphSQL)
 	if err != nil {
-		return nil, fmt.Errorf("read the catalog: %w", err)
+		return fmt.Errorf("read the catalog: %w", err)
 	}
-	return newGraph(now, names, rows)
+	next.graph, err = newGraph(now, names, rows)
+	return err
 }

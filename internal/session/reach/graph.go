@@ -23,6 +23,7 @@ type graph struct {
 	callees  map[classify.Ref][]classify.Ref // what each object leads to directly
 	names    map[classify.Ref]string         // by their Use; see remember
 	customs  []string                        // the custom settings of all reaches together
+	domains  bool                            // users have made some
 	met      *refSet                         // see Catalog.Meet; the one part that changes
 }
 
@@ -106,6 +107,8 @@ func (b *builder) addRow(row []string) error {
 			r = Reach{Footprint: classify.Footprint{Effects: classify.Draws}}
 		}
 		b.widen(from, &r)
+	case "domain":
+		b.domains = true
 	case "setting":
 		var r Reach
 		r.AddSetting(classify.FoldSetting([]byte(value)), true)

@@ -1,5 +1,5 @@
 -- Each row says: doing <kind> to <name> leads to <what> <value>. The last two are another kind and name,
--- a child table, a sequence's OID, a setting made for a while, source text, or a language that cannot be read.
+-- a child table, a sequence's OID, a setting made for a while, a domain, source text, or a language that cannot be read.
 
 SELECT 'call', p.proname::text,
   CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN 'source' ELSE 'language' END,
@@ -17,7 +17,8 @@ FROM stateful, LATERAL (
   SELECT CASE ev_type WHEN '1' THEN 'use' ELSE 'write' END, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
   WHERE oid >= 16384 AND concat(ev_qual, ev_action) ~ call
   UNION ALL SELECT 'fill', adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adbin::text ~ call
-  UNION ALL SELECT 'write', tgrelid, pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual::text ~ call
+  UNION ALL
+  SELECT 'write', tgrelid, substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE FUNCTION ') FROM pg_trigger WHERE tgqual::text ~ call
   UNION ALL
   SELECT 'use', polrelid, concat_ws(', ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy
   WHERE concat(polqual, polwithcheck) ~ call
@@ -37,6 +38,8 @@ FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' GROUP BY relname;
 
 SELECT 'call', proname::text, 'setting', split_part(setting, '=', 1)
 FROM pg_proc, unnest(proconfig) setting WHERE oid >= 16384 AND split_part(setting, '=', 1) LIKE '%.%';
+
+SELECT 'use', typname::text, 'domain', '' FROM pg_type WHERE oid >= 16384 AND typtype = 'd' LIMIT 1;
 
 -- Built-in functions under other names.
 SELECT 'call', p.proname::text, 'source', 'SELECT ' || quote_ident(b.proname) || '(x)'

@@ -24,6 +24,7 @@ SELECT name, sum(hashtext(version)) FROM (
        ) hooks (version, relid))) END)
   FROM pg_class c WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
   UNION ALL SELECT proname, concat_ws(' ', oid, xmin) FROM pg_proc WHERE oid >= 16384
+  UNION ALL SELECT typname, oid::text FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
   UNION ALL SELECT '', concat_ws(' ', oid, xmin) FROM pg_operator WHERE oid >= 16384
   UNION ALL SELECT '', concat_ws(' ', oid, xmin) FROM pg_cast WHERE oid >= 16384
   UNION ALL SELECT '', concat_ws(' ', oid, xmin) FROM pg_constraint WHERE contypid >= 16384

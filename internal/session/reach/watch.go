@@ -17,6 +17,7 @@ import (
 type Watch struct {
 	armed   time.Time // zero if the counts are of no use
 	covered refs      // verified since the backend last read a definition that may be new
+	loaded  time.Time // when it last read one that could leave state
 	primed  bool      // the backend has the cache entries by which Signs notices DDL
 	behind  bool      // Signs has noticed some since covered was last emptied
 }
