@@ -15,7 +15,6 @@ import (
 // sweep probes for every setting and channel.
 func (s *session) sweep() error {
 	l := s.link
-	l.stained = true
 	made, err := s.madeCustoms()
 	if err != nil {
 		return err

@@ -51,14 +51,7 @@ func (s *session) resolve() error {
 		l.reading.Widen(f, &l.reach)
 		l.probed = false
 	}
-	// No reading has temporary definitions. So what they have left is looked for when they are dropped.
-	ran := f.MayRun() || s.holds&holdsTemporary != 0
-	l.unsure = l.unsure || l.watch.MayHaveMissed(signs, ran, l.reading) || ran && outdated && !l.quiet
-	// What a function leaves, only closing the backend is sure to remove. The other signs are too common for that.
-	if f.Runs && (outdated && !l.quiet || signs.MayHaveMissedFunction()) {
-		l.reach.Effects |= classify.Unknown
-		l.probed, l.spoiled = false, true
-	}
+	s.weigh(signs, outdated && !l.quiet)
 	if l.unsure && err == nil {
 		s.catalog.Renew(s.askCatalog, &l.watch, signs)
 	}
@@ -66,6 +59,22 @@ func (s *session) resolve() error {
 		s.schemaChanged()
 	}
 	return err
+}
+
+// weigh decides what to do about definitions that may have run and gone unread. changed says that the backend has
+// read the catalog, and that the comparison has found DDL.
+func (s *session) weigh(signs reach.Signs, changed bool) {
+	l, f := s.link, &s.link.footprint
+	// No reading has temporary definitions, so what they have left is looked for when they are dropped.
+	temporary := s.holds&holdsTemporary != 0
+	ran := f.MayRun() || temporary
+	l.unsure = l.unsure || ran && changed || l.watch.MayHaveMissed(signs, ran, l.reading)
+	l.stained = l.stained || l.unsure || temporary
+	// Only closing the backend removes all that a function can leave. The other signs are too common for that.
+	if f.Runs && changed || f.MayRun() && signs.MayHaveMissedFunction() {
+		l.reach.Effects |= classify.Unknown
+		l.probed, l.spoiled = false, true
+	}
 }
 
 // confirm brings the catalog up to date for the statements that have run, which mostly takes nothing.
@@ -154,7 +163,7 @@ func (s *session) verify(f *classify.Footprint) (err error) {
 		s.m.metrics.probes.catalog.Inc()
 		err = s.catalog.Verify(s.askCatalog, f, &s.link.watch)
 		if errors.Is(err, reach.ErrForbidden) {
-			s.m.log.Warn("probing after every call and write", "database", s.client.Login.Database, "cause", err)
+			s.m.log.Warn("probing after every query", "database", s.client.Login.Database, "cause", err)
 			return nil
 		}
 		if !isRefusal(err) {
