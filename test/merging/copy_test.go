@@ -17,17 +17,15 @@ import (
 // behind the console's PAUSE, since a batch that has met a lock is not copied.
 type copyStage struct {
 	*stage
-	console *harness.Client
-	logPath string
+	operator *harness.Client
+	logPath  string
 }
 
 func newCopyStage(t *testing.T, pg *harness.Postgres, schema []string) *copyStage {
 	const logWrites = `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET log_statement = mod', current_database()); END $$`
 	patient := []string{"--park-timeout", "10m", "--backend-wait", "10m"} // the first row waits until the test has sent the last
 	s := newStage(t, pg, append([]string{logWrites}, schema...), slices.Concat(fewBackends, patient)...)
-	console := s.proxied()
-	console.Database = "pgcarpool"
-	return &copyStage{stage: s, console: console.Dial(t), logPath: pg.LogPath()}
+	return &copyStage{stage: s, operator: s.console().Dial(t), logPath: pg.LogPath()}
 }
 
 // copies counts the COPY statements that the server has run in this database.
@@ -50,7 +48,7 @@ func (s *copyStage) bulk(inserts []insert, change string) (*round, bool) {
 	before := s.copies()
 	r := s.connect(s.proxied(), inserts)
 	s.play(r, func(r *round) {
-		s.console.MustQuery(s.t, "PAUSE")
+		s.operator.MustQuery(s.t, "PAUSE")
 		s.sendHeld(r, func() {
 			if change != "" {
 				s.tables.lock(s.t)
@@ -58,7 +56,7 @@ func (s *copyStage) bulk(inserts []insert, change string) (*round, bool) {
 				harness.Must(s.t, s.tables.admin.Send(harness.Query(commitOnceAwaited)))
 				defer expect(s.t, s.tables.admin, "")
 			}
-			s.console.MustQuery(s.t, "RESUME")
+			s.operator.MustQuery(s.t, "RESUME")
 		})
 	})
 	s.check("in bulk", r, false, func(i int) harness.Transcript { return s.alone(inserts[i]) })

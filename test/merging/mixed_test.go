@@ -52,10 +52,8 @@ func TestMixedGenerated(t *testing.T) { generate(t, mixing...) }
 // abreast sends the inserts so that they wait in the proxy for one flush. Their forms must be known.
 func (s *stage) abreast(r *round) {
 	s.t.Helper()
-	console := s.proxied()
-	console.Database = "pgcarpool"
-	console.Exec(s.t, "PAUSE")
-	s.sendHeld(r, func() { console.Exec(s.t, "RESUME") })
+	s.console().Exec(s.t, "PAUSE")
+	s.sendHeld(r, func() { s.console().Exec(s.t, "RESUME") })
 }
 
 // compareAbreast runs the inserts one by one and then abreast, and checks both outcomes.
@@ -210,9 +208,8 @@ func TestMixedBatchMakesNoDeadlockAcrossTables(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE a (k int PRIMARY KEY); CREATE TABLE b (k int PRIMARY KEY)"}, func(t *testing.T, s *stage) {
 		inserts := []insert{ask("", "INSERT INTO a VALUES (1)"), ask("", "INSERT INTO b VALUES (1)")}
 		s.compare(inserts, false)
-		application, console := s.direct.Dial(t), s.proxied()
+		application, console := s.direct.Dial(t), s.console()
 		application.MustQuery(t, "BEGIN; INSERT INTO b VALUES (1)")
-		console.Database = "pgcarpool"
 		first, second := s.proxied().Dial(t), s.proxied().Dial(t)
 		console.Exec(t, "PAUSE")
 		harness.Must(t, first.Send(inserts[0].step))

@@ -3,10 +3,12 @@ package merging
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -65,6 +67,12 @@ func (s *stage) admin(sql string) []string {
 }
 
 func (s *stage) proxied() harness.Target { return s.direct.Via(s.proxy.Addr) }
+
+func (s *stage) console() harness.Target {
+	console := s.proxied()
+	console.Database = "pgcarpool"
+	return console
+}
 
 func (s *stage) metrics() harness.Metrics { return s.proxy.Metrics(s.t) }
 
@@ -172,10 +180,26 @@ func (s *stage) sendHeld(r *round, release func()) {
 // up on the lock. Their rows then go again, together with the later ones.
 func (s *stage) regroup() {
 	s.t.Helper()
-	before := s.metrics()
+	before, began := s.metrics(), time.Now()
 	harness.Eventually(s.t, "flushes to give up on the lock", func() bool {
 		now := s.metrics()
-		return now.Parked() < 2 || now.Since(before).Flushes("rolled_back") > flushBackends
+		// One backend may give up several times while another is held up.
+		return now.Parked() < 2 || now.Since(before).Flushes("rolled_back") > flushBackends && !s.flushingSince(began)
+	})
+}
+
+// flushingSince reports whether a flush backend may have been in use ever since the given time.
+func (s *stage) flushingSince(then time.Time) bool {
+	const rounding = 0.05
+	elapsed := time.Since(then).Seconds()
+	return slices.ContainsFunc(s.console().Rows(s.t, "SHOW SERVERS"), func(row string) bool {
+		_, age, flushing := strings.Cut(row, "|flush|busy|")
+		if !flushing {
+			return false
+		}
+		seconds, err := strconv.ParseFloat(age, 64)
+		harness.Must(s.t, err)
+		return seconds+rounding >= elapsed
 	})
 }
 
