@@ -43,7 +43,9 @@ type Table struct {
 	HasRowSecurity bool     // they may apply to some role
 	Deferred       bool     // a constraint is checked at the commit
 	Readable       bool     // the role sees all of its rows
+	ColumnGrants   bool     // some role has rights on single columns
 	Members        []uint32 // the table and its partitions
+	PolicyRoles    []Role   // that its policies name, if they apply
 
 	Obstacles       []string // why no insert may merge
 	UpdateObstacles []string // why no ON CONFLICT DO UPDATE may
@@ -57,6 +59,12 @@ type Table struct {
 
 // Fingerprint differs between two readings of a table if any fact does.
 type Fingerprint [sha256.Size]byte
+
+// Role is a role, and whether the client's role has its rights.
+type Role struct {
+	OID  uint32
+	Held bool
+}
 
 // Column is a column of a table.
 type Column struct {
@@ -157,6 +165,15 @@ func (t *Table) Default(c *Column) *Expression {
 		return &t.Expressions[i]
 	}
 	return nil
+}
+
+// SamePolicies returns conditions that hold while the same policies apply to the role. Some
+// servers, such as 16.4, keep a prepared statement's policies after a GRANT or REVOKE of a role.
+func (t *Table) SamePolicies() (conditions []string) {
+	for _, r := range t.PolicyRoles {
+		conditions = append(conditions, fmt.Sprintf("pg_catalog.pg_has_role('%d'::pg_catalog.oid, 'USAGE') = %t", r.OID, r.Held))
+	}
+	return conditions
 }
 
 // Relations lists every relation whose change could change the table's facts.

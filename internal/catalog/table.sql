@@ -85,6 +85,11 @@ SELECT pg_catalog.json_build_object(
   'oneSnapshot', pg_catalog.current_setting('transaction_isolation') = 'repeatable read',
   'rowSecurity', pg_catalog.row_security_active(t.oid),
   'hasRowSecurity', t.relrowsecurity,
+  'policyRoles', ARRAY(
+    SELECT pg_catalog.json_build_object('oid', r::int8, 'held', pg_catalog.pg_has_role(r, 'USAGE'))
+    FROM pg_catalog.pg_policy, pg_catalog.unnest(polroles) r
+    WHERE polrelid = t.oid AND r <> 0 AND pg_catalog.row_security_active(t.oid) GROUP BY r ORDER BY r),
+  'columnGrants', EXISTS (SELECT FROM columns WHERE attacl IS NOT NULL),
   'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT pg_catalog.row_security_active(t.oid),

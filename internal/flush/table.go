@@ -79,6 +79,9 @@ func NewTable(id Identity, facts *catalog.Table) *Table {
 		// A COPY stands in for RETURNING without needing this right, and a role can lose it without DDL.
 		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
 	}
+	if facts.ColumnGrants {
+		holds += sameColumnRights(facts)
+	}
 	sql := fmt.Sprintf(checkSQL, failUnless("($1 IS NULL OR $1 = 'now') AND "+holds), strings.Join(relations, ", "))
 	t := &Table{facts: facts, version: id.Version, check: Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}}}
 	t.asParams = [3][]byte{[]byte(id.Name.String()), []byte(facts.RelationList()), []byte(id.Version)}
@@ -86,6 +89,18 @@ func NewTable(id Identity, facts *catalog.Table) *Table {
 		t.condition = "SELECT WHERE " + failUnless(id.Condition)
 	}
 	return t
+}
+
+// sameColumnRights returns further terms of the check. A flush leaves out a column
+// that takes DEFAULT, so it would not miss a right on that column alone.
+func sameColumnRights(facts *catalog.Table) string {
+	var terms strings.Builder
+	for _, c := range facts.Columns {
+		if c.Insertable {
+			fmt.Fprintf(&terms, " AND pg_catalog.has_column_privilege(%s, '%d'::pg_catalog.int2, 'INSERT')", plan.Regclass(facts.OID), c.Number)
+		}
+	}
+	return terms.String()
 }
 
 // Verify returns ErrStale unless t's facts hold now.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -87,9 +88,11 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 			Hint:   "Use READ COMMITTED as the default isolation level.",
 		}
 	}
-	if p.identity.Condition, err = addNeeds(b, p.identity.Condition, f.needs); err != nil {
+	if err := vetNeeds(b, f.needs); err != nil {
 		return nil, err
 	}
+	conditions := slices.Concat([]string{p.identity.Condition}, f.needs.Conditions(), in.Table.SamePolicies())
+	p.identity.Condition = strings.TrimPrefix(strings.Join(conditions, " AND "), " AND ")
 	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
 	in.Bounds, err = catalog.ReadBounds(b.Query, in.Table)
 	if err != nil && !isLockTimeout(err) {
@@ -104,21 +107,18 @@ func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
 	return p, nil
 }
 
-// addNeeds extends a condition to the spellings that were lifted out of a form. The server never sees
-// those, and a reload or another primary can make it refuse them.
-func addNeeds(b *flush.Backend, condition string, needs sqltext.Needs) (string, error) {
+// vetNeeds checks the spellings that were lifted out of a form. The server never sees those, and a
+// reload or another primary can make it refuse them, so each flush checks them too.
+func vetNeeds(b *flush.Backend, needs sqltext.Needs) error {
 	for _, need := range needs.Conditions() {
 		switch holds, err := b.Evaluate(need); {
 		case err != nil:
-			return "", err
+			return err
 		case holds != "t":
-			return "", &plan.Refusal{Reason: `the server does not accept the spelling of a literal, such as \' or 0xff`}
-		case condition != "":
-			condition += " AND "
+			return &plan.Refusal{Reason: `the server does not accept the spelling of a literal, such as \' or 0xff`}
 		}
-		condition += need
 	}
-	return condition, nil
+	return nil
 }
 
 // vetResult checks that the merged statement returns what the client's own would.
