@@ -14,8 +14,8 @@ const firstUserOID = 16384
 
 // Digest returns a SQL expression whose text changes when any domain, function
 // or operator that n depends on does, when one gains an overload, or when a name
-// comes to mean another type, sequence or enum value. Such DDL neither locks nor
-// invalidates a table. It is empty if there are none.
+// comes to mean another type, sequence, enum value or search configuration. Such DDL
+// neither locks nor invalidates a table. It is empty if there are none.
 func (n *Names) Digest(ask *Ask) string {
 	var domains, enums, functions []string
 	for _, t := range n.Types {
@@ -52,6 +52,9 @@ func (n *Names) Digest(ask *Ask) string {
 	watch("pg_enum", "enumtypid", enums)
 	watch("pg_proc", "proname", functions)
 	watch("pg_operator", "oprname", ask.Operators)
+	if ask.Strings && slices.ContainsFunc(functions, func(name string) bool { return strings.HasSuffix(name, "to_tsvector") }) {
+		parts = append(parts, "ARRAY(SELECT xmin FROM pg_catalog.pg_ts_config ORDER BY oid::pg_catalog.int8)")
+	}
 	for _, name := range ask.Sequences {
 		parts = append(parts, fmt.Sprintf("pg_catalog.to_regclass(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
 	}

@@ -19,7 +19,7 @@ type Ask struct {
 	Functions []sqltext.Name `json:"functions"`
 	Operators []string       `json:"operators"`
 	Sequences []string       `json:"sequences"`
-	// Strings says that the statement keeps string literals. The server reads an enum's label once, when it parses them.
+	// Strings says that the statement keeps string literals. The server looks up a label or name in one only when it parses it.
 	Strings bool `json:"-"`
 }
 
