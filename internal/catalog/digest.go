@@ -9,8 +9,8 @@ import (
 	"pgcarpool/internal/sqltext"
 )
 
-// firstUserOID is the lowest OID of an object that is not built in.
-const firstUserOID = 16384
+// FirstUserOID is the lowest OID of an object that is not built in.
+const FirstUserOID = 16384
 
 // Digest returns a SQL expression whose text changes when any domain, function
 // or operator that n depends on does, when one gains an overload, or when a name
@@ -45,7 +45,7 @@ func (n *Names) Digest(ask *Ask) string {
 			keys[i] = sqltext.QuoteLiteral(key)
 		}
 		parts = append(parts, fmt.Sprintf("ARRAY(SELECT xmin FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d ORDER BY oid::pg_catalog.int8)",
-			catalog, column, strings.Join(keys, ", "), firstUserOID))
+			catalog, column, strings.Join(keys, ", "), FirstUserOID))
 	}
 	watch("pg_type", "oid", domains)
 	watch("pg_constraint", "contypid", domains)
@@ -59,7 +59,7 @@ func (n *Names) Digest(ask *Ask) string {
 		parts = append(parts, fmt.Sprintf("pg_catalog.to_regclass(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
 	}
 	for _, name := range ask.TypeNames {
-		if n.TypeNames[name] >= firstUserOID {
+		if n.TypeNames[name] >= FirstUserOID {
 			parts = append(parts, fmt.Sprintf("pg_catalog.to_regtype(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
 		}
 	}

@@ -111,7 +111,7 @@ func keyedByTime(t *catalog.Table) { t.Keys[1].Columns = []string{"flow", "at"} 
 func withParent(self, readable bool) func(*catalog.Table) {
 	return func(t *catalog.Table) {
 		t.ForeignKeys = []catalog.ForeignKey{{
-			Name: "parent", Columns: []string{"flow"}, ParentSQL: "ONLY flows", ParentColumns: []string{"name"},
+			Name: "parent", Columns: []string{"flow"}, ParentSQL: "ONLY flows", ParentColumns: []string{"note"},
 			Self: self, Readable: readable, Lockable: true,
 		}}
 	}

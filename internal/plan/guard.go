@@ -7,6 +7,7 @@ import (
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/value"
 )
 
 // Guards is a set of ways to keep a bad row out of a statement, so that it does
@@ -47,7 +48,7 @@ func (b *builder) buildGuards() error {
 		exists, unlocked, ok := b.parentConditions(key)
 		if key.Self {
 			// The key is checked after the last row, when rows could be each other's parents.
-			if !ok || p.Upsert || slices.ContainsFunc(key.Columns, b.roundedByDomain) {
+			if !ok || p.Upsert || !b.comparesAsKey(key) {
 				return refuse("Plain inserts merge if the role may read the table and supplies the key.",
 					"foreign key %s points back at the table", key.Name)
 			}
@@ -68,10 +69,19 @@ func (b *builder) buildGuards() error {
 	return nil
 }
 
-// roundedByDomain reports whether a guard would see a column's value before it is rounded.
-func (b *builder) roundedByDomain(name string) bool {
-	c := b.columns[name]
-	return c.Type != c.base.OID && c.base.modifier >= 0
+// comparesAsKey reports whether a guard finds no parent that a foreign key to the table itself would not.
+func (b *builder) comparesAsKey(key catalog.ForeignKey) bool {
+	for i, name := range key.Columns {
+		c, parent := b.columns[name], b.columns[key.ParentColumns[i]]
+		if c.Type != c.base.OID && c.base.modifier >= 0 {
+			return false // the guard would see the value before its domain rounds it
+		}
+		// Between other types, = need not be the key's operator.
+		if own, theirs := c.base.OID, parent.base.OID; !value.Converts(own, theirs) || !value.Converts(theirs, own) {
+			return false
+		}
+	}
+	return true
 }
 
 // uniqueKeys returns the slots of each plain key that is not new for every row or batch.
@@ -109,7 +119,11 @@ func (b *builder) match(own, theirs []string) (equal, null string, ok bool) {
 		if !ok {
 			return "", "", false
 		}
-		equals = append(equals, fmt.Sprintf("p.%s = %s", sqltext.QuoteIdent(theirs[i]), sql))
+		operator := "="
+		if b.columns[name].base.OID < catalog.FirstUserOID {
+			operator = "OPERATOR(pg_catalog.=)" // a user's own could be a better match
+		}
+		equals = append(equals, fmt.Sprintf("p.%s %s %s", sqltext.QuoteIdent(theirs[i]), operator, sql))
 		nulls = append(nulls, sql+" IS NULL")
 	}
 	return strings.Join(equals, " AND "), strings.Join(nulls, " OR "), true
