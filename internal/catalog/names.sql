@@ -12,7 +12,8 @@ WITH RECURSIVE ask AS (
   SELECT pg_catalog.unnest((
     SELECT CASE t.typtype
       WHEN 'd' THEN t.typbasetype || ARRAY(
-        SELECT m[1]::oid FROM pg_catalog.pg_constraint, pg_catalog.regexp_matches(conbin::text, ':resulttype ([0-9]+)', 'g') m
+        SELECT m[1]::oid FROM pg_catalog.pg_constraint,
+          pg_catalog.regexp_matches(conbin::text, ':(?:resulttype|(?:consttype|typid)(?= [0-9]{5})) ([0-9]+)', 'g') m
         WHERE contypid = t.oid)
       WHEN 'c' THEN ARRAY(SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
       WHEN 'r' THEN ARRAY(SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid = t.oid)
@@ -31,8 +32,10 @@ WITH RECURSIVE ask AS (
   UNION ALL
   SELECT '', o.oprcode FROM ask, pg_catalog.pg_operator o WHERE o.oprname = ANY (operators::name[]) AND o.oid >= 16384
   UNION ALL
-  SELECT '', castfunc FROM pg_catalog.pg_cast
-  WHERE oid >= 16384 AND castfunc <> 0 AND (castsource IN (SELECT oid FROM types) OR casttarget IN (SELECT oid FROM types))
+  SELECT '', castfunc FROM ask, pg_catalog.pg_cast
+  WHERE oid >= 16384 AND castfunc <> 0 AND (castsource IN (SELECT oid FROM types) OR casttarget IN (SELECT oid FROM types)
+    -- What one call or operator hands to the next can be of any built-in type.
+    OR castcontext = 'i' AND castsource < 16384 AND casttarget < 16384 AND (functions IS NOT NULL OR operators IS NOT NULL))
   UNION ALL
   SELECT '', m[1]::oid FROM pg_catalog.pg_constraint, pg_catalog.regexp_matches(conbin::text, ':(?:op)?funcid ([1-9][0-9]*)', 'g') m
   WHERE contypid = ANY (ARRAY(SELECT oid FROM types WHERE oid <> 0))

@@ -100,7 +100,7 @@ type Expression struct {
 	Column   int    // if not zero, it runs only as this column's default
 	Text     string // given for defaults and policies
 	Calls    []uint32
-	Casts    []uint32 // the types that it casts to without a call
+	Casts    []uint32 // the types that it casts to without a call, and those of its constants that are not built in
 	Subquery bool
 	Clock    bool // has CURRENT_TIMESTAMP or its like, or a cast that could read the text "now"
 	Lazy     bool // may leave some of its calls out

@@ -129,7 +129,7 @@ SELECT pg_catalog.json_build_object(
       'place', place, 'column', attnum, 'text', text,
       'subquery', tree LIKE '%{SUBLINK %', 'clock', tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ',
       'lazy', tree ~ '[{](CASEEXPR|COALESCEEXPR|BOOLEXPR) ',
-      'casts', ARRAY(SELECT m[1]::int8 FROM pg_catalog.regexp_matches(tree, ':resulttype ([0-9]+)', 'g') m),
+      'casts', ARRAY(SELECT m[1]::int8 FROM pg_catalog.regexp_matches(tree, ':(?:resulttype|(?:consttype|typid)(?= [0-9]{5})) ([0-9]+)', 'g') m),
       'calls', ARRAY(SELECT m[1]::int8 FROM pg_catalog.regexp_matches(tree, ':(?:op)?funcid ([1-9][0-9]*)', 'g') m))
     FROM expressions ORDER BY place, attnum, tree),
   'checks', ARRAY(

@@ -23,17 +23,23 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Functions = append(ask.Functions, e.Funcs...)
 		ask.Operators = append(ask.Operators, e.Operators...)
 		ask.Sequences = append(ask.Sequences, e.Sequences...)
-		for _, f := range e.Funcs {
-			ask.TypeNames = append(ask.TypeNames, f.String())
-		}
-		for _, t := range e.Types {
-			ask.TypeNames = append(ask.TypeNames, t.SQL)
-		}
+		ask.TypeNames = append(ask.TypeNames, typeNames(e)...)
 	}
 	ask.Strings = slices.ContainsFunc(tail(insert), func(e sqltext.Expr) bool {
 		return strings.Contains(e.SQL(func(int) string { return "" }), "'")
 	})
 	return ask
+}
+
+// typeNames lists the types that e may cast to. A cast can be written as a call.
+func typeNames(e sqltext.Expr) (names []string) {
+	for _, f := range e.Funcs {
+		names = append(names, f.String())
+	}
+	for _, t := range e.Types {
+		names = append(names, t.SQL)
+	}
+	return names
 }
 
 // tail returns the expressions that follow VALUES.

@@ -118,8 +118,8 @@ func (b *builder) fillGiven(c *column) (err error) {
 		return sql
 	})
 	if c.given.Plain == nil || value.IsString(b.Params[c.given.Plain.Param-1]) {
-		for _, cast := range c.given.Types {
-			if t := b.Names.Types[b.Names.TypeNames[cast.SQL]]; t != nil && b.temporal(t) {
+		for _, cast := range typeNames(*c.given) {
+			if t := b.Names.Types[b.Names.TypeNames[cast]]; t != nil && b.temporal(t) {
 				c.effect = max(c.effect, catalog.Shared) // the cast may be given the text "now"
 			}
 		}
