@@ -30,13 +30,20 @@ Reading the planner for what it assumes, and trying each doubt on 15 and 18, fou
 | Wrong answer | The assumption behind it | Now |
 |---|---|---|
 | Invalid `json` and other `bytea` bytes were stored after `CREATE CAST (text AS ..) WITHOUT FUNCTION` | That a cast from text is the type's input unless it has a function | Passes through |
-| `SET state = 'done'` stored another value after `ALTER TYPE .. RENAME VALUE`, for good | That a literal left in the statement means the same at each flush | The check's digest has the labels |
+| `SET state = 'done'` stored another value after `ALTER TYPE .. RENAME VALUE`, for good | That a literal left in the statement means the same at each flush | The check's digest has the labels, and the search configurations |
+| On 16.4, rows got past row security after a role left a group, for good. 15.20 and 18.6 plan again by themselves | That the server prepares a flush again whenever its policies change | The check tests the memberships, and column rights where there are any |
+| Two rows became each other's parents, by `char` against `varchar` or a user's `=` | That the guard's `=` is the key's | Like types only, and the built-in operator |
 | `DO UPDATE .. WHERE t.at < excluded.at` dropped a write | That the shared `now()` matters only in keys | Such a skip is replayed |
-| `DO NOTHING` lost rows to an index on `(t.*)`, and to `[n\ow,)` | That an index names its columns, and that a word is spelt plainly | Both count as shared time |
+| `DO NOTHING` lost rows to an index on `(t.*)`, to `[n\ow,)` and to `timestamptz($1::text)` | That an index names its columns, and that a word is spelt plainly | All count as shared time |
 | `SET k = excluded.k` cascaded into another table's triggers | That equal keys have equal bytes | Only for types where they do |
-| A domain that reads the table let in too many rows | That only columns and the statement name domains | Casts and composites are followed |
+| A domain that reads the table let in too many rows | That only columns and the statement name domains | Casts, constants and composites are followed |
+| A user's implicit cast ran between two built-in calls | That every type in a statement is a column's, a parameter's or named | Any such cast counts |
 | Notices about stop words were dropped | That only a parameter becomes a `tsquery` | Passes through |
 | `SET b = coalesce($2, t.b)` and `t.b + $2` succeeded with a value too large for `b` | That nothing is folded beside a column; the conversion is | Passes through |
 | `{5}` for a domain over `interval year[]` lost its years; `0e-20000` was stored as a float | That the earlier rules for intervals and negative zero were complete | Passes through; is replayed |
 
-One was left. Alone, `nextval('s') + $1` with a NULL draws nothing under a custom plan and draws under a generic one. Merged, it always draws.
+These were left, since direct clients can see the same:
+
+- Alone, `nextval('s') + $1` with a NULL draws nothing under a custom plan and draws under a generic one. Merged, it always draws.
+- `SET` and `RETURNING` can compare a stored time with the shared `now()`. A commit for each repeat of a key would end that, and with it the gain on hot keys.
+- Ranges from `now()` to `clock_timestamp()` overlap within a batch, as those of concurrent clients do.
