@@ -12,6 +12,9 @@ func (s *session) conclude() error {
 	l := s.link
 	request := len(l.ops)
 	drawing := s.queueProbes()
+	for request < len(l.ops) && !l.ops[request-1].endsInReady() { // its Sync has moved behind them
+		request++
+	}
 	if err := s.exchangeBut(len(l.ops) - request); err != nil {
 		return err
 	}
@@ -27,7 +30,7 @@ func (s *session) conclude() error {
 		defer s.unheard.endNow(time.Now())
 	}
 	_ = s.exchange() // only probes are left, so losing the backend now loses no outcome
-	if drawing {
+	if drawing && l.listened {
 		s.finishSequenceProbe()
 	}
 	resets := l.resets
@@ -65,21 +68,35 @@ func (s *session) queueProbes() (drawing bool) {
 	}
 	l.answer = answer{}
 	own := op{hidden: true, asked: true}
+	end := own
+	if l.endsInCommit() { // the probes can then share its Sync, which spares the server a send
+		l.send, l.ops, end = l.send[:len(l.send)-wire.HeaderLen], l.ops[:len(l.ops)-1], op{}
+	}
 	s.queueQuietProbe()
 	drawing = l.bound && l.reach.MayDraw() && !s.pinned
 	switch {
 	case drawing && s.sureToDraw():
 		l.execute(plainSQL(l.reach.Sequences), own)
-		l.sync(own)
+		l.sync(end)
 	case drawing && !l.replay: // a replay's error will say which probe it needs
-		l.sync(own)
+		l.sync(end)
 		l.queueAsk(s.cautiousSQL())
 	default:
-		l.sync(own)
+		l.sync(end)
 		return false
 	}
 	s.m.metrics.probes.sequences.Inc()
 	return true
+}
+
+// endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT, and its Sync.
+func (l *link) endsInCommit() bool {
+	n := len(l.ops)
+	if n < 2 || l.ops[n-1].typ != wire.MsgSync || l.ops[n-1].hidden {
+		return false
+	}
+	last := &l.ops[n-2]
+	return last.typ == wire.MsgExecute && last.stmt != nil && last.stmt.summary.Only() == classify.Commit
 }
 
 // mayAnswerEarly reports whether the client need not wait for the queued probes, since they will most likely

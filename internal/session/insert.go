@@ -110,16 +110,11 @@ func (s *session) replayQuery(r *request, st *statement) error {
 	if err := s.admit(st); err != nil {
 		return err
 	}
-	l.simple, l.bound = true, true
-	sql, edits := s.rewrite(st)
-	l.send = wire.AppendParse(l.send, "", sql, nil)
-	l.push(op{typ: wire.MsgParse, hidden: true, edited: edits})
-	l.send = (&wire.Bind{}).Append(l.send)
-	l.push(op{typ: wire.MsgBind, hidden: true})
+	l.simple = true
+	l.bindUnnamed(s.rewrite(st))
 	l.send = wire.AppendDescribe(l.send, wire.KindPortal, "")
 	l.push(op{typ: wire.MsgDescribe})
-	l.send = wire.AppendExecute(l.send, "", 0)
-	l.push(op{typ: wire.MsgExecute})
+	l.executeUnnamed(nil)
 	return s.forwardSync()
 }
 

@@ -283,6 +283,7 @@ func (s *session) forwardClose(body []byte) {
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
 	l := s.link
+	l.listened = l.listened && !o.listens
 	switch o.typ {
 	case wire.MsgParse:
 		l.unnamed = nil

@@ -25,6 +25,11 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 		}
 		s.statements.put(nil, nil)
 		sql, o.edited = s.rewrite(&s.query)
+		if s.tx == wire.TxOpen && s.query.summary.Only() == classify.Commit { // so that probes can share its Sync
+			l.bindUnnamed(sql, o.edited)
+			l.executeUnnamed(o.stmt)
+			return s.forwardSync()
+		}
 		l.send = wire.AppendQuery(l.send, sql)
 	} else {
 		if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
@@ -36,6 +41,21 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	l.push(o)
 	s.midPipeline = false
 	return s.conclude()
+}
+
+// bindUnnamed begins to send the one statement of a Query in the extended protocol.
+func (l *link) bindUnnamed(sql []byte, edits *edited) {
+	l.send = wire.AppendParse(l.send, "", sql, nil)
+	l.push(op{typ: wire.MsgParse, hidden: true, edited: edits})
+	l.send = (&wire.Bind{}).Append(l.send)
+	l.push(op{typ: wire.MsgBind, hidden: true})
+	l.unnamed, l.bound = nil, true
+}
+
+// executeUnnamed runs what bindUnnamed has bound. If st is given, its commands are followed.
+func (l *link) executeUnnamed(st *statement) {
+	l.send = wire.AppendExecute(l.send, "", 0)
+	l.push(op{typ: wire.MsgExecute, stmt: st})
 }
 
 // callsLargeObjects reports whether a FunctionCall is of the large-object interface, its one use today.
