@@ -32,6 +32,9 @@ const (
 	// company. Above that, it may wait a millisecond for each loadPerMillisecond.
 	lightLoad          = 35000
 	loadPerMillisecond = 2500
+	// So many flushes at a time keep a server busy; more would mostly fight over its pages.
+	busyFlushes  = 6
+	minFairBatch = 32
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 2
 	// A backend that has idled has cold caches, so each chill of waiting calls for one row more.
@@ -57,11 +60,13 @@ type Entry[R comparable] struct {
 // Queue holds the parked rows of one shape.
 //
 // There is no fixed window. Rows gather while a flush runs, so batches grow
-// with load by themselves. Three rules refine that:
+// with load by themselves. Four rules refine that:
 //
 //   - Clients that insert back to back would settle into two groups that take
 //     turns, and pay for two flushes each. So after a flush the queue waits
 //     briefly for those that it expects back.
+//   - A few hundred of them in one group would use one of the server's cores, and
+//     that only half of the time. So they leave in smaller batches that overlap.
 //   - Clients that pause would get tiny batches as fast as the server answers,
 //     and many such nodes waste the server. So a row may wait a share of its
 //     client's pause, if the server is busy and others are likely to join it.
@@ -157,6 +162,8 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	switch {
 	case q.Serial:
 		allowed = 0
+	case !q.slack && len(q.entries) >= q.fairBatch():
+		allowed = q.Policy.MaxFlights
 	case len(q.entries) < q.expected && q.expected < 2*q.Policy.BesideRows && now < q.expectTill:
 		at = q.expectTill
 	case allowed == 0:
@@ -171,6 +178,11 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 		at = max(at, q.flights[extra-1]+q.late())
 	}
 	return max(at, q.holdOff)
+}
+
+// fairBatch is the size at which the database would be running busyFlushes at a time, for all nodes together.
+func (q *Queue[R]) fairBatch() int {
+	return max(minFairBatch, int(float64(q.Load)*q.usual.Seconds())/busyFlushes)
 }
 
 func (q *Queue[R]) late() time.Duration { return max(lateFactor*q.usual, minLate) }

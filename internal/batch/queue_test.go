@@ -92,6 +92,19 @@ func TestClientsWithSlackGetASecondFlushButNoThird(t *testing.T) {
 	q.waits(0, 12*ms)
 }
 
+func TestPromptClientsOverlapWhileTheDatabaseHasRoom(t *testing.T) {
+	for load, rows := range map[int]int{0: minFairBatch, 54000: 36} {
+		q := newTestQueue(t)
+		q.Load = load
+		q.add(1, 0, 0)
+		q.starts(0)
+		q.add(rows-1, 0, 0)
+		q.waits(0, 12*ms)
+		q.add(1, 0, 0)
+		q.starts(0)
+	}
+}
+
 func TestLateFlushHoldsNobodyUp(t *testing.T) {
 	q := newTestQueue(t)
 	q.add(1, 0, 0)
