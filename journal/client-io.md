@@ -84,11 +84,31 @@ would save their entry, about 0.4 µs by this profile, and none of the TCP work.
 Those are a fast host's figures, where the final build takes 17 µs. On most hosts everything costs half as much again: 27 to 30 µs, with the
 aim at 25. Taking turns on such a host with 1% bad rows, the dock used 26 to 29 µs and no dock 30 to 34. So the aim is met only on the fast one.
 
+Four more ideas changed nothing that we could measure. Three runs each; the host's speed drifted, so the figure is the proxy's CPU a row over the load generator's:
+
+| Design | Ratio |
+|---|---|
+| As it is | 1.07, 1.12, 1.00 |
+| Load all the cache lines of eight sessions before serving them, so that the misses overlap | 1.08, 1.08, 1.04 |
+| A goroutine for each 96 waiting clients, and not each 8 | 1.07, 1.07, 1.00 |
+| Four crews, so that one goroutine reads a client's request and writes its reply | 1.00, 1.00, 1.00 |
+| Huge pages for the heap | 1.12, 1.12, 1.04 |
+
+The crews' ratio is lower because the generator's cost rose; the proxy's own was 28, 27 and 24 µs, against 29, 29 and 22. The same build took 22 µs
+in a minute when the host had no other work, and 29 when it had.
+
 ## Passing through
 
-Against PgBouncer a lone client gets 0.81 to 0.95, and 256 clients' transactions 0.78 to 0.88. The latter leave the database 80% busy on the
-backends that sessions may use, and each pays for the probes that keep its state exact. Sending `DISCARD SEQUENCES` with the probe and not
-with the next lease would save the server one reply, but [loses values after DDL](stale-catalog.md#what-the-counts-needed). No other design was built.
+256 clients' transactions ran at 0.78 to 0.91 of PgBouncer's rate. Both leave the database about 82% busy, with a third of its backends waiting to write WAL,
+but a transaction of ours costs it 45 to 80 µs more, for the probes that keep a session's state exact. Three runs each, or five for the last:
+
+| Design | Outcome |
+|---|---|
+| Lend sessions the reserves of flushes and replays, for 20 backends in place of 16 | No gain, nor with 25: the new backends wait for pages |
+| No `DISCARD SEQUENCES` at all: wrong, but a bound | No gain |
+| One or two threads for each node, which then seldom sleep | A quarter to a half less CPU in the proxy, and at most 8% more transactions. Merging needs the threads |
+| Hold `BEGIN` back until the next statement | Not built. It would save a third of the server's wake-ups, but `now()` could then be later than the reply to `BEGIN` |
+| **The probes share the Sync of the `COMMIT`** | 25 µs less on one idle connection, but only 2% more transactions under load, which is within the noise. Proxy CPU fell in each of five pairs |
 
 ## A lone client
 

@@ -49,6 +49,18 @@ Three proxies, 4,000 clients, alternate runs of 4 s. The host was busy during th
 Both forms stay. COPY costs a second round trip, during which a paused node holds table-level locks, and
 gives no hint when it fails; so small batches, and any batch soon after a failure, use the arrays.
 
+We guessed that small meant under 128 rows, and were wrong. Once [batches overlapped](flush-policy.md#a-few-hundred-clients), a threshold
+of 16 or 32 was as good or better in each load tried, so it is 24. Two runs each, in turn:
+
+| Load | From 128 rows | From 32 | From 16 |
+|---|---|---|---|
+| 512 clients: thousand rows/s | 96, 104 | 98, 114 | 120, 118 |
+| 16 nodes at 70,000 a second: database µs a row | 36, 29 | 30, 27 | 28, 26 |
+| 3 nodes, likewise | 26, 23 | 25, 24 | 26, 22 |
+| 600 clients and a round trip of 1 ms: thousand rows/s | 69, 70 | 67, 68 | 67, 68 |
+| The same: database µs a row | 29, 28 | 22, 22 | 23, 23 |
+| 70,000 a second and that round trip: p50 and p99, ms | 8.6 and 20, 6.4 and 15 | 8.5 and 15, 8.6 and 15 | 8.9 and 15, 8.7 and 17 |
+
 For a quarter of an hour main reported some committed COPY flushes as uncertain: a COPY on a quiet shape expected
 the reply to a leading check that it never sends. A late, untested edit had allowed the two together. The
 fault tests found it.

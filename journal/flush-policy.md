@@ -50,6 +50,31 @@ three nodes would have met the ratio as well, by making nothing better.
 At saturation with the [dock](client-io.md#the-dock), a further flush for every 160, 100 or 64 waiting rows gave 361,000 to 380,000, 352,000
 and 294,000 clean rows/s, at 12 or 13, 14 and 16 µs of the database's CPU. More writers only make smaller batches.
 
+## A few hundred clients
+
+All of the above was tuned at 4,000 clients. With 200 on one node, the database was 8% busy: the clients moved as one group, which used one
+core while it was in the server and none on its way back. A node cannot simply run more flushes, since sixteen such nodes would choke the server.
+
+Thousand rows/s with 1% bad rows, single runs of 2 s, but two for the first line:
+
+| Policy | 1 node, 200 clients | 1 node, 500 | 1 node, 1,500 | 3 nodes, 512 | 3 nodes, 1,500 |
+|---|---|---|---|---|---|
+| One flush, and another for each 160 waiting rows | 33, 37 | 62, 66 | 121, 135 | 75, 76 | 143, 128 |
+| Three at a time from 16 rows (on a host a tenth faster) | 57 | 79 | 137 | 95 | 155 |
+| Six, likewise | 71 | 100 | 167 | 93 | 143 |
+| **A batch leaves at load x flush time / K, and 24 rows at least:** K = 4 | 59 | 92 | 150 | 91 | 154 |
+| K = 6 | 64 | 96 | 173 | 88 | 151 |
+| K = 8 | 78 | 106 | 159 | 90 | 143 |
+
+A fixed number of flushes suits one count of nodes only, and its batches were uneven: the first few rows of a burst took the free places, and
+the last flush took all the rest. By Little's law, batches of load x flush time / K keep K flushes running in the whole database, however many nodes there are.
+A node already [knows that load](#light-loads), so the rule needs no new state. With 4,000 clients it asks for about the batches that there were.
+
+K is 5, and the least batch 32. On client counts that we had not tuned to, three runs each in turn with K = 6 took 300 clients on one node from
+35,000-41,000 to 82,000-95,000 rows/s, and their upserts from 31,000-36,000 to 75,000-90,000. Two loads lost: 1,000 clients on two nodes,
+whose batches had fallen below [the threshold for COPY](flush-form.md#copy-as-a-second-form), and a role that may only insert, which now has K = 3.
+The price is CPU: those 300 clients' rows cost the database 27 µs each, and had cost 17.
+
 ## Light loads
 
 That wait made a light load slow: at 5,000 rows/s the median was 9 ms against PgBouncer's 1.2, with the database 4% busy. A node
@@ -60,7 +85,7 @@ the load of the whole database.
 |---|---|
 | The gap between the IDs of the node's own transactions, times its batch size (commit `d0687fd`) | Free and prompt, and right at 5,000 and 70,000. At 20,000 the p99 was 10 ms where 4 was due. A node that waits takes the others' small flushes for large ones, and waits longer |
 | The position in the WAL | Not built: it depends on the size of rows, and some hosted servers refuse the function |
-| **The statistics' count of inserted rows, read five times a second** | No feedback. Backends report once a second, so the query makes its own report at once |
+| **The statistics' count of inserted and updated rows, read five times a second** | No feedback. Backends report once a second, so the query makes its own report at once |
 
 At first rows waited above 12,000 a second, which left a band in which a pooler was several times quicker, with our database a tenth
 busy. Waiting pays only where unbatched inserts would fill the server, so the threshold moved there, and the wait rises more steeply to be the

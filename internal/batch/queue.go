@@ -16,6 +16,8 @@ type Policy struct {
 	EnoughRows int
 	// BesideRows must wait for each running flush before one more starts beside them.
 	BesideRows int
+	// BusyFlushes at a time, from all nodes, keep a server busy. More would mostly fight over its pages.
+	BusyFlushes int
 	// MaxFlights bounds the running flushes, late ones included.
 	MaxFlights int
 }
@@ -32,8 +34,7 @@ const (
 	// company. Above that, it may wait a millisecond for each loadPerMillisecond.
 	lightLoad          = 35000
 	loadPerMillisecond = 2500
-	// So many flushes at a time keep a server busy; more would mostly fight over its pages.
-	busyFlushes  = 6
+	// The least that is worth an overlapping flush.
 	minFairBatch = 32
 	// A row waits for company only if this many rows are expected meanwhile.
 	minCompany = 2
@@ -180,9 +181,9 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	return max(at, q.holdOff)
 }
 
-// fairBatch is the size at which the database would be running busyFlushes at a time, for all nodes together.
+// fairBatch is the size at which the database would be running BusyFlushes at a time.
 func (q *Queue[R]) fairBatch() int {
-	return max(minFairBatch, int(float64(q.Load)*q.usual.Seconds())/busyFlushes)
+	return max(minFairBatch, int(float64(q.Load)*q.usual.Seconds())/q.Policy.BusyFlushes)
 }
 
 func (q *Queue[R]) late() time.Duration { return max(lateFactor*q.usual, minLate) }

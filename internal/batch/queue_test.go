@@ -16,7 +16,7 @@ type testQueue struct {
 // newTestQueue returns a queue whose flushes usually take about 4 ms, at time 1 s.
 func newTestQueue(t *testing.T) *testQueue {
 	q := &testQueue{t: t}
-	q.Policy = Policy{MaxRows: 100, MaxBytes: 1 << 20, EnoughRows: 10, BesideRows: 40, MaxFlights: 3}
+	q.Policy = Policy{MaxRows: 100, MaxBytes: 1 << 20, EnoughRows: 10, BesideRows: 40, BusyFlushes: 6, MaxFlights: 3}
 	q.usual, q.lastArrival, q.Load = 4*ms, time.Second, 70000
 	return q
 }

@@ -215,7 +215,7 @@ func simulate(t *testing.T, seed uint64, reached map[string]int) *simulation {
 	}
 	s.queue.Policy = Policy{
 		MaxRows: 1 + rng.IntN(300), MaxBytes: 50 + rng.IntN(20000), EnoughRows: 1 + rng.IntN(50),
-		BesideRows: 1 + rng.IntN(200), MaxFlights: 1 + rng.IntN(6),
+		BesideRows: 1 + rng.IntN(200), BusyFlushes: 5, MaxFlights: 1 + rng.IntN(6),
 	}
 	s.queue.Serial = s.keyed && s.chance(0.5)
 	for client := range s.paces {

@@ -25,7 +25,7 @@ const (
 	quietTime = 20 * time.Millisecond
 	recentDDL = time.Second
 	// A smaller batch does not repay the second round trip of a COPY.
-	minCopyRows = 128
+	minCopyRows = 24
 	// A shape has hot keys for hotKeysLast after a batch has held one key hotKeyRepeats times.
 	hotKeyRepeats = 3
 	hotKeysLast   = time.Second

@@ -40,7 +40,7 @@ const ownFlightRows = 8
 
 func (e *Engine) policy() batch.Policy {
 	return batch.Policy{
-		MaxRows: 1024, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 160,
+		MaxRows: 1024, MaxBytes: 1 << 20, EnoughRows: 48, BesideRows: 160, BusyFlushes: 5,
 		// One shape leaves some backends to the others.
 		MaxFlights: max(1, e.pool.Limit(pool.Flush)*3/4),
 	}

@@ -66,13 +66,10 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 	return s
 }
 
-// crowdedBesideRows makes flushes that fight over one page fewer and larger.
-const crowdedBesideRows = 400
-
 func (e *Engine) policyFor(p *plan.Plan) batch.Policy {
 	policy := e.policy()
 	if p.Interleaves && p.Copy == nil { // a COPY draws for all of its rows before it stores one
-		policy.BesideRows = crowdedBesideRows
+		policy.BesideRows, policy.BusyFlushes = 400, 3 // these flushes fight over one page, so let them be fewer and larger
 	}
 	return policy
 }
