@@ -45,7 +45,8 @@ The periodic check, its ration, and the closing of backends that might have been
 
 - A definition may be gone by the time that it is looked up, as after `BEGIN; SELECT helper(); DROP FUNCTION helper(); COMMIT`.
   Reading the catalog inside the client's transaction would show uncommitted definitions to all. So a transaction that both
-  runs something and meets DDL, its own or a change in what it reached, gets every probe and costs its backend.
+  ran something and met DDL, its own or a change in what it reached, got every probe and cost its backend. That
+  [was not enough](#definitions-that-come-and-go).
 - Writes to a table with 3,000 partitions fell from 12,640 to 309 a second. Each partition's first write on each backend is a
   read of the catalog, and each look-up covered all 3,000. A parent's version now stands for its children's: it sums the
   triggers and checks that any child could have of its own, which are few.
@@ -64,3 +65,63 @@ Two runs each, in turn, on a machine with other work:
 | 256 clients' transactions | 16,100, 20,600 | 19,700, 18,100 |
 
 The lone client loses little, because it gets its answer while the question is still with the server.
+
+## Definitions that come and go
+
+Comparing two readings cannot find what was made and dropped between them. A function, view or trigger that was dropped from
+elsewhere just after its use, or rolled back beside a temporary table, left its state to the next client. Writing the tests
+found three leaks that needed no race at all: a temporary view; a default, check, policy, rule or trigger's `WHEN` that calls
+`set_config` itself; and `VALIDATE CONSTRAINT`.
+
+| Option | Outcome |
+|---|---|
+| Count deleted catalog rows in the statistics | Other backends report them up to a second late. Not built |
+| Watch transaction IDs or OIDs | Every write takes an ID, and `CREATE OR REPLACE` takes no OID. Not built |
+| Close every backend that has read the catalog | Its successor is cold, so it reads the catalog too. Not built |
+| Probe for everything and reset whenever it has | 2 to 3 ms more for each first touch. Not built |
+| Do that only if the backend has also heard of DDL (`90f5e1f`) | Temporary tables are DDL. With them in 5% of transactions, the rate fell from 10,600 to 6,900 |
+| **And only if it has loaded a function, trigger or the like since the catalog was last compared whole** | Chosen |
+
+No function returns a backend's count of invalidations, but two caches give them away. `relfilenumbermap.c` drops its negative
+entries on any relation's, and `catcache.c` drops all its lists on any of its rows'. So `pg_filenode_relation` of a file that
+does not exist, and `to_regproc` of a name that does not, scan an index only after DDL. Versions 15 and 18 agree, and the
+tests of `vanished.txt` depend on it. Operators, casts, domains and event triggers have no such sign that we use, so reading
+one casts doubt by itself.
+
+The same sign made first touches cheap: a table that is opened with no DDL since its name was verified needs no look-up.
+That does not hold for functions. A commit is visible before its invalidations are sent, and only a relation's lock bridges
+that gap. The gap leaves one case open on paper: a function that nobody has read is used, and dropped by a process that then
+stalls there for as long as the proxy's check takes.
+
+### The caller's custom setting
+
+It can be read back only by name. So a name that is new to the node is looked up before it runs, the client's own DDL is read
+as it passes, and a session in doubt looks for every name that any definition has. For a name in none of those, the choice
+was to lose it, pin the client, or end its session. A routine deployment gives every transaction under way the same signs, so
+the last two would hit thousands of innocent clients for each one that they helped. The setting is lost, and reads as unset.
+
+Two things would have harmed the innocent, who are nearly all of those in doubt. Reading a name finds a role's default too,
+which would have become the client's own. And reading back turns `5000` into `5s`. Either would have split their batches from
+other clients'. So a custom setting counts only if resetting it changes it, and a mere change of spelling is undone.
+
+### Cost
+
+PostgreSQL 18 on four cores, pgbench, a new node for each run, in turn. The machine was overloaded about seven times over, so
+runs differ widely, and only the large ratios mean much. Before is `fafa356`.
+
+| Load, transactions a second | Before | After |
+|---|---|---|
+| Selects | 22,451, 8,919 | 21,854, 9,986 |
+| Inserts into 3,000 cold partitions, through their parent | 1,857, 1,099 | 4,007, 2,324 |
+| The same by their own names | 1,051, 789 | 1,951, 1,098 |
+| Through the parent, while another client makes up to 100 temporary tables a second | 1,014, 834 | 510, 429 |
+| Each makes a temporary table, for 4 s | 574, 432 | 537, 337 |
+| The same for 15 s | 417, 448 | 317, 475 |
+| The same with a serial key, for 4 s | 399, 274 | 296, 196 |
+| Make, fill, read and drop one in four transactions, for 15 s | 273, 235 | 269, 214 |
+| Selects, and 5% that make one | 6,909, 4,278 | 6,619, 4,134 |
+| The same with a serial key | 4,664, 3,640 | 4,212, 2,265 |
+| `pg_restore --jobs 4` of 400 tables, in seconds | 29, 27, 20, 20 | 26, 35, 17, 18 |
+
+A temporary table with a default or a key pays for the doubt each time, and so does a first touch of such a table while
+others make temporary ones. A restore gained nothing that shows: each of its statements still waits for two or three probes.

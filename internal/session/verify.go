@@ -84,7 +84,7 @@ func (s *session) confirm() (signs reach.Signs, err error) {
 		l.watch.Trip()
 		return 0, nil
 	}
-	if l.footprint.Effects.Has(classify.ChangesSchema) { // no need to ask
+	if l.footprint.Effects.Has(classify.ChangesSchema | classify.MayHold) { // DDL, so no need to ask
 		l.quiet = false
 	} else if !l.listened {
 		s.queueQuietProbe()
