@@ -21,6 +21,7 @@ func endsFirstRound(m relay.Message) bool { return m.Is(relay.ToServer, 'H') && 
 // sendLargeBatch parks enough rows for a COPY, and then lets them go under a rule.
 func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
 	const rows = 200
+	clients := r.dialMany(rows) // first, or slow logins could outlast the held flush
 	gathered := make(chan struct{})
 	release := sync.OnceFunc(func() { close(gathered) })
 	defer release()
@@ -32,9 +33,9 @@ func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
 		}
 		return rule(m)
 	})
-	attempts := r.sendMany(1) // alone, or its flush could take so many that too few are left
+	attempts := r.sendEach(clients[:1]) // alone, or its flush could take so many that too few are left
 	harness.Eventually(r, "the first row's flush", held.Load)
-	attempts = append(attempts, r.sendMany(rows-1)...)
+	attempts = append(attempts, r.sendEach(clients[1:])...)
 	harness.Eventually(r, "the rows to be parked", func() bool { return r.proxy.Metrics(r).Parked() == rows })
 	return attempts
 }

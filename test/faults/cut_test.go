@@ -154,6 +154,7 @@ func TestReplayCutBeforeItsRow(t *testing.T) {
 		if replies := client.Do(harness.Step{harness.Parse("named", insertKeyed), harness.Sync()}); replies.Failed() {
 			t.Fatal(replies)
 		}
+		r.console().Exec(t, "PAUSE", "RESUME") // if the node was slow to describe it, a backend has seen it
 		rule, hit := relay.Once(func(m relay.Message) bool {
 			return m.Is(relay.ToServer, 'P') && !m.Link.IsFlush() && bytes.Contains(m.Body, []byte(insertKeyed))
 		}, relay.Action{Send: relay.Nothing, Then: relay.Cut})

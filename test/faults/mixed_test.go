@@ -16,9 +16,7 @@ var mixing = []string{"--max-insert-forms", "31"}
 
 // sendMixed starts a row for each of two tables, which leave in one flush on a new backend.
 func (r *rig) sendMixed() []*attempt {
-	console := r.via()
-	console.Database = "pgcarpool"
-	first, second := r.dial(), r.dial()
+	console, first, second := r.console(), r.dial(), r.dial()
 	console.Exec(r, "PAUSE")
 	attempts := []*attempt{r.send(first, insertPlain), r.send(second, insertKeyed, r.tokens.Add(1))}
 	harness.Eventually(r, "the rows to be parked", func() bool { return r.proxy.Metrics(r).Parked() == len(attempts) })
@@ -36,7 +34,8 @@ func TestMixedFlushCutAtEveryBoundary(t *testing.T) {
 			rule, hit := c.at(n)
 			var victim atomic.Pointer[relay.Link]
 			r.setRule(func(m relay.Message) relay.Action {
-				if m.Is(relay.ToServer, 'P') && m.Link.IsFlush() && bytes.Contains(m.Body, []byte("insert into")) {
+				named := m.Is(relay.ToServer, 'P') && m.Body[0] != 0 // a study, which is repeated each minute, names none
+				if named && m.Link.IsFlush() && bytes.Contains(m.Body, []byte("insert into")) {
 					victim.CompareAndSwap(nil, m.Link)
 				}
 				if m.Link != victim.Load() {

@@ -51,15 +51,9 @@ func TestDrainAnswersRowsInFlight(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRig(t, pg, "--max-backends", "8")
 		r.insertMerged(r.dial())
-		clients := make([]*harness.Client, 30)
-		for i := range clients {
-			clients[i] = r.dial()
-		}
+		clients := r.dialMany(30)
 		resume := r.stallDatabase()
-		var attempts []*attempt
-		for _, c := range clients {
-			attempts = append(attempts, r.send(c, insertPlain))
-		}
+		attempts := r.sendEach(clients)
 		harness.Eventually(t, "the rows to be taken", func() bool { return r.proxy.Metrics(t).Parked() == len(clients) })
 		r.proxy.Signal(t, syscall.SIGTERM)
 		r.awaitUnready()
@@ -128,9 +122,13 @@ func TestStuckFlushReleasesItsLocks(t *testing.T) {
 		eachOf(t, stickings, func(t *testing.T, at sticking) {
 			r := newRig(t, pg)
 			other := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr)
+			// The server may end the stuck flush within seconds, so the other node gets its plan and backends first.
+			waiter := other.Dial(t)
+			r.expect(r.send(waiter, upsert+"id", 3), acknowledged)
+			waiter.MustQuery(t, "SELECT count(*) FROM plain")
 			stuck, resume := r.stickFlush(at)
 			start := time.Now()
-			blocked := r.send(other.Dial(t), upsert+"id", 1)
+			blocked := r.send(waiter, upsert+"id", 1)
 			r.awaitBackends(1, "wait_event_type = 'Lock' AND application_name <> '"+relay.FlushApplication+"'")
 			r.expect(r.send(other.Dial(t), upsert+"id", 2), acknowledged)
 

@@ -88,6 +88,12 @@ func (r *rig) route(a *attempt) []*relay.Link {
 
 func (r *rig) via() harness.Target { return r.db.Via(r.proxy.Addr) }
 
+func (r *rig) console() harness.Target {
+	console := r.via()
+	console.Database = "pgcarpool"
+	return console
+}
+
 func (r *rig) dial() *harness.Client { return r.via().Dial(r) }
 
 // attempt is one insert.
@@ -118,12 +124,19 @@ func (r *rig) sendStep(c *harness.Client, step func(token string) harness.Step) 
 }
 
 // sendMany starts one plain insert on each of n new connections.
-func (r *rig) sendMany(n int) []*attempt {
+func (r *rig) sendMany(n int) []*attempt { return r.sendEach(r.dialMany(n)) }
+
+func (r *rig) dialMany(n int) []*harness.Client {
 	clients := make([]*harness.Client, n)
 	for i := range clients {
 		clients[i] = r.dial()
 	}
-	attempts := make([]*attempt, n)
+	return clients
+}
+
+// sendEach starts one plain insert on each connection.
+func (r *rig) sendEach(clients []*harness.Client) []*attempt {
+	attempts := make([]*attempt, len(clients))
 	for i, c := range clients {
 		attempts[i] = r.send(c, insertPlain)
 	}
