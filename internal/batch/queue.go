@@ -20,6 +20,8 @@ type Policy struct {
 	BusyFlushes int
 	// MaxFlights bounds the running flushes, late ones included.
 	MaxFlights int
+	// Eager says that a row is worth a flush of its own, so rows gather only while none can start.
+	Eager bool
 }
 
 const (
@@ -163,6 +165,8 @@ func (q *Queue[R]) nextStart(now time.Duration) time.Duration {
 	switch {
 	case q.Serial:
 		allowed = 0
+	case q.Policy.Eager:
+		allowed = q.Policy.MaxFlights
 	case !q.slack && len(q.entries) >= q.fairBatch():
 		allowed = q.Policy.MaxFlights
 	case len(q.entries) < q.expected && q.expected < 2*q.Policy.BesideRows && now < q.expectTill:

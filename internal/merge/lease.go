@@ -18,7 +18,11 @@ type lease struct {
 
 // acquire waits for a backend until ctx ends.
 func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
-	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
+	return e.acquireAs(ctx, pool.Flush, s)
+}
+
+func (e *Engine) acquireAs(ctx context.Context, class pool.Class, s scope) (lease, error) {
+	pooled, err := e.pool.Acquire(ctx, class, s.login, s.settings)
 	if err != nil {
 		return lease{}, err
 	}

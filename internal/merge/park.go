@@ -14,7 +14,8 @@ type line struct {
 	engine      *Engine
 	scope       scope
 	sender      sender
-	hotKeysTill instant // until then, its flushes would only wait for each other's locks
+	class       pool.Class // of its backends
+	hotKeysTill instant    // until then, its flushes would only wait for each other's locks
 
 	mu      sync.Mutex // guards the rest
 	queue   batch.Queue[*row]
@@ -31,7 +32,7 @@ type sender interface {
 }
 
 func (s *line) init(e *Engine, in scope, by sender, policy batch.Policy) {
-	s.engine, s.scope, s.sender = e, in, by
+	s.engine, s.scope, s.sender, s.class = e, in, by, pool.Flush
 	s.queue.Policy, s.timerAt = policy, batch.Never
 }
 
@@ -63,7 +64,7 @@ func (s *line) park(r *row, mayBlock bool) {
 		return
 	}
 	if small && mayBlock {
-		if l, err := s.engine.acquire(s.engine.noWait, s.scope); err == nil {
+		if l, err := s.engine.acquireAs(s.engine.noWait, s.class, s.scope); err == nil {
 			s.fly(l, nil)
 			return
 		}
@@ -123,7 +124,7 @@ func (s *line) advance(now time.Duration) {
 }
 
 func (s *line) launch() {
-	s.engine.spawn(func() { s.fly(s.engine.acquire(s.engine.ctx, s.scope)) })
+	s.engine.spawn(func() { s.fly(s.engine.acquireAs(s.engine.ctx, s.class, s.scope)) })
 }
 
 // reserve reports whether a flight is due, which the caller must then run, and

@@ -102,7 +102,7 @@ func (r *row) keepOwn(params parameters) {
 
 // plausible screens the row's values, once.
 func (r *row) plausible() bool {
-	if r.screened {
+	if r.screened || r.bytes > hugeRow {
 		return true
 	}
 	for i, cell := range r.Cells {

@@ -13,6 +13,7 @@ import (
 type shape struct {
 	line
 	stripes []line // for an upsert's hot keys
+	large   line   // for large rows
 	table   *table
 	plan    *plan.Plan
 	formats wire.Formats // one for each column that clients ask for
@@ -60,6 +61,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 			}
 			s.recall.init(&e.recent, s.scope.login.Database, s.plan)
 			s.stripes = newStripes(s)
+			s.initLarge()
 			return s
 		})
 	s.table.record(t.born, nil)

@@ -7,6 +7,7 @@ type Class uint8
 
 const (
 	Flush   Class = iota // flushes and their catalog look-ups
+	Large                // flushes of large rows
 	Replay               // a row that runs alone
 	Waiter               // a replay that is known to wait for a lock
 	Session              // a client's statement or transaction
@@ -16,13 +17,13 @@ const (
 )
 
 func (c Class) String() string {
-	return [classes]string{"flush", "replay", "waiter", "session", "lookup", "listen"}[c]
+	return [classes]string{"flush", "large", "replay", "waiter", "session", "lookup", "listen"}[c]
 }
 
 // kind says which backends may serve the class.
 func (c Class) kind() backend.Kind {
 	switch c {
-	case Flush:
+	case Flush, Large:
 		return backend.Flushing
 	case Lookup, Listen:
 		return backend.Internal
@@ -61,23 +62,38 @@ func (b *budget) resize(size int) {
 	// Pins never end by themselves, so they leave flushes their whole limit.
 	b.maxHeld = max(1, (sessions+b.reserve[Flush]-max(1, n/3))*3/4)
 	b.limit = [classes]int{
-		Flush: max(1, n/3), Replay: max(1, n/4), Waiter: max(1, n/8),
+		Flush: max(1, n/3), Large: max(1, n/2), Replay: max(1, n/4), Waiter: max(1, n/8),
 		Session: sessions, Lookup: max(2, n/8), Listen: b.maxHeld,
 	}
 }
 
 func (b *budget) admits(c Class) bool {
-	if b.leased[c] < b.reserve[c] {
+	if c == Large && b.leased[Large] == 0 {
+		c = Flush
+	}
+	if b.charged(c) < b.reserve[c] {
 		return true
 	}
-	return b.leased[c] < b.limit[c] && (c != Listen || b.mayHold()) && b.hasRoom(c)
+	return max(b.leased[c], b.charged(c)) < b.limit[c] && (c != Listen || b.mayHold()) && b.hasRoom(c)
+}
+
+// charged returns the leases that count against a class's reserve. Large has none, which
+// would be lost to the sessions, so its first lease counts as a Flush.
+func (b *budget) charged(c Class) int {
+	switch first := min(b.leased[Large], 1); c {
+	case Flush:
+		return b.leased[c] + first
+	case Large:
+		return b.leased[c] - first
+	}
+	return b.leased[c]
 }
 
 // hasRoom reports whether one more lease would leave every class its reserve.
 func (b *budget) hasRoom(c Class) bool {
 	spoken := 0
 	for k := range classes {
-		spoken += max(b.leased[k], b.reserve[k])
+		spoken += max(b.charged(k), b.reserve[k])
 	}
 	if c == Listen {
 		// The sessions that hold all the rest may be waiting for this very

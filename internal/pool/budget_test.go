@@ -26,7 +26,7 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 			}
 			needed := 0
 			for c := range classes {
-				needed += max(b.leased[c], b.reserve[c])
+				needed += max(b.charged(c), b.reserve[c])
 			}
 			if needed > size {
 				t.Fatalf("size %d: leases %v do not leave the reserves %v", size, b.leased, b.reserve)
