@@ -25,7 +25,8 @@ const (
 	codeExclusion   = "23P01"
 	codeDeadlock    = "40P01"
 	codeOutOfMemory = "53200"
-	codeCancelled   = "57014"
+	// CodeCancelled is the SQLSTATE of a statement that was cancelled or took too long.
+	CodeCancelled = "57014"
 	// CodeLockTimeout is the SQLSTATE of a lock that was not had in time.
 	CodeLockTimeout = "55P03"
 )
@@ -145,7 +146,7 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 		return failure(batch.BadRow, reached), plan.GuardUnique
 	case codeCheck:
 		return failure(batch.BadRow, reached), plan.GuardChecks
-	case codeCancelled, codeOutOfMemory:
+	case CodeCancelled, codeOutOfMemory:
 		return failure(batch.BadRow, batch.NoSuspect), 0 // a smaller batch may fit
 	}
 

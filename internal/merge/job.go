@@ -75,8 +75,6 @@ func (f *flight) suitsCopy(job *flush.Job, now time.Duration) bool {
 func (f *flight) lockWait() time.Duration {
 	queueing := min(upsertFlights*f.usual, maxUpsertLockWait)
 	switch upsert := f.shape.plan.Upsert; {
-	case f.line == &f.shape.large: // they queue to extend the table, and much is lost with each
-		return max(queueing, minUpsertLockWait)
 	case upsert && f.hurried:
 		return max(queueing, hurriedLockWait)
 	case upsert:

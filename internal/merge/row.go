@@ -23,6 +23,7 @@ type row struct {
 	shape     *shape
 	binding   *plan.Binding
 	bytes     int
+	large     bool // see largeRow
 	screened  bool
 
 	// In a mixed batch; see flush.Item.
@@ -100,9 +101,9 @@ func (r *row) keepOwn(params parameters) {
 	}
 }
 
-// plausible screens the row's values, once.
+// plausible screens the row's values, once, unless that would take long.
 func (r *row) plausible() bool {
-	if r.screened || r.bytes > hugeRow {
+	if r.screened || r.bytes > maxArrayRow {
 		return true
 	}
 	for i, cell := range r.Cells {
@@ -116,7 +117,7 @@ func (r *row) plausible() bool {
 
 // release lets go of the client's request, and of a large reply.
 func (r *row) release() {
-	r.shape, r.formats, r.parseOnly = nil, nil, false
+	r.shape, r.formats, r.parseOnly, r.large = nil, nil, false, false
 	clear(r.params)
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {

@@ -13,7 +13,6 @@ import (
 type shape struct {
 	line
 	stripes []line // for an upsert's hot keys
-	large   line   // for large rows
 	table   *table
 	plan    *plan.Plan
 	formats wire.Formats // one for each column that clients ask for
@@ -26,6 +25,7 @@ type shape struct {
 	lastLocked  instant // when a row was last found blocked
 	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill  instant // until then, rows are replayed without trying a flush
+	slowTill    instant // until then, large rows are
 	stripedTill instant // until then, rows park in stripes
 
 	statements map[plan.Guards]statements // guarded by mu
@@ -61,7 +61,6 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 			}
 			s.recall.init(&e.recent, s.scope.login.Database, s.plan)
 			s.stripes = newStripes(s)
-			s.initLarge()
 			return s
 		})
 	s.table.record(t.born, nil)
@@ -82,7 +81,7 @@ func (s *shape) admits(r *row) bool {
 		s.guards.noteBadRow(r.arrived)
 		return false
 	}
-	return r.arrived > s.brokenTill.load()
+	return r.arrived > s.brokenTill.load() && s.takes(r)
 }
 
 func (s *shape) statementsFor(guards plan.Guards) statements {

@@ -117,7 +117,7 @@ func refuse(hint, format string, args ...any) error {
 }
 
 const (
-	// A larger row would gain little from merging, and would hold up its batch.
+	// A larger row might outlast a flush's statement_timeout.
 	maxRowBytes = 2 << 20
 	// to_tsvector sends a notice about a longer word, and a batch's notices have no owner.
 	maxSearchBytes = 2046
