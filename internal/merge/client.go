@@ -74,7 +74,6 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		return
 	}
 	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
-	c.row.large = r.isLarge()
 	c.engine.metrics.parked.Add(1)
 	c.template = c.attempt(t, r, r.bind())
 }
@@ -115,7 +114,7 @@ func (c *Client) Finish() *Result {
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome)
 	if c.result.Outcome == Replay || c.result.Outcome == Blocked {
-		c.result.Table = c.template.lane(c.row.large)
+		c.result.Table = c.template.lane(c.row.isHuge())
 	}
 	c.pace.Answered(c.engine.now())
 	return &c.result
@@ -163,7 +162,7 @@ func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
 		c.pass(r, "its result formats do not fit it")
 	default:
 		c.row.keepOwn(values)
-		c.merge(t, c.mixer.lineFor(&c.row))
+		c.merge(t, &c.mixer.line)
 	}
 }
 

@@ -73,11 +73,11 @@ func (c *Client) findTemplate(r *Request) (*template, error) {
 }
 
 // verdict returns the planned template under which a row of t's form goes: t itself, or a shared one if the
-// form is rare or the row large. It is nil if the row should run alone. stop is what else must become of the statement, or nil.
+// form is rare. It is nil if the row should run alone. stop is what else must become of the statement, or nil.
 func (c *Client) verdict(t *template) (_ *template, stop *Result) {
 	crowd, now := &c.engine.crowd, c.waiter.began
 	worthAShape := t.heat.use(crowd, now)
-	if c.row.large || !t.heat.reaches(busyRows, crowd, now) {
+	if !t.heat.reaches(busyRows, crowd, now) {
 		switch shared, stop := c.borrow(t); {
 		case stop != nil:
 			return nil, stop

@@ -52,7 +52,7 @@ func (f *flight) jobFor(rows []*row, now time.Duration) *flush.Job {
 	if statements.copy != nil && f.suitsCopy(&f.job, now) {
 		f.job.Copy = statements.copy
 	}
-	if len(ends) >= hotKeyRepeats {
+	if len(ends) >= hotKeyRepeats && !f.isLarge() {
 		s.noteHotKeys(f, now)
 	}
 	return &f.job
@@ -75,6 +75,8 @@ func (f *flight) suitsCopy(job *flush.Job, now time.Duration) bool {
 func (f *flight) lockWait() time.Duration {
 	queueing := min(upsertFlights*f.usual, maxUpsertLockWait)
 	switch upsert := f.shape.plan.Upsert; {
+	case f.isLarge(): // its flushes queue to extend the table
+		return max(queueing, minUpsertLockWait)
 	case upsert && f.hurried:
 		return max(queueing, hurriedLockWait)
 	case upsert:

@@ -6,52 +6,31 @@ import (
 	"pgcarpool/internal/pool"
 )
 
-// A large row costs the server far more than a statement does, and an array would make it copy the values
-// again. So such rows go as their clients' own statements, in mixed batches. They have a line and backends
-// of their own, where no small row waits behind them, and gather only while those backends are all busy.
+// Storing a large row takes the server longer than a flush's fixed cost, and much of that time it waits to extend
+// the table or to write. So such rows need many backends more than they need company. They park in a line of
+// their own, where no small row waits behind them, and gather only while all of its backends are busy.
 const (
-	largeRow = 16 << 10
-	// If it cannot mix, a row of up to maxArrayRow goes with the small ones, and a larger one is replayed.
-	maxArrayRow = 64 << 10
-
+	largeRow        = 16 << 10
 	largeBatchBytes = 512 << 10
-	// Large rows queue to extend their table, so each may wait for longer than lockWait. See mixedRows.
-	largeBatchRows = 8
-	largeLockWait  = 100 * time.Millisecond
 
-	// Once one has been too slow for a flush's statement_timeout, a form's large rows are replayed for slowLasts.
+	// A huge row is not screened, and goes in no mixed batch. If it is replayed, it has a lane of its own.
+	hugeRow = 64 << 10
+	// Once a large row has outlasted a flush's statement_timeout, its shape's huge rows are replayed for slowLasts.
 	slowLasts = time.Minute
 )
 
-// isLarge judges a request before it is read, so its text counts with its values.
-func (r *Request) isLarge() bool {
-	size := len(r.SQL)
-	for _, v := range r.bind().Params {
-		size += len(v)
-	}
-	return size > largeRow
+func (s *shape) initLarge() {
+	policy := s.engine.policy()
+	policy.Eager, policy.MaxBytes, policy.MaxFlights = true, largeBatchBytes, s.engine.pool.Limit(pool.Large)
+	s.large.init(s.engine, s.scope, s, policy)
+	s.large.class = pool.Large
 }
 
-func (m *mixer) initLarge() {
-	policy := m.engine.policy()
-	policy.Eager, policy.MaxFlights = true, m.engine.pool.Limit(pool.Large)
-	policy.MaxRows, policy.MaxBytes = largeBatchRows, largeBatchBytes
-	m.large.init(m.engine, m.scope, m, policy)
-	m.large.class = pool.Large
-}
+func (f *flight) isLarge() bool { return f.line.class == pool.Large }
 
-// lineFor returns the line in which a row that has just arrived should park.
-func (m *mixer) lineFor(r *row) *line {
-	if r.large {
-		return &m.large
-	}
-	return &m.line
-}
+func (r *row) isHuge() bool { return r.bytes > hugeRow }
 
-// takes reports whether a row is not too large for the shape's flushes.
-func (s *shape) takes(r *row) bool {
-	if s.own == nil {
-		return r.bytes <= maxArrayRow
-	}
-	return !r.large || r.arrived > s.slowTill.load()
+// hasRoomFor reports whether a row that has just arrived is not too large for the shape's flushes.
+func (s *shape) hasRoomFor(r *row) bool {
+	return !r.isHuge() || s.own == nil && r.arrived > s.slowTill.load()
 }

@@ -11,7 +11,6 @@ import (
 
 	"pgcarpool/internal/batch"
 	"pgcarpool/internal/flush"
-	"pgcarpool/internal/pool"
 	"pgcarpool/internal/wire"
 )
 
@@ -25,7 +24,6 @@ const (
 // mixer is the line of one scope's rare forms. Whatever their tables, their rows share a commit; see flush.Mixed.
 type mixer struct {
 	line
-	large      line // for large rows, of any form
 	watch      *flush.Watch
 	family     atomic.Pointer[family]
 	lastLocked instant // when a row was last found blocked
@@ -61,7 +59,6 @@ func (e *Engine) mixerFor(s unique.Handle[scope]) *mixer {
 	m, policy := &mixer{watch: all.watches[database]}, e.policy()
 	policy.MaxRows, policy.EnoughRows, policy.BesideRows = mixedRows, mixedRows/2, 2*mixedRows
 	m.init(e, s.Value(), m, policy)
-	m.initLarge()
 	all.byScope[s] = m
 	return m
 }
@@ -117,10 +114,7 @@ func (f *flight) mix(rows []*row, watch *flush.Watch) *flush.Mixed {
 		return cmp.Compare(a.shape.plan.Table.OID, b.shape.plan.Table.OID)
 	})
 	f.mixed = flush.Mixed{Items: f.mixed.Items[:0], Watch: watch}
-	switch {
-	case f.line.class == pool.Large:
-		f.mixed.LockWait = largeLockWait
-	case f.hurried:
+	if f.hurried {
 		f.mixed.LockWait = hurriedLockWait
 	}
 	for _, r := range rows {
@@ -145,8 +139,6 @@ func (m *mixer) recoverFrom(f *flight, rows []*row, failed flush.RolledBack) {
 	case failed.Cause == batch.BlockedRow && e.Where != "": // not the wait to extend the table
 		f.hurried = true
 		m.lastLocked.store(now)
-	case f.line == &m.large && wire.HasCode(failed.Err, flush.CodeCancelled):
-		suspects[0].shape.slowTill.store(now + slowLasts)
 	case flush.MayBeStale(failed.Err) && m.findStale(f, suspects):
 		f.groups = append(f.groups, rows) // less those that drop out
 		return

@@ -23,7 +23,6 @@ type row struct {
 	shape     *shape
 	binding   *plan.Binding
 	bytes     int
-	large     bool // see largeRow
 	screened  bool
 
 	// In a mixed batch; see flush.Item.
@@ -103,7 +102,7 @@ func (r *row) keepOwn(params parameters) {
 
 // plausible screens the row's values, once, unless that would take long.
 func (r *row) plausible() bool {
-	if r.screened || r.bytes > maxArrayRow {
+	if r.screened || r.isHuge() {
 		return true
 	}
 	for i, cell := range r.Cells {
@@ -117,7 +116,7 @@ func (r *row) plausible() bool {
 
 // release lets go of the client's request, and of a large reply.
 func (r *row) release() {
-	r.shape, r.formats, r.parseOnly, r.large = nil, nil, false, false
+	r.shape, r.formats, r.parseOnly, r.bytes = nil, nil, false, 0
 	clear(r.params)
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {

@@ -13,6 +13,7 @@ import (
 type shape struct {
 	line
 	stripes []line // for an upsert's hot keys
+	large   line   // for large rows
 	table   *table
 	plan    *plan.Plan
 	formats wire.Formats // one for each column that clients ask for
@@ -25,7 +26,7 @@ type shape struct {
 	lastLocked  instant // when a row was last found blocked
 	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill  instant // until then, rows are replayed without trying a flush
-	slowTill    instant // until then, large rows are
+	slowTill    instant // until then, huge rows are
 	stripedTill instant // until then, rows park in stripes
 
 	statements map[plan.Guards]statements // guarded by mu
@@ -61,6 +62,7 @@ func (e *Engine) shapeFor(t *template, p *planned) *shape {
 			}
 			s.recall.init(&e.recent, s.scope.login.Database, s.plan)
 			s.stripes = newStripes(s)
+			s.initLarge()
 			return s
 		})
 	s.table.record(t.born, nil)
@@ -81,7 +83,7 @@ func (s *shape) admits(r *row) bool {
 		s.guards.noteBadRow(r.arrived)
 		return false
 	}
-	return r.arrived > s.brokenTill.load() && s.takes(r)
+	return r.arrived > s.brokenTill.load() && s.hasRoomFor(r)
 }
 
 func (s *shape) statementsFor(guards plan.Guards) statements {

@@ -46,6 +46,9 @@ func (s *shape) noteHotKeys(f *flight, now time.Duration) {
 
 // lineFor returns the line in which a row that has just arrived should park.
 func (s *shape) lineFor(r *row) *line {
+	if r.bytes > largeRow {
+		return &s.large
+	}
 	if r.arrived >= s.stripedTill.load() {
 		return &s.line
 	}

@@ -86,17 +86,16 @@ func isClosed(done <-chan struct{}) bool {
 
 // lane identifies the table that t writes, as far as that is known. In doubt it
 // errs towards two lanes for a table, which costs a backend and holds up nobody.
-// Large rows have one of their own.
-func (t *template) lane(large bool) pool.Table {
+func (t *template) lane(huge bool) pool.Table {
 	type table struct {
 		database string
 		oid      uint32
 		name     sqltext.Name
 		scope    unique.Handle[scope]
-		large    bool
+		huge     bool // see hugeRow
 	}
 	s := t.key.scope.Value()
-	key := table{database: s.login.Database, large: large}
+	key := table{database: s.login.Database, huge: huge}
 	if t.isPlanned() && t.shape != nil {
 		key.oid = t.plan.Table.OID
 	} else if key.name = targetOf([]byte(t.form.sql), s.dialect); key.name.Schema == "" {
