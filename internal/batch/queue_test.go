@@ -138,3 +138,19 @@ func TestQueueWaitsForClientsThatComeStraightBack(t *testing.T) {
 		t.Fatalf("a batch of %d", got)
 	}
 }
+
+func TestEagerRowsGatherOnlyWhileNoFlushCanStart(t *testing.T) {
+	q := newTestQueue(t)
+	q.Policy.Eager = true
+	var first []Entry[int]
+	for range q.Policy.MaxFlights {
+		q.add(1, 0, time.Second)
+		first = q.starts(0)
+	}
+	q.add(2, ms, time.Second)
+	q.waits(ms, Never-time.Second)
+	q.Finish(time.Second, time.Second+2*ms, first)
+	if batch := q.starts(2 * ms); len(batch) != 2 {
+		t.Errorf("got a batch of %d rows, want both that waited", len(batch))
+	}
+}

@@ -110,6 +110,9 @@ func (s *shape) send(f *flight, rows []*row) {
 	began := e.now()
 	outcome := f.lease.Flush(f.jobFor(rows, began))
 	s.countFlush(outcome, len(rows), e.now()-began)
+	if f.isLarge() {
+		s.judgeLarge(&f.job, outcome)
+	}
 	switch outcome := outcome.(type) {
 	case flush.Committed:
 		s.table.record(began, nil)

@@ -1,9 +1,13 @@
 package merge
 
 import (
+	"errors"
 	"time"
 
+	"pgcarpool/internal/batch"
+	"pgcarpool/internal/flush"
 	"pgcarpool/internal/pool"
+	"pgcarpool/internal/wire"
 )
 
 // Storing a large row takes the server longer than a flush's fixed cost, and much of that time it waits to extend
@@ -15,8 +19,8 @@ const (
 
 	// A huge row is not screened, and goes in no mixed batch. If it is replayed, it has a lane of its own.
 	hugeRow = 64 << 10
-	// Once a large row has outlasted a flush's statement_timeout, its shape's huge rows are replayed for slowLasts.
-	slowLasts = time.Minute
+	// The line for large rows closes for this long after it has proved unsuitable.
+	largeClosedFor = 10 * time.Second
 )
 
 func (s *shape) initLarge() {
@@ -30,7 +34,22 @@ func (f *flight) isLarge() bool { return f.line.class == pool.Large }
 
 func (r *row) isHuge() bool { return r.bytes > hugeRow }
 
-// hasRoomFor reports whether a row that has just arrived is not too large for the shape's flushes.
-func (s *shape) hasRoomFor(r *row) bool {
-	return !r.isHuge() || s.own == nil && r.arrived > s.slowTill.load()
+// goesLarge reports whether a row that has just arrived should park in the line for large rows. If it
+// should not, a huge row is replayed, and any other goes with the small ones.
+func (s *shape) goesLarge(r *row) bool {
+	return r.bytes > largeRow && s.own == nil && r.arrived > max(s.largeClosedTill.load(), s.hotKeysTill.load())
+}
+
+// judgeLarge closes the line for large rows if a flush shows that they share hot keys, for which its many
+// flushes would only queue, or that one row can outlast a flush's statement_timeout.
+func (s *shape) judgeLarge(job *flush.Job, outcome flush.Outcome) {
+	unsuitable := len(job.Ends) > 1
+	failed, _ := outcome.(flush.RolledBack)
+	if e, ok := errors.AsType[*wire.Error](failed.Err); ok {
+		contended := s.plan.Upsert && failed.Cause == batch.BlockedRow && e.Where != "" // not the wait to extend the table
+		unsuitable = unsuitable || contended || e.Code == flush.CodeCancelled && len(job.Rows) == 1
+	}
+	if unsuitable {
+		s.largeClosedTill.store(s.engine.now() + largeClosedFor)
+	}
 }

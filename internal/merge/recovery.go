@@ -7,7 +7,6 @@ import (
 	"pgcarpool/internal/batch"
 	"pgcarpool/internal/flush"
 	"pgcarpool/internal/plan"
-	"pgcarpool/internal/wire"
 )
 
 const (
@@ -35,9 +34,6 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 	}
 	if failed.Remedy&duplicateGuards != 0 {
 		s.recall.distrust(now)
-	}
-	if f.isLarge() && len(rows) == 1 && wire.HasCode(failed.Err, flush.CodeCancelled) {
-		s.slowTill.store(now + slowLasts)
 	}
 	switch failed.Cause {
 	case batch.BlockedRow:

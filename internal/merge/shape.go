@@ -26,8 +26,9 @@ type shape struct {
 	lastLocked  instant // when a row was last found blocked
 	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill  instant // until then, rows are replayed without trying a flush
-	slowTill    instant // until then, huge rows are
 	stripedTill instant // until then, rows park in stripes
+
+	largeClosedTill instant // until then, no row parks in large
 
 	statements map[plan.Guards]statements // guarded by mu
 }
@@ -83,7 +84,7 @@ func (s *shape) admits(r *row) bool {
 		s.guards.noteBadRow(r.arrived)
 		return false
 	}
-	return r.arrived > s.brokenTill.load() && s.hasRoomFor(r)
+	return r.arrived > s.brokenTill.load() && (!r.isHuge() || s.goesLarge(r))
 }
 
 func (s *shape) statementsFor(guards plan.Guards) statements {

@@ -46,7 +46,7 @@ func (s *shape) noteHotKeys(f *flight, now time.Duration) {
 
 // lineFor returns the line in which a row that has just arrived should park.
 func (s *shape) lineFor(r *row) *line {
-	if r.bytes > largeRow {
+	if s.goesLarge(r) {
 		return &s.large
 	}
 	if r.arrived >= s.stripedTill.load() {

@@ -68,16 +68,17 @@ func (b *budget) resize(size int) {
 }
 
 func (b *budget) admits(c Class) bool {
+	payer := c
 	if c == Large && b.leased[Large] == 0 {
-		c = Flush
+		payer = Flush
 	}
-	if b.charged(c) < b.reserve[c] {
+	if b.charged(payer) < b.reserve[payer] {
 		return true
 	}
-	return max(b.leased[c], b.charged(c)) < b.limit[c] && (c != Listen || b.mayHold()) && b.hasRoom(c)
+	return b.leased[c] < b.limit[c] && (c != Listen || b.mayHold()) && b.hasRoom(c)
 }
 
-// charged returns the leases that count against a class's reserve. Large has none, which
+// charged returns the leases that count against a class's reserve. Large has none, since one more
 // would be lost to the sessions, so its first lease counts as a Flush.
 func (b *budget) charged(c Class) int {
 	switch first := min(b.leased[Large], 1); c {

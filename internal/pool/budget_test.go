@@ -35,6 +35,23 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 	}
 }
 
+func TestLargeAndSmallFlushesCannotShutEachOtherOut(t *testing.T) {
+	for size := 4; size <= 100; size++ {
+		for _, order := range [][]Class{{Session, Replay, Waiter, Large}, {Large, Session, Replay, Waiter}} {
+			var b budget
+			b.resize(size)
+			for _, class := range order {
+				for b.admits(class) {
+					b.leased[class]++
+				}
+			}
+			if b.leased[Large]--; b.leased[Large] < 0 || !b.admits(Flush) {
+				t.Fatalf("size %d: leases %v after one of the large has ended", size, b.leased)
+			}
+		}
+	}
+}
+
 func TestListenersBorrowUntilSessionsEnd(t *testing.T) {
 	for size := 8; size <= 100; size++ {
 		var b budget

@@ -16,7 +16,7 @@ func TestShortCampaign(t *testing.T) {
 		result, err := fault.Run(t.Context(), fault.Config{
 			Faults: 28, Forms: []string{"nokey", "counter"}, Modes: []string{"prepared", "literal"},
 			Clients: 200, Rate: 4000, Repeats: 1, Outage: 2 * time.Second, Seed: 1,
-			Spread: workload.Spread{Tables: 2, Roles: 1, Rights: "owner"},
+			Sizes: workload.Defaults().Sizes, Spread: workload.Spread{Tables: 2, Roles: 1, Rights: "owner"},
 			Binary: harness.Binary(t), Proxies: 3, Install: install,
 		}, t.Output())
 		t.Log("\n", result)

@@ -34,6 +34,7 @@ type Config struct {
 	Clients int      `default:"4000" help:"Client connections."`
 	Rate    float64  `default:"0" help:"Rows a second from all clients together; 0 sends each as soon as the last is answered."`
 
+	Sizes  workload.Sizes  `embed:""`
 	Spread workload.Spread `embed:"" set:"tables=2"`
 
 	Repeats int           `default:"3" help:"How often a round has each brief fault. It has each of the others once."`
@@ -89,7 +90,7 @@ func Run(ctx context.Context, c Config, progress io.Writer) (*Result, error) {
 // newWorkload mixes in every kind of traffic that a promise is about.
 func newWorkload(c *Config, form string, seed uint64) (*workload.Workload, error) {
 	spec := workload.Defaults()
-	spec.Form, spec.Clients, spec.Seed, spec.Spread = form, c.Clients, seed, c.Spread
+	spec.Form, spec.Clients, spec.Seed, spec.Sizes, spec.Spread = form, c.Clients, seed, c.Sizes, c.Spread
 	spec.Bad, spec.Contested, spec.Transactions, spec.ReadBack = 0.01, 0.001, 0.001, 0.002
 	return workload.New(spec)
 }

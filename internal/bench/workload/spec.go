@@ -32,16 +32,21 @@ type Spec struct {
 	Selects      float64 `default:"0" help:"Share of statements that are selects by primary key."`
 	ReadBack     float64 `default:"0.001" help:"Share of acknowledged rows that their client selects at once."`
 
-	Payload      int     `default:"200" help:"Mean bytes of a payload."`
-	Large        float64 `default:"0.005" help:"Share of rows with a large payload."`
-	LargePayload int     `default:"4096" help:"Mean bytes of a large payload."`
-	Workflows    int     `default:"100000" help:"Distinct workflow IDs; their use follows Zipf's law."`
+	Sizes     `embed:""`
+	Workflows int `default:"100000" help:"Distinct workflow IDs; their use follows Zipf's law."`
 
 	Spread  `embed:""`
 	Prefill int `default:"0" help:"Small rows put in the table beforehand."`
 
 	Schema string `default:"carpoolbench" help:"Schema for the tables, which is dropped first. It must begin with carpoolbench."`
 	Seed   uint64 `default:"1" help:"Seed of all rows."`
+}
+
+// Sizes says how large the rows are.
+type Sizes struct {
+	Payload      int     `default:"200" help:"Mean bytes of a payload."`
+	Large        float64 `default:"0.005" help:"Share of rows with a large payload."`
+	LargePayload int     `default:"4096" help:"Mean bytes of a large payload."`
 }
 
 // Spread says over how many tables and roles the rows are spread. A command may set the variable "tables" for another default.

@@ -1,0 +1,121 @@
+package merging
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+var largeSchema = []string{"CREATE TABLE t (k int PRIMARY KEY, v text); CREATE TABLE u (k int PRIMARY KEY, v text)"}
+
+func sized(table string, k, size int) harness.Step {
+	return harness.Extended("INSERT INTO "+table+" VALUES ($1, $2) RETURNING length(v)", k, strings.Repeat("x", size))
+}
+
+// expectSmallOnesServed needs a flush, a replay and a pass-through query.
+func (s *stage) expectSmallOnesServed(table string) {
+	expect(s.t, s.send(s.proxied(), sized(table, 1000, 1)), "")
+	expect(s.t, s.send(s.proxied(), sized(table, 1000, 1)), "23505")
+	expect(s.t, s.send(s.proxied(), harness.Query("SELECT 1")), "")
+}
+
+func TestLargeRowsGatherWhenTheirBackendsAreBusy(t *testing.T) {
+	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+		const rows, size = 20, 70_000
+		var steps []harness.Step
+		for k := range rows {
+			steps = append(steps, sized("t", k, size+k))
+		}
+		for k, client := range s.gather(s.proxied(), steps...) {
+			if got := expect(t, client, "").Rows(); len(got) != 1 || !strings.Contains(got[0], fmt.Sprint(size+k)) {
+				t.Errorf("row %d got %q", k, got)
+			}
+		}
+		s.expectSharedCommit(rows)
+	}, fewBackends...)
+}
+
+func TestBlockedLargeRowsHoldUpNoSmallOne(t *testing.T) {
+	for _, size := range []int{20_000, 100_000, 3_000_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+				holder := s.direct.Dial(t)
+				holder.MustQuery(t, "BEGIN; INSERT INTO t SELECT generate_series(0, 7)")
+				var blocked []*harness.Client
+				for k := range 8 {
+					blocked = append(blocked, s.send(s.proxied(), sized("t", k, size)))
+				}
+				harness.Eventually(t, "all to be replays", func() bool { return s.metrics().Inserts("replayed") == len(blocked) })
+				s.expectSmallOnesServed("t")
+				holder.MustQuery(t, "ROLLBACK")
+				for _, client := range blocked {
+					expect(t, client, "")
+				}
+			}, "--max-backends", "12")
+		})
+	}
+}
+
+func TestLargeRowsOfALockedTableHoldUpNoOtherTable(t *testing.T) {
+	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+		expect(t, s.send(s.proxied(), sized("t", -1, 100_000)), "")
+		holder := s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; LOCK t")
+		var steps []harness.Step
+		for k := range 20 {
+			steps = append(steps, sized("t", k, 100_000))
+		}
+		parked := s.park(s.proxied(), steps...)
+		s.expectSmallOnesServed("u")
+		expect(t, s.send(s.proxied(), sized("u", 1, 100_000)), "")
+		holder.MustQuery(t, "COMMIT")
+		for _, client := range parked {
+			expect(t, client, "")
+		}
+	}, fewBackends...)
+}
+
+func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
+	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+		for range 8 {
+			s.send(s.proxied(), harness.Query("BEGIN; SELECT 1"))
+		}
+		harness.Eventually(t, "a session to wait", func() bool { return s.metrics().Sum("pgcarpool_backend_waiters", `class="session"`) == 5 })
+		expect(t, s.send(s.proxied(), sized("t", 1, 100_000)), "")
+	}, fewBackends...)
+}
+
+func TestHugeRowsAreReplayedOnceFlushesDoNotSuitThem(t *testing.T) {
+	for name, c := range map[string]struct{ hold, meanwhile string }{
+		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT"},
+		// A cancel has the SQLSTATE of a statement_timeout.
+		"a slow row": {"LOCK t", "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'" +
+			" AND application_name = 'pgcarpool flush'"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+				upsert := func(size int) *harness.Client {
+					const sql = "INSERT INTO t VALUES (1, $1) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+					return s.send(s.proxied(), harness.Extended(sql, strings.Repeat("x", size)))
+				}
+				expect(t, upsert(100_000), "")
+				holder := s.direct.Dial(t)
+				holder.MustQuery(t, "BEGIN; "+c.hold)
+				held := upsert(100_000)
+				harness.Eventually(t, "its flush to give up", func() bool {
+					s.admin(c.meanwhile)
+					return s.metrics().Inserts("replayed") == 1
+				})
+				holder.MustQuery(t, "COMMIT")
+				expect(t, held, "")
+				expect(t, upsert(100_000), "")
+				expect(t, upsert(20_000), "")
+				if m := s.metrics(); m.Inserts("merged") != 2 || m.Inserts("replayed") != 2 {
+					t.Errorf("%d merged and %d replayed, want the first and the last merged", m.Inserts("merged"), m.Inserts("replayed"))
+				}
+			})
+		})
+	}
+}
