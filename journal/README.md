@@ -11,6 +11,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [bad-rows](bad-rows.md): finding a bad or blocked row without halving its batch.
 - [recent-keys](recent-keys.md): catching retried rows in the proxy, instead of searching an index for every row.
 - [hot-keys](hot-keys.md): letting upserts on hot keys use more than one core.
+- [large-rows](large-rows.md): giving large rows enough backends, without holding up small ones.
 - [database-limits](database-limits.md): what the database waits for, and what stops each load that misses its goal.
 - [lifting-literals](lifting-literals.md): turning literal SQL into a form and values, without a parser on every row.
 - [exactness](exactness.md): where merging gave wrong answers, and the belief behind each.

@@ -68,6 +68,7 @@ func (f *flight) isolate(rows []*row, failure batch.Failure) {
 
 // outwait prepares for rows to wait until their table can be had, and returns
 // those that will. A row whose client's lock timeout has passed gets its error alone.
+// A huge one waits alone too, so as not to be sent over and over.
 func (f *flight) outwait(rows []*row, cause error, now time.Duration) []*row {
 	if !isLockTimeout(cause) {
 		return rows
@@ -80,11 +81,15 @@ func (f *flight) outwait(rows []*row, cause error, now time.Duration) []*row {
 		f.pause = retryPause
 	}
 	return slices.DeleteFunc(rows, func(r *row) bool {
-		expired := r.lockTimeout > 0 && now > r.arrived+r.lockTimeout
-		if expired {
+		switch {
+		case r.isHuge():
+			f.replay([]*row{r}, Replay)
+		case r.lockTimeout > 0 && now > r.arrived+r.lockTimeout:
 			f.replay([]*row{r}, Blocked)
+		default:
+			return false
 		}
-		return expired
+		return true
 	})
 }
 

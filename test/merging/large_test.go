@@ -23,7 +23,7 @@ func (s *stage) expectSmallOnesServed(table string) {
 
 func TestLargeRowsGatherWhenTheirBackendsAreBusy(t *testing.T) {
 	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
-		const rows, size = 20, 70_000
+		const rows, size = 20, 20_000
 		var steps []harness.Step
 		for k := range rows {
 			steps = append(steps, sized("t", k, size+k))
@@ -65,7 +65,7 @@ func TestLargeRowsOfALockedTableHoldUpNoOtherTable(t *testing.T) {
 		holder.MustQuery(t, "BEGIN; LOCK t")
 		var steps []harness.Step
 		for k := range 20 {
-			steps = append(steps, sized("t", k, 100_000))
+			steps = append(steps, sized("t", k, 50_000))
 		}
 		parked := s.park(s.proxied(), steps...)
 		s.expectSmallOnesServed("u")
@@ -103,7 +103,7 @@ func TestHugeRowsAreReplayedOnceFlushesDoNotSuitThem(t *testing.T) {
 				expect(t, upsert(100_000), "")
 				holder := s.direct.Dial(t)
 				holder.MustQuery(t, "BEGIN; "+c.hold)
-				held := upsert(100_000)
+				held := upsert(20_000)
 				harness.Eventually(t, "its flush to give up", func() bool {
 					s.admin(c.meanwhile)
 					return s.metrics().Inserts("replayed") == 1
