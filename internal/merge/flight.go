@@ -70,15 +70,14 @@ func (f *flight) takeBatch() (began time.Duration) {
 		s.engine.metrics.parkedTime.Observe((began - e.Arrived).Seconds())
 		e.Row.shape.stats.parkedTime.Add(int64(began - e.Arrived))
 	}
-	f.failed = false
+	f.failed, f.guards = false, 0
 	s.sender.depart(f, began)
 	return began
 }
 
 func (s *shape) depart(f *flight, now time.Duration) {
 	f.shape, f.guards = s, s.recall.standIn(s.guards.active(now), f.rows, now)
-	locked := s.lastLocked.load()
-	f.hurried = !s.plan.Upsert && locked != 0 && now < locked+hurryLasts
+	f.hurried = !s.plan.Upsert && now < s.hurriedTill.load()
 }
 
 // sendAll flushes the batch, and then each group that a recovery leaves.
@@ -87,26 +86,20 @@ func (f *flight) sendAll() {
 	for len(f.groups) > 0 {
 		f.wake()
 		last := len(f.groups) - 1
-		rows := f.groups[last]
+		rows := slices.DeleteFunc(f.groups[last], f.dropOut)
 		f.groups = f.groups[:last]
-		f.line.sender.send(f, rows)
+		switch {
+		case len(rows) == 0:
+		case f.lease.Lost() || f.line.engine.extend(f.lease) != nil:
+			f.later = append(f.later, rows...)
+		default:
+			f.line.sender.send(f, rows)
+		}
 	}
 }
 
 func (s *shape) send(f *flight, rows []*row) {
 	e := s.engine
-	rows = slices.DeleteFunc(rows, f.dropOut)
-	switch {
-	case len(rows) == 0:
-		return
-	case s.table.stale.Load():
-		f.answer(rows, replan)
-		return
-	case f.lease.Lost() || e.extend(f.lease) != nil:
-		f.later = append(f.later, rows...)
-		return
-	}
-
 	began := e.now()
 	outcome := f.lease.Flush(f.jobFor(rows, began))
 	s.countFlush(outcome, len(rows), e.now()-began)
@@ -148,6 +141,8 @@ func (f *flight) dropOut(r *row) bool {
 	switch {
 	case r.abandoned.Load():
 		f.answer([]*row{r}, Gone)
+	case r.shape.table.stale.Load():
+		f.answer([]*row{r}, replan)
 	case f.guards&plan.GuardValues != 0 && !r.plausible(), f.guards&plan.GuardRecent != 0 && r.shape.recall.repeats(&r.Row):
 		f.replay([]*row{r}, Replay)
 	default:

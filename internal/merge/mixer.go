@@ -24,9 +24,9 @@ const (
 // mixer is the line of one scope's rare forms. Whatever their tables, their rows share a commit; see flush.Mixed.
 type mixer struct {
 	line
-	watch      *flush.Watch
-	family     atomic.Pointer[family]
-	lastLocked instant // when a row was last found blocked
+	watch       *flush.Watch
+	family      atomic.Pointer[family]
+	hurriedTill instant // see hurryLasts
 }
 
 // mixes reports whether the rows of a planned template can go in mixed batches.
@@ -64,21 +64,11 @@ func (e *Engine) mixerFor(s unique.Handle[scope]) *mixer {
 }
 
 func (m *mixer) depart(f *flight, now time.Duration) {
-	locked := m.lastLocked.load()
-	f.hurried = locked != 0 && now < locked+hurryLasts
+	f.hurried = now < m.hurriedTill.load()
 }
 
 func (m *mixer) send(f *flight, rows []*row) {
 	e, began := m.engine, m.engine.now()
-	rows = slices.DeleteFunc(rows, func(r *row) bool { return m.dropOut(f, r) })
-	switch {
-	case len(rows) == 0:
-		return
-	case f.lease.Lost() || e.extend(f.lease) != nil:
-		f.later = append(f.later, rows...)
-		return
-	}
-
 	outcome := f.lease.FlushMixed(f.mix(rows, m.watch))
 	m.countFlush(outcome, rows, e.now()-began)
 	switch outcome := outcome.(type) {
@@ -90,19 +80,6 @@ func (m *mixer) send(f *flight, rows []*row) {
 		e.log.Warn("a mixed flush has an uncertain outcome", "user", m.scope.login.User, "rows", len(rows), "error", outcome.Err)
 		f.answer(rows, Uncertain)
 	}
-}
-
-// dropOut answers a row that should not be sent after all, and reports whether it did.
-func (m *mixer) dropOut(f *flight, r *row) bool {
-	switch {
-	case r.abandoned.Load():
-		f.answer([]*row{r}, Gone)
-	case r.shape.table.stale.Load():
-		f.answer([]*row{r}, replan)
-	default:
-		return false
-	}
-	return true
 }
 
 // mix returns the batch for rows. It sorts them, so that batches take their locks in the same order.
@@ -138,7 +115,7 @@ func (m *mixer) recoverFrom(f *flight, rows []*row, failed flush.RolledBack) {
 		return
 	case failed.Cause == batch.BlockedRow && e.Where != "": // not the wait to extend the table
 		f.hurried = true
-		m.lastLocked.store(now)
+		m.hurriedTill.store(now + hurryLasts)
 	case flush.MayBeStale(failed.Err) && m.findStale(f, suspects):
 		f.groups = append(f.groups, rows) // less those that drop out
 		return

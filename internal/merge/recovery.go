@@ -38,7 +38,7 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 	switch failed.Cause {
 	case batch.BlockedRow:
 		f.hurried = true
-		s.lastLocked.store(now)
+		s.hurriedTill.store(now + hurryLasts)
 	case batch.Busy:
 		if s.table.stale.Load() {
 			f.answer(rows, replan)
@@ -76,7 +76,7 @@ func (f *flight) outwait(rows []*row, cause error, now time.Duration) []*row {
 	if f.hurried {
 		// The short wait itself may be the cause.
 		f.hurried = false
-		f.shape.lastLocked.store(0)
+		f.shape.hurriedTill.store(0)
 	} else {
 		f.pause = retryPause
 	}

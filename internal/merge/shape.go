@@ -23,7 +23,7 @@ type shape struct {
 
 	guards      guardState
 	recall      recall
-	lastLocked  instant // when a row was last found blocked
+	hurriedTill instant // see hurryLasts
 	noCopyTill  instant // until then, flushes are likely to fail, which a COPY does not explain
 	brokenTill  instant // until then, rows are replayed without trying a flush
 	stripedTill instant // until then, rows park in stripes

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/dock"
 	"pgcarpool/internal/wire"
 )
@@ -24,18 +25,11 @@ func (s *session) wake() {
 // abort resets the connection and stops whatever the session waits for. Any goroutine may call it.
 func (s *session) abort() {
 	s.aborted.Store(true)
-	s.cancelled.Store(true)
 	s.client.Raw.Close()
-	s.merger.Cancel()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.stopWait != nil {
-		s.stopWait()
-	}
-	if s.running != nil {
-		s.running.Close()
-		s.cancelLost = true
-	}
+	s.interrupt(func(running *backend.Conn) (spoiled bool) {
+		running.Close()
+		return true
+	})
 }
 
 // await returns when a whole message has arrived. Until then it does the work of an idle session.

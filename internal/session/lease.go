@@ -178,6 +178,15 @@ func (s *session) abandon() {
 
 // cancel stops the client's current request, wherever it is. It runs on the goroutine of a cancel request.
 func (s *session) cancel() {
+	s.interrupt(func(running *backend.Conn) (spoiled bool) {
+		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
+		defer stop()
+		return running.Cancel(ctx) != nil
+	})
+}
+
+// interrupt ends whatever the session waits for. If that is a backend, stop must make it return.
+func (s *session) interrupt(stop func(running *backend.Conn) (spoiled bool)) {
 	s.cancelled.Store(true)
 	s.merger.Cancel()
 	s.mu.Lock()
@@ -185,12 +194,8 @@ func (s *session) cancel() {
 	if s.stopWait != nil {
 		s.stopWait()
 	}
-	if s.running != nil {
-		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
-		defer stop()
-		if err := s.running.Cancel(ctx); err != nil {
-			s.cancelLost = true
-		}
+	if s.running != nil && stop(s.running) {
+		s.cancelLost = true
 	}
 }
 
