@@ -81,14 +81,35 @@ func (p *Pool) QueryOwn(ctx context.Context, sql string, args ...string) (rows [
 	return rows, err
 }
 
-// ScriptAs runs harmless statements under a client's login, on a backend that no client uses.
+// ScriptAs runs harmless statements under a client's login, on a backend that no client uses. It gives up
+// after a second if the login is at its connection limit, since the caller may hold the only backend.
 func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go p.whenLimited(ctx, login, giveUp)
 	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
 	err = p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
 		rows, err = conn.Script(ctx, sql)
 		return err
 	})
 	return rows, err
+}
+
+// whenLimited looks each second, until ctx ends, whether a login is at its connection limit, and if so calls do.
+func (p *Pool) whenLimited(ctx context.Context, login backend.Login, do func()) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		p.mu.Lock()
+		limited := p.group(login).limited()
+		p.mu.Unlock()
+		if limited {
+			do()
+		}
+	}
 }
 
 // lookUp runs a harmless exchange under the given settings, and once more if it loses its backend.

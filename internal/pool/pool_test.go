@@ -244,6 +244,16 @@ func TestParallelDialsUnderAConnectionLimitAreNotFinal(t *testing.T) {
 	}
 }
 
+func TestScriptDoesNotWaitForItsCallersOnlyBackend(t *testing.T) {
+	p, login, db := start(t, 24)
+	login.User = db.Database + "_limited"
+	db.Exec(t, "CREATE ROLE "+login.User+" LOGIN CONNECTION LIMIT 1")
+	acquire(t, p, pool.Session, login, none)
+	if _, err := p.ScriptAs(t.Context(), login, "SELECT 1"); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // The pool is full of backends that are each their login's last, and seldom idle for long.
 func TestLongTransactionHoldsUpNoOtherOfItsLogin(t *testing.T) {
 	const size = 8

@@ -14,7 +14,7 @@ import (
 
 const (
 	setUpAttempts = 3               // backends tried, while nothing of the client's has been sent
-	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, or the rollback after a client has left
+	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, a second backend, or the rollback after a client has left
 )
 
 // acquire leases a backend that has the client's settings. An error is for the client, whose request has not run.

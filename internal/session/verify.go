@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
@@ -135,7 +134,7 @@ func (s *session) vet(st *statement) error {
 // verifyAside verifies on another backend, since the client's would show its uncommitted definitions to all.
 // If that fails, nothing is lost that the check after the transaction can find.
 func (s *session) verifyAside(f *classify.Footprint) {
-	ctx, cancel := context.WithTimeout(s.waitContext(), asideTimeout)
+	ctx, cancel := context.WithTimeout(s.waitContext(), choreTimeout)
 	defer cancel()
 	s.m.metrics.probes.catalog.Inc()
 	_ = s.catalog.Verify(func(sql string, args ...string) ([][]string, error) {
@@ -145,8 +144,6 @@ func (s *session) verifyAside(f *classify.Footprint) {
 		return s.m.pool.ScriptAs(ctx, s.client.Login, reach.Shielded(sql))
 	}, f, new(reach.Watch))
 }
-
-const asideTimeout = time.Second
 
 // noteReach keeps what a statement reaches by a reading that is neither the transaction's first nor, perhaps, its last.
 func (s *session) noteReach(f *classify.Footprint) {
