@@ -41,20 +41,18 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 	if interval <= 0 || interval > window {
 		interval = window
 	}
-	config, err := pgxpool.ParseConfig(p.URL)
-	if err != nil {
-		return nil, err
-	}
-	config.MinConns = 1                             // in the background, or a slow login would delay the first reading into the window
-	pool, err := pgxpool.NewWithConfig(ctx, config) // connects again if the database restarts
+	pool, err := pgxpool.New(ctx, p.URL) // connects again if the database restarts
 	if err != nil {
 		return nil, err
 	}
 	defer pool.Close()
+	if err := pool.Ping(ctx); err != nil {
+		return nil, err
+	}
 	if err := load.Sleep(ctx, time.Until(from)); err != nil {
 		return nil, err
 	}
-	database, own, first := treeCPU(p.Postmaster), ownCPU(), p.scrape(ctx)
+	first, own, database := p.scrape(ctx), ownCPU(), treeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
 	for passed := time.Duration(0); passed < window; {
 		passed = min(passed+interval, window)
 		if err := u.sampleUntil(ctx, pool, from.Add(passed)); err != nil {
