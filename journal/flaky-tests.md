@@ -1,0 +1,45 @@
+# Tests that failed now and then
+
+CI failed once on a race that no other run had shown. To find more, the suites ran side by side for 100 minutes on 16 shared cores, at
+load averages of 150 to 300, and for five minutes near 600. Each run took one of four forms:
+
+- the binary as it is, or built with the race detector (`PGCARPOOL_TEST_BINARY`);
+- a build with a possible delay of 0.2 to 40 ms before each of its 7,000 statements, of which up to 2% were live at a time;
+- the plain binary, while backends and nodes were stopped at random for 5 to 400 ms.
+
+A throw-away test also ran seven kinds of DDL without pause under an audited load, with and without mixed batches. It found nothing, and
+neither did the race detector. No failure lost or doubled a row, or gave one another's answer.
+
+## Faults in the system
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| `TestPinsAreCappedAndStarveNobody` waited 30 s, once | In a full pool, a login whose backends were all in long transactions took no internal backend, and no other login's last. If those stayed in use, it got 53300 while they stood idle | After 250 ms it takes any idle one (`a42e43c`). `TestLongTransactionHoldsUpNoOtherOfItsLogin` failed before |
+| `TestStalledDatabase` saw a wait of 60 s, in 3 of about 25 runs with delays | A session answers before its probes end, and reads nothing until then. When the database hung in between, the next row waited 30 s to be read and 30 s to be refused | That wait counts against `park-timeout` (`ca49a2d`). `TestRowBehindStalledProbesIsRefusedInTime` failed before |
+| The benchmark's suite test found no `batch=`, 3 times, all with the race detector | The probe read all of `/proc` before the proxies' counters, which outlasted a window of one second. Its login was blamed first, wrongly | The counters come first |
+| A script in `vanished.txt` lost a custom setting, once, near load 600 | A second backend for the catalog did not come within 1 s | It may take 5 s |
+
+## Faults in tests
+
+| Test | How often | Cause | Change |
+|---|---|---|---|
+| `TestPsql` | 2 of 2 | Rows that wait for a plan are in no queue, and can leave one by one | The form is studied first, on a node with one flight |
+| `TestCases`, with several roles | once | The wait for early flushes counted rollbacks, and one backend could supply them all | It also waits until no flush is that old |
+| `TestFlushCutAtEveryBoundary` | 2 runs | An automatic `ANALYZE` rolled the cut flush back, and the test waited for its commit | That boundary is cut again until a commit precedes the cut |
+| `TestStalledDatabase` | never, by under a second | Replayed rows are not counted as refused, so it mostly waits for a second wave, at 59.2 to 59.7 of its 60 s | It waits in two steps. The limit on a row's wait is the same |
+| `TestNodePausedBetweenRoundsOfCopy` | by reading | A reply could overtake the relay's freeze | The relay freezes first. Uncertain rows are no longer allowed |
+| `TestClientsWithAndWithoutCustomSettings…` | once | A client is answered before its backend is free, so the next one dialed | It waits for the release. It still fails if the pool prefers the wrong backend |
+| `TestCopy`, `TestGeneratedCopy` | 2 runs with stops | Sending 160 rows one by one outlasted `park-timeout` | Their node waits longer |
+| `TestCancelledFlushesStoreNothingTwice` | 2 runs with stops | 200 volleys took over 60 s | They are not timed |
+| The script "the lock timeout holds" | once | The first study outlasted the client's `lock_timeout`, so the row ran alone | One more merged row comes first |
+| `TestMixedFlushCutAtEveryBoundary` | once, near load 600 | After a minute a form is studied again, and that was taken for the flush | Only a named statement counts |
+| `TestReplayCutBeforeItsRow` | the same | A slow Describe went to the backend that the replay then got | The backends are replaced in between |
+| The COPY cuts, `TestStuckFlushReleasesItsLocks` | the same | Logins and a first study outlasted the held or stuck flush | They come before it |
+
+## What is left
+
+- Near load 600 a login to the database takes over `connect-timeout`, and any test may meet 57P03 or 53000.
+- A study that outlasts a flush's statement timeout of 800 ms counts as a refusal for a second. Its rows pass through, which is correct,
+  but would fail a test that demands merging. This was found by reading, and not seen.
+- On PostgreSQL 17 and later, `TestStuckFlushReleasesItsLocks` has five seconds in which to see another row wait.
+- The two memory limits in `test/faults` do not hold with the race detector.
