@@ -179,9 +179,35 @@ func (w *lifter) valuesFrom(start int) []byte {
 // hasClockWord reports whether value, read as a date or time or as a container of them, could depend on
 // the clock. Such a literal is evaluated when a statement is prepared; a parameter, each time it is bound.
 func hasClockWord(value []byte) bool {
-	// Arrays, ranges and records drop quotes and backslashes, so there they do not end a word.
-	return findClockWord(value, false) || findClockWord(value, true)
+	// Following every word is slow, so that is done only around the three letters that end a clock word.
+	var last uint32
+	for i := 0; i < len(value); i++ {
+		if isQuoting(value[i]) {
+			continue
+		}
+		last = (last<<8 | uint32(value[i]|0x20)) & 0xffffff
+		if last != 'n'<<16|'o'<<8|'w' && last != 'r'<<16|'o'<<8|'w' && last != 'd'<<16|'a'<<8|'y' {
+			continue
+		}
+		start := i
+		for start > 0 && mayJoinWord(value[start-1]) {
+			start--
+		}
+		for i < len(value) && mayJoinWord(value[i]) {
+			i++
+		}
+		if findClockWord(value[start:i], false) || findClockWord(value[start:i], true) {
+			return true
+		}
+		last = 0
+	}
+	return false
 }
+
+// isQuoting reports whether arrays, ranges and records drop c, so that there it does not end a word.
+func isQuoting(c byte) bool { return c == '"' || c == '\\' }
+
+func mayJoinWord(c byte) bool { return 'a' <= lower(c) && lower(c) <= 'z' || isQuoting(c) }
 
 func findClockWord(value []byte, dropQuoting bool) bool {
 	var word [len("yesterday") + 1]byte
@@ -194,7 +220,7 @@ func findClockWord(value []byte, dropQuoting bool) bool {
 				word[n] = c
 				n++
 			}
-		case dropQuoting && (c == '"' || c == '\\'):
+		case dropQuoting && isQuoting(c):
 		case isClockWord(word[:n]):
 			return true
 		default:
