@@ -17,6 +17,9 @@ const (
 	settingRole          = "role"
 )
 
+// DateStyle is the one setting whose value may be partial: "ISO" keeps the order of day and month as it was.
+const DateStyle = "DateStyle"
+
 const (
 	settingLimit  = "transaction_timeout"
 	codeCancelled = "57014"
@@ -132,6 +135,9 @@ func changes(have, want Settings) []change {
 		move(name, Settings{})
 	}
 	move(settingEncoding, want)
+	if style, _ := want.Get(DateStyle); have.With(DateStyle, style) != have {
+		move(DateStyle, Settings{})
+	}
 	for _, side := range []Settings{have, want} {
 		for name := range side.All() {
 			if !slices.Contains(last, name) {

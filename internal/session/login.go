@@ -16,6 +16,9 @@ func (s *session) login(key cancel.Key) (err error) {
 	if s.profile, err = s.m.pool.Profile(s.ctx, s.client.Login, s.startup); err != nil {
 		return asServerError(err)
 	}
+	if _, ok := s.startup.Get(backend.DateStyle); ok { // in full, so that it means the same whatever was set before
+		s.startup = s.startup.With(backend.DateStyle, s.profile.Param(backend.DateStyle))
+	}
 	s.catalog = s.m.catalog(s.client.Login.Database)
 	s.params, s.pristine = s.profile.Params, s.startup
 	s.statementTimeout, s.lockTimeout = s.profile.StatementTimeout, s.profile.LockTimeout
