@@ -69,8 +69,8 @@ func (s *session) queueProbes() (drawing bool) {
 	l.answer = answer{}
 	own := op{hidden: true, asked: true}
 	end := own
-	if l.endsInCommit() { // the probes can then share its Sync, which spares the server a send
-		l.send, l.ops, end = l.send[:len(l.send)-wire.HeaderLen], l.ops[:len(l.ops)-1], op{}
+	if l.endsInCommit() { // the probes can share its Sync, which spares the server a send; an error there is theirs
+		l.send, l.ops, end = l.send[:len(l.send)-wire.HeaderLen], l.ops[:len(l.ops)-1], op{asked: true}
 	}
 	s.queueQuietProbe()
 	drawing = l.bound && l.reach.MayDraw() && !s.pinned
