@@ -43,7 +43,11 @@ func (s *session) resolve() error {
 	}
 	signs, err := s.confirm()
 	reading := s.catalog.Reading()
-	s.catalog.Resolve(f, &l.reach)
+	if err == nil && l.bound {
+		reading, err = s.catalog.Complete(s.askCatalog, f, &l.watch)
+	}
+	l.reach.Reset()
+	reading.Widen(f, &l.reach)
 	reading.Mention(f, &l.reach)
 	outdated := l.reading != nil && l.reading.Differs(reading)
 	if outdated { // they may have run under the old definitions

@@ -31,6 +31,7 @@ const (
 	Deallocates                        // may deallocate statements where the session cannot follow
 	Adjusts                            // changes a built-in setting, if only for the transaction
 	ReadsSequences                     // calls lastval or currval
+	Unread                             // reaches a definition that a table's lock has kept from being read
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.

@@ -192,10 +192,41 @@ func (c *Catalog) Verify(ask Ask, f *classify.Footprint, w *Watch) error {
 	return err
 }
 
+// Complete returns the current reading, or a new one if f has reached a definition that was left unread. It fails if
+// that still cannot be read.
+func (c *Catalog) Complete(ask Ask, f *classify.Footprint, w *Watch) (*Reading, error) {
+	r := c.current.Load()
+	if !r.known().lacks(f) {
+		return r, nil
+	}
+	w.Trip()
+	err := c.replace(ask, nil)
+	if r = c.current.Load(); err == nil && r.known().lacks(f) {
+		err = wire.Errorf("55P03", "a locked table keeps pgcarpool from reading a definition")
+	}
+	return r, err
+}
+
+// lacks reports whether f has exercised a definition that g has left unread. g may be nil.
+func (g *graph) lacks(f *classify.Footprint) bool {
+	if g == nil || !g.effects.Has(classify.Unread) {
+		return false
+	}
+	for ref := range exercised(f) {
+		if r := g.reaches[ref]; r != nil && r.Effects.Has(classify.Unread) {
+			return true
+		}
+	}
+	return false
+}
+
 // Refresh compares the versions of all objects, and reads the catalog again if any has changed.
-func (c *Catalog) Refresh(ask Ask) error {
+func (c *Catalog) Refresh(ask Ask) error { return c.replace(ask, c.current.Load().known()) }
+
+// replace makes a new reading. It keeps old, which may be nil, if no version has changed.
+func (c *Catalog) replace(ask Ask, old *graph) error {
 	next := &Reading{began: time.Now()}
-	err := c.read(ask, next)
+	err := next.read(ask, old)
 	if err != nil {
 		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Class() != "42" {
 			return err
@@ -211,20 +242,20 @@ func (c *Catalog) Refresh(ask Ask) error {
 }
 
 // read takes the versions first, so that DDL between the two queries leaves them looking old.
-func (c *Catalog) read(ask Ask, next *Reading) error {
+func (r *Reading) read(ask Ask, old *graph) error {
 	now, names, err := readVersions(ask, nil)
 	if err != nil {
 		return err
 	}
-	next.took = time.Since(next.began)
-	if g := c.current.Load().known(); g != nil && maps.Equal(g.versions, now) {
-		next.graph = g
+	r.took = time.Since(r.began)
+	if old != nil && maps.Equal(old.versions, now) {
+		r.graph = old
 		return nil
 	}
 	rows, err := ask(graphSQL)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
 	}
-	next.graph, err = newGraph(now, names, rows)
+	r.graph, err = newGraph(now, names, rows)
 	return err
 }

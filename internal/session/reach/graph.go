@@ -86,7 +86,7 @@ func (b *builder) addRow(row []string) error {
 	kind, _ := refKind(row[0])
 	from, what, value := classify.NewRef(kind, row[1]), row[2], row[3]
 	b.name(row[1])
-	if kind == classify.Call && (what == "source" || what == "language") {
+	if kind == classify.Call && (what == "source" || what == "language" || what == "locked") {
 		b.link(classify.AnyFunction(), from)
 	}
 	if kind, ok := refKind(what); ok {
@@ -107,6 +107,8 @@ func (b *builder) addRow(row []string) error {
 			r = Reach{Footprint: classify.Footprint{Effects: classify.Draws}}
 		}
 		b.widen(from, &r)
+	case "locked":
+		b.widen(from, &Reach{Footprint: classify.Footprint{Effects: classify.Unread}})
 	case "domain":
 		b.domains = true
 	case "setting":

@@ -1,35 +1,45 @@
 -- Each row says: doing <kind> to <name> leads to <what> <value>. The last two are another kind and name,
--- a child table, a sequence's OID, a setting made for a while, a domain, source text, or a language that cannot be read.
+-- a child table, a sequence's OID, a setting made for a while, a domain, source text, a language that cannot be
+-- read, or a definition that cannot be read just now.
 
-SELECT 'call', p.proname::text,
-  CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN 'source' ELSE 'language' END,
-  coalesce(nullif(p.prosrc, ''), pg_get_function_sqlbody(p.oid))
+SELECT 'call', p.proname::text, CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN 'source' ELSE 'language' END, p.prosrc
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
-WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal');
+WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal') AND p.prosqlbody IS NULL;
 
+-- Printing a parsed definition waits for the locks of the tables in it, which a migration may hold for hours.
+WITH locked AS MATERIALIZED (
+  SELECT d.classid, d.objid FROM pg_lock_status() l JOIN pg_depend d ON (refclassid, refobjid) = ('pg_class'::regclass, l.relation)
+  WHERE l.mode = 'AccessExclusiveLock' AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())),
 -- Built-in functions leave no dependencies, so definitions that call the stateful ones are read as text.
-WITH stateful (call) AS (
+stateful (call) AS (
   SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM pg_proc
   WHERE proname IN ('set_config', 'setseed', 'pg_advisory_lock', 'pg_advisory_lock_shared',
                     'pg_try_advisory_lock', 'pg_try_advisory_lock_shared'))
-SELECT o.kind, coalesce(c.relname::text, ''), 'source', 'SELECT ' || o.source
+SELECT o.kind, coalesce(o.function, c.relname, '')::text, CASE WHEN k.waits THEN 'locked' ELSE 'source' END,
+  CASE WHEN k.waits THEN '' ELSE concat(CASE o.classid
+    WHEN 'pg_proc'::regclass THEN pg_get_function_sqlbody(o.objid)
+    WHEN 'pg_rewrite'::regclass THEN 'SELECT ' || pg_get_ruledef(o.objid)
+    WHEN 'pg_trigger'::regclass THEN 'SELECT ' || substring(pg_get_triggerdef(o.objid) FROM ' WHEN (.*) EXECUTE FUNCTION ')
+    ELSE 'SELECT ' || coalesce(o.source, pg_get_expr(o.tree, o.relid)) END) END
 FROM stateful, LATERAL (
-  SELECT CASE ev_type WHEN '1' THEN 'use' ELSE 'write' END, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+  SELECT tableoid, oid, 'call', proname, NULL::oid, NULL::pg_node_tree, NULL FROM pg_proc WHERE oid >= 16384 AND prosqlbody IS NOT NULL
+  UNION ALL
+  SELECT tableoid, oid, CASE ev_type WHEN '1' THEN 'use' ELSE 'write' END, NULL, ev_class, NULL, NULL FROM pg_rewrite
   WHERE oid >= 16384 AND concat(ev_qual, ev_action) ~ call
-  UNION ALL SELECT 'fill', adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adbin::text ~ call
+  UNION ALL SELECT tableoid, oid, 'fill', NULL, adrelid, adbin, NULL FROM pg_attrdef WHERE adbin::text ~ call
+  UNION ALL SELECT tableoid, oid, 'write', NULL, tgrelid, NULL, NULL FROM pg_trigger WHERE tgqual::text ~ call
+  UNION ALL SELECT tableoid, oid, 'use', NULL, polrelid, polqual, NULL FROM pg_policy WHERE polqual::text ~ call
+  UNION ALL SELECT tableoid, oid, 'use', NULL, polrelid, polwithcheck, NULL FROM pg_policy WHERE polwithcheck::text ~ call
   UNION ALL
-  SELECT 'write', tgrelid, substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE FUNCTION ') FROM pg_trigger WHERE tgqual::text ~ call
-  UNION ALL
-  SELECT 'use', polrelid, concat_ws(', ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy
-  WHERE concat(polqual, polwithcheck) ~ call
-  UNION ALL
-  SELECT CASE conrelid WHEN 0 THEN 'use' ELSE 'write' END, conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint
+  SELECT tableoid, oid, CASE conrelid WHEN 0 THEN 'use' ELSE 'write' END, NULL, conrelid, conbin, NULL FROM pg_constraint
   WHERE conbin::text ~ call
   UNION ALL
-  SELECT 'fill', attrelid, t.typdefault FROM pg_type t JOIN pg_attribute ON atttypid = t.oid WHERE typdefaultbin::text ~ call
-) o (kind, relid, source)
-LEFT JOIN pg_class c ON c.oid = o.relid
-WHERE c.relkind IS DISTINCT FROM 'm' AND o.source IS NOT NULL;
+  SELECT t.tableoid, t.oid, 'fill', NULL, attrelid, NULL, t.typdefault FROM pg_type t JOIN pg_attribute ON atttypid = t.oid
+  WHERE typdefaultbin::text ~ call
+) o (classid, objid, kind, function, relid, tree, source)
+LEFT JOIN pg_class c ON c.oid = o.relid,
+LATERAL (SELECT (o.classid, o.objid) IN (TABLE locked)) k (waits)
+WHERE c.relkind IS DISTINCT FROM 'm';
 
 -- With a schema for each tenant, one name stands for too many sequences to probe them all.
 SELECT 'fill', relname::text, CASE WHEN count(*) > 4 THEN 'namesakes' ELSE 'sequence' END,
