@@ -47,7 +47,7 @@ func (s *session) conclude() error {
 	}
 	l.listened = false
 	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
-		if err := s.restoreStartup(); isRefusal(err) {
+		if err := s.restoreStartup(&l.footprint); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}

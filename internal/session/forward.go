@@ -1,7 +1,6 @@
 package session
 
 import (
-	"pgcarpool/internal/backend"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
@@ -171,7 +170,7 @@ func (s *session) admit(st *statement) error {
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
 	s.noteReach(&summary.Footprint)
-	l.resets = l.resets || summary.Effects.Has(classify.Resets)
+	l.resets = l.resets || len(summary.Defaults) > 0
 	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
@@ -193,8 +192,10 @@ func (s *session) forwardExecute(body []byte) error {
 	}
 	summary := o.stmt.summary
 	l.noteEnds(summary)
-	if summary.Has(classify.Reset, classify.ResetAll) && s.startup != (backend.Settings{}) && !s.nextIs(wire.MsgSync) {
-		l.run(s.restoringSQL())
+	if summary.Has(classify.Reset, classify.ResetAll) && !s.nextIs(wire.MsgSync) {
+		if sql := s.restoringSQL(&summary.Footprint); sql != "" {
+			l.run(sql)
+		}
 	}
 	// What follows a COPY is its data, and what follows the others must know what they have done.
 	if summary.Has(classify.Copy) ||

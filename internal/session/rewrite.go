@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
 	"pgcarpool/internal/wire"
@@ -16,7 +15,7 @@ import (
 // nil, unless it reads a sequence's last value or has statements that follow a RESET.
 func (s *session) rewrite(st *statement) ([]byte, *edited) {
 	calls := st.summary.SequenceCalls
-	if len(calls) == 0 && !st.summary.Effects.Has(classify.Resets) {
+	if len(calls) == 0 && len(st.summary.Defaults) == 0 {
 		return st.sql, nil
 	}
 	e := &edited{original: st.sql, utf8: s.param("client_encoding") == "UTF8"}
@@ -31,7 +30,7 @@ func (s *session) rewrite(st *statement) ([]byte, *edited) {
 		if c := &st.summary.Commands[i]; s.restoresAfter(st, c) {
 			editCallsBefore(c.End)
 			e.copyTo(c.End)
-			e.add(";" + s.restoringSQL())
+			e.add(";" + s.restoringSQL(&st.summary.Footprint))
 		}
 	}
 	editCallsBefore(len(st.sql))
@@ -45,7 +44,8 @@ func (s *session) rewrite(st *statement) ([]byte, *edited) {
 
 // restoresAfter reports whether the startup settings must come back between a command and the next statement.
 func (s *session) restoresAfter(st *statement, c *classify.Command) bool {
-	return (c.Verb == classify.Reset || c.Verb == classify.ResetAll) && c.Index < st.summary.Count-1 && s.startup != (backend.Settings{})
+	return (c.Verb == classify.Reset || c.Verb == classify.ResetAll) && c.Index < st.summary.Count-1 &&
+		s.restoringSQL(&st.summary.Footprint) != ""
 }
 
 // edited is a client's text with additions. It remembers where each piece came from, so that an error's

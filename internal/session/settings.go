@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -212,19 +213,31 @@ func (s *session) isPristine(discards bool) bool {
 
 // restoreStartup completes a RESET. The backend went back to its own defaults, but the client's are those of
 // its startup message.
-func (s *session) restoreStartup() (err error) {
-	if s.startup != (backend.Settings{}) {
-		_, err = s.ask(s.restoringSQL())
+func (s *session) restoreStartup(f *classify.Footprint) (err error) {
+	if sql := s.restoringSQL(f); sql != "" {
+		_, err = s.ask(sql)
 	}
 	return err
 }
 
-func (s *session) restoringSQL() string {
+// restoringSQL returns "" if f resets none of the startup settings.
+func (s *session) restoringSQL(f *classify.Footprint) string {
 	var rows []string
 	for name, value := range s.startup.All() {
-		rows = append(rows, "("+sqltext.QuoteLiteral(name)+","+sqltext.QuoteLiteral(value)+")")
+		reset, local := false, true
+		for _, d := range f.Defaults {
+			if d.Covers(name) {
+				reset, local = true, local && d.Local
+			}
+		}
+		if reset {
+			rows = append(rows, fmt.Sprintf("(%s,%s,%t)", sqltext.QuoteLiteral(name), sqltext.QuoteLiteral(value), local))
+		}
 	}
-	return `SELECT pg_catalog.set_config(n, v, false) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v)
+	if len(rows) == 0 {
+		return ""
+	}
+	return `SELECT pg_catalog.set_config(n, v, l) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v, l)
 LEFT JOIN pg_catalog.pg_settings s ON pg_catalog.lower(s.name) = n
 WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`
 }

@@ -60,7 +60,7 @@ func (s *session) collect() error {
 		s.holds |= holdsOpaque
 	}
 	if r.Effects.Has(classify.Resets) {
-		if err := s.restoreStartup(); err != nil {
+		if err := s.restoreStartup(&r.Footprint); err != nil {
 			return err
 		}
 	}

@@ -114,8 +114,9 @@ func (sc *scanner) setConfig(args []argument, _ int) {
 	if len(args) == 3 {
 		flag, _ := args[2].literal()
 		local = args[2].alone(sqltext.Word) && args[2].first.is("true") || string(flag) == "t" || string(flag) == "true"
-		if args[1].first.is("null") && !local {
-			sc.out.Effects |= Resets | AnySetting
+		if args[1].first.is("null") {
+			name, _ := args[0].literal()
+			sc.out.resets(FoldSetting(name), local)
 		}
 	}
 	if name, ok := args[0].literal(); ok {

@@ -104,13 +104,14 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 	case "set":
 		sc.set(c)
 	case "reset":
-		sc.out.Effects |= Resets | AnySetting
 		if c.take("all") {
+			sc.out.addDefault(Default{})
 			sc.exactly(ResetAll, c)
 			break
 		}
 		sc.add(Reset)
-		if name := c.settingName(); IsCustom(name) {
+		name := c.settingName()
+		if sc.out.resets(name, false); IsCustom(name) {
 			sc.out.AddSetting(name, false)
 		}
 	case "discard":
@@ -271,8 +272,8 @@ func (sc *scanner) set(c cursor) {
 	default:
 		sc.out.Effects |= AnySetting
 	}
-	if !local && (c.finds("default") || name == "time" && c.finds("local")) {
-		sc.out.Effects |= Resets | AnySetting
+	if c.finds("default") || name == "time" && c.finds("local") {
+		sc.out.resets(name, local)
 		sc.add(Reset)
 	}
 }
@@ -304,7 +305,7 @@ func (sc *scanner) discard(c cursor) {
 	sc.out.Effects |= Releases
 	switch {
 	case c.take("all"):
-		sc.out.Effects |= Resets | AnySetting
+		sc.out.resets("", false)
 		sc.exactly(DiscardAll, c)
 	case c.take("sequences"):
 		sc.discarded = true

@@ -48,12 +48,24 @@ type Footprint struct {
 	Effects  Effects
 	Settings []string // set for the session, by name
 	Locals   []string // custom settings set for the transaction; these read as '' afterwards, not as NULL
+	Defaults []Default
 	Refs     []Ref
 	Runs     bool // it has a query, a write or a call of its own
 	Queries  bool // it may read relations, as plain DDL does not
 	Nameless bool // there were too many names to keep
 
 	names []byte // those behind Refs, each ended by a zero
+}
+
+// Default is a setting that is returned to its default.
+type Default struct {
+	Name  string // empty for all that RESET ALL covers
+	Local bool
+}
+
+// Covers reports whether d resets the setting of this lower-case name.
+func (d Default) Covers(name string) bool {
+	return d.Name == name || d.Name == "" && name != "role" && name != "session_authorization"
 }
 
 // Limits on a Footprint's lists. Past them it falls back on broader effects.
@@ -65,7 +77,7 @@ const (
 
 // Reset empties f and keeps its memory.
 func (f *Footprint) Reset() {
-	*f = Footprint{Settings: f.Settings[:0], Locals: f.Locals[:0], Refs: f.Refs[:0], names: f.names[:0]}
+	*f = Footprint{Settings: f.Settings[:0], Locals: f.Locals[:0], Defaults: f.Defaults[:0], Refs: f.Refs[:0], names: f.names[:0]}
 }
 
 // Add widens f to cover other.
@@ -76,6 +88,9 @@ func (f *Footprint) Add(other *Footprint) {
 	}
 	for _, name := range other.Locals {
 		f.AddSetting(name, true)
+	}
+	for _, d := range other.Defaults {
+		f.addDefault(d)
 	}
 	for _, ref := range other.Refs {
 		f.addRef(ref)
@@ -150,6 +165,36 @@ func (f *Footprint) AddSetting(name string, local bool) {
 		f.Effects |= Opaque
 	} else if !slices.Contains(*list, name) {
 		*list = append(*list, name)
+	}
+}
+
+// resets records that a setting returns to its default. Its name is as RESET spells it, or empty if it is not known.
+func (f *Footprint) resets(name string, local bool) {
+	names := []string{name}
+	switch name {
+	case "time":
+		names = []string{"timezone"}
+	case "names":
+		names = []string{"client_encoding"}
+	case "session", "session_authorization":
+		names = []string{"session_authorization", "role"}
+	case "":
+		names = []string{"", "session_authorization", "role"}
+	}
+	for _, name := range names {
+		f.addDefault(Default{name, local})
+	}
+}
+
+func (f *Footprint) addDefault(d Default) {
+	if !d.Local {
+		f.Effects |= Resets | AnySetting
+	}
+	if len(f.Defaults) >= maxSettings {
+		d.Name = ""
+	}
+	if !slices.Contains(f.Defaults, d) {
+		f.Defaults = append(f.Defaults, d)
 	}
 }
 

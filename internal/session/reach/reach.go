@@ -24,7 +24,7 @@ type Reach struct {
 
 // stateOf returns the Reach of what f leaves by itself. It has none of f's names, which would be copied with it.
 func stateOf(f *classify.Footprint) *Reach {
-	return &Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals}}
+	return &Reach{Footprint: classify.Footprint{Effects: f.Effects, Settings: f.Settings, Locals: f.Locals, Defaults: f.Defaults}}
 }
 
 // maxSequences is how many sequences a Reach names before it has the Draws effect instead.
@@ -65,5 +65,5 @@ func union[T comparable](sequences, more []T, effects *classify.Effects) []T {
 }
 
 func (r *Reach) size() int {
-	return len(r.Settings) + len(r.Locals) + len(r.Sequences) + len(r.Namesakes)
+	return len(r.Settings) + len(r.Locals) + len(r.Defaults) + len(r.Sequences) + len(r.Namesakes)
 }
