@@ -53,6 +53,9 @@ The periodic check, its ration, and the closing of backends that might have been
 - Most of the new tests asserted nothing. Their schema had an operator that made the same setting, so every statement was probed
   for it anyway.
 - A domain's default was in neither the catalog's reading nor its versions.
+- Printing a `BEGIN ATOMIC` body waits for the locks of its tables. With one of them locked and any DDL, each client that needed
+  a new reading stalled for 2 s and was pinned, until the pool was used up. Treating the catalog as closed would have lost
+  custom settings. So such a definition is marked unread, and only a transaction that reaches it reads the catalog again.
 
 ## Cost
 
