@@ -18,6 +18,7 @@ import (
 // then the rows that passed are copied, with the table's check and the Sync behind them.
 type Copy struct {
 	copyIn  Statement
+	lock    Statement // bound before the prelude; its SQL may be empty
 	prelude Statement // its SQL may be empty
 	reads   []bool    // which slots the prelude needs
 }
@@ -29,7 +30,10 @@ func NewCopy(p *plan.Plan, guards plan.Guards) *Copy {
 		return nil
 	}
 	sql, reads := p.Prelude(guards)
-	return &Copy{copyIn: Statement{SQL: p.Copy.SQL}, prelude: Statement{SQL: sql, Params: p.Params()}, reads: reads}
+	return &Copy{
+		copyIn: Statement{SQL: p.Copy.SQL}, lock: Statement{SQL: p.Copy.Lock, light: true},
+		prelude: Statement{SQL: sql, Params: p.Params()}, reads: reads,
+	}
 }
 
 // Copyable reports whether all of the row's values have a binary form.
@@ -89,7 +93,15 @@ func (b *Backend) runPrelude(job *Job) error {
 	if err != nil {
 		return err
 	}
-	out := appendRound(b.out[:0], job, prelude, 0, len(job.Rows))
+	out := b.out[:0]
+	if job.Copy.lock.SQL != "" {
+		lock, err := b.prepare(&job.Copy.lock)
+		if err != nil {
+			return err
+		}
+		out = (&wire.Bind{Statement: lock.name}).Append(out)
+	}
+	out = appendRound(out, job, prelude, 0, len(job.Rows))
 	b.out = wire.AppendEmpty(out, wire.MsgFlush)
 	began := time.Now()
 	if err := b.conn.Write(b.out); err != nil {

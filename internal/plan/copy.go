@@ -21,6 +21,9 @@ type Copy struct {
 	SQL    string
 	Slots  []int  // the source of each column
 	IDType uint32 // of the column that takes the drawn ID
+	// Lock takes the table's lock when it is bound, and need not run. An insert has that lock before it draws
+	// its ID, so whoever holds the table may read or move the sequence. It is empty if no ID is drawn first.
+	Lock string
 }
 
 var bareColumn = regexp.MustCompile(`^("?\w+"? ?\. ?)?"?\w+"?( (?i:as) "?\w+"?)?$`)
@@ -52,10 +55,16 @@ func (b *builder) buildCopy() error {
 			return nil
 		}
 	}
-	if len(names) > 0 {
-		result.SQL = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", b.tableSQL(), strings.Join(names, ", "))
-		b.plan.Copy = result
+	if len(names) == 0 {
+		return nil
 	}
+	target := fmt.Sprintf("%s (%s)", b.tableSQL(), strings.Join(names, ", "))
+	result.SQL = fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary)", target)
+	if result.IDType != 0 {
+		// LOCK would need a transaction block and more rights. The NULLs keep the planner from folding unused defaults, which may fail.
+		result.Lock = fmt.Sprintf("INSERT INTO %s OVERRIDING SYSTEM VALUE SELECT NULL%s WHERE false", target, strings.Repeat(", NULL", len(names)-1))
+	}
+	b.plan.Copy = result
 	return nil
 }
 
