@@ -72,20 +72,19 @@ func TestFlushCutAtEveryBoundary(t *testing.T) {
 // cutSharedFlush breaks a flush of several rows at its nth message, or at its
 // last if it has fewer, and reports whether that was the last.
 func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
-	// A reply follows the Sync, so this is the case in which a retry would duplicate.
-	// But a flush that meets an automatic ANALYZE rolls back, and then another must be cut.
-	harness.Eventually(r, "a cut after the commit", func() bool {
-		var stored bool
-		last, stored = r.cutNextSharedFlush(c, n)
-		return stored || c.dir == relay.ToServer
+	harness.Eventually(r, "a cut of a flush that passes its check", func() bool {
+		var stale bool
+		last, stale = r.cutNextSharedFlush(c, n)
+		return !stale
 	})
 	return last
 }
 
-func (r *rig) cutNextSharedFlush(c cut, n int) (last, stored bool) {
+// cutNextSharedFlush also reports whether the server had rolled the flush back, as it does after an automatic ANALYZE.
+func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 	var victim atomic.Pointer[relay.Link]
 	var seen atomic.Int64
-	var wasLast atomic.Bool
+	var wasLast, failedCheck atomic.Bool
 	var victims atomic.Pointer[[]string]
 	rule, hit := relay.Once(func(m relay.Message) bool {
 		if m.Link != victim.Load() || m.Dir != c.dir {
@@ -100,6 +99,8 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stored bool) {
 			return relay.Action{Stall: 10 * time.Millisecond} // rows gather behind it
 		case len(tokens) > 1 && victim.CompareAndSwap(nil, m.Link):
 			victims.Store(&tokens)
+		case m.Link == victim.Load() && m.Is(relay.ToClient, 'E') && bytes.Contains(m.Body, []byte("the table changed or was analyzed")):
+			failedCheck.Store(true)
 		}
 		return rule(m)
 	})
@@ -117,8 +118,18 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stored bool) {
 		}
 		return len(hit) > 0
 	})
+	r.awaitEnd(victim.Load())
 	r.awaitBackends(0, fmt.Sprint("pid = ", victim.Load().PID()))
-	return wasLast.Load(), len(r.stored()[(*victims.Load())[0]]) > 0
+	if c.dir == relay.ToClient && !failedCheck.Load() {
+		// Sync had arrived, so this is the case in which a retry would duplicate.
+		stored := r.stored()
+		for _, token := range *victims.Load() {
+			if len(stored[token]) == 0 {
+				r.Fatalf("%s is not stored, though its whole flush reached the server", token)
+			}
+		}
+	}
+	return wasLast.Load(), failedCheck.Load()
 }
 
 func TestReplayCutAtEveryBoundary(t *testing.T) {
