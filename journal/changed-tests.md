@@ -62,3 +62,27 @@ These are all the changes to tests up to `6131a8c`. Each was read, and passed wh
 | `TestUpstreamIsVerified` also waits for `msg=listening` | The old test was wrong: a node starts to check the primary before it binds its ports, so the failure could be logged while a login would still find the port closed. Slightly stricter: the failure must still be logged and the login must still get 57P03, and "not ready" can no longer come from an unbound port |
 | A case with a trigger that raises a notice, in `TestMixedRolesShareAVerdictAndNoRights` | An addition. With the fix in `2b8f4c9` taken out it fails, on the order of the notice and the row description |
 | `TestWhenAStormCollects` | An addition |
+
+## Changed after `6131a8c`
+
+These are all the changes to existing tests, the relay and the benchmark up to `ac89a20`. A *mutant* is a throw-away build with one
+fault put in. Where none is named, the verdict comes from reading. No change hid a fault in the system, but four tests had lost something.
+
+| Change | Verdict |
+|---|---|
+| `TestFlushCutAtEveryBoundary` cuts again if the flush did not commit (`343b9ed`) | The old test was wrong about `ANALYZE`. **The new one was weaker:** it forgave any rollback, and passed a mutant that fails a fifth of its flushes. Now only the check's own error earns another cut, and otherwise every row must be stored. That fails the mutant, and passes with `ANALYZE` forced into a third of the cut flushes |
+| `TestStalledDatabase` waits in two steps (`ca49a2d`) | The old test was wrong, but when it needed a second wave its 60 s also held a row's wait near the promised 30 s. **The new one never did.** Both passed a mutant that waits 45 s, the old one in a run with no second wave. The limit is now 40 s, which fails the mutant; seven runs of the real build took 30.1 s at most |
+| `TestBudgetKeepsEveryReserve` sums `charged` for `leased` (`d5d1aad`) | The old sum no longer fitted the design. **The new one is weaker,** as it trusts the function under test: a mutant that charges the first large flush to nobody exceeds the budget and passes. Demanding also that the leases fit the size fails it |
+| Three tests of large rows use 20 or 50 KB for 70 or 100 (`512e212`) | Follows a documented change. **But none of them checks that change:** they pass a mutant that keeps a row of over 64 KB parked behind a locked table. The old rows of 100 KB, awaited as replays, pass on the real build and fail the mutant |
+| The relay freezes before it forwards, and a paused COPY's rows must all succeed (`e2f3556`) | The relay was wrong. Stricter: it fails a mutant that sends rows after a late prelude. The least numbers of messages are the same |
+| `TestStuckFlushReleasesItsLocks` warms the other node, and the COPY tests log in first (`7622d9e`) | Sound: the same limits and expectations, and it fails a mutant with no `transaction_timeout`. The waiting row is no longer its node's first |
+| `TestReplayCutBeforeItsRow` replaces the backends; the mixed cut starts at a named statement (`7622d9e`) | Sound. The first still reaches its check on both versions, and the second still demands ten messages |
+| `TestRowBehindStalledProbesIsRefusedInTime` (`ca49a2d`) | An addition, which fails with its fix taken out |
+| Longer time limits for the COPY cases' node, and untimed volleys of cancels (`fafa356`) | Sound: neither test is about time, and the volleys and audits are the same |
+| `TestPsql` and the lock-timeout script study their form first (`abf2597`, `fafa356`) | The old ones demanded merging where the answer is right without it. The same checks, no longer on a form's first rows |
+| Waits for every early flush, and for a backend's release (`2496ff7`, `116a3a5`) | Sound: they only wait for more, and the limit of four dials stands |
+| Two scripts in `vanished.txt` gain a first statement, one a bystander's unlock, and the tests a barer schema (`00eff10`, `541e6a0`) | Stricter or equal. The two also pass without the first statement |
+| `0x1f`, `1_000` and `E'\''` leave the list of refusals, and the oracles learn them (`1adb0a3`) | Follows a change in the product. New tests check servers that reject them |
+| The queue's waits at each load, its test policies, and the planner's fixture (`fe31293`, `d1abbb4`, `fa74823`) | Follow changes in the product. The times are still exact |
+| The campaign takes its tables, roles and sizes from flags (`b9f1462`, `166aa71`) | The default workload and the short campaign's are the same |
+| The probe's order of readings, the generator's room and its lateness (`6e3e23d`, `b1ff739`, `6a4f5d3`, `3d13b33`) | No audit or latency is computed differently. The first was undone by the second, which can only overstate the proxy's CPU, by one scan of `/proc` |
