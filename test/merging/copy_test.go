@@ -28,11 +28,12 @@ func newCopyStage(t *testing.T, pg *harness.Postgres, schema []string) *copyStag
 	return &copyStage{stage: s, operator: s.console().Dial(t), logPath: pg.LogPath()}
 }
 
-// copies counts the COPY statements that the server has run in this database.
+// copies counts the flushes by COPY that the server has seen in this database, with those that failed to lock their table.
 func (s *copyStage) copies() int {
 	log, err := os.ReadFile(s.logPath)
 	harness.Must(s.t, err)
-	return strings.Count(string(regexp.MustCompile(`execute \w+:`).ReplaceAll(log, nil)), s.direct.Database+" LOG:   COPY ")
+	tried := regexp.MustCompile(`(?m)` + s.direct.Database + ` (LOG:  execute \w+: COPY |STATEMENT:  INSERT .* WHERE false$)`)
+	return len(tried.FindAllIndex(log, -1))
 }
 
 // The server itself watches for the waiter, to commit before that gives up on the lock.
