@@ -99,14 +99,23 @@ func (c *Conn) OnlyRenames(want Settings) bool {
 
 // configuring returns the messages that take c to the wanted settings in one transaction.
 func (c *Conn) configuring(want Settings) []byte {
-	dst := wire.AppendParse(nil, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
-	for _, step := range changes(c.settings, want) {
+	var dst []byte
+	steps := changes(c.settings, want)
+	// The last user may have taken a role that has no right to set_config.
+	for ; len(steps) > 0 && steps[0].value == nil && slices.Contains(lastSettings(), steps[0].name); steps = steps[1:] {
+		dst = appendRun(wire.AppendParse(dst, "", "RESET "+steps[0].name, nil))
+	}
+	dst = wire.AppendParse(dst, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
+	for _, step := range steps {
 		if !c.limited || step.name != settingLimit {
 			dst = appendRun(dst, []byte(step.name), step.value)
 		}
 	}
 	return wire.AppendSync(dst)
 }
+
+// lastSettings are reset before all others, and set after them in this order.
+func lastSettings() []string { return []string{settingAuthorization, settingRole, settingTimeout} }
 
 // change is one call of set_config. A nil value resets.
 type change struct {
@@ -130,7 +139,7 @@ func changes(have, want Settings) []change {
 			steps, have = append(steps, change{name, nil}), have.Without(name)
 		}
 	}
-	last := []string{settingAuthorization, settingRole, settingTimeout}
+	last := lastSettings()
 	for _, name := range slices.Backward(last) {
 		move(name, Settings{})
 	}

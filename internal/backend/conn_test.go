@@ -65,6 +65,22 @@ func TestConfigureFromAnySettingsToAnyOther(t *testing.T) {
 	})
 }
 
+func TestConfigureLeavesARoleThatMayNotSetConfig(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, "REVOKE ALL ON FUNCTION set_config FROM PUBLIC")
+		upstream, err := backend.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
+		harness.Must(t, err)
+		conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
+		harness.Must(t, err)
+		defer conn.Quit()
+		harness.Must(t, conn.Configure(t.Context(), settings("role=pg_monitor")))
+		harness.Must(t, conn.Configure(t.Context(), settings("work_mem=5MB")))
+		if got := show(t, conn, "SELECT current_user, current_setting('work_mem')"); got != "[postgres 5MB]" {
+			t.Errorf("got %s", got)
+		}
+	})
+}
+
 func TestRefusedConfigureChangesNothing(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		conn, good := dial(t, pg, backend.General), settings("timezone=Asia/Tokyo")

@@ -12,7 +12,7 @@ import (
 // read-only. A role that is read-only by its own setting says nothing about the server.
 const writableSQL = `pg_catalog.pg_is_in_recovery(),
 CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalog.bool THEN EXISTS (
-  SELECT FROM pg_catalog.pg_settings
+  SELECT FROM pg_catalog.pg_show_all_settings()
   WHERE name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line')) END`
 
 // untimed lifts the role's own statement_timeout, which may be too short for a cold catalog cache.
@@ -21,12 +21,12 @@ const untimed = "SET LOCAL statement_timeout = 0; "
 // inspectSQL reads what a new backend must be known by.
 const inspectSQL = untimed + `SELECT ` + writableSQL + `,
 pg_catalog.current_setting('server_version_num'),
-pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric, r.oid,
-ROW(r.oid, r.rolsuper, d.oid, ARRAY(
+pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric, r.objid,
+ROW(r.objid, pg_catalog.current_setting('is_superuser'), d.objid, ARRAY(
   SELECT s::pg_catalog.text FROM pg_catalog.pg_db_role_setting s
-  WHERE s.setrole IN (0, r.oid) AND s.setdatabase IN (0, d.oid) ORDER BY s.setrole, s.setdatabase))
-FROM pg_catalog.pg_roles r, pg_catalog.pg_database d
-WHERE r.rolname = SESSION_USER AND d.datname = pg_catalog.current_database()`
+  WHERE s.setrole IN (0, r.objid) AND s.setdatabase IN (0, d.objid) ORDER BY s.setrole, s.setdatabase))
+FROM pg_catalog.pg_get_object_address('role', ARRAY[SESSION_USER], '{}') r,
+  pg_catalog.pg_get_object_address('database', ARRAY[pg_catalog.current_database()], '{}') d`
 
 const inspectColumns = 6
 
@@ -39,7 +39,7 @@ func (c *Conn) inspect(amongSeveral bool) error {
 	rows, err := c.script(inspectSQL)
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
 		// The role may not read these catalogs, which says nothing of the server.
-		return &Refusal{Err: e.WithSeverity("FATAL"), Method: c.Method, Late: true}
+		return &Refusal{Err: ExplainRights(e).WithSeverity("FATAL"), Method: c.Method, Late: true}
 	}
 	if err != nil {
 		return err

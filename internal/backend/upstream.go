@@ -45,9 +45,11 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Err.Error() }
 
 // Routine returns the name of the server's function that refused.
-func (r *Refusal) Routine() string {
+func (r *Refusal) Routine() string { return routine(r.Err) }
+
+func routine(e *wire.Error) string {
 	var full pgproto3.ErrorResponse
-	if full.Decode(r.Err.Append(nil)[wire.HeaderLen:]) != nil {
+	if full.Decode(e.Append(nil)[wire.HeaderLen:]) != nil {
 		return ""
 	}
 	return full.Routine

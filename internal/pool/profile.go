@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/backend"
+	"pgcarpool/internal/wire"
 )
 
 // Profile is what a session of some login and settings would find on a backend. It is shared: do not modify it.
@@ -30,7 +31,7 @@ const (
 	applicationName = "application_name"
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
-		"SHOW idle_session_timeout; SHOW synchronous_commit"
+		"SHOW idle_session_timeout; SHOW synchronous_commit; SET LOCAL statement_timeout = 0; " + backend.RightsSQL
 )
 
 type profileKey struct {
@@ -95,6 +96,9 @@ func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
 		profile, err = readProfile(ctx, conn)
 		return err
 	})
+	if e, refused := wire.Refusal(err); refused {
+		return nil, backend.ExplainRights(e)
+	}
 	return profile, err
 }
 

@@ -60,7 +60,7 @@ func (s *session) conclude() error {
 func (s *session) queueProbes() (drawing bool) {
 	l := s.link
 	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens
-	if !ends || l.copies || l.failed || len(l.ops) == 0 || s.catalog.Closed() {
+	if !ends || l.copies || l.failed || len(l.ops) == 0 || s.barred() {
 		return false
 	}
 	if s.catalog.Resolve(&l.footprint, &l.reach); l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 {

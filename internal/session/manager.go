@@ -55,6 +55,7 @@ type Manager struct {
 	scratch  sync.Pool // of *scratch
 	streaks  streaks
 	draining atomic.Bool
+	warned   atomic.Int64 // the minute in which a closed catalog was last logged
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}

@@ -37,9 +37,9 @@ func (h holds) String() string {
 const holdsSQL = `SET LOCAL statement_timeout = 0; SELECT
 pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
   WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema()),
-EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()),
-EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable),
-EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql),
+EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()),
+EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable),
+EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql),
 pg_catalog.pg_my_temp_schema() <> 0`
 
 func (s *session) probeHolds() error {

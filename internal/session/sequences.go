@@ -59,7 +59,7 @@ func (q *sequences) set(v merge.SequenceValue) {
 }
 
 // ownLocks lists the relations that the transaction has written. Drawing from a sequence counts.
-const ownLocks = `SELECT relation FROM pg_catalog.pg_locks
+const ownLocks = `SELECT relation FROM pg_catalog.pg_lock_status()
 WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'`
 
 // editSequenceCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the

@@ -53,6 +53,7 @@ type session struct {
 	sequences  sequences
 	listener   *notify.Subscriber // nil until the first LISTEN
 	catalog    *reach.Catalog
+	forbidden  time.Time // when the server last refused to show it to this session
 
 	// The backend, while there is one.
 	lease  *pool.Lease

@@ -117,7 +117,7 @@ func textArray(texts []string) string {
 
 // listedSettings follows settingsByName. It overrides what that says of any setting that the server can list.
 const listedSettings = `; SET LOCAL statement_timeout = 0;
-SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source FROM pg_catalog.pg_settings
+SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source FROM pg_catalog.pg_show_all_settings()
 WHERE source = 'session' OR name LIKE '%.%'`
 
 // probeSettings reads back the settings that the client's statements may have changed.
@@ -238,7 +238,7 @@ func (s *session) restoringSQL(f *classify.Footprint) string {
 		return ""
 	}
 	return `SELECT pg_catalog.set_config(n, v, l) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v, l)
-LEFT JOIN pg_catalog.pg_settings s ON pg_catalog.lower(s.name) = n
+LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.lower(s.name) = n
 WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`
 }
 

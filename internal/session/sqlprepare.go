@@ -159,7 +159,7 @@ func (s *session) probeStatements() error {
 	if !l.lentAll || l.failed {
 		return nil
 	}
-	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statements")
+	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statement()")
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
@@ -16,7 +17,7 @@ import (
 
 // arm queues what the backend's watch needs before a transaction.
 func (s *session) arm() {
-	if s.catalog.Closed() {
+	if s.barred() {
 		return
 	}
 	for _, sql := range s.link.watch.Arm() {
@@ -47,6 +48,10 @@ func (s *session) resolve() error {
 		reading, err = s.catalog.Complete(s.askCatalog, f, &l.watch)
 	}
 	l.reach.Reset()
+	if s.noteForbidden(err) { // what other roles have read cannot be verified, so anything may have run besides
+		reading.Widen(f, &l.reach)
+		reading, l.reading, err = nil, nil, nil
+	}
 	reading.Widen(f, &l.reach)
 	reading.Mention(f, &l.reach)
 	outdated := l.reading != nil && l.reading.Differs(reading)
@@ -83,9 +88,9 @@ func (s *session) weigh(signs reach.Signs, changed bool) {
 // confirm brings the catalog up to date for the statements that have run, which mostly takes nothing.
 func (s *session) confirm() (signs reach.Signs, err error) {
 	l := s.link
-	if s.catalog.Closed() {
+	if s.barred() {
 		l.watch.Trip()
-		return 0, nil
+		return 0, reach.ErrForbidden
 	}
 	if l.footprint.Effects.Has(classify.ChangesSchema | classify.MayHold) { // DDL, so no need to ask
 		l.quiet = false
@@ -114,6 +119,9 @@ func (s *session) confirm() (signs reach.Signs, err error) {
 // that it may draw from. Later ones need a second backend, so only a name that is new to the node counts.
 func (s *session) vet(st *statement) error {
 	l, summary := s.link, s.summaryOf(st)
+	if s.barred() {
+		return nil
+	}
 	f := &summary.Footprint
 	novel := s.catalog.Meet(summary, l.footprint.Refs)
 	first := l.untouched && (novel || s.catalog.Unvetted(f) || f.Effects.Has(classify.ReadsSequences) && f.Fills())
@@ -163,15 +171,28 @@ func (s *session) verify(f *classify.Footprint) (err error) {
 	for range 2 {
 		s.m.metrics.probes.catalog.Inc()
 		err = s.catalog.Verify(s.askCatalog, f, &s.link.watch)
-		if errors.Is(err, reach.ErrForbidden) {
-			s.m.log.Warn("probing after every query", "database", s.client.Login.Database, "cause", err)
-			return nil
-		}
-		if !isRefusal(err) {
+		if s.noteForbidden(err) || !isRefusal(err) {
 			break
 		}
 	}
 	return err
+}
+
+// barred reports whether the server has refused to show its catalog to this session, too lately to be asked again.
+func (s *session) barred() bool {
+	return !s.forbidden.IsZero() && time.Since(s.forbidden) < time.Second
+}
+
+// noteForbidden reports whether err is such a refusal, and bars the session if it is new.
+func (s *session) noteForbidden(err error) bool {
+	forbidden := errors.Is(err, reach.ErrForbidden)
+	if forbidden && !s.barred() {
+		s.forbidden = time.Now()
+		if minute := s.forbidden.Unix() / 60; s.m.warned.Swap(minute) != minute {
+			s.m.log.Warn("probing after every query", "database", s.client.Login.Database, "user", s.client.Login.User, "cause", err)
+		}
+	}
+	return forbidden
 }
 
 // askCatalog is a reach.Ask.

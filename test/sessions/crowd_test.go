@@ -77,10 +77,12 @@ func (c *crowd) shuffle(t *testing.T) {
 	}
 }
 
-// hush runs f while the crowd waits, so that the proxy's counters are f's alone.
+// hush runs f while the crowd waits, so that the proxy's counters are f's alone. c may be nil.
 func (c *crowd) hush(f func()) {
-	c.gate.Lock()
-	defer c.gate.Unlock()
+	if c != nil {
+		c.gate.Lock()
+		defer c.gate.Unlock()
+	}
 	f()
 }
 

@@ -25,7 +25,7 @@ func NewCatalog() *Catalog { return &Catalog{} }
 
 // Reading is what was known at one time. A nil Reading knows nothing.
 type Reading struct {
-	graph   *graph // nil if the catalog is closed
+	graph   *graph
 	began   time.Time
 	took    time.Duration // to compare the versions
 	renewed atomic.Bool   // someone has set out to replace it
@@ -63,12 +63,6 @@ func (c *Catalog) LastChange() *time.Time { return c.changed.Load() }
 
 // Reading returns what is known now.
 func (c *Catalog) Reading() *Reading { return c.current.Load() }
-
-// Closed reports whether the server has refused to show its catalog, too lately to be asked again.
-func (c *Catalog) Closed() bool {
-	r := c.current.Load()
-	return r != nil && r.graph == nil && time.Since(r.began) < time.Second
-}
 
 // Differs reports whether DDL has come between two readings.
 func (r *Reading) Differs(other *Reading) bool { return r.known() != other.known() }
@@ -171,15 +165,13 @@ func (c *Catalog) Meet(s *classify.Summary, earlier []classify.Ref) (novel bool)
 }
 
 // Verify compares all that f reaches with the server's catalog, and reads that again if they differ. It
-// leaves out what w has covered, and adds the rest to w. After ErrForbidden nothing is known, so that Resolve
-// takes the broad view. Any other error changes nothing.
+// leaves out what w has covered, and adds the rest to w. An error changes nothing.
 func (c *Catalog) Verify(ask Ask, f *classify.Footprint, w *Watch) error {
 	w.armed = time.Time{} // these queries read the catalog too
 	g := c.current.Load().known()
 	refs := g.closure(f, w.covered)
-	var err error
 	if !g.matches(ask, f, refs) {
-		if err = c.Refresh(ask); err != nil && !errors.Is(err, ErrForbidden) {
+		if err := c.Refresh(ask); err != nil {
 			return err
 		}
 	}
@@ -189,7 +181,7 @@ func (c *Catalog) Verify(ask Ask, f *classify.Footprint, w *Watch) error {
 			c.vetted.add(ref)
 		}
 	}
-	return err
+	return nil
 }
 
 // Complete returns the current reading, or a new one if f has reached a definition that was left unread. It fails if
@@ -226,17 +218,16 @@ func (c *Catalog) Refresh(ask Ask) error { return c.replace(ask, c.current.Load(
 // replace makes a new reading. It keeps old, which may be nil, if no version has changed.
 func (c *Catalog) replace(ask Ask, old *graph) error {
 	next := &Reading{began: time.Now()}
-	err := next.read(ask, old)
-	if err != nil {
-		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Class() != "42" {
-			return err
+	if err := next.read(ask, old); err != nil {
+		if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
+			return fmt.Errorf("%w: %w", ErrForbidden, err)
 		}
-		err = fmt.Errorf("%w: %w", ErrForbidden, err)
+		return err
 	}
 	for {
 		last := c.current.Load()
 		if last != nil && last.began.After(next.began) || c.current.CompareAndSwap(last, next) {
-			return err
+			return nil
 		}
 	}
 }

@@ -9,7 +9,7 @@ WHERE p.oid >= 16384 AND l.lanname NOT IN ('c', 'internal') AND p.prosqlbody IS 
 -- Printing a parsed definition waits for the locks of the tables in it, which a migration may hold for hours.
 WITH locked AS MATERIALIZED (
   SELECT d.classid, d.objid FROM pg_lock_status() l JOIN pg_depend d ON (refclassid, refobjid) = ('pg_class'::regclass, l.relation)
-  WHERE l.mode = 'AccessExclusiveLock' AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+  WHERE l.mode = 'AccessExclusiveLock' AND l.database = (SELECT objid FROM pg_get_object_address('database', ARRAY[current_database()], '{}'))),
 -- Built-in functions leave no dependencies, so definitions that call the stateful ones are read as text.
 stateful (call) AS (
   SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM pg_proc

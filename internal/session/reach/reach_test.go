@@ -157,7 +157,7 @@ func TestFailedRefresh(t *testing.T) {
 	if err := c.Refresh(failing("57014")); err == nil || len(resolve(c, "SELECT tenant()").Settings) != 1 {
 		t.Errorf("a cancelled check gave %v, and must leave what was known", err)
 	}
-	if err := c.Refresh(failing("42501")); !errors.Is(err, reach.ErrForbidden) || resolve(c, "SELECT pure(1)").Effects != classify.Unknown {
-		t.Errorf("a forbidden check gave %v, and must make every call suspect", err)
+	if err := c.Refresh(failing("42501")); !errors.Is(err, reach.ErrForbidden) || len(resolve(c, "SELECT tenant()").Settings) != 1 {
+		t.Errorf("a forbidden check gave %v, and must leave what other roles know", err)
 	}
 }

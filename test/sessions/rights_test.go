@@ -1,0 +1,82 @@
+package sessions
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgcarpool/test/harness"
+)
+
+// hardenedStage is a quiet stage on whose twins a superuser has run sql.
+func hardenedStage(t *testing.T, pg *harness.Postgres, sql string) *stage {
+	s := quietStage(t, pg)
+	for _, db := range []harness.Target{s.direct, s.behind} {
+		db.As(pg.Admin().User, "").Exec(t, sql)
+	}
+	return s
+}
+
+func TestHardenedCatalog(t *testing.T) {
+	t.Parallel()
+	ordinary := readScripts(t, "testdata/hardened.txt")[0].lines
+	for name, c := range map[string]struct {
+		sql  string
+		more []line
+	}{
+		"system views, roles and databases": {
+			`REVOKE ALL ON pg_settings, pg_roles, pg_user, pg_database, pg_locks, pg_cursors, pg_prepared_statements,
+				pg_stat_activity, pg_auth_members, pg_tablespace FROM PUBLIC`,
+			lines("+ INSERT INTO t (k) VALUES (3)", "SELECT lastval() + 0", "d: SELECT set_secret('new')", "d: SHOW app.secret"),
+		},
+		"all tables but three": {
+			`REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM PUBLIC; GRANT SELECT ON pg_db_role_setting, pg_depend, pg_sequence TO PUBLIC`,
+			lines("INSERT INTO t (k) VALUES (3)", "SELECT lastval()", "SELECT lastval() + currval('t_id_seq')"),
+		},
+		"functions' sources, from another role": {
+			`REVOKE ALL ON pg_proc FROM PUBLIC; GRANT SELECT ON pg_proc TO app`,
+			lines("outside CREATE FUNCTION novel() RETURNS text RETURN set_config('app.novel', 'mine', false)",
+				"b: SELECT novel()",
+				"d: SELECT novel()", "d: SHOW app.novel"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+				play(t, hardenedStage(t, pg, c.sql), slices.Concat(ordinary, c.more), true)
+			})
+		})
+	}
+}
+
+func TestLoginNamesAMissingRight(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		createRoles(t, pg)
+		proxy := harness.StartProxy(t, pg.URL)
+		for _, object := range []string{
+			"TABLE pg_db_role_setting", "TABLE pg_depend", "TABLE pg_sequence",
+			"FUNCTION current_setting(text)", "FUNCTION current_setting(text, bool)",
+			"FUNCTION set_config", "FUNCTION pg_show_all_settings", "FUNCTION pg_lock_status", "FUNCTION pg_cursor",
+			"FUNCTION pg_prepared_statement",
+		} {
+			db := pg.NewDatabase(t, "REVOKE ALL ON "+object+" FROM PUBLIC")
+			name, _, _ := strings.Cut(strings.Fields(object)[1], "(")
+			_, err := pgconn.Connect(t.Context(), db.As("app", "").Via(proxy.Addr).URL())
+			e, ok := errors.AsType[*pgconn.PgError](err)
+			if !ok || e.Code != "42501" || !strings.HasSuffix(e.Message, name) || !strings.Contains(e.Hint, name) {
+				t.Errorf("without %s: %v", object, err)
+			}
+		}
+	})
+}
+
+func lines(rows ...string) (script []line) {
+	for _, row := range rows {
+		script = append(script, parseLine("line", row))
+	}
+	return script
+}
