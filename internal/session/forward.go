@@ -201,7 +201,15 @@ func (s *session) forwardExecute(body []byte) error {
 	if summary.Has(classify.Copy) ||
 		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll,
 			classify.DiscardSequences) && !s.nextIs(wire.MsgSync) {
-		return s.catchUp()
+		if err := s.catchUp(); err != nil || s.skipping || !summary.Has(classify.DiscardAll) {
+			return err
+		}
+		// DISCARD ALL has committed by itself, so a Query here splits no transaction of the client's.
+		err := s.restoreStartup(&summary.Footprint)
+		if !isRefusal(err) {
+			return err
+		}
+		l.fail(asServerError(err))
 	}
 	return nil
 }
