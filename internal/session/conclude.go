@@ -47,7 +47,8 @@ func (s *session) conclude() error {
 	}
 	l.listened = false
 	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
-		if err := s.restoreStartup(&l.footprint); isRefusal(err) {
+		s.catalog.Resolve(&l.footprint, &l.reach)
+		if err := s.restoreStartup(&l.reach.Footprint); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}

@@ -170,8 +170,9 @@ func (s *session) admit(st *statement) error {
 	s.lendChannels(summary)
 	l.footprint.Add(&summary.Footprint)
 	s.noteReach(&summary.Footprint)
-	l.resets = l.resets || len(summary.Defaults) > 0
-	l.adjusted = l.adjusted || s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting)
+	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {
+		l.adjusted, l.resets = true, l.resets || s.catalog.Has(&summary.Footprint, classify.Resets|classify.ResetsLocally)
+	}
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
 }

@@ -32,6 +32,7 @@ const (
 	Adjusts                            // changes a built-in setting, if only for the transaction
 	ReadsSequences                     // calls lastval or currval
 	Unread                             // reaches a definition that a table's lock has kept from being read
+	ResetsLocally                      // returns settings to their defaults until the transaction ends
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.
@@ -187,7 +188,9 @@ func (f *Footprint) resets(name string, local bool) {
 }
 
 func (f *Footprint) addDefault(d Default) {
-	if !d.Local {
+	if d.Local {
+		f.Effects |= ResetsLocally
+	} else {
 		f.Effects |= Resets | AnySetting
 	}
 	if len(f.Defaults) >= maxSettings {
