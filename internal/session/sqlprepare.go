@@ -21,22 +21,30 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	if s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates) {
+	all := s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates)
+	if all {
 		if err := s.lendAll(); err != nil {
 			return err
 		}
 	}
+	var met map[classify.Name]bool // all lending precedes the text, so a name's first command decides
 	for i := range summary.Commands {
 		c := &summary.Commands[i]
-		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate {
+		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || met[c.Name] {
 			continue
 		}
+		if met == nil {
+			met = map[classify.Name]bool{}
+		}
+		met[c.Name] = true
 		name, st := c.Name, s.statements.named[c.Name]
 		switch {
 		case st == nil:
 			s.freeName(name)
 		case c.Verb != classify.Execute:
-			s.lendName(name, st)
+			if !all {
+				s.lendName(name, st)
+			}
 		default:
 			l.footprint.Add(&s.summaryOf(st).Footprint)
 			if len(st.summary.SettingParams) > 0 {
