@@ -117,6 +117,11 @@ func (c *Client) Finish() *Result {
 		c.result.Table = c.template.lane(c.row.isHuge())
 	}
 	c.pace.Answered(c.engine.now())
+	if cap(c.result.Row) > keepText { // only the caller holds it, so that an idle client does not
+		result := c.result
+		c.result.Row = nil
+		return &result
+	}
 	return &c.result
 }
 

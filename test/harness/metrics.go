@@ -15,19 +15,32 @@ type Metrics map[string]float64
 // Metrics reads the proxy's metrics.
 func (p *Proxy) Metrics(t testing.TB) Metrics {
 	t.Helper()
-	response, err := httpClient.Get("http://" + p.HTTP + "/metrics")
+	metrics := Metrics{}
+	for line := range strings.Lines(p.get(t, "/metrics")) {
+		if space := strings.LastIndexByte(line, ' '); space > 0 && line[0] != '#' {
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[space:]), 64)
+			Must(t, err)
+			metrics[line[:space]] = value
+		}
+	}
+	return metrics
+}
+
+// LiveHeap returns the bytes that the proxy holds after a garbage collection. It needs the flag --pprof.
+func (p *Proxy) LiveHeap(t testing.TB) int {
+	t.Helper()
+	p.get(t, "/debug/pprof/heap?gc=1")
+	return int(p.Metrics(t).Sum("go_memstats_heap_alloc_bytes"))
+}
+
+func (p *Proxy) get(t testing.TB, path string) string {
+	t.Helper()
+	response, err := httpClient.Get("http://" + p.HTTP + path)
 	Must(t, err)
 	body, err := io.ReadAll(response.Body)
 	Must(t, err)
 	Must(t, response.Body.Close())
-	metrics := Metrics{}
-	for line := range strings.Lines(string(body)) {
-		if space := strings.LastIndexByte(line, ' '); space > 0 && line[0] != '#' {
-			metrics[line[:space]], err = strconv.ParseFloat(strings.TrimSpace(line[space:]), 64)
-			Must(t, err)
-		}
-	}
-	return metrics
+	return string(body)
 }
 
 // Sum adds up the series of a metric that have every given label, each written

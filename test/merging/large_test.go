@@ -119,3 +119,15 @@ func TestHugeRowsAreReplayedOnceFlushesDoNotSuitThem(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleClientsKeepNoLargeReply(t *testing.T) {
+	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+		const clients, size = 40, 1 << 20
+		before := s.proxy.LiveHeap(t)
+		for k := range clients {
+			expect(t, s.send(s.proxied(), harness.Extended("INSERT INTO t VALUES ($1, $2) RETURNING v", k, strings.Repeat("x", size))), "")
+		}
+		s.expectOnlyMerged(clients)
+		harness.Eventually(t, "the replies to be freed", func() bool { return s.proxy.LiveHeap(t)-before < clients*size/2 })
+	}, "--pprof")
+}
