@@ -47,3 +47,16 @@ These were left, since direct clients can see the same:
 - Alone, `nextval('s') + $1` with a NULL draws nothing under a custom plan and draws under a generic one. Merged, it always draws.
 - `SET` and `RETURNING` can compare a stored time with the shared `now()`. A commit for each repeat of a key would end that, and with it the gain on hot keys.
 - Ranges from `now()` to `clock_timestamp()` overlap within a batch, as those of concurrent clients do.
+
+## COPY and large rows
+
+| Fault | The assumption behind it | Now |
+|---|---|---|
+| A COPY stored IDs from before a `setval` made under the table's lock | That it does not matter whether the IDs or the lock come first | An empty `INSERT` is bound first, which costs the server up to about 4 µs |
+| In the first form of that fix, a table with a default such as `1 / 0` got no COPY | That `WHERE false` spares the defaults; they are folded all the same | It names the COPY's columns |
+| Each idle client kept its last returned row, 1 MB for a row of 1 MB | That dropping the row's buffer freed it; the result still pointed there | The result lets go too |
+
+Most differential cases have too few rows for a COPY, and too small ones for the line of large rows. So we ran them, the DDL cases and the
+generator against throw-away builds with `minCopyRows` at 1 (with and without `RETURNING`) and with `largeRow` at 0. Neither gave a wrong answer
+on 15 or 18. Nor did 200 clients on two nodes, with rows of up to 2 MB, bad rows, upserts, cancels, locks and DDL. The suite keeps the cases in
+which a type's receive function could differ from a cast, with enough rows for a COPY.
