@@ -104,6 +104,15 @@ func (s *session) catchUp() error {
 	return s.exchange()
 }
 
+// maySync reports whether the client's pipeline has not failed so far. After an error, a Sync of the session's own
+// would make the server run what it must skip.
+func (s *session) maySync() (ok bool, err error) {
+	if s.midPipeline {
+		err = s.catchUp()
+	}
+	return err == nil && !s.skipping, err
+}
+
 func (s *session) forwardSync() error {
 	l := s.link
 	if l == nil || s.between() && !l.replay {
@@ -167,7 +176,9 @@ func (s *session) admit(st *statement) error {
 		}
 	}
 	s.notePassed(st)
-	s.lendChannels(summary)
+	if err := s.lendChannels(summary); err != nil {
+		return err
+	}
 	l.footprint.Add(&summary.Footprint)
 	s.noteReach(&summary.Footprint)
 	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {

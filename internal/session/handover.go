@@ -17,14 +17,17 @@ import (
 
 // lendChannels has the backend listen on the session's channels too, before a statement that looks at them or
 // changes them. Its stream then has the order of notifications on old and new channels.
-func (s *session) lendChannels(summary *classify.Summary) {
+func (s *session) lendChannels(summary *classify.Summary) error {
 	l := s.link
 	ch := &l.channel
 	if s.listener == nil {
-		return
+		return nil
 	}
 	switch {
 	case s.tx == wire.TxIdle && !l.bound && s.catalog.Has(&summary.Footprint, classify.ListsChannels):
+		if ok, err := s.maySync(); !ok {
+			return err
+		}
 		s.queueListens()
 		l.sync(op{hidden: true})
 		ch.lent, ch.touched = true, true
@@ -38,6 +41,7 @@ func (s *session) lendChannels(summary *classify.Summary) {
 		}
 		ch.touched = true
 	}
+	return nil
 }
 
 func listsChannels(summary *classify.Summary) bool {

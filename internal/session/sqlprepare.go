@@ -21,7 +21,7 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates)
+	all := s.needsAllLent(summary)
 	if all {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -60,11 +60,11 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 	return nil
 }
 
-// recoverFirst handles a Query that ends a failed transaction and goes on to EXECUTE. Nothing can be lent
+// recoverFirst handles a Query that ends a failed transaction and goes on to use statements. None can be lent
 // until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || s.midPipeline || !summary.Has(classify.Execute) || !summary.Recovers() {
+	if s.tx != wire.TxFailed || s.midPipeline || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary) {
 		return true, nil
 	}
 	end := summary.Commands[0].End
@@ -89,8 +89,9 @@ func (s *session) lendExecuted(st *statement) error {
 // lendAll leaves the backend with the client's statements and no others.
 func (s *session) lendAll() error {
 	l := s.link
-	l.retireAll()
-	l.closeRetired()
+	if ok, err := s.maySync(); !ok {
+		return err
+	}
 	l.lentAll = true
 	for name, st := range s.statements.named {
 		first := len(l.ops)
@@ -107,7 +108,13 @@ func (s *session) lendAll() error {
 			}
 		}
 	}
+	l.retireAll() // last, since lending may prepare statements of the proxy's own
+	l.closeRetired()
 	return nil
+}
+
+func (s *session) needsAllLent(summary *classify.Summary) bool {
+	return s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates)
 }
 
 // freeName makes sure that nothing of the proxy's making has this name on the backend.
@@ -150,9 +157,7 @@ func (s *session) lend(name classify.Name, st *statement) {
 		l.parseAs(name.Bytes(), sql, st.params())
 		return
 	}
-	l.parseAs(nil, st.source, nil) // so that it is listed as it was made
-	l.unnamed = nil
-	l.bindAndExecute(nil, op{hidden: true})
+	l.run(string(st.source)) // so that it is listed as it was made
 }
 
 func (l *link) parseAs(name, sql []byte, params []uint32) {
