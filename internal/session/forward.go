@@ -143,10 +143,12 @@ func (s *session) forwardFlush() error {
 		if err := s.exchange(); err != nil {
 			return err
 		}
-		s.midPipeline, s.skipping = false, l.failed
+		failed := l.failed
+		s.midPipeline = false
 		if err := s.settle(); err != nil {
 			return err
 		}
+		s.skipping = failed // only now, since the server no longer skips, and settling may use it
 	default:
 		if err := s.catchUp(); err != nil {
 			return err
