@@ -72,8 +72,8 @@ fault put in. Where none is named, the verdict comes from reading. No change hid
 |---|---|
 | `TestFlushCutAtEveryBoundary` cuts again if the flush did not commit (`343b9ed`) | The old test was wrong about `ANALYZE`. **The new one was weaker:** it forgave any rollback, and passed a mutant that fails a fifth of its flushes. Now only the check's own error earns another cut, and otherwise every row must be stored. That fails the mutant, and passes with `ANALYZE` forced into a third of the cut flushes |
 | `TestStalledDatabase` waits in two steps (`ca49a2d`) | The old test was wrong, but when it needed a second wave its 60 s also held a row's wait near the promised 30 s. **The new one never did.** Both passed a mutant that waits 45 s, the old one in a run with no second wave. The limit is now 40 s, which fails the mutant; seven runs of the real build took 30.1 s at most |
-| `TestBudgetKeepsEveryReserve` sums `charged` for `leased` (`d5d1aad`) | The old sum no longer fitted the design. **The new one is weaker,** as it trusts the function under test: a mutant that charges the first large flush to nobody exceeds the budget and passes. Demanding also that the leases fit the size fails it |
-| Three tests of large rows use 20 or 50 KB for 70 or 100 (`512e212`) | Follows a documented change. **But none of them checks that change:** they pass a mutant that keeps a row of over 64 KB parked behind a locked table. The old rows of 100 KB, awaited as replays, pass on the real build and fail the mutant |
+| `TestBudgetKeepsEveryReserve` sums `charged` for `leased` (`d5d1aad`) | The old sum no longer fitted the design. **The new one is weaker,** as it trusts the function under test: a mutant that charges the first large flush to nobody exceeds the budget and passes. It now also demands that the leases fit the size, which fails the mutant |
+| Three tests of large rows use 20 or 50 KB for 70 or 100 (`512e212`) | Follows a documented change. **But none of them checks that change:** they pass a mutant that keeps a row of over 64 KB parked behind a locked table. The rows of 100 KB are back as a second case, awaited as replays, which fails the mutant |
 | The relay freezes before it forwards, and a paused COPY's rows must all succeed (`e2f3556`) | The relay was wrong. Stricter: it fails a mutant that sends rows after a late prelude. The least numbers of messages are the same |
 | `TestStuckFlushReleasesItsLocks` warms the other node, and the COPY tests log in first (`7622d9e`) | Sound: the same limits and expectations, and it fails a mutant with no `transaction_timeout`. The waiting row is no longer its node's first |
 | `TestReplayCutBeforeItsRow` replaces the backends; the mixed cut starts at a named statement (`7622d9e`) | Sound. The first still reaches its check on both versions, and the second still demands ten messages |

@@ -24,11 +24,12 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 			} else if b.admits(class) {
 				b.leased[class]++
 			}
-			needed := 0
+			needed, leased := 0, 0
 			for c := range classes {
 				needed += max(b.charged(c), b.reserve[c])
+				leased += b.leased[c]
 			}
-			if needed > size {
+			if max(needed, leased) > size {
 				t.Fatalf("size %d: leases %v do not leave the reserves %v", size, b.leased, b.reserve)
 			}
 		}

@@ -59,22 +59,35 @@ func TestBlockedLargeRowsHoldUpNoSmallOne(t *testing.T) {
 }
 
 func TestLargeRowsOfALockedTableHoldUpNoOtherTable(t *testing.T) {
-	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
-		expect(t, s.send(s.proxied(), sized("t", -1, 100_000)), "")
-		holder := s.direct.Dial(t)
-		holder.MustQuery(t, "BEGIN; LOCK t")
-		var steps []harness.Step
-		for k := range 20 {
-			steps = append(steps, sized("t", k, 50_000))
-		}
-		parked := s.park(s.proxied(), steps...)
-		s.expectSmallOnesServed("u")
-		expect(t, s.send(s.proxied(), sized("u", 1, 100_000)), "")
-		holder.MustQuery(t, "COMMIT")
-		for _, client := range parked {
-			expect(t, client, "")
-		}
-	}, fewBackends...)
+	const rows = 20
+	for _, c := range []struct {
+		name    string
+		size    int
+		waiting func(harness.Metrics) int
+	}{
+		{"parked", 50_000, harness.Metrics.Parked},
+		{"replayed", 100_000, func(m harness.Metrics) int { return m.Inserts("replayed") }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+				expect(t, s.send(s.proxied(), sized("t", -1, 100_000)), "")
+				holder := s.direct.Dial(t)
+				holder.MustQuery(t, "BEGIN; LOCK t")
+				var blocked []*harness.Client
+				for k := range rows {
+					blocked = append(blocked, s.send(s.proxied(), sized("t", k, c.size)))
+				}
+				harness.Eventually(t, "all to be "+c.name, func() bool { return c.waiting(s.metrics()) >= rows })
+				s.regroup()
+				s.expectSmallOnesServed("u")
+				expect(t, s.send(s.proxied(), sized("u", 1, 100_000)), "")
+				holder.MustQuery(t, "COMMIT")
+				for _, client := range blocked {
+					expect(t, client, "")
+				}
+			}, fewBackends...)
+		})
+	}
 }
 
 func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
