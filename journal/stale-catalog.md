@@ -56,6 +56,10 @@ The periodic check, its ration, and the closing of backends that might have been
 - Printing a `BEGIN ATOMIC` body waits for the locks of its tables. With one of them locked and any DDL, each client that needed
   a new reading stalled for 2 s and was pinned, until the pool was used up. Treating the catalog as closed would have lost
   custom settings. So such a definition is marked unread, and only a transaction that reaches it reads the catalog again.
+  A statement that could reach it, but does not, is still pinned until its client's next one. Reusing the last reading of it would
+  miss a table renamed since.
+- A role that may not read the catalog used to empty the node's reading, so other roles lost their functions' custom settings.
+  Now only its own session goes without.
 
 ## Cost
 
