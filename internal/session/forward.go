@@ -56,13 +56,17 @@ func (s *session) forward(typ byte, body []byte) error {
 		return s.forwardSimple(typ, body)
 	}
 	s.midPipeline = true
+	admitted := s.link.admitted
+	if typ != wire.MsgDescribe {
+		s.link.admitted = nil
+	}
 	switch typ {
 	case wire.MsgParse:
 		return s.forwardParse(body)
 	case wire.MsgBind:
 		return s.forwardBind(body)
 	case wire.MsgExecute:
-		return s.forwardExecute(body)
+		return s.forwardExecute(body, admitted)
 	case wire.MsgDescribe:
 		return s.forwardDescribe(body)
 	}
@@ -119,7 +123,7 @@ func (s *session) forwardSync() error {
 		return s.ready()
 	}
 	if l.replay && !s.skipping {
-		l.run(durableCommit)
+		l.execute(durableCommit, op{hidden: true})
 	}
 	s.midPipeline = false
 	l.sync(op{})
@@ -168,7 +172,7 @@ func (s *session) admit(st *statement) error {
 		return nil
 	}
 	if l.replay && l.drawn { // a replay forgets in its own transaction, which costs no separate answer
-		l.run(discardSequences)
+		l.execute(discardSequences, op{hidden: true})
 		l.drawn = false
 	}
 	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
@@ -190,13 +194,18 @@ func (s *session) admit(st *statement) error {
 	return s.lendStatements(summary)
 }
 
-func (s *session) forwardExecute(body []byte) error {
+func (s *session) forwardExecute(body []byte, admitted *statement) error {
 	l := s.link
 	var execute wire.Execute
 	o := op{typ: wire.MsgExecute}
 	if execute.Decode(body) == nil {
 		if o.stmt = l.portal; len(execute.Portal) > 0 {
 			o.stmt = l.portals[classify.NameOf(execute.Portal)]
+		}
+	}
+	if o.stmt != nil && o.stmt != admitted { // what its Bind lent may have been replaced since
+		if err := s.admit(o.stmt); err != nil {
+			return err
 		}
 	}
 	l.send = wire.Append(l.send, wire.MsgExecute, body)

@@ -76,6 +76,8 @@ type transaction struct {
 
 // inFlight is what the statements since the last ReadyForQuery may do.
 type inFlight struct {
+	admitted *statement // by the client's last message, Describes aside
+
 	commits  bool
 	closes   bool // end a transaction, one way or the other
 	opens    bool // leave a new transaction open
@@ -193,10 +195,20 @@ func (l *link) parse(sql []byte, params []uint32, o op) *prepared {
 	return o.prepared
 }
 
-// run executes a statement of the proxy's own in the unnamed portal, and hides all but its failure.
-func (l *link) run(sql string) { l.execute(sql, op{hidden: true}) }
+const ownPortal = namePrefix + "portal"
 
-func (l *link) execute(sql string, o op, args ...string) {
+// run executes a statement of the proxy's own among the client's messages, and hides all but its failure. It has
+// a portal of its own, since the client may yet execute the unnamed one.
+func (l *link) run(sql string) {
+	l.executeIn([]byte(ownPortal), sql, op{hidden: true})
+	l.send = wire.AppendClose(l.send, wire.KindPortal, ownPortal)
+	l.push(op{typ: wire.MsgClose, hidden: true})
+}
+
+// execute executes a statement of the proxy's own, where the client has no use for the unnamed portal.
+func (l *link) execute(sql string, o op, args ...string) { l.executeIn(nil, sql, o, args...) }
+
+func (l *link) executeIn(portal []byte, sql string, o op, args ...string) {
 	sum := sha256.Sum256([]byte(sql))
 	key := cacheKey{digest: digest(sum[:len(digest{})])}
 	p := l.cache[key]
@@ -204,18 +216,14 @@ func (l *link) execute(sql string, o op, args ...string) {
 		p = l.parse([]byte(sql), nil, o)
 		l.store(key, p)
 	}
-	l.bindAndExecute(p.name, o, args...)
-}
-
-func (l *link) bindAndExecute(name []byte, o op, args ...string) {
-	bind := wire.Bind{Statement: name}
+	bind := wire.Bind{Portal: portal, Statement: p.name}
 	for _, arg := range args {
 		bind.Params = append(bind.Params, []byte(arg))
 	}
 	l.send = bind.Append(l.send)
 	o.typ = wire.MsgBind
 	l.push(o)
-	l.send = wire.AppendExecute(l.send, "", 0)
+	l.send = wire.AppendExecute(l.send, portal, 0)
 	o.typ = wire.MsgExecute
 	l.push(o)
 }

@@ -23,8 +23,10 @@ type channelChanges struct {
 // follow takes each command that completes.
 func (ch *channelChanges) follow(c *classify.Command, rolledBack bool) {
 	switch c.Verb {
-	case classify.Unlisten, classify.UnlistenAll, classify.DiscardAll:
+	case classify.Unlisten, classify.UnlistenAll:
 		ch.pending = append(ch.pending, *c)
+	case classify.DiscardAll: // which commits by itself
+		ch.committed = append(ch.committed, *c)
 	case classify.Savepoint:
 		if len(ch.pending) > 0 {
 			ch.pending = append(ch.pending, *c)

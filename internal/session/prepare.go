@@ -200,7 +200,7 @@ func (s *session) forwardBind(body []byte) error {
 	if err != nil || s.skipping {
 		return err
 	}
-	l.send, l.bound = b.Append(l.send), true
+	l.send, l.bound, l.admitted = b.Append(l.send), true, st
 	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: b.Statement})
 	l.notePortal(b.Portal, st)
 	return nil

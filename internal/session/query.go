@@ -10,20 +10,26 @@ import (
 
 // forwardSimple forwards a Query or a FunctionCall.
 func (s *session) forwardSimple(typ byte, body []byte) error {
-	l := s.link
+	if ok, err := s.maySync(); !ok {
+		return err
+	}
+	l, recognised := s.link, s.offered && s.between()
+	implicit := s.midPipeline && s.tx == wire.TxIdle && l.bound
+	l.opens = l.opens || s.midPipeline // the server may not commit after it
+	s.midPipeline = false
 	o := op{typ: typ}
 	sql, malformed := wire.DecodeString(body)
 	if typ == wire.MsgQuery && malformed == nil {
-		if !s.offered || !s.between() { // otherwise recogniseQuery has done this
+		if !recognised {
 			s.query.sql, s.query.classified = sql, false
 		}
 		o.stmt = &s.query
-		if runs, err := s.leadUpToQuery(); err != nil || !runs && s.midPipeline {
+		s.statements.put(nil, nil)
+		if runs, err := s.leadUpToQuery(implicit); err != nil {
 			return err
 		} else if !runs {
 			return s.conclude()
 		}
-		s.statements.put(nil, nil)
 		sql, o.edited = s.rewrite(&s.query)
 		if s.tx == wire.TxOpen && s.query.summary.Only() == classify.Commit { // so that probes can share its Sync
 			l.bindUnnamed(sql, o.edited)
@@ -39,7 +45,6 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	}
 	l.unnamed, l.bound = nil, true
 	l.push(o)
-	s.midPipeline = false
 	return s.conclude()
 }
 
@@ -74,7 +79,8 @@ func callsLargeObjects(body []byte) bool {
 }
 
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.
-func (s *session) leadUpToQuery() (runs bool, err error) {
+// implicit says that the Query continues a pipeline's transaction.
+func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	if runs, err := s.recoverFirst(); !runs {
 		return false, err
 	}
@@ -89,13 +95,13 @@ func (s *session) leadUpToQuery() (runs bool, err error) {
 	}
 	l.noteEnds(s.query.summary)
 	l.copies = s.query.summary.Has(classify.Copy)
-	if s.midPipeline { // the server skips the Query if the client's own messages fail, and may not commit after it
-		l.opens = true
-		err := s.catchUp()
-		return !s.skipping, err
-	}
 	if n := len(l.ops); !l.unsynced && (n == 0 || l.ops[n-1].typ == wire.MsgQuery) {
 		return true, nil
+	}
+	if implicit || s.tx != wire.TxIdle { // a Sync could commit what the client has run
+		if err := s.catchUp(); err != nil || !s.skipping {
+			return err == nil, err
+		}
 	}
 	l.sync(op{hidden: true})
 	err = s.exchange()

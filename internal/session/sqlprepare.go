@@ -64,8 +64,17 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 // until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || s.midPipeline || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary) {
+	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary) {
 		return true, nil
+	}
+	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
+	const refused = "SELECT;"
+	if _, err := s.ask(refused + string(s.query.sql)); !isRefusal(err) {
+		return false, err
+	} else if e := asServerError(err); e.Code != "25P02" {
+		body := editPosition(e.Append(nil)[wire.HeaderLen:], func(position int) int { return position - len(refused) })
+		s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
+		return false, nil
 	}
 	end := summary.Commands[0].End
 	rest := append(bytes.Repeat([]byte{' '}, utf8.RuneCount(s.query.sql[:end])), s.query.sql[end:]...) // keeps positions
