@@ -53,8 +53,9 @@ func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) [
 	if err != nil {
 		return append(findings, subject("login").is(Failed, "%v", err))
 	}
-	return append(findings, db.login(), passwords(ctx, cfg, upstream, log),
+	findings = append(findings, db.login(), passwords(ctx, cfg, upstream, log),
 		db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
+	return append(findings, rights(ctx, upstream)...)
 }
 
 func openFiles(cfg *config.Config) Finding {

@@ -11,7 +11,8 @@ import (
 // oldestTested is the server_version_num of the oldest PostgreSQL that the tests run on.
 const oldestTested = 150000
 
-// Other roles' rows in pg_stat_activity show little, but always the database.
+// Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
+// show little there, but always the database.
 const factsSQL = `
 SELECT pg_catalog.json_build_object(
 	'Release', pg_catalog.current_setting('server_version'),
@@ -19,11 +20,11 @@ SELECT pg_catalog.json_build_object(
 	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
 	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
-	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_replication),
+	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
 	'MaxConnections', pg_catalog.current_setting('max_connections')::int,
 	'Reserved', pg_catalog.current_setting('superuser_reserved_connections')::int
 		+ COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
-	'InUse', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_activity
+	'InUse', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_activity(NULL)
 		WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND pid <> pg_catalog.pg_backend_pid()))`
 
 // database is what the checks need to know of the primary.

@@ -2,8 +2,10 @@ package operation
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/localpg"
 	"pgcarpool/test/harness"
 )
@@ -77,5 +79,31 @@ func TestCheck(t *testing.T) {
 		admin.Exec(t, "ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()")
 		harness.Eventually(t, "fsync to be off", func() bool { return admin.Value(t, "SHOW fsync") == "off" })
 		wantRun(t, check(admin), 1, "fsync is off")
+	})
+}
+
+func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "on"}})
+		admin := pg.Admin()
+		admin.Exec(t, "CREATE ROLE proxy LOGIN", "CREATE ROLE shop LOGIN", "CREATE ROLE nobody",
+			"REVOKE ALL ON pg_settings, pg_stat_activity, pg_stat_replication FROM PUBLIC")
+		own := admin.As("proxy", "").URL()
+		check := []string{"check", "--upstream", own}
+		proxy := harness.StartProxy(t, own)
+		closed := pg.NewDatabase(t)
+		wantRun(t, check, 0, "each role that may log in")
+
+		for kind, names := range map[string]string{"TABLE": backend.NeededTables, "FUNCTION": backend.NeededFunctions} {
+			for name := range strings.SplitSeq(names, ", ") {
+				object := kind + " " + strings.Replace(name, "current_setting", "current_setting(text, bool)", 1)
+				db := pg.NewDatabase(t, "REVOKE ALL ON "+object+" FROM PUBLIC", "GRANT ALL ON "+object+" TO proxy")
+				wantRun(t, check, 0, `"`+db.Database+`" by shop will be refused; there, grant the use of `+name+"\n")
+				wantRefusal(t, db.As("shop", "").Via(proxy.Addr), "42501")
+			}
+		}
+
+		admin.Exec(t, "REVOKE CONNECT ON DATABASE "+closed.Database+" FROM PUBLIC")
+		wantRun(t, check, 0, "not tested in "+closed.Database+"; in the first, permission denied")
 	})
 }
