@@ -129,8 +129,8 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 func (l *liveAuthority) doubt(user string) { l.stored.Doubt(user) }
 
 // CanLookUp tries the password look-up on the proxy's own role. It reports
-// whether a look-up is available, which clients need in order to use SCRAM.
-func (g *Gate) CanLookUp(ctx context.Context) (bool, error) {
-	found, err := g.live.lookUp(ctx, g.db.Own().User)
-	return found.available, err
+// whether a look-up is available, which clients need in order to use SCRAM, and whether it found a password.
+func (g *Gate) CanLookUp(ctx context.Context) (available, found bool, err error) {
+	stored, err := g.live.lookUp(ctx, g.db.Own().User)
+	return stored.available, stored.verifier.IsSCRAM() || stored.verifier.IsMD5(), err
 }

@@ -93,11 +93,18 @@ func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Lo
 // Reload reads the certificate and the host rules again, for new connections. On an error it keeps the old ones.
 func (g *Gate) Reload(config Config) error {
 	p, err := config.load(g.db.Vouches())
-	if err == nil {
-		g.policy.Store(p)
+	if err != nil {
+		return err
 	}
-	return err
+	g.policy.Store(p)
+	for _, warning := range p.warnings {
+		g.log.Warn(warning)
+	}
+	return nil
 }
+
+// Warnings says why the certificate or the host rules, as last read, will keep some clients out.
+func (g *Gate) Warnings() []string { return g.policy.Load().warnings }
 
 // attempt is one connection on its way in.
 type attempt struct {

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"pgcarpool/internal/password"
 )
@@ -13,6 +15,8 @@ type policy struct {
 	tls     *tls.Config // nil if TLS is not offered
 	binding []byte      // the certificate's channel binding data
 	rules   rules
+
+	warnings []string // why some clients will not get in
 }
 
 // load reads the files. vouched says that the database may admit a login for who the proxy is.
@@ -36,6 +40,12 @@ func (c Config) load(vouched bool) (*policy, error) {
 			return nil, fmt.Errorf("tls-cert and tls-key: %w", err)
 		}
 		p.tls, p.binding = serverTLS(&cert), password.Binding(cert.Leaf)
+		if from, till, now := cert.Leaf.NotBefore, cert.Leaf.NotAfter, time.Now(); now.Before(from) || now.After(till) {
+			p.warnings = append(p.warnings, fmt.Sprintf("tls-cert is valid only from %s to %s, so clients that verify it cannot connect",
+				from.Format(time.RFC3339), till.Format(time.RFC3339)))
+		}
+	} else if slices.ContainsFunc(p.rules, func(r rule) bool { return !r.plain && r.method != reject }) {
+		p.warnings = append(p.warnings, "hba-file has a hostssl rule, which fits no client without tls-cert and tls-key")
 	}
 	return p, nil
 }

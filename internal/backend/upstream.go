@@ -133,7 +133,12 @@ func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, err
 				return nil, err
 			}
 			refused = err // perhaps by a standby, so look further
-		} else if failures == nil {
+			continue
+		}
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			err = fmt.Errorf("no answer within connect-timeout (%s): %w", u.config.ConnectTimeout, err)
+		}
+		if failures == nil {
 			failures = fmt.Errorf("%s: %w", t.hosts[i].address, err)
 		} else {
 			failures = fmt.Errorf("%w; %s: %w", failures, t.hosts[i].address, err)

@@ -53,8 +53,9 @@ func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) [
 	if err != nil {
 		return append(findings, subject("login").is(Failed, "%v", err))
 	}
-	findings = append(findings, db.login(), passwords(ctx, cfg, upstream, log),
-		db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
+	findings = append(findings, db.login())
+	findings = append(findings, logins(ctx, cfg, upstream, log)...)
+	findings = append(findings, db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
 	return append(findings, rights(ctx, upstream)...)
 }
 
@@ -80,6 +81,8 @@ func listeners(cfg *config.Config) Finding {
 	switch {
 	case err != nil:
 		return s.is(Failed, "http: %v", err)
+	case clients.Port != 0 && clients.String() == web.String():
+		return s.is(Failed, "listen and http are both %s", clients)
 	case !clients.IP.IsLoopback() && cfg.Auth.TLSCert == "":
 		return s.is(Warning, "clients reach %s without encryption; set tls-cert and tls-key", cfg.Server.Listen)
 	case !web.IP.IsLoopback() && cfg.Admin.Pprof:
@@ -88,24 +91,37 @@ func listeners(cfg *config.Config) Finding {
 	return s.is(OK, "clients on %s, HTTP on %s", cfg.Server.Listen, cfg.Admin.HTTP)
 }
 
-// passwords also has the certificate and the host rules read.
-func passwords(ctx context.Context, cfg *config.Config, upstream *backend.Upstream, log *slog.Logger) Finding {
-	const s subject = "clients' logins"
+const clientLogins subject = "clients' logins"
+
+// logins tests the certificate, the host rules and the password look-up.
+func logins(ctx context.Context, cfg *config.Config, upstream *backend.Upstream, log *slog.Logger) []Finding {
+	const s = clientLogins
 	metrics := prometheus.NewRegistry()
 	backends, err := pool.New(cfg.Pool, upstream, metrics, log)
 	if err != nil {
-		return s.is(Failed, "%v", err)
+		return []Finding{s.is(Failed, "%v", err)}
 	}
 	defer backends.Close()
 	gate, err := auth.NewGate(cfg.Auth, backends, metrics, log)
 	if err != nil {
-		return s.is(Failed, "%v", err)
+		return []Finding{s.is(Failed, "%v", err)}
 	}
-	switch available, err := gate.CanLookUp(ctx); {
+	findings := []Finding{passwords(ctx, gate, cfg.Auth, upstream.Own().User)}
+	for _, warning := range gate.Warnings() {
+		findings = append(findings, s.is(Warning, "%s", warning))
+	}
+	return findings
+}
+
+func passwords(ctx context.Context, gate *auth.Gate, cfg auth.Config, user string) Finding {
+	const s = clientLogins
+	switch available, found, err := gate.CanLookUp(ctx); {
 	case err != nil:
 		return s.is(Failed, "auth-query: %v", err)
 	case !available:
-		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set auth-query to allow SCRAM", upstream.Own().User)
+		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set auth-query to allow SCRAM", user)
+	case !found && cfg.Query != "":
+		return s.is(Warning, "auth-query runs, but its last column holds no stored password for role %q; if that role has one and the query should find it, clients' passwords will be refused", user)
 	}
 	return s.is(OK, "stored passwords can be looked up, so clients can use SCRAM")
 }

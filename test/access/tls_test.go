@@ -30,9 +30,14 @@ func newIdentity(t testing.TB, name string) identity {
 }
 
 func identityOf(t testing.TB, name string, key crypto.Signer) identity {
+	return identityFrom(t, name, key, time.Now().Add(-time.Hour))
+}
+
+// identityFrom is valid for two hours from the given time.
+func identityFrom(t testing.TB, name string, key crypto.Signer, from time.Time) identity {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
-		NotAfter: time.Now().Add(time.Hour), NotBefore: time.Now().Add(-time.Hour), IsCA: true, BasicConstraintsValid: true,
+		NotAfter: from.Add(2 * time.Hour), NotBefore: from, IsCA: true, BasicConstraintsValid: true,
 	}
 	certDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	harness.Must(t, err)
@@ -104,6 +109,17 @@ func TestLibpqOverTLSOnBothSides(t *testing.T) {
 		harness.Must(t, c.Cancel(app.Addr))
 		expect(t, "a cancel reaches an encrypted backend", c.Receive().Code(), "57014")
 	})
+}
+
+func TestCertificateOutOfDateIsLogged(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	harness.Must(t, err)
+	for age, want := range map[time.Duration]bool{-time.Hour: true, time.Hour: false, 3 * time.Hour: true} {
+		proxy := harness.StartProxy(t, harness.Newest(t).URL, identityFrom(t, "proxy", key, time.Now().Add(-age)).flags()...)
+		if strings.Contains(proxy.Log(t), "tls-cert is valid only from") != want {
+			t.Errorf("a certificate that is %s old:\n%s", age, proxy.Log(t))
+		}
+	}
 }
 
 func TestCertificateReload(t *testing.T) {

@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"net"
 	"regexp"
 	"strings"
 	"testing"
@@ -69,6 +70,10 @@ func TestCheck(t *testing.T) {
 		wantRun(t, check(admin), 0, "PostgreSQL "+install.Version, "can use SCRAM", "fsync is on", "allows 37")
 		wantRun(t, check(admin, "--nodes=2"), 1, "FAILED", "2 x max-backends 24 = 48")
 		wantRun(t, check(admin, "--auth-query=SELECT nonsense($1)"), 1, "auth-query", "nonsense")
+		wantRun(t, check(admin, "--auth-query=SELECT $1::text"), 0, "holds no stored password")
+		wantRun(t, check(admin.As("plain", "right"), "--auth-query=SELECT 'md5' || md5($1)"), 0, "can use SCRAM")
+		wantRun(t, check(admin, "--hba-file", tempFile(t, "hostssl all all all password")), 0, "fits no client")
+		wantRun(t, check(admin, "--listen=127.0.0.1:9432"), 1, "listen and http are both")
 		wantRun(t, check(admin, "--tls-cert=absent", "--tls-key=absent"), 1, "tls-cert")
 		wantRun(t, check(admin, "--listen=:6432"), 0, "without encryption")
 		wantRun(t, check(admin.As("plain", "wrong")), 1, "password authentication failed")
@@ -80,6 +85,14 @@ func TestCheck(t *testing.T) {
 		harness.Eventually(t, "fsync to be off", func() bool { return admin.Value(t, "SHOW fsync") == "off" })
 		wantRun(t, check(admin), 1, "fsync is off")
 	})
+}
+
+func TestCheckNamesTheTimeoutOfASilentHost(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.Must(t, err)
+	defer silent.Close()
+	wantRun(t, []string{"check", "--upstream=postgres://u@" + silent.Addr().String(), "--connect-timeout=50ms"}, 1, "no answer within connect-timeout (50ms)")
 }
 
 func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
