@@ -187,9 +187,10 @@ func (s *session) admit(st *statement) error {
 	}
 	l.footprint.Add(&summary.Footprint)
 	s.noteReach(&summary.Footprint)
-	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {
-		l.adjusted, l.resets = true, l.resets || s.catalog.Has(&summary.Footprint, classify.Resets|classify.ResetsLocally)
+	if err := s.refreshParsing(st); err != nil {
+		return err
 	}
+	s.noteAdjusts(summary)
 	l.opens = l.opens || summary.Opens
 	return s.lendStatements(summary)
 }

@@ -58,6 +58,7 @@ type transaction struct {
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
+	adjusts   bool // a statement may have changed how literals are read
 	justReset bool // the last statement reset all settings
 
 	replay       bool // this is a replay; its replies are held back until its outcome is certain
@@ -85,6 +86,7 @@ type inFlight struct {
 	copies   bool // ask for COPY data
 	resets   bool // reset settings
 	adjusted bool // change settings, which the server reports only at ReadyForQuery
+	outdated bool // and session.parsing has not been refreshed since
 }
 
 func (t *transaction) reset() {
@@ -199,8 +201,10 @@ const ownPortal = namePrefix + "portal"
 
 // run executes a statement of the proxy's own among the client's messages, and hides all but its failure. It has
 // a portal of its own, since the client may yet execute the unnamed one.
-func (l *link) run(sql string) {
-	l.executeIn([]byte(ownPortal), sql, op{hidden: true})
+func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
+
+func (l *link) runAs(sql string, o op) {
+	l.executeIn([]byte(ownPortal), sql, o)
 	l.send = wire.AppendClose(l.send, wire.KindPortal, ownPortal)
 	l.push(op{typ: wire.MsgClose, hidden: true})
 }
@@ -239,12 +243,13 @@ const absentName = namePrefix + "0"
 
 // op is a message that the server has yet to answer.
 type op struct {
-	typ     byte
-	hidden  bool // the proxy's own: the client sees none of its replies, except an error
-	asked   bool // nor that, which goes to link.answer with any rows
-	lends   bool // a Parse for an EXECUTE
-	listens bool // the quiet probe
-	learns  bool // a Describe that fills in its statement's description
+	typ       byte
+	hidden    bool // the proxy's own: the client sees none of its replies, except an error
+	asked     bool // nor that, which goes to link.answer with any rows
+	lends     bool // a Parse for an EXECUTE
+	listens   bool // the quiet probe
+	learns    bool // a Describe that fills in its statement's description
+	refreshes bool // its row is for session.parsing
 
 	stmt     *statement
 	prepared *prepared
@@ -253,7 +258,7 @@ type op struct {
 	replaced *statement  // what the client's name stood for before
 	reason   *wire.Error // replaces the server's error
 	edited   *edited     // how the text differs from the client's
-	swallows bool        // the Query's current statement is one that the session has added
+	swallows int         // so many of the Query's next statements are ones that the session has added
 	done     int         // statements of a Query that have completed
 }
 

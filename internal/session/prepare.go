@@ -36,9 +36,10 @@ func (s *session) forwardParse(body []byte) error {
 	if err := s.vet(st); err != nil {
 		return err
 	}
-	if err := s.lendExecuted(st); err != nil {
+	if err := s.leadUpToParse(st); err != nil {
 		return err
 	}
+	st.parsing = s.parsing
 	o := op{typ: wire.MsgParse, stmt: st, name: bytes.Clone(p.Name), replaced: s.statements.put(p.Name, st)}
 	if len(p.Name) == 0 && s.nextIs(wire.MsgBind) { // mostly used once, so not worth a name
 		l.send = wire.Append(l.send, wire.MsgParse, body)
@@ -209,7 +210,11 @@ func (s *session) forwardBind(body []byte) error {
 func (s *session) noteSettingParams(summary *classify.Summary, b *wire.Bind) {
 	for _, p := range summary.SettingParams {
 		if p.Index < len(b.Params) {
-			s.link.footprint.AddSetting(classify.FoldSetting(b.Params[p.Index]), p.Local)
+			name := classify.FoldSetting(b.Params[p.Index])
+			s.link.footprint.AddSetting(name, p.Local)
+			if classify.AffectsParsing(name) {
+				s.link.noteAdjusted()
+			}
 		}
 	}
 }
@@ -242,7 +247,7 @@ func (s *session) forwardDescribe(body []byte) error {
 	}
 	st := s.statements.get(target.Name)
 	if st != nil {
-		if err := s.lendExecuted(st); err != nil {
+		if err := s.leadUpToParse(st); err != nil {
 			return err
 		}
 	}

@@ -154,8 +154,13 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		s.tx, s.skipping, l.unsynced = body[0], false, false
 		l.head++
 		return nil
-	case o.swallows:
-		o.swallows = typ != wire.MsgCommandComplete
+	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
+		s.takeParsing(body)
+		return nil
+	case o.swallows > 0:
+		if typ == wire.MsgCommandComplete {
+			o.swallows--
+		}
 		return nil
 	case o.listens:
 		l.quiet = l.quiet || typ == wire.MsgDataRow
@@ -227,11 +232,16 @@ func (s *session) completed(o *op, tag []byte) {
 	if o.stmt == nil {
 		return
 	}
+	if o.edited != nil && slices.Contains(o.edited.refreshes, o.done) {
+		o.swallows++
+	}
 	commands := o.stmt.summary.Commands
 	i, _ := slices.BinarySearchFunc(commands, index, func(c classify.Command, index int) int { return c.Index - index })
 	for ; i < len(commands) && commands[i].Index == index; i++ {
 		c := &commands[i]
-		o.swallows = o.swallows || o.edited != nil && s.restoresAfter(o.stmt, c)
+		if o.edited != nil && s.restoresAfter(o.stmt, c) {
+			o.swallows++
+		}
 		switch c.Verb {
 		case classify.Prepare, classify.Deallocate, classify.DeallocateAll:
 			s.followStatements(c, o.stmt.sql)

@@ -12,10 +12,12 @@ import (
 )
 
 // rewrite returns the text to send for a classified statement. It is the client's own, and the second result
-// nil, unless it reads a sequence's last value or has statements that follow a RESET.
+// nil, unless it reads a sequence's last value, or has statements that follow a RESET, or a PREPARE that may
+// follow a change of settings.
 func (s *session) rewrite(st *statement) ([]byte, *edited) {
 	calls := st.summary.SequenceCalls
-	if len(calls) == 0 && len(st.summary.Defaults) == 0 {
+	refreshes := s.link.outdated && st.summary.Strings && st.summary.Has(classify.Prepare)
+	if len(calls) == 0 && len(st.summary.Defaults) == 0 && !refreshes {
 		return st.sql, nil
 	}
 	e := &edited{original: st.sql, utf8: s.param("client_encoding") == "UTF8"}
@@ -31,6 +33,11 @@ func (s *session) rewrite(st *statement) ([]byte, *edited) {
 			editCallsBefore(c.End)
 			e.copyTo(c.End)
 			e.add(";" + s.restoringSQL(&st.summary.Footprint))
+		} else if refreshes && c.Verb == classify.Prepare && c.Index > 0 {
+			editCallsBefore(c.Head)
+			e.copyTo(c.Head)
+			e.add(parsingSQL() + ";")
+			e.refreshes = append(e.refreshes, c.Index)
 		}
 	}
 	editCallsBefore(len(st.sql))
@@ -56,6 +63,8 @@ type edited struct {
 	utf8     bool
 	copied   int // bytes of original that are in text
 	pieces   []piece
+
+	refreshes []int // the statements before which parsingSQL was added
 
 	length, copiedLength int // of text and of what is copied, in characters
 }

@@ -56,6 +56,8 @@ func (s *session) reportParams() {
 	if changed {
 		s.params = s.link.conn.Params()
 		s.setSettings(s.settings)
+	} else if s.link.adjusts {
+		s.deriveParsing()
 	}
 }
 
@@ -66,40 +68,12 @@ func (s *session) setSettings(settings backend.Settings) {
 	s.dialect = sqltext.DialectOf(s.param)
 	s.asciiSafe = !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, encoding)
 
-	s.parsing = backend.Settings{}
-	for _, name := range []string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"} {
-		s.parsing = s.parsing.With(name, s.param(name))
-	}
-	for _, name := range []string{"array_nulls", "transform_null_equals", "xmloption", "lc_monetary", "timezone_abbreviations"} {
-		if value, ok := settings.Get(name); ok {
-			s.parsing = s.parsing.With(name, value)
-		}
-	}
-
+	s.deriveParsing()
 	s.published.application.Store(&name)
 	s.merger.SetSession(s.client.Login, settings, s.dialect)
 	if s.listener != nil {
 		s.listener.SetEncoding(encoding)
 	}
-}
-
-// adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.
-func adjustingSQL(from, to backend.Settings) string {
-	var calls []string
-	for _, side := range []backend.Settings{from, to} {
-		for name := range side.All() {
-			old, _ := from.Get(name)
-			literal := "NULL"
-			value, ok := to.Get(name)
-			if ok {
-				literal = sqltext.QuoteLiteral(value)
-			}
-			if value != old {
-				calls = append(calls, "pg_catalog.set_config('"+name+"', "+literal+", true)")
-			}
-		}
-	}
-	return "SELECT " + strings.Join(slices.Compact(calls), ", ")
 }
 
 // settingsByName returns a query for the name and value of each of the settings that exists.

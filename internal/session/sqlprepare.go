@@ -87,8 +87,12 @@ func (s *session) recoverFirst() (bool, error) {
 	return true, nil
 }
 
-// lendExecuted is for the parsing of an EXECUTE, which takes its result from the statement that it names.
-func (s *session) lendExecuted(st *statement) error {
+// leadUpToParse does what must come before a statement is parsed. An EXECUTE takes its result from the statement
+// that it names.
+func (s *session) leadUpToParse(st *statement) error {
+	if err := s.refreshParsing(st); err != nil {
+		return err
+	}
 	if summary := s.summaryOf(st); summary.Has(classify.Execute) {
 		return s.lendStatements(summary)
 	}

@@ -262,7 +262,9 @@ func (sc *scanner) set(c cursor) {
 	switch {
 	case name == "transaction" || name == "constraints":
 	case local && !assigns:
-		sc.out.Effects |= Adjusts
+		if name != "role" {
+			sc.out.Effects |= Adjusts
+		}
 	case assigns && name != "", name == "role":
 		sc.out.AddSetting(name, local)
 	case isSettingPhrase(name):

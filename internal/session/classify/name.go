@@ -2,6 +2,7 @@ package classify
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -64,6 +65,20 @@ func IsCustom(name string) bool { return strings.Contains(name, ".") }
 // PerTransaction reports whether a setting ends with its transaction, however it was set.
 func PerTransaction(name string) bool {
 	return name == "transaction_isolation" || name == "transaction_read_only" || name == "transaction_deferrable"
+}
+
+// ParsingSettings returns the settings that give a statement's text its meaning: those that the server reports,
+// and the rest.
+func ParsingSettings() (reported, unreported []string) {
+	return []string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone"},
+		[]string{"array_nulls", "transform_null_equals", "xmloption", "lc_monetary", "timezone_abbreviations"}
+}
+
+// AffectsParsing reports whether name is one of ParsingSettings.
+func AffectsParsing(name string) bool {
+	reported, unreported := ParsingSettings()
+	is := func(other string) bool { return strings.EqualFold(name, other) }
+	return slices.ContainsFunc(reported, is) || slices.ContainsFunc(unreported, is)
 }
 
 // FoldSetting returns a setting's name as the server compares it.

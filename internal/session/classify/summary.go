@@ -29,7 +29,7 @@ const (
 	ListsChannels                      // reads the session's channels
 	ListsPrepared                      // reads the session's prepared statements
 	Deallocates                        // may deallocate statements where the session cannot follow
-	Adjusts                            // changes a built-in setting, if only for the transaction
+	Adjusts                            // changes one of ParsingSettings, if only for the transaction
 	ReadsSequences                     // calls lastval or currval
 	Unread                             // reaches a definition that a table's lock has kept from being read
 	ResetsLocally                      // returns settings to their defaults until the transaction ends
@@ -150,7 +150,7 @@ func (f *Footprint) Fills() bool {
 // AddSetting records a change to the setting of this lower-case name.
 func (f *Footprint) AddSetting(name string, local bool) {
 	list := &f.Settings
-	if !IsCustom(name) && !PerTransaction(name) {
+	if AffectsParsing(name) {
 		f.Effects |= Adjusts
 	}
 	switch {

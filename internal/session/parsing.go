@@ -1,0 +1,90 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/backend"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/wire"
+)
+
+// A statement's literals keep the meaning that they had at its Parse, so it remembers the settings of that moment.
+// The server reports a change only at ReadyForQuery. Until then the session has to ask.
+
+// deriveParsing takes s.parsing from what has been reported and probed.
+func (s *session) deriveParsing() {
+	s.parsing = backend.Settings{}
+	reported, unreported := classify.ParsingSettings()
+	for _, name := range reported {
+		s.parsing = s.parsing.With(name, s.param(name))
+	}
+	for _, name := range unreported {
+		if value, ok := s.settings.Get(name); ok {
+			s.parsing = s.parsing.With(name, value)
+		}
+	}
+}
+
+// noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
+func (s *session) noteAdjusts(summary *classify.Summary) {
+	l := s.link
+	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {
+		l.noteAdjusted()
+		l.resets = l.resets || s.catalog.Has(&summary.Footprint, classify.Resets|classify.ResetsLocally)
+	} else if l.adjusts && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
+		l.noteAdjusted()
+	}
+}
+
+func (t *transaction) noteAdjusted() { t.adjusts, t.adjusted, t.outdated = true, true, true }
+
+// refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.skipping.
+func (s *session) refreshParsing(st *statement) error {
+	l := s.link
+	if !l.outdated {
+		return nil
+	}
+	summary := s.summaryOf(st)
+	if matters := summary.Strings && summary.Plannable || summary.Has(classify.Prepare, classify.Execute); !matters {
+		return nil
+	}
+	l.outdated = false
+	l.runAs(parsingSQL(), op{hidden: true, refreshes: true})
+	return s.catchUp()
+}
+
+func parsingSQL() string {
+	names, _ := classify.ParsingSettings()
+	return "SELECT pg_catalog.current_setting('" + strings.Join(names, "'), pg_catalog.current_setting('") + "')"
+}
+
+// takeParsing takes a DataRow, if it is that of parsingSQL.
+func (s *session) takeParsing(row []byte) {
+	names, _ := classify.ParsingSettings()
+	if values, _ := wire.DecodeDataRow(nil, row); len(values) == len(names) {
+		for i, name := range names {
+			s.parsing = s.parsing.With(name, string(values[i]))
+		}
+	}
+}
+
+// adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.
+func adjustingSQL(from, to backend.Settings) string {
+	var calls []string
+	for _, side := range []backend.Settings{from, to} {
+		for name := range side.All() {
+			old, _ := from.Get(name)
+			literal := "NULL"
+			value, ok := to.Get(name)
+			if ok {
+				literal = sqltext.QuoteLiteral(value)
+			}
+			if value != old {
+				calls = append(calls, "pg_catalog.set_config('"+name+"', "+literal+", true)")
+			}
+		}
+	}
+	return "SELECT " + strings.Join(slices.Compact(calls), ", ")
+}
