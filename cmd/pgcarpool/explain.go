@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,6 +19,9 @@ import (
 
 // errNotMerged ends explain with a status of its own, for scripts.
 var errNotMerged = errors.New("the statement is not merged")
+
+// driverPlaceholder finds a value as an application's source spells it, which the driver would have replaced.
+var driverPlaceholder = regexp.MustCompile(`[(,]\s*(\?|%[s(]|:\w)`)
 
 type explainCommand struct {
 	config.Config
@@ -42,6 +46,9 @@ func (cmd *explainCommand) Run() error {
 		return nil
 	}
 	fmt.Println("Not merged:", explanation.Reason)
+	if explanation.Hint == "" && driverPlaceholder.MatchString(cmd.Statement) {
+		explanation.Hint = "If the statement has a driver's placeholders, such as ? or %s, write them as $1, $2."
+	}
 	if explanation.Hint != "" {
 		fmt.Println("Hint:", explanation.Hint)
 	}

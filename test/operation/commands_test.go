@@ -45,6 +45,9 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain("--set", "search_path=app, public", "INSERT INTO audited VALUES (1)"), 0, `"app"."audited"`)
 		wantRun(t, explain("--no-merge=events", insertEvent), 2, "Not merged", "off")
 		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 2, "several rows")
+		for _, placeholder := range []string{"?", "%s", "%(n)s", ":n"} {
+			wantRun(t, explain("INSERT INTO events (n) VALUES ("+placeholder+")"), 2, "write them as $1")
+		}
 		wantRun(t, explain(insertEvent+"; DROP TABLE events"), 2, "Not merged")
 
 		if got := db.Value(t, "SELECT count(*), (SELECT is_called FROM events_id_seq) FROM events"); got != "0|f" {
