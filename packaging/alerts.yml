@@ -42,7 +42,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Flushes take over 100 ms. Look at the database's disk, locks and standbys.
+          summary: Flushes take over 100 ms. Look at the database's disk, locks and standbys, and for very large rows.
 
       - alert: PgcarpoolInsertsNotMerged
         expr: sum without (outcome) (rate(pgcarpool_inserts_total{outcome=~"passed|replayed"}[5m])) > 100
