@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -37,7 +38,22 @@ func (s *session) copyIn(o *op) error {
 		l.broken = pumpErr
 		return s.readError(pumpErr)
 	}
+	if err == nil && p.stray != 0 {
+		return s.refuseStray(p.stray)
+	}
 	return err
+}
+
+const strayReason = "pgcarpool: unexpected message"
+
+// refuseStray ends the session, as the server does, if the COPY was still running when another message came.
+func (s *session) refuseStray(typ byte) error {
+	_, body, err := s.link.conn.R.Peek()
+	if err != nil || !bytes.Contains(body, []byte(strayReason)) {
+		return nil // the reader of the backend will see the failure
+	}
+	s.out = wire.Errorf("08P01", "unexpected message type 0x%02X during COPY from stdin", typ).Append(s.out)
+	return wire.Fatalf("08P01", "terminating connection because protocol synchronization was lost")
 }
 
 // awaitCopyEnd relays replies up to the one that ends the COPY, and leaves that unread.
@@ -65,6 +81,7 @@ type pump struct {
 	conn    *backend.Conn
 	rearm   func() // clears the client's read deadline
 	flushes bool   // the COPY came by Execute, so its end is not sent unasked
+	stray   byte   // the type of a message that came in place of the end of the data
 	stop    atomic.Bool
 }
 
@@ -104,7 +121,7 @@ func (p *pump) finish(send []byte, typ byte, body []byte) {
 		send = wire.Append(send, typ, body)
 		p.in.Discard(wire.HeaderLen + len(body))
 	} else {
-		send = wire.Append(send, wire.MsgCopyFail, []byte("unexpected message during COPY from stdin\x00"))
+		send, p.stray = wire.Append(send, wire.MsgCopyFail, wire.AppendString(nil, strayReason)), typ
 	}
 	if p.flushes {
 		send = wire.AppendEmpty(send, wire.MsgFlush)

@@ -125,6 +125,9 @@ func (s *session) forwardSync() error {
 	if l.replay && !s.skipping {
 		l.execute(durableCommit, op{hidden: true})
 	}
+	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
+		l.retire(l.parse(nil, nil, op{hidden: true}))
+	}
 	s.midPipeline = false
 	l.sync(op{})
 	return s.conclude()

@@ -58,6 +58,7 @@ type transaction struct {
 	bound     bool // a portal has been made or a Query run
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
+	mixed     bool // a Query has come inside a pipeline
 	adjusts   bool // a statement may have changed how literals are read
 	justReset bool // the last statement reset all settings
 

@@ -15,7 +15,9 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	}
 	l, recognised := s.link, s.offered && s.between()
 	implicit := s.midPipeline && s.tx == wire.TxIdle && l.bound
-	l.opens = l.opens || s.midPipeline // the server may not commit after it
+	if s.midPipeline { // the server may not commit after it
+		l.opens, l.mixed = true, true
+	}
 	s.midPipeline = false
 	o := op{typ: typ}
 	sql, malformed := wire.DecodeString(body)

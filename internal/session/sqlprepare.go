@@ -45,8 +45,11 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 			if !all {
 				s.lendName(name, st)
 			}
+		case len(s.summaryOf(st).Commands) > 0 && !st.summary.Plannable:
+			l.fail(errExecutesCommand())
 		default:
-			l.footprint.Add(&s.summaryOf(st).Footprint)
+			l.footprint.Add(&st.summary.Footprint)
+			s.noteAdjusts(st.summary)
 			if len(st.summary.SettingParams) > 0 {
 				l.footprint.Effects |= classify.Opaque
 			}
@@ -58,6 +61,13 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 		}
 	}
 	return nil
+}
+
+// errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
+func errExecutesCommand() *wire.Error {
+	e := wire.Errorf("0A000", "pgcarpool cannot EXECUTE a statement that controls the transaction or the session")
+	e.Hint = "Run it with Bind and Execute, or send its text."
+	return e
 }
 
 // recoverFirst handles a Query that ends a failed transaction and goes on to use statements. None can be lent
