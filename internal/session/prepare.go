@@ -48,6 +48,9 @@ func (s *session) forwardParse(body []byte) error {
 		return nil
 	}
 	s.prepareAfresh(st, o)
+	if l.lentAll && len(p.Name) > 0 { // or it would be taken for one that a function has deallocated
+		s.lend(classify.NameOf(p.Name), st)
+	}
 	return nil
 }
 
