@@ -53,17 +53,22 @@ func newClient(r *Run, id int) *client {
 		run: r, id: id, node: id % len(r.dialer.configs),
 		rows:     make([]workload.Row, r.config.Pipeline),
 		next:     time.Duration(offset * float64(r.interval)),
-		attempts: r.roomForAttempts(),
+		attempts: r.roomForAttempts(offset),
 	}
 }
 
 // roomForAttempts returns an empty record that will not have to grow, if the run's rate and length are fixed.
 // All clients' records would grow at the same moment, and that pause would count as the server's latency.
-func (r *Run) roomForAttempts() record.Attempts {
+// In a run that is too long for that, the client's offset, from 0 to 1, spreads those moments out.
+func (r *Run) roomForAttempts(offset float64) record.Attempts {
 	if r.interval == 0 {
 		return nil
 	}
-	room := make(record.Attempts, min(int(r.config.Duration/r.interval)+1, r.config.Limit, maxRoom*r.config.Machines/r.workload.Clients))
+	size := min(int(r.config.Duration/r.interval)+1, r.config.Limit)
+	if most := maxRoom * r.config.Machines / r.workload.Clients; size > most {
+		size = most - int(offset*float64(most/2))
+	}
+	room := make(record.Attempts, size)
 	clear(room) // so that its pages are there
 	return room[:0]
 }
