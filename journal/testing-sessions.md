@@ -29,6 +29,25 @@ That last test was at first almost blind: it waited for the backend's process to
 proxy's own periodic check. Taking the lock from another connection instead made it fail 10 times in 10 before the
 fix, and 0 in 20 after it.
 
+## Random messages
+
+Scripts of whole statements rarely put a message where the proxy has one of its own. A throw-away generator sent random runs of
+single messages, at once or one by one, compared replies and stored rows with a direct connection, and shrank each difference.
+Most of these came from reading each place that adds, drops or answers a message; the generator confirmed some and found the rest.
+
+| What the proxy assumed | What went wrong |
+|---|---|
+| The unnamed portal is free | Its own statement took it, and the client's Execute reported success for nothing |
+| An Execute follows its Bind | A placeholder replaced the statement of an `EXECUTE` in between, with the same result |
+| A Bind that is sent takes effect | After a skipped one, a portal's `ROLLBACK` went unnoticed, and placeholders stood in for the statements behind it |
+| Only a Query ends a pipeline early | A probe's Sync behind a skipped function call let the rest run |
+| Reported settings are current | `SET TIME ZONE ..; PREPARE ..` was remembered with the old zone, and then gave other values |
+| A Sync commits | On 18 it does not after Execute and Query, and a probe swallowed the error that says so |
+| A failure undoes the whole pipeline | `DISCARD ALL` has committed by then, but the session went on listening |
+
+The server is not always an oracle for such input. A few runs crashed 15 and 18 on the direct connection, two of them with a
+statement that executes itself, so the generator is not among the tests. Its findings are scripts.
+
 ## What is not compared
 
 Source files and lines in errors, OIDs of objects made after the twins, numbers of temporary schemas, tuple addresses

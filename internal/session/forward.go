@@ -104,8 +104,10 @@ func (s *session) catchUp() error {
 	if len(s.link.ops) == 0 {
 		return nil
 	}
-	s.link.send, s.link.unsynced = wire.AppendEmpty(s.link.send, wire.MsgFlush), true
-	return s.exchange()
+	s.link.send = wire.AppendEmpty(s.link.send, wire.MsgFlush)
+	err := s.exchange()
+	s.link.unsynced = true // only now, since a Sync among the messages clears it
+	return err
 }
 
 // maySync reports whether the client's pipeline has not failed so far. After an error, a Sync of the session's own
@@ -203,9 +205,7 @@ func (s *session) forwardExecute(body []byte, admitted *statement) error {
 	var execute wire.Execute
 	o := op{typ: wire.MsgExecute}
 	if execute.Decode(body) == nil {
-		if o.stmt = l.portal; len(execute.Portal) > 0 {
-			o.stmt = l.portals[classify.NameOf(execute.Portal)]
-		}
+		o.stmt = l.statementOf(execute.Portal)
 	}
 	if o.stmt != nil && o.stmt != admitted { // what its Bind lent may have been replaced since
 		if err := s.admit(o.stmt); err != nil {

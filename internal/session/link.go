@@ -256,7 +256,8 @@ type op struct {
 	prepared *prepared
 	name     []byte      // the client's name for stmt, if this op changes what that stands for or may show it
 	alias    []byte      // the backend's name for it
-	replaced *statement  // what the client's name stood for before
+	portal   []byte      // of a Bind
+	replaced *statement  // what the client's name, or that portal, stood for before
 	reason   *wire.Error // replaces the server's error
 	edited   *edited     // how the text differs from the client's
 	swallows int         // so many of the Query's next statements are ones that the session has added

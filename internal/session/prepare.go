@@ -205,7 +205,7 @@ func (s *session) forwardBind(body []byte) error {
 		return err
 	}
 	l.send, l.bound, l.admitted = b.Append(l.send), true, st
-	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: b.Statement})
+	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: b.Statement, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)})
 	l.notePortal(b.Portal, st)
 	return nil
 }
@@ -220,6 +220,14 @@ func (s *session) noteSettingParams(summary *classify.Summary, b *wire.Bind) {
 			}
 		}
 	}
+}
+
+// statementOf returns what notePortal has remembered.
+func (l *link) statementOf(portal []byte) *statement {
+	if len(portal) == 0 {
+		return l.portal
+	}
+	return l.portals[classify.NameOf(portal)]
 }
 
 // notePortal remembers the statement of a portal if its completion must be followed.
@@ -254,7 +262,7 @@ func (s *session) forwardDescribe(body []byte) error {
 			return err
 		}
 	}
-	if st != nil && st.desc != nil && st.desc.Fields != nil && s.tx == wire.TxFailed && !l.recovers {
+	if st != nil && s.tx == wire.TxFailed && !l.recovers && s.mayReturnRows(st) {
 		l.fail(errAborted())
 		return nil
 	}
@@ -265,6 +273,13 @@ func (s *session) forwardDescribe(body []byte) error {
 	l.send = wire.AppendDescribe(l.send, wire.KindStatement, name)
 	l.push(op{typ: wire.MsgDescribe, name: l.keep(target.Name), alias: name})
 	return nil
+}
+
+func (s *session) mayReturnRows(st *statement) bool {
+	if st.desc == nil {
+		return s.summaryOf(st).Plannable
+	}
+	return st.desc.Fields != nil
 }
 
 func (s *session) forwardClose(body []byte) {
@@ -303,6 +318,10 @@ func (s *session) undo(o *op, failed bool) {
 		}
 		if o.stmt != nil {
 			s.statements.put(o.name, o.replaced)
+		}
+	case wire.MsgBind:
+		if !o.hidden {
+			l.notePortal(o.portal, o.replaced)
 		}
 	case wire.MsgDescribe:
 		if o.prepared != nil {

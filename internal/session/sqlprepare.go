@@ -48,6 +48,9 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 		case len(s.summaryOf(st).Commands) > 0 && !st.summary.Plannable:
 			l.fail(errExecutesCommand())
 		default:
+			if err := s.lendChannels(st.summary); err != nil {
+				return err
+			}
 			l.footprint.Add(&st.summary.Footprint)
 			s.noteAdjusts(st.summary)
 			if len(st.summary.SettingParams) > 0 {
@@ -137,7 +140,15 @@ func (s *session) lendAll() error {
 }
 
 func (s *session) needsAllLent(summary *classify.Summary) bool {
-	return s.catalog.Has(&summary.Footprint, classify.ListsPrepared|classify.Deallocates)
+	const effects = classify.ListsPrepared | classify.Deallocates
+	for i := range summary.Commands {
+		if c := &summary.Commands[i]; c.Verb == classify.Execute {
+			if st := s.statements.named[c.Name]; st != nil && s.catalog.Has(&s.summaryOf(st).Footprint, effects) {
+				return true
+			}
+		}
+	}
+	return s.catalog.Has(&summary.Footprint, effects)
 }
 
 // freeName makes sure that nothing of the proxy's making has this name on the backend.
