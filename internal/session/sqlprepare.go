@@ -45,25 +45,34 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 			if !all {
 				s.lendName(name, st)
 			}
-		case len(s.summaryOf(st).Commands) > 0 && !st.summary.Plannable:
-			l.fail(errExecutesCommand())
 		default:
-			if err := s.lendChannels(st.summary); err != nil {
+			if err := s.lendToExecute(name, st); err != nil {
 				return err
-			}
-			l.footprint.Add(&st.summary.Footprint)
-			s.noteAdjusts(st.summary)
-			if len(st.summary.SettingParams) > 0 {
-				l.footprint.Effects |= classify.Opaque
-			}
-			if s.lend(name, st); !st.native {
-				if err := s.checkResult(st, name.Bytes(), nil); err != nil {
-					return err
-				}
 			}
 		}
 	}
 	return nil
+}
+
+// lendToExecute accounts for a statement that an EXECUTE will run, and lends it.
+func (s *session) lendToExecute(name classify.Name, st *statement) error {
+	l, summary := s.link, s.summaryOf(st)
+	if len(summary.Commands) > 0 && !summary.Plannable {
+		l.fail(errExecutesCommand())
+		return nil
+	}
+	if err := s.lendChannels(summary); err != nil {
+		return err
+	}
+	l.footprint.Add(&summary.Footprint)
+	s.noteAdjusts(summary)
+	if len(summary.SettingParams) > 0 {
+		l.footprint.Effects |= classify.Opaque
+	}
+	if s.lend(name, st); st.native {
+		return nil
+	}
+	return s.checkResult(st, name.Bytes(), nil)
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
