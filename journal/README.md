@@ -47,5 +47,5 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
 - [flaky-tests](flaky-tests.md): failures that came only now and then, how they were provoked, and their causes.
 - [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
-- [final-check](final-check.md): a last check of each promise under faults, its one failure, and what it left out.
+- [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
 - [design-review](design-review.md): what a reading of the code changed, and what it missed.

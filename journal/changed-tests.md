@@ -86,3 +86,18 @@ fault put in. Where none is named, the verdict comes from reading. No change hid
 | The queue's waits at each load, its test policies, and the planner's fixture (`fe31293`, `d1abbb4`, `fa74823`) | Follow changes in the product. The times are still exact |
 | The campaign takes its tables, roles and sizes from flags (`b9f1462`, `166aa71`) | The default workload and the short campaign's are the same |
 | The probe's order of readings, the generator's room and its lateness (`6e3e23d`, `b1ff739`, `6a4f5d3`, `3d13b33`) | No audit or latency is computed differently. The first was undone by the second, which can only overstate the proxy's CPU, by one scan of `/proc` |
+
+## Changed after `ac89a20`
+
+These are all the changes to existing tests and the benchmark up to `0aa6117`; the rest only add cases. None hid a fault in the system.
+
+| Change | Verdict |
+|---|---|
+| `TestFlushCutAtEveryBoundary` forgives only its check's rollback (`25ac975`) | The old test was too lenient. Stricter: it waits for the link's end, and demands every row of a flush that reached the server, not only the first |
+| `TestStalledDatabase` allows 40 s for 60 (`c1e1493`) | Stricter, with the same load. The longest wait in this check was 30.0 s |
+| The tests of the budget and of locked large rows (`c75ccfc`) | Stricter: the old conditions stay, and each gains one |
+| A COPY that failed to lock its table counts as tried (`6851dd7`) | The old count was wrong once the lock came first, as a flush that gives up there never reaches its COPY. Looser in one way: such a case can now pass with no COPY run. The replies are compared as before, and a mutant whose COPY ignores its table's stamp still fails the cases of a new rule and a new type, on 15 and 18 |
+| `bulk.txt` (`8403713`, `6851dd7`) | Three new cases and a reworded comment. No old case changed |
+| `TestFailedRefresh` expects a forbidden check to leave the reading (`e3bf00c`) | The old test demanded the fault: one role emptied what all others knew. **It no longer checks that every call is then suspect.** `TestHardenedCatalog` does, and fails a mutant that takes no broad view. A finer mutant, whose barred session goes on trusting the others' reading, passes all of `test/sessions`. Two scripts written for it got no wrong answer either, so it may be harmless |
+| A long run's records grow at different moments (`7e165ae`) | Only their first capacity changes, and only past 50 million attempts. Every attempt is still recorded and timed as before. It takes a pause of the generator's own out of such a run's latency |
+| The harness's HTTP reader, the certificates' dates, and a crowd that may be nil (`fbbbffc`, `5a12664`, `e3bf00c`) | No assertion or value changed |

@@ -1,108 +1,157 @@
 # The final check
 
-A last check of the promises, by a model that wrote none of the code or tests. The current result is for commit `6131a8c`.
+A last check of the promises, by a model that wrote none of the code or tests. The current result is for commit `0aa6117`.
 [Earlier checks](#earlier-checks) follow it.
 
-**Every promise listed below held, and all 32 fault tests passed, with PostgreSQL 15 and 18.** No run was repeated after a failure,
-as none failed. The aim of a p99 under 25 ms after a node's loss was not shown.
+**Every promise listed below held, and all 33 fault tests passed, with PostgreSQL 15 and 18.** Two power-loss runs failed their audit
+on a documented limit: [explicit transactions with `synchronous_commit=off`](#power-loss) can be lost, as they can without the proxy.
 
 ## The promises
 
-They come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md),
-[sessions](../docs/sessions.md) and [backends](../docs/backends.md).
+They come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md) and
+[architecture](../docs/architecture.md).
 
 | Promise | How it was checked | Result |
 |---|---|---|
-| Success follows a durable commit | The audit finds every acknowledged row after crashes, promotions and power loss. `test/faults` adds stricter levels and interrupted waits for a standby | Held |
-| Each acknowledged row exists once | Tokens in a table with no key, and a counter's total | Held |
+| Success follows a durable commit | The audit finds every acknowledged row after crashes, promotions and power loss. `test/faults` adds stricter levels and interrupted waits for a standby | Held for inserts that may merge. What passes through commits at the client's own level |
+| Each acknowledged row exists once | Tokens in a table with no key, and a counter's total | Held, with the same limit |
 | Returned values are the row's own | Each ID or count is compared with the table, and each stored column with what was sent | Held |
 | An error goes only to its cause, whose row is absent; batch mates succeed | 1% bad rows must get their own code and detail. A valid row may get only a refusal that a fault explains | Held |
 | Statements run in order, a client reads its own rows, and a later insert gets a larger ID | IDs and counts must rise. One row in 500 is read back at once | Held |
-| Transactions and unsupported statements pass through | One row in 1,000 goes between BEGIN and COMMIT, and is audited. `TestCases` checks what merges, without faults | Held |
+| Transactions and unsupported statements pass through | One row in 1,000 goes between BEGIN and COMMIT and is audited, and one in five in two power-loss runs. `test/merging` checks what merges, without faults | Held |
 | An uncertain outcome is a connection error, and is never retried | Flushes, COPYs, mixed batches and replays are cut at every message, and a relay notes any second sending. A retry of a committed row would show in the audit | Held |
-| Only a sent row, or a failed node or link, is uncertain | The judge matches every such outcome with a fault and the relay's record | Held; see [the paused COPY](#a-node-paused-inside-a-copy) |
+| Only a sent row, or a failed node or link, is uncertain | The judge matches every such outcome with a fault and the relay's record | Held |
 | A drain leaves nothing uncertain, and a pause of up to 1.5 s costs only time | The judge | Held |
-| All of these hold in mixed batches and for docked clients | The same audit and judge, [with evidence of use](#what-the-runs-reached) | Held |
-| What each failure costs; a locked table leaves backends for others | The tests that promises.md names, all of which exist; those in `test/faults` were run | Held |
+| A node's loss gives other nodes' clients no error | The judge, and [`node-loss`](#a-nodes-loss) | Held |
+| All of these hold for COPY, overlapping and mixed batches, and large rows | The same audit and judge, [with evidence of use](#what-the-runs-reached) | Held |
+| What each failure costs; a locked table leaves backends for others | The tests that promises.md names, all of which exist. On a stalled database the longest wait was 30.0 s | Held |
 | Session state follows its client and reaches no other | `test/sessions`, without the campaign's faults | Passed |
 
 ## The runs
 
-One machine with 32 cores. Up to five runs went side by side, at a load average of up to 200. Each campaign had 4,000 clients and
-ran once. The first two are `carpoolbench faults` as it is. The rest used a throw-away copy of it that can also set TLS, tables,
-roles and the deck, with the same audit and judge. In those marked †, the proxy was built with coverage counters.
+One machine with 32 cores. Three campaigns went side by side, at first beside `test/faults`, at a load average of up to 131. Each was
+`carpoolbench faults`, run once, with 4,000 clients unless stated. Each form had one round, in the mode given after it. In those marked †,
+the proxy was built with coverage counters.
 
-| Server | Campaign | Faults | Hit a flush | Acknowledged | Refused | Uncertain | Of them, stored |
+| Server | Seed | Load | Rounds | Faults | Hit a flush | Acknowledged | Refused | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|---|---|
+| 18 | 907311 | Default | nokey prepared, counter literal, returning unnamed | 90 | 48 | 12,528,487 | 10,633 | 39,063 | 9,653 |
+| 15 | 825647 | Default † | upsert simple, nothing text, returning describe | 90 | 49 | 9,568,704 | 14,079 | 43,461 | 19,922 |
+| 18 | 362958 | `--tables 100 --roles 4 --rights writer` † | nokey prepared, returning text | 60 | 32 | 3,239,719 | 9,486 | 13,672 | 1,342 |
+| 15 | 493172 | The same flags | counter unnamed, nokey prepared | 60 | 33 | 2,786,397 | 9,362 | 13,416 | 1,234 |
+| 18 | 174406 | `--clients 300` † | returning prepared, nokey unnamed | 60 | 29 | 2,751,401 | 829 | 2,465 | 974 |
+| 15 | 618835 | The same flags † | nokey prepared, counter literal | 60 | 33 | 2,284,902 | 615 | 1,948 | 462 |
+| 18 | 781294 | `--large 0.05 --large-payload 70000 --rate 8000` † | nokey prepared, returning unnamed | 60 | 35 | 1,062,326 | 10,078 | 12,372 | 1,020 |
+| 15 | 950462 | The same flags | nokey text | 30 | 18 | 515,243 | 4,395 | 6,476 | 142 |
+| 15 | 136570 | `--large 0.05 --large-payload 20000 --rate 20000` † | returning prepared, upsert literal | 60 | 33 | 2,007,033 | 8,960 | 15,823 | 4,237 |
+| 18 | 307719 | The same flags | nokey prepared | 30 | 18 | 1,110,196 | 2,330 | 6,033 | 167 |
+| All | | | | 600 | 328 | 37,854,408 | 70,767 | 154,729 | 39,153 |
+
+Every audit was clean and no failure was unexplained. 391,295 rows got errors of their own, and 74,833 were read back.
+`test/faults`, `test/sessions`, `test/merging` and the audit's own tests each ran once, and passed.
+
+### Power loss
+
+Each run was `faults power-loss --bad 0.01` with 4,000 clients.
+
+| Server | Seed | `synchronous_commit` | Rows in transactions | Other | Cuts | Acknowledged | Lost |
 |---|---|---|---|---|---|---|---|
-| 18 | `--seed 518203`; nokey, counter, returning | 90 | 50 | 17,956,357 | 15,332 | 45,179 | 9,436 |
-| 15 | `--seed 641870`; upsert, counter, nothing | 90 | 49 | 12,472,952 | 12,899 | 40,902 | 9,791 |
-| 18 | Clients on TLS; returning, counter † | 60 | 31 | 9,367,175 | 11,840 | 24,486 | 7,171 |
-| 18 | Clients on TLS, 100 tables, 4 roles; nokey, returning | 60 | 33 | 2,590,738 | 11,917 | 14,219 | 2,049 |
-| 15 | 100 tables, 4 roles; counter, nothing | 60 | 32 | 2,231,666 | 9,354 | 16,270 | 900 |
-| 18 | 9 tables, 3 roles, `--max-insert-forms 31`; upsert, nokey | 60 | 34 | 5,993,495 | 11,059 | 13,825 | 3,034 |
-| 18 | 40 tables, 3 roles, the same flag; nokey, returning † | 60 | 22 | 1,915,495 | 11,288 | 10,177 | 580 |
-| 15 | The same; counter, upsert † | 60 | 24 | 1,547,663 | 9,807 | 13,398 | 271 |
-| 18 | Pauses inside a COPY, and drains; nokey, returning † | 30 | 0 | 7,096,557 | 12,641 | 0 | 0 |
-| 15 | The same; returning † | 15 | 0 | 3,676,027 | 6,318 | 0 | 0 |
-| All |  | 585 | 275 | 64,848,125 | 112,455 | 178,456 | 33,232 |
+| 18 | 698120 | Off in the clients | None | nokey | 10 | 1,608,593 | 0 |
+| 15 | 125983 | Off in the server | None | returning, 100 tables, 4 writer roles | 10 | 511,243 | 0 |
+| 18 | 412669 | On | 20% | nokey † | 10 | 402,894 | 0 |
+| 15 | 873054 | On | 20% | returning, unnamed, TLS, SCRAM | 10 | 431,460 | 0 |
+| 18 | 559021 | Off in the clients | 5% | nokey | 6 | 623,125 | **255** |
+| 15 | 240786 | Off in the server | 5% | returning, TLS, SCRAM | 6 | 678,391 | **354** |
 
-Every audit was clean and no failure was unexplained.
+The last two ran first, and failed. They ask for more than promises.md gives: "Statements that pass through commit at the client's own
+level". The audit does not make that exception. The first four runs then took the two settings apart, and their audits were clean.
 
-`faults power-loss` ran six times, with `synchronous_commit=off` in the clients or the server: twice with TLS, three times with 40 or 100
-tables and several roles, and once on 15 with counters in pipelines of four. Over 48 cuts, all 3,046,702 acknowledged rows were there
-once. 51,907 were uncertain, and 5,129 of those stored.
+- The six lost rows that the two reports name had all been sent between BEGIN and COMMIT. The records of the rest were not kept.
+- Both were run once more, with a throw-away audit that sorts every lost row. They lost 327 and 85, **all in explicit transactions**.
+- The first, with 64 direct clients and two cuts, lost 142 rows in transactions and 2,534 outside them.
 
-`faults node-loss` ran once, beside a test suite. The other nodes' clients saw no error, the killed node's 1,334 were inserting again
-within 291 ms, and the audit of 1,384,777 rows was clean. Its p99 was 86 ms before the kill and never under 40 ms after it.
+At this commit the README's short list of promises does not mention the limit.
+
+### A node's loss
+
+`faults node-loss` ran once on 18, with no other run beside it. The other nodes' clients saw no error, the killed node's 1,334 were
+inserting again within 151 ms, and the audit of 1,384,953 acknowledged rows was clean. p99 was 14.5 ms before the kill, and 13 to 24 ms
+in every half second after it.
 
 ### What the runs reached
 
-| New since the last check | Evidence |
+| Path | Coverage shows it in |
 |---|---|
-| Docked clients | `pgcarpool_docked_connections`, read before each fault: over 2,500 of 4,000 before 58 of the 60 faults of the first TLS campaign, and before all but one fault of the COPY campaigns. Up to 3,874 in a power-loss run with TLS |
-| Mixed batches | In the campaigns with 100 and 9 tables, the relay counted 338,792 flushes whose rows went under two statements or more |
-| The memory of recent keys | The coverage of the first TLS campaign shows flights that relied on it, and that it was found wrong and distrusted |
-| Striped upserts | The same coverage shows rows parked in stripes |
-| A late prelude | The coverage of both COPY campaigns shows it abandoned |
-
-A wrong guess: `--max-insert-forms 31` does not by itself force mixing. With 120 forms, `SHOW SHAPES` in a power-loss run showed nearly
-all rows unmerged as rare, presumably because forms that keep being evicted count as new. So the runs with 40 tables mostly test
-replays, though their coverage shows some mixed flushes. The runs with 100 and 9 tables were added for that reason.
-
-## A node paused inside a COPY
-
-At `932a93b`, on 2 cores of a busy machine, `TestNodePausedBetweenRoundsOfCopy/pg18` once gave 08007 where it expected success. A node
-that woke wrote its rows into a transaction that the server had ended. `0414875` sends no rows after a prelude older than 500 ms.
-
-- The test ran a fixed ten times on 2 cores, beside four campaigns. It passed ten times on 18 and ten times on 15.
-- Under 4,000 clients a node was stopped 36 times, for 0.1 to 6.5 s, at a prelude's end or within about 0.4 ms of its reply.
-  No row was uncertain.
-- **A window remains** between the test of the prelude's age and the write of the rows. A throw-away build that sleeps 6 s there, once
-  on each node, left exactly those three batches uncertain on 18: 466 rows, none of them stored, and a clean audit.
-
-So the cause of that failure is mended, and what remains breaks no promise. The rows are written to the socket, are not sent again, and
-promises.md says that a paused node's flushes may end in 08007. No test of the clock can close the window, as a pause can always follow
-it. By reading, the committed test could still fail there, but only if the prelude's replies overtook the relay's freeze, the pause then
-fell into the window, and the test read the relay's record before the rows reached it. Unlike the cut tests, it does not wait for the link's end.
+| A COPY, and the statement that locks its table first | All six campaigns marked † |
+| A late prelude, abandoned | Three of them |
+| The rule that lets batches overlap | All six, with both that had 300 clients |
+| Probes that share a COMMIT's Sync | All six |
+| Mixed batches | The one with 100 tables |
+| The line for large rows | Both with large rows |
 
 ## What was not checked
 
 - **A disk that lies about its cache, overlapping faults, a balancer, and real networks between machines.**
 - **Drivers' resending.** `test/drivers` was not run.
-- **TLS to the database, and passwords,** under any fault but power loss.
-- **Pipelines** under any fault but power loss, and **wide RETURNING lists** under faults. A campaign client gets one bigint.
-- **DDL, settings, pins and `LISTEN` under the campaign's faults.**
-- **That a given fault struck a mixed batch, a stripe or a flight that relied on recent keys.** The evidence is for the run as a whole.
-- **Some codes and times in promises.md.** The first check found that `test/faults` accepted any error for an unsent row where 53000
-  or 08001 is promised, and a wait of up to 60 s where 30 s is. That was not looked at again.
+- **TLS and passwords** under any fault but power loss. **Pipelines, wide RETURNING lists, and the modes `limit` and `deallocate`** under faults.
+- **DDL, settings, pins and `LISTEN` under the campaign's faults,** and so a COPY's lock against DDL. `test/merging` has that without faults.
+- **The closing of the line for large rows, and the replay of a row of over 64 KB from a locked table,** under faults. No coverage shows either.
+- **Large rows at saturation or under power loss.** Their campaigns had a fixed rate.
+- **That a given fault struck a given path.** The evidence is for the run as a whole.
+- **Some codes in promises.md.** The first check found that `test/faults` accepted any error for an unsent row where 53000 or 08001 is
+  promised. That was not looked at again.
 - **`--fill-disk` at 4,000 clients, and the README's figures for speed.**
 
 ## Earlier checks
 
+### On `fcde509`
+
+Two campaigns of 30 faults ran on 18 with 4,000 clients: the default (`--seed 730419`, nokey), and 100 tables with 4 writer roles
+(`--seed 284651`, returning; mixed batches not counted). In that order, 16 and 17 faults hit a flush; 2,629,434 and 1,399,892 rows were
+acknowledged, 4,301 and 3,353 refused, and 11,925 and 5,640 uncertain (3,986 and 901 of them stored). Both audits were clean and no failure
+was unexplained. No test suite was run. By reading, the last three commits kept the rule for uncertain flushes. One harmless difference:
+function bodies that together name over 8,192 objects no longer overflow a reach's unused list of them, which could mark its effects unknown.
+
+### On `6131a8c`
+
+Every promise held, and all 32 fault tests passed, on 15 and 18. Each campaign had 4,000 clients and ran once, up to five side by side
+on 32 cores, at a load average of up to 200. All but the first two used a throw-away copy of the campaign with more flags.
+
+| Server | Campaign | Faults | Hit a flush | Acknowledged | Refused | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|
+| 18 | `--seed 518203`; nokey, counter, returning | 90 | 50 | 17,956,357 | 15,332 | 45,179 | 9,436 |
+| 15 | `--seed 641870`; upsert, counter, nothing | 90 | 49 | 12,472,952 | 12,899 | 40,902 | 9,791 |
+| 18 | Clients on TLS; returning, counter | 60 | 31 | 9,367,175 | 11,840 | 24,486 | 7,171 |
+| 18 | Clients on TLS, 100 tables, 4 roles; nokey, returning | 60 | 33 | 2,590,738 | 11,917 | 14,219 | 2,049 |
+| 15 | 100 tables, 4 roles; counter, nothing | 60 | 32 | 2,231,666 | 9,354 | 16,270 | 900 |
+| 18 | 9 tables, 3 roles, `--max-insert-forms 31`; upsert, nokey | 60 | 34 | 5,993,495 | 11,059 | 13,825 | 3,034 |
+| 18 | 40 tables, 3 roles, the same flag; nokey, returning | 60 | 22 | 1,915,495 | 11,288 | 10,177 | 580 |
+| 15 | The same; counter, upsert | 60 | 24 | 1,547,663 | 9,807 | 13,398 | 271 |
+| 18 | Pauses inside a COPY, and drains; nokey, returning | 30 | 0 | 7,096,557 | 12,641 | 0 | 0 |
+| 15 | The same; returning | 15 | 0 | 3,676,027 | 6,318 | 0 | 0 |
+| All |  | 585 | 275 | 64,848,125 | 112,455 | 178,456 | 33,232 |
+
+Every audit was clean and no failure was unexplained.
+
+- **Power loss,** six runs with `synchronous_commit=off` (two with TLS, three with 40 or 100 tables, one with pipelines of four): over 48
+  cuts, all 3,046,702 acknowledged rows were there once. 51,907 were uncertain, and 5,129 of those stored.
+- **A node's loss,** beside a test suite: no error elsewhere, 1,334 clients back within 291 ms, and a clean audit of 1,384,777 rows. p99 was
+  86 ms before the kill and never under 40 ms after it, so the aim of 25 ms was not shown.
+- **Reached:** over 2,500 docked clients before 58 of the first TLS campaign's 60 faults and all but one of the COPY campaigns', and up to
+  3,874 under power loss; 338,792 mixed flushes with 100 and 9 tables; and, by coverage, the memory of recent keys, stripes and late preludes.
+- **A wrong guess:** `--max-insert-forms 31` does not by itself force mixing. With 120 forms nearly all rows went unmerged as rare,
+  presumably because evicted forms count as new. So the runs with 40 tables mostly test replays.
+- **A node paused inside a COPY.** At `932a93b`, `TestNodePausedBetweenRoundsOfCopy/pg18` once gave 08007: a node that woke wrote its rows
+  into a transaction that the server had ended. `0414875` sends no rows after a prelude older than 500 ms. The test then passed ten times of
+  ten on each version, on 2 busy cores, and 36 pauses of 0.1 to 6.5 s at a prelude's end left no row uncertain.
+- **A window remains** between the test of the prelude's age and the write of the rows, and no test of the clock can close it. A build that
+  sleeps 6 s there left exactly those three batches uncertain: 466 rows, none stored, and a clean audit. That breaks no promise. By
+  reading, the test as it then was could fail there, if the prelude's replies also overtook the relay's freeze.
+
+### The repeats of the first check
+
 The first check had one failure. It was repeated on `7268f41`, which answers that, and on `54035e8` and `9f5545e`, which amend the fix.
 In all three repeats every promise held and every fault test passed. None of the four tested power loss or TLS.
-
-### The repeats
 
 On each commit, `go test -count=1 ./test/faults` (with 15 and 18 installed) and
 `bin/carpoolbench faults --clients 4000 --faults 60 --forms nokey,counter` ran side by side, once each, on one machine
@@ -166,9 +215,3 @@ second table still merged. The next, a bad row for a third, waited 30 s and got 
 The test is right, and was not run again. The likely cause, from reading alone: the locked table's bad rows are replayed,
 wait for the lock on their backends, and take all eight that replays may have. Other tables' rows that need a replay are
 then refused until the lock ends. The refusal says truly that nothing ran, but that client would not have got it alone.
-
-## A short repeat on `fcde509`
-
-Two campaigns ran side by side on 18, once each, with 4,000 clients and 30 faults (one round): the default (`--seed 730419`, nokey), and a throw-away copy with 100 tables and 4 writer roles (`--seed 284651`, returning), whose mixed batches were not counted.
-In that order, 16 and 17 faults hit a flush; 2,629,434 and 1,399,892 rows were acknowledged, 4,301 and 3,353 refused, and 11,925 and 5,640 uncertain (3,986 and 901 of them stored). **Both audits were clean and no failure was unexplained.** `test/faults` and `test/sessions` were not run.
-By reading, the last three commits keep the rule for uncertain flushes. One harmless difference: function bodies that together name over 8,192 objects no longer overflow a reach's unused list of them, which could mark its effects unknown.
