@@ -70,7 +70,7 @@ level". The audit does not make that exception. The first four runs then took th
 - Both were run once more, with a throw-away audit that sorts every lost row. They lost 327 and 85, **all in explicit transactions**.
 - The first, with 64 direct clients and two cuts, lost 142 rows in transactions and 2,534 outside them.
 
-At this commit the README's short list of promises does not mention the limit.
+At that commit the README's short list of promises did not mention the limit. It now does.
 
 ### A node's loss
 

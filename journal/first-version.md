@@ -57,3 +57,19 @@ busy, most of all in the first pair.
 
 The 16,500 is a search whose steps kept failing, in the run where 70,000 had a p99 of 74.5 ms; it says more about the host than the build. The first
 measure rose by far more than its spread. The ranges of the clean rate overlap.
+
+## Against overlapping batches
+
+`29c285a` and `d5470e8` ran alternately on a quiet host, in three pairs of 5 s runs, all audits clean.
+
+| Measure | `29c285a` | `d5470e8` |
+|---|---|---|
+| Highest rate with p99 within 25 ms, 1% bad rows | 117,000, 144,000, 144,000 | 211,000, 198,000, 222,000 |
+| Its ratio | 4.89x, 4.89x, 5.53x | 7.47x, 6.33x, 7.83x |
+| Saturation, clean | 247,000, 279,000, 262,000 | 303,000, 299,000, 309,000 |
+| Its ratio | 8.49x, 9.28x, 8.90x | 10.49x, 10.37x, 10.23x |
+| Proxy µs a clean row | 32, 31, 33 | 24, 25, 24 |
+| p99 at 70,000 rows/s, 1% bad rows | 8.8, 8.9, 8.3 ms | 6.6, 6.7, 6.8 ms |
+
+No two ranges overlap. Most of that gain is older, though: held for 70 s, in turn, `6131a8c` gave 5.17x, 5.92x and 6.53x, and `7e165ae` 6.78x, 5.62x
+and 6.45x. In all six runs the rate that held for 3 s failed over 70, and the search came down by a tenth once or twice.

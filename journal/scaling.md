@@ -72,5 +72,6 @@ whose machine was at most 70% busy, nor what sixteen nodes cost it against three
 
 **The tail.** At 70,000 a second the p99 was 30 ms over a minute, and 24 in another run of 14 s. With sixteen nodes it is already 15 to 19 ms on loopback,
 because rows wait for company to spare the database, and here two round trips of 3 ms or more come on top. A shorter wait would trade the
-database's CPU for that; we had no second run to try it in. With 12 busy load machines the p99 was worse, 47 and 61 ms, at a lower median. We did not
-find how much of that was theirs.
+database's CPU for that; we had no second run to try it in. With 12 busy load machines the p99 was worse, 47 and 61 ms, at a lower median. That tail
+was the load machines' own: with one core each they could not send on time, which the report's `late` figure now shows. Six load machines of four
+cores were late by 1.2 ms, and gave a p99 of 22 to 23 ms with three nodes and 22 to 28 with sixteen.
