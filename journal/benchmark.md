@@ -60,3 +60,9 @@ first statement. After a slow write pgconn leaves a reader running, and it swall
 A client whose own row waits 2 s for a lock has 35 later attempts fall due meanwhile. Counting those as bystanders would
 measure the scenario, not the proxy. So a row that a scenario delays on purpose takes its connection's backlog out of the
 latency with it, and nothing else is left out.
+
+## A soak's last five minutes
+
+An hour at 15,000 rows/s, on `ac89a20`, had a p99 of 1.4 to 5.2 ms and 140 to 143 MB in the node until its last five minutes, which had 1,338 ms and 153 MB. The generator
+made room for 50 million attempts, which that rate fills in 55.6 minutes, and then all clients' records grew at once. In such a run they now get rooms of
+different sizes, and a second hour had no such step. That hour was slower from its start, in the generator as well, so we put that down to its host.
