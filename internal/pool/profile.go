@@ -31,7 +31,7 @@ const (
 	applicationName = "application_name"
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
-		"SHOW idle_session_timeout; SHOW synchronous_commit; SET LOCAL statement_timeout = 0; " + backend.RightsSQL
+		"SHOW idle_session_timeout; SHOW synchronous_commit; " + backend.RightsSQL
 )
 
 type profileKey struct {
