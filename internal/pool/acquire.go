@@ -155,9 +155,9 @@ func (p *Pool) held(class Class) bool { return p.paused && class.kind() != backe
 
 func (p *Pool) admits(class Class) bool { return !p.held(class) && p.budget.admits(class) }
 
-// patience returns how long a request of a class may wait. A client that is
+// Patience returns how long a request of a class may wait. A client that is
 // logging in should rather try another node.
-func (p *Pool) patience(class Class) time.Duration {
+func (p *Pool) Patience(class Class) time.Duration {
 	if class == Lookup {
 		return min(p.config.Wait, 2*p.upstream.Config().ConnectTimeout)
 	}

@@ -34,7 +34,7 @@ func (p *Pool) overdue(q *queue) error {
 	case p.outage.cause != nil:
 		return unavailable()
 	}
-	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.patience(q.class))
+	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.Patience(q.class))
 	switch {
 	case q.group.refusal != nil:
 		e.Detail = "The database refuses further connections for this login: " + q.group.refusal.Err.Message

@@ -52,7 +52,7 @@ func (p *Pool) sweep(now time.Time) {
 
 func (p *Pool) expireRequests(now time.Time) {
 	for _, q := range slices.Backward(p.queues) {
-		for q.requests.Len() > 0 && now.Sub(q.head().arrived) > p.patience(q.class) {
+		for q.requests.Len() > 0 && now.Sub(q.head().arrived) > p.Patience(q.class) {
 			p.metrics.refusals.WithLabelValues("timeout").Inc()
 			p.reply(q.head(), nil, p.overdue(q))
 		}

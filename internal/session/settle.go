@@ -1,6 +1,10 @@
 package session
 
-import "pgcarpool/internal/session/classify"
+import (
+	"cmp"
+
+	"pgcarpool/internal/session/classify"
+)
 
 // settle runs when the backend has no transaction open. It moves what the client's statements have left
 // into the session, then releases the backend, or pins it if something cannot move. It returns an error only
@@ -9,7 +13,7 @@ func (s *session) settle() error {
 	l := s.link
 	s.setRunning(nil)
 	l.unnamed = nil // between transactions the session replaces it without telling the backend
-	err := s.collect()
+	err := s.collectPatiently()
 	l.drawn = l.drawn || l.replay && l.failed // the server may have skipped its DISCARD
 	s.reportParams()
 
@@ -49,13 +53,22 @@ func (s *session) loseState(cause error) error {
 	return e
 }
 
-// collect probes for each kind of state that the statements could have left.
+// collect takes the state that the statements have left. If the catalog cannot be read, it takes all that can be
+// found without, and still fails. It may be repeated.
 func (s *session) collect() error {
-	l := s.link
-	if err := s.resolve(); err != nil {
-		return err
+	unread := s.resolve()
+	if isRefusal(unread) {
+		s.link.reach.Effects |= classify.Unknown
+		s.link.probed = false
+	} else if unread != nil {
+		return unread
 	}
-	r := &l.reach
+	return cmp.Or(s.probe(), unread)
+}
+
+// probe probes for each kind of state that the statements could have left.
+func (s *session) probe() error {
+	l, r := s.link, &s.link.reach
 	if r.Effects.Has(classify.Opaque) {
 		s.holds |= holdsOpaque
 	}
@@ -88,10 +101,14 @@ func (s *session) collect() error {
 	} else if err = s.probeSettings(&r.Footprint); err == nil {
 		err = s.settleChannels(r.Effects)
 	}
-	if err == nil && (l.unsure || r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases)) {
+	if err != nil {
+		return err
+	}
+	l.channel = channelChanges{} // or a repeat would deliver its notifications again
+	if l.unsure || r.Effects.Has(classify.Holds|classify.MayHold) || s.pinned && r.Effects.Has(classify.Releases) {
 		return s.probeHolds()
 	}
-	return err
+	return nil
 }
 
 func (s *session) keepOrRelease() error {

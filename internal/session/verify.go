@@ -44,7 +44,7 @@ func (s *session) resolve() error {
 	}
 	signs, err := s.confirm()
 	reading := s.catalog.Reading()
-	if err == nil && l.bound {
+	if err == nil && s.hasRun() {
 		reading, err = s.catalog.Complete(s.askCatalog, f, &l.watch)
 	}
 	l.reach.Reset()
@@ -59,7 +59,7 @@ func (s *session) resolve() error {
 		l.reading.Widen(f, &l.reach)
 		l.probed = false
 	}
-	s.weigh(signs, outdated && !l.quiet)
+	s.weigh(signs, outdated && (!l.quiet || l.reach.Effects.Has(classify.Unread)))
 	if l.unsure && err == nil {
 		s.catalog.Renew(s.askCatalog, &l.watch, signs)
 	}
@@ -69,8 +69,8 @@ func (s *session) resolve() error {
 	return err
 }
 
-// weigh decides what to do about definitions that may have run and gone unread. changed says that the backend has
-// read the catalog, and that the comparison has found DDL.
+// weigh decides what to do about definitions that may have run and gone unread. changed says that the comparison
+// has found DDL, and that the first reading does not cover what the backend acted on.
 func (s *session) weigh(signs reach.Signs, changed bool) {
 	l, f := s.link, &s.link.footprint
 	// No reading has temporary definitions, so what they have left is looked for when they are dropped.
@@ -105,7 +105,7 @@ func (s *session) confirm() (signs reach.Signs, err error) {
 		signs = l.watch.Examine(s.askCatalog, &l.footprint)
 		l.drawn = true // by a table that has been dropped since, for all that is known
 	}
-	if !l.bound || l.watch.Covers(&l.footprint) {
+	if !s.hasRun() || l.watch.Covers(&l.footprint) {
 		return signs, nil
 	}
 	if err = s.verify(&l.footprint); l.footprint.MayRun() {

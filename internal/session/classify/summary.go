@@ -39,7 +39,7 @@ const (
 const Unknown = AnySetting | MayHold | Releases | Listens | Notifies | Draws
 
 // Lasting is the effects that can leave something for the backend's next user to find, sequences aside.
-const Lasting = AnySetting | Resets | Holds | MayHold | Opaque | Listens | Deallocates
+const Lasting = AnySetting | Resets | Holds | MayHold | Opaque | Listens | Deallocates | Unread
 
 // Has reports whether any of the given effects is in e.
 func (e Effects) Has(some Effects) bool { return e&some != 0 }
