@@ -23,6 +23,9 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	if err != nil {
 		return Explanation{}, err
 	}
+	if sqltext.HidesASCII(profile.Param("client_encoding")) {
+		return Explanation{Reason: sqltext.ErrHiddenASCII.Error(), Hint: "Use UTF8."}, nil
+	}
 	dialect := sqltext.DialectOf(profile.Param)
 	var lifted sqltext.Lifted
 	if err := lifted.Lift([]byte(sql), dialect, false); err != nil {

@@ -6,6 +6,7 @@ import (
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
 
@@ -135,7 +136,7 @@ func (s *session) notePassed(st *statement) {
 	case st != &s.query && s.isDated(st):
 		why = "it was prepared under other settings"
 	case !s.asciiSafe:
-		why = "the client's encoding can hide ASCII bytes in other characters"
+		why = sqltext.ErrHiddenASCII.Error()
 	case !s.mayMerge():
 		why = "the session has temporary objects or other state on its backend"
 	}

@@ -59,7 +59,7 @@ type transaction struct {
 	failed    bool // a statement has failed
 	ended     bool // a transaction has ended, and the lease went on
 	mixed     bool // a Query has come inside a pipeline
-	adjusts   bool // a statement may have changed how literals are read
+	adjusted  bool // a statement may have changed how literals are read
 	justReset bool // the last statement reset all settings
 
 	replay       bool // this is a replay; its replies are held back until its outcome is certain
@@ -86,8 +86,8 @@ type inFlight struct {
 	recovers bool // end the failed state of one
 	copies   bool // ask for COPY data
 	resets   bool // reset settings
-	adjusted bool // change settings, which the server reports only at ReadyForQuery
-	outdated bool // and session.parsing has not been refreshed since
+
+	parsing parsingState // how far session.parsing has kept up with them
 }
 
 func (t *transaction) reset() {

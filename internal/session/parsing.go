@@ -13,6 +13,15 @@ import (
 // A statement's literals keep the meaning that they had at its Parse, so it remembers the settings of that moment.
 // The server reports a change only at ReadyForQuery. Until then the session has to ask.
 
+// parsingState says where session.parsing comes from.
+type parsingState uint8
+
+const (
+	parsingReported parsingState = iota // the last ReadyForQuery, since which nothing has changed
+	parsingStale                        // before a statement that may have changed it
+	parsingAsked                        // a query after that statement
+)
+
 // deriveParsing takes s.parsing from what has been reported and probed.
 func (s *session) deriveParsing() {
 	s.parsing = backend.Settings{}
@@ -33,24 +42,24 @@ func (s *session) noteAdjusts(summary *classify.Summary) {
 	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {
 		l.noteAdjusted()
 		l.resets = l.resets || s.catalog.Has(&summary.Footprint, classify.Resets|classify.ResetsLocally)
-	} else if l.adjusts && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
+	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.noteAdjusted()
 	}
 }
 
-func (t *transaction) noteAdjusted() { t.adjusts, t.adjusted, t.outdated = true, true, true }
+func (t *transaction) noteAdjusted() { t.adjusted, t.parsing = true, parsingStale }
 
 // refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.skipping.
 func (s *session) refreshParsing(st *statement) error {
 	l := s.link
-	if !l.outdated {
+	if l.parsing != parsingStale {
 		return nil
 	}
 	summary := s.summaryOf(st)
 	if matters := summary.Strings && summary.Plannable || summary.Has(classify.Prepare, classify.Execute); !matters {
 		return nil
 	}
-	l.outdated = false
+	l.parsing = parsingAsked
 	l.runAs(parsingSQL(), op{hidden: true, refreshes: true})
 	return s.catchUp()
 }

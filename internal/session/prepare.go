@@ -87,7 +87,7 @@ func (s *session) keyFor(st *statement) cacheKey {
 		return cacheKey{}
 	}
 	key := cacheKey{st.identity(), s.parsing}
-	if s.link.adjusted && st.summary.Strings { // the settings are not known, so it is shared with nobody
+	if s.link.parsing != parsingReported && st.summary.Strings { // the settings are not known, so it is shared with nobody
 		rand.Read(key.digest[:])
 	}
 	return key

@@ -16,7 +16,7 @@ import (
 // follow a change of settings.
 func (s *session) rewrite(st *statement) ([]byte, *edited) {
 	calls := st.summary.SequenceCalls
-	refreshes := s.link.outdated && st.summary.Strings && st.summary.Has(classify.Prepare)
+	refreshes := s.link.parsing == parsingStale && st.summary.Strings && st.summary.Has(classify.Prepare)
 	if len(calls) == 0 && len(st.summary.Defaults) == 0 && !refreshes {
 		return st.sql, nil
 	}

@@ -56,7 +56,7 @@ func (s *session) reportParams() {
 	if changed {
 		s.params = s.link.conn.Params()
 		s.setSettings(s.settings)
-	} else if s.link.adjusts {
+	} else if s.link.adjusted {
 		s.deriveParsing()
 	}
 }
@@ -66,7 +66,7 @@ func (s *session) setSettings(settings backend.Settings) {
 	s.settings = settings
 	encoding, name := s.param("client_encoding"), s.param(applicationName)
 	s.dialect = sqltext.DialectOf(s.param)
-	s.asciiSafe = !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, encoding)
+	s.asciiSafe = !sqltext.HidesASCII(encoding)
 
 	s.deriveParsing()
 	s.published.application.Store(&name)

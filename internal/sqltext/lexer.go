@@ -5,7 +5,10 @@
 // can overflow its stack on client input. It is the oracle of this package's fuzz tests instead.
 package sqltext
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
 
 // Dialect holds the session settings that change how text is read.
 type Dialect struct {
@@ -19,6 +22,18 @@ func DialectOf(param func(name string) string) Dialect {
 		StandardStrings: param("standard_conforming_strings") == "on",
 		UTF8:            param("client_encoding") == "UTF8" && param("server_encoding") == "UTF8",
 	}
+}
+
+// ErrHiddenASCII is why statements in an encoding that HidesASCII are not merged.
+var ErrHiddenASCII = errors.New("the client's encoding can hide ASCII bytes in other characters")
+
+// HidesASCII reports whether a byte of a multibyte character can look like ASCII in a client encoding.
+func HidesASCII(encoding string) bool {
+	switch encoding {
+	case "SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB":
+		return true
+	}
+	return false
 }
 
 // Kind classifies a token.

@@ -43,6 +43,7 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain("INSERT INTO events (n) VALUES ($1)"), 0, "Merged")
 		wantRun(t, explain("INSERT INTO audited VALUES (1)"), 2, "Not merged", "audit_trail", "Hint:")
 		wantRun(t, explain("--set", "search_path=app, public", "INSERT INTO audited VALUES (1)"), 0, `"app"."audited"`)
+		wantRun(t, explain("--set", "client_encoding=SJIS", insertEvent), 2, "Not merged", "encoding")
 		wantRun(t, explain("--no-merge=events", insertEvent), 2, "Not merged", "off")
 		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 2, "several rows")
 		for _, placeholder := range []string{"?", "%s", "%(n)s", ":n"} {
