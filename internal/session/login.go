@@ -14,6 +14,8 @@ func (s *session) login(key cancel.Key) (err error) {
 		return err
 	}
 	if s.profile, err = s.m.pool.Profile(s.ctx, s.client.Login, s.startup); err != nil {
+		s.m.log.Warn("login refused", "client", s.client.Raw.RemoteAddr(), "database", s.client.Login.Database,
+			"user", s.client.Login.User, "error", err)
 		return asServerError(err)
 	}
 	if _, ok := s.startup.Get(backend.DateStyle); ok { // in full, so that it means the same whatever was set before

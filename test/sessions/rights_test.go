@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -70,6 +71,9 @@ func TestLoginNamesAMissingRight(t *testing.T) {
 			if !ok || e.Code != "42501" || !strings.HasSuffix(e.Message, name) || !strings.Contains(e.Hint, name) {
 				t.Errorf("without %s: %v", object, err)
 			}
+			harness.Eventually(t, "the log to name "+name, func() bool {
+				return regexp.MustCompile(`login refused.*` + db.Database + `.*` + name).MatchString(proxy.Log(t))
+			})
 		}
 	})
 }
