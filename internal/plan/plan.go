@@ -146,7 +146,7 @@ type builder struct {
 func Build(in Input) (*Plan, *Binding, error) {
 	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}}
 	b.plan.Table, b.binding.MaxBytes = in.Table, maxBytes(in.Names)
-	steps := []func() error{b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards, b.buildCopy}
+	steps := []func() error{b.vetFacts, b.vetTable, b.vetStatement, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards, b.buildCopy}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, nil, err

@@ -31,7 +31,7 @@ var onlyNextval = regexp.MustCompile(`^nextval\('[^']+'::regclass\)$`)
 func (b *builder) buildRow() error {
 	given := map[string]*sqltext.Expr{}
 	for i := range b.Insert.Values {
-		name := b.Table.Columns[i].Name // the server has checked the count
+		name := b.Table.Columns[i].Name
 		if b.Insert.Columns != nil {
 			name = b.Insert.Columns[i]
 		}

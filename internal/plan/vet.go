@@ -37,6 +37,19 @@ func (b *builder) calls(e *catalog.Expression, name string) (n int) {
 	return n
 }
 
+// vetFacts checks that the parts of the input fit together, which the other steps rely on.
+// Each was read in a transaction of its own, so DDL may have come between them.
+func (b *builder) vetFacts() error {
+	noColumn := func(name string) bool { return b.Table.Column(name) == nil }
+	noType := func(oid uint32) bool { return b.Names.Types[oid] == nil }
+	untyped := func(c catalog.Column) bool { return noType(c.Type) }
+	if len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
+		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) {
+		return refuse("Try again.", "a column or type changed while it was being read")
+	}
+	return nil
+}
+
 func (b *builder) vetTable() error {
 	if len(b.Table.Obstacles) > 0 {
 		return refuse("Rows of one statement would see each other here. Remove the cause if the table can do without it.",
