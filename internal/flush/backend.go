@@ -36,6 +36,7 @@ type prepared struct {
 	name    []byte
 	lastUse uint64
 	stamp   []byte // of a table's check; nil until the table is verified here
+	stood   bool   // a flush has committed under that stamp
 }
 
 // Backend is a connection that is kept for flushes, with what is prepared on it.

@@ -16,6 +16,9 @@ import (
 // errRecheck means that the table may have changed. The next flush finds out.
 var errRecheck = errors.New("the table's check failed")
 
+// ErrRestless is errRecheck for a stamp that has not lasted for a single flush.
+var ErrRestless = errors.New("the table's check failed as soon as it was stamped")
+
 // The SQLSTATEs that get their own treatment.
 const (
 	codeCardinality = "21000"

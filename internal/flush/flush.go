@@ -70,6 +70,7 @@ func (b *Backend) Flush(job *Job) Outcome {
 		if err := replies.settle(); err != nil {
 			return Uncertain{b.lose(err)}
 		}
+		check.stood = true
 		return Committed{}
 	}
 	switch outcome, refused := b.judge(err, sent, replies.stage == atCommit); {
@@ -77,6 +78,9 @@ func (b *Backend) Flush(job *Job) Outcome {
 		return outcome
 	case replies.stage == atCheck, replies.stage == atSetUp && refused.Code == codeCheckFailed:
 		check.stamp = nil
+		if !check.stood {
+			return tryAgain(ErrRestless)
+		}
 		return tryAgain(errRecheck)
 	}
 	return b.diagnose(job, err, replies.position)

@@ -138,6 +138,6 @@ func (b *Backend) stamped(t *Table) (*prepared, error) {
 	case stamp == nil:
 		return nil, b.lose(errors.New("the check returned no stamp"))
 	}
-	p.stamp = stamp
+	p.stamp, p.stood = stamp, false
 	return p, nil
 }

@@ -108,6 +108,10 @@ func (c *Client) Finish() *Result {
 		return &c.result
 	}
 	for c.collect(); c.result.Outcome == replan; c.collect() {
+		if c.row.setBack() {
+			c.runAlone(c.request, restless.Reason)
+			break
+		}
 		t, _ := c.findTemplate(c.request) // it has been read once already
 		c.template = c.attempt(t, c.request, c.request.bind())
 	}
@@ -132,8 +136,7 @@ func (c *Client) attempt(found *template, r *Request, bind *wire.Bind) *template
 	case stop != nil:
 		c.result = *stop
 	case t == nil:
-		c.engine.passed.add(c.scope.Value(), r.SQL, reasonRare)
-		c.result.reset(Replay) // it may be eligible, and then its commit must be durable
+		c.runAlone(r, reasonRare)
 	default:
 		c.offer(t, r, bind)
 		return t
@@ -150,6 +153,8 @@ func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
 	switch {
 	case len(bind.Params) != t.form.clientParams || !bind.ParamFormats.Fits(len(bind.Params)):
 		c.pass(r, errMisfit.Error())
+	case t.refusal == restless:
+		c.runAlone(r, restless.Reason)
 	case t.shape == nil:
 		c.pass(r, t.refusal.Reason)
 	case c.engine.switches.off(t.plan.Table):
@@ -219,6 +224,12 @@ func (c *Client) takeBack(s *line) {
 func (c *Client) pass(r *Request, reason string) {
 	c.engine.passed.add(c.scope.Value(), r.SQL, reason)
 	c.result.reset(Pass)
+}
+
+// runAlone is pass for an insert that may be eligible, whose commit must then be durable.
+func (c *Client) runAlone(r *Request, reason string) {
+	c.engine.passed.add(c.scope.Value(), r.SQL, reason)
+	c.result.reset(Replay)
 }
 
 // NotePassed records an insert that the session did not offer, and why.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -43,6 +44,9 @@ func (f *flight) recoverFrom(rows []*row, failed flush.RolledBack) {
 		if s.table.stale.Load() {
 			f.answer(rows, replan)
 			return
+		}
+		if errors.Is(failed.Err, flush.ErrRestless) {
+			rows = f.setBack(rows)
 		}
 		rows = f.outwait(rows, failed.Err, now)
 	case batch.Broken:

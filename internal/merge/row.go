@@ -24,6 +24,7 @@ type row struct {
 	binding   *plan.Binding
 	bytes     int
 	screened  bool
+	setbacks  int // see maxSetbacks
 
 	// In a mixed batch; see flush.Item.
 	params    []value.Cell
@@ -116,7 +117,7 @@ func (r *row) plausible() bool {
 
 // release lets go of the client's request, and of a large reply.
 func (r *row) release() {
-	r.shape, r.formats, r.parseOnly, r.bytes = nil, nil, false, 0
+	r.shape, r.formats, r.parseOnly, r.bytes, r.setbacks = nil, nil, false, 0, 0
 	clear(r.params)
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unique"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/plan"
 	"pgcarpool/internal/pool"
 	"pgcarpool/internal/sqltext"
@@ -144,6 +145,7 @@ func (t *template) study(now time.Duration, on unique.Handle[scope]) {
 // trying for as long as a client may be waiting.
 func (e *Engine) decide(t *template, lastLifetime time.Duration) {
 	defer close(t.decided)
+	setbacks := 0
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		t.born = e.now()
 		p, err := e.study(e.ctx, t.asked.Load().on.Value(), t.form)
@@ -158,6 +160,12 @@ func (e *Engine) decide(t *template, lastLifetime time.Duration) {
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
 			t.refusal, t.lifetime = refusal, min(max(2*lastLifetime, firstRefusal), lifetime)
 			return
+		}
+		if errors.Is(err, catalog.ErrChanging) {
+			if setbacks++; setbacks == maxSetbacks {
+				t.refusal, t.lifetime = restless, firstRefusal
+				return
+			}
 		}
 		lastUse := t.heat.window.load() + heatWindow // at the latest
 		if e.ctx.Err() != nil || isFatal(err) || e.now() > lastUse+e.config.ParkTimeout {
