@@ -15,8 +15,8 @@ CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalo
   SELECT FROM pg_catalog.pg_show_all_settings()
   WHERE name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line')) END`
 
-// untimed lifts the role's own statement_timeout, which may be too short for a cold catalog cache.
-const untimed = "SET LOCAL statement_timeout = 0; "
+// untimed lifts the client's own timeouts, which may be too short for a cold catalog cache or a catalog's lock.
+const untimed = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; "
 
 // inspectSQL reads what a new backend must be known by.
 const inspectSQL = untimed + `SELECT ` + writableSQL + `,
