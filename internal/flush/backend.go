@@ -70,6 +70,9 @@ func On(conn *backend.Conn) *Backend {
 // Lost reports whether the connection must be discarded.
 func (b *Backend) Lost() bool { return b.lost }
 
+// Rest readies b to stand idle. A value left from a wide row would keep alive a read buffer that the connection has given up.
+func (b *Backend) Rest() { clear(b.values[:cap(b.values)]) }
+
 // lose marks the connection as lost. The result is never a *wire.Error.
 func (b *Backend) lose(cause error) error {
 	b.lost = true

@@ -48,6 +48,7 @@ func (l lease) release() {
 	if l.Lost() {
 		l.pooled.Discard()
 	} else {
+		l.Rest()
 		l.pooled.Release()
 	}
 }

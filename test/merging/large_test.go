@@ -144,3 +144,18 @@ func TestIdleClientsKeepNoLargeReply(t *testing.T) {
 		harness.Eventually(t, "the replies to be freed", func() bool { return s.proxy.LiveHeap(t)-before < clients*size/2 })
 	}, "--pprof")
 }
+
+func TestIdleBackendKeepsNoLargeReply(t *testing.T) {
+	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
+		// The reply has more columns than anything that the backend reads after it.
+		const size, insert = 8 << 20, "INSERT INTO t VALUES ($1, 'x') RETURNING k, k, k, repeat(v, 8 << 20)"
+		client, before, k := s.proxied().Dial(t), s.proxy.LiveHeap(t), 0
+		harness.Eventually(t, "a row to merge", func() bool { // a slow flush has its row replayed
+			k++
+			harness.Must(t, client.Send(harness.Extended(insert, k)))
+			expect(t, client, "")
+			return s.metrics().Inserts("merged") > 0
+		})
+		harness.Eventually(t, "the reply to be freed", func() bool { return s.proxy.LiveHeap(t)-before < size/2 })
+	}, "--pprof")
+}
