@@ -129,21 +129,29 @@ func (t *template) study(now time.Duration, on unique.Handle[scope]) {
 	switch e := t.engine; {
 	case !t.isPlanned():
 		if t.asked.Load() == nil && t.asked.CompareAndSwap(nil, &asking{on, now}) {
-			e.spawn(func() { e.decide(t, 0) })
+			e.spawn(func() { e.decide(t, firstRefusal) })
 		}
 	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
 		e.spawn(func() {
 			fresh := t.cache.newTemplate(e, t.key, t.form, t.heat)
 			fresh.asked.Store(&asking{on, now})
-			e.decide(fresh, t.lifetime)
+			e.decide(fresh, t.nextRefusal())
 			t.cache.replace(t, fresh)
 		})
 	}
 }
 
+// nextRefusal returns how long a refusal of t's successor would last. The first is brief, since its cause may be a passing error.
+func (t *template) nextRefusal() time.Duration {
+	if t.shape != nil {
+		return firstRefusal
+	}
+	return min(max(2*t.lifetime, firstRefusal), lifetime)
+}
+
 // decide plans t or refuses it. While the table is locked or the database is away, it keeps
 // trying for as long as a client may be waiting.
-func (e *Engine) decide(t *template, lastLifetime time.Duration) {
+func (e *Engine) decide(t *template, refusalLasts time.Duration) {
 	defer close(t.decided)
 	setbacks := 0
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
@@ -158,7 +166,7 @@ func (e *Engine) decide(t *template, lastLifetime time.Duration) {
 			return
 		}
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
-			t.refusal, t.lifetime = refusal, min(max(2*lastLifetime, firstRefusal), lifetime)
+			t.refusal, t.lifetime = refusal, refusalLasts
 			return
 		}
 		if errors.Is(err, catalog.ErrChanging) {
