@@ -15,11 +15,12 @@ CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalo
   SELECT FROM pg_catalog.pg_show_all_settings()
   WHERE name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line')) END`
 
-// untimed lifts the client's own timeouts, which may be too short for a cold catalog cache or a catalog's lock.
-const untimed = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; "
+// neutral sets aside the client's settings that could fail a query of ours. Its timeouts may be too short for
+// a cold catalog cache or a catalog's lock, and a schema on its search path may be half dropped.
+const neutral = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; "
 
 // inspectSQL reads what a new backend must be known by.
-const inspectSQL = untimed + `SELECT ` + writableSQL + `,
+const inspectSQL = neutral + `SELECT ` + writableSQL + `,
 pg_catalog.current_setting('server_version_num'),
 pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric, r.objid,
 ROW(r.objid, pg_catalog.current_setting('is_superuser'), d.objid, ARRAY(

@@ -12,7 +12,7 @@ const (
 )
 
 // RightsSQL fails if the role lacks a right that sessions need. It runs nothing, and lifts the timeouts.
-const RightsSQL = untimed + `SELECT FROM pg_catalog.pg_depend, pg_catalog.pg_sequence,
+const RightsSQL = neutral + `SELECT FROM pg_catalog.pg_depend, pg_catalog.pg_sequence,
 pg_catalog.set_config('', '', true), pg_catalog.current_setting('', true),
 pg_catalog.pg_lock_status(), pg_catalog.pg_cursor(), pg_catalog.pg_prepared_statement() LIMIT 0`
 

@@ -197,7 +197,7 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 func (u *Upstream) Check(ctx context.Context, c *Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	rows, err := c.Script(ctx, untimed+"SELECT "+writableSQL)
+	rows, err := c.Script(ctx, neutral+"SELECT "+writableSQL)
 	if err == nil {
 		err = writable(rows, len(u.target.Load().hosts) > 1)
 	} else if errors.Is(err, context.DeadlineExceeded) {

@@ -27,3 +27,17 @@ func TestLoginOutwaitsItsLockTimeoutOnACatalog(t *testing.T) {
 		harness.Must(t, <-done)
 	}, "--connect-timeout", "1m")
 }
+
+// If the inspection of a new backend fails, the whole node takes the primary to be down. A search path can
+// fail a query while one of its schemas is being dropped. These operators make it fail every time.
+func TestLoginIgnoresItsSearchPath(t *testing.T) {
+	schema := []string{`CREATE SCHEMA own;
+		CREATE FUNCTION own.fail(oid, oid) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE invalid_schema_name; END';
+		CREATE OPERATOR own.= (LEFTARG = oid, RIGHTARG = oid, FUNCTION = own.fail); GRANT USAGE ON SCHEMA own TO other`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		s.admin("ALTER ROLE other IN DATABASE " + s.direct.Database + " SET search_path = own, pg_catalog")
+		if got := s.proxied().As("other", "").Value(t, "SHOW search_path"); got != "own, pg_catalog" {
+			t.Errorf("the session's search_path is %q", got)
+		}
+	})
+}
