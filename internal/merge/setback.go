@@ -11,7 +11,10 @@ import (
 // only one gap. After maxSetbacks the row is therefore replayed. A single change causes two or three.
 const maxSetbacks = 8
 
-// restless is the verdict on a form whose table changed during each of maxSetbacks studies. Its rows are replayed.
+// One setback can take maxStudies studies, of which a single change spoils one.
+const maxStudies = 3
+
+// restless is the verdict on a form whose table changed during each of maxStudies studies. Its rows are replayed.
 var restless = &plan.Refusal{Reason: "its table keeps changing"}
 
 // setBack counts an attempt that DDL has spoilt, and reports whether the row should now run alone.

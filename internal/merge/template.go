@@ -153,7 +153,7 @@ func (t *template) nextRefusal() time.Duration {
 // trying for as long as a client may be waiting.
 func (e *Engine) decide(t *template, refusalLasts time.Duration) {
 	defer close(t.decided)
-	setbacks := 0
+	spoilt := 0
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		t.born = e.now()
 		p, err := e.study(e.ctx, t.asked.Load().on.Value(), t.form)
@@ -170,7 +170,7 @@ func (e *Engine) decide(t *template, refusalLasts time.Duration) {
 			return
 		}
 		if errors.Is(err, catalog.ErrChanging) {
-			if setbacks++; setbacks == maxSetbacks {
+			if spoilt++; spoilt == maxStudies {
 				t.refusal, t.lifetime = restless, firstRefusal
 				return
 			}
