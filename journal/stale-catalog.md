@@ -61,6 +61,24 @@ The periodic check, its ration, and the closing of backends that might have been
 - A role that may not read the catalog used to empty the node's reading, so other roles lost their functions' custom settings.
   Now only its own session goes without.
 
+## When the catalog cannot be read
+
+A session whose reading failed kept its backend as a pin, and ended if no pin was left. We had thought of locks that last for hours,
+and of few clients. But a plain `DROP VIEW` holds such a lock too, and a half-dropped view fails to print with XX000. On a loaded machine
+`TestDefinitionsComeAndGoUnderLoad` met four such failures in 25 ms, with three pins, and a healthy session ended with 53300. Only the first
+option below was built; the others were judged on paper.
+
+| Option | Outcome |
+|---|---|
+| **Try again for 100 ms; then take a pin; if none is left, go on trying for `backend-wait`** | Chosen. A short lock costs no pin, and a long one costs time |
+| Close the backend and go on, as for a definition that has vanished | Loses a custom setting or a seed in silence, for as long as a migration lasts |
+| Wait without taking a pin | Clients that only might reach the locked table would fill the pool |
+| Read the stored parse trees, which needs no lock | Their format is private to each version, and other failures would still need a retry |
+
+The test that reproduces it without a race, in `unread_test.go`, showed a second fault at once. A pinned client's next request released the backend
+even if it only prepared a statement, since the catalog was completed only after one had run. Its setting was lost. Reading then showed that such a session
+had skipped all its other probes, so `lastval()` could be stale. Now it takes all that can be found without the catalog.
+
 ## Cost
 
 Two runs each, in turn, on a machine with other work:
