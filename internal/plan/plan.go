@@ -142,7 +142,7 @@ type builder struct {
 	used    map[int]bool       // parameters, counted from 1
 }
 
-// Build plans a statement. Its error is a *Refusal.
+// Build plans a statement. Its error is a *Refusal or catalog.ErrChanging.
 func Build(in Input) (*Plan, *Binding, error) {
 	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}}
 	b.plan.Table, b.binding.MaxBytes = in.Table, maxBytes(in.Names)

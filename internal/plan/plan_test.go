@@ -52,7 +52,7 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
-func TestFactsFromEitherSideOfDDLAreRefused(t *testing.T) {
+func TestFactsFromEitherSideOfDDLGiveNoPlan(t *testing.T) {
 	const dropped = 20_000
 	for name, in := range map[string]insert{
 		"a column's type is gone":    {alter: func(t *catalog.Table) { t.Columns[3].Type = dropped }},
@@ -60,9 +60,8 @@ func TestFactsFromEitherSideOfDDLAreRefused(t *testing.T) {
 		"a value for a new column":   {row: "VALUES (DEFAULT, $1, $2, DEFAULT, DEFAULT, DEFAULT)"},
 		"a new column by name":       {row: "(flow, seq, added) VALUES ($1, $2, DEFAULT)"},
 	} {
-		_, _, err := in.build(t)
-		if refusal, ok := errors.AsType[*Refusal](err); !ok || !strings.Contains(refusal.Reason, "changed") {
-			t.Errorf("%s: got %v, want a refusal", name, err)
+		if _, _, err := in.build(t); !errors.Is(err, catalog.ErrChanging) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

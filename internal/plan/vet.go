@@ -45,7 +45,7 @@ func (b *builder) vetFacts() error {
 	untyped := func(c catalog.Column) bool { return noType(c.Type) }
 	if len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
 		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) {
-		return refuse("Try again.", "a column or type changed while it was being read")
+		return catalog.ErrChanging
 	}
 	return nil
 }
