@@ -15,6 +15,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [database-limits](database-limits.md): what the database waits for, and what stops each load that misses its goal.
 - [lifting-literals](lifting-literals.md): turning literal SQL into a form and values, without a parser on every row.
 - [exactness](exactness.md): where merging gave wrong answers, and the belief behind each.
+- [restless-ddl](restless-ddl.md): getting rows past DDL that never pauses.
 - [assumptions](assumptions.md): what merging takes for granted, checked against PostgreSQL's source.
 
 ## Sessions, logins and backends
