@@ -136,7 +136,7 @@ func (s *session) catchUpNotifications() error {
 func (s *session) handOver(channels []string) error {
 	mark := namePrefix + rand.Text()
 	for _, channel := range append(channels, mark) {
-		if e := s.listen(channel); e != nil {
+		if e := s.listen(s.ctx, channel); e != nil { // it has committed, so a cancel is too late
 			return e
 		}
 	}

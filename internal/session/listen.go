@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"slices"
 
 	"pgcarpool/internal/session/classify"
@@ -66,12 +67,11 @@ func (ch *channelChanges) drops(channel string) bool {
 	})
 }
 
-func (s *session) listen(channel string) *wire.Error {
+func (s *session) listen(ctx context.Context, channel string) *wire.Error {
 	if s.listener == nil {
 		s.listener = s.m.hub.Subscriber(s.client.Login, s.wake)
 		s.listener.SetEncoding(s.param("client_encoding"))
 	}
-	ctx := s.waitContext()
 	if err := s.listener.Listen(ctx, channel); err != nil {
 		return waitError(ctx, err)
 	}
@@ -85,7 +85,7 @@ func (s *session) listenToAll(commands []classify.Command) *wire.Error {
 		before = s.listener.Channels()
 	}
 	for i := range commands {
-		if e := s.listen(commands[i].Name.String()); e != nil {
+		if e := s.listen(s.waitContext(), commands[i].Name.String()); e != nil {
 			for _, c := range commands[:i] {
 				if channel := c.Name.String(); !slices.Contains(before, channel) {
 					s.listener.Unlisten(channel)

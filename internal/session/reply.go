@@ -58,13 +58,30 @@ func (s *session) shouldSend() bool {
 	return !o.hidden && (full || len(l.conn.R.Buffered()) == 0)
 }
 
+// askAttempts bounds the tries of a query that the client's statement timeout or a late cancel keeps hitting.
+const askAttempts = 5
+
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
-func (s *session) ask(sql string) ([][]string, error) {
-	if s.tx == wire.TxIdle && s.param("default_transaction_read_only") == "on" {
-		sql = reach.Undeferred + ";" + sql
+func (s *session) ask(sql string) (rows [][]string, err error) {
+	if s.tx != wire.TxIdle { // a failure is that of the client's transaction
+		s.link.queueAsk(sql)
+		return s.takeAnswer()
 	}
-	s.link.queueAsk(sql)
-	return s.takeAnswer()
+	for range askAttempts {
+		s.link.queueAsk(s.link.undeferred(sql))
+		if rows, err = s.takeAnswer(); !wire.HasCode(err, codeCancelled) {
+			break
+		}
+	}
+	return rows, err
+}
+
+// undeferred keeps a query that is a transaction of its own from waiting for a safe snapshot.
+func (l *link) undeferred(sql string) string {
+	if l.conn.Param("default_transaction_read_only") == "on" {
+		return reach.Undeferred + ";" + sql
+	}
+	return sql
 }
 
 // queueAsk queues a query of the session's own, which takes the place of the unnamed statement.
