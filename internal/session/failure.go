@@ -16,8 +16,8 @@ func (s *session) failure(o *op, body []byte) error {
 		return l.lose(e)
 	case o.asked:
 		l.answer.err = e
-	case o.hidden && o.typ == wire.MsgQuery: // the set-up, which a cancel can hit
-		l.spoiled = true
+	case o.hidden && o.typ == wire.MsgQuery: // the set-up; what follows it would see the last client's state
+		return l.lose(e)
 	default:
 		l.failed = true
 		l.channel.failed = true

@@ -8,7 +8,6 @@ import (
 
 	"pgcarpool/internal/backend"
 	"pgcarpool/internal/pool"
-	"pgcarpool/internal/sqltext"
 	"pgcarpool/internal/wire"
 )
 
@@ -75,48 +74,6 @@ func waitError(ctx context.Context, err error) *wire.Error {
 	return asServerError(err)
 }
 
-// setUp prepares a newly leased backend. What may fail is done at once, since the client's statement must
-// not run with the wrong role or settings. What cannot fail is only queued, to travel with that statement.
-func (s *session) setUp(class pool.Class) error {
-	l := s.link
-	var queued string
-	if l.conn.Settings() != s.settings {
-		if l.conn.OnlyRenames(s.settings) {
-			queued = s.renaming()
-			l.conn.Adopt(s.settings)
-		} else if err := s.configure(s.settings); err != nil {
-			return err
-		}
-	}
-	if class == pool.Session {
-		s.m.metrics.leases.Inc()
-		if l.drawn {
-			queued, l.drawn = queued+discardSequences, false
-		}
-	}
-	if queued != "" {
-		l.send = wire.AppendQuery(l.send, queued)
-		l.push(op{typ: wire.MsgQuery, hidden: true})
-	}
-	s.arm()
-	return nil
-}
-
-func (s *session) configure(want backend.Settings) error {
-	ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
-	defer cancel()
-	return s.link.conn.Configure(ctx, want)
-}
-
-// renaming returns the statement that sets application_name. The name is taken as the server reports it, which
-// is ASCII and so valid in every encoding.
-func (s *session) renaming() string {
-	if _, named := s.settings.Get(applicationName); !named {
-		return "RESET application_name;"
-	}
-	return "SET application_name = " + sqltext.QuoteLiteral(s.param(applicationName)) + ";"
-}
-
 // release returns a settled backend to the pool.
 func (s *session) release() {
 	if s.link.spoiled {
@@ -176,9 +133,13 @@ func (s *session) abandon() {
 	s.discard()
 }
 
-// cancel stops the client's current request, wherever it is. It runs on the goroutine of a cancel request.
+// cancel stops the client's current request, wherever it is. Any goroutine may call it.
 func (s *session) cancel() {
 	s.interrupt(func(running *backend.Conn) (spoiled bool) {
+		if s.settingUp {
+			s.cancelOwed = true
+			return false
+		}
 		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
 		defer stop()
 		return running.Cancel(ctx) != nil
@@ -204,7 +165,9 @@ func (s *session) interrupt(stop func(running *backend.Conn) (spoiled bool)) {
 func (s *session) setRunning(conn *backend.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running = conn
+	if s.running = conn; conn == nil {
+		s.settingUp, s.cancelOwed = false, false
+	}
 	if s.cancelLost {
 		s.link.spoiled, s.cancelLost = true, false
 	}

@@ -169,7 +169,9 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 			return l.lose(errors.New("unexpected ReadyForQuery"))
 		}
 		s.tx, s.skipping, l.unsynced = body[0], false, false
-		l.head++
+		if l.head++; s.settingUp {
+			s.endSetUp()
+		}
 		return nil
 	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
 		s.takeParsing(body)

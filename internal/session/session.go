@@ -70,6 +70,8 @@ type session struct {
 	mu         sync.Mutex    // held for as long as a cancel is on its way to the server
 	running    *backend.Conn // where a cancel goes
 	cancelLost bool          // a cancel may yet reach that backend
+	settingUp  bool          // its set-up is unanswered. Only the session writes this, under mu if running is set
+	cancelOwed bool          // a cancel waits for that
 	waitCtx    context.Context
 	stopWait   context.CancelFunc
 }
