@@ -81,7 +81,7 @@ func (s *session) queueProbes() (drawing bool) {
 		l.sync(end)
 	case drawing && !l.replay: // a replay's error will say which probe it needs
 		l.sync(end)
-		l.queueAsk(l.undeferred(s.cautiousSQL()))
+		l.queueAsk(l.undeferred(s.cautiousSQL(firstLockWait)))
 	default:
 		l.sync(end)
 		return false

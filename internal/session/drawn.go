@@ -6,36 +6,52 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pool"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/wire"
 )
 
 // The probes here move the values that a backend has drawn into the session. Each gives "0 value" for
 // lastval, then "OID value" for each currval, each without the value if the role may not read it.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
-// what to do if nothing was drawn, and its loops.
-const cautiousProbe = `SET LOCAL statement_timeout = 0; DO $$DECLARE s oid; latest int8; met bool; BEGIN
+// its lock timeout in milliseconds, what to do if nothing was drawn, and its loops.
+const cautiousProbe = `SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = %d; DO $$DECLARE s oid; latest int8; met bool; BEGIN
 BEGIN latest := pg_catalog.lastval(); RAISE INFO '0 %%', latest;
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
 %s END$$`
 
-// currvalLoop takes an array of sequences, and the condition on which to stop.
+// currvalLoop takes an array of sequences, and the condition on which to stop. It passes over one that DDL has locked
+// only if the backend's counts of blocks, which reach.Watch explains, show that it has not been touched.
 const currvalLoop = `FOREACH s IN ARRAY %s LOOP
   BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s); met := met OR pg_catalog.currval(s) = latest; EXIT WHEN %s;
-  EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '%%', s; WHEN OTHERS THEN NULL; END;
+  EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '%%', s;
+  WHEN lock_not_available OR deadlock_detected THEN
+    IF pg_catalog.pg_stat_get_xact_blocks_fetched(s) > 0
+      OR pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.pg_ts_template'::pg_catalog.regclass) = 0 THEN RAISE lock_not_available; END IF;
+  WHEN OTHERS THEN NULL; END;
 END LOOP;`
 
+// How long a cautious probe waits for each lock. It holds those of the sequences that it has read, so it lets go
+// before the default deadlock_timeout could make a migration the victim.
+const (
+	firstLockWait = time.Millisecond
+	laterLockWait = 500 * time.Millisecond
+)
+
 // cautiousSQL returns the probe that works whatever was drawn.
-func (s *session) cautiousSQL() string {
+func (s *session) cautiousSQL(lockWait time.Duration) string {
 	l := s.link
 	ifUndefined := "RETURN"
 	if l.callsSetval() || s.sequencesNamed() {
 		ifUndefined = "NULL" // setval sets currval only
 	}
 	if s.needsEverySequence() {
-		return fmt.Sprintf(cautiousProbe, ifUndefined, fmt.Sprintf(currvalLoop, "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)", "false"))
+		return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), ifUndefined,
+			fmt.Sprintf(currvalLoop, "ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence)", "false"))
 	}
 	oids := strings.ReplaceAll(strings.Trim(fmt.Sprint(l.reach.Sequences), "[]"), " ", ",")
 	loops := fmt.Sprintf(currvalLoop, "'{"+oids+"}'::pg_catalog.oid[]", "false")
@@ -47,7 +63,7 @@ func (s *session) cautiousSQL() string {
 		loops += fmt.Sprintf(currvalLoop, "pg_catalog.array_remove("+visible+", NULL)", "false") +
 			" IF met IS NOT TRUE THEN " + fmt.Sprintf(currvalLoop, all, "met") + " END IF;"
 	}
-	return fmt.Sprintf(cautiousProbe, ifUndefined, loops)
+	return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), ifUndefined, loops)
 }
 
 func (l *link) callsSetval() bool {
@@ -84,9 +100,14 @@ func (s *session) probeSequences() error {
 	return err
 }
 
+// probeCautiously waits for a locked sequence as long as a statement may wait for a backend.
 func (s *session) probeCautiously() (found int, err error) {
 	s.m.metrics.probes.sequences.Inc()
-	rows, err := s.ask(s.cautiousSQL() + "; " + discardSequences)
+	deadline := time.Now().Add(s.m.pool.Patience(pool.Session))
+	rows, err := s.ask(s.cautiousSQL(firstLockWait) + "; " + discardSequences)
+	for wire.HasCode(err, codeLocked) && time.Now().Before(deadline) && !s.aborted.Load() {
+		rows, err = s.ask(s.cautiousSQL(laterLockWait) + "; " + discardSequences)
+	}
 	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
 		s.sequences, s.link.drawn = sequences{}, true
 		return 0, nil

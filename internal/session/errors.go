@@ -16,7 +16,10 @@ var (
 	errTold        = errors.New("the client has been told of a lost backend")
 )
 
-const codeCancelled = "57014"
+const (
+	codeCancelled = "57014"
+	codeLocked    = "55P03"
+)
 
 // Where the server would raise the same error, these use its words.
 
