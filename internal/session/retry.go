@@ -12,25 +12,23 @@ const (
 	longestPause = 500 * time.Millisecond
 )
 
-// collectPatiently repeats a failed collect. If no pin is to be had, giving up would end the session, so it goes on
-// for as long as a statement may wait for a backend.
+// collectPatiently repeats a failed collect until the session has a pin. Giving up without one would end the session,
+// so it goes on for as long as a statement may wait for a backend.
 func (s *session) collectPatiently() error {
 	err := s.collect()
 	if !isRefusal(err) || s.pinned {
 		return err
 	}
 	began := time.Now()
-	if err = s.recollect(err, began.Add(patience)); !isRefusal(err) || s.pin() == nil {
-		return err
-	}
-	return s.recollect(err, began.Add(s.m.pool.Patience(pool.Session)))
-}
-
-// recollect repeats collect until the server stops refusing, or the deadline has passed.
-func (s *session) recollect(err error, deadline time.Time) error {
-	for pause := time.Millisecond; isRefusal(err) && time.Now().Before(deadline) && !s.aborted.Load(); pause *= 2 {
-		pause = min(pause, longestPause, time.Until(deadline))
-		time.Sleep(pause)
+	for pause := time.Millisecond; isRefusal(err) && !s.aborted.Load(); pause *= 2 {
+		left := patience - time.Since(began)
+		if left <= 0 {
+			if left = s.m.pool.Patience(pool.Session) - time.Since(began); left <= 0 || s.pin() == nil {
+				break
+			}
+		}
+		pause = min(pause, longestPause)
+		time.Sleep(min(pause, left))
 		err = s.collect()
 	}
 	return err

@@ -67,11 +67,14 @@ func (u unreadUse) expectOtherState(t *testing.T, s *stage) {
 	}
 }
 
-func takeAllPins(t *testing.T, s *stage) {
+// takeAllPins returns one of the clients that have one.
+func takeAllPins(t *testing.T, s *stage) (holder *harness.Client) {
 	s.proxied.Dial(t).MustQuery(t, "LISTEN other") // the shared listener counts as one
 	for key := range pinnedBackends - 1 {
-		s.proxied.Dial(t).MustQuery(t, fmt.Sprintf("SELECT pg_advisory_lock(%d)", key))
+		holder = s.proxied.Dial(t)
+		holder.MustQuery(t, fmt.Sprintf("SELECT pg_advisory_lock(%d)", key))
 	}
+	return holder
 }
 
 func awaitRefusedPin(t *testing.T, s *stage) {
@@ -130,4 +133,16 @@ func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		holder := takeAllPins(t, s)
+		u := useUnreadView(t, s)
+		awaitRefusedPin(t, s)
+		holder.MustQuery(t, "SELECT pg_advisory_unlock_all()")
+		u.expectCommitted(t)
+		u.locker.MustQuery(t, "COMMIT")
+		u.expectOwnSetting(t, s)
+	})
 }
