@@ -29,7 +29,7 @@ func (s *session) arm() {
 func (s *session) queueQuietProbe() {
 	l := s.link
 	l.listened, l.quiet = true, false
-	if s.param("default_transaction_read_only") == "on" {
+	if l.mayDefer() {
 		l.execute(reach.Undeferred, op{hidden: true, asked: true})
 	}
 	l.execute(reach.QuietSQL, op{hidden: true, asked: true, listens: true})

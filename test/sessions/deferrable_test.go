@@ -1,0 +1,33 @@
+package sessions
+
+import (
+	"testing"
+
+	"pgcarpool/internal/localpg"
+	"pgcarpool/test/harness"
+)
+
+// The client's own transactions here need no safe snapshot, so nothing may wait for one.
+func TestOwnQueriesAreNotDeferred(t *testing.T) {
+	t.Parallel()
+	for name, readOnly := range map[string]string{
+		"characteristics": "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
+		"setting":         "SET default_transaction_read_only = on",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+				s := bareStage(t, script{undisturbed: true}.server(t, install))
+				s.behind.Dial(t).MustQuery(t, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO keyless VALUES ('open')")
+				c := s.proxied.Dial(t)
+				c.MustQuery(t, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, DEFERRABLE")
+				c.MustQuery(t, readOnly)
+				for _, want := range []string{"100", "101", "102"} {
+					c.MustQuery(t, "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE")
+					expectValues(t, c, "SELECT nextval('spare')", want)
+					c.MustQuery(t, "COMMIT")
+				}
+			})
+		})
+	}
+}
