@@ -18,10 +18,12 @@ import (
 // lastval, then "OID value" for each currval, each without the value if the role may not read it.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
-// its lock timeout in milliseconds, what to do if nothing was drawn, and its loops.
+// its lock timeout in milliseconds, what to do if nothing was drawn, and its loops. The condition for that, 55000, also
+// catches the rest of its class, which includes a lock timeout.
 const cautiousProbe = `SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = %d; DO $$DECLARE s oid; latest int8; met bool; BEGIN
 BEGIN latest := pg_catalog.lastval(); RAISE INFO '0 %%', latest;
-EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN object_not_in_prerequisite_state THEN %s; END;
+EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN RAISE;
+WHEN object_not_in_prerequisite_state THEN %s; END;
 %s END$$`
 
 // currvalLoop takes an array of sequences, and the condition on which to stop. It passes over one that DDL has locked

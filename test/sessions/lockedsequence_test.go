@@ -9,10 +9,21 @@ import (
 
 // A migration gets the lock on a sequence at the commit of a client that has drawn from it.
 func TestLockOnADrawnSequenceLeavesNoOldValue(t *testing.T) {
+	t.Parallel()
+	for name, draw := range map[string]string{
+		"drawn first": "SELECT nextval('spare'), nextval('child_id_seq')",
+		"drawn last":  "SELECT nextval('child_id_seq'), nextval('spare')",
+		"not named":   "SELECT nextval(lower('SPARE'))",
+	} {
+		t.Run(name, func(t *testing.T) { lockAtCommit(t, draw) })
+	}
+}
+
+func lockAtCommit(t *testing.T, draw string) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
 		c, migration, watcher := s.proxied.Dial(t), s.behind.Dial(t), s.behind.Dial(t)
 		c.MustQuery(t, "SELECT nextval('spare')")
-		c.MustQuery(t, "BEGIN; SELECT nextval('spare'), nextval('child_id_seq'); SET lock_timeout = 1")
+		c.MustQuery(t, "BEGIN; "+draw+"; SET lock_timeout = 1")
 		harness.Must(t, migration.Send(harness.Query("BEGIN; ALTER SEQUENCE spare CACHE 1")))
 		harness.Eventually(t, "the lock to be asked for", func() bool { return s.waitsForLock(t) })
 		answer := make(chan harness.Transcript, 1)
