@@ -22,6 +22,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 
 - [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client.
 - [stale-catalog](stale-catalog.md): noticing DDL from elsewhere before its effects can reach another client.
+- [own-queries](own-queries.md): what a timeout, a cancel or a lock may do to the proxy's own queries.
 - [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
 - [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
 - [client-io](client-io.md): where the proxy's CPU goes, and how busy clients share a few goroutines.

@@ -100,6 +100,9 @@ func (c *Conn) OnlyRenames(want Settings) bool {
 // configuring returns the messages that take c to the wanted settings in one transaction.
 func (c *Conn) configuring(want Settings) []byte {
 	var dst []byte
+	if c.MayDefer() {
+		dst = appendRun(wire.AppendParse(dst, "", Undeferred, nil))
+	}
 	steps := changes(c.settings, want)
 	// The last user may have taken a role that has no right to set_config.
 	for ; len(steps) > 0 && steps[0].value == nil && slices.Contains(lastSettings(), steps[0].name); steps = steps[1:] {

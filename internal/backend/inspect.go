@@ -17,7 +17,7 @@ CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalo
 
 // neutral sets aside the client's settings that could fail a query of ours. Its timeouts may be too short for
 // a cold catalog cache or a catalog's lock, and a schema on its search path may be half dropped.
-const neutral = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; "
+const neutral = Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; "
 
 // inspectSQL reads what a new backend must be known by.
 const inspectSQL = neutral + `SELECT ` + writableSQL + `,

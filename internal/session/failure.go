@@ -16,6 +16,9 @@ func (s *session) failure(o *op, body []byte) error {
 		return l.lose(e)
 	case o.asked:
 		l.answer.err = e
+		if o.lends && e.Class() != "42" { // such as a timeout; the statement's absence is no sign of a DEALLOCATE
+			l.lentAll = false
+		}
 	case o.hidden && o.typ == wire.MsgQuery: // the set-up; what follows it would see the last client's state
 		return l.lose(e)
 	default:

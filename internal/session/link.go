@@ -247,7 +247,7 @@ type op struct {
 	typ       byte
 	hidden    bool // the proxy's own: the client sees none of its replies, except an error
 	asked     bool // nor that, which goes to link.answer with any rows
-	lends     bool // a Parse for an EXECUTE
+	lends     bool // it gives the backend a statement under the client's name
 	listens   bool // the quiet probe
 	learns    bool // a Describe that fills in its statement's description
 	refreshes bool // its row is for session.parsing

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/reach"
 	"pgcarpool/internal/wire"
 )
 
@@ -79,15 +79,14 @@ func (s *session) ask(sql string) (rows [][]string, err error) {
 // undeferred keeps a query that is a transaction of its own from waiting for a safe snapshot.
 func (l *link) undeferred(sql string) string {
 	if l.mayDefer() {
-		return reach.Undeferred + ";" + sql
+		return backend.Undeferred + ";" + sql
 	}
 	return sql
 }
 
 // mayDefer reports whether the next transaction may be read-only, by what is reported or by a statement under way.
 func (l *link) mayDefer() bool {
-	const name = "default_transaction_read_only"
-	return l.conn.Param(name) == "on" || slices.Contains(l.reach.Settings, name)
+	return l.conn.MayDefer() || slices.Contains(l.reach.Settings, backend.ReadOnlyDefault)
 }
 
 // queueAsk queues a query of the session's own, which takes the place of the unnamed statement.

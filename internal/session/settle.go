@@ -14,7 +14,13 @@ func (s *session) settle() error {
 	s.setRunning(nil)
 	l.unnamed = nil // between transactions the session replaces it without telling the backend
 	err := s.collectPatiently()
-	l.drawn = l.drawn || l.replay && l.failed // the server may have skipped its DISCARD
+	if l.replay && l.failed { // the server may have skipped its DISCARD
+		l.drawn = true
+		if l.faultCode == "" && (s.holds != 0 || err != nil) { // the backend stays, so no set-up will make up for that
+			_, failed := s.ask(discardSequences)
+			err = cmp.Or(err, failed)
+		}
+	}
 	s.reportParams()
 
 	switch {

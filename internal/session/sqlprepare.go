@@ -133,7 +133,7 @@ func (s *session) lendAll() error {
 		s.lend(name, st)
 		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
 			for i := first; i < len(l.ops); i++ {
-				l.ops[i].asked = true
+				l.ops[i].asked, l.ops[i].lends = true, true
 			}
 			l.sync(op{hidden: true})
 		}

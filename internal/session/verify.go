@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/reach"
 	"pgcarpool/internal/sqltext"
@@ -30,7 +31,7 @@ func (s *session) queueQuietProbe() {
 	l := s.link
 	l.listened, l.quiet = true, false
 	if l.mayDefer() {
-		l.execute(reach.Undeferred, op{hidden: true, asked: true})
+		l.execute(backend.Undeferred, op{hidden: true, asked: true})
 	}
 	l.execute(reach.QuietSQL, op{hidden: true, asked: true, listens: true})
 }

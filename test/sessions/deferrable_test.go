@@ -31,3 +31,20 @@ func TestOwnQueriesAreNotDeferred(t *testing.T) {
 		})
 	}
 }
+
+func TestBackendsAreOpenedAndConfiguredWithoutASafeSnapshot(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		s := bareStage(t, pg)
+		s.behind.Dial(t).MustQuery(t, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO keyless VALUES ('open')")
+		pg.Admin().Exec(t, "ALTER ROLE app SET default_transaction_isolation = serializable",
+			"ALTER ROLE app SET default_transaction_read_only = on", "ALTER ROLE app SET default_transaction_deferrable = on")
+		for _, size := range []string{"5MB", "6MB"} {
+			c := s.proxied.With("work_mem", size).Dial(t)
+			c.MustQuery(t, "BEGIN ISOLATION LEVEL READ COMMITTED")
+			expectValues(t, c, "SHOW work_mem", size)
+			c.MustQuery(t, "COMMIT")
+		}
+	})
+}

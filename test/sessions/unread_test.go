@@ -146,3 +146,16 @@ func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
 		u.expectOwnSetting(t, s)
 	})
 }
+
+// Before a function that deallocates, each of the client's statements is prepared again, which needs its tables' locks.
+func TestStatementOutlastsALockOnItsTable(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		s.behind.Exec(t, "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$")
+		c, locker := s.proxied.Dial(t), s.behind.Dial(t)
+		c.MustQuery(t, "PREPARE kept AS SELECT count(*) FROM private; PREPARE dropped AS SELECT 2; SET lock_timeout = 50")
+		locker.MustQuery(t, "BEGIN; LOCK private")
+		c.MustQuery(t, "SELECT forget()")
+		locker.MustQuery(t, "COMMIT")
+		expectValues(t, c, "EXECUTE kept", "0")
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/wire"
 )
@@ -38,12 +39,9 @@ var ErrForbidden = errors.New("the catalog is closed to the role")
 // With arguments, sql is one statement, which is worth keeping prepared.
 type Ask func(sql string, args ...string) ([][]string, error)
 
-// Undeferred keeps a transaction from waiting for a safe snapshot, as a client's defaults may ask.
-const Undeferred = "SET transaction_deferrable = off"
-
 // Shield returns statements that guard a transaction from the settings of the client whose backend it borrows.
 func Shield() []string {
-	return []string{Undeferred, `SELECT WHERE pg_catalog.concat(pg_catalog.set_config('statement_timeout', '0', true),
+	return []string{backend.Undeferred, `SELECT WHERE pg_catalog.concat(pg_catalog.set_config('statement_timeout', '0', true),
 pg_catalog.set_config('lock_timeout', '1s', true), pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true),
 pg_catalog.set_config('jit', 'off', true), pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true)) IS NULL`}
 }

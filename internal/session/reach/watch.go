@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"pgcarpool/internal/backend"
 	"pgcarpool/internal/session/classify"
 )
 
@@ -44,13 +45,13 @@ func (w *Watch) Arm() []string {
 		return nil
 	}
 	w.armed = time.Now()
-	flush := Undeferred + "; SELECT WHERE pg_catalog.pg_stat_force_next_flush() IS NULL"
+	flush := backend.Undeferred + "; SELECT WHERE pg_catalog.pg_stat_force_next_flush() IS NULL"
 	if !w.primed {
 		flush, w.primed = flush+"; "+primingSQL, true
 	}
 	return []string{
 		flush,
-		Undeferred + "; SELECT FROM pg_catalog.pg_ts_template WHERE tmpllexize IS NOT DISTINCT FROM 0",
+		backend.Undeferred + "; SELECT FROM pg_catalog.pg_ts_template WHERE tmpllexize IS NOT DISTINCT FROM 0",
 	}
 }
 

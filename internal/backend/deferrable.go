@@ -1,0 +1,13 @@
+package backend
+
+// A transaction that is serializable, read-only and deferrable waits for all serializable writers to end. A role's
+// defaults may ask for that, but no query of the proxy's own needs it.
+
+// Undeferred keeps a transaction from that wait. It must precede the first query.
+const Undeferred = "SET transaction_deferrable = off"
+
+// ReadOnlyDefault is the one of those three settings that the server reports.
+const ReadOnlyDefault = "default_transaction_read_only"
+
+// MayDefer reports whether c's next transaction may wait.
+func (c *Conn) MayDefer() bool { return c.Param(ReadOnlyDefault) == "on" }
