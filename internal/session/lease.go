@@ -52,7 +52,10 @@ func (s *session) acquire(class pool.Class, table pool.Table, first []byte) *wir
 			return withSeverity(e, "ERROR")
 		}
 	}
-	s.setRunning(s.link.conn)
+	if s.setRunning(s.link.conn); s.cancelled.Load() { // it came during the set-up, and went to no backend
+		s.discard()
+		return errCancelled()
+	}
 	return nil
 }
 

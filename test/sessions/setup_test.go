@@ -114,6 +114,24 @@ func TestCancelDuringTheSetUpReachesTheStatement(t *testing.T) {
 	})
 }
 
+func TestCancelWhileTheBackendGetsItsSettings(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		c := s.proxied.With("app.secret", "awaited").Dial(t) // a login gives a backend no custom setting's value
+		acquaint(t, s, "SELECT 2")
+		held, release := holdMessage(t, r, func(m relay.Message) bool {
+			return m.Is(relay.ToServer, 'B') && bytes.Contains(m.Body, []byte("awaited"))
+		})
+		harness.Must(t, c.Send(harness.Query("SELECT 2")))
+		harness.Eventually(t, "the setting to be sent", held)
+		harness.Must(t, c.Cancel(s.proxy.Addr))
+		release()
+		if replies := c.Receive(); replies.Code() != canceled {
+			t.Fatalf("got:\n%v", replies)
+		}
+		expectValues(t, c, "SHOW app.secret", "awaited")
+	})
+}
+
 // A replay clears its backend inside its own transaction, which the server skips if the Parse fails. This insert is
 // replayed because its table is locked, and its call pins the backend.
 func TestPinAfterAFailedReplayShowsNobodyElsesValue(t *testing.T) {
