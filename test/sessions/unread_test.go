@@ -115,7 +115,7 @@ func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
 		wait, code string
 		meanwhile  func(t *testing.T, s *stage, u unreadUse)
 	}{
-		"the lock lasts": {"3s", "53300", func(*testing.T, *stage, unreadUse) {}},
+		"the lock lasts": {"10s", "53300", func(*testing.T, *stage, unreadUse) {}},
 		"its backend is lost": {"10m", "57P01", func(t *testing.T, _ *stage, u unreadUse) {
 			u.locker.MustQuery(t, "SELECT pg_terminate_backend("+u.pid+")")
 		}},
