@@ -74,6 +74,8 @@ type transaction struct {
 	quiet    bool           // and found that the backend has read no definition
 	unsure   bool           // a definition that nobody has read may have run
 	probed   bool           // sequences have been probed
+
+	unrestored bool // a setting given at login could not be put back, so no statement may follow
 }
 
 // inFlight is what the statements since the last ReadyForQuery may do.
@@ -276,6 +278,7 @@ func (l *link) keep(name []byte) []byte {
 type answer struct {
 	rows   [][]string
 	params []uint32
+	typed  bool // params has come, even if empty
 	fields []wire.Field
 	err    *wire.Error
 }

@@ -231,7 +231,7 @@ func (o *op) endsWith(typ byte) bool {
 func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 	switch {
 	case o.learns && typ == wire.MsgParameterDescription:
-		a.fields = nil
+		a.fields, a.typed = nil, true
 		a.params, err = wire.DecodeParameterDescription(body)
 	case o.learns && typ == wire.MsgRowDescription:
 		a.fields, err = wire.DecodeRowDescription(body)

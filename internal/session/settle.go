@@ -17,8 +17,9 @@ func (s *session) settle() error {
 	if l.replay && l.failed { // the server may have skipped its DISCARD
 		l.drawn = true
 		if l.faultCode == "" && (s.holds != 0 || err != nil) { // the backend stays, so no set-up will make up for that
-			_, failed := s.ask(discardSequences)
-			err = cmp.Or(err, failed)
+			if _, failed := s.ask(discardSequences); isRefusal(failed) {
+				return s.loseState(failed)
+			}
 		}
 	}
 	s.reportParams()
@@ -30,7 +31,7 @@ func (s *session) settle() error {
 		return nil
 	case l.broken != nil:
 		return s.loseState(l.broken)
-	case isRefusal(err): // a probe failed; the next settling tries again
+	case isRefusal(err) && !l.unrestored: // a probe failed; the next settling tries again
 		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
 		s.holds |= holdsUnread
 		l.transaction = transaction{footprint: l.footprint, reading: l.reading, unsure: l.unsure, lent: l.lent, channel: l.channel}
@@ -79,29 +80,22 @@ func (s *session) probe() error {
 		s.holds |= holdsOpaque
 	}
 	if r.Effects.Has(classify.Resets) {
-		if err := s.restoreStartup(&r.Footprint); err != nil {
+		err := s.restoreStartup(&r.Footprint)
+		if l.unrestored = err != nil; l.unrestored {
 			return err
 		}
 	}
-	if r.Effects.Has(classify.Deallocates) {
-		if err := s.probeStatements(); err != nil {
-			return err
-		}
-	}
-	if len(l.lent) > 0 {
-		if err := s.reclaimStatements(); err != nil {
-			return err
-		}
-	}
+	// Sequences are probed even if that fails, or a session that is pinned for it would give their old values.
+	err := s.settleStatements()
 	if l.unsure && !r.MayDraw() { // this costs little unless something has drawn
 		r.Effects, l.probed = r.Effects|classify.Draws, false
 	}
 	if !l.probed && (r.MayDraw() || s.holds&holdsTemporary != 0 && l.footprint.Fills()) {
-		if err := s.probeSequences(); err != nil {
-			return err
-		}
+		err = cmp.Or(s.probeSequences(), err)
 	}
-	var err error
+	if err != nil {
+		return err
+	}
 	if l.unsure {
 		err = s.sweep()
 	} else if err = s.probeSettings(&r.Footprint); err == nil {

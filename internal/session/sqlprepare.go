@@ -208,6 +208,16 @@ func (l *link) parseAs(name, sql []byte, params []uint32) {
 	l.push(op{typ: wire.MsgParse, hidden: true, lends: len(name) > 0})
 }
 
+// settleStatements moves the backend's changes to the client's statements into the session.
+func (s *session) settleStatements() error {
+	if s.link.reach.Effects.Has(classify.Deallocates) {
+		if err := s.probeStatements(); err != nil {
+			return err
+		}
+	}
+	return s.reclaimStatements()
+}
+
 // probeStatements finds out which statements a function has deallocated.
 func (s *session) probeStatements() error {
 	l := s.link
@@ -285,6 +295,9 @@ func (s *session) adopt(name []byte, st *statement) error {
 	l.sync(op{hidden: true, asked: true})
 	if err := s.exchange(); errors.Is(err, errBackendLost) {
 		return err
+	}
+	if e := l.answer.err; e != nil && !l.answer.typed && e.Code != "26000" { // it exists, and its types are still unknown
+		return e
 	}
 	st.native, st.declared = false, l.answer.params
 	if l.answer.err == nil { // otherwise its tables are gone, and it will fail when it is used

@@ -1,0 +1,84 @@
+package sessions
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"pgcarpool/internal/relay"
+	"pgcarpool/test/harness"
+)
+
+// cancelQueries fails every Query that begins with a text.
+func cancelQueries(r *relay.Relay, prefix string) {
+	r.SetRule(func(m relay.Message) relay.Action {
+		if m.Is(relay.ToServer, 'Q') && bytes.HasPrefix(m.Body, []byte(prefix)) {
+			copy(m.Body, cancelledQuery+strings.Repeat(" ", len(m.Body)-1-len(cancelledQuery)))
+		}
+		return relay.Action{}
+	})
+}
+
+// expectEnded checks that a statement meets the end of a session whose own query was cancelled.
+func expectEnded(t *testing.T, c *harness.Client, sql string) {
+	t.Helper()
+	if replies := c.Query(sql); replies.Code() != canceled || !replies.Broken() {
+		t.Fatalf("got:\n%v", replies)
+	}
+}
+
+func TestFailingProbeLeavesNoOldValue(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		s.behind.Exec(t, "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$")
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "SELECT nextval('spare'); PREPARE dropped AS SELECT 2")
+		cancelQueries(r, "SELECT name FROM pg_catalog.pg_prepared_statement")
+		c.MustQuery(t, "SELECT forget(), nextval('spare')")
+		s.awaitPins(t, 1)
+		expectValues(t, c, "SELECT lastval()", "101")
+	})
+}
+
+func TestSessionEndsRatherThanLoseALoginSetting(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		c := s.proxied.With("role", "other").Dial(t)
+		cancelQueries(r, "SELECT pg_catalog.set_config(n, v, l)")
+		c.MustQuery(t, "RESET ROLE")
+		expectEnded(t, c, "SELECT current_user")
+	})
+}
+
+// The server fails this Describe before it has told the types.
+func TestFailedDescribeLosesNoDeclaredType(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		var spent atomic.Bool
+		r.SetRule(func(m relay.Message) relay.Action {
+			if m.Is(relay.ToServer, 'D') && string(m.Body) == "Styped\x00" && !spent.Swap(true) {
+				m.Body[0] = '?'
+			}
+			return relay.Action{}
+		})
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "PREPARE typed (numeric) AS SELECT $1 / 2")
+		expectValues(t, c, "EXECUTE typed (1)", "0.50000000000000000000")
+		if !spent.Load() {
+			t.Fatal("no Describe has failed")
+		}
+	})
+}
+
+// This is TestPinAfterAFailedReplayShowsNobodyElsesValue, where the backend cannot be cleared afterwards either.
+func TestUnclearedBackendIsNotPinned(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		s.behind.Dial(t).MustQuery(t, "BEGIN; LOCK keyless")
+		other, c := s.proxied.With("lock_timeout", "50").Dial(t), s.proxied.With("lock_timeout", "50").Dial(t)
+		other.MustQuery(t, "SELECT nextval('spare')")
+		other.MustQuery(t, "SELECT 1") // answered once the backend is back
+		cancelQueries(r, "DISCARD SEQUENCES")
+		if replies := c.Do(harness.Extended("INSERT INTO keyless VALUES (setseed(0))")); replies.Code() != "55P03" {
+			t.Fatalf("got:\n%v", replies)
+		}
+		expectEnded(t, c, readLastval)
+	})
+}
