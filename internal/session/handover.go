@@ -77,7 +77,7 @@ func (s *session) settleChannels(effects classify.Effects) error {
 	}
 	kept := s.keepChannels(listed)
 	if slices.ContainsFunc(listed, func(channel string) bool { return !kept[channel] }) {
-		return missed(s.handOver(listed))
+		return missed(s.handOver(listed, kept))
 	}
 	if len(listed) > 0 {
 		if _, err := s.ask("UNLISTEN *"); err != nil {
@@ -133,7 +133,8 @@ func (s *session) catchUpNotifications() error {
 }
 
 // handOver moves the backend's channels to the hub, and delivers all notifications up to then, each once.
-func (s *session) handOver(channels []string) error {
+// The hub has had those that are kept all along.
+func (s *session) handOver(channels []string, kept map[string]bool) error {
 	mark := namePrefix + rand.Text()
 	for _, channel := range append(channels, mark) {
 		if e := s.listen(s.ctx, channel); e != nil { // it has committed, so a cancel is too late
@@ -156,7 +157,7 @@ func (s *session) handOver(channels []string) error {
 		return err
 	}
 	own, _, _ := cutAt(s.link.channel.received, mark)
-	s.out = slices.Concat(s.out, without(shared, own), own, later)
+	s.out = slices.Concat(s.out, without(onChannels(shared, kept), own), own, later)
 	s.link.channel.received = nil
 	return nil
 }
@@ -208,6 +209,17 @@ func cutAt(stream []byte, channel string) (before, after []byte, found bool) {
 		at += len(n)
 	}
 	return stream, nil, false
+}
+
+// onChannels returns a stream's notifications on some channels. On a channel that is new to it, the hub may have one
+// from before the client's LISTEN: a backend reads the queue only once the notifier has signalled it.
+func onChannels(stream []byte, channels map[string]bool) (some []byte) {
+	for n := range notifications(stream) {
+		if channels[n.channel()] {
+			some = append(some, n...)
+		}
+	}
+	return some
 }
 
 // without returns a stream less the notifications of another that ends at the same place.

@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"pgcarpool/internal/relay"
 	"pgcarpool/test/harness"
 )
 
@@ -76,4 +78,27 @@ func listenOnce(c *harness.Client, listen []harness.Step) error {
 		return fmt.Errorf("got:\n%v", replies)
 	}
 	return nil
+}
+
+// The shared backend may hear of a notification so late that its own LISTEN has been answered, although the client's
+// backend passed over it before the client's LISTEN. The relay makes one such, by renaming another channel's.
+func TestListenInATransactionGetsNoOlderNotification(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+		s.proxied.Dial(t).MustQuery(t, "LISTEN late")
+		c, notifier := s.proxied.Dial(t), s.behind.Dial(t)
+		var sent atomic.Bool
+		r.SetRule(func(m relay.Message) relay.Action {
+			if m.Is(relay.ToServer, 'Q') && bytes.Contains(m.Body, []byte(`NOTIFY "pgcarpool_`)) {
+				sent.Store(!notifier.Query("NOTIFY late, 'older'").Failed())
+			} else if m.Is(relay.ToClient, 'A') {
+				copy(m.Body, bytes.Replace(m.Body, []byte("late\x00older"), []byte("news\x00older"), 1))
+			}
+			return relay.Action{}
+		})
+		replies := c.Query("BEGIN; LISTEN news; COMMIT")
+		if !sent.Load() || replies.Failed() || len(replies.Lines("NotificationResponse")) > 0 {
+			t.Fatalf("got:\n%v", replies)
+		}
+		expectListening(t, s, c)
+	})
 }
