@@ -18,6 +18,8 @@ neither did the race detector. No failure lost or doubled a row, or gave one ano
 | `TestStalledDatabase` saw a wait of 60 s, in 3 of about 25 runs with delays | A session answers before its probes end, and reads nothing until then. When the database hung in between, the next row waited 30 s to be read and 30 s to be refused | That wait counts against `park-timeout` (`ca49a2d`). `TestRowBehindStalledProbesIsRefusedInTime` failed before |
 | The benchmark's suite test found no `batch=`, 3 times, all with the race detector | The probe read all of `/proc` before the proxies' counters, which outlasted a window of one second. Its login was blamed first, wrongly | The counters come first |
 | A script in `vanished.txt` lost a custom setting, once, near load 600 | A second backend for the catalog did not come within 1 s | It may take 5 s |
+| `TestDefinitionsComeAndGoUnderLoad` saw a session end with 53300, once, in CI | DDL's own short locks failed four readings of the catalog, and each took a pin | [It tries again](stale-catalog.md#when-the-catalog-cannot-be-read) |
+| `TestListenInATransactionRacesWithNotifications` got 2512 after 2509, once | Inferred: a backend reads the queue only when signalled, so the shared one heard a notification from before the client's `LISTEN`. An instrumented build met three such in 144 runs, in a harmless order | Up to the mark, a new channel's come from the client's backend alone (`412db47`) |
 
 ## Faults in tests
 

@@ -32,6 +32,21 @@ It travels in one packet with the client's statement, so by the time that its fa
 | Always wait for the set-up's answer | A round trip more for each transaction that follows a draw. Not built |
 | **Hold cancels back until it is answered, and wait for it only under a `statement_timeout` below a second** | Chosen. If it still fails, the backend counts as lost, and the client sees none of its answers |
 
+## Failing each in turn
+
+That search went by chance, so a third model had the relay fail each Query, Parse, Bind and Describe of the proxy's own, in 18 scenarios, with 53200, 57014 or 55P03,
+once or repeatedly. There were 2,928 such trials before the fixes below and 4,877 after. None showed state to the next client, and none hung. It never failed an Execute, or a query halfway.
+
+| Fault | How | Answer |
+|---|---|---|
+| A login's `role` could not be put back after `RESET`, and the next statement ran as the login itself | The trials | The session ends |
+| A failed probe of statements skipped that of sequences, so `lastval()` was old | The trials | Both run |
+| The Describe after a `PREPARE` failed, and its declared types were lost: `1/2` gave 0, not 0.5 | The trials | It is tried again |
+| The clearing after a failed replay failed too | By reading | The session ends |
+| A cancel that came while a backend got its settings was lost | By reading | 57014 |
+
+One case is left, on paper: a cancel from outside, between a probe's `DISCARD SEQUENCES` and its commit, would leave an old `currval()`.
+
 ## A wrong guess
 
 The first fix for the old `currval()` gave the probe a lock timeout of 1 ms, and made 67 wrong answers in 75 s. The block counts were blamed first. The cause was
