@@ -101,3 +101,13 @@ These are all the changes to existing tests and the benchmark up to `0aa6117`; t
 | `TestFailedRefresh` expects a forbidden check to leave the reading (`e3bf00c`) | The old test demanded the fault: one role emptied what all others knew. **It no longer checks that every call is then suspect.** `TestHardenedCatalog` does, and fails a mutant that takes no broad view. A finer mutant, whose barred session goes on trusting the others' reading, passes all of `test/sessions`. Two scripts written for it got no wrong answer either, so it may be harmless |
 | A long run's records grow at different moments (`7e165ae`) | Only their first capacity changes, and only past 50 million attempts. Every attempt is still recorded and timed as before. It takes a pause of the generator's own out of such a run's latency |
 | The harness's HTTP reader, the certificates' dates, and a crowd that may be nil (`fbbbffc`, `5a12664`, `e3bf00c`) | No assertion or value changed |
+
+## Changed after `0aa6117`
+
+Up to `f7d3d0f`, tests that existed at `0aa6117` only gained cases and assertions. These three were added after it, and then changed.
+
+| Change | Verdict |
+|---|---|
+| `TestSessionWithoutAPinEndsRatherThanLoseState` has a `backend-wait` of 10 s for 3 (`583237c`) | As strict. The setting also bounds the wait for each backend while the test prepares, which is not its subject. It demands the same commit and the same FATAL 53300, and fails a mutant that never gives up, on 15 and 18. Neither version checks how long the session waits, beyond the harness's 60 s |
+| A plan from facts on either side of DDL must give `ErrChanging`, not a refusal (`9ee54cd`) | Follows a change in the product. The same four inputs must still give no plan |
+| `TestLockOnADrawnSequenceLeavesNoOldValue` draws in three ways (`e71a8b5`) | Stricter: the old way is one of them |

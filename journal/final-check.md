@@ -1,37 +1,117 @@
 # The final check
 
-A last check of the promises, by a model that wrote none of the code or tests. The current result is for commit `0aa6117`.
+A last check of the promises, by a model that wrote none of the code or tests. The current result is for commit `f7d3d0f`.
 [Earlier checks](#earlier-checks) follow it.
 
-**Every promise listed below held, and all 33 fault tests passed, with PostgreSQL 15 and 18.** Two power-loss runs failed their audit
-on a documented limit: [explicit transactions with `synchronous_commit=off`](#power-loss) can be lost, as they can without the proxy.
+**Every promise listed below held, and all 33 fault tests passed, with PostgreSQL 15 and 18.** No run failed, and none was repeated.
 
 ## The promises
 
-They come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md) and
-[architecture](../docs/architecture.md).
+They come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md),
+[sessions](../docs/sessions.md) and [architecture](../docs/architecture.md).
 
-| Promise | How it was checked | Result |
-|---|---|---|
-| Success follows a durable commit | The audit finds every acknowledged row after crashes, promotions and power loss. `test/faults` adds stricter levels and interrupted waits for a standby | Held for inserts that may merge. What passes through commits at the client's own level |
-| Each acknowledged row exists once | Tokens in a table with no key, and a counter's total | Held, with the same limit |
-| Returned values are the row's own | Each ID or count is compared with the table, and each stored column with what was sent | Held |
-| An error goes only to its cause, whose row is absent; batch mates succeed | 1% bad rows must get their own code and detail. A valid row may get only a refusal that a fault explains | Held |
-| Statements run in order, a client reads its own rows, and a later insert gets a larger ID | IDs and counts must rise. One row in 500 is read back at once | Held |
-| Transactions and unsupported statements pass through | One row in 1,000 goes between BEGIN and COMMIT and is audited, and one in five in two power-loss runs. `test/merging` checks what merges, without faults | Held |
-| An uncertain outcome is a connection error, and is never retried | Flushes, COPYs, mixed batches and replays are cut at every message, and a relay notes any second sending. A retry of a committed row would show in the audit | Held |
-| Only a sent row, or a failed node or link, is uncertain | The judge matches every such outcome with a fault and the relay's record | Held |
-| A drain leaves nothing uncertain, and a pause of up to 1.5 s costs only time | The judge | Held |
-| A node's loss gives other nodes' clients no error | The judge, and [`node-loss`](#a-nodes-loss) | Held |
-| All of these hold for COPY, overlapping and mixed batches, and large rows | The same audit and judge, [with evidence of use](#what-the-runs-reached) | Held |
-| What each failure costs; a locked table leaves backends for others | The tests that promises.md names, all of which exist. On a stalled database the longest wait was 30.0 s | Held |
-| Session state follows its client and reaches no other | `test/sessions`, without the campaign's faults | Passed |
+| Promise | How it was checked |
+|---|---|
+| Success follows a durable commit. What passes through commits at the client's own level | The audit finds every acknowledged row after crashes, promotions and power loss. `test/faults` adds stricter levels and interrupted waits for a standby |
+| Each acknowledged row exists once | Tokens in tables with no key, and a counter's total |
+| Returned values are the row's own | Each ID or count is compared with the table |
+| An error goes only to its cause, and any error but 08007 means that the row is absent | 1% bad rows must get their own code and detail. In the campaigns, a valid row may get only a refusal that a fault explains |
+| Statements run in order, a client reads its own rows, and a later insert gets a larger ID | IDs and counts must rise, and a sample of rows is read back at once |
+| Transactions and unsupported statements pass through | Audited transactions: a few in each campaign, 30% in two power-loss runs, and many [under DDL](#under-ddl-and-cancels) |
+| An uncertain outcome is a connection error, and is never retried | `test/faults` cuts flushes, COPYs, mixed batches and replays at every message. A retry of a committed row would show in every audit |
+| Only a sent row, or a failed node or link, is uncertain. A drain leaves nothing uncertain, and a node's loss gives other nodes' clients no error | The campaign's judge matches every such outcome with a fault and the relay's record. Also `node-loss` |
+| DDL does not keep rows out for ever, and a cancel or timeout gives a true outcome | The load under DDL and cancels |
+| What each failure costs; a locked table leaves backends for others | `test/faults`. On a stalled database the longest wait was 30.2 s |
+| Session state follows its client and reaches no other | `application_name` and `currval()` under DDL and faults; the rest by `test/sessions` |
 
 ## The runs
 
-One machine with 32 cores. Three campaigns went side by side, at first beside `test/faults`, at a load average of up to 131. Each was
-`carpoolbench faults`, run once, with 4,000 clients unless stated. Each form had one round, in the mode given after it. In those marked †,
-the proxy was built with coverage counters.
+One machine with 32 cores. Two campaigns went side by side, beside the fault tests, power loss or the load under DDL, at a load average
+of up to 168. Each was `carpoolbench faults`, with 4,000 clients unless stated. Each form had one round, in the mode given after it.
+
+| Server | Seed | Load | Rounds | Faults | Hit a flush | Acknowledged | Refused | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|---|---|
+| 18 | 583917 | Default | nokey unnamed, upsert simple, returning prepared | 90 | 46 | 8,628,357 | 14,648 | 44,981 | 16,482 |
+| 15 | 437561 | Default | counter prepared, returning literal, nothing describe | 90 | 49 | 10,298,626 | 16,808 | 37,995 | 8,480 |
+| 18 | 746203 | `--tables 100 --roles 4 --rights writer` | returning prepared, counter literal | 60 | 31 | 2,848,395 | 5,886 | 10,813 | 964 |
+| 15 | 918342 | The same flags | nokey text, returning unnamed | 60 | 33 | 2,993,116 | 5,127 | 11,852 | 2,082 |
+| 18 | 291864 | `--large 0.05 --large-payload 70000 --rate 8000` | returning text | 30 | 16 | 499,240 | 5,530 | 5,427 | 295 |
+| 15 | 655078 | `--large 0.05 --large-payload 20000 --rate 20000` | nokey prepared | 30 | 17 | 1,072,324 | 5,417 | 9,278 | 577 |
+| 18 | 864029 | `--clients 300` | nokey deallocate | 30 | 16 | 620,561 | 67 | 1,190 | 286 |
+| 15 | 120795 | The same flags | returning limit | 30 | 15 | 705,767 | 343 | 909 | 319 |
+| All | | | | 420 | 223 | 27,666,386 | 53,826 | 122,445 | 29,485 |
+
+Every audit was clean and no failure was unexplained. 285,320 rows got errors of their own, and 54,320 were read back.
+`test/faults`, `test/sessions` and `test/merging` each ran once with both versions, and passed.
+
+### Power loss
+
+Each run was `faults power-loss --bad 0.01`, with 4,000 clients and ten cuts. Every audit was clean. Explicit transactions were left out
+where `synchronous_commit` was off, as those [can be lost](#on-0aa6117).
+
+| Server | Seed | `synchronous_commit` | Rows in transactions | Other | Acknowledged | Lost |
+|---|---|---|---|---|---|---|
+| 18 | 372481 | Off in the clients | None | nokey | 864,907 | 0 |
+| 15 | 809136 | Off in the server | None | returning, 100 tables, 4 writer roles | 392,872 | 0 |
+| 18 | 514720 | On | 30% | returning, unnamed, TLS, SCRAM | 257,524 | 0 |
+| 15 | 263955 | On | 30% | nokey, 2% rows of 20 KB | 312,058 | 0 |
+
+### A node's loss
+
+`faults node-loss` ran on 18, before the other runs. The other nodes' clients saw no error, the killed node's 1,334 were inserting again
+within 149 ms, and the audit of 1,385,011 acknowledged rows was clean. **p99 was above the aim of 25 ms:** 27 ms before the kill, and
+19 to 56 ms in the first five half seconds after it. It then stayed at 14 to 24 ms.
+
+### Under DDL and cancels
+
+Since `0aa6117`, sessions repeat failed probes, hold cancels back during a backend's set-up, and count a failed set-up as a lost backend.
+Rows that DDL keeps setting back are replayed, and login queries set a role's settings aside. Reading found no broken promise in these:
+
+- Only the proxy's own queries are repeated, never a client's statement.
+- A row is set back only before it is sent, or after a certain rollback. Its replay commits durably, like any other.
+- The statement behind a failed set-up may still run, and its client gets 08007 if it could commit.
+
+A throw-away load then ran for 90 s at a time through three nodes. Clients sent autocommit inserts and transactions in three protocol
+modes, with 1% bad rows and some of up to 100 KB, to four tables where a second copy of a row would be stored. A tenth had a
+`statement_timeout` of 40 ms. Five loops changed those tables' columns, types, rights, partitions, triggers and a sequence, and locked a table
+that a function reads. Meanwhile statements were cancelled, backends terminated, and nodes killed or drained. The runs with 150 clients
+added bursts of `pg_cancel_backend`, more cancels from clients, and a round trip of 2 ms to the database.
+
+| Server | Seed | Clients | DDL commands | Backends terminated | Nodes killed, drained | Acknowledged | Certainly failed | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|---|---|
+| 18 | 48271 | 450 | 10,087 | 844 | 18, 5 | 90,687 | 71,003 | 1,617 | 78 |
+| 15 | 39373 | 450 | 34,278 | 1,074 | 13, 9 | 139,835 | 80,347 | 1,474 | 83 |
+| 15 | 69621 | 150 | 12,046 | 1,083 | 14, 11 | 21,533 | 33,916 | 696 | 82 |
+| 18 | 16807 | 150 | 30,356 | 1,135 | 15, 8 | 24,595 | 35,282 | 625 | 95 |
+
+**Every acknowledged row was there once with its own ID, no row that had certainly failed was there, and none was there twice.**
+Most failures were 57014, from timeouts and cancels. After each run the audit found all 16 wrong outcomes that were then planted.
+
+- No transaction saw another client's `application_name`. `currval()` was right 7,531 times and never wrong, but six times failed with
+  55000. sessions.md allows that after a failed probe; the six were not traced to one.
+- Coverage counters show repeated probes and replays after spoilt studies in all four runs. They show replays after spoilt flushes,
+  held-back cancels and failed set-ups in three each.
+
+No existing test was made less strict; see [changed tests](changed-tests.md#changed-after-0aa6117).
+
+## What was not checked
+
+- **A disk that lies about its cache, a balancer, real networks between machines, and drivers' resending** (`test/drivers` was not run).
+- **TLS and passwords** under any fault but power loss. **Pipelines, wide RETURNING lists, `LISTEN` and most kinds of pin** under faults.
+- **DDL together with** a crash of the primary, power loss, upserts or very many tables. So the durability of a set-back row's replay rests on reading.
+- **That a fault explains each error under DDL.** That load has an audit but no judge.
+- **Which paths the campaigns reached.** They had no coverage counters this time. Nor is it shown that a given fault struck a given path.
+- **A role's own timeouts and search path at login,** other than by the suites.
+- **Some codes in promises.md.** The first check found that `test/faults` accepted any error for an unsent row where 53000 or 08001 is
+  promised. That was not looked at again.
+- **Large rows at saturation in a campaign, `--fill-disk` at 4,000 clients, and the README's figures for speed.**
+
+## Earlier checks
+
+### On `0aa6117`
+
+Every promise held, and all 33 fault tests passed, on 15 and 18. Two power-loss runs failed their audit on a documented limit, below.
+Each campaign ran once, three side by side on 32 cores, at a load average of up to 131. Those marked † had coverage counters.
 
 | Server | Seed | Load | Rounds | Faults | Hit a flush | Acknowledged | Refused | Uncertain | Of them, stored |
 |---|---|---|---|---|---|---|---|---|---|
@@ -47,12 +127,11 @@ the proxy was built with coverage counters.
 | 18 | 307719 | The same flags | nokey prepared | 30 | 18 | 1,110,196 | 2,330 | 6,033 | 167 |
 | All | | | | 600 | 328 | 37,854,408 | 70,767 | 154,729 | 39,153 |
 
-Every audit was clean and no failure was unexplained. 391,295 rows got errors of their own, and 74,833 were read back.
-`test/faults`, `test/sessions`, `test/merging` and the audit's own tests each ran once, and passed.
+Every audit was clean and no failure was unexplained. 391,295 rows got errors of their own, and 74,833 were read back. Coverage showed COPY,
+late preludes, overlapping and mixed batches, probes that share a COMMIT's Sync, and the line for large rows. `node-loss` gave no error
+elsewhere, 1,334 clients back within 151 ms, and a clean audit of 1,384,953 rows; p99 was 14.5 ms before the kill and 13 to 24 ms after it.
 
-### Power loss
-
-Each run was `faults power-loss --bad 0.01` with 4,000 clients.
+Power loss, with 4,000 clients:
 
 | Server | Seed | `synchronous_commit` | Rows in transactions | Other | Cuts | Acknowledged | Lost |
 |---|---|---|---|---|---|---|---|
@@ -63,46 +142,10 @@ Each run was `faults power-loss --bad 0.01` with 4,000 clients.
 | 18 | 559021 | Off in the clients | 5% | nokey | 6 | 623,125 | **255** |
 | 15 | 240786 | Off in the server | 5% | returning, TLS, SCRAM | 6 | 678,391 | **354** |
 
-The last two ran first, and failed. They ask for more than promises.md gives: "Statements that pass through commit at the client's own
-level". The audit does not make that exception. The first four runs then took the two settings apart, and their audits were clean.
-
-- The six lost rows that the two reports name had all been sent between BEGIN and COMMIT. The records of the rest were not kept.
-- Both were run once more, with a throw-away audit that sorts every lost row. They lost 327 and 85, **all in explicit transactions**.
-- The first, with 64 direct clients and two cuts, lost 142 rows in transactions and 2,534 outside them.
-
-At that commit the README's short list of promises did not mention the limit. It now does.
-
-### A node's loss
-
-`faults node-loss` ran once on 18, with no other run beside it. The other nodes' clients saw no error, the killed node's 1,334 were
-inserting again within 151 ms, and the audit of 1,384,953 acknowledged rows was clean. p99 was 14.5 ms before the kill, and 13 to 24 ms
-in every half second after it.
-
-### What the runs reached
-
-| Path | Coverage shows it in |
-|---|---|
-| A COPY, and the statement that locks its table first | All six campaigns marked † |
-| A late prelude, abandoned | Three of them |
-| The rule that lets batches overlap | All six, with both that had 300 clients |
-| Probes that share a COMMIT's Sync | All six |
-| Mixed batches | The one with 100 tables |
-| The line for large rows | Both with large rows |
-
-## What was not checked
-
-- **A disk that lies about its cache, overlapping faults, a balancer, and real networks between machines.**
-- **Drivers' resending.** `test/drivers` was not run.
-- **TLS and passwords** under any fault but power loss. **Pipelines, wide RETURNING lists, and the modes `limit` and `deallocate`** under faults.
-- **DDL, settings, pins and `LISTEN` under the campaign's faults,** and so a COPY's lock against DDL. `test/merging` has that without faults.
-- **The closing of the line for large rows, and the replay of a row of over 64 KB from a locked table,** under faults. No coverage shows either.
-- **Large rows at saturation or under power loss.** Their campaigns had a fixed rate.
-- **That a given fault struck a given path.** The evidence is for the run as a whole.
-- **Some codes in promises.md.** The first check found that `test/faults` accepted any error for an unsent row where 53000 or 08001 is
-  promised. That was not looked at again.
-- **`--fill-disk` at 4,000 clients, and the README's figures for speed.**
-
-## Earlier checks
+The last two ran first, and failed: **explicit transactions with `synchronous_commit=off` can be lost,** as they can without the proxy.
+promises.md says so, and the README now does, but the audit does not make that exception. Both were run once more with a throw-away audit
+that sorts every lost row, and lost 327 and 85, all in explicit transactions. The first, with 64 direct clients and two cuts, lost 142 rows
+in transactions and 2,534 outside them.
 
 ### On `fcde509`
 
