@@ -20,10 +20,7 @@ const (
 // DateStyle is the one setting whose value may be partial: "ISO" keeps the order of day and month as it was.
 const DateStyle = "DateStyle"
 
-const (
-	settingLimit  = "transaction_timeout"
-	codeCancelled = "57014"
-)
+const settingLimit = "transaction_timeout"
 
 // limitTransactions makes the server end a transaction that lasts too long. A
 // paused node's kernel still acknowledges packets, so nothing else frees the
@@ -79,7 +76,7 @@ func (c *Conn) Configure(ctx context.Context, want Settings) error {
 	return c.within(ctx, func() (err error) {
 		// The last user's statement_timeout, or its late cancel, can hit the first step.
 		for range 3 {
-			if _, err = c.roundTrip(c.configuring(want)); !wire.HasCode(err, codeCancelled) {
+			if _, err = c.roundTrip(c.configuring(want)); !wire.HasCode(err, wire.CodeCancelled) {
 				break
 			}
 		}

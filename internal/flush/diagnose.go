@@ -28,10 +28,6 @@ const (
 	codeExclusion   = "23P01"
 	codeDeadlock    = "40P01"
 	codeOutOfMemory = "53200"
-	// CodeCancelled is the SQLSTATE of a statement that was cancelled or took too long.
-	CodeCancelled = "57014"
-	// CodeLockTimeout is the SQLSTATE of a lock that was not had in time.
-	CodeLockTimeout = "55P03"
 )
 
 // The classes of SQLSTATE that do.
@@ -51,7 +47,7 @@ const (
 // abortsCommit reports whether an error at Sync comes from a deferred check,
 // which precedes the commit. Any other may have followed it.
 func abortsCommit(e *wire.Error) bool {
-	return e.Code == CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess) || inForeignKeyCheck(e)
+	return e.Code == wire.CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess) || inForeignKeyCheck(e)
 }
 
 // BlamesStatement reports whether err is of a kind that a statement's text, and not its rows, can cause.
@@ -112,7 +108,7 @@ func (b *Backend) diagnose(job *Job, err error, at position) RolledBack {
 func diagnoseCopy(job *Job, e *wire.Error) RolledBack {
 	_, remedy := classify(job, e, position{stage: atRows}, batch.NoSuspect)
 	failure := batch.Failure{Cause: batch.BadRow, Suspect: batch.NoSuspect, Remedied: true}
-	if e.Code == CodeLockTimeout {
+	if e.Code == wire.CodeLockTimeout {
 		failure.Cause = batch.BlockedRow
 	}
 	return RolledBack{Failure: failure, Err: e, Remedy: remedy & job.Plan.Guards}
@@ -127,10 +123,10 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 	afterRows := at.stage == atCommit || inForeignKeyCheck(e)
 
 	switch e.Code {
-	case CodeLockTimeout, codeDeadlock:
+	case wire.CodeLockTimeout, codeDeadlock:
 		// The table's lock, and the one for extending it, come without a context. So do
 		// a partition's lock and a place in a row's queue, which do blame a row.
-		tableLock := e.Code == CodeLockTimeout && e.Where == "" && !job.Plan.Table.Partitioned && !job.Plan.Upsert
+		tableLock := e.Code == wire.CodeLockTimeout && e.Where == "" && !job.Plan.Table.Partitioned && !job.Plan.Upsert
 		switch {
 		case afterRows:
 			return failure(batch.BlockedRow, batch.NoSuspect), plan.GuardLockedParents
@@ -149,7 +145,7 @@ func classify(job *Job, e *wire.Error, at position, reached int) (batch.Failure,
 		return failure(batch.BadRow, reached), plan.GuardUnique
 	case codeCheck:
 		return failure(batch.BadRow, reached), plan.GuardChecks
-	case CodeCancelled, codeOutOfMemory:
+	case wire.CodeCancelled, codeOutOfMemory:
 		return failure(batch.BadRow, batch.NoSuspect), 0 // a smaller batch may fit
 	}
 

@@ -163,7 +163,7 @@ func (p *pipeline) blame(e *wire.Error) RolledBack {
 	switch {
 	case inClass(e, classTransactionState, classResources, classSystem, classInternal):
 		failed.Cause = batch.Broken
-	case e.Code != CodeLockTimeout && e.Code != codeDeadlock:
+	case e.Code != wire.CodeLockTimeout && e.Code != codeDeadlock:
 	case failed.Suspect == batch.NoSuspect:
 		failed.Cause = batch.Busy
 	case p.bound:
@@ -177,5 +177,5 @@ func (p *pipeline) blame(e *wire.Error) RolledBack {
 // MayBeStale reports whether DDL could be the cause of a Mixed's error.
 func MayBeStale(err error) bool {
 	e, ok := errors.AsType[*wire.Error](err)
-	return ok && e.Code != CodeLockTimeout && !inClass(e, classIntegrity)
+	return ok && e.Code != wire.CodeLockTimeout && !inClass(e, classIntegrity)
 }

@@ -47,7 +47,7 @@ func (s *shape) judgeLarge(job *flush.Job, outcome flush.Outcome) {
 	failed, _ := outcome.(flush.RolledBack)
 	if e, ok := errors.AsType[*wire.Error](failed.Err); ok {
 		contended := s.plan.Upsert && failed.Cause == batch.BlockedRow && e.Where != "" // not the wait to extend the table
-		unsuitable = unsuitable || contended || e.Code == flush.CodeCancelled && len(job.Rows) == 1
+		unsuitable = unsuitable || contended || e.Code == wire.CodeCancelled && len(job.Rows) == 1
 	}
 	if unsuitable {
 		s.largeClosedTill.store(s.engine.now() + largeClosedFor)

@@ -59,4 +59,4 @@ func isFatal(err error) bool {
 	return ok && e.Fatal()
 }
 
-func isLockTimeout(err error) bool { return wire.HasCode(err, flush.CodeLockTimeout) }
+func isLockTimeout(err error) bool { return wire.HasCode(err, wire.CodeLockTimeout) }

@@ -107,7 +107,7 @@ func (s *session) probeCautiously() (found int, err error) {
 	s.m.metrics.probes.sequences.Inc()
 	deadline := time.Now().Add(s.m.pool.Patience(pool.Session))
 	rows, err := s.ask(s.cautiousSQL(firstLockWait) + "; " + discardSequences)
-	for wire.HasCode(err, codeLocked) && time.Now().Before(deadline) && !s.aborted.Load() {
+	for wire.HasCode(err, wire.CodeLockTimeout) && time.Now().Before(deadline) && !s.aborted.Load() {
 		rows, err = s.ask(s.cautiousSQL(laterLockWait) + "; " + discardSequences)
 	}
 	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one

@@ -16,19 +16,14 @@ var (
 	errTold        = errors.New("the client has been told of a lost backend")
 )
 
-const (
-	codeCancelled = "57014"
-	codeLocked    = "55P03"
-)
-
 // Where the server would raise the same error, these use its words.
 
 func errCancelled() *wire.Error {
-	return wire.Errorf(codeCancelled, "canceling statement due to user request")
+	return wire.Errorf(wire.CodeCancelled, "canceling statement due to user request")
 }
 
 func errTimedOut() *wire.Error {
-	return wire.Errorf(codeCancelled, "canceling statement due to statement timeout")
+	return wire.Errorf(wire.CodeCancelled, "canceling statement due to statement timeout")
 }
 
 func errMalformed() *wire.Error { return wire.Errorf("08P01", "invalid message format") }

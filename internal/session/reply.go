@@ -69,7 +69,7 @@ func (s *session) ask(sql string) (rows [][]string, err error) {
 	}
 	for range askAttempts {
 		s.link.queueAsk(s.link.undeferred(sql))
-		if rows, err = s.takeAnswer(); !wire.HasCode(err, codeCancelled) {
+		if rows, err = s.takeAnswer(); !wire.HasCode(err, wire.CodeCancelled) {
 			break
 		}
 	}

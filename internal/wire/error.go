@@ -50,6 +50,12 @@ func Refusal(err error) (*Error, bool) {
 	return e, ok && !e.Fatal()
 }
 
+// The SQLSTATEs of a statement that was stopped, which says nothing against the statement.
+const (
+	CodeCancelled   = "57014" // by a cancel request or the statement timeout
+	CodeLockTimeout = "55P03"
+)
+
 // HasCode reports whether err holds an Error with that SQLSTATE.
 func HasCode(err error, code string) bool {
 	e, ok := errors.AsType[*Error](err)

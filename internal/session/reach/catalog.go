@@ -192,7 +192,7 @@ func (c *Catalog) Complete(ask Ask, f *classify.Footprint, w *Watch) (*Reading, 
 	w.Trip()
 	err := c.replace(ask, nil)
 	if r = c.current.Load(); err == nil && r.known().lacks(f) {
-		err = wire.Errorf("55P03", "a locked table keeps pgcarpool from reading a definition")
+		err = wire.Errorf(wire.CodeLockTimeout, "a locked table keeps pgcarpool from reading a definition")
 	}
 	return r, err
 }
