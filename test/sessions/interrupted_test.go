@@ -30,11 +30,16 @@ func eachRelayedStage(t *testing.T, test func(t *testing.T, s *stage, r *relay.R
 		r, err := relay.Start(pg.Addr)
 		harness.Must(t, err)
 		t.Cleanup(r.Close)
-		db := pg.NewDatabase(t, schema, standIns, "DROP OPERATOR ### (NONE, text)", "DROP DOMAIN telling CASCADE")
+		db := pg.NewDatabase(t, schema, standIns, dropAmbient)
 		s := &stage{proxy: harness.StartProxy(t, db.Via(r.Addr()).URL(), "--backend-wait", "10m"), behind: db.As("app", "")}
 		s.proxied = s.behind.Via(s.proxy.Addr)
 		test(t, s, r)
 	})
+}
+
+// overwrite gives a Query another text, which may not be longer.
+func overwrite(m relay.Message, sql string) {
+	copy(m.Body, sql+strings.Repeat(" ", len(m.Body)-1-len(sql)))
 }
 
 // replaceQuery overwrites the next Query that matches a pattern, and reports whether it has.
@@ -43,7 +48,7 @@ func replaceQuery(r *relay.Relay, pattern, with string) (done func() bool) {
 	query := regexp.MustCompile(pattern)
 	r.SetRule(func(m relay.Message) relay.Action {
 		if m.Is(relay.ToServer, 'Q') && query.Match(m.Body) && !spent.Swap(true) {
-			copy(m.Body, with+strings.Repeat(" ", len(m.Body)-1-len(with)))
+			overwrite(m, with)
 		}
 		return relay.Action{}
 	})

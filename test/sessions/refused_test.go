@@ -2,7 +2,6 @@ package sessions
 
 import (
 	"bytes"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -10,11 +9,13 @@ import (
 	"pgcarpool/test/harness"
 )
 
+const createForget = "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$"
+
 // cancelQueries fails every Query that begins with a text.
 func cancelQueries(r *relay.Relay, prefix string) {
 	r.SetRule(func(m relay.Message) relay.Action {
 		if m.Is(relay.ToServer, 'Q') && bytes.HasPrefix(m.Body, []byte(prefix)) {
-			copy(m.Body, cancelledQuery+strings.Repeat(" ", len(m.Body)-1-len(cancelledQuery)))
+			overwrite(m, cancelledQuery)
 		}
 		return relay.Action{}
 	})
@@ -30,7 +31,7 @@ func expectEnded(t *testing.T, c *harness.Client, sql string) {
 
 func TestFailingProbeLeavesNoOldValue(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
-		s.behind.Exec(t, "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$")
+		s.behind.Exec(t, createForget)
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "SELECT nextval('spare'); PREPARE dropped AS SELECT 2")
 		cancelQueries(r, "SELECT name FROM pg_catalog.pg_prepared_statement")
@@ -71,14 +72,7 @@ func TestFailedDescribeLosesNoDeclaredType(t *testing.T) {
 // This is TestPinAfterAFailedReplayShowsNobodyElsesValue, where the backend cannot be cleared afterwards either.
 func TestUnclearedBackendIsNotPinned(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
-		s.behind.Dial(t).MustQuery(t, "BEGIN; LOCK keyless")
-		other, c := s.proxied.With("lock_timeout", "50").Dial(t), s.proxied.With("lock_timeout", "50").Dial(t)
-		other.MustQuery(t, "SELECT nextval('spare')")
-		other.MustQuery(t, "SELECT 1") // answered once the backend is back
-		cancelQueries(r, "DISCARD SEQUENCES")
-		if replies := c.Do(harness.Extended("INSERT INTO keyless VALUES (setseed(0))")); replies.Code() != "55P03" {
-			t.Fatalf("got:\n%v", replies)
-		}
+		c := failReplayAfterADraw(t, s, func() { cancelQueries(r, "DISCARD SEQUENCES") })
 		expectEnded(t, c, readLastval)
 	})
 }

@@ -132,17 +132,24 @@ func TestCancelWhileTheBackendGetsItsSettings(t *testing.T) {
 	})
 }
 
-// A replay clears its backend inside its own transaction, which the server skips if the Parse fails. This insert is
-// replayed because its table is locked, and its call pins the backend.
+// A replay clears its backend inside its own transaction, which the server skips if the Parse fails.
+// failReplayAfterADraw returns a client whose insert has failed so: it is replayed because its table is locked, and
+// its call pins the backend.
+func failReplayAfterADraw(t *testing.T, s *stage, beforeInsert func()) *harness.Client {
+	s.behind.Dial(t).MustQuery(t, "BEGIN; LOCK keyless")
+	other, c := s.proxied.With("lock_timeout", "50").Dial(t), s.proxied.With("lock_timeout", "50").Dial(t)
+	other.MustQuery(t, "SELECT nextval('spare')")
+	other.MustQuery(t, "SELECT 1") // answered once the backend is back
+	beforeInsert()
+	if replies := c.Do(harness.Extended("INSERT INTO keyless VALUES (setseed(0))")); replies.Code() != "55P03" {
+		t.Fatalf("got:\n%v", replies)
+	}
+	return c
+}
+
 func TestPinAfterAFailedReplayShowsNobodyElsesValue(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
-		s.behind.Dial(t).MustQuery(t, "BEGIN; LOCK keyless")
-		other, c := s.proxied.With("lock_timeout", "50").Dial(t), s.proxied.With("lock_timeout", "50").Dial(t)
-		other.MustQuery(t, "SELECT nextval('spare')")
-		other.MustQuery(t, "SELECT 1") // answered once the backend is back
-		if replies := c.Do(harness.Extended("INSERT INTO keyless VALUES (setseed(0))")); replies.Code() != "55P03" {
-			t.Fatalf("got:\n%v", replies)
-		}
+		c := failReplayAfterADraw(t, s, func() {})
 		s.awaitPins(t, 1)
 		if replies := c.Query(readLastval); replies.Code() != undrawn {
 			t.Fatalf("got:\n%v", replies)

@@ -2,7 +2,6 @@ package sessions
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -45,9 +44,7 @@ func (u unreadUse) expectOwnSetting(t *testing.T, s *stage) {
 	t.Helper()
 	const read = "SELECT coalesce(nullif(current_setting('app.counting', true), ''), 'unset')"
 	for range 2 { // the first may still run on the backend that has it
-		if got := u.user.MustQuery(t, read); !slices.Equal(got, []string{"mine"}) {
-			t.Errorf("its own client has %q", got)
-		}
+		expectValues(t, u.user, read, "mine")
 		if got := s.proxied.Value(t, read); got != "unset" {
 			t.Errorf("another client has %q", got)
 		}
@@ -56,9 +53,7 @@ func (u unreadUse) expectOwnSetting(t *testing.T, s *stage) {
 
 func (u unreadUse) expectOtherState(t *testing.T, s *stage) {
 	t.Helper()
-	if got := u.user.MustQuery(t, "SELECT lastval()"); !slices.Equal(got, []string{"2"}) {
-		t.Errorf("lastval() is %q", got)
-	}
+	expectValues(t, u.user, "SELECT lastval()", "2")
 	for _, payload := range []string{"first", "second"} { // a repeat of the first would come before the second
 		s.behind.Exec(t, "NOTIFY news, '"+payload+"'")
 		if got := u.user.Next(); !strings.Contains(got, payload) {
@@ -150,7 +145,7 @@ func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
 // Before a function that deallocates, each of the client's statements is prepared again, which needs its tables' locks.
 func TestStatementOutlastsALockOnItsTable(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
-		s.behind.Exec(t, "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$")
+		s.behind.Exec(t, createForget)
 		c, locker := s.proxied.Dial(t), s.behind.Dial(t)
 		c.MustQuery(t, "PREPARE kept AS SELECT count(*) FROM private; PREPARE dropped AS SELECT 2; SET lock_timeout = 50")
 		locker.MustQuery(t, "BEGIN; LOCK private")

@@ -11,12 +11,15 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// bareStage is a quiet stage without the definitions that every statement is taken to reach, which make the
-// proxy more careful than it is with most databases.
+// dropAmbient drops the definitions that every statement is taken to reach, which make the proxy more careful
+// than it is with most databases.
+const dropAmbient = "DROP OPERATOR ### (NONE, text); DROP DOMAIN telling CASCADE"
+
+// bareStage is a quiet stage without them.
 func bareStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
 	s := quietStage(t, pg, args...)
 	for _, db := range []harness.Target{s.direct, s.behind} {
-		db.Exec(t, "DROP OPERATOR ### (NONE, text)", "DROP DOMAIN telling CASCADE")
+		db.Exec(t, dropAmbient)
 	}
 	return s
 }
