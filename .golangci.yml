@@ -43,9 +43,9 @@ linters:
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
         - (*net.TCPConn).SetLinger
-        - (*pgcarpool/internal/backend.Conn).SetDeadline
+        - (*pgcarpool/internal/upstream/backend.Conn).SetDeadline
         - (*net.conn).SetDeadline
-        - (*pgcarpool/internal/dock.Conn).SetDeadline
+        - (*pgcarpool/internal/front/dock.Conn).SetDeadline
     gocognit:
       min-complexity: 30
     nolintlint:
@@ -70,37 +70,26 @@ linters:
     # Imports point from the client's socket towards the database, never back.
     depguard:
       rules:
-        leaves:
-          files: ["**/internal/wire/*", "**/internal/sqltext/*", "**/internal/cancel/*", "!$test"]
+        formats:
+          files: ["**/internal/pg/{wire,sqltext}/*", "**/internal/front/cancel/*", "!$test"]
           deny:
             - {pkg: pgcarpool/, desc: this package depends on no other of ours}
-        below-merge:
-          files:
-            - "**/internal/{auth,backend,batch,catalog,flush,notify,plan,pool,value}/**"
-            - "!$test"
+        upstream:
+          files: ["**/internal/{pg,upstream}/**", "**/internal/front/auth/*", "!$test"]
           deny:
             - {pkg: pgcarpool/internal/merge, desc: merge is built on this package}
             - {pkg: pgcarpool/internal/session, desc: session is built on this package}
-        below-session:
+        merge:
           files: ["**/internal/merge/**", "!$test"]
           deny:
             - {pkg: pgcarpool/internal/session, desc: session is built on merge}
-        below-server:
-          files:
-            - "**/internal/{auth,backend,batch,catalog,flush,merge,notify,plan,pool,session,value}/**"
-            - "!$test"
+        below-listener:
+          files: ["**/internal/{pg,upstream,merge,session}/**", "**/internal/front/auth/*", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/admin, desc: the console is built on this package}
-            - {pkg: pgcarpool/internal/config, desc: a package defines its own settings}
-            - {pkg: pgcarpool/internal/server, desc: the server is built on this package}
+            - {pkg: pgcarpool/internal/operate, desc: the console and the settings are built on this package}
+            - {pkg: pgcarpool/internal/front/listener, desc: the listener is built on this package}
         product:
-          files:
-            - "**/cmd/pgcarpool/**"
-            - "**/internal/**"
-            - "!**/internal/{bench,localpg,relay}/**"
-            - "!$test"
+          files: ["**/cmd/pgcarpool/**", "**/internal/**", "!**/internal/testkit/**", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/bench, desc: the proxy does not ship its test tools}
-            - {pkg: pgcarpool/internal/localpg, desc: the proxy does not ship its test tools}
-            - {pkg: pgcarpool/internal/relay, desc: the proxy does not ship its test tools}
+            - {pkg: pgcarpool/internal/testkit, desc: the proxy does not ship its test tools}
             - {pkg: pgcarpool/test, desc: the proxy does not ship its test tools}

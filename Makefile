@@ -3,6 +3,8 @@ PLATFORMS ?= linux-amd64 linux-arm64
 DIST ?= dist
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+# An archive has the manual alone, so its links to the journal and the code become text.
+UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
 .PHONY: build demo test test-drivers test-packaging lint dist clean
 
@@ -13,8 +15,9 @@ demo: build
 	scripts/with-postgres bin/carpoolbench demo --binary bin/pgcarpool
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
+# One package of them can fill every core, so only two run at a time.
 test:
-	scripts/with-postgres go test -count=1 -timeout=40m ./...
+	scripts/with-postgres go test -p 2 -count=1 -timeout=40m ./...
 
 test-drivers:
 	scripts/with-postgres test/drivers/run
@@ -35,7 +38,8 @@ dist-%: NAME = pgcarpool-$(VERSION)-$*
 dist-%:
 	rm -rf $(DIST)/$(NAME)
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
-	cp -R README.md LICENSE CHANGELOG.md docs journal packaging $(DIST)/$(NAME)/
+	cp -R README.md LICENSE CHANGELOG.md docs packaging $(DIST)/$(NAME)/
+	$(UNLINK_SOURCE) $(DIST)/$(NAME)/*.md $(DIST)/$(NAME)/docs/*.md
 	tar -C $(DIST) --owner=0 --group=0 -czf $(DIST)/$(NAME).tar.gz $(NAME)
 	rm -rf $(DIST)/$(NAME)
 

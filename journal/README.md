@@ -1,35 +1,39 @@
 # Journal
 
 Each entry records one design decision or investigation: the problem, what was tried with its numbers, and what went
-wrong. Its figures are those of the time; [docs/](../README.md#documentation) describes the product as it is.
+wrong. Its figures are those of the time; [docs/](../README.md#documentation) describes the product as it is. Entries on
+[replaced designs](#replaced-designs) come last.
 
 ## Merging
 
-- [first-version](first-version.md): the first complete build, which later ones are measured against.
-- [flush-form](flush-form.md): why a flush is an insert over arrays or a COPY, and how it notices DDL.
-- [flush-policy](flush-policy.md): when a batch leaves, and why there is no fixed window.
-- [bad-rows](bad-rows.md): finding a bad or blocked row without halving its batch.
-- [recent-keys](recent-keys.md): catching retried rows in the proxy, instead of searching an index for every row.
+- [one-flush](one-flush.md): one kind of flush with three encodings, and one recovery from its failures.
+- [batch-size](batch-size.md): when a batch leaves, and how its size follows the server's load.
+- [untuned-workloads](untuned-workloads.md): profiles of the drawn workloads, what was tried on them, and what stops them.
+- [forwarding](forwarding.md): sending rows to one owner node, and why nodes stay independent instead.
 - [hot-keys](hot-keys.md): letting upserts on hot keys use more than one core.
-- [large-rows](large-rows.md): giving large rows enough backends, without holding up small ones.
-- [database-limits](database-limits.md): what the database waits for, and what stops each load that misses its goal.
+- [database-limits](database-limits.md): what the database waited for in 0.1.0, and what stopped each load that missed its goal.
 - [lifting-literals](lifting-literals.md): turning literal SQL into a form and values, without a parser on every row.
+- [many-spellings](many-spellings.md): how patterns of `NULL` and `DEFAULT`, users' functions and a `search_path` for each client came to merge.
+- [cliffs](cliffs.md): the awkward loads against their own rate with merging off.
 - [exactness](exactness.md): where merging gave wrong answers, and the belief behind each.
-- [restless-ddl](restless-ddl.md): getting rows past DDL that never pauses.
+- [constant-ddl](constant-ddl.md): getting rows past DDL that never pauses.
 - [assumptions](assumptions.md): what merging takes for granted, checked against PostgreSQL's source.
 
 ## Sessions, logins and backends
 
-- [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client.
-- [stale-catalog](stale-catalog.md): noticing DDL from elsewhere before its effects can reach another client.
+- [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client. Its part on cleaning a backend is replaced by scrub.
+- [scrub](scrub.md): why every lease ends in a confirmed reset, and what that costs beside PgBouncer.
+- [against-pgbouncer](against-pgbouncer.md): transactions, mixed loads and short connections beside PgBouncer 1.25, what limits each, and the race in pg-boss.
 - [own-queries](own-queries.md): what a timeout, a cancel or a lock may do to the proxy's own queries.
 - [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
 - [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
 - [client-io](client-io.md): where the proxy's CPU goes, and how busy clients share a few goroutines.
-- [logins](logins.md): letting the database decide a login without a round trip for each.
+- [message-memory](message-memory.md): bounding the sum of large messages by waiting, and the four ways that could deadlock.
+- [logins](logins.md): letting the database decide a login without a trial login for each.
+- [login-defaults](login-defaults.md): why a client keeps the defaults of its login, and how a login learns of a change at once.
 - [login-storm](login-storm.md): pacing logins so that connected clients do not stall.
-- [backend-budget](backend-budget.md): sharing one budget of backends among all uses and roles.
-- [long-tail](long-tail.md): a thousand tables and twenty roles, whose rows seldom meet.
+- [backend-budget](backend-budget.md): one budget of backends for all uses and roles. Its fixed shares are replaced by shared-budget.
+- [shared-budget](shared-budget.md): lending backends between uses, sizing the budget from the server, and what a full or stalled server may cost.
 
 ## Failures and operation
 
@@ -37,17 +41,39 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [drivers](drivers.md): testing real drivers, and ending a session so that none resends.
 - [balancer](balancer.md): keeping a node's death a reset behind HAProxy.
 - [cancel-keys](cancel-keys.md): getting a cancel request to the right node.
+- [ways-in](ways-in.md): what Unix sockets, PROXY headers and replication could each have got wrong.
 - [settings](settings.md): defining each setting once.
+- [upgrade-check](upgrade-check.md): rolling a loaded cluster from 0.1.0, and trying the README as a new user.
 
 ## Testing
 
 - [benchmark](benchmark.md): a load generator whose every run is audited.
+- [drawn-workloads](drawn-workloads.md): a benchmark that is hard to overfit: mixed clients, real races and drawn schemas.
 - [scaling](scaling.md): one audited run from many machines, and what 1,000 of them showed.
+- [figures](figures.md): each fresh seed, the intervals and wait events of the 70 s runs, and the figures that they replaced.
+- [figures-0.1.0](figures-0.1.0.md): the figures of 0.1.0 on the first reference load, and on 23 and 1,000 machines.
 - [differential-testing](differential-testing.md): judging merged inserts against lone ones.
 - [fault-campaign](fault-campaign.md): checking the promises while nodes, links and the database fail.
+- [fault-runs-0.1.0](fault-runs-0.1.0.md): the long campaign, the power losses and stuck flushes' locks, as measured up to 0.1.0.
 - [testing-sessions](testing-sessions.md): finding state that leaks between clients.
 - [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
 - [flaky-tests](flaky-tests.md): failures that came only now and then, how they were provoked, and their causes.
+- [regression-tests](regression-tests.md): whether the test of each fault of 0.1.0 fails on that version.
 - [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
 - [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
-- [design-review](design-review.md): what a reading of the code changed, and what it missed.
+
+## Replaced designs
+
+These describe code that is gone. Their measurements and wrong guesses still explain what came after.
+
+| Entry | Subject | Replaced by |
+|---|---|---|
+| [first-version](first-version.md) | The first complete build, which later ones are measured against | [one-flush](one-flush.md) |
+| [design-review](design-review.md) | What a reading of that code changed, and what it missed | [one-flush](one-flush.md) |
+| [flush-form](flush-form.md) | Arrays against `COPY`, and how a flush notices DDL | [one-flush](one-flush.md), which keeps both |
+| [bad-rows](bad-rows.md) | Naming a bad row by the seed of `random()`, and the first guards | [one-flush](one-flush.md) |
+| [recent-keys](recent-keys.md) | Catching retried rows by a memory of their keys | [one-flush](one-flush.md) |
+| [long-tail](long-tail.md) | A second kind of batch for a thousand tables and twenty roles | [one-flush](one-flush.md) |
+| [large-rows](large-rows.md) | A queue and a class of backends for large rows | [one-flush](one-flush.md), which keeps the queue |
+| [flush-policy](flush-policy.md) | Tuned thresholds for when a batch leaves | [batch-size](batch-size.md) |
+| [stale-catalog](stale-catalog.md) | Noticing DDL before its effects could reach another client | [scrub](scrub.md) |

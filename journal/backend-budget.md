@@ -1,5 +1,7 @@
 # One budget of backends
 
+The fixed shares below have been replaced: see [shared-budget.md](shared-budget.md).
+
 ## The problem
 
 Flushes, replays, look-ups, transactions, pins and listeners of any number of roles share two dozen connections. Pools for each

@@ -1,5 +1,7 @@
 # Isolating bad rows
 
+This design has been replaced: see [one-flush.md](one-flush.md).
+
 ## Problem
 
 One bad row aborts its statement, and at 1% nearly every batch of 300 has one. Halving such batches costs

@@ -111,3 +111,106 @@ Up to `f7d3d0f`, tests that existed at `0aa6117` only gained cases and assertion
 | `TestSessionWithoutAPinEndsRatherThanLoseState` has a `backend-wait` of 10 s for 3 (`583237c`) | As strict. The setting also bounds the wait for each backend while the test prepares, which is not its subject. It demands the same commit and the same FATAL 53300, and fails a mutant that never gives up, on 15 and 18. Neither version checks how long the session waits, beyond the harness's 60 s |
 | A plan from facts on either side of DDL must give `ErrChanging`, not a refusal (`9ee54cd`) | Follows a change in the product. The same four inputs must still give no plan |
 | `TestLockOnADrawnSequenceLeavesNoOldValue` draws in three ways (`e71a8b5`) | Stricter: the old way is one of them |
+
+## Changed for the one flush
+
+These are the changes to `test/merging` and `test/faults` since 0.1.0. They were made apart from the flush itself, by
+running the old tests against it and asking of each failure whether the test or the system was wrong. The verdicts are
+those of the changes' own author.
+
+Where the system was wrong, it was fixed and the test left alone: a full disk or a read-only database had each row sent up to 32
+times; a waiter's `statement_timeout` lost the server's own error; an error came for the Bind where a generic plan gives it for the
+Execute; a node paused before its Sync kept its keys on 17 and later; and no bad row's error was relayed on a table with a sequence.
+That last one had also kept the old fault rig passing, whose "replayed" row should no longer have reached a session.
+
+| Fault tests | Verdict |
+|---|---|
+| The rig's one lone path became two: on a flush backend, and in the session | The old set-up, a conflict that vanishes, no longer reaches a session. Stricter: the cut, crash, standby, silence and termination tests run on both, with the same expectations. A lone row no longer follows a failed flush of its own there |
+| `TestParkedRowsOutliveTheirBackends` waits for each row to be taken | The old one slept 20 ms a row. Stricter: a row that was sent must also not be sent again. It repeats until some row was parked, and judges every round |
+| `TestStalledDatabase` counts a sent row's wait from the end of the stall | Follows a changed promise: such a row waits for its true outcome. Its first version took every refused row for unsent, and failed in 3 of 5 runs: up to 86 rows from the stall's first second were refused as it ended, as happens when their flush rolls back. Every row sent a second or more into the stall keeps the limit of 40 s, and no row may be uncertain. **Weaker:** a row from the first second is taken to be in a flush if it is answered only after the stall |
+| The "hung" half of `TestSilentPrimary` demands success | The same changed promise, and stricter |
+| The three cut tests of a flush accept a success after the check's own error, and cut again | The node now knows that an error before the Sync has prevented the commit. The audit still demands one copy. The COPY's test also cuts again after a statement timeout, or a first round that the node gave up: it got a success three times on a machine with ten times more work than cores, and those are the likely causes, not confirmed ones |
+| `TestStuckFlushReleasesItsLocks` finds its waiter by its text | Waiters now use flush backends. The time limit is the same. The stuck row may be the later one only if the server refused its first statement and it was sent again; on 15 that is how a half-sent Bind ends |
+| `TestRowsBlockedOnOneTableHoldUpNoOthers` waits for turns, not for a count of replays | A waiter is now counted when it ends. The same rows, budget and demand |
+| `TestFullDisk` asks for 24 backends | That was the default when it was written. With more, one run got XX000 from `fallocate`, which `/dev/full` does not support; that cause is likely and not confirmed |
+| The crash and replication tests of mixed batches are gone | A lone merged row is now such a statement, so the ordinary tests cover them. That left arrays and COPY uncovered, which have a new crash test |
+
+| Other tests | Verdict |
+|---|---|
+| The cases and DDL cases in mixed batches run in pairs | The setting that forced those batches no longer does. Pairs reach the same encoding, and the cases check that they did. Only a case's first 12 rows, or 2 with DDL, go this way |
+| `TestMixedGenerated` became `TestGeneratedMixtures`; `TestMixedBlockedRowsWaitAlone` is gone | The first has two tables, times, zones and values in SET besides. The second had become a copy of `TestBlockedRowsWaitAlone` |
+| Roles no longer share a verdict in `TestMixedRolesShareAVerdictAndNoRights` | **That left borrowed plans untested.** `TestBorrowedPlanLendsNoRights` spends the studies' allowance, and repeats until no study was made |
+| `TestMixedFlushesNoticeDDLAndOutliveAnalyze` has no sleeps, and allows a rollback for each table and role | It slept to reach a mode, and could pass without; the mode is gone. **Weaker:** `ANALYZE` cost mixed batches nothing, and now costs what it always cost the others. Still no replay |
+| Fourteen cases that passed through must merge, as must the DDL cases at `REPEATABLE READ`; two that were replayed must pass through; a small sequence is no longer copied | Follow the product. The replies are compared as before |
+| The referee ignores whether a notice comes before or after BindComplete | **Weaker,** by what no driver shows. Directly it depends on the plan that the server picks. The notice must still come, once and whole |
+| A case that needs a shared commit or a COPY may gather its rows three times; one of ten batch mates of 30 blocked rows may run alone | **Weaker,** in counts only. Batches now shrink after a slow flush and waits are shorter beside blocked rows, so each failed once on an overloaded machine. Every try's answers are compared as before |
+| Large rows merge again at once after one has run alone; a long literal in SET merges | Follow the product. The counts are still exact |
+
+One generated mixture in 300 (seed 1103) still differs: a binary array that shared a statement with one holding a NULL comes back
+with its header's "may have NULLs" flag set. Its value is the same.
+
+Of the new tests, these pass on 0.1.0 too, and guard against a fault that the new flush could have had: a client's own `setval`, a
+waiter behind a queue, locked keys beside bad rows, batches that grow again, 480 partitions, a domain that reads the clock, a key made of
+the time where 0.1.0 already replayed, and on 15 the stalled server. The timed-out study of a table with 480 partitions is stood in for by
+a catalog function that is cancelled. A locked partition of a parent first blocked the *direct* client, at its sixth row: that is
+when the server tries a generic plan for the key's check, and it does so again whenever its plans are dropped. The direct side now sends five rows.
+
+### Reviewed apart from those changes
+
+All of `test/faults` since 0.1.0 was read by a model that had changed none of it. Three tests were changed again, by that model;
+**nobody else has yet reviewed those three.** The other changes to `test/merging` were not reviewed.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `TestStalledDatabase` | **Both.** The wait of 60 s was the first version's mistake: it took rows whose flush had rolled back for unsent. But 39.97 s was the product's. A row that had spent 5 or 10 s in flights that gave up was handed to its session, which began a whole `backend-wait`. Two of four runs had such rows, refused after 35 and 40 s; up to 60 s was possible | A replay waits only until its row's `park-timeout`; `TestReplayIsRefusedWithinParkTimeout` fails without that. A valid row is excused only if the relay saw it leave before its link's first answer after the stall, no longer because it came early. A bad row of the first second is still excused, since a flush may have set it aside unsent. Six runs side by side on 4 cores took 30.2 to 30.7 s of the same 40, and a node that waits 45 s fails |
+| `TestCopyCutAtEveryBoundary` | **The test, and not for the reason guessed.** A second round has 9 to 11 messages, by what its backend has prepared. When a shorter one followed a longer, the cut fell after the Sync, and the rows were rightly acknowledged. The changed test still failed so, once in seven cases on 2 busy cores, with no timeout | The cut falls on the last message at the latest, as in the shared flush's test. Cutting again after a timeout stays: it is as strict, since every boundary is repeated until it meets the old demands. It then passed 28 cases of 28 on those cores, and all seven fail a mutant that resends an uncertain flush |
+| `TestLockedKeysTimeOutNoOtherUpsert` | **The test, but a limit of 400 for 200 was no remedy.** Beside 10 busy loops on 2 cores, 469 and 581 upserts timed out, every one while a direct insert took over 50 ms | The limit is 200 again. A timeout does not count if a direct insert at the same time took a fifth of it. 0.1.0 fails with 572 and 692, none of them excused; this build had 4 and 84. Beside 10 and 40 loops none counted, so on such a machine the test shows little. Three runs beside 20 loops failed: two in `initdb`, and the third's output was not kept |
+
+The rest are as strict as what they replace, with three remarks:
+
+- `TestRowsBlockedOnOneTableHoldUpNoOthers` now waits until one of its ten rows has had a turn, where it waited for all ten to be replayed.
+- No cut test has a lone row that follows a failed flush of its own. Loads with bad rows and broken links reach that.
+- `TestFullDisk` keeps its old 24 backends. What a full disk gives with more was not checked.
+
+## Changed with the pool and the sessions
+
+These were reviewed apart from their changes, by reading.
+
+| Change | Verdict |
+|---|---|
+| `TestHungPrimaryHoldsNoClientForEver` became three tests, and the "hung" half of `TestSilentPrimary` demands success | The old ones demanded the fault: an error from a server that would have answered. As strict otherwise. The same 08006 is demanded once another primary is promoted or the backend is gone, and a stall must end in the true outcome. A client of a lone primary that hangs for good now waits for good, as it would directly |
+| Tests that count on 24 backends ask for them; a full pool holds more transactions | Follow changed defaults. The counts are still exact |
+| A steady login costs one cheap query, where it cost none | Follows the product. **Weaker in one way:** only the role's backend is watched on the wire, and the other queries are counted by the node itself |
+| Waits for a line of the log; a replication login that is refused | Sound: the log is now written in the background, and replication is supported |
+| Five tests of a backend's set-up, and `TestUnclearedBackendIsNotPinned`, are gone | The set-up is gone. `TestFailedScrubShowsNobodyElsesValue` fails each statement of the scrub in turn, which is stricter. A client's cancel that lands during a scrub has no test of its own |
+| Three scripts in `vanished.txt`, and the event trigger's test, no longer ask for the owner's custom setting | **The old ones were right, and the new ones are weaker.** A custom setting that is made by a definition which comes and goes within one transaction is now lost to its own client. They still check that no other client gets its value, and that locks and built-in settings stay |
+| `TestSessionWithoutAPinEndsRatherThanLoseState` takes an unseen lock; the tests of a pin for a locked table are gone | That pin is gone, and a new test demands that there be none. **Lost:** the case in which the backend is terminated while the session waits for a pin |
+| A lock holder's inserts no longer merge | The old script demanded the fault. Merging must resume after the unlock |
+| The script for the statement timeout accepts the proxy's own 57014, and `TestTimeoutOfABlockedRowIsTheServers` is new | The old script was wrong on a busy machine: a row whose time is up before it has a backend cannot have the server's context. It failed so again in this review. **The pair is weaker:** the new test repeats until one row gets the server's whole error, so a node that often lost the context would pass. The code, the message and the row's absence are still demanded every time |
+
+## Changed last
+
+Each was checked by a model that had not written the change.
+
+| Change | Verdict |
+|---|---|
+| `TestStalledDatabase` stalls for 75 s, where it waited for 500 and then 1,000 refusals | The old test was wrong: rows in flushes wait for their outcome, and in six runs only 172 to 921 of the 1,000 clients were left to be refused in a wave. The new one fails a node that waits 45 s, or that never refuses one row in 100. At 65 s it passed one that forgets half of the second wave, which 75 s fails |
+| `TestCopyCutAtEveryBoundary`, as above | As strict. The number of its new cuts after a timeout has no bound |
+| `TestLockedKeysTimeOutNoOtherUpsert`, as above | It had also lost its limit of one upsert in 20, which is back. Lock waits of 200 ms and 2 s fail it. **Weaker:** any number of timeouts is excused while direct inserts are slow too. A mutant that does not note a blocked key during recovery passes |
+| `TestTimeoutOfABlockedRowIsTheServers` | On the checker's advice it now uses `SET`, and fails an answer that comes early. **Still weaker** than the old script, since it tries again after the proxy's own error |
+| The test of large inserts logs its clients in before it locks their table | Not checked apart. It failed once, with 17 rows refused after 30 s, most likely because 1,000 logins on a busy machine took that long. The demands are the same |
+
+## Changed after `d1c7fe5`
+
+Reviewed up to `7498c77` by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestRowWaitsForAServerThatStallsForLong` came to accept 53000 on 17 and later | **The first version was right,** since directly the row is stored. `a0b6866` fixed the node, and the test demands success again |
+| `TestPagingByTimeMissesNoRow` allows one miss in 50, and one in 500 only with one flush at a time | **Weaker** for the old load: 120 rows, where it was 12. The old limit was too near chance: in 20 runs 80 direct clients missed 2 to 10 rows, and in 40 the proxy's missed 0 to 18. Stricter in that no two rows of a commit may share a time |
+| `TestFlushBackendKeepsItsTransactionLimit` expects a session value of 0, and a limit of 5 s for each flush | It follows the design, whose safety needs that 0. It no longer shows that the server has a limit, but `TestStuckFlushReleasesItsLocks` does: a mutant that sets none fails two of its cases |
+| `TestCancelDuringReplicationWaitIsNoSuccess` terminates waiting backends until there is an answer | As strict. One attempt could fall between the first wait and the resumed one. It still demands an uncertain outcome |
+| `TestShapesNamesTheTrueCauseAmongManyForms` inserts until the cause is named | The old test was wrong: a form's first rows may pass through unstudied. The false cause still fails it at once |
+| The test of the server's log allows no error after an `ANALYZE` | Stricter |
+| `TestThousandsOfPartitions`, `TestHowATransactionEnded`, and the tests of guards, settings and drivers' patterns | They only gain cases or versions |
+| The remote login's stub, a renamed function, and `TestMain` of `internal/merge` | No demand changed. The check for leaked goroutines stays |

@@ -1,11 +1,152 @@
 # The final check
 
-A last check of the promises, by a model that wrote none of the code or tests. The current result is for commit `f7d3d0f`.
-[Earlier checks](#earlier-checks) follow it.
+A check of the promises by a model that wrote none of the code. The last full check is of commit `7498c77`. [Earlier checks](#earlier-checks) follow it.
+
+**On that commit no run gave a wrong answer, with PostgreSQL 15 or 18, and each run was made once.** On the way to it the check found
+one wrong answer and one node that never recovered. Both are fixed.
+
+**Part of it was repeated on `a7d2a2f`,** which narrows the second fix: once each, with PostgreSQL 18, and with no wrong answer. A node that lost its backends after its budget had shrunk recovered in 2 s.
+The campaign (counter prepared, seed 55218, 30 faults) had a clean audit: 1,337,309 acknowledged, and 11,299 uncertain, 278 of them stored. A roll from 0.1.0 under the recorder (seed 9218) had
+196,598 acknowledged, none uncertain and no failure on a new node. `make demo` from a clean clone on two cores took 35 s, with a clean audit.
+Not repeated: the recorder's 18 faults and its stalls, the other campaigns, PostgreSQL 15, the comparison of settings and metrics with 0.1.0, and the quick start.
+
+## What was checked
+
+The promises come from the project's goal, the README, [promises](../docs/promises.md) and [sessions](../docs/sessions.md). Beside the campaign,
+a new throw-away *recorder* that shares no code with it kept every statement and reply, and compared them with the tables.
+
+| Promise | How the recorder checked it |
+|---|---|
+| Success follows a durable commit | Each acknowledged row is there after a crash, though a quarter of the clients have `synchronous_commit` off. Nothing sent while the standby is away succeeds before it is back |
+| Each acknowledged row exists once; an uncertain one is never sent again | A token in each row. Upserts append theirs |
+| Returned values are the row's own; no row is stored under an old definition | ID, time and count are compared with the table, while a trigger that negates the ID comes and goes. The time lies between send and reply |
+| An error goes only to its cause; any error but 08007 means that the row is absent | A constraint's error must name the client's own row. Others are listed by the fault that they fell in |
+| Order, reading one's own rows, and session state | IDs rise. One row in a hundred is read back with `currval()` and two settings |
+| Transactions and other inserts pass through | Audited like the rest, rollbacks included |
+| An uncertain outcome ends the connection | After 08007 it runs nothing more |
+| A stall, a drain or an absent standby leaves nothing uncertain; a node's loss gives others' clients no error | The same list by fault |
+
+It had 800 clients in three protocol modes on three nodes, and a catalog of 5,000 more tables, views and functions each. Some clients cancelled, or
+had a timeout of 60 ms. DDL and `ANALYZE` never stopped, and hot keys were locked for up to 8 s, once for 40. Its 18 faults: nodes killed, drained, paused for up
+to 14 s and cut off; links reset; backends terminated and cancelled; a crash; stalls of 6, 7, 9 and 15 s; a table locked; and the standby away for 8 and 33 s.
+
+## The runs
+
+All shared 12 cores, at a load average of up to 130. The campaigns had 4,000 clients and `--rate 20000`.
+
+| Commit | Run | Server | Seed | Faults | Acknowledged | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|---|
+| `7498c77` | Recorder | 18 | 180347 | 18 | 620,810 | 1,008 | 485 |
+| | Recorder | 15 | 150347 | 18 | 550,405 | 1,342 | 323 |
+| | Campaign: counter prepared | 18 | 55218 | 30 | 1,530,328 | 9,796 | 248 |
+| | Campaign: upsert prepared, nokey unnamed | 15 | 30715 | 60 | 3,021,575 | 21,293 | 6,054 |
+| `07897c5` | Recorder | 18, 15 | 180922, 150922 | 36 | 992,093 | 2,188 | 630 |
+| | Campaign: upsert literal | 15 | 86615 | 30 | 1,245,926 | 17,147 | 6,499 |
+| | Campaign: counter prepared | 18 | 55218 | 1 | **Failed;** see below | | |
+| | Recorder: stalls of 36 s | 18 | 3636 | 2 | 64,828 | 0 | |
+| | Recorder: stalls of 1 s, with `flush-silence` 2 s and `park-timeout` 1 s | 18 | 2505 | 60 | 63,465 | 0 | |
+| `1628d50` | Recorder | 18, 15 | 180731, 150731 | 36 | 1,176,384 | 2,448 | 861 |
+| | Campaign: upsert prepared, nokey literal | 18 | 73018 | 60 | 2,776,978 | 17,038 | 5,649 |
+| | Campaign: counter unnamed, returning prepared | 15 | 41915 | 60 | 2,513,618 | 21,033 | 2,592 |
+| | Recorder: stalls of 1 s, with `flush-silence` 2 s | 18 | 2504 | 60 | 248,066 | 0 | |
+
+In the three runs of stalls alone the server timed out 104 transactions, and no row was stored twice.
+
+## What it found
+
+- **A client could be told an ID that was not its row's,** while the table's check kept the stamp of its first run in a flush. A trigger made just after an `ANALYZE`
+  then went unnoticed: 186 of 81,772 rows on one server, and 123 of 92,685 on the other. `4ebc92f` fixes that.
+- **A node could refuse every login for good,** once its budget had shrunk to the number of backends that it then lost. `18358ee` fixes that.
+  It was found by reading the pool after the failed campaign, in which a node answered no login for a minute after a long partition.
+  **That it caused that failure is not proved:** the run kept no log, and 12 more with that seed on the same build all got past the partition.
+
+These remain. Neither is a wrong answer.
+
+- A client's own cancel can still give 08007 if its row runs alone on a flush's backend, as after a wait for a lock, and the commit waits for a standby. That was seen once.
+- While the standby was away, an upsert got its 53000 after up to 36 s.
+
+## What was not checked
+
+TLS, passwords, pipelines, `LISTEN`, partitions, row security and drivers other than pgx, under faults. Power loss, a full disk, a balancer and real networks.
+A failover or lost packets together with DDL. The test suites, and any figure for speed.
+
+## Earlier checks
+
+### On `caa8760`
+
+A check of the promises, by a model that had no part in rewriting the merge engine, the sessions or the pool. It did write one fix,
+below, and changed three tests.
+
+**No run gave a wrong answer, and all 37 tests of `test/faults` passed, with PostgreSQL 15 and 18.** Each run on this commit was made once.
+
+#### What was checked
+
+The promises come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md),
+[sessions](../docs/sessions.md) and [backends](../docs/backends.md). The campaign's audit was new too, so a throw-away *recorder* that
+shares no code with it kept its own record of every statement and reply.
+
+| Promise | How the recorder checked it |
+|---|---|
+| Success follows a durable commit | Every acknowledged row is there after two crashes, though a quarter of the clients have `synchronous_commit` off. No lone insert that is sent while the synchronous standby is away succeeds before it is back |
+| Each acknowledged row exists once; an uncertain one is never sent again | A token in each row, in tables with no key on it. Upserts append their token, so each is counted |
+| Returned values are the row's own | ID, token and time are compared with the table, and an upsert's count with its token's place. The time lies between send and reply |
+| An error goes only to its cause, and any error but 08007 means that the row is absent | Bad rows must get their own code, and a check's or a key's error their own detail. Any other error must fall in a fault that could reach that client. A duplicate or a skip needs a stored row with that key |
+| Order, and reading one's own rows | A client's IDs rise. One row in a hundred is read back at once |
+| Transactions and other inserts pass through | Two-row transactions, a quarter rolled back, and a table with a trigger, are audited like the rest |
+| An uncertain outcome is a connection error | After 08007 the connection runs nothing more. Unless its node was killed, no row is stored whose connection closed without a word |
+| A stall, a pause, a drain or an absent standby leaves nothing uncertain; a node's loss gives other nodes' clients no error | The same match of errors with faults |
+| Session state follows its client | `application_name`, a custom setting and `currval()` are read with each row that is read back |
+
+Its 800 clients used three protocol modes through three nodes, on 36 tables in a catalog of 5,000 more tables, views and functions each.
+Some cancelled their statements, or had a timeout of 60 ms. All along, rows were locked for up to 8 s and DDL changed columns, triggers and
+rights. It had 22 faults: nodes killed, drained, paused for up to 14 s and cut off; links reset; backends terminated and cancelled; the
+primary crashed, and stalled for up to 36 s; a table locked; and the standby away for up to 37 s, also with cancels, terminations or a kill.
+It caught both mutants that it was given: one resends an uncertain flush, and one leaves the commit level alone.
+
+#### The runs
+
+| Run | Server | Seed | Faults | Acknowledged | Uncertain | Of them, stored |
+|---|---|---|---|---|---|---|
+| Recorder | 18 | 18650 | 22 | 536,065 | 4,591 | 3,762 |
+| Recorder | 15 | 15650 | 22 | 599,623 | 4,637 | 3,755 |
+| Campaign: nokey prepared, counter literal | 18 | 61873 | 60 | 3,525,109 | 17,941 | 7,728 |
+| Campaign: returning prepared, upsert unnamed | 15 | 29041 | 60 | 3,422,241 | 22,064 | 5,654 |
+| Power loss: nokey, `--async-clients` | 18 | 7717 | 6 | 906,222 | 5,749 | 1,253 |
+| Power loss: 20% in transactions | 15 | 8819 | 6 | 294,546 | 1,829 | 389 |
+
+The campaigns had 4,000 clients at 30,000 rows a second, and power loss had 2,000. The load average reached 170. The recorder's merged rows
+went 76,000 by COPY, 849,000 in arrays and 188,000 as statements of their own, and no node panicked.
+
+#### What it found
+
+A first round, from `61d1407` on, had three campaigns, a power-loss run and seven runs of the recorder, and no wrong answer either.
+**It found one broken limit:** a row could wait up to 60 s for its refusal, where 30 are promised. `faffb79` fixes that; see
+[changed tests](changed-tests.md#reviewed-apart-from-those-changes).
+
+These remain. None is a wrong answer.
+
+- **A statement that passes through can wait longer than `backend-wait`.** On a stalled server some were refused after 35 s, with 57P03.
+  By reading, each of up to three backends gets 5 s for its set-up, and then a new wait begins.
+- **A client's own cancel can cost it its connection.** With a synchronous standby, a few cancels in each run ended in 08007, presumably
+  by meeting the commit's wait. Directly that is a success with a warning.
+- **A lost backend can end a session between its statements,** when its state had not been read yet. That befell about 100 sessions in
+  the two runs. The client's next row was never stored.
+- By reading, a suspect row that its flight has set aside waits for that flight's flush, past `park-timeout` if the server stalls.
+
+#### What was not checked
+
+- TLS, passwords, pipelines, `LISTEN`, pins, partitions, row security and real drivers other than pgx, under load with faults.
+- A balancer, real networks, more than three nodes, a full disk under load, and a disk that lies about its cache.
+- A failover or a black hole together with DDL or long row locks: only the campaign has the first two, and only the recorder the others.
+- That a given fault struck a given encoding, other than by the cut tests. That both rows of an uncertain transaction share one fate.
+- How long bystanders wait. The longest was 3 s, but the machine was too busy to judge by. Nor any figure for speed.
+- Any suite but `test/faults` on this commit.
+
+### On `f7d3d0f`
 
 **Every promise listed below held, and all 33 fault tests passed, with PostgreSQL 15 and 18.** No run failed, and none was repeated.
 
-## The promises
+#### The promises
 
 They come from the project's goal, the README, and [promises](../docs/promises.md), [merging](../docs/merging.md),
 [sessions](../docs/sessions.md) and [architecture](../docs/architecture.md).
@@ -24,7 +165,7 @@ They come from the project's goal, the README, and [promises](../docs/promises.m
 | What each failure costs; a locked table leaves backends for others | `test/faults`. On a stalled database the longest wait was 30.2 s |
 | Session state follows its client and reaches no other | `application_name` and `currval()` under DDL and faults; the rest by `test/sessions` |
 
-## The runs
+#### The runs
 
 One machine with 32 cores. Two campaigns went side by side, beside the fault tests, power loss or the load under DDL, at a load average
 of up to 168. Each was `carpoolbench faults`, with 4,000 clients unless stated. Each form had one round, in the mode given after it.
@@ -44,7 +185,7 @@ of up to 168. Each was `carpoolbench faults`, with 4,000 clients unless stated. 
 Every audit was clean and no failure was unexplained. 285,320 rows got errors of their own, and 54,320 were read back.
 `test/faults`, `test/sessions` and `test/merging` each ran once with both versions, and passed.
 
-### Power loss
+##### Power loss
 
 Each run was `faults power-loss --bad 0.01`, with 4,000 clients and ten cuts. Every audit was clean. Explicit transactions were left out
 where `synchronous_commit` was off, as those [can be lost](#on-0aa6117).
@@ -56,13 +197,13 @@ where `synchronous_commit` was off, as those [can be lost](#on-0aa6117).
 | 18 | 514720 | On | 30% | returning, unnamed, TLS, SCRAM | 257,524 | 0 |
 | 15 | 263955 | On | 30% | nokey, 2% rows of 20 KB | 312,058 | 0 |
 
-### A node's loss
+##### A node's loss
 
 `faults node-loss` ran on 18, before the other runs. The other nodes' clients saw no error, the killed node's 1,334 were inserting again
 within 149 ms, and the audit of 1,385,011 acknowledged rows was clean. **p99 was above the aim of 25 ms:** 27 ms before the kill, and
 19 to 56 ms in the first five half seconds after it. It then stayed at 14 to 24 ms.
 
-### Under DDL and cancels
+##### Under DDL and cancels
 
 Since `0aa6117`, sessions repeat failed probes, hold cancels back during a backend's set-up, and count a failed set-up as a lost backend.
 Rows that DDL keeps setting back are replayed, and login queries set a role's settings aside. Reading found no broken promise in these:
@@ -94,7 +235,7 @@ Most failures were 57014, from timeouts and cancels. After each run the audit fo
 
 No existing test was made less strict; see [changed tests](changed-tests.md#changed-after-0aa6117).
 
-## What was not checked
+#### What was not checked
 
 - **A disk that lies about its cache, a balancer, real networks between machines, and drivers' resending** (`test/drivers` was not run).
 - **TLS and passwords** under any fault but power loss. **Pipelines, wide RETURNING lists, `LISTEN` and most kinds of pin** under faults.
@@ -105,8 +246,6 @@ No existing test was made less strict; see [changed tests](changed-tests.md#chan
 - **Some codes in promises.md.** The first check found that `test/faults` accepted any error for an unsent row where 53000 or 08001 is
   promised. That was not looked at again.
 - **Large rows at saturation in a campaign, `--fill-disk` at 4,000 clients, and the README's figures for speed.**
-
-## Earlier checks
 
 ### On `0aa6117`
 

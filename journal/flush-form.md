@@ -1,5 +1,7 @@
 # The form of a flush
 
+The flush has since been rewritten, and keeps these two forms and the check for DDL: see [one-flush.md](one-flush.md).
+
 ## Problem
 
 Once rows are merged, the database's time goes to the rows themselves and to page locks. The form of the

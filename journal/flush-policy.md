@@ -1,5 +1,7 @@
 # When to flush
 
+This design has been replaced: see [batch-size.md](batch-size.md).
+
 ## Problem
 
 A flush costs the database about as much as 15 rows, and concurrent flushes fight over pages. Without a proxy,

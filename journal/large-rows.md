@@ -1,5 +1,7 @@
 # Large rows
 
+Large rows still have a queue of their own, but no longer their own backends: see [one-flush.md](one-flush.md).
+
 ## Problem
 
 Rows of 1 MB ran at 0.71 times the rate of direct connections, and rows of 32 KB at 0.94. Rows over 64 KB were replayed, on a quarter

@@ -1,5 +1,7 @@
 # A long tail of tables and roles
 
+This design has been replaced: see [one-flush.md](one-flush.md).
+
 ## Problem
 
 `carpoolbench suite tables1000` spreads rows over 1,000 tables and 20 roles by Zipf's law, which makes 20,000 forms on each node.

@@ -1,5 +1,7 @@
 # Remembering keys instead of probing for them
 
+This design has been replaced: see [one-flush.md](one-flush.md).
+
 ## Problem
 
 With 1% bad rows a row cost the database 22 µs, against 17 when all were clean. Only a quarter of the bad rows are

@@ -31,7 +31,8 @@ A profile of `pgbench -N` had 78% of the proxy's time in system calls and 2% in 
 to gain in our own code. With one client the proxy uses twice PgBouncer's CPU. The guess that waking a second scheduler
 thread was the cause was wrong: `GOMAXPROCS=1` changed little (230-270 µs a query against 180-260).
 
-Answering BEGIN locally would save a round trip, but `now()` would then be later than the client's BEGIN. Not built.
+Answering BEGIN locally would save a round trip, but `now()` would then be later than the client's BEGIN. Not built at first; see
+[scrub.md](scrub.md), which also replaces the next section.
 
 ## What may a statement have left?
 

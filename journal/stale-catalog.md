@@ -1,5 +1,7 @@
 # Knowing that the catalog is still true
 
+This design has been replaced: see [scrub.md](scrub.md).
+
 ## Problem
 
 The proxy [reads the catalog](sessions.md#what-may-a-statement-have-left) to learn what a statement may leave on its backend.

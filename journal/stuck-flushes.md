@@ -21,6 +21,15 @@ all), and a second session waited up to 12 s for the key. PostgreSQL 15 and 18 a
 
 So flush backends get keepalives, `tcp_user_timeout` and, where it exists, `transaction_timeout`.
 
+## A timeout that proves a rollback
+
+The limit was first the session's own, and was extended to 12 s by a flush's last statement. A server that stalled for longer, with the Sync unread, ended the backend, and the rows were
+uncertain: the timer could also have fired just as the commit began, and been noticed after it.
+
+The server ignores that signal while the setting is zero, and holds all interrupts from before the commit record until local settings are undone. So the session's value is now zero and each flush
+sets its own. Error 25P04 then means that nothing was committed, and the rows are sent again. The extension is gone.
+At first a row whose `park-timeout` had passed meanwhile got 53000, which was true, but directly it would have been stored. Its time now starts again.
+
 ## Wrong guesses
 
 - `idle_in_transaction_session_timeout` looks made for this. It is armed only when the server sends ReadyForQuery, and a

@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The node is down, paused, or has no writable primary. /readyz says which.
+          summary: The node is down or paused, or can get no backend. /readyz says which.
 
       - alert: PgcarpoolUncertainInserts
         expr: increase(pgcarpool_sessions_broken_total{reason="uncertain"}[5m]) > 0
@@ -63,4 +63,10 @@ groups:
         expr: increase(pgcarpool_panics_total[15m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: A bug ended a connection. The log has its stack trace.
+          summary: The node contained a bug. The log has its stack trace.
+
+      - alert: PgcarpoolLogDropped
+        expr: increase(pgcarpool_log_lines_dropped_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Lines of the log were lost, because whatever reads standard error is stuck or too slow.

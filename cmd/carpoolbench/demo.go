@@ -12,19 +12,19 @@ import (
 
 	"github.com/mattn/go-isatty"
 
-	"pgcarpool/internal/bench/scenario"
+	"pgcarpool/internal/testkit/bench/scenario"
 )
 
 type demoCmd struct {
 	Binary string `type:"path" help:"The proxy to run; by default the pgcarpool beside this program."`
 }
 
-// briefRate is the peak of the application that pgcarpool was designed for.
-const briefRate = 70_000
+// designRate is the peak of the application that pgcarpool was designed for.
+const designRate = 70_000
 
 func (c *demoCmd) Run(ctx context.Context) (err error) {
 	clients := min(4000, 500*runtime.NumCPU())
-	options, err := scenario.Parse(fmt.Sprintf("--bad 0.01 --clients %d --warm-up 1s --duration 6s --step 2s", clients))
+	options, err := scenario.Parse(fmt.Sprintf("--no-bulk --clients %d --warm-up 1s --duration 6s --step 2s", clients))
 	if err != nil {
 		return err
 	}
@@ -40,18 +40,19 @@ func (c *demoCmd) Run(ctx context.Context) (err error) {
 		bench.Progress = showProgress
 	}
 
-	direct, err := bench.Ceiling(ctx)
-	if err != nil {
-		return err
-	}
 	flatOut, err := bench.Measure(ctx, bench.Proxies, clients, 0, options.Timing)
 	if err != nil {
 		return err
 	}
-	paced, err := bench.Measure(ctx, bench.Proxies, clients, min(briefRate, flatOut.Summary.Rate()/2), options.Timing)
+	paced, err := bench.Measure(ctx, bench.Proxies, clients, min(designRate, flatOut.Summary.Rate()/2), options.Timing)
 	if err != nil {
 		return err
 	}
+	ceilings, err := bench.Ceilings(ctx, flatOut.Audit.Stored)
+	if err != nil {
+		return err
+	}
+	direct := ceilings.Direct
 
 	if bench.Progress != nil {
 		fmt.Print(clearLine)

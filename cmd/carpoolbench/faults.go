@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"pgcarpool/internal/bench/cluster"
-	"pgcarpool/internal/bench/fault"
-	"pgcarpool/internal/bench/load"
+	"pgcarpool/internal/testkit/bench/cluster"
+	"pgcarpool/internal/testkit/bench/fault"
+	"pgcarpool/internal/testkit/bench/load"
 )
 
 type faultsCmd struct {

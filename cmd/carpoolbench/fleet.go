@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"time"
 
-	"pgcarpool/internal/bench/cluster"
-	"pgcarpool/internal/bench/fleet"
-	"pgcarpool/internal/bench/workload"
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/bench/cluster"
+	"pgcarpool/internal/testkit/bench/fleet"
+	"pgcarpool/internal/testkit/bench/workload"
+	"pgcarpool/internal/testkit/localpg"
 )
 
 type fleetCmd struct {
 	Database fleetDatabaseCmd `cmd:"" help:"Run a throwaway database with the benchmark's settings, until interrupted."`
-	Prefill  fleetPrefillCmd  `cmd:"" help:"Make a large reference table, for runs with --reuse."`
+	Prefill  fleetPrefillCmd  `cmd:"" help:"Make large tables, for runs with --reuse."`
 	Load     fleetLoadCmd     `cmd:"" help:"Run this machine's share of the clients."`
+	Hop      fleetHopCmd      `cmd:"" help:"On a proxy's machine, help to time the two hops by themselves."`
 	Report   fleetReportCmd   `cmd:"" help:"Make the tables, watch the run, and audit all machines' records."`
 }
 
@@ -41,15 +42,14 @@ func (c *fleetDatabaseCmd) Run(ctx context.Context) error {
 }
 
 type fleetPrefillCmd struct {
-	Database string `required:"" help:"URL of the database." placeholder:"URL"`
-	Schema   string `default:"carpoolbench" help:"Schema for the table, which is dropped first."`
-	Rows     int    `arg:"" help:"How many rows."`
+	Database string        `required:"" help:"URL of the database." placeholder:"URL"`
+	Spec     workload.Spec `embed:""`
+	Rows     int           `arg:"" help:"How many rows."`
 }
 
 func (c *fleetPrefillCmd) Run(ctx context.Context) error {
-	spec := workload.Defaults()
-	spec.Schema, spec.Prefill = c.Schema, c.Rows
-	w, err := workload.New(spec)
+	c.Spec.Prefill = c.Rows
+	w, err := workload.New(c.Spec)
 	if err != nil {
 		return err
 	}
@@ -63,6 +63,13 @@ type fleetLoadCmd struct {
 
 func (c *fleetLoadCmd) Run(ctx context.Context) error { return fleet.Load(ctx, c.Plan, c.Machine) }
 
+type fleetHopCmd struct {
+	Plan fleet.Plan `embed:""`
+	Node int        `required:"" help:"Which of the --echo addresses is this machine's, from 0."`
+}
+
+func (c *fleetHopCmd) Run(ctx context.Context) error { return fleet.Hop(ctx, c.Plan, c.Node) }
+
 type fleetReportCmd struct {
 	Plan     fleet.Plan     `embed:""`
 	Observer fleet.Observer `embed:"" group:"Report"`
@@ -70,9 +77,9 @@ type fleetReportCmd struct {
 
 func (c *fleetReportCmd) Run(ctx context.Context) error {
 	m, err := fleet.Report(ctx, c.Plan, c.Observer)
-	if err != nil {
+	if m == nil {
 		return err
 	}
 	fmt.Print(m)
-	return verdict(m.Audit)
+	return errors.Join(err, verdict(m.Audit))
 }

@@ -11,12 +11,14 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/bench/audit"
+	"pgcarpool/internal/testkit/bench/audit"
 )
 
 type commands struct {
 	Demo   demoCmd   `cmd:"" help:"Start a database and three proxies, and compare direct with proxied inserts."`
 	Run    runCmd    `cmd:"" help:"Run one scenario, given by flags."`
+	Seeds  seedsCmd  `cmd:"" help:"Run whole workloads drawn from seeds, each beside its own ceilings."`
+	Show   showCmd   `cmd:"" help:"Print a workload's schema and statements."`
 	Suite  suiteCmd  `cmd:"" help:"Run named scenarios, and print a line for each."`
 	Sweep  sweepCmd  `cmd:"" help:"Measure p99 at rising rates."`
 	Plot   plotCmd   `cmd:"" help:"Draw a sweep's output as SVG."`

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -33,10 +34,11 @@ func carpoolbench(t *testing.T, want string, args ...string) {
 }
 
 func small(t *testing.T) string {
-	return "--clients 32 --proxies 2 --direct 4 --warm-up 200ms --duration 1s --step 300ms --binary " + harness.Binary(t)
+	return "--cores 2 --workflows 1000 --clients 32 --proxies 2 --direct 4 --writers 2 --warm-up 200ms --duration 1s --step 300ms --binary " + harness.Binary(t)
 }
 
 func TestASuitePrintsALineForEachScenario(t *testing.T) {
+	t.Parallel()
 	carpoolbench(t, `^clean: .* batch=.* direct=.* bulk=.* clean
 stalls --rate 500: .* clean
 idle --rate 500 --idle 20: .* crowd=20/20,.* clean
@@ -45,6 +47,27 @@ headline --search 10s: \d.* saturated=.* clean
 $`, "suite", "--with="+small(t), "clean", "stalls --rate 500", "idle --rate 500 --idle 20", "storm --rate 500 --storm 20", "headline --search 10s")
 }
 
+func TestARunPrintsATable(t *testing.T) {
+	t.Parallel()
+	profile := filepath.Join(t.TempDir(), "cpu")
+	carpoolbench(t, `\ndirect\(4\) +\d.*\nbulk\(2\) +\d.*\nsaturated +\d.*\nfixed +\d.*\naudit clean: .*\ntimes .*\n$`,
+		strings.Fields("run --rate 500 --saturate --cpu-profile "+profile+" "+small(t))...)
+	if info, err := os.Stat(profile); err != nil || info.Size() == 0 {
+		t.Errorf("no profile: %v", err)
+	}
+}
+
+func TestSeedsPrintALineEachAndTheirMeans(t *testing.T) {
+	t.Parallel()
+	carpoolbench(t, `\n1 +\d.* clean .*\n2 +\d.* clean .*\n(.*: geometric mean of 2 .*, worst .*\n){3}$`, strings.Fields("seeds 1 2 "+small(t))...)
+}
+
+func TestALoadIsSetBesideItsEquivalents(t *testing.T) {
+	t.Parallel()
+	carpoolbench(t, `^index: \S+ p99=\S+ unmerged=\d\S+ plain=\d\S+ direct=\d\S+ clean\n$`, "suite", "--ratios", "--with="+small(t), "index")
+}
+
 func TestASweepPrintsACurveForEachTarget(t *testing.T) {
+	t.Parallel()
 	carpoolbench(t, `^direct 100:.*\npgcarpool 100:.*\n$`, strings.Fields("sweep --rates 100,200 "+small(t))...)
 }

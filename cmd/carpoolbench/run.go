@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"pgcarpool/internal/bench/scenario"
+	"pgcarpool/internal/testkit/bench/scenario"
 )
 
 type runCmd struct {
@@ -17,6 +17,6 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println(result)
+	fmt.Print(result.Table())
 	return verdict(result.Audit)
 }

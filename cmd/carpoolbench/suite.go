@@ -7,19 +7,20 @@ import (
 	"os"
 	"strings"
 
-	"pgcarpool/internal/bench/scenario"
+	"pgcarpool/internal/testkit/bench/scenario"
 )
 
 type suiteCmd struct {
 	Scenarios []string `arg:"" optional:"" sep:"none" help:"Scenarios or groups, each perhaps with flags of its own, as in 'fixed --rate 100000'. With none, lists them."`
 	With      string   `help:"Flags of the run command for every scenario, as in --with='--duration 70s'." placeholder:"FLAGS"`
+	Ratios    bool     `help:"Give only each rate, its p99, and its ratios to the others."`
 	Costs     bool     `help:"Add the database's wait events and the proxies' allocations to each line."`
 }
 
 func (c *suiteCmd) Run(ctx context.Context) error {
 	if len(c.Scenarios) == 0 {
 		for _, n := range scenario.Catalog() {
-			fmt.Printf("%-8s %-16s %s\n", n.Group, n.Name, strings.TrimSpace(n.Flags))
+			fmt.Printf("%-15s %-17s %s\n", n.Group, n.Name, strings.TrimSpace(n.Flags))
 		}
 		return nil
 	}
@@ -66,8 +67,11 @@ func (c *suiteCmd) runOne(ctx context.Context, o scenario.Options) (line string,
 		return fmt.Sprintf("ERROR %.160s", strings.Join(strings.Fields(err.Error()), " ")), false
 	}
 	line = result.String()
-	if c.Costs && result.Proxies != nil {
-		line += " " + result.Proxies.Costs()
+	if c.Ratios && result.Main() != nil {
+		line = result.Ratios()
+	}
+	if c.Costs && result.Main() != nil {
+		line += " " + result.Main().Costs()
 	}
 	return line, result.Audit.Clean()
 }

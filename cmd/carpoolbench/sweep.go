@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"pgcarpool/internal/bench/plot"
-	"pgcarpool/internal/bench/scenario"
+	"pgcarpool/internal/testkit/bench/plot"
+	"pgcarpool/internal/testkit/bench/scenario"
 )
 
 type sweepCmd struct {

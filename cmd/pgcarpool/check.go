@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/check"
-	"pgcarpool/internal/config"
+	"pgcarpool/internal/operate/check"
+	"pgcarpool/internal/operate/config"
 )
 
 // commandTimeout bounds the commands that ask the database something and exit.

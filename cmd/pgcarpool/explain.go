@@ -7,14 +7,15 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/admin"
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/config"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/pool"
+	"pgcarpool/internal/operate/admin"
+	"pgcarpool/internal/operate/config"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // errNotMerged ends explain with a status of its own, for scripts.
@@ -41,18 +42,39 @@ func (cmd *explainCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if explanation.Merges {
-		fmt.Printf("Merged, when it is sent alone and outside a transaction. A batch runs as:\n\n%s\n", explanation.SQL)
+	if len(explanation.Causes) == 0 {
+		fmt.Println("Merged, when it is sent alone and outside a transaction.")
+		for _, limit := range explanation.Limits {
+			fmt.Println(limit)
+		}
+		fmt.Printf("\nIts rows are stored by this statement, or by a COPY that does the same:\n\n%s\n", explanation.SQL)
 		return nil
 	}
-	fmt.Println("Not merged:", explanation.Reason)
-	if explanation.Hint == "" && driverPlaceholder.MatchString(cmd.Statement) {
-		explanation.Hint = "If the statement has a driver's placeholders, such as ? or %s, write them as $1, $2."
+	fmt.Println("Not merged. It passes through, and runs as it would directly.")
+	for _, cause := range explanation.Causes {
+		fmt.Printf("\nCause: %s.\n", cause.Reason)
+		if cause.Hint != "" {
+			fmt.Println("Hint:", cause.Hint)
+		}
 	}
-	if explanation.Hint != "" {
-		fmt.Println("Hint:", explanation.Hint)
+	if driverPlaceholder.MatchString(cmd.Statement) {
+		fmt.Printf("\nIf the statement has a driver's placeholders, such as ? or %%s, write them as $1, $2.\n")
 	}
 	return errNotMerged
+}
+
+// leadingComment matches a statement that starts with a comment. No flag has a space in its name.
+var leadingComment = regexp.MustCompile(`^--[^=\s]*\s`)
+
+// withoutFalseFlags puts a space before such a statement.
+func (args arguments) withoutFalseFlags() arguments {
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if args[0] == "explain" && leadingComment.MatchString(arg) {
+			args[i] = " " + arg
+		}
+	}
+	return args
 }
 
 // explain asks the engine that a node would run, as the upstream URL's user.

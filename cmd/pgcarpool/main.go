@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/config"
+	"pgcarpool/internal/operate/config"
 )
 
 // version is set by the Makefile.
@@ -31,6 +31,8 @@ func main() {
 	switch err := run(os.Args[1:]); {
 	case errors.Is(err, errNotMerged):
 		os.Exit(2)
+	case errors.Is(err, errLogged):
+		os.Exit(1)
 	case err != nil:
 		fmt.Fprintln(os.Stderr, "pgcarpool:", err)
 		os.Exit(1)
@@ -41,7 +43,7 @@ func run(args arguments) error {
 	if len(args) == 0 {
 		args = arguments{"--help"}
 	}
-	ctx, err := newParser(new(commandLine)).Parse(args)
+	ctx, err := newParser(new(commandLine)).Parse(args.withoutFalseFlags())
 	if err != nil {
 		return err
 	}

@@ -4,27 +4,30 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pgcarpool/internal/admin"
-	"pgcarpool/internal/auth"
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/cancel"
-	"pgcarpool/internal/config"
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/front/listener"
+	"pgcarpool/internal/front/memory"
+	"pgcarpool/internal/front/replication"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/notify"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/server"
+	"pgcarpool/internal/operate/admin"
+	"pgcarpool/internal/operate/config"
+	"pgcarpool/internal/operate/logqueue"
 	"pgcarpool/internal/session"
+	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // node is the packages put together. A row goes from server through sessions to
@@ -33,16 +36,19 @@ type node struct {
 	upstream *backend.Upstream
 	pool     *pool.Pool
 	gate     *auth.Gate
+	memory   *memory.Budget
+	ballast  []byte
 	engine   *merge.Engine
 	hub      *notify.Hub
 	cancels  *cancel.Registry
 	sessions *session.Manager
 	admin    *admin.Admin
-	server   *server.Server
-	web      *http.Server
+	server   *listener.Server
 
 	log      *slog.Logger
 	logLevel *slog.LevelVar
+	logQueue *logqueue.Queue
+	reloads  *contain.Place
 	metrics  *prometheus.Registry
 
 	cfg       atomic.Pointer[config.Config]
@@ -53,19 +59,26 @@ type node struct {
 
 // startNode returns a node that takes clients, whether or not the database is
 // up. After an error the process must exit, as nothing is undone.
-func startNode(cfg *config.Config, reread func() (*config.Config, error)) (*node, error) {
+func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo io.Writer) (*node, error) {
 	n := &node{reread: reread, metrics: prometheus.NewRegistry()}
-	n.log, n.logLevel = cfg.Log.Open(os.Stderr)
+	n.logQueue = logqueue.New(logTo, n.metrics)
+	n.log, n.logLevel = cfg.Log.Open(n.logQueue)
+	n.reloads = contain.At("admin", n.metrics, n.log)
 	n.cfg.Store(cfg)
 	n.reloadOK = promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "pgcarpool_last_reload_ok", Help: "0 if the latest reload failed.",
 	})
 	n.reloadOK.Set(1)
 
-	if err := n.assemble(cfg); err != nil {
+	err := n.assemble(cfg)
+	if err == nil {
+		err = n.listen(cfg)
+	}
+	if err != nil {
+		n.logQueue.Close()
 		return nil, err
 	}
-	return n, n.listen(cfg)
+	return n, nil
 }
 
 func (n *node) assemble(cfg *config.Config) (err error) {
@@ -75,13 +88,16 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 	if n.pool, err = pool.New(cfg.Pool, n.upstream, n.metrics, n.log); err != nil {
 		return err
 	}
+	n.pool.SetNodeID(cfg.Cancel.NodeID)
 	if n.gate, err = auth.NewGate(cfg.Auth, n.pool, n.metrics, n.log); err != nil {
 		return err
 	}
+	memory.FitCgroup(n.log)
+	n.memory, n.ballast = memory.New(cfg.Memory, n.metrics, n.log), memory.Ballast()
 	n.engine = merge.New(cfg.Merge, n.pool, n.metrics, n.log)
 	n.hub = notify.New(n.pool, n.metrics, n.log)
 	n.cancels = cancel.New(cfg.Cancel, n.metrics, n.log)
-	n.sessions = session.New(cfg.Session, n.pool, n.engine, n.hub, n.cancels, n.metrics, n.log)
+	n.sessions = session.New(cfg.Session, n.pool, n.engine, n.hub, n.cancels, n.memory, n.metrics, n.log)
 	n.admin = admin.New(cfg.Admin, admin.Node{
 		Version:  release(),
 		User:     n.upstream.Own().User,
@@ -89,6 +105,7 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 		Merging:  n.engine,
 		Cancels:  n.cancels,
 		Clients:  n.sessions.Clients,
+		Kill:     n.sessions.Kill,
 		Settings: func() []admin.Setting { return n.cfg.Load().Settings() },
 		Ready:    n.ready,
 		Reload:   n.reload,
@@ -98,33 +115,24 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 
 func (n *node) listen(cfg *config.Config) error {
 	// HTTP is bound first, so that no client is taken by a node that then fails to start.
-	listener, err := net.Listen("tcp", cfg.Admin.HTTP)
+	web, err := net.Listen("tcp", cfg.Admin.HTTP)
 	if err != nil {
 		return fmt.Errorf("http: %w", err)
 	}
-	n.server, err = server.New(cfg.Server, cfg.Pool.MaxBackends, server.Handlers{
-		Admit:   n.gate.Admit,
-		Cancel:  n.cancels.Cancel,
-		Console: n.admin.Console,
-		Session: n.sessions.Serve,
-		Drain:   n.sessions.Drain,
+	n.server, err = listener.New(cfg.Server, cfg.Pool.MostBackends(), listener.Handlers{
+		Admit:       n.gate.Admit,
+		Cancel:      n.cancels.Cancel,
+		Console:     n.admin.Console,
+		Session:     n.sessions.Serve,
+		Replication: replication.New(n.pool, n.cancels, n.metrics, n.log).Serve,
+		Drain:       n.sessions.Drain,
 	}, n.metrics, n.log)
 	if err != nil {
 		return err
 	}
-	n.web = &http.Server{
-		Handler:           n.admin.Handler(),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
-	}
-	n.log.Info("listening", "clients", n.server.Addr().String(), "http", listener.Addr().String(), "version", release())
+	n.log.Info("listening", "clients", strings.Join(n.server.Addrs(), ","), "http", web.Addr().String(), "version", release())
 	n.server.Start()
-	go func() {
-		if err := n.web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			n.log.Error("the HTTP listener failed", "error", err)
-		}
-	}()
+	n.admin.ServeWeb(web)
 	return nil
 }
 
@@ -133,7 +141,7 @@ func (n *node) ready() error {
 	if n.pool.Paused() {
 		return errors.New("the node is paused")
 	}
-	return cmp.Or(n.server.Ready(), n.pool.Ready())
+	return cmp.Or(n.server.Ready(), n.pool.Available())
 }
 
 // close ends whatever a drain has left. The backends go first, so that rows in
@@ -144,5 +152,5 @@ func (n *node) close() {
 	n.server.Close()
 	n.hub.Close()
 	n.admin.Close()
-	n.web.Close()
+	n.logQueue.Close()
 }

@@ -1,5 +1,7 @@
 package main
 
+import "pgcarpool/internal/front/listener"
+
 // reload reads the settings and the files that they name again. It returns the
 // names of the changed settings that need a restart.
 func (n *node) reload() ([]string, error) {
@@ -25,14 +27,19 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 		return nil, err
 	}
 	cfg, needRestart := n.cfg.Load().Updated(next)
-	// Only these two can fail, and the first changes no setting.
+	// Only these three can fail, and only the last changes a setting.
+	fit, err := listener.ClientsThatFit(cfg.Pool.MostBackends())
+	if err != nil {
+		return nil, err
+	}
 	if err := n.upstream.Reload(); err != nil {
 		return nil, err
 	}
 	if err := n.gate.Reload(cfg.Auth); err != nil {
 		return nil, err
 	}
-	n.server.Reload(cfg.Server)
+	n.server.Reload(cfg.Server, fit)
+	n.pool.Reload(cfg.Pool)
 	n.admin.Reload(cfg.Admin)
 	n.logLevel.Set(cfg.Log.Level)
 	n.cfg.Store(cfg)

@@ -7,8 +7,11 @@ import (
 	"os/signal"
 	"syscall"
 
-	"pgcarpool/internal/config"
+	"pgcarpool/internal/operate/config"
 )
+
+// errLogged ends a node that has logged why. Printing more could block on an unread log.
+var errLogged = errors.New("see the log")
 
 type serveCommand struct {
 	config.Config
@@ -26,7 +29,7 @@ func (cmd *serveCommand) Run(args arguments) error {
 		var cli commandLine
 		_, err := newParser(&cli).Parse(args)
 		return &cli.Serve.Config, err
-	})
+	}, os.Stderr)
 	if err != nil {
 		return err
 	}
@@ -35,7 +38,7 @@ func (cmd *serveCommand) Run(args arguments) error {
 	for {
 		select {
 		case <-reloads:
-			_, _ = n.reload() // it logs its outcome
+			_ = n.reloads.Run(func() { _, _ = n.reload() }) // both log their outcome
 		case <-stops:
 			return drain(n, stops)
 		}
@@ -55,7 +58,8 @@ func drain(n *node, stops <-chan os.Signal) error {
 		}
 	}()
 	if err := n.server.Drain(ctx); err != nil {
-		return err
+		n.log.Error("the drain was cut short", "error", err)
+		return errLogged
 	}
 	n.log.Info("drained")
 	return nil

@@ -7,14 +7,16 @@ import (
 	"sync"
 	"unique"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/flush"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/upstream/backend"
 )
 
 type tableKey struct {
 	scope       unique.Handle[scope]
 	identity    flush.Identity
 	fingerprint catalog.Fingerprint
+	lent        *flush.Table // if it is another role's
 }
 
 type shapeKey struct {
@@ -22,12 +24,14 @@ type shapeKey struct {
 	text  string
 }
 
-// cache holds a bounded number of templates, and the shapes and tables that
-// they use. What it drops keeps working for those who still hold it.
+// cache holds a bounded number of templates, and the families, shapes and tables
+// that they use. What it drops keeps working for those who still hold it.
 type cache struct {
 	mu        sync.RWMutex
 	limit     int
 	templates map[templateKey]*template
+	families  map[templateKey]*family
+	outlines  map[templateKey]*outline
 	shapes    map[shapeKey]*shape
 	tables    map[tableKey]*table
 }
@@ -35,79 +39,114 @@ type cache struct {
 func (c *cache) init(limit int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.limit = limit
-	c.templates, c.shapes, c.tables = map[templateKey]*template{}, map[shapeKey]*shape{}, map[tableKey]*table{}
+	c.limit, c.templates, c.families = limit, map[templateKey]*template{}, map[templateKey]*family{}
+	c.outlines, c.shapes, c.tables = map[templateKey]*outline{}, map[shapeKey]*shape{}, map[tableKey]*table{}
 }
 
-func (c *cache) lookUp(s unique.Handle[scope], text []byte) *template {
+// template returns the template under a key, which may have no verdict yet.
+func (c *cache) template(s unique.Handle[scope], text []byte, makeForm func() form) *template {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.templates[templateKey{s, string(text)}]
-}
+	t := c.templates[templateKey{s, string(text)}]
+	c.mu.RUnlock()
+	if t != nil {
+		return t
+	}
+	t = &template{key: templateKey{s, string(text)}, form: makeForm()}
+	if pathless, ok := s.Value().withoutPath(); ok {
+		t.pathless = c.template(unique.Make(pathless), text, func() form { return t.form })
+	}
+	anyRole := s.Value()
+	anyRole.login = backend.Login{Database: anyRole.login.Database}
+	common := templateKey{unique.Make(anyRole), t.key.text}
 
-// replace puts fresh in the place of old, which may be nil, unless another
-// template has got there first. It returns the one that is there.
-func (c *cache) replace(old, fresh *template) *template {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if there := c.templates[fresh.key]; there != nil && there != old {
+	if there := c.templates[t.key]; there != nil {
 		return there
 	}
-	c.store(fresh)
-	return fresh
-}
-
-// put enters t in the place of any other.
-func (c *cache) put(t *template) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.store(t)
-}
-
-func (c *cache) store(t *template) {
-	if len(c.templates) >= c.limit || len(c.shapes) >= 2*c.limit {
+	if len(c.templates) >= c.limit {
 		c.evict()
 	}
-	c.templates[t.key] = t
+	if t.family = c.families[common]; t.family == nil {
+		t.family = new(family)
+		c.families[common] = t.family
+	}
+	if c.templates[t.key] = t; t.pathless != nil {
+		t.pathless.paths.Add(1)
+	}
+	return t
 }
 
-// evict keeps the most recently used templates, up to half the limit, and what they need.
+// evict keeps half the limit of templates, and what they need: first those that merge, and of those the most recently used.
 func (c *cache) evict() {
-	byUse := slices.SortedFunc(maps.Values(c.templates), func(a, b *template) int {
-		return cmp.Or(cmp.Compare(b.heat.window.load(), a.heat.window.load()), cmp.Compare(b.heat.uses.Load(), a.heat.uses.Load()))
-	})
-	shapes, tables := map[*shape]bool{}, map[*table]bool{}
-	for i, t := range byUse {
+	type ranked struct {
+		*template
+		rank int64
+	}
+	var all []ranked
+	for _, t := range c.templates {
+		rank := int64(t.used.load())
+		if v := t.verdict.Load(); v != nil && v.shape != nil {
+			rank += int64(lifetime)
+		}
+		all = append(all, ranked{t, rank})
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(b.rank, a.rank) })
+	families, shapes, tables := map[*family]bool{}, map[*shape]bool{}, map[*table]bool{}
+	for i, t := range all {
 		if i >= c.limit/2 {
 			delete(c.templates, t.key)
-		} else if t.isPlanned() && t.shape != nil {
-			shapes[t.shape], tables[t.shape.table] = true, true
+			continue
+		}
+		families[t.family] = true
+		if v := t.verdict.Load(); v != nil && v.shape != nil {
+			shapes[v.shape], tables[v.shape.table] = true, true
 		}
 	}
+	maps.DeleteFunc(c.families, func(_ templateKey, f *family) bool { return !families[f] })
 	maps.DeleteFunc(c.shapes, func(_ shapeKey, s *shape) bool { return !shapes[s] })
 	maps.DeleteFunc(c.tables, func(_ tableKey, t *table) bool { return !tables[t] })
 }
 
-// share returns the one shape of that text on that table, making either if it is new.
-func (c *cache) share(key tableKey, text string, newTable func() *table, newShape func(*table) *shape) *shape {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	t := c.tables[key]
-	if t == nil || t.stale.Load() {
-		t = newTable()
-		c.tables[key] = t
+// complete gives a verdict that has just been planned its shape and form.
+func (c *cache) complete(e *Engine, t *template, v *verdict) {
+	p := v.plan
+	v.shape = c.shape(e, t, tableKey{scope: t.key.scope, identity: v.identity, fingerprint: p.Table.Fingerprint}, flush.ShapeKey(p),
+		func() *flush.Table { return flush.NewTable(v.identity, p.Table, v.born) },
+		func(table *flush.Table) *flush.Shape { return flush.NewShape(table, p) })
+	v.form = flush.NewForm(v.shape.Shape, v.binding, t.form.formats)
+	if old := t.verdict.Load(); old != nil && old.shape == v.shape && old.binding.Own == v.binding.Own {
+		v.form = old.form // which backends have prepared
 	}
-	s := c.shapes[shapeKey{t, text}]
-	if s == nil {
-		s = newShape(t)
-		c.shapes[shapeKey{t, text}] = s
-	}
-	return s
 }
 
-// liveShapes returns the shapes whose tables have not changed.
-func (c *cache) liveShapes() []*shape {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(c.shapes)), func(s *shape) bool { return s.table.stale.Load() })
+// lend returns another role's verdict for use by t.
+func (c *cache) lend(e *Engine, t *template, lender *verdict) *verdict {
+	v := *lender
+	v.borrowed = true
+	v.shape = c.shape(e, t, tableKey{scope: t.key.scope, lent: lender.shape.table.Table}, t.key.text,
+		func() *flush.Table { return lender.shape.table.Table }, func(*flush.Table) *flush.Shape { return lender.shape.Shape })
+	return &v
+}
+
+// shape returns the one shape of that text on that table, making either if it is new.
+func (c *cache) shape(e *Engine, t *template, key tableKey, text string, newTable func() *flush.Table, newShape func(*flush.Table) *flush.Shape) *shape {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	there := c.tables[key]
+	if there == nil || there.stale.Load() {
+		if key.lent == nil { // DDL is the usual reason, and what it has outdated is of no more use
+			maps.DeleteFunc(c.shapes, func(k shapeKey, _ *shape) bool { return k.table.stale.Load() })
+			maps.DeleteFunc(c.tables, func(_ tableKey, t *table) bool { return t.stale.Load() })
+		}
+		there = &table{Table: newTable(), lent: key.lent != nil}
+		c.tables[key] = there
+	}
+	s := c.shapes[shapeKey{there, text}]
+	if s == nil {
+		s = &shape{Shape: newShape(there.Table), table: there}
+		s.stats = e.stats.of(t.key.scope.Value().login, s.Plan.Table.QualifiedName(), t.form.sql)
+		c.shapes[shapeKey{there, text}] = s
+	}
+	return s
 }

@@ -2,12 +2,12 @@ package merge
 
 import (
 	"errors"
-	"unique"
+	"time"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/batch"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // keepText is the longest statement whose buffers a client keeps.
@@ -28,10 +28,10 @@ type Session interface {
 // may use it, except for Cancel.
 type Client struct {
 	engine *Engine
-	scope  unique.Handle[scope]
-	mixer  *mixer // of scope; nil until it is needed
+	scopes scopes
 	waiter waiter
 	pace   batch.Pace
+	queue  *queue // where its last row parked
 
 	row    row
 	result Result
@@ -40,20 +40,22 @@ type Client struct {
 	request  *Request
 	template *template // nil if it is no insert that could merge
 	lexed    *lexed    // if it had to be lexed
-	line     *line     // where its row has been parked, until the client has it back
+	literals []sqltext.Literal
+	outline  *outline // if that has filled its blanks
+	parked   *verdict // under which its row has been parked, until the client has it back
 }
 
 // NewClient returns a Client for a session.
 func (e *Engine) NewClient(s Session) *Client {
 	c := &Client{engine: e}
 	c.waiter.init(e, s)
-	c.row.bell = &c.waiter.bell
+	c.row.waiter, c.row.Owner = &c.waiter, &c.row
 	return c
 }
 
 // SetSession says whose statements follow, and under which settings.
 func (c *Client) SetSession(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) {
-	c.scope, c.mixer = newScope(login, settings, dialect), nil
+	c.scopes = newScopes(login, settings, dialect)
 }
 
 // Cancel withdraws the row of the current statement, unless it has been sent.
@@ -63,7 +65,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 // If mayBlock is false, Start returns at once, and the session may follow Progress before it calls Finish.
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
-	c.request, c.waiter.hasty = r, !mayBlock
+	c.request, c.waiter.noBlock = r, !mayBlock
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, r.StatementTimeout)
 	t, err := c.findTemplate(r)
 	if err != nil {
@@ -74,8 +76,12 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		return
 	}
 	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
+	if c.row.deadline = batch.Never; r.StatementTimeout > 0 {
+		c.row.deadline = now + r.StatementTimeout
+	}
 	c.engine.metrics.parked.Add(1)
-	c.template = c.attempt(t, r, r.bind())
+	c.template = t
+	c.attempt()
 }
 
 // Progress says how far a statement is.
@@ -91,7 +97,7 @@ const (
 // Progress tells how far the statement is, without blocking.
 func (c *Client) Progress() Progress {
 	switch {
-	case c.line == nil:
+	case c.parked == nil:
 		return Involved
 	case !c.row.returned.Load() && c.waiter.stayAlert():
 		return Underway
@@ -104,21 +110,23 @@ func (c *Client) Progress() Progress {
 // Finish waits for the outcome of the statement that was started.
 func (c *Client) Finish() *Result {
 	defer c.release()
-	if c.waiter.hasty = false; c.template == nil {
+	if c.waiter.noBlock = false; c.template == nil {
 		return &c.result
 	}
 	for c.collect(); c.result.Outcome == replan; c.collect() {
 		if c.row.setBack() {
-			c.runAlone(c.request, restless.Reason)
+			c.runAlone(reasonChanging)
 			break
 		}
-		t, _ := c.findTemplate(c.request) // it has been read once already
-		c.template = c.attempt(t, c.request, c.request.bind())
+		c.attempt()
 	}
 	c.engine.metrics.parked.Add(-1)
-	c.engine.metrics.countInsert(c.result.Outcome)
-	if c.result.Outcome == Replay || c.result.Outcome == Blocked {
-		c.result.Table = c.template.lane(c.row.isHuge())
+	c.engine.metrics.countInsert(c.result.Outcome, c.row.ranAlone)
+	if c.result.Outcome == Replay {
+		c.result.Table = c.template.lane(c.engine.spellings.seed, c.row.bytes > hugeRow)
+		if !c.waiter.excused.Load() {
+			c.result.Deadline = time.Now().Add(c.waiter.limitAt - c.engine.now())
+		}
 	}
 	c.pace.Answered(c.engine.now())
 	if cap(c.result.Row) > keepText { // only the caller holds it, so that an idle client does not
@@ -129,113 +137,140 @@ func (c *Client) Finish() *Result {
 	return &c.result
 }
 
-// attempt parks the row if it can, and otherwise sets c.result. It returns the template that
-// says most about found's form.
-func (c *Client) attempt(found *template, r *Request, bind *wire.Bind) *template {
-	switch t, stop := c.verdict(found); {
+const (
+	reasonChanging  = "its table keeps changing"
+	reasonResting   = "most of its rows have lately failed or waited in their batches"
+	reasonUnstudied = "its form has not been studied yet"
+)
+
+// attempt parks the row if it can, and otherwise sets c.result.
+func (c *Client) attempt() {
+	e, t, bind := c.engine, c.template, c.request.bind()
+	c.row.ranAlone = false
+	if len(bind.Params) != t.form.clientParams || !bind.ParamFormats.Fits(len(bind.Params)) {
+		c.pass(errMisfit.Error())
+		return
+	}
+	if e.switches.offByName(t.form.table) {
+		c.pass(reasonOff)
+		return
+	}
+	under, v, stop := c.choose(t)
+	switch {
+	case stop == stopToPass:
+		c.pass(reasonUnstudied)
 	case stop != nil:
 		c.result = *stop
-	case t == nil:
-		c.runAlone(r, reasonRare)
+	case v == nil:
+		c.runAlone(reasonUnstudied)
+	case c.outline != nil && !c.outline.learn(t, v, &c.lexed.Lifted, c.waiter.began):
+		c.template, _ = c.findTemplate(c.request) // which has been read before
+		c.attempt()
+	case v.shape == nil:
+		c.pass(v.refusal.Reason)
+	case e.switches.off(v.plan.Table):
+		c.pass(reasonOff)
+	case v.shape.isResting(c.row.arrived):
+		c.pass(reasonResting)
 	default:
-		c.offer(t, r, bind)
-		return t
+		c.offer(under, v)
 	}
-	return found
 }
 
-// offer is attempt under a planned template.
-func (c *Client) offer(t *template, r *Request, bind *wire.Bind) {
-	values := parameters{bind: bind}
-	if c.lexed != nil {
-		values.literals = c.lexed.Literals
-	}
-	switch {
-	case len(bind.Params) != t.form.clientParams || !bind.ParamFormats.Fits(len(bind.Params)):
-		c.pass(r, errMisfit.Error())
-	case t.refusal == restless:
-		c.runAlone(r, restless.Reason)
-	case t.shape == nil:
-		c.pass(r, t.refusal.Reason)
-	case c.engine.switches.off(t.plan.Table):
-		c.pass(r, reasonOff)
-	case !values.equal(t.binding.Equal):
-		c.pass(r, "DO UPDATE sets a value that is not the row's own")
-	case r.Described != nil && !sameResult(r.Described.Fields, t.description.Fields),
-		!c.row.fill(t.binding, values), !t.shape.admits(&c.row):
-		t.shape.stats.replayed.Add(1)
+// offer is attempt under a plan.
+func (c *Client) offer(under *template, v *verdict) {
+	r, row := c.request, &c.row
+	row.Zone = c.scopes.zone
+	row.fill(v, parameters{r.bind(), c.literals})
+	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
+		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
-		c.result.Doubtful = true
-	case !t.isShared():
-		c.merge(t, t.shape.lineFor(&c.row))
-	case !bind.ResultFormats.Fits(len(t.description.Fields)):
-		c.pass(r, "its result formats do not fit it")
-	default:
-		c.row.keepOwn(values)
-		c.merge(t, &c.mixer.line)
+		return
 	}
-}
-
-// merge parks the row.
-func (c *Client) merge(t *template, l *line) {
-	c.row.shape, c.template, c.line = t.shape, t, l
-	l.park(&c.row, !c.waiter.hasty)
+	row.suspect = row.suspect || !row.passesScreen()
+	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode}
+	if row.scope = under.key.scope; under != c.template {
+		row.Own.SearchPath = c.scopes.path
+	} else if v.plan.ReadsSettings {
+		row.scope = c.scopes.custom
+	}
+	c.parked, row.outcome = v, Gone
+	row.abandoned.Store(false)
+	row.returned.Store(false)
+	if v.shape.table.blocks(row, row.arrived) {
+		c.engine.waitingRoom.admit(row)
+		return
+	}
+	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key {
+		c.queue = c.engine.queueFor(key)
+	}
+	c.queue.park(row, !c.waiter.noBlock)
 }
 
 // collect waits for the outcome of the row, if it is parked, and sets c.result.
 func (c *Client) collect() {
-	t, row, l := c.template, &c.row, c.line
-	if l == nil {
+	v, row := c.parked, &c.row
+	if v == nil {
 		return
 	}
-	c.line = nil
+	c.parked = nil
 	if stop := c.waiter.waitFor(row); stop != nil {
-		c.takeBack(l)
-		if row.outcome != Committed && row.outcome != Uncertain {
-			c.result = *stop
+		if c.takeBack(stop); row.stalled && stop == stopOverdue && row.outcome == Gone { // it was sent in time, and alone it would have outlasted the stall
+			c.waiter.limit(c.engine.now() + c.engine.config.ParkTimeout)
+			if stop = c.waiter.interrupted(); stop == nil {
+				c.result.reset(replan)
+				return
+			}
+		}
+		if row.outcome != Committed && row.outcome != Uncertain && row.outcome != Refused {
+			c.result, row.ranAlone = *stop, false
+			c.result.Description = v.description
 			return
 		}
 	}
-
-	c.result.reset(row.outcome)
+	if c.result.reset(row.outcome); row.ranAlone || row.outcome == Replay {
+		v.shape.stats.replayed.Add(1)
+	}
 	switch row.outcome {
-	case Committed:
-		c.result.setCommitted(t, row)
+	case Committed, Refused:
+		c.result.setAnswer(v, row)
 	case Uncertain:
 		c.result.Err = errUncertain
-	case Replay, Blocked:
-		c.result.Doubtful = !row.plausible()
+	case Replay:
 		if stop := c.waiter.interrupted(); stop != nil {
-			c.result = *stop
+			c.result, row.ranAlone = *stop, false
 		}
 	}
 }
 
-// takeBack makes the client its row's owner again. If a flight has the row, it waits for that flight.
-func (c *Client) takeBack(s *line) {
-	if s.withdraw(&c.row) {
+// takeBack makes the client its row's owner again. If the row has been sent, it waits for the outcome.
+func (c *Client) takeBack(why *Result) {
+	r := &c.row
+	r.abandoned.Store(true)
+	if q := r.queue.Load(); q != nil && q.withdraw(r) || c.engine.waitingRoom.withdraw(r, why != stopTimedOut) {
 		return
 	}
-	for !c.row.returned.Load() {
-		<-c.row.bell.rung
+	for !r.returned.Load() {
+		<-c.waiter.bell.rung
 	}
 }
 
-func (c *Client) pass(r *Request, reason string) {
-	c.engine.passed.add(c.scope.Value(), r.SQL, reason)
+func (c *Client) pass(reason string) {
+	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, reason)
 	c.result.reset(Pass)
 }
 
-// runAlone is pass for an insert that may be eligible, whose commit must then be durable.
-func (c *Client) runAlone(r *Request, reason string) {
-	c.engine.passed.add(c.scope.Value(), r.SQL, reason)
+// runAlone is pass for an insert that may be eligible.
+func (c *Client) runAlone(reason string) {
+	c.pass(reason)
 	c.result.reset(Replay)
 }
 
 // NotePassed records an insert that the session did not offer, and why.
 func (c *Client) NotePassed(sql []byte, reason string) {
-	c.engine.passed.add(c.scope.Value(), sql, reason)
-	c.engine.metrics.countInsert(Pass)
+	in := c.scopes.plain.Value()
+	c.engine.passed.add(in, targetOf(sql, in.dialect), reason)
+	c.engine.metrics.countInsert(Pass, false)
 }
 
 // release lets go of what the client held for a statement.
@@ -244,5 +279,5 @@ func (c *Client) release() {
 	if c.lexed != nil && !c.lexed.large {
 		lexedPool.Put(c.lexed)
 	}
-	c.request, c.template, c.lexed = nil, nil, nil
+	c.request, c.template, c.lexed, c.literals, c.outline = nil, nil, nil, nil, nil
 }

@@ -7,14 +7,15 @@ import (
 
 // Config holds the limits of merging.
 type Config struct {
-	ParkTimeout  time.Duration `name:"park-timeout" default:"30s" help:"Time that an insert may wait unsent before it is refused."`
-	FlushTimeout time.Duration `name:"flush-timeout" default:"30s" help:"Time that the database gets to answer a flush. After it, the outcome of the flush's rows is uncertain."`
-	MaxForms     int           `name:"max-insert-forms" default:"10000" help:"Most forms of INSERT whose plans are kept. Past it, the least recently used are planned again when they return."`
+	ParkTimeout      time.Duration `name:"park-timeout" default:"30s" help:"Time that an insert may wait unsent before it is refused."`
+	FlushTimeout     time.Duration `name:"flush-timeout" default:"0s" help:"Time that the database gets to answer a flush, after which the outcome of its rows is uncertain. With 0, clients wait for the true outcome for as long as the connection lives, as they would directly."`
+	MaxForms         int           `name:"max-insert-forms" default:"10000" help:"Most forms of INSERT whose plans are kept. Past it, the least recently used are planned again when they return."`
+	ShareTransaction []string      `name:"share-transaction" placeholder:"TABLE" help:"Tables, as name or schema.name, whose inserts merge although they store or return the transaction's ID, or cannot be given a time of their own. The rows of a flush then share those."`
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{ParkTimeout: 30 * time.Second, FlushTimeout: 30 * time.Second, MaxForms: 10000}
+	return Config{ParkTimeout: 30 * time.Second, MaxForms: 10000}
 }
 
 // Validate checks the settings.
@@ -22,8 +23,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.ParkTimeout <= 0:
 		return errors.New("park-timeout: must be more than 0")
-	case c.FlushTimeout <= 0:
-		return errors.New("flush-timeout: must be more than 0")
+	case c.FlushTimeout < 0:
+		return errors.New("flush-timeout: must not be negative")
 	case c.MaxForms < 2:
 		return errors.New("max-insert-forms: must be at least 2")
 	}

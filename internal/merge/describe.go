@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/wire"
 )
 
 const (
@@ -19,53 +19,29 @@ const (
 // Describe returns the description of sql if it is an insert that merges, or else nil.
 func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
-	c.waiter.begin(c.engine.now(), describeWait, 0)
+	e := c.engine
+	c.waiter.begin(e.now(), describeWait, 0)
+	c.row.lockTimeout = 0
 	for {
-		found, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
-		if err != nil {
+		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
+		if err != nil || e.switches.offByName(t.form.table) {
 			return nil
 		}
-		t, stop := c.verdict(found)
-		if stop != nil || t == nil || t.shape == nil || t.literalsParsed || c.engine.switches.off(t.plan.Table) {
+		t, v, _ := c.choose(t)
+		if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
 			return nil
 		}
-		switch c.confirm(found, t) {
-		case Committed:
-			return t.description
-		case replan:
-		default:
+		if v.shape.table.Verified() > max(e.now()-describeFresh, e.schemaChanged.load()) {
+			return v.description
+		}
+		check := e.verify(t.key.scope.Value(), v.shape.table)
+		switch {
+		case c.waiter.wait(check.done, nil) != nil, check.err != nil && !errors.Is(check.err, flush.ErrStale):
 			return nil
+		case check.err == nil && check.began > e.schemaChanged.load():
+			return v.description
 		}
 	}
-}
-
-// confirm makes sure that t's description still holds for found's scope.
-// The outcome is Committed if it does, and replan if it is worth asking again.
-func (c *Client) confirm(found, t *template) Outcome {
-	e, table := c.engine, t.shape.table
-	recent := max(e.now()-describeFresh, e.schemaChanged.load())
-	if t.isShared() {
-		if found.described.load() > recent {
-			return Committed
-		}
-		c.row.arrived, c.row.bytes, c.row.Cells, c.row.parseOnly = c.waiter.began, 0, c.row.Cells[:0], true
-		c.merge(t, &c.mixer.line)
-		if c.collect(); c.result.Outcome == Committed {
-			found.described.store(c.waiter.began)
-		}
-		return c.result.Outcome
-	}
-	if table.verified.load() > recent {
-		return Committed
-	}
-	check := e.verify(c.scope.Value(), table)
-	switch {
-	case c.waiter.wait(check.done) != nil, check.err != nil && !errors.Is(check.err, flush.ErrStale):
-		return Pass
-	case check.err == nil && check.began > e.schemaChanged.load():
-		return Committed
-	}
-	return replan
 }
 
 // sameResult compares what the server compares before it reuses a prepared statement.

@@ -5,28 +5,28 @@
 //
 //  1. Client.Start (client.go) reduces the statement to its form, which is its
 //     text without values, and finds the form's template (find.go).
-//  2. A template is the verdict on a form (template.go, study.go): a refusal, or
+//  2. A study (study.go, studies.go) gives the template its verdict: a refusal, or
 //     a shape and the way in which the form's parameters fill a row of it.
-//  3. The row parks in that shape's queue (park.go), and its client waits (waiter.go).
+//  3. The row parks in a queue (route.go, queue.go), and its client waits (waiter.go).
 //  4. A flight (flight.go) takes a batch from the queue, flushes it on a backend,
-//     recovers if that rolls back (recovery.go), and wakes each row's client.
-//
-// Among very many forms, the rare ones share their verdicts between roles (family.go),
-// and their rows park in one queue for each scope, whatever their tables (mixer.go).
+//     recovers if that rolls back, and wakes each row's client.
+//  5. A row that may be bad runs alone behind the flush (suspects.go), and one that
+//     waits for a lock does so in the waiting room (waitingroom.go).
 //
 // The promises rest on four rules.
 //
-//   - A row has one owner at a time: its client, a queue, or a flight. A client
-//     can take it back only from a queue, so a row that was sent always gets its
+//   - A row has one owner at a time: its client, a queue, a flight or the waiting room.
+//     A client can take it back only while it is parked, so a row that was sent always gets its
 //     true outcome.
 //   - A row is sent again only if it is certainly not stored. If it may be, its
 //     client is told so, and nothing else happens to it.
-//   - No error of a batch is given to a client. A row that may be at fault is
-//     replayed alone by its session, and the server's answer to that is relayed.
+//   - No error of a batch is given to a client. A row that may be at fault runs
+//     alone, as its client's own text, and the server's answer to that is relayed.
 //   - A batch commits only if its table was, under lock, still what its plan assumes.
 package merge
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"log/slog"
@@ -35,15 +35,17 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
-	"pgcarpool/internal/pool"
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // Engine merges the inserts of one node. It is safe for concurrent use.
 type Engine struct {
 	config  Config
 	pool    *pool.Pool
+	server  server
 	log     *slog.Logger
 	metrics *metrics
 	began   time.Time
@@ -53,31 +55,45 @@ type Engine struct {
 	stop   context.CancelFunc
 	tasks  sync.RWMutex // each background task holds it for reading
 
-	cache     cache
-	shared    cache         // of rare forms, by family
-	studies   *rate.Limiter // of those
-	mixers    mixers
-	spellings spellings
-	crowd     crowd
-	recent    keyMemory
-	load      load
-	passed    passedLog
-	switches  switches
+	patience                flush.Patience
+	planPanics, flushPanics *contain.Place
+
+	cache       cache
+	spellings   spellings
+	studies     studies
+	queues      queues
+	waitingRoom waitingRoom
+	load        load
+	stats       statsLog
+	passed      passedLog
+	switches    switches
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant
 }
 
 // New returns an Engine that flushes on p's backends.
 func New(config Config, p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Engine {
-	e := &Engine{config: config, pool: p, log: log, metrics: newMetrics(reg), began: time.Now()}
+	e := newEngine(config, reg, log)
+	e.pool = p
+	e.connect(pooled{e})
+	return e
+}
+
+func (e *Engine) connect(s server) {
+	e.server = s
+	e.load.init(s)
+}
+
+func newEngine(config Config, reg prometheus.Registerer, log *slog.Logger) *Engine {
+	e := &Engine{config: config, log: log, metrics: newMetrics(reg), began: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(e.ctx)
 	cancel()
 	e.noWait = noWait
 	e.cache.init(config.MaxForms)
-	e.shared.init(config.MaxForms)
-	e.crowd.limit = min(crowdForms, config.MaxForms/plansAForm)
-	e.studies = rate.NewLimiter(studiesASecond, studiesAtOnce)
+	e.patience = flush.Patience{Commit: config.FlushTimeout, Other: cmp.Or(config.FlushTimeout, config.ParkTimeout)}
+	e.planPanics, e.flushPanics = contain.At("plan", reg, log), contain.At("flush", reg, log)
+	e.studies.slots, e.waitingRoom.engine = make(chan struct{}, studiesAtOnce), e
 	e.spellings.seed = maphash.MakeSeed()
 	return e
 }
@@ -88,7 +104,6 @@ func (e *Engine) Close() {
 	e.tasks.Lock()
 	defer e.tasks.Unlock()
 	e.cache.init(e.config.MaxForms)
-	e.shared.init(e.config.MaxForms)
 }
 
 // SchemaChanged tells the engine that DDL may have committed, so that no

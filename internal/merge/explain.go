@@ -3,46 +3,96 @@ package merge
 import (
 	"context"
 	"errors"
+	"slices"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/plan"
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
-// Explanation says whether a statement merges.
+// Explanation says whether a statement merges. It does if there are no Causes.
 type Explanation struct {
-	Merges bool
-	SQL    string // the merged statement, without its optional guards
-	Reason string // why not
-	Hint   string // what would change that; may be empty
+	Causes []*plan.Refusal
+	Limits []string // sentences on what keeps its batches small or slow
+	SQL    string   // the merged statement, without its optional guards
 }
 
 // Explain plans sql for a login and its settings. It writes nothing to the database.
-func (e *Engine) Explain(ctx context.Context, login backend.Login, settings backend.Settings, sql string) (Explanation, error) {
+func (e *Engine) Explain(ctx context.Context, login backend.Login, settings backend.Settings, sql string) (x Explanation, err error) {
 	profile, err := e.pool.Profile(ctx, login, settings)
 	if err != nil {
-		return Explanation{}, err
+		return x, err
 	}
 	if sqltext.HidesASCII(profile.Param("client_encoding")) {
-		return Explanation{Reason: sqltext.ErrHiddenASCII.Error(), Hint: "Use UTF8."}, nil
+		return x, x.add(&plan.Refusal{Reason: sqltext.ErrHiddenASCII.Error(), Hint: "Use UTF8."})
 	}
-	dialect := sqltext.DialectOf(profile.Param)
+	in := newScopes(login, settings, sqltext.DialectOf(profile.Param)).plain.Value()
+	err = e.withBackend(ctx, in, func(b *flush.Backend) error {
+		if err := x.add(e.explainForm(&x, b, in, []byte(sql))); err != nil {
+			return err
+		}
+		// The table has causes of its own, even if the statement could not be read.
+		name := targetOf([]byte(sql), in.dialect)
+		if name.Name == "" {
+			return nil
+		}
+		table, err := catalog.ReadTable(b.Query, name)
+		if err != nil {
+			return x.add(err)
+		}
+		x.addCauses(plan.Obstacles(table.Obstacles)...)
+		if e.switches.off(table) {
+			x.addCauses(&plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."})
+		}
+		return nil
+	})
+	return x, err
+}
+
+func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
 	var lifted sqltext.Lifted
-	if err := lifted.Lift([]byte(sql), dialect, false); err != nil {
-		return Explanation{Reason: err.Error()}, nil
+	switch err := lifted.Lift(sql, in.dialect, false); {
+	case errors.Is(err, sqltext.ErrNotInsert):
+		return &plan.Refusal{Reason: "the statement is not an INSERT", Hint: "None is needed: every other statement passes through."}
+	case err != nil:
+		return err
+	case tooLong(&lifted):
+		return errTooLong
 	}
-	if tooLong(&lifted) {
-		return Explanation{Reason: errTooLong.Error()}, nil
-	}
-	p, err := e.study(ctx, newScope(login, settings, dialect).Value(), newForm(&lifted, nil, nil))
-	if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
-		return Explanation{Reason: refusal.Reason, Hint: refusal.Hint}, nil
-	}
+	p, err := e.study(b, in, newForm(&lifted, nil, nil), false)
 	if err != nil {
-		return Explanation{}, err
+		return err
 	}
-	if e.switches.off(p.plan.Table) {
-		return Explanation{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."}, nil
+	x.SQL = p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()})
+	if p.plan.OwnOnly {
+		x.SQL, x.Limits = p.binding.Own, append(x.Limits, "Rows share a commit, but each needs a statement of its own.")
 	}
-	return Explanation{Merges: true, SQL: p.plan.SQL(0)}, nil
+	if p.plan.ReadsSettings {
+		x.Limits = append(x.Limits, "It may read custom settings, so only clients with the same values of those share a batch.")
+	}
+	if p.plan.OncePerKey {
+		x.Limits = append(x.Limits, "It updates with a rounded time, so rows of one key commit one after another.")
+	}
+	return nil
+}
+
+// add takes the causes in err, and returns err if it is of another kind.
+func (x *Explanation) add(err error) error {
+	r, ok := errors.AsType[*plan.Refusal](asRefusal(err))
+	if !ok {
+		return err
+	}
+	x.addCauses(r)
+	x.addCauses(r.More...)
+	return nil
+}
+
+func (x *Explanation) addCauses(causes ...*plan.Refusal) {
+	for _, cause := range causes {
+		if !slices.ContainsFunc(x.Causes, func(c *plan.Refusal) bool { return c.Reason == cause.Reason }) {
+			x.Causes = append(x.Causes, cause)
+		}
+	}
 }

@@ -1,180 +1,410 @@
 package merge
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"pgcarpool/internal/batch"
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/plan"
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/wire"
 )
 
-// flight takes one batch from a queue, and sees each of its rows to an outcome
-// or back to the queue. It owns those rows, and one backend.
+// flight takes one batch from a queue, and sees each of its rows to an outcome,
+// back to a queue, or to the waiting room. Until then it owns them, and one backend.
 type flight struct {
-	line    *line
-	shape   *shape // if the line is one shape's
-	lease   lease
-	guards  plan.Guards
-	hurried bool          // its flushes hardly wait for locks
-	failed  bool          // one of its flushes has rolled back
-	usual   time.Duration // how long a flight of this shape takes
+	engine  *Engine
+	queue   *queue
+	backend lease
 
-	groups   [][]*row      // still to be flushed, last first
-	answered []*row        // their outcome is set, and their clients are not yet woken
-	later    []*row        // to be parked again
-	pause    time.Duration // before the shape's next flush, if there are such rows
+	began     time.Duration
+	usual     time.Duration // how long a flush of its queue takes
+	usualWork time.Duration // and the server's part of that
+	careful   bool          // its queue asks for a statement for each row
+	serial    bool          // its queue's rows share hot keys
+	hurried   bool          // it has met a blocked row, and others are likely
+	repeats   int           // of the most frequent key
+	report    batch.Report
+
+	groups   []batch.Group[*row] // still to be flushed, last first
+	inFlight []*row              // that the server may be storing just now
+	suspects []*row              // to run alone
+	answered []*row              // their outcome is set, and their clients are not yet woken
 
 	entries []batch.Entry[*row]
 	rows    []*row
 	job     flush.Job
-	mixed   flush.Mixed
 }
 
 // flights keeps the buffers of past flights.
 var flights = sync.Pool{New: func() any { return new(flight) }}
 
 // fly runs the flight that the queue has reserved, given a backend or the reason for having none.
-func (s *line) fly(l lease, err error) {
-	f := flights.Get().(*flight)
-	defer flights.Put(f)
-
-	f.line, f.shape, f.lease = s, nil, l
-	f.later, f.pause = f.later[:0], 0
-	began := f.takeBatch()
+func (q *queue) fly(l lease, err error) {
+	e, f := q.engine, flights.Get().(*flight)
+	f.backend = l
+	ok := f.run(q, err)
 	switch {
-	case err == nil:
-		f.sendAll()
-		f.lease.release()
-		s.engine.noteFlushed(s.scope, len(f.rows))
-	case isFatal(err), f.shape != nil && f.shape.table.stale.Load():
-		// The login may still have a backend for pass-through. If not, its session says so.
-		f.answer(f.rows, Replay)
+	case err != nil:
+	case !ok:
+		l.discard()
+	case !l.Lost() && e.load.isDue(e.server, len(f.rows), e.now()):
+		e.spawn(func() { e.readLoad(l) })
 	default:
-		f.later, f.pause = append(f.later, f.rows...), maxRetryPause
+		l.release()
 	}
+	if ok {
+		flights.Put(f)
+	}
+}
+
+// run is all of a flight. It reports false after a panic, when its backend and buffers are in no known state.
+func (f *flight) run(q *queue, noBackend error) (ok bool) {
+	f.engine, f.queue, f.hurried, f.repeats = q.engine, q, false, 0
+	f.takeBatch()
+	panicked := f.engine.flushPanics.Run(func() {
+		switch {
+		case noBackend == nil:
+			f.flushAll()
+		case isFatal(noBackend): // the login may still have a backend for pass-through. If not, its session says so.
+			f.answer(f.rows, Replay)
+		default:
+			f.putBack(f.rows, afterPause)
+		}
+	})
 	// The next flush starts before this one's clients are woken.
-	abandoned := s.finish(began, f.entries, f.later, f.pause)
-	f.answer(abandoned, Gone)
-	f.wake()
-}
-
-// takeBatch fills f.rows from the queue, and returns when it did.
-func (f *flight) takeBatch() (began time.Duration) {
-	s := f.line
-	f.entries, began, f.usual = s.take(f.entries[:0])
-	f.rows = f.rows[:0]
-	for _, e := range f.entries {
-		f.rows, e.Row.batch = append(f.rows, e.Row), len(f.entries)
-		s.engine.metrics.parkedTime.Observe((began - e.Arrived).Seconds())
-		e.Row.shape.stats.parkedTime.Add(int64(began - e.Arrived))
+	q.finish(f)
+	if panicked == nil {
+		f.wake()
+		panicked = f.engine.flushPanics.Run(f.runSuspects)
 	}
-	f.failed, f.guards = false, 0
-	s.sender.depart(f, began)
-	return began
+	if panicked != nil {
+		f.giveUp()
+	}
+	f.wake()
+	clear(f.rows)
+	clear(f.entries)
+	clear(f.job.Rows[:cap(f.job.Rows)])
+	f.backend = nil
+	return panicked == nil
 }
 
-func (s *shape) depart(f *flight, now time.Duration) {
-	f.shape, f.guards = s, s.recall.standIn(s.guards.active(now), f.rows, now)
-	f.hurried = !s.plan.Upsert && now < s.hurriedTill.load()
+// giveUp gives the rows that a panic has left without an outcome a true one.
+func (f *flight) giveUp() {
+	for _, r := range f.rows {
+		switch {
+		case r.flight.Load() != f:
+		case slices.Contains(f.inFlight, r):
+			f.answer([]*row{r}, Uncertain)
+		default:
+			f.answer([]*row{r}, Replay)
+		}
+	}
 }
 
-// sendAll flushes the batch, and then each group that a recovery leaves.
-func (f *flight) sendAll() {
-	f.groups = append(f.groups, f.rows)
+// takeBatch fills f.rows from the queue.
+func (f *flight) takeBatch() {
+	f.queue.take(f)
+	f.rows, f.report = f.rows[:0], batch.Report{Rows: len(f.entries)}
+	var (
+		last *shape
+		run  int
+	)
+	for _, e := range f.entries {
+		r := e.Row
+		r.flight.Store(f)
+		f.rows, r.batch = append(f.rows, r), len(f.entries)
+		f.engine.metrics.parkedTime.Observe((f.began - e.Arrived).Seconds())
+		r.parked += f.began - e.Arrived
+		if r.shape != last && last != nil {
+			last.count(run, f.began)
+			run = 0
+		}
+		last, run = r.shape, run+1
+	}
+	if last != nil {
+		last.count(run, f.began)
+	}
+}
+
+// flushAll flushes the batch, and then each group that a recovery leaves.
+func (f *flight) flushAll() {
+	f.groups = append(f.groups[:0], batch.Group[*row]{Rows: slices.Clone(f.rows)})
 	for len(f.groups) > 0 {
 		f.wake()
 		last := len(f.groups) - 1
-		rows := slices.DeleteFunc(f.groups[last], f.dropOut)
-		f.groups = f.groups[:last]
-		switch {
-		case len(rows) == 0:
-		case f.lease.Lost() || f.line.engine.extend(f.lease) != nil:
-			f.later = append(f.later, rows...)
+		group := f.groups[last]
+		f.groups[last], f.groups = batch.Group[*row]{}, f.groups[:last]
+		switch group.Rows = slices.DeleteFunc(group.Rows, f.dropsOut); {
+		case len(group.Rows) == 0:
+		case f.backend.Lost():
+			f.putBack(group.Rows, atOnce)
 		default:
-			f.line.sender.send(f, rows)
+			f.flush(group)
 		}
 	}
 }
 
-func (s *shape) send(f *flight, rows []*row) {
-	e := s.engine
-	began := e.now()
-	outcome := f.lease.Flush(f.jobFor(rows, began))
-	s.countFlush(outcome, len(rows), e.now()-began)
-	if f.isLarge() {
-		s.judgeLarge(&f.job, outcome)
-	}
-	switch outcome := outcome.(type) {
-	case flush.Committed:
-		s.table.record(began, nil)
-		s.recall.learn(&f.job, began)
-		f.answerCommitted(rows)
-	case flush.RolledBack:
-		s.table.record(began, outcome.Err)
-		f.recoverFrom(rows, outcome)
-	case flush.Uncertain:
-		e.log.Warn("a flush has an uncertain outcome", "table", s.plan.Table.QualifiedName(), "rows", len(rows), "error", outcome.Err)
-		for i, r := range rows {
-			if f.job.Copy != nil && r.Fate == flush.TurnedAway { // the prelude kept it out of the COPY
-				f.replay(rows[i:i+1], Replay)
-			} else {
-				f.answer(rows[i:i+1], Uncertain)
-			}
-		}
-	}
-}
-
-func (f *flight) answerCommitted(rows []*row) {
-	for i, r := range rows {
-		if r.Fate == flush.TurnedAway {
-			f.replay(rows[i:i+1], Replay)
-		} else {
-			f.answer(rows[i:i+1], Committed)
-		}
-	}
-}
-
-// dropOut answers a row that should not be sent after all, and reports whether it did.
-func (f *flight) dropOut(r *row) bool {
+// dropsOut deals with a row that should not be flushed after all, and reports whether it did.
+func (f *flight) dropsOut(r *row) bool {
 	switch {
 	case r.abandoned.Load():
 		f.answer([]*row{r}, Gone)
 	case r.shape.table.stale.Load():
 		f.answer([]*row{r}, replan)
-	case f.guards&plan.GuardValues != 0 && !r.plausible(), f.guards&plan.GuardRecent != 0 && r.shape.recall.repeats(&r.Row):
-		f.replay([]*row{r}, Replay)
+	case r.shape.table.nearEnd(f.began):
+		f.answer([]*row{r}, Replay)
+	case r.shape.table.blocks(r, f.began):
+		f.wait([]*row{r})
+	case r.suspect, !r.passesScreen():
+		f.suspects = append(f.suspects, r)
 	default:
 		return false
 	}
 	return true
 }
 
-// replay answers rows that must run alone. The outcome is Replay or Blocked.
-func (f *flight) replay(rows []*row, outcome Outcome) {
-	for _, r := range rows {
-		if !r.parseOnly {
-			r.shape.guards.noteBadRow(f.line.engine.now())
-			r.shape.stats.replayed.Add(1)
-		}
+// flush sends one group, and acts on the outcome.
+func (f *flight) flush(group batch.Group[*row]) {
+	e, job, began := f.engine, &f.job, f.engine.now()
+	*job = flush.Job{
+		Rows: job.Rows[:0], Now: began, LockWait: f.lockWait(group.Rows, began),
+		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
-	f.answer(rows, outcome)
+	for _, r := range group.Rows {
+		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
+		job.Careful = job.Careful || began < r.shape.carefulTill.load()
+	}
+	job.Claims = e.load.takeClaims(job.Claims)
+	defer e.load.returnClaims(job.Claims)
+
+	f.inFlight = group.Rows
+	result := f.backend.Flush(job)
+	f.inFlight = nil
+	for i, r := range job.Rows {
+		group.Rows[i] = r.Owner.(*row)
+	}
+	left := group.Rows[result.Sent:]
+	group.Rows = group.Rows[:result.Sent]
+	f.measure(group.Rows, &result, e.now()-began)
+	f.recover(batch.Recover(group, result.Outcome), &result)
+	f.settle(left)
 }
 
-// answer sets the outcome of rows. They remain the flight's until wake.
+// recover does what the recovery of a flush says.
+func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
+	f.settle(next.Done)
+	if result.End == batch.RolledBack {
+		var cause any = result.Err
+		if e, refused := wire.Refusal(result.Err); refused {
+			cause = e.Code // its message may quote a value
+		}
+		f.engine.log.Debug("a flush rolled back", "rows", result.Sent, "cause", cause, "careful", f.job.Careful, "remedied", result.Remedied)
+	}
+	if len(next.Uncertain) > 0 {
+		f.engine.log.Warn("a flush has an uncertain outcome", "table", next.Uncertain[0].shape.Plan.Table.QualifiedName(),
+			"rows", len(next.Uncertain), "error", result.Err)
+		f.answer(next.Uncertain, Uncertain)
+	}
+	for _, r := range next.Alone {
+		r.Guard = 0
+	}
+	f.suspects = append(f.suspects, next.Alone...)
+	f.hurried = f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
+	for _, r := range next.Blocked {
+		if now := f.engine.now(); !f.serial || r.shape.table.isBlocked(now) { // a hot key is likely another flush's
+			r.shape.table.noteKey(r, true, now)
+		}
+	}
+	f.wait(next.Blocked)
+	f.answer(next.Passed, Replay)
+	for _, r := range next.Later {
+		r.stalled = result.TimedOut() && f.engine.now() >= r.waiter.limitAt
+	}
+	f.putBack(next.Later, atOnce)
+	f.outwait(next.Locked)
+	f.recheck(next.Changed, result.Err)
+	for _, group := range slices.Backward(next.Again) {
+		f.groups = append(f.groups, group)
+	}
+}
+
+// maxContests is how often a row lets another flush have its key. That flush's node may be paused.
+const maxContests = 3
+
+// settle acts on the Fate of rows.
+func (f *flight) settle(rows []*row) {
+	var contested []*row
+	for i, r := range rows {
+		switch {
+		case r.Fate == flush.Stored, r.Fate == flush.Skipped:
+			f.answer(rows[i:i+1], Committed)
+		case r.Fate == flush.Contested && r.contests < maxContests:
+			r.contests++
+			contested = append(contested, r)
+		default:
+			f.suspects = append(f.suspects, r)
+		}
+	}
+	f.putBack(contested, withNextRows)
+}
+
+// outwait parks rows until their table can be had. One whose client's lock
+// timeout has passed gets its error alone. A huge one waits alone too, so as not to be sent over and over.
+func (f *flight) outwait(rows []*row) {
+	now := f.engine.now()
+	rows = slices.DeleteFunc(rows, func(r *row) bool {
+		r.shape.table.setApart(now)
+		r.noteBlocked(f.began)
+		alone := r.bytes > hugeRow || now > r.lockDeadline()
+		if alone {
+			f.answer([]*row{r}, Replay)
+		}
+		return alone
+	})
+	f.putBack(rows, afterLock)
+}
+
+// recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.
+func (f *flight) recheck(rows []*row, cause error) {
+	rows = slices.DeleteFunc(rows, func(r *row) bool {
+		r.shape.table.record(cause, f.engine.now())
+		alone := errors.Is(cause, flush.ErrChanging) && r.setBack()
+		if alone {
+			f.answer([]*row{r}, Replay)
+		}
+		return alone
+	})
+	if len(rows) > 0 {
+		f.groups = append(f.groups, batch.Group[*row]{Rows: rows})
+	}
+}
+
+const (
+	// Flushes queue behind each other, for keys and to extend the table. So they wait for queueingFlights
+	// times the usual flush, and at least minQueueingWait if their keys are hot or their rows large.
+	queueingFlights = 4
+	minQueueingWait = 100 * time.Millisecond
+	maxQueueingWait = 400 * time.Millisecond
+	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
+	hurriedLockWait = 2 * time.Millisecond
+)
+
+// A lock that is held for heldFlights times the usual flush is an application's.
+const heldFlights = 8
+
+// lockWait returns how long a flush of rows may wait for each lock.
+func (f *flight) lockWait(rows []*row, now time.Duration) time.Duration {
+	var last *shape
+	blocked := false
+	for _, r := range rows {
+		if r.shape != last {
+			last, blocked = r.shape, blocked || r.shape.table.isBlocked(now)
+		}
+	}
+	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.
+	crowding := max(1, f.engine.load.server.Load().Crowding)
+	stretched := func(wait time.Duration) time.Duration { return time.Duration(float64(wait) * crowding) }
+	switch queueing := min(queueingFlights*f.usual, maxQueueingWait); {
+	case f.serial && (blocked || f.hurried):
+		return max(queueing, hurriedLockWait)
+	case blocked:
+		return stretched(hurriedLockWait)
+	case f.hurried:
+		return max(min(f.usual, maxQueueingWait), stretched(hurriedLockWait))
+	case f.serial || f.queue.key.part == largeRows:
+		return max(queueing, minQueueingWait)
+	default:
+		return max(queueing, stretched(flush.LockWait))
+	}
+}
+
+const codeKeyRepeated = "21000"
+
+// metLooseKeys reports whether a flush has failed on keys whose equality the proxy cannot see. Such rows then go to
+// one stripe, whose flushes cannot deadlock each other, and for the first half of that time as statements of their own.
+func (f *flight) metLooseKeys(s *shape, result *flush.Result, now time.Duration) bool {
+	if wire.HasCode(result.Err, codeKeyRepeated) {
+		s.looseKeys.Store(true)
+	} else if result.Cause != batch.BlockedRow || !s.looseKeys.Load() {
+		return false
+	}
+	s.carefulTill.store(now + hotKeysLast/2)
+	if f.queue.key.part != firstStripe { // flights that recovered side by side would go on deadlocking
+		result.Cause = batch.NoFault
+	}
+	return true
+}
+
+// measure tells the metrics, the queue and the tables about a flush.
+func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) {
+	now, report := f.engine.now(), &f.report
+	f.engine.metrics.countFlush(rows, result, took)
+	if len(rows) == 0 {
+		return
+	}
+	switch {
+	case result.End == batch.Committed:
+		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
+	case result.End == batch.Uncertain:
+	case result.Cause == batch.TooLong:
+		report.Sent, report.Took, report.TooLong = len(rows), took, true
+	case result.Cause != batch.BadRow && result.Cause != batch.BlockedRow:
+	case f.metLooseKeys(rows[result.First].shape, result, now):
+	case result.Remedied:
+	case result.Cause == batch.BlockedRow && !rows[result.First].shape.table.isBlocked(now): // smaller batches are no cure for a crowd
+	case result.Named:
+		report.Named++
+	default:
+		report.Unguarded = true
+	}
+	if f.queue.key.table == 0 && (result.Worked > slowFlush || report.TooLong) {
+		for _, r := range rows {
+			r.shape.table.setApart(now)
+		}
+	}
+	if f.repeats = max(f.repeats, result.Repeats); result.Repeats >= hotKeyRepeats && f.queue.key.table != 0 {
+		size := len(f.rows)
+		if f.queue.key.part >= firstStripe {
+			size *= stripeCount
+		}
+		if size >= minStripedRows {
+			rows[len(rows)-1].shape.table.stripedTill.store(now + hotKeysLast)
+		}
+	}
+}
+
+// putBack lets go of rows, which park again.
+func (f *flight) putBack(rows []*row, how again) {
+	for _, r := range rows {
+		r.flight.Store(nil)
+	}
+	f.engine.putBack(rows, how)
+}
+
+// wait hands rows over to the waiting room.
+func (f *flight) wait(rows []*row) {
+	for _, r := range rows {
+		r.flight.Store(nil)
+		r.heldFor = max(firstTurn, heldFlights*f.usual, time.Duration(float64(firstTurn)*f.engine.load.server.Load().Crowding))
+		f.engine.waitingRoom.admit(r)
+	}
+}
+
+// answer sets the outcome of rows, whose clients get them back at wake.
 func (f *flight) answer(rows []*row, outcome Outcome) {
 	for _, r := range rows {
 		r.outcome = outcome
+		r.flight.Store(nil)
 	}
 	f.answered = append(f.answered, rows...)
 }
 
-// wake gives the answered rows back to their clients.
 func (f *flight) wake() {
 	for _, r := range f.answered {
-		r.returned.Store(true)
-		r.bell.ring()
+		r.giveBack()
 	}
+	clear(f.answered)
 	f.answered = f.answered[:0]
 }

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 )
 
 // form is a statement without its values.
 type form struct {
 	sql          string // with literals lifted
+	table        sqltext.Name
 	declared     []uint32
 	clientParams int
 	formats      wire.Formats
@@ -19,6 +20,7 @@ type form struct {
 
 func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) form {
 	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs}
+	f.table = targetOf(lifted.Text, sqltext.Dialect{StandardStrings: true, UTF8: true})
 	for i := range lifted.Params + len(lifted.Literals) {
 		f.declared = append(f.declared, declaredType(lifted, declared, i))
 	}

@@ -5,52 +5,92 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/pool"
 )
 
-// lease is a flush backend that has been given a scope's settings.
-type lease struct {
+// server is what queues, flights and the waiting room need of the database. Tests stand in for it.
+type server interface {
+	// lease waits for a backend until ctx ends.
+	lease(ctx context.Context, class pool.Class, s scope) (lease, error)
+	// limit returns how many leases a class can hold at once.
+	limit(class pool.Class) int
+}
+
+// lease is the use of a backend that has been given a scope's settings.
+type lease interface {
+	Flush(*flush.Job) flush.Result
+	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
+	Lost() bool
+	readLoad() (reading, error)
+	// cancel stops what it is running. It may be called from any goroutine, and discard must follow.
+	cancel()
+	release()
+	discard()
+}
+
+// pooled is the real server.
+type pooled struct{ *Engine }
+
+func (p pooled) lease(ctx context.Context, class pool.Class, s scope) (lease, error) {
+	return p.acquire(ctx, class, s)
+}
+
+func (p pooled) limit(class pool.Class) int { return p.pool.Limit(class) }
+
+type pooledLease struct {
 	*flush.Backend
 	pooled *pool.Lease
 }
 
-// acquire waits for a backend until ctx ends.
-func (e *Engine) acquire(ctx context.Context, s scope) (lease, error) {
-	return e.acquireAs(ctx, pool.Flush, s)
-}
-
-func (e *Engine) acquireAs(ctx context.Context, class pool.Class, s scope) (lease, error) {
+func (e *Engine) acquire(ctx context.Context, class pool.Class, s scope) (pooledLease, error) {
 	pooled, err := e.pool.Acquire(ctx, class, s.login, s.settings)
 	if err != nil {
-		return lease{}, err
+		return pooledLease{}, err
 	}
-	l := lease{flush.On(pooled.Conn), pooled}
-	if err = e.extend(l); err == nil {
-		err = pooled.Conn.Configure(e.ctx, s.settings)
-	}
-	if err != nil {
-		pooled.Discard()
+	if pooled.Conn.Settings() != s.settings {
+		limited, cancel := context.WithTimeout(e.ctx, e.patience.Other)
+		defer cancel()
+		err = pooled.Conn.Configure(limited, s.settings)
 	}
 	if refused, ok := wire.Refusal(err); ok {
 		err = refused.WithSeverity("FATAL") // no backend will take these settings
 	}
-	return l, err
+	if err != nil {
+		pooled.Discard()
+		return pooledLease{}, err
+	}
+	return pooledLease{flush.On(pooled.Conn, e.patience), pooled}, nil
 }
 
-// extend gives the backend a new time to answer in.
-func (e *Engine) extend(l lease) error {
-	return l.pooled.Conn.SetDeadline(time.Now().Add(e.config.FlushTimeout))
+// withBackend runs work that stores nothing on a flush backend. After a panic its error is contain.ErrPanic.
+func (e *Engine) withBackend(ctx context.Context, s scope, work func(*flush.Backend) error) error {
+	l, err := e.acquire(ctx, pool.Flush, s)
+	if err != nil {
+		return err
+	}
+	if panicked := e.planPanics.Run(func() { err = work(l.Backend) }); panicked != nil {
+		l.discard()
+		return panicked
+	}
+	l.release()
+	return err
 }
 
-func (l lease) release() {
+func (l pooledLease) release() {
 	if l.Lost() {
-		l.pooled.Discard()
+		l.discard()
 	} else {
 		l.Rest()
 		l.pooled.Release()
 	}
+}
+
+func (l pooledLease) discard() { l.pooled.Discard() }
+
+func (l pooledLease) cancel() {
+	_ = l.pooled.Conn.Cancel(context.Background()) // if it fails, the statement runs its course
 }
 
 // isFatal reports whether the database no longer admits a login.

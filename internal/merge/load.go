@@ -1,59 +1,177 @@
 package merge
 
 import (
-	"strconv"
+	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/upstream/pool"
 )
 
-// The database is asked for its load after so long, and so many of the node's own rows. With fewer, no row
-// would wait for company anyway.
 const (
+	// The database is asked for its load after so long, and so many of the node's own rows. With fewer, no row
+	// would wait for company anyway.
 	loadInterval = 200 * time.Millisecond
 	loadRows     = 64
+	// Other nodes' backends report their rows once a second, so the share is taken over a longer time.
+	loadTime = 2 * time.Second
+	minShare = 1.0 / 128
 )
 
-// writtenSQL counts the rows that the server has ever written. A backend adds its own to that count once a
-// second, so this one, which is likely the node's busiest, is told to do so now.
-const writtenSQL = `SELECT pg_catalog.sum(pg_catalog.pg_stat_get_db_tuples_inserted(oid) + pg_catalog.pg_stat_get_db_tuples_updated(oid))::pg_catalog.text
-FROM pg_catalog.pg_database, pg_catalog.pg_stat_force_next_flush()`
+// loadSQL returns how many rows the server has ever written, what its lock table is sized for, and batch.Waits. A backend
+// adds its own rows to that count once a second, so this one, which is likely the node's busiest, is told to do so now.
+const loadSQL = `SELECT pg_catalog.concat_ws(' ',
+  (SELECT pg_catalog.sum(pg_catalog.pg_stat_get_db_tuples_inserted(oid) + pg_catalog.pg_stat_get_db_tuples_updated(oid))
+   FROM pg_catalog.pg_database, pg_catalog.pg_stat_force_next_flush()),
+  pg_catalog.current_setting('max_locks_per_transaction'), pg_catalog.current_setting('max_connections'),
+  pg_catalog.count(*) FILTER (WHERE wait_event IS NULL),
+  pg_catalog.count(*) FILTER (WHERE wait_event_type = 'LWLock' AND wait_event <> 'WALWrite' OR wait_event = 'extend' OR wait_event_type = 'Buffer'),
+  pg_catalog.count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'BufferIO', 'BufferIo', 'AioIoCompletion')))
+FROM pg_catalog.pg_stat_get_activity(NULL)
+WHERE state = 'active' AND application_name = pg_catalog.current_setting('application_name') AND pid <> pg_catalog.pg_backend_pid()`
 
-// load estimates the rows a second that the database takes from all nodes together. A node cannot tell that
-// from its own rows: a sixteenth of a heavy load looks like all of a light one.
+// load is what the node knows of the server as a whole. It cannot tell its share of the rows from its
+// own: a sixteenth of a heavy load looks like all of a light one.
 type load struct {
-	rate   atomic.Int64
+	server    atomic.Pointer[batch.Server]
+	roundTrip instant
+	flights   atomic.Int32 // that one queue may have
+	maxClaims atomic.Int64
+	claims    atomic.Int64 // taken
+
 	own    atomic.Int64 // rows flushed since the last reading
 	read   instant
-	asking atomic.Bool // whoever sets it owns written
+	asking atomic.Bool // whoever sets it owns the rest
 
-	written int64 // at the last reading; zero if that failed
+	written            int64 // at the last reading; zero if there was none
+	trips              int
+	leastTrip          time.Duration
+	meanTrip           time.Duration
+	crowding           batch.Crowding
+	mine, others       float64
+	since              time.Duration // the first of the readings that have followed each other closely
+	locks, connections int           // the lock table's size is their product
 }
 
-// noteFlushed counts the rows of a flight that has released its backend, and now and then reads the load.
-func (e *Engine) noteFlushed(in scope, rows int) {
-	l := &e.load
-	if l.own.Add(int64(rows)) < loadRows || e.now()-l.read.load() < loadInterval || !l.asking.CompareAndSwap(false, true) {
-		return
+func (l *load) init(s server) {
+	const usualLocks = 64
+	l.locks = usualLocks
+	l.server.Store(&batch.Server{Share: 1, Crowding: 1})
+	l.fit(s, 0)
+}
+
+// fit follows the size of the pool. Claims take slots of the server's lock table. A node keeps within the part that its own
+// flush backends stand for or, once it knows its share of the rows, within that share of half of the table.
+func (l *load) fit(s server, now time.Duration) {
+	backends := s.limit(pool.Flush)
+	l.flights.Store(int32(max(1, backends*3/4))) // one queue leaves some to the others
+	if read := l.read.load(); read > l.since+loadTime && now < read+loadTime/2 {
+		backends = max(backends, int(l.share()*float64(l.connections)/2))
 	}
-	e.spawn(func() {
-		defer l.asking.Store(false)
-		if backend, err := e.acquire(e.noWait, in); err == nil {
-			text, _ := backend.Query(writtenSQL, "")
-			backend.release()
-			written, _ := strconv.ParseInt(string(text), 10, 64)
-			l.record(e.now(), written)
-		}
-	})
+	l.maxClaims.Store(int64(backends * l.locks))
+}
+
+func (l *load) share() float64  { return l.server.Load().Share }
+func (l *load) maxFlights() int { return int(l.flights.Load()) }
+
+// isNear reports whether a second round trip is brief beside the flush of so many rows, or beside the server's usual work on one.
+func (l *load) isNear(rows int, usual time.Duration) bool {
+	const fixed, perRow = 250 * time.Microsecond, 5 * time.Microsecond
+	return l.roundTrip.load() < max(fixed+perRow*time.Duration(rows), usual/8)
+}
+
+// takeClaims returns n if the node may hold so many more advisory locks, and otherwise zero.
+func (l *load) takeClaims(n int) int {
+	if l.claims.Add(int64(n)) > l.maxClaims.Load() {
+		l.returnClaims(n)
+		return 0
+	}
+	return n
+}
+
+func (l *load) returnClaims(n int) { l.claims.Add(-int64(n)) }
+
+// isDue counts the rows of a flight, and reports whether that should read the load, which it must then do.
+func (l *load) isDue(s server, rows int, now time.Duration) bool {
+	own, since := l.own.Add(int64(rows)), now-l.read.load()
+	if since < loadInterval || !l.asking.CompareAndSwap(false, true) {
+		return false
+	}
+	if l.fit(s, now); own >= loadRows {
+		return true
+	}
+	if since > loadTime { // what it knew is out of date, and under so light a load no row should wait
+		l.server.Store(&batch.Server{Share: 1, Crowding: 1})
+	}
+	l.asking.Store(false)
+	return false
+}
+
+// readLoad uses a flight's backend before it releases that, since a node among many may have no other.
+func (e *Engine) readLoad(backend lease) {
+	l := &e.load
+	defer l.asking.Store(false)
+	defer backend.release()
+	if r, err := backend.readLoad(); err == nil { // or else the next flight tries again
+		l.locks, l.connections = r.locks, r.connections
+		l.record(e.now(), r)
+		l.recordTrip(r.roundTrip, r.networkTrip)
+		e.log.Debug("read the database's load", "share", l.share(), "crowding", l.crowding.Factor(), "waits", r.waits, "round_trip", r.roundTrip)
+	}
+}
+
+// reading is what the server says of its load.
+type reading struct {
+	written            int64
+	locks, connections int
+	waits              batch.Waits
+	roundTrip          time.Duration // of an empty request
+	networkTrip        time.Duration // the least that the kernel has seen
+}
+
+func (l pooledLease) readLoad() (r reading, err error) {
+	text, err := l.Query(loadSQL, "")
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &r.written, &r.locks, &r.connections, &r.waits.Running, &r.waits.Contending, &r.waits.Reading)
+	}
+	if err == nil {
+		r.roundTrip, err = l.RoundTrip()
+	}
+	r.networkTrip = l.pooled.Conn.NetworkTrip()
+	return r, err
 }
 
 // record takes the server's count. The node's own rows are a floor, for where statistics are off or reset.
-func (l *load) record(now time.Duration, written int64) {
-	rows := l.own.Swap(0)
-	if l.written > 0 {
-		rows = max(rows, written-l.written)
+func (l *load) record(now time.Duration, r reading) {
+	own, written, share := l.own.Swap(0), r.written, l.share()
+	if now > l.read.load()+loadTime/2 {
+		l.since, l.crowding = now, batch.Crowding{}
 	}
-	rate := float64(rows) / (now - l.read.load()).Seconds()
-	l.rate.Store((l.rate.Load() + int64(rate)) / 2)
+	fading := math.Exp(-float64(now-l.read.load()) / float64(loadTime))
+	if l.written > 0 && written >= l.written {
+		l.mine, l.others = l.mine*fading+float64(own), l.others*fading+float64(written-l.written-own)
+		share = max(minShare, l.mine/(l.mine+max(0, l.others)))
+	}
+	l.crowding.Observe(r.waits)
+	l.server.Store(&batch.Server{Share: share, Crowding: l.crowding.Factor(), Running: l.crowding.Running()})
 	l.written = written
 	l.read.store(now)
+}
+
+// recordTrip estimates how far away the server is. The kernel sees no further than the first relay, and a request's time
+// includes waiting for a core, just when the cheaper flush is most needed. That wait varies, and distance does not. So the
+// least time, which is slowly forgotten, counts only by as much as it exceeds the variation.
+func (l *load) recordTrip(trip, network time.Duration) {
+	const enough = 8
+	if l.trips++; l.trips == 1 {
+		l.leastTrip = trip
+	}
+	l.leastTrip = min(trip, l.leastTrip+l.leastTrip/32)
+	l.meanTrip += (trip - l.meanTrip) / time.Duration(min(l.trips, enough))
+	if l.trips >= enough {
+		network = max(network, 2*l.leastTrip-max(l.meanTrip, l.leastTrip))
+	}
+	l.roundTrip.store(network)
 }

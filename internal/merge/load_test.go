@@ -1,25 +1,52 @@
 package merge
 
 import (
+	"math"
 	"testing"
 	"time"
 )
 
-func TestLoadFollowsTheServersCountOrElseTheNodesOwn(t *testing.T) {
+func TestShareFollowsTheServersCountOrElseIsWhole(t *testing.T) {
 	const own = 1000
-	for name, c := range map[string]struct{ first, step, want int64 }{
-		"other nodes too": {first: 5, step: 16 * own, want: 16 * own},
-		"statistics off":  {first: 5, want: own},
-		"no answer":       {want: own},
-		"count reset":     {first: 1 << 40, step: -own, want: own},
+	for name, c := range map[string]struct {
+		first, step int64
+		want        float64
+	}{
+		"other nodes too": {first: 5, step: 16 * own, want: 1.0 / 16},
+		"a bulk load":     {first: 5, step: 1 << 30, want: minShare},
+		"statistics off":  {first: 5, want: 1},
+		"count reset":     {first: 1 << 40, step: -own, want: 1},
 	} {
 		var l load
+		l.init(&model{backends: 8})
 		for i := range int64(20) {
 			l.own.Add(own)
-			l.record(time.Duration(i+1)*time.Second, c.first+i*c.step)
+			l.record(time.Duration(i+1)*time.Second, reading{written: c.first + i*c.step})
 		}
-		if got := l.rate.Load(); got < c.want-2 || got > c.want {
-			t.Errorf("%s: %d rows a second, want %d", name, got, c.want)
+		if got := l.share(); math.Abs(got-c.want) > 1e-6 {
+			t.Errorf("%s: a share of %g, want %g", name, got, c.want)
+		}
+	}
+}
+
+func TestBusyServerIsNotTakenForAFarOne(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		trips   []time.Duration
+		network time.Duration
+		near    bool
+	}{
+		"near":           {[]time.Duration{ms / 10, ms / 5}, ms / 50, true},
+		"near, but busy": {[]time.Duration{18 * ms, 120 * ms, 50 * ms, 28 * ms}, ms / 50, true},
+		"far":            {[]time.Duration{3 * ms, 20 * ms}, 3 * ms, false},
+		"behind a relay": {[]time.Duration{3 * ms, 4 * ms}, ms / 50, false},
+	} {
+		var l load
+		for i := range 20 {
+			l.recordTrip(c.trips[i%len(c.trips)], c.network)
+		}
+		if l.isNear(100, 0) != c.near {
+			t.Errorf("%s: the round trip is taken to be %v", name, l.roundTrip.load())
 		}
 	}
 }

@@ -1,18 +1,21 @@
 package merge
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pgcarpool/internal/flush"
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/flush"
 )
 
 type metrics struct {
 	inserts                          [replan]prometheus.Counter // by Outcome
 	committed, rolledBack, uncertain prometheus.Counter
+	flushedRows                      [flush.Encodings]prometheus.Counter
+	studies                          prometheus.Counter
 	parked                           prometheus.Gauge
 	parkedTime, flushTime, batchRows prometheus.Histogram
 }
@@ -34,10 +37,15 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		parked:     factory.NewGauge(prometheus.GaugeOpts{Name: "pgcarpool_parked_rows", Help: "Rows taken for merging and not yet answered."}),
 		parkedTime: histogram("pgcarpool_parked_seconds", "Time from a row's arrival until a flush took it.", 0.00025, 16),
 		flushTime:  histogram("pgcarpool_flush_seconds", "Time from sending a flush until its outcome.", 0.00025, 16),
-		batchRows:  histogram("pgcarpool_batch_rows", "Rows in a committed flush.", 1, 11),
+		batchRows:  histogram("pgcarpool_batch_rows", "Rows in a committed flush.", 1, 12),
+	}
+	m.studies = factory.NewCounter(prometheus.CounterOpts{Name: "pgcarpool_studies_total", Help: "Times that the database was asked about a form of insert."})
+	flushedRows := factory.NewCounterVec(prometheus.CounterOpts{Name: "pgcarpool_flushed_rows_total", Help: "Rows in committed flushes, by how they were sent."}, []string{"encoding"})
+	for encoding := range flush.Encodings {
+		m.flushedRows[encoding] = flushedRows.WithLabelValues(encoding.String())
 	}
 	for outcome, label := range map[Outcome]string{
-		Pass: "passed", Committed: "merged", Replay: "replayed", Blocked: "replayed",
+		Pass: "passed", Committed: "merged", Replay: "replayed",
 		Refused: "refused", Gone: "refused", Uncertain: "uncertain",
 	} {
 		m.inserts[outcome] = inserts.WithLabelValues(label)
@@ -45,35 +53,48 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) countInsert(outcome Outcome) { m.inserts[outcome].Inc() }
-
-// shapeStats counts what one shape has done. Times are sums over rows, in nanoseconds.
-type shapeStats struct {
-	rows, flushes, rolledBack, replayed atomic.Int64
-	parkedTime, flushTime               atomic.Int64
-}
-
-func (s *shape) countFlush(outcome flush.Outcome, rows int, took time.Duration) {
-	s.engine.metrics.countFlush(outcome, rows, took)
-	s.stats.flushTime.Add(int64(took) * int64(rows))
-	switch outcome.(type) {
-	case flush.Committed:
-		s.stats.flushes.Add(1)
-		s.stats.rows.Add(int64(rows))
-	case flush.RolledBack:
-		s.stats.rolledBack.Add(1)
+func (m *metrics) countInsert(outcome Outcome, ranAlone bool) {
+	if ranAlone && (outcome == Committed || outcome == Refused) {
+		outcome = Replay
 	}
+	m.inserts[outcome].Inc()
 }
 
-func (m *metrics) countFlush(outcome flush.Outcome, rows int, took time.Duration) {
+// countFlush counts a flush for the node, and once for each shape that has rows in it.
+func (m *metrics) countFlush(rows []*row, result *flush.Result, took time.Duration) {
+	if len(rows) == 0 {
+		return
+	}
 	m.flushTime.Observe(took.Seconds())
-	switch outcome.(type) {
-	case flush.Committed:
+	switch result.End {
+	case batch.Committed:
 		m.committed.Inc()
-		m.batchRows.Observe(float64(rows))
-	case flush.RolledBack:
+		m.batchRows.Observe(float64(len(rows)))
+		for encoding, n := range result.Rows {
+			m.flushedRows[encoding].Add(float64(n))
+		}
+	case batch.RolledBack:
 		m.rolledBack.Inc()
-	case flush.Uncertain:
+	case batch.Uncertain:
 		m.uncertain.Inc()
+	}
+	counted := make([]*shapeStats, 0, 8)
+	for len(rows) > 0 {
+		stats, n, parked := rows[0].shape.stats, 0, time.Duration(0)
+		for ; n < len(rows) && rows[n].shape.stats == stats; n++ {
+			parked += rows[n].parked
+		}
+		rows = rows[n:]
+		stats.flushTime.Add(int64(took) * int64(n))
+		flushes := &stats.rolledBack
+		if result.End == batch.Committed {
+			flushes = &stats.flushes
+			stats.rows.Add(int64(n))
+			stats.parkedTime.Add(int64(parked))
+		}
+		if result.End != batch.Uncertain && !slices.Contains(counted, stats) {
+			counted = append(counted, stats)
+			flushes.Add(1)
+		}
 	}
 }

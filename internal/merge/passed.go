@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
 )
 
-// These bound passedLog's maps, each of which starts afresh when it is full.
+// These bound passedLog's maps.
 const (
 	maxPassed  = 1000
 	maxSchemas = 100_000
@@ -32,8 +32,8 @@ type passedLog struct {
 	schemas map[written]string // in which unqualified names were last found
 }
 
-func (l *passedLog) add(s scope, sql []byte, reason string) {
-	key := passedKey{written{s.login.Database, s.login.User, targetOf(sql, s.dialect)}, reason}
+func (l *passedLog) add(s scope, table sqltext.Name, reason string) {
+	key := passedKey{written{s.login.Database, s.login.User, table}, reason}
 	l.mu.RLock()
 	count := l.counts[key]
 	l.mu.RUnlock()
@@ -46,10 +46,11 @@ func (l *passedLog) add(s scope, sql []byte, reason string) {
 func (l *passedLog) open(key passedKey) *atomic.Int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.counts == nil || len(l.counts) >= maxPassed {
+	if l.counts == nil {
 		l.counts = map[passedKey]*atomic.Int64{}
 	}
 	if l.counts[key] == nil {
+		makeRoom(l.counts, maxPassed, (*atomic.Int64).Load)
 		l.counts[key] = new(atomic.Int64)
 	}
 	return l.counts[key]
@@ -84,11 +85,12 @@ func (l *passedLog) report() (list []ShapeInfo) {
 	return list
 }
 
-// targetOf returns the table's name in a statement that starts with INSERT INTO.
+// targetOf returns the table's name after a statement's first INSERT INTO.
 func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
 	lexer := sqltext.NewLexer(sql, dialect)
-	lexer.Next() // INSERT
-	lexer.Next() // INTO
+	for last, t := lexer.Next(), lexer.Next(); t.Kind != sqltext.EOF && (!lexer.Is(last, "insert") || !lexer.Is(t, "into")); {
+		last, t = t, lexer.Next()
+	}
 	name.Name, _ = lexer.Ident(lexer.Next())
 	for lexer.Is(lexer.Next(), ".") {
 		name.Schema = name.Name

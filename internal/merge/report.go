@@ -1,10 +1,16 @@
 package merge
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // ShapeInfo describes a shape, or the inserts into one table that passed through for one reason.
@@ -23,31 +29,63 @@ type ShapeInfo struct {
 	ParkedTime, FlushTime time.Duration
 }
 
-// Shapes lists what has merged and what has not, in no order.
-func (e *Engine) Shapes() []ShapeInfo {
-	var list []ShapeInfo
-	for _, s := range append(e.cache.liveShapes(), e.shared.liveShapes()...) {
-		if s.stats.flushTime.Load() == 0 && s.stats.replayed.Load() == 0 {
-			continue // it was only described
-		}
-		list = append(list, s.report())
-	}
-	return append(list, e.passed.report()...)
+// shapeStats counts what one statement has done, through any DDL. Times are sums over rows, in nanoseconds.
+type shapeStats struct {
+	rows, flushes, rolledBack, replayed atomic.Int64
+	parkedTime, flushTime               atomic.Int64
 }
 
-func (s *shape) report() ShapeInfo {
-	return ShapeInfo{
-		Database:   s.scope.login.Database,
-		User:       s.scope.login.User,
-		Table:      s.plan.Table.QualifiedName(),
-		Statement:  s.sample,
-		Rows:       s.stats.rows.Load(),
-		Flushes:    s.stats.flushes.Load(),
-		RolledBack: s.stats.rolledBack.Load(),
-		Replayed:   s.stats.replayed.Load(),
-		ParkedTime: time.Duration(s.stats.parkedTime.Load()),
-		FlushTime:  time.Duration(s.stats.flushTime.Load()),
+// statsLog holds the counts of a bounded number of statements.
+type statsLog struct {
+	mu     sync.Mutex
+	byName map[ShapeInfo]*shapeStats // whose counts are zero
+}
+
+const maxStats = 10_000
+
+// of returns the counts of a statement. When the log is full, it forgets those with the fewest rows.
+func (l *statsLog) of(login backend.Login, table, sql string) *shapeStats {
+	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: withoutValues(sql)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byName == nil {
+		l.byName = map[ShapeInfo]*shapeStats{}
 	}
+	if l.byName[key] == nil {
+		makeRoom(l.byName, maxStats, func(s *shapeStats) int64 { return s.rows.Load() })
+		l.byName[key] = new(shapeStats)
+	}
+	return l.byName[key]
+}
+
+// makeRoom drops the half of a full map that counts least.
+func makeRoom[K comparable, V any](m map[K]V, limit int, count func(V) int64) {
+	if len(m) < limit {
+		return
+	}
+	counts := map[K]int64{} // which hold still while they are sorted
+	for key, v := range m {
+		counts[key] = count(v)
+	}
+	keys := slices.SortedFunc(maps.Keys(m), func(a, b K) int { return cmp.Compare(counts[a], counts[b]) })
+	for _, key := range keys[:len(keys)/2] {
+		delete(m, key)
+	}
+}
+
+// Shapes lists what has merged and what has not, in no order.
+func (e *Engine) Shapes() []ShapeInfo {
+	list := e.passed.report()
+	e.stats.mu.Lock()
+	defer e.stats.mu.Unlock()
+	for info, s := range e.stats.byName {
+		info.Rows, info.Flushes, info.RolledBack, info.Replayed = s.rows.Load(), s.flushes.Load(), s.rolledBack.Load(), s.replayed.Load()
+		info.ParkedTime, info.FlushTime = time.Duration(s.parkedTime.Load()), time.Duration(s.flushTime.Load())
+		if info.FlushTime > 0 || info.Replayed > 0 { // or else it was only described
+			list = append(list, info)
+		}
+	}
+	return list
 }
 
 // withoutValues masks the literals that lifting leaves in a statement.

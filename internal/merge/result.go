@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // Description holds the types of a statement's parameters and result. It is immutable.
@@ -42,9 +42,7 @@ const (
 	// Replay means that the row is certainly not stored. Run the client's own
 	// messages alone, and acknowledge only a flushed commit.
 	Replay
-	// Blocked is Replay for a row that is expected to wait for a lock.
-	Blocked
-	// Refused means that the row is certainly not stored. Send Err.
+	// Refused means that the row is certainly not stored. Send Err, which may be the server's.
 	Refused
 	// Uncertain means that the row may be stored. Send Err and end the connection.
 	Uncertain
@@ -59,12 +57,15 @@ const (
 type Result struct {
 	Outcome Outcome
 	Err     *wire.Error
+	Notices []byte // whole NoticeResponse messages, to be sent before the outcome
+	// Unbound says of Refused that the server gave Err for the Bind, so that nothing from there on is acknowledged.
+	Unbound bool
 
-	// Set if Replay or Blocked:
+	// Set if Replay:
 	Table    pool.Table
-	Doubtful bool // the server may well refuse one of the row's values before the insert runs
+	Deadline time.Time // at which park-timeout passes. It is zero if the row has been waiting for a lock.
 
-	// Set if Committed:
+	// Set if Committed, or Refused by the server:
 	Description *Description
 	Batch       int             // how many rows left the queue together
 	Count       int             // for the command tag: 0 or 1
@@ -74,17 +75,19 @@ type Result struct {
 
 func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequences: r.Sequences[:0]} }
 
-// setCommitted fills in the answer to a row whose flush has committed.
-func (r *Result) setCommitted(t *template, row *row) {
-	r.Description, r.Batch = t.description, row.batch
-	if row.Fate == flush.Stored {
-		r.Count = 1
+// setAnswer fills in what the server has said to a row.
+func (r *Result) setAnswer(v *verdict, row *row) {
+	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
+	if !row.ranAlone {
+		r.Batch = row.batch
 	}
-	if len(row.Reply) > 0 {
-		r.Row = row.Reply
+	if row.refusal == nil && row.Fate == flush.Stored {
+		if r.Count = 1; len(row.Reply) > 0 {
+			r.Row = row.Reply
+		}
 	}
-	for i, s := range t.shape.plan.Sequences {
-		r.Sequences = append(r.Sequences, SequenceValue{OID: s.OID, Value: row.Sequences[i], Readable: row.Readable[i]})
+	for i, drawn := range row.Sequences {
+		r.Sequences = append(r.Sequences, SequenceValue{OID: v.plan.Sequences[i].OID, Value: drawn.Value, Readable: drawn.Readable})
 	}
 }
 
@@ -100,21 +103,25 @@ type SequenceValue struct {
 
 var errUncertain = &wire.Error{
 	Severity: "ERROR", Code: "08007", Message: "the outcome of this insert is unknown",
-	Hint: "The row may or may not be committed. Look for it before sending it again.",
+	Hint: "The row may be committed, now or later. Send it again only if a unique key keeps it from being stored twice.",
+}
+
+// ErrOverdue refuses a row that is still unsent when park-timeout has passed.
+var ErrOverdue = &wire.Error{
+	Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
+	Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
 }
 
 // The results of a statement that stops waiting. They are shared, and never change.
 var (
-	stopCancelled = refused(wire.Errorf("57014", "canceling statement due to user request"))
-	stopTimedOut  = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
-	stopClosing   = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
-	stopOverdue   = refused(&wire.Error{
-		Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
-		Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
-	})
-	stopGone     = &Result{Outcome: Gone}
-	stopBlocked  = &Result{Outcome: Blocked}
-	stopToReplan = &Result{Outcome: replan}
+	stopCancelled  = refused(wire.Errorf("57014", "canceling statement due to user request"))
+	stopTimedOut   = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
+	stopClosing    = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
+	stopOverdue    = refused(ErrOverdue)
+	stopGone       = &Result{Outcome: Gone}
+	stopToPass     = &Result{Outcome: Pass}
+	stopToRunAlone = &Result{Outcome: Replay}
+	stopToReplan   = &Result{Outcome: replan}
 )
 
 func refused(e *wire.Error) *Result { return &Result{Outcome: Refused, Err: e} }

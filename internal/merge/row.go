@@ -1,46 +1,66 @@
 package merge
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
+	"unique"
 
-	"pgcarpool/internal/batch"
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/plan"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/value"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 )
 
-// row is a client's current row. Only its owner touches it, except for abandoned.
-// A flight gives it back by setting outcome, then returned, and ringing the bell.
+// row is a client's current row. Only its owner touches it, except for the atomic fields.
 type row struct {
-	flush.Row // the cells borrow from the client's request and from scratch
-	scratch   []value.Scratch
-	shape     *shape
-	binding   *plan.Binding
-	bytes     int
-	screened  bool
-	setbacks  int // see maxSetbacks
+	flush.Row // the cells borrow from the client's request and from arena
+	arena     []byte
+	waiter    *waiter // the client's; it never changes
 
-	// In a mixed batch; see flush.Item.
-	params    []value.Cell
-	formats   wire.Formats
-	parseOnly bool
-
+	scope       unique.Handle[scope]
+	shape       *shape
+	binding     *plan.Binding
+	bytes       int
 	arrived     time.Duration
 	pause       time.Duration // that its client usually makes between inserts
+	deadline    time.Duration // of its client's statement_timeout
 	lockTimeout time.Duration
+	heldFor     time.Duration // a lock that it waits for this long is no other flush's
+	blockedAt   time.Duration // when it began to wait for a lock; zero if it has not
+	setbacks    int           // see maxSetbacks
 
-	abandoned atomic.Bool // the client wants it back; do not send it again
-	outcome   Outcome
+	attempt
+
+	queue     atomic.Pointer[queue]  // where it was last parked
+	flight    atomic.Pointer[flight] // that owes it an outcome
+	abandoned atomic.Bool            // the client wants it back; do not send it again
 	returned  atomic.Bool
-	// batch is how many rows left the queue with it.
-	batch int
-	bell  *bell // the client's; it never changes
+}
+
+// attempt is what becomes of a row under one plan.
+type attempt struct {
+	suspect  bool // it goes in no flush, and its cells mean nothing
+	screened bool
+	stalled  bool        // its client's time ran out in a flush that a stalled server has then rolled back
+	accuser  plan.Guards // that has turned it away
+	contests int
+	turns    turns
+
+	outcome  Outcome
+	ranAlone bool
+	refusal  *wire.Error // if it is Refused
+	unbound  bool
+	batch    int // how many rows left the queue with it
+	parked   time.Duration
+}
+
+// giveBack returns the row, whose outcome is set, to its client.
+func (r *row) giveBack() {
+	w := r.waiter
+	r.returned.Store(true)
+	w.bell.ring()
 }
 
 // parameters are a statement's bound values, followed by its lifted literals.
@@ -56,58 +76,44 @@ func (p parameters) at(i int) ([]byte, wire.Format) {
 	return p.bind.Params[i], p.bind.ParamFormats.At(i)
 }
 
-func (p parameters) equal(pairs [][2]int) bool {
-	for _, pair := range pairs {
-		a, aFormat := p.at(pair[0])
-		b, bFormat := p.at(pair[1])
-		if (a == nil) != (b == nil) || a != nil && (aFormat != bFormat || !bytes.Equal(a, b)) {
-			return false
-		}
-	}
-	return true
+func (p parameters) isDefault(i int) bool {
+	n := len(p.bind.Params)
+	return i >= n && p.literals[i-n].Default != 0
 }
 
-// fill makes the row's cells, and reports whether it may join a batch.
-func (r *row) fill(binding *plan.Binding, params parameters) bool {
-	n := len(binding.Sources)
-	r.Cells = slices.Grow(r.Cells[:0], n)[:n]
-	r.scratch = slices.Grow(r.scratch[:0], n)[:n]
-	r.binding, r.bytes, r.screened = binding, 0, false
-	for i := range binding.Sources {
-		source := &binding.Sources[i]
-		v, format := params.at(source.Param)
+// fill makes the row's cells. It is a suspect if one of them cannot be made.
+func (r *row) fill(v *verdict, params parameters) {
+	n := len(v.binding.Sources)
+	r.Form, r.shape, r.binding = v.form, v.shape, v.binding
+	r.Cells, r.arena, r.bytes, r.attempt, r.Guard = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}, 0
+	for i := range v.binding.Sources {
+		source := &v.binding.Sources[i]
+		if params.isDefault(source.Param) { // outline.learn has seen that there is one
+			r.Cells[i], r.bytes = *source.Default, r.bytes+4+len(source.Default.Bytes)
+			continue
+		}
+		value, format := params.at(source.Param)
 		if source.Textual {
 			format = wire.Text
 		}
-		r.bytes += 4 + len(v) // with its length
-		if r.bytes > binding.MaxBytes {
-			return false
+		if r.bytes += 4 + len(value); r.bytes <= maxRow && !r.suspect { // with its length
+			cell, ok := source.Codec.Encode(value, format, &r.arena)
+			r.Cells[i], r.suspect = cell, !ok
 		}
-		cell, ok := source.Codec.Encode(v, format, &r.scratch[i])
-		if !ok {
-			return false
-		}
-		r.Cells[i] = cell
 	}
-	return true
-}
-
-// keepOwn adds what a mixed batch needs.
-func (r *row) keepOwn(params parameters) {
-	r.params, r.formats = r.params[:0], params.bind.ResultFormats
-	for i := range len(params.bind.Params) + len(params.literals) {
-		v, format := params.at(i)
-		r.params = append(r.params, value.Cell{Bytes: v, Format: format})
+	if !r.suspect && r.bytes <= maxRow {
+		r.Prepare(v.borrowed)
 	}
 }
 
-// plausible screens the row's values, once, unless that would take long.
-func (r *row) plausible() bool {
-	if r.screened || r.isHuge() {
+// passesScreen screens the row's values, if that guard is on and it would not take long. It does so once.
+func (r *row) passesScreen() bool {
+	if r.screened || r.suspect || r.bytes > hugeRow || !r.shape.Guards.IsOn(plan.GuardValues) {
 		return true
 	}
 	for i, cell := range r.Cells {
 		if !r.binding.Sources[i].Codec.Plausible(cell) {
+			r.Guard = plan.GuardValues
 			return false
 		}
 	}
@@ -115,28 +121,29 @@ func (r *row) plausible() bool {
 	return true
 }
 
-// release lets go of the client's request, and of a large reply.
+// A study and a flush each take several round trips, and begin again if DDL comes between them. DDL that
+// never pauses, such as a job that creates partitions, would so keep out for ever a row that alone needs
+// only one gap. After maxSetbacks the row is therefore replayed. A single change causes one or two.
+const maxSetbacks = 8
+
+// setBack counts an attempt that DDL has undone, and reports whether the row should now run alone.
+func (r *row) setBack() bool {
+	r.setbacks++
+	return r.setbacks >= maxSetbacks
+}
+
+// release lets go of the client's request, and of large buffers.
 func (r *row) release() {
-	r.shape, r.formats, r.parseOnly, r.bytes, r.setbacks = nil, nil, false, 0, 0
-	clear(r.params)
+	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks, r.blockedAt = nil, nil, nil, flush.Original{}, nil, 0, 0, 0
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil
+	}
+	if cap(r.arena) > keepText {
+		r.arena = nil
 	}
 }
 
 func (r *row) entry() batch.Entry[*row] {
 	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Pause: r.pause}
-}
-
-// compareKeys orders two rows by the given slots. Keys that differ here may
-// still be equal to the server, which then fails the statement.
-func compareKeys(a, b *row, key []int) int {
-	for _, slot := range key {
-		x, y := a.Cells[slot], b.Cells[slot]
-		if c := cmp.Or(bytes.Compare(x.Bytes, y.Bytes), cmp.Compare(x.Format, y.Format)); c != 0 {
-			return c
-		}
-	}
-	return 0
 }

@@ -3,16 +3,33 @@ package merge
 import (
 	"unique"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
-// scope is all of a session that can change what a statement means.
+// scope is all of a session that can change what a statement means, but for its TimeZone, which each row carries.
 type scope struct {
 	login    backend.Login
 	settings backend.Settings // those of its flushes
 	dialect  sqltext.Dialect
-	context  string // set only in a family; see catalog.ContextSQL
+	pathless bool // it stands for any search_path
+}
+
+// withoutPath returns the pathless scope for one that sets search_path.
+func (s scope) withoutPath() (scope, bool) {
+	if _, set := s.settings.Get("search_path"); !set || s.pathless {
+		return s, false
+	}
+	s.settings, s.pathless = s.settings.With("search_path", flush.NeutralPath), true
+	return s, true
+}
+
+// scopes are a client's scope with and without its custom settings. Few inserts can read those, and each client may have its own.
+type scopes struct {
+	plain, custom        unique.Handle[scope]
+	zone, planMode, path string
+	schemas              []string // see parsePath
 }
 
 // inertSettings do not change what an insert stores or returns.
@@ -22,23 +39,33 @@ var inertSettings = []string{
 }
 
 // flushSettings replace the client's own on a flush.
-var flushSettings = map[string]string{
-	"lock_timeout": lockWait.String(),
+var flushSettings = []backend.Param{
+	{Name: "TimeZone", Value: flush.BaseZone},
+	{Name: "lock_timeout", Value: flush.LockWait.String()},
 	// Below the default deadlock_timeout, so that a flush never makes an
 	// application's transaction the victim of a deadlock.
-	"statement_timeout":   "800ms",
-	"client_min_messages": "warning", // a commit that is not replicated says so in a warning
-	"plan_cache_mode":     "force_generic_plan",
-	"jit":                 "off",
-	"enable_seqscan":      "off", // a plan made while a parent table is small must last
+	{Name: "statement_timeout", Value: "800ms"},
+	{Name: "plan_cache_mode", Value: "force_generic_plan"},
+	{Name: "jit", Value: "off"},
+	{Name: "enable_seqscan", Value: "off"}, // a plan made while a parent table is small must last
 }
 
-func newScope(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) unique.Handle[scope] {
+func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) scopes {
+	var s scopes
+	s.path, _ = settings.Get("search_path")
+	s.schemas = parsePath(s.path)
+	s.zone, _ = settings.Get("TimeZone")
+	s.planMode, _ = settings.Get("plan_cache_mode")
 	for _, name := range inertSettings {
 		settings = settings.Without(name)
 	}
-	for name, value := range flushSettings {
-		settings = settings.With(name, value)
+	settings = settings.WithAll(flushSettings...)
+	s.custom = unique.Make(scope{login: login, settings: settings, dialect: dialect})
+	for name := range settings.All() {
+		if backend.IsCustom(name) {
+			settings = settings.Without(name)
+		}
 	}
-	return unique.Make(scope{login: login, settings: settings, dialect: dialect})
+	s.plain = unique.Make(scope{login: login, settings: settings, dialect: dialect})
+	return s
 }

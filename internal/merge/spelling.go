@@ -6,20 +6,22 @@ import (
 	"sync/atomic"
 	"unique"
 
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 )
 
 // maxSpellings bounds how often one template enters the table, so that
 // statements with a new comment each time do not sweep it.
 const maxSpellings = 16
 
-// spelling is a statement without literals, exactly as a client sends it.
+// spelling is a prepared statement, exactly as a client sends it.
 type spelling struct {
 	scope    unique.Handle[scope]
 	sql      string
 	declared []uint32
 	formats  wire.Formats
-	template *template // planned
+	template *template
+	literals []sqltext.Literal
 }
 
 // spellings finds the template of a prepared statement without lexing it.
@@ -37,18 +39,23 @@ func (s *spellings) place(st *statement) *atomic.Pointer[spelling] {
 	return &s.places[hash%uint64(len(s.places))]
 }
 
-func (s *spellings) find(st *statement) *template {
+func (s *spellings) find(st *statement) *spelling {
 	known := s.place(st).Load()
 	if known == nil || known.scope != st.scope || known.sql != string(st.sql) ||
 		!slices.Equal(known.declared, st.declared) || !slices.Equal(known.formats, st.formats) {
 		return nil
 	}
-	return known.template
+	return known
 }
 
-func (s *spellings) add(st *statement, t *template) {
-	if t.spellings.Load() < maxSpellings && len(st.sql) <= keepText {
-		t.spellings.Add(1)
-		s.place(st).Store(&spelling{st.scope, string(st.sql), slices.Clone(st.declared), slices.Clone(st.formats), t})
+func (s *spellings) add(st *statement, t *template, literals []sqltext.Literal) {
+	if t.spellings.Load() >= maxSpellings || len(st.sql) > keepText {
+		return
 	}
+	t.spellings.Add(1)
+	literals = slices.Clone(literals)
+	for i := range literals {
+		literals[i].Value = slices.Clone(literals[i].Value)
+	}
+	s.place(st).Store(&spelling{st.scope, string(st.sql), slices.Clone(st.declared), slices.Clone(st.formats), t, literals})
 }

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"context"
 	"errors"
 	"regexp"
 	"slices"
@@ -10,12 +9,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/flush"
-	"pgcarpool/internal/plan"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/value"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 )
 
 // planned is a form that merges.
@@ -24,84 +23,88 @@ type planned struct {
 	plan        *plan.Plan
 	binding     *plan.Binding
 	description *Description
-	whole       *Description // with the lifted literals among its parameters
 	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
 	literalsParsed bool
 }
 
 // study asks the database about a form, and plans it. If the form does not
-// merge the error is a *plan.Refusal. Any other error may pass.
-func (e *Engine) study(ctx context.Context, s scope, f form) (*planned, error) {
+// merge the error is a *plan.Refusal. Any other error may pass. reuse allows the memo's answers.
+func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planned, err error) {
+	recent := e.studies.memo.over(b.Query, s, e.now(), reuse)
+	if s.pathless {
+		if f, err = qualified(b, f); err != nil {
+			return nil, err
+		}
+	}
 	insert, err := sqltext.ParseInsert([]byte(f.sql))
 	if err != nil {
-		return nil, &plan.Refusal{Reason: err.Error()}
+		return nil, asRefusal(err)
 	}
-	l, err := e.acquire(ctx, s)
-	if err != nil {
-		return nil, err
-	}
-	defer l.release()
-
-	// The facts are read before and after, so that all in between belongs to them.
-	facts, err := catalog.ReadTable(l.Query, insert.Table)
+	facts, err := catalog.ReadTable(recent, insert.Table)
 	if err != nil {
 		return nil, asRefusal(err)
 	}
 	e.passed.found(s, insert.Table, facts.Schema)
-	p, err := planOn(l.Backend, plan.Input{Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts}, f)
-	if l.Lost() || isLockTimeout(err) {
+	p, err := planOn(b, recent, plan.Input{
+		Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts,
+		ISODates: strings.HasPrefix(b.Param("DateStyle"), "ISO"),
+		Shares:   isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
+	}, f, s.pathless)
+	if b.Lost() || isLockTimeout(err) {
 		return nil, err
 	}
-	after, afterErr := catalog.ReadTable(l.Query, insert.Table)
-	switch {
-	case afterErr != nil:
-		return nil, asRefusal(afterErr)
-	case after.Fingerprint != facts.Fingerprint:
+	// All that was read since the facts belongs to them only if they still hold.
+	switch version, versionErr := catalog.ReadVersion(b.Query, facts); {
+	case versionErr != nil:
+		return nil, versionErr
+	case version != facts.Version:
 		return nil, catalog.ErrChanging
 	}
 	return p, asRefusal(err)
 }
 
 // planOn completes in with what the server says about f, and builds the plan.
-func planOn(b *flush.Backend, in plan.Input, f form) (*planned, error) {
+func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, pathless bool) (*planned, error) {
 	own, err := describe(b, f)
 	if err != nil {
 		return nil, err
 	}
-	in.Params = own.Params
-	p := &planned{whole: own, description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	if !f.formats.Fits(len(own.Fields)) {
+		return nil, &plan.Refusal{Reason: "its result formats do not fit it"}
+	}
+	in.Params, in.Fields = own.Params, own.Fields
+	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
 	for i := f.clientParams; i < len(own.Params); i++ {
 		if f.declared[i] == 0 && !value.IsString(own.Params[i]) {
 			p.literalsParsed = true
 		}
 	}
 	p.identity.Name = in.Insert.Table
-	if p.identity.Version, err = catalog.ReadVersion(b.Query, in.Table); err != nil {
+	ask := plan.Ask(in.Insert, in.Params, in.Table)
+	if in.Names, p.identity.Condition, err = resolve(b, recent, ask); err != nil {
 		return nil, err
-	}
-	if in.Names, p.identity.Condition, err = resolve(b, plan.Ask(in.Insert, in.Params, in.Table)); err != nil {
-		return nil, err
-	}
-	if p.identity.Condition != "" && in.Table.OneSnapshot {
-		return nil, &plan.Refusal{
-			Reason: "it depends on a domain, function, operator or enum label, whose change a REPEATABLE READ flush would not see",
-			Hint:   "Use READ COMMITTED as the default isolation level.",
-		}
 	}
 	if err := vetNeeds(b, f.needs); err != nil {
 		return nil, err
 	}
 	conditions := slices.Concat([]string{p.identity.Condition}, f.needs.Conditions(), in.Table.SamePolicies())
-	p.identity.Condition = strings.TrimPrefix(strings.Join(conditions, " AND "), " AND ")
 	// Bounds only feed a guard, so a locked partition need not hold up the others' rows.
-	in.Bounds, err = catalog.ReadBounds(b.Query, in.Table)
+	in.Bounds, err = catalog.ReadBounds(recent, in.Table)
 	if err != nil && !isLockTimeout(err) {
 		return nil, err
 	}
 	if p.plan, p.binding, err = plan.Build(in); err != nil {
 		return nil, err
 	}
-	if err := vetResult(b, p.plan, own.Fields, f.formats); err != nil {
+	if pathless {
+		condition, err := vetPathless(b, p.plan, f, ask)
+		if err != nil {
+			return nil, err
+		}
+		conditions = append(conditions, condition)
+	}
+	p.identity.Condition = strings.TrimPrefix(strings.Join(conditions, " AND "), " AND ")
+	if err := vetResult(b, p, own.Fields); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -115,30 +118,35 @@ func vetNeeds(b *flush.Backend, needs sqltext.Needs) error {
 		case err != nil:
 			return err
 		case holds != "t":
-			return &plan.Refusal{Reason: `the server does not accept the spelling of a literal, such as \' or 0xff`}
+			return &plan.Refusal{Reason: `the server does not accept the spelling of a literal, such as \' or 0xff`, Hint: "Send the value as a parameter."}
 		}
 	}
 	return nil
 }
 
-// vetResult checks that the merged statement returns what the client's own would.
-func vetResult(b *flush.Backend, p *plan.Plan, own []wire.Field, formats wire.Formats) error {
-	merged, err := b.Describe(p.SQL(0), p.Params())
-	switch {
-	case err != nil:
+// vetResult checks that the plan's statements return what the client's own would.
+func vetResult(b *flush.Backend, p *planned, own []wire.Field) error {
+	returnsAlike := func(sql string, params []uint32, want []wire.Field) error {
+		d, err := b.Describe(sql, params)
+		sameType := func(a, b wire.Field) bool { return a.Type == b.Type }
+		if err == nil && (len(d.Fields) < len(want) || !slices.EqualFunc(d.Fields[:len(want)], want, sameType)) {
+			return &plan.Refusal{Reason: "the merged statement would return other types", Hint: "Cast each item of RETURNING."}
+		}
 		return err
-	case len(merged.Fields) < len(own) || !sameResult(merged.Fields[:len(own)], own):
-		return &plan.Refusal{Reason: "the merged statement would return other types"}
-	case !formats.Fits(len(own)):
-		return &plan.Refusal{Reason: "its result formats do not fit it"}
 	}
-	return nil
+	if err := returnsAlike(p.binding.Own, p.plan.OwnParams(), own); err != nil {
+		return err
+	}
+	return returnsAlike(p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()}), p.plan.Params(), own[len(p.binding.Known):])
 }
 
 // resolve answers ask, and returns a condition under which the answer holds.
-func resolve(b *flush.Backend, ask *catalog.Ask) (*catalog.Names, string, error) {
-	names, err := catalog.Resolve(b.Query, ask)
-	if err != nil {
+func resolve(b *flush.Backend, recent catalog.Query, ask *catalog.Ask) (*catalog.Names, string, error) {
+	names, err := catalog.Resolve(recent, ask)
+	if err != nil || names.Digest(ask) == "" {
+		return names, "", err
+	}
+	if names, err = catalog.Resolve(b.Query, ask); err != nil { // what there is to watch may have changed
 		return nil, "", err
 	}
 	digest := names.Digest(ask)
@@ -177,10 +185,17 @@ func describe(b *flush.Backend, f form) (*Description, error) {
 // asRefusal turns an error that would only come again into a refusal. The server's
 // message could quote a value, so it stays out of the reason, which is reported widely.
 func asRefusal(err error) error {
-	if errors.Is(err, catalog.ErrNoTable) || errors.Is(err, catalog.ErrEncoding) {
-		return &plan.Refusal{Reason: err.Error()}
+	if errors.Is(err, catalog.ErrNoTable) {
+		return &plan.Refusal{Reason: err.Error(), Hint: "Check the database, the role and search_path."}
 	}
-	if e, ok := errors.AsType[*wire.Error](err); ok && !isLockTimeout(e) {
+	if errors.Is(err, catalog.ErrEncoding) {
+		return &plan.Refusal{Reason: err.Error(), Hint: "Use UTF8."}
+	}
+	if unsupported, ok := errors.AsType[*sqltext.Unsupported](err); ok {
+		return &plan.Refusal{Reason: unsupported.Reason, Hint: unsupported.Hint}
+	}
+	// These classes say nothing about the statement: a rollback, a lack of resources, a lock, a cancel, a fault.
+	if e, ok := errors.AsType[*wire.Error](err); ok && !slices.Contains([]string{"40", "53", "55", "57", "58", "XX"}, e.Class()) {
 		return &plan.Refusal{
 			Reason: "the server does not accept it as it is (SQLSTATE " + e.Code + ")",
 			Hint:   "The server says: " + e.Message,

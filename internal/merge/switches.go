@@ -5,7 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
 )
 
 const reasonOff = "merging is turned off for this table"
@@ -40,7 +41,16 @@ func (w *switches) list() []string {
 }
 
 func (w *switches) off(table *catalog.Table) bool {
-	return slices.ContainsFunc(w.list(), func(name string) bool {
-		return name == "" || name == table.Name || name == table.QualifiedName()
-	})
+	return w.offByName(sqltext.Name{Schema: table.Schema, Name: table.Name})
+}
+
+// offByName is off as far as a name tells, which may lack its schema.
+func (w *switches) offByName(table sqltext.Name) bool {
+	list := w.list()
+	return slices.Contains(list, "") || isListed(list, table)
+}
+
+// isListed reports whether a list has a table as name or schema.name.
+func isListed(list []string, table sqltext.Name) bool {
+	return slices.ContainsFunc(list, func(name string) bool { return name == table.Name || name == table.Schema+"."+table.Name })
 }

@@ -6,17 +6,36 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/flush"
+	"pgcarpool/internal/merge/flush"
 )
 
 // table is one version of a table, as one scope sees it.
 type table struct {
 	*flush.Table
-	stale    atomic.Bool // there is a newer version; this is final
-	verified instant     // when the latest check that passed began
+	traffic
+	lent        bool        // its facts were read for another role
+	stale       atomic.Bool // there is a newer version; this is final
+	nearEndTill instant
 
-	mu       sync.Mutex
+	checkMu  sync.Mutex
 	checking *check
+}
+
+// nearEndLasts is how long rows run alone before a flush looks at their sequences again.
+const nearEndLasts = time.Second
+
+func (t *table) nearEnd(now time.Duration) bool { return now < t.nearEndTill.load() }
+
+// record notes why a check has failed.
+func (t *table) record(err error, now time.Duration) {
+	switch {
+	case errors.Is(err, flush.ErrStale):
+		if t.stale.Store(true); !t.lent {
+			t.Retire()
+		}
+	case errors.Is(err, flush.ErrNearEnd):
+		t.nearEndTill.store(now + nearEndLasts)
+	}
 }
 
 // check is a running check of a table. err is set before done is closed.
@@ -28,33 +47,20 @@ type check struct {
 
 // verify starts a check of t outside any flush, or returns the one that is running.
 func (e *Engine) verify(s scope, t *table) *check {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.checkMu.Lock()
+	defer t.checkMu.Unlock()
 	if t.checking != nil {
 		return t.checking
 	}
 	c := &check{began: e.now(), done: make(chan struct{})}
 	t.checking = c
 	e.spawn(func() {
-		var l lease
-		if l, c.err = e.acquire(e.ctx, s); c.err == nil {
-			c.err = l.Verify(t.Table)
-			l.release()
-		}
-		t.record(c.began, c.err)
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Verify(t.Table, c.began) })
+		t.record(c.err, c.began)
+		t.checkMu.Lock()
+		defer t.checkMu.Unlock()
 		t.checking = nil
 		close(c.done)
 	})
 	return c
-}
-
-// record notes the result of a check or flush that began at the given time.
-func (t *table) record(began time.Duration, err error) {
-	if err == nil {
-		t.verified.store(began)
-	} else if errors.Is(err, flush.ErrStale) {
-		t.stale.Store(true)
-	}
 }

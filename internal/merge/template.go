@@ -3,27 +3,33 @@ package merge
 import (
 	"errors"
 	"hash/maphash"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/plan"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/pool"
 )
 
 const (
-	// A template is planned again after its lifetime, in the background. That
+	// A form is studied again after its verdict's lifetime, in the background. That
 	// picks up what a flush's check does not see: casts, and the labels of enums.
 	lifetime = time.Minute
 	// A refusal lasts for firstRefusal, and twice as long each time it is repeated.
 	firstRefusal = time.Second
 	// A refusal lasts only this long if DDL, which may have removed its cause, has followed it.
 	refusalAfterDDL = 100 * time.Millisecond
+	// A study that has failed for a passing reason is not begun again for this long.
+	failedStudyLasts = 250 * time.Millisecond
 	// A pause follows an attempt that found the table locked or the database away.
 	retryPause    = 10 * time.Millisecond
 	maxRetryPause = 100 * time.Millisecond
+	// A single change of a table undoes one study. After this many, its rows run alone for a while.
+	maxUndoneStudies = 3
 )
 
 type templateKey struct {
@@ -31,63 +37,64 @@ type templateKey struct {
 	text  string
 }
 
-// template is what the engine has decided about a form. The fields below
-// decided are set before it is closed, and never change afterwards.
+// template is a form in one scope, with the engine's latest verdict on it.
 type template struct {
-	key        templateKey
-	form       form
-	engine     *Engine
-	cache      *cache                 // that holds it
-	heat       *heat                  // shared with its successors
-	asked      atomic.Pointer[asking] // set when its planning begins
-	spellings  atomic.Int32           // how often it has been added to engine.spellings
-	superseded atomic.Bool            // a successor is being planned, or has been
-	described  instant                // when its scope last found a shared verdict on it to hold
+	key     templateKey
+	form    form
+	family  *family
+	verdict atomic.Pointer[verdict]
 
-	decided  chan struct{}
-	born     time.Duration
-	lifetime time.Duration
-	refusal  *plan.Refusal // set if shape is not
-	shape    *shape
+	pathless *template    // the same form in the scope without search_path, if this one has any; see path.go
+	paths    atomic.Int32 // how many templates have this one as that
+
+	used      instant      // roughly
+	uses      atomic.Int32 // without a verdict of its own
+	spellings atomic.Int32 // how often it has been added to engine.spellings
+
+	mu         sync.Mutex
+	study      *study // under way
+	failedTill time.Duration
+}
+
+// verdict is what a study has found. It never changes.
+type verdict struct {
+	born, lifetime time.Duration
+	refusal        *plan.Refusal // if this is not set, the rest is
+
 	*planned
+	form     *flush.Form
+	shape    *shape
+	borrowed bool // from another role; see family
 }
 
-// asking says on whose backends a template is planned, and since when.
-type asking struct {
-	on    unique.Handle[scope]
-	since time.Duration
+// study is the work on a template's next verdict.
+type study struct {
+	done chan struct{}
+	// asked is when the server was last asked. It is zero while that cannot be done, or the table is locked, when no row could run alone either.
+	asked instant
 }
 
-// stale reports whether a planned template must not be used.
-func (t *template) stale() bool { return t.shape != nil && t.shape.table.stale.Load() }
+// usable reports whether rows may still go by v. A plan that works stays until its table changes.
+func (v *verdict) usable() bool { return v != nil && (v.shape == nil || !v.shape.table.stale.Load()) }
 
-// expired reports whether a planned template should be planned again.
-func (t *template) expired(now time.Duration) bool {
-	if t.shape == nil && t.born < t.engine.schemaChanged.load() {
-		return now > t.born+refusalAfterDDL
+// expired reports whether the form should be studied again.
+func (v *verdict) expired(e *Engine, now time.Duration) bool {
+	if v.shape == nil && v.born < e.schemaChanged.load() {
+		return now > v.born+refusalAfterDDL
 	}
-	return now > t.born+t.lifetime
+	return now > v.born+v.lifetime
 }
 
-// current reports whether a planned template may be used without a look in the cache.
-func (t *template) current(now time.Duration) bool {
-	return !t.stale() && !t.expired(now)
-}
-
-func (t *template) isPlanned() bool { return isClosed(t.decided) }
-
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
+// touch records a use, seldom enough to cost nothing.
+func (t *template) touch(now time.Duration) {
+	if now > t.used.load()+time.Second/4 {
+		t.used.store(now)
 	}
 }
 
 // lane identifies the table that t writes, as far as that is known. In doubt it
 // errs towards two lanes for a table, which costs a backend and holds up nobody.
-func (t *template) lane(huge bool) pool.Table {
+func (t *template) lane(seed maphash.Seed, huge bool) pool.Table {
 	type table struct {
 		database string
 		oid      uint32
@@ -97,91 +104,72 @@ func (t *template) lane(huge bool) pool.Table {
 	}
 	s := t.key.scope.Value()
 	key := table{database: s.login.Database, huge: huge}
-	if t.isPlanned() && t.shape != nil {
-		key.oid = t.plan.Table.OID
-	} else if key.name = targetOf([]byte(t.form.sql), s.dialect); key.name.Schema == "" {
+	if v := t.verdict.Load(); v != nil && v.shape != nil {
+		key.oid = v.plan.Table.OID
+	} else if key.name = t.form.table; key.name.Schema == "" {
 		key.scope = t.key.scope
 	}
-	return pool.Table(maphash.Comparable(t.engine.spellings.seed, key))
+	return pool.Table(maphash.Comparable(seed, key))
 }
 
-// template returns the template under a key, which may not be planned yet.
-func (c *cache) template(e *Engine, s unique.Handle[scope], text []byte, makeForm func() form) *template {
-	switch t := c.lookUp(s, text); {
-	case t == nil:
-		return c.replace(nil, c.newTemplate(e, templateKey{s, string(text)}, makeForm(), new(heat)))
-	case t.isPlanned() && t.stale():
-		return c.replace(t, c.newTemplate(e, t.key, t.form, t.heat))
-	default:
-		return t
+// startStudy returns the study of t that is under way, or begins one. It returns nil if it is not the time for that.
+func (e *Engine) startStudy(t *template, now time.Duration) *study {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.study != nil || now < t.failedTill {
+		return t.study
 	}
-}
-
-func (c *cache) newTemplate(e *Engine, key templateKey, f form, h *heat) *template {
-	return &template{key: key, form: f, engine: e, cache: c, heat: h, decided: make(chan struct{})}
-}
-
-// isShared reports whether t is a family's, so that its rows go in mixed batches.
-func (t *template) isShared() bool { return t.cache == &t.engine.shared }
-
-// study has t planned on a backend of the given scope, unless that has begun and t has not expired.
-func (t *template) study(now time.Duration, on unique.Handle[scope]) {
-	switch e := t.engine; {
-	case !t.isPlanned():
-		if t.asked.Load() == nil && t.asked.CompareAndSwap(nil, &asking{on, now}) {
-			e.spawn(func() { e.decide(t, firstRefusal) })
+	s := &study{done: make(chan struct{})}
+	t.study = s
+	e.studies.pending.Add(1)
+	e.spawn(func() {
+		defer e.studies.pending.Add(-1)
+		v := e.decide(t, s)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.study = nil; v == nil {
+			t.failedTill = e.now() + failedStudyLasts
+		} else if t.verdict.Store(v); v.shape != nil {
+			t.family.lender.Store(v)
 		}
-	case t.expired(now) && t.superseded.CompareAndSwap(false, true):
-		e.spawn(func() {
-			fresh := t.cache.newTemplate(e, t.key, t.form, t.heat)
-			fresh.asked.Store(&asking{on, now})
-			e.decide(fresh, t.nextRefusal())
-			t.cache.replace(t, fresh)
-		})
-	}
+		close(s.done)
+	})
+	return s
 }
 
-// nextRefusal returns how long a refusal of t's successor would last. The first is brief, since its cause may be a passing error.
-func (t *template) nextRefusal() time.Duration {
-	if t.shape != nil {
-		return firstRefusal
-	}
-	return min(max(2*t.lifetime, firstRefusal), lifetime)
-}
-
-// decide plans t or refuses it. While the table is locked or the database is away, it keeps
-// trying for as long as a client may be waiting.
-func (e *Engine) decide(t *template, refusalLasts time.Duration) {
-	defer close(t.decided)
-	spoilt := 0
+// decide returns a verdict on t, or nil if there is none to be had just now. While the table
+// is locked or the database is away, it keeps trying for as long as a client may be waiting.
+func (e *Engine) decide(t *template, s *study) *verdict {
+	undone, locked := 0, false
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
-		t.born = e.now()
-		p, err := e.study(e.ctx, t.asked.Load().on.Value(), t.form)
-		if err == nil {
-			t.shape, t.planned = e.shapeFor(t, p), p
-			t.lifetime = lifetime
-			if t.isShared() {
-				t.cache.addAsDescribed(t)
+		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
+		err := e.studies.run(e, t.key.scope.Value(), func(b *flush.Backend) (err error) {
+			if asked = true; !locked {
+				s.asked.store(e.now())
 			}
-			return
-		}
+			v.planned, err = e.study(b, t.key.scope.Value(), t.form, pause == retryPause && t.verdict.Load() == nil)
+			return err
+		})
+		s.asked.store(0)
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
-			t.refusal, t.lifetime = refusal, refusalLasts
-			return
-		}
-		if errors.Is(err, catalog.ErrChanging) {
-			if spoilt++; spoilt == maxStudies {
-				t.refusal, t.lifetime = restless, firstRefusal
-				return
+			v.refusal, v.lifetime = refusal, firstRefusal
+			if old := t.verdict.Load(); old != nil && old.refusal != nil {
+				v.lifetime = min(2*old.lifetime, lifetime)
 			}
+			return v
 		}
-		lastUse := t.heat.window.load() + heatWindow // at the latest
-		if e.ctx.Err() != nil || isFatal(err) || e.now() > lastUse+e.config.ParkTimeout {
-			t.refusal = &plan.Refusal{Reason: "the database could not be asked about it"}
-			return
-		}
-		if isLockTimeout(err) {
+		switch locked = isLockTimeout(err); {
+		case err == nil:
+			e.cache.complete(e, t, v)
+			return v
+		case e.ctx.Err() != nil, isFatal(err), e.now() > t.used.load()+time.Second+e.config.ParkTimeout, t.verdict.Load().usable():
+			return nil
+		case locked:
 			e.metrics.rolledBack.Inc()
+		case errors.Is(err, catalog.ErrChanging), asked:
+			if undone++; undone == maxUndoneStudies {
+				return nil
+			}
 		}
 		time.Sleep(pause)
 	}

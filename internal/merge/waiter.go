@@ -3,6 +3,8 @@ package merge
 import (
 	"sync/atomic"
 	"time"
+
+	"pgcarpool/internal/merge/batch"
 )
 
 // A waiting client's socket is looked at after firstLook, and then ever less often, up to maxLook.
@@ -19,12 +21,15 @@ type waiter struct {
 	bell      bell
 	timer     *time.Timer   // rings the bell
 	alarm     time.Duration // when it will, if stayAlert set it
-	hasty     bool          // the client must not block
+	noBlock   bool          // the client must not block
 	cancelled atomic.Bool
+	excused   atomic.Bool // its row waits for a lock, as it would alone, so park-timeout does not apply
 
 	began    time.Duration
+	limitAt  time.Duration // when the node's own limit passes
 	deadline time.Duration
-	overdue  *Result // at the deadline
+	overdue  *Result       // at the deadline
+	timeout  time.Duration // the client's own
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
@@ -51,11 +56,18 @@ func (w *waiter) init(e *Engine, s Session) {
 
 // begin starts a statement that may wait for limit, or for the client's own timeout if that is shorter.
 func (w *waiter) begin(now, limit, timeout time.Duration) {
-	w.began, w.deadline, w.overdue = now, now+limit, stopOverdue
-	if timeout > 0 && timeout < limit {
-		w.deadline, w.overdue = now+timeout, stopTimedOut
-	}
+	w.began, w.timeout = now, timeout
+	w.excused.Store(false)
+	w.limit(now + limit)
 	w.cancelled.Store(false) // one that came between statements means nothing
+}
+
+// limit lets the statement wait until the given time, or until the client's own timeout.
+func (w *waiter) limit(at time.Duration) {
+	w.limitAt, w.deadline, w.overdue = at, at, stopOverdue
+	if w.timeout > 0 && w.began+w.timeout < at {
+		w.deadline, w.overdue = w.began+w.timeout, stopTimedOut
+	}
 }
 
 func (w *waiter) cancel() {
@@ -77,9 +89,22 @@ func (w *waiter) stayAlert() bool {
 	return true
 }
 
+// shorten has waits end at the given time and in the given way, if they would last longer, until restore is called.
+func (w *waiter) shorten(deadline time.Duration, overdue *Result) (restore func()) {
+	oldDeadline, oldOverdue := w.deadline, w.overdue
+	if deadline < w.deadline {
+		w.deadline, w.overdue = deadline, overdue
+	}
+	return func() { w.deadline, w.overdue = oldDeadline, oldOverdue }
+}
+
 // wait waits until done is closed and returns nil, or returns why the statement must stop.
-func (w *waiter) wait(done <-chan struct{}) (stop *Result) {
-	if w.hasty {
+// If enough is not nil, it is asked now and then whether to return nil all the same.
+func (w *waiter) wait(done <-chan struct{}, enough func() bool) (stop *Result) {
+	if enough != nil && enough() {
+		return nil
+	}
+	if w.noBlock {
 		return stopToReplan
 	}
 	return w.until(func() bool {
@@ -87,7 +112,7 @@ func (w *waiter) wait(done <-chan struct{}) (stop *Result) {
 		case <-done:
 			return true
 		case <-w.bell.rung:
-			return false
+			return enough != nil && enough()
 		}
 	})
 }
@@ -127,6 +152,11 @@ func (w *waiter) until(sleep func() bool) (stop *Result) {
 
 // interrupted returns why the statement must stop, or nil.
 func (w *waiter) interrupted() (stop *Result) {
+	if w.overdue == stopOverdue && w.excused.Load() {
+		if w.deadline, w.overdue = batch.Never, stopTimedOut; w.timeout > 0 {
+			w.deadline = w.began + w.timeout
+		}
+	}
 	switch {
 	case w.cancelled.Load():
 		return stopCancelled

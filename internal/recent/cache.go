@@ -33,7 +33,7 @@ type entry[V any] struct {
 }
 
 type load[V any] struct {
-	began bool // guarded by Cache.mu
+	began time.Time // zero until then; written under Cache.mu
 	done  chan struct{}
 	value V
 	err   error
@@ -41,8 +41,13 @@ type load[V any] struct {
 
 // Get returns the value of a key.
 func (c *Cache[K, V]) Get(ctx context.Context, key K) (V, error) {
+	return c.GetSince(ctx, key, time.Time{})
+}
+
+// GetSince is Get for a value whose load began after the given time.
+func (c *Cache[K, V]) GetSince(ctx context.Context, key K, since time.Time) (V, error) {
 	for first := true; ; first = false {
-		value, running, begun := c.find(key)
+		value, running, begun := c.find(key, since)
 		if running == nil {
 			return value, nil
 		}
@@ -51,14 +56,14 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K) (V, error) {
 			return value, ctx.Err()
 		case <-running.done:
 		}
-		if running.err == nil || !begun || !first {
+		if running.err == nil && running.began.After(since) || !begun || !first {
 			return running.value, running.err
 		}
 	}
 }
 
 // find returns a fresh value, or else the load to wait for and whether it has begun.
-func (c *Cache[K, V]) find(key K) (value V, running *load[V], begun bool) {
+func (c *Cache[K, V]) find(key K, since time.Time) (value V, running *load[V], begun bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[key]
@@ -66,6 +71,9 @@ func (c *Cache[K, V]) find(key K) (value V, running *load[V], begun bool) {
 		e = c.add(key)
 	}
 	age := time.Since(e.loaded)
+	if e.loaded.Before(since) {
+		age = c.MaxAge
+	}
 	if age >= c.MaxAge/2 && e.running == nil {
 		e.running = &load[V]{done: make(chan struct{})}
 		go c.run(key, e, e.running, retryGap-time.Since(e.failed))
@@ -73,7 +81,7 @@ func (c *Cache[K, V]) find(key K) (value V, running *load[V], begun bool) {
 	if age < c.MaxAge {
 		return e.value, nil, false
 	}
-	return value, e.running, e.running.began
+	return value, e.running, !e.running.began.IsZero()
 }
 
 // add makes room by sampling: a few entries are looked at, and the stalest goes.
@@ -103,15 +111,14 @@ func (c *Cache[K, V]) add(key K) *entry[V] {
 func (c *Cache[K, V]) run(key K, e *entry[V], l *load[V], delay time.Duration) {
 	time.Sleep(delay)
 	c.mu.Lock()
-	l.began = true
+	l.began = time.Now()
 	c.mu.Unlock()
 
-	began := time.Now()
 	l.value, l.err = c.Load(key)
 
 	c.mu.Lock()
 	if l.err == nil {
-		*e = entry[V]{value: l.value, loaded: began}
+		*e = entry[V]{value: l.value, loaded: l.began}
 	} else {
 		*e = entry[V]{failed: time.Now()}
 	}

@@ -8,8 +8,10 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/prepared"
 )
 
 // Pools send pings and resets around every statement, and PDO a DEALLOCATE and a SELECT lastval(). Their
@@ -21,59 +23,44 @@ func oneColumn(name string, oid uint32, size int16) *merge.Description {
 	return &merge.Description{Fields: []wire.Field{{Name: name, Type: oid, Size: size, Modifier: -1}}}
 }
 
-// The results of the built-in statements. These are never changed.
-var (
-	noResult      = &merge.Description{}
-	pingResult    = oneColumn("?column?", pgtype.Int4OID, 4)
-	lastvalResult = oneColumn("lastval", pgtype.Int8OID, 8)
-	unlockResult  = oneColumn("pg_advisory_unlock_all", voidOID, 4)
-)
+var noResult = &merge.Description{}
 
-// builtinResult returns the description and tag of a built-in statement, or nil for any other.
-func builtinResult(verb classify.Verb) (*merge.Description, string) {
-	switch verb {
-	case classify.Ping:
-		return pingResult, "SELECT 1"
-	case classify.LastVal:
-		return lastvalResult, "SELECT 1"
-	case classify.UnlockAll:
-		return unlockResult, "SELECT 1"
-	case classify.CloseAll:
-		return noResult, "CLOSE CURSOR ALL"
-	case classify.ResetAll:
-		return noResult, "RESET"
-	case classify.DiscardAll:
-		return noResult, "DISCARD ALL"
-	case classify.Deallocate:
-		return noResult, "DEALLOCATE"
-	case classify.DeallocateAll:
-		return noResult, "DEALLOCATE ALL"
-	case classify.Listen:
-		return noResult, "LISTEN"
-	case classify.Unlisten, classify.UnlistenAll:
-		return noResult, "UNLISTEN"
-	}
-	return nil, ""
+// builtins has the result and the tag of each built-in statement. These are never changed.
+var builtins = map[classify.Verb]struct {
+	result *merge.Description
+	tag    string
+}{
+	classify.Ping:          {oneColumn("?column?", pgtype.Int4OID, 4), "SELECT 1"},
+	classify.LastVal:       {oneColumn("lastval", pgtype.Int8OID, 8), "SELECT 1"},
+	classify.UnlockAll:     {oneColumn("pg_advisory_unlock_all", voidOID, 4), "SELECT 1"},
+	classify.CloseAll:      {noResult, "CLOSE CURSOR ALL"},
+	classify.ResetAll:      {noResult, "RESET"},
+	classify.DiscardAll:    {noResult, "DISCARD ALL"},
+	classify.Deallocate:    {noResult, "DEALLOCATE"},
+	classify.DeallocateAll: {noResult, "DEALLOCATE ALL"},
+	classify.Begin:         {noResult, "BEGIN"},
+	classify.Start:         {noResult, "START TRANSACTION"},
+	classify.Listen:        {noResult, "LISTEN"},
+	classify.Unlisten:      {noResult, "UNLISTEN"},
+	classify.UnlistenAll:   {noResult, "UNLISTEN"},
 }
 
 // describeBuiltin returns the description of a statement that parses the same in every database, or nil.
-// BEGIN is among them: a client may prepare it while its other connections hold every backend.
-func (s *session) describeBuiltin(st *statement) *merge.Description {
+func (s *session) describeBuiltin(st *prepared.Statement) *merge.Description {
 	summary := s.summaryOf(st)
-	if len(st.declared) > 0 {
+	if len(st.Declared) > 0 {
 		return nil
 	}
-	if summary.Count == 0 || summary.Only() == classify.Begin {
+	if summary.Count == 0 {
 		return noResult
 	}
-	desc, _ := builtinResult(summary.Only())
-	return desc
+	return builtins[summary.Only()].result
 }
 
 // builtin answers a request if all of its statements are built in and sure to succeed.
-func (s *session) builtin(r *request, st *statement) (done bool, err error) {
+func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err error) {
 	summary := s.summaryOf(st)
-	if len(summary.Commands) != summary.Count {
+	if len(summary.Commands) != summary.Count || summary.Opens && len(st.SQL) > maxBegin {
 		return false, nil
 	}
 	for i := range summary.Commands {
@@ -84,7 +71,7 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 	var desc *merge.Description
 	if r.binds {
 		desc = s.describeBuiltin(st)
-		if desc == nil || len(s.bind.Params) > 0 || len(s.bind.ParamFormats) > 0 || !s.bind.ResultFormats.Fits(len(desc.Fields)) {
+		if desc == nil || !s.bindFits(r, desc) {
 			return false, nil
 		}
 	}
@@ -93,7 +80,8 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 			return false, nil
 		}
 		if e := s.listenToAll(summary.Commands); e != nil {
-			return true, s.refuse(r, st, desc, e)
+			s.acknowledge(r, st, desc)
+			return true, s.refuse(e, true)
 		}
 	}
 
@@ -105,24 +93,33 @@ func (s *session) builtin(r *request, st *statement) (done bool, err error) {
 	for i := range summary.Commands {
 		s.runBuiltin(r, &summary.Commands[i])
 	}
-	return true, s.ready()
+	if summary.Opens {
+		s.deferBegin(st)
+	}
+	return true, s.finish(r)
+}
+
+// bindFits reports whether a request's Bind, if it has one, suits a statement without parameters.
+func (s *session) bindFits(r *request, desc *merge.Description) bool {
+	return !r.binds || len(s.bind.Params) == 0 && len(s.bind.ParamFormats) == 0 && s.bind.ResultFormats.Fits(len(desc.Fields))
 }
 
 // canAnswer reports whether a command needs no backend. Those that can fail must be their request's only one.
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
-	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll:
+	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll, classify.UnlockAll, classify.CloseAll, classify.DeallocateAll:
 		return true
+	case classify.Begin, classify.Start:
+		return only
 	case classify.LastVal:
-		return s.sequences.last.Readable && s.sequences.judged == s.judgement()
+		_, known := s.sequences.Last(s.judgement())
+		return known
 	case classify.Deallocate:
-		return only && s.statements.get(c.Name.Bytes()) != nil
-	case classify.UnlockAll, classify.CloseAll, classify.DeallocateAll:
-		return s.link == nil
+		return only && s.statements.Get(c.Name.Bytes()) != nil
 	case classify.ResetAll:
-		return s.link == nil && s.isPristine(false)
+		return s.isPristine(false)
 	case classify.DiscardAll:
-		return only && s.link == nil && s.isPristine(true)
+		return only && s.isPristine(true)
 	}
 	return false
 }
@@ -134,22 +131,22 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 	case classify.Ping:
 		row = s.appendNumberRow(buf[:0], r, 1, 4)
 	case classify.LastVal:
-		row = s.appendNumberRow(buf[:0], r, s.sequences.last.Value, 8)
+		last, _ := s.sequences.Last(s.judgement())
+		row = s.appendNumberRow(buf[:0], r, last, 8)
 	case classify.UnlockAll:
 		row = wire.AppendDataRow(buf[:0], [][]byte{{}})
 	case classify.Deallocate:
-		s.statements.recycle(s.statements.put(c.Name.Bytes(), nil))
+		s.statements.Recycle(s.statements.Put(c.Name.Bytes(), nil))
 	case classify.DeallocateAll:
-		s.statements.dropNamed()
+		s.statements.DropNamed()
 	case classify.DiscardAll:
-		s.statements.dropNamed()
-		s.sequences = sequences{}
+		s.statements.DropNamed()
+		s.sequences = carry.Sequences{}
 		s.unlisten(c)
 	case classify.Unlisten, classify.UnlistenAll:
 		s.unlisten(c)
 	}
-	desc, tag := builtinResult(c.Verb)
-	s.appendResult(r, desc, row, tag)
+	s.appendResult(r, builtins[c.Verb].result, row, builtins[c.Verb].tag)
 }
 
 // appendNumberRow appends a row of one integer, whose binary form has the given size.

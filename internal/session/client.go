@@ -5,9 +5,10 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/dock"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/front/dock"
+	"pgcarpool/internal/front/memory"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/lease"
 )
 
 // pause is how long a client may be silent before its backend is watched and its buffer is shrunk.
@@ -15,22 +16,6 @@ const pause = 100 * time.Millisecond
 
 // past is a deadline that interrupts a blocked read.
 func past() time.Time { return time.Unix(1, 0) }
-
-// wake makes a waiting session look at its notifications, its backend and the drain. Any goroutine may call it.
-func (s *session) wake() {
-	s.woken.Store(true)
-	s.client.Raw.SetReadDeadline(past())
-}
-
-// abort resets the connection and stops whatever the session waits for. Any goroutine may call it.
-func (s *session) abort() {
-	s.aborted.Store(true)
-	s.client.Raw.Close()
-	s.interrupt(func(running *backend.Conn) (spoiled bool) {
-		running.Close()
-		return true
-	})
-}
 
 // await returns when a whole message has arrived. Until then it does the work of an idle session.
 func (s *session) await() error {
@@ -44,7 +29,7 @@ func (s *session) await() error {
 		if err := s.sendReplies(); err != nil {
 			return err
 		}
-		if s.link != nil && len(s.link.ops) > 0 && len(s.in.Buffered()) == 0 {
+		if s.link != nil && s.link.ops.Head() != nil && len(s.in.Buffered()) == 0 {
 			if err := s.catchUp(); err != nil { // the server would not wait for a Sync to start work
 				return err
 			}
@@ -56,10 +41,12 @@ func (s *session) await() error {
 		s.disarm()
 		s.in.Shrink(0)
 		s.grown = len(s.in.Buffered()) > 0
-		if s.link != nil && len(s.link.ops) == 0 {
+		if s.link != nil && s.link.ops.Head() == nil {
 			if err := s.watchBackend(); err != nil {
 				return err
 			}
+		} else if s.lease.Phase() == lease.Begun && !s.woken.Load() && len(s.in.Buffered()) == 0 {
+			s.sendBegin()
 		}
 	}
 }
@@ -68,6 +55,9 @@ func (s *session) await() error {
 func (s *session) attend() error {
 	if s.woken.Load() {
 		s.woken.Store(false)
+	}
+	if s.killed.Load() {
+		return errKilled()
 	}
 	if !s.between() {
 		return nil
@@ -87,7 +77,7 @@ func (s *session) attend() error {
 // wait blocks for the next message, a wake-up or, if there is something to do after one, a pause.
 func (s *session) wait() error {
 	// The deadline is not renewed for each message. It fires early, at most once a pause, which is cheaper.
-	if !s.armed && (s.link != nil || s.grown) {
+	if !s.armed && (s.link != nil || s.grown || s.begin != "") {
 		s.armed = true
 		s.client.Raw.SetReadDeadline(time.Now().Add(pause))
 	}
@@ -122,25 +112,32 @@ func (s *session) disarm() {
 
 // watchBackend waits on both sockets, since the server may end a session that idles in a transaction.
 func (s *session) watchBackend() error {
-	conn := s.link.conn
-	spoke := make(chan error)
-	go func() {
-		_, _, err := conn.R.Header()
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			s.wake()
-		}
-		spoke <- err
-	}()
+	stop := s.link.watch(s.wake)
 	if !s.woken.Load() {
 		_, _, _ = s.in.Peek() // a failure repeats at the next read
 	}
-	conn.SetDeadline(past())
-	err := <-spoke
-	conn.SetDeadline(time.Time{})
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if spoke := stop(); !spoke {
 		return nil
 	}
 	return s.receive()
+}
+
+// watch calls wake if the idle backend speaks or goes. Nothing else may use it until stop has returned.
+func (l *link) watch(wake func()) (stop func() (spoke bool)) {
+	result := make(chan bool)
+	go func() {
+		_, _, err := l.conn.R.Header()
+		spoke := !errors.Is(err, os.ErrDeadlineExceeded)
+		if spoke {
+			wake()
+		}
+		result <- spoke
+	}()
+	return func() bool {
+		l.conn.SetDeadline(past())
+		defer l.conn.SetDeadline(time.Time{})
+		return <-result
+	}
 }
 
 // peekAt waits for the message at an offset into the unread input. Wake-ups are left for await.
@@ -157,7 +154,7 @@ func (s *session) peekAt(offset int) (typ byte, body []byte, err error) {
 
 func (s *session) readError(err error) error {
 	switch {
-	case err == nil, errors.Is(err, dock.ErrNoInput):
+	case err == nil, errors.Is(err, dock.ErrNoInput), errors.Is(err, memory.ErrRefused):
 		return err
 	case errors.Is(err, wire.ErrTooLarge):
 		e := wire.Fatalf("54000", "message is larger than %d MiB", s.m.cfg.MaxMessageMB)
@@ -183,7 +180,7 @@ func (s *session) sendReplies() error {
 // not a backend.
 func (s *session) Write(p []byte) (int, error) {
 	s.boundWrite()
-	n, err := s.client.Conn.Write(p)
+	n, err := s.memory.Write(p)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		s.m.metrics.ended.stalled.Inc()
 		s.m.log.Warn("disconnecting a client that holds a backend and does not read", "client", s.client.Raw.RemoteAddr())

@@ -1,54 +1,44 @@
 package session
 
 import (
+	"errors"
+	"slices"
 	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/lease"
 )
+
+var errMisplacedScrub = errors.New("a transaction that should have ended is still open")
 
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
 func (s *session) conclude() error {
 	l := s.link
-	request := len(l.ops)
-	drawing := s.queueProbes()
-	for request < len(l.ops) && !l.ops[request-1].endsInReady() { // its Sync has moved behind them
-		request++
-	}
-	if err := s.exchangeBut(len(l.ops) - request); err != nil {
+	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
-	if l.unreplicated {
+	if l.unreplicated && !s.resumeWait() {
 		return l.lose(errUnreplicated)
 	}
-	answered := s.mayAnswerEarly()
-	if answered {
-		s.reportParams()
-		if err := s.ready(); err != nil {
-			return err
-		}
-		defer s.unheard.endNow(time.Now())
+	if !l.replaySince.IsZero() {
+		s.m.metrics.replays.Observe(time.Since(l.replaySince).Seconds())
 	}
-	_ = s.exchange() // only probes are left, so losing the backend now loses no outcome
-	if drawing && l.listened {
-		s.finishSequenceProbe()
-	}
-	resets := l.resets
-	l.inFlight = inFlight{}
+	scrubbing, resets := s.lease.Phase() == lease.Scrubbing, l.resets
 	switch {
-	case answered:
-		return s.settle()
 	case s.tx == wire.TxIdle:
-		if err := s.settle(); err != nil { // the request's outcome is known, so it is delivered before the session ends
-			s.out = wire.AppendReadyForQuery(s.out, s.tx)
+		return s.endLease(s.ready)
+	case scrubbing && s.tx == wire.TxOpen:
+		return l.lose(errMisplacedScrub)
+	case scrubbing: // the request has failed, and so does the scrub
+		if err := s.exchange(); err != nil {
 			return err
 		}
-		return s.ready()
+		s.lease.Run()
 	}
-	l.listened = false
-	if resets && s.tx == wire.TxOpen { // outside a transaction, settle does this
-		s.catalog.Resolve(&l.footprint, &l.reach)
-		if err := s.restoreStartup(&l.reach.Footprint); isRefusal(err) {
+	l.inFlight = inFlight{}
+	if resets && s.tx == wire.TxOpen { // outside a transaction, save does this
+		if err := s.restoreStartup(&l.reach.State); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
@@ -56,54 +46,128 @@ func (s *session) conclude() error {
 	return s.ready()
 }
 
-// queueProbes saves round trips: if the queued request is sure to end the transaction, and is expected to leave
-// nothing but sequences' values, the probes go behind it. It reports whether one asks for those values.
-func (s *session) queueProbes() (drawing bool) {
+// laterCommitSQL writes to the log and leaves nothing. Standbys take the log in order, so one that has this commit has all before it.
+const laterCommitSQL = `SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0)), pg_catalog.set_config('client_min_messages', 'warning', true),
+pg_catalog.set_config('synchronous_commit', CASE WHEN pg_catalog.texteq(level, 'remote_apply') THEN level ELSE 'on' END, true)
+FROM pg_catalog.current_setting('synchronous_commit') level`
+
+// resumeWait waits again for the standby if the client's own cancel has ended the wait of its lone insert, which had
+// committed by then. It reports whether the standby has the row.
+func (s *session) resumeWait() bool {
 	l := s.link
-	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens
-	if !ends || l.copies || l.failed || len(l.ops) == 0 || s.barred() {
+	if !s.cancelled.Load() || s.exchange() != nil {
 		return false
 	}
-	if s.catalog.Resolve(&l.footprint, &l.reach); l.reach.Effects&^(classify.Draws|classify.Adjusts) != 0 {
-		return false
+	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
+	for l.unreplicated { // a further cancel ends this wait too
+		l.unreplicated = false
+		if _, err := s.ask(laterCommitSQL); err != nil {
+			l.unreplicated = true
+			return false
+		}
 	}
-	l.answer = answer{}
-	own := op{hidden: true, asked: true}
-	end := own
-	if l.endsInCommit() { // the probes can share its Sync, which spares the server a send; an error there is theirs
-		l.send, l.ops, end = l.send[:len(l.send)-wire.HeaderLen], l.ops[:len(l.ops)-1], op{asked: true}
-	}
-	s.queueQuietProbe()
-	drawing = l.bound && l.reach.MayDraw() && !s.pinned
-	switch {
-	case drawing && s.sureToDraw():
-		l.execute(plainSQL(l.reach.Sequences), own)
-		l.sync(end)
-	case drawing && !l.replay: // a replay's error will say which probe it needs
-		l.sync(end)
-		l.queueAsk(l.undeferred(s.cautiousSQL(firstLockWait)))
-	default:
-		l.sync(end)
-		return false
-	}
-	s.m.metrics.probes.sequences.Inc()
 	return true
+}
+
+// endLease answers a request that has left no transaction open, and gives up the backend unless it is pinned.
+// Neither the client nor the pool waits for the other.
+func (s *session) endLease(answer func() error) error {
+	s.link.inFlight = inFlight{}
+	s.setRunning(nil)
+	var err error
+	switch scrubbing := s.lease.Phase() == lease.Scrubbing; {
+	case !scrubbing || s.lease.Progress() == lease.Stopped:
+		err = s.save()
+	case s.lease.Progress() == lease.Confirmed:
+		s.reportParams()
+		err = s.giveBack()
+	default:
+		s.reportParams()
+	}
+	if err != nil { // the request's outcome is known, so it is delivered before the session ends
+		s.out = wire.AppendReadyForQuery(s.out, s.tx)
+		return err
+	}
+	if err := answer(); err != nil || s.link == nil {
+		return err
+	}
+	defer s.readDelay.endNow(time.Now())
+	return s.giveBack()
+}
+
+// maxScrubAhead bounds the names in a scrub that follows a request, since the server may not read it at once.
+const maxScrubAhead = 256
+
+// scrubAhead saves round trips: if the queued request should end the transaction, and is expected to leave nothing
+// but sequences' values, the scrub goes behind it. It returns how many messages then follow the request's last.
+func (s *session) scrubAhead() int {
+	l := s.link
+	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens && !l.mixed && s.asciiSafe
+	if !ends || l.copies || s.skipping || l.ops.Head() == nil || s.holds != 0 {
+		return 0
+	}
+	if s.widen(); !s.leftNothing() || l.reach.Size() > maxScrubAhead || s.settings.Size() > maxAhead/4 {
+		return 0
+	}
+	request, end := len(l.ops.Pending()), op{hidden: true, asked: true}
+	shares := l.endsInCommit() // sharing its Sync spares the server a send
+	if shares {
+		l.send, end.hidden = l.send[:len(l.send)-wire.HeaderLen], false
+		l.ops.Pop()
+	}
+	test := s.test()
+	if l.probing = l.bound && l.reach.MayDraw(); l.probing {
+		s.queueSequenceProbe(&test)
+	}
+	s.queueScrub(&test)
+	if l.sync(end); shares {
+		return 0
+	}
+	return len(l.ops.Pending()) - request
+}
+
+// leftNothing reports whether, by the hint, a scrub would take nothing from the client but sequences' values.
+func (s *session) leftNothing() bool {
+	l, r := s.link, &s.link.reach
+	effects := classify.Lasting | classify.Taints | classify.ChangesSchema
+	if s.listener != nil {
+		effects |= classify.Notifies
+	}
+	unknown := func(name string) bool {
+		_, known := s.settings.Get(name)
+		return !known
+	}
+	return !r.Effects.Has(effects) && len(r.Settings) == 0 && !slices.ContainsFunc(r.Locals, unknown) &&
+		len(l.lent) == 0 && !l.channel.Touched && r.Complete(s.catalog.LastChange())
 }
 
 // endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT, and its Sync.
 func (l *link) endsInCommit() bool {
-	n := len(l.ops)
-	if n < 2 || l.ops[n-1].typ != wire.MsgSync || l.ops[n-1].hidden {
+	ops := l.ops.Pending()
+	n := len(ops)
+	if n < 2 || ops[n-1].typ != wire.MsgSync || ops[n-1].hidden {
 		return false
 	}
-	last := &l.ops[n-2]
-	return last.typ == wire.MsgExecute && last.stmt != nil && last.stmt.summary.Only() == classify.Commit
+	last := &ops[n-2]
+	return last.typ == wire.MsgExecute && last.stmt != nil && last.stmt.Summary.Only() == classify.Commit
 }
 
-// mayAnswerEarly reports whether the client need not wait for the queued probes, since they will most likely
-// find nothing that it must be told of. Its next request waits for them all the same.
-func (s *session) mayAnswerEarly() bool {
-	l := s.link
-	return l.listened && s.tx == wire.TxIdle && !s.pinned && s.listener == nil && !l.leftState() &&
-		len(l.reach.Locals) == 0 && l.watch.Covers(&l.footprint)
+// readDelay is the latest stretch for which a client was not read, because its scrub was running or memory was short.
+// If the database stalls, that can be long, and the client's next insert has been waiting meanwhile.
+type readDelay struct {
+	length time.Duration
+	ended  time.Time
+}
+
+func (d *readDelay) endNow(began time.Time) {
+	d.ended = time.Now()
+	d.length = d.ended.Sub(began)
+}
+
+// take returns how long the request that has just been read may have waited. The later it came, the less.
+func (d *readDelay) take() (waited time.Duration) {
+	if d.length > 0 {
+		waited, d.length = max(0, d.length-time.Since(d.ended)), 0
+	}
+	return waited
 }

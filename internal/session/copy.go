@@ -6,8 +6,9 @@ import (
 	"os"
 	"sync/atomic"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // copyIn relays one COPY FROM STDIN. The server may send notices or an error at any time, and stops reading
@@ -21,7 +22,8 @@ func (s *session) copyIn(o *op) error {
 	done := make(chan error, 1)
 	s.grown = true
 	go func() {
-		err := p.run()
+		err := contain.ErrPanic
+		_ = s.m.contained.Run(func() { err = p.run() })
 		if err != nil {
 			l.conn.Close() // which rolls the COPY back, and ends the wait for replies
 		}
@@ -104,6 +106,11 @@ func (p *pump) run() error {
 			continue
 		case err != nil:
 			return err
+		case typ == wire.MsgCopyData && len(body) > chunk: // too long to copy
+			if p.conn.Write(send) != nil || p.conn.Write(p.in.Buffered()[:wire.HeaderLen+len(body)]) != nil {
+				return nil
+			}
+			send = send[:0]
 		case typ == wire.MsgCopyData:
 			send = wire.Append(send, typ, body)
 		case typ == wire.MsgSync || typ == wire.MsgFlush: // the server ignores these during a COPY

@@ -3,7 +3,7 @@ package session
 import (
 	"errors"
 
-	"pgcarpool/internal/dock"
+	"pgcarpool/internal/front/dock"
 	"pgcarpool/internal/merge"
 )
 
@@ -40,13 +40,17 @@ func (s *session) mayDock() bool {
 func (s *session) stayDocked() error {
 	s.disarm()
 	s.docked = true
-	err := s.socket.Stay(s.workDocked)
+	var panicked error
+	err := s.socket.Stay(func() (stays bool) {
+		panicked = s.m.contained.Run(func() { stays = s.workDocked() })
+		return stays
+	})
 	s.docked = false
 	s.takeScratch()
 
 	st := s.inserting
 	s.inserting = nil
-	if err != nil { // of a reply, after which no request was begun
+	if err != nil || panicked != nil { // of a reply, after which no request was begun
 		return errReset
 	}
 	if st == nil {

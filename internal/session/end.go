@@ -6,24 +6,21 @@ import (
 	"slices"
 	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
 )
 
-// parting bounds each wait for a client whose session is ending.
-const parting = time.Second
+// These bound each wait for a client whose session is ending.
+const (
+	parting   = time.Second
+	lastWords = 30 * time.Second // where it must learn of an outcome
+)
 
 // end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
 // is set to reset when it closes, which is right for a crash but can discard replies.
 func (s *session) end(cause error) {
 	s.abandon()
-	if s.listener != nil {
-		s.listener.Close()
-		s.listener = nil
-	}
-	if s.stopWait != nil {
-		s.stopWait()
-	}
+	s.letGo()
 	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
 		return
 	}
@@ -42,13 +39,25 @@ func (s *session) end(cause error) {
 	}
 }
 
+// letGo closes whatever the session still has of the node's.
+func (s *session) letGo() {
+	s.discard()
+	if s.listener != nil {
+		s.listener.Close()
+		s.listener = nil
+	}
+	if s.stopWait != nil {
+		s.stopWait()
+	}
+}
+
 // part sends the last replies. After an error that leaves the connection open in the client's eyes, it gives
 // the client time to read that error, which some drivers drop if they see the close along with it. Their next
 // statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
 func (s *session) part(linger bool) error {
 	s.client.Raw.SetDeadline(time.Now().Add(parting))
 	if linger { // this error must arrive, even if the node is held up for a moment
-		s.client.Raw.SetWriteDeadline(time.Now().Add(s.m.cfg.ClientStallTimeout))
+		s.client.Raw.SetWriteDeadline(time.Now().Add(lastWords))
 	}
 	for {
 		if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
@@ -69,8 +78,8 @@ func (s *session) answerCleanUp() bool {
 	if err != nil || typ != wire.MsgQuery {
 		return false
 	}
-	s.query.sql, err = wire.DecodeString(body)
-	s.query.classified = false
+	s.query.SQL, err = wire.DecodeString(body)
+	s.query.Classified = false
 	summary := s.summaryOf(&s.query)
 	keeps := func(c classify.Command) bool { return !slices.Contains(cleanUps, c.Verb) }
 	if err != nil || summary.Count == 0 || summary.Count != len(summary.Commands) || slices.ContainsFunc(summary.Commands, keeps) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
 )
 
 // Why a session ends. It may also end with a *wire.Error, which is sent to the client as FATAL.
@@ -31,6 +31,16 @@ func errMalformed() *wire.Error { return wire.Errorf("08P01", "invalid message f
 func errShutdown() *wire.Error {
 	e := wire.Fatalf("57P01", "terminating connection due to administrator command")
 	e.Detail = "pgcarpool is shutting down. It has run nothing that it has not answered."
+	return e
+}
+
+func errKilled() *wire.Error {
+	return serverError("FATAL", "57P01", "terminating connection due to administrator command", "postgres.c", "ProcessInterrupts")
+}
+
+func errTooManyCommands() *wire.Error {
+	e := wire.Errorf("54000", "this query has more commands such as PREPARE, DEALLOCATE, RESET and UNLISTEN than pgcarpool can follow")
+	e.Hint = "Send them a thousand at a time."
 	return e
 }
 

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/pipeline"
+	"pgcarpool/internal/session/prepared"
 )
 
 // failure handles an ErrorResponse.
@@ -14,60 +17,58 @@ func (s *session) failure(o *op, body []byte) error {
 	switch {
 	case o == nil || e.Fatal():
 		return l.lose(e)
+	case l.owesBegin(): // the server skips all that follows
+		return l.lose(beginError{e})
 	case o.asked:
-		l.answer.err = e
+		if l.answer.err = e; e.Code == "26000" && o.typ == wire.MsgBind { // a function has deallocated our statements
+			l.cache.ForgetAll()
+			l.unfit = true
+		}
 		if o.lends && e.Class() != "42" { // such as a timeout; the statement's absence is no sign of a DEALLOCATE
 			l.lentAll = false
 		}
-	case o.hidden && o.typ == wire.MsgQuery: // the set-up; what follows it would see the last client's state
-		return l.lose(e)
 	default:
 		l.failed = true
-		l.channel.failed = true
-		if slices.ContainsFunc(l.ops[:l.head+1], func(o op) bool { return o.typ == wire.MsgExecute && !o.hidden }) {
-			l.faultCode = e.Code
-		}
+		l.channel.Failed = true
 		s.relayError(o, e, body)
 	}
-	if o.endsInReady() {
-		return nil
-	}
-	s.skipping = true
-	s.skipToSyncOp(true)
+	l.ops.Fail(s.undo)
+	s.skipping = l.ops.State() == pipeline.Skipping
 	return nil
 }
 
-// skipToSyncOp drops the ops that the server skips after an error, which may be that of the first.
-func (s *session) skipToSyncOp(firstFailed bool) {
-	l := s.link
-	end := l.head
-	for end < len(l.ops) && l.ops[end].typ != wire.MsgSync {
-		end++
-	}
-	for i := end - 1; i >= l.head; i-- {
-		s.undo(&l.ops[i], firstFailed && i == l.head)
-	}
-	l.head = end
+// owesBegin reports whether the BEGIN that the client has been answered for is still under way.
+func (l *link) owesBegin() bool {
+	return slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return o.begins })
 }
+
+// beginError is the server's refusal of a BEGIN that the client has been answered for.
+type beginError struct{ cause *wire.Error }
+
+func (e beginError) Error() string { return e.cause.Error() }
 
 func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	l := s.link
-	if l.simple { // a simple Query is not complete before its commit, and describes no rows if it has none
+	if l.lone == loneQuery { // a simple Query is not complete before its commit, and describes no rows if it has none
 		s.out = trimReplies(trimReplies(s.out, wire.MsgCommandComplete), wire.MsgRowDescription)
 	}
 	if o.reason != nil && e.Code == "26000" {
 		s.out = o.reason.Append(s.out)
 		return
 	}
+	if o.stmt != nil && o.stmt.Signal != nil && e.Code == codeRefused {
+		s.out = errMayNotSignal().Append(s.out)
+		return
+	}
 	if o.hidden && o.typ == wire.MsgParse && o.lends { // its text is not that of the client's message
-		body = editPosition(body, func(int) int { return 0 })
+		body = carry.EditPosition(body, func(int) int { return 0 })
 	}
 	if o.edited != nil {
-		body = editPosition(body, o.edited.origin)
+		body = carry.EditPosition(body, o.edited.Origin)
 	}
-	if bytes.HasPrefix(o.alias, []byte(namePrefix)) {
+	if bytes.HasPrefix(o.alias, []byte(prepared.Prefix)) {
 		// A function has deallocated our statements.
-		l.spoiled = l.spoiled || e.Code == "26000" && string(o.alias) != absentName
+		l.unfit = l.unfit || e.Code == "26000" && string(o.alias) != absentName
 		body = bytes.ReplaceAll(body, o.alias, o.name)
 	}
 	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)

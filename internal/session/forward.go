@@ -1,9 +1,12 @@
 package session
 
 import (
-	"pgcarpool/internal/pool"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // maxAhead bounds what is sent behind a message that the server has yet to answer. The server may stop
@@ -33,19 +36,14 @@ func (s *session) passMessage() error {
 
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
-	if s.skipping {
+	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
 		return nil
 	}
-	if s.link == nil {
-		if e := s.acquire(pool.Session, 0, body); e != nil {
-			return s.refuseMessage(e, simple)
-		}
-	} else if s.between() && !s.link.replay {
-		s.setRunning(s.link.conn)
-		s.arm()
+	if e := s.reachBackend(typ, body); e != nil {
+		return s.refuse(e, simple)
 	}
+	s.lease.Run()
 	s.setState(Active)
-	s.link.untouched = s.between()
 	if len(s.link.send)+len(body) > maxAhead && s.link.awaitsRows() {
 		if err := s.catchUp(); err != nil || s.skipping {
 			return err
@@ -54,6 +52,9 @@ func (s *session) forward(typ byte, body []byte) error {
 
 	if simple {
 		return s.forwardSimple(typ, body)
+	}
+	if len(body) > wire.Unmetered {
+		defer s.dropLargeMessage()
 	}
 	s.midPipeline = true
 	admitted := s.link.admitted
@@ -64,6 +65,7 @@ func (s *session) forward(typ byte, body []byte) error {
 	case wire.MsgParse:
 		return s.forwardParse(body)
 	case wire.MsgBind:
+		s.link.resumable = nil
 		return s.forwardBind(body)
 	case wire.MsgExecute:
 		return s.forwardExecute(body, admitted)
@@ -74,26 +76,54 @@ func (s *session) forward(typ byte, body []byte) error {
 	return nil
 }
 
-// refuseMessage fails the first message of a request for which there is no backend.
-func (s *session) refuseMessage(e *wire.Error, simple bool) error {
-	if e.Fatal() {
-		s.midPipeline = !simple
-		return s.tellLoss(e.WithSeverity("ERROR"))
+// dropLargeMessage frees the memory of a message that has been forwarded, before the wait for its answer.
+func (s *session) dropLargeMessage() {
+	s.parse, s.bind, s.request = wire.Parse{}, wire.Bind{}, merge.Request{}
+	s.in.Shrink(0)
+}
+
+// reachBackend makes sure that there is a backend for a message.
+func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
+	switch phase := s.lease.Phase(); phase {
+	case lease.Failed:
+		return errAborted()
+	case lease.Pinned:
+		_ = s.lookUp(s.needOf(typ, body)) // a loss shows again at the next exchange
+		if s.setRunning(s.link.conn); s.cancelled.Load() {
+			s.setRunning(nil)
+			return errCancelled()
+		}
+	case lease.None, lease.Begun:
+		e := s.acquire(s.needOf(typ, body))
+		if e != nil && phase == lease.Begun {
+			s.failBegun()
+		}
+		return e
 	}
-	s.out = e.Append(s.out)
-	if simple {
+	return nil
+}
+
+// refuse fails a request that has certainly stored nothing. If its end has yet to come, the rest is skipped.
+func (s *session) refuse(e *wire.Error, whole bool) error {
+	if s.queryNoted = false; e != nil && e.Fatal() {
+		s.midPipeline = !whole
+		return s.tellLoss(e.WithSeverity("ERROR"))
+	} else if e != nil {
+		s.out = e.Append(s.out)
+	}
+	if whole {
 		return s.ready()
 	}
-	s.skipping = true
+	s.midPipeline, s.skipping = false, true
 	return s.sendReplies()
 }
 
 // awaitsRows reports whether the replies to the queued messages could be long.
 func (l *link) awaitsRows() bool {
 	const few = 16
-	for i := range l.ops {
-		if o := &l.ops[i]; i == few || o.typ == wire.MsgDescribe || o.typ == wire.MsgExecute && !o.hidden {
-			return !l.replay
+	for i, o := range l.ops.Pending() {
+		if i == few || o.typ == wire.MsgDescribe || o.typ == wire.MsgExecute && !o.hidden {
+			return true
 		}
 	}
 	return false
@@ -101,13 +131,11 @@ func (l *link) awaitsRows() bool {
 
 // catchUp has the server answer all that is queued, without ending the transaction.
 func (s *session) catchUp() error {
-	if len(s.link.ops) == 0 {
+	if s.link.ops.Head() == nil {
 		return nil
 	}
 	s.link.send = wire.AppendEmpty(s.link.send, wire.MsgFlush)
-	err := s.exchange()
-	s.link.unsynced = true // only now, since a Sync among the messages clears it
-	return err
+	return s.exchange()
 }
 
 // maySync reports whether the client's pipeline has not failed so far. After an error, a Sync of the session's own
@@ -121,24 +149,18 @@ func (s *session) maySync() (ok bool, err error) {
 
 func (s *session) forwardSync() error {
 	l := s.link
-	if l == nil || s.between() && !l.replay {
+	if l == nil || s.lease.Phase() == lease.Pinned {
 		return s.ready()
 	}
-	if l.replay && !s.skipping {
-		l.execute(durableCommit, op{hidden: true})
+	if l.isLone() && !s.skipping {
+		l.run(backend.DurableCommit)
 	}
 	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
-		l.retire(l.parse(nil, nil, op{hidden: true}))
+		l.cache.Retire(l.parse(nil, nil, op{hidden: true}))
 	}
 	s.midPipeline = false
 	l.sync(op{})
 	return s.conclude()
-}
-
-func (l *link) sync(o op) {
-	o.typ = wire.MsgSync
-	l.send = wire.AppendSync(l.send)
-	l.push(o)
 }
 
 func (s *session) forwardFlush() error {
@@ -147,17 +169,7 @@ func (s *session) forwardFlush() error {
 	case l == nil:
 	case s.tx == wire.TxIdle && s.midPipeline && !l.bound:
 		// Drivers prepare with Flush and may then idle. Nothing has run, so the backend need not wait for them.
-		l.sync(op{hidden: true})
-		s.queueProbes()
-		if err := s.exchange(); err != nil {
-			return err
-		}
-		failed := l.failed
-		s.midPipeline = false
-		if err := s.settle(); err != nil {
-			return err
-		}
-		s.skipping = failed // only now, since the server no longer skips, and settling may use it
+		return s.endPreparing()
 	default:
 		if err := s.catchUp(); err != nil {
 			return err
@@ -166,41 +178,63 @@ func (s *session) forwardFlush() error {
 	return s.sendReplies()
 }
 
-// admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
-func (s *session) admit(st *statement) error {
-	if err := s.vet(st); err != nil {
+// endPreparing ends a lease in which nothing has run, and leaves the client's pipeline open.
+func (s *session) endPreparing() error {
+	l := s.link
+	l.sync(op{hidden: true})
+	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
+	failed := l.failed
+	s.midPipeline = false
+	err := s.endLease(s.sendReplies)
+	s.skipping = failed // only now, since the server no longer skips
+	return err
+}
+
+// admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
+func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	l, summary := s.link, s.summaryOf(st)
 	l.recovers = l.recovers || summary.Recovers()
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse it as it is
 		return nil
 	}
-	if l.replay && l.drawn { // a replay forgets in its own transaction, which costs no separate answer
-		l.execute(discardSequences, op{hidden: true})
-		l.drawn = false
+	if summary.Overflows {
+		l.fail(errTooManyCommands())
+		return nil
 	}
-	if !s.pinned && s.catalog.Has(&summary.Footprint, classify.Holds|classify.Opaque) {
-		if err := s.pin(); err != nil { // refuse now, while that loses nothing
-			l.fail(withSeverity(asServerError(err), "ERROR"))
+	if s.resolve(st, params).Unread && !l.reach.Unread { // if it stays so, all state is read when the transaction ends
+		if s.refresh(s.aside(), &summary.Footprint, l.reach.Schemas, 0); s.cancelled.Load() {
+			l.fail(errCancelled())
+			return nil
+		}
+		s.resolve(st, params)
+	}
+	effects := s.reached.Effects
+	if effects.Has(pinning) && !s.lease.Counted() { // refuse now, while that loses nothing
+		ctx, stop := s.patience(s.statementTimeout)
+		defer stop()
+		if err := s.lease.Count(ctx); err != nil {
+			l.fail(withSeverity(waitError(ctx, err), "ERROR"))
 			return nil
 		}
 	}
+	s.account(summary)
 	s.notePassed(st)
-	if err := s.lendChannels(summary); err != nil {
+	if err := s.lendChannels(summary, effects); err != nil {
 		return err
 	}
-	l.footprint.Add(&summary.Footprint)
-	s.noteReach(&summary.Footprint)
 	if err := s.refreshParsing(st); err != nil {
 		return err
 	}
-	s.noteAdjusts(summary)
-	l.opens = l.opens || summary.Opens
-	return s.lendStatements(summary)
+	if s.tx == wire.TxOpen && summary.Has(classify.CreateSchema) {
+		l.run(acceptDDL)
+	}
+	s.noteAdjusts(summary, effects)
+	return s.lendStatements(st, effects)
 }
 
-func (s *session) forwardExecute(body []byte, admitted *statement) error {
+func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) error {
 	l := s.link
 	var execute wire.Execute
 	o := op{typ: wire.MsgExecute}
@@ -208,19 +242,23 @@ func (s *session) forwardExecute(body []byte, admitted *statement) error {
 		o.stmt = l.statementOf(execute.Portal)
 	}
 	if o.stmt != nil && o.stmt != admitted { // what its Bind lent may have been replaced since
-		if err := s.admit(o.stmt); err != nil {
+		if err := s.admit(o.stmt, nil); err != nil {
 			return err
 		}
 	}
-	l.send = wire.Append(l.send, wire.MsgExecute, body)
-	l.push(o)
+	l.pass(body, o)
+	if lone := l.lone == nothingExecuted && s.tx == wire.TxIdle && !l.mixed && o.stmt != nil && s.inserts(o.stmt); lone {
+		l.lone, l.resumable = loneExecute, o.stmt
+	} else if o.stmt == nil || o.stmt != l.resumable {
+		l.lone = notLone
+	}
 	if o.stmt == nil {
 		return nil
 	}
-	summary := o.stmt.summary
+	summary := o.stmt.Summary
 	l.noteEnds(summary)
 	if summary.Has(classify.Reset, classify.ResetAll) && !s.nextIs(wire.MsgSync) {
-		if sql := s.restoringSQL(&summary.Footprint); sql != "" {
+		if sql := s.restoringSQL(&summary.State); sql != "" {
 			l.run(sql)
 		}
 	}
@@ -232,7 +270,7 @@ func (s *session) forwardExecute(body []byte, admitted *statement) error {
 			return err
 		}
 		// DISCARD ALL has committed by itself, so a Query here splits no transaction of the client's.
-		err := s.restoreStartup(&summary.Footprint)
+		err := s.restoreStartup(&summary.State)
 		if !isRefusal(err) {
 			return err
 		}
@@ -243,7 +281,8 @@ func (s *session) forwardExecute(body []byte, admitted *statement) error {
 
 func (f *inFlight) noteEnds(summary *classify.Summary) {
 	f.commits = f.commits || summary.Has(classify.Commit)
-	f.closes = f.closes || summary.Has(classify.Commit, classify.Rollback)
+	closes := summary.Has(classify.Commit, classify.Rollback)
+	f.closes, f.opens = f.closes || closes, summary.Opens || f.opens && !closes
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

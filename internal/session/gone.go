@@ -13,7 +13,7 @@ const (
 func (m *Manager) sweep() {
 	var slow []*session
 	m.mu.Lock()
-	for s := range m.sessions {
+	for _, s := range m.sessions {
 		state := s.published.state.Load()
 		if busy := State(state &^ sweptFlag); busy != Waiting && busy != Active {
 			continue
@@ -28,7 +28,7 @@ func (m *Manager) sweep() {
 	m.mu.Unlock()
 
 	for _, s := range slow {
-		if s.socket.Gone() {
+		if s.killed.Load() || s.socket.Gone() {
 			s.abort()
 		}
 	}

@@ -1,14 +1,14 @@
 package session
 
 import (
-	"bytes"
 	"crypto/rand"
-	"iter"
 	"slices"
 
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/prepared"
 )
 
 // While a channel moves from a leased backend to the hub, both get its notifications, each in its own time.
@@ -17,35 +17,31 @@ import (
 
 // lendChannels has the backend listen on the session's channels too, before a statement that looks at them or
 // changes them. Its stream then has the order of notifications on old and new channels.
-func (s *session) lendChannels(summary *classify.Summary) error {
+func (s *session) lendChannels(summary *classify.Summary, effects classify.Effects) error {
 	l := s.link
 	ch := &l.channel
 	if s.listener == nil {
 		return nil
 	}
 	switch {
-	case s.tx == wire.TxIdle && !l.bound && s.catalog.Has(&summary.Footprint, classify.ListsChannels):
+	case s.tx == wire.TxIdle && !l.bound && effects.Has(classify.ListsChannels):
 		if ok, err := s.maySync(); !ok {
 			return err
 		}
 		s.queueListens()
 		l.sync(op{hidden: true})
-		ch.lent, ch.touched = true, true
-	case !ch.lent && listsChannels(summary) && len(s.listener.Channels()) > 0:
+		ch.Lent, ch.Touched = true, true
+	case !ch.Lent && summary.Calls("pg_listening_channels") && len(s.listener.Channels()) > 0:
 		l.fail(errListedLate())
 	case summary.Has(classify.DiscardAll):
-		ch.touched = true
+		ch.Touched = true
 	case summary.Has(classify.Listen, classify.Unlisten, classify.UnlistenAll):
-		if !ch.touched && s.tx != wire.TxFailed {
+		if !ch.Touched && s.tx != wire.TxFailed {
 			s.queueListens()
 		}
-		ch.touched = true
+		ch.Touched = true
 	}
 	return nil
-}
-
-func listsChannels(summary *classify.Summary) bool {
-	return !summary.Effects.Has(classify.ChangesSchema) && slices.Contains(summary.Refs, classify.NewRef(classify.Call, "pg_listening_channels"))
 }
 
 // errListedLate stands in for an incomplete list: a LISTEN lent now would take effect only at the commit.
@@ -58,14 +54,14 @@ func errListedLate() *wire.Error {
 func (s *session) queueListens() {
 	for _, channel := range s.listener.Channels() {
 		s.link.run("LISTEN " + sqltext.QuoteIdent(channel))
-		s.link.footprint.Effects |= classify.Listens
+		s.link.reach.Effects |= classify.Listens
 	}
 }
 
 // settleChannels moves the lease's changes to the hub.
 func (s *session) settleChannels(effects classify.Effects) error {
 	ch := &s.link.channel
-	ch.end(!ch.failed)
+	ch.End(!ch.Failed)
 	var listed []string
 	if effects.Has(classify.Listens) {
 		s.m.metrics.probes.channels.Inc()
@@ -84,13 +80,9 @@ func (s *session) settleChannels(effects classify.Effects) error {
 			return err
 		}
 	}
-	for n := range notifications(ch.received) {
-		if !kept[n.channel()] { // the hub has the others
-			s.out = append(s.out, n...)
-		}
-	}
+	s.out = append(s.out, carry.OnChannels(ch.Received, kept, false)...) // the hub has the others
 	// The server delivers all that has been committed before it answers a NOTIFY.
-	if len(kept) > 0 && (len(ch.received) > 0 || effects.Has(classify.Notifies)) {
+	if len(kept) > 0 && (len(ch.Received) > 0 || effects.Has(classify.Notifies)) {
 		return missed(s.catchUpNotifications())
 	}
 	return nil
@@ -112,7 +104,7 @@ func (s *session) keepChannels(listed []string) map[string]bool {
 	}
 	kept := map[string]bool{}
 	for _, channel := range s.listener.Channels() {
-		if (l.channel.lent && !l.failed || l.channel.drops(channel)) && !slices.Contains(listed, channel) {
+		if (l.channel.Lent && !l.failed || l.channel.Drops(channel)) && !slices.Contains(listed, channel) {
 			s.listener.Unlisten(channel)
 		} else {
 			kept[channel] = true
@@ -135,7 +127,7 @@ func (s *session) catchUpNotifications() error {
 // handOver moves the backend's channels to the hub, and delivers all notifications up to then, each once.
 // The hub has had those that are kept all along.
 func (s *session) handOver(channels []string, kept map[string]bool) error {
-	mark := namePrefix + rand.Text()
+	mark := prepared.Prefix + rand.Text()
 	for _, channel := range append(channels, mark) {
 		if e := s.listen(s.ctx, channel); e != nil { // it has committed, so a cancel is too late
 			return e
@@ -156,9 +148,9 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	if err != nil {
 		return err
 	}
-	own, _, _ := cutAt(s.link.channel.received, mark)
-	s.out = slices.Concat(s.out, without(onChannels(shared, kept), own), own, later)
-	s.link.channel.received = nil
+	own, _, _ := carry.CutAt(s.link.channel.Received, mark)
+	s.out = slices.Concat(s.out, carry.Without(carry.OnChannels(shared, kept, true), own), own, later)
+	s.link.channel.Received = nil
 	return nil
 }
 
@@ -172,70 +164,8 @@ func (s *session) takeUpTo(mark string) (before, after []byte, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		taken, after, found = cutAt(taken, mark)
+		taken, after, found = carry.CutAt(taken, mark)
 		before = append(before, taken...)
 	}
 	return before, after, nil
-}
-
-// notification is a whole NotificationResponse.
-type notification []byte
-
-func (n notification) channel() string {
-	const pidSize = 4
-	name, _, _ := bytes.Cut(n[min(wire.HeaderLen+pidSize, len(n)):], []byte{0})
-	return string(name)
-}
-
-func notifications(stream []byte) iter.Seq[notification] {
-	return func(yield func(notification) bool) {
-		for {
-			_, _, rest, ok := wire.Cut(stream)
-			if !ok || !yield(stream[:len(stream)-len(rest)]) {
-				return
-			}
-			stream = rest
-		}
-	}
-}
-
-// cutAt cuts a stream around the first notification on a channel.
-func cutAt(stream []byte, channel string) (before, after []byte, found bool) {
-	at := 0
-	for n := range notifications(stream) {
-		if n.channel() == channel {
-			return stream[:at], stream[at+len(n):], true
-		}
-		at += len(n)
-	}
-	return stream, nil, false
-}
-
-// onChannels returns a stream's notifications on some channels. On a channel that is new to it, the hub may have one
-// from before the client's LISTEN: a backend reads the queue only once the notifier has signalled it.
-func onChannels(stream []byte, channels map[string]bool) (some []byte) {
-	for n := range notifications(stream) {
-		if channels[n.channel()] {
-			some = append(some, n...)
-		}
-	}
-	return some
-}
-
-// without returns a stream less the notifications of another that ends at the same place.
-func without(stream, other []byte) []byte {
-	surplus := map[string]int{}
-	for n := range notifications(stream) {
-		surplus[string(n)]++
-	}
-	for n := range notifications(other) {
-		surplus[string(n)]--
-	}
-	var rest []byte
-	for n := range notifications(stream) {
-		if surplus[string(n)]--; surplus[string(n)] >= 0 {
-			rest = append(rest, n...)
-		}
-	}
-	return rest
 }

@@ -10,6 +10,7 @@ import (
 // ClientInfo is a snapshot of one session.
 type ClientInfo struct {
 	PID         uint32
+	BackendPID  uint32 // the server's process that it holds now, or zero
 	User        string
 	Database    string
 	Addr        string
@@ -41,6 +42,7 @@ func (s State) String() string {
 // published is the part of a session that other goroutines may read.
 type published struct {
 	state       atomic.Uint32
+	backend     atomic.Uint32
 	application atomic.Pointer[string]
 	pin         atomic.Pointer[pinInfo]
 }
@@ -52,11 +54,13 @@ type pinInfo struct {
 
 func (s *session) setState(state State) { s.published.state.Store(uint32(state)) }
 
+func (s *session) state() State { return State(s.published.state.Load() &^ sweptFlag) }
+
 // Clients lists the sessions, oldest first.
 func (m *Manager) Clients() []ClientInfo {
 	m.mu.Lock()
 	infos := make([]ClientInfo, 0, len(m.sessions))
-	for s := range m.sessions {
+	for _, s := range m.sessions {
 		infos = append(infos, s.info())
 	}
 	m.mu.Unlock()
@@ -70,7 +74,7 @@ func (s *session) info() ClientInfo {
 	info := ClientInfo{
 		PID: s.pid, User: s.client.Login.User, Database: s.client.Login.Database,
 		Addr: s.client.Raw.RemoteAddr().String(), TLS: s.client.Conn != s.client.Raw,
-		State: State(s.published.state.Load() &^ sweptFlag), Connected: s.connected,
+		State: s.state(), BackendPID: s.published.backend.Load(), Connected: s.connected,
 	}
 	if name := s.published.application.Load(); name != nil {
 		info.Application = *name

@@ -2,14 +2,20 @@ package session
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"strings"
+	"time"
 
+	"pgcarpool/internal/front/dock"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/prepared"
 )
 
 // request is a whole transaction of one statement, or the preparing of one: a simple Query, or
 //
-//	[Parse] [Describe statement] [Bind [Describe portal] Execute] Sync
+//	[Parse] [Describe statement] [Bind [Describe portal] Execute [Close] [Close] [Flush]] Sync
 //
 // Without a Bind it may end in Flush. It stays in the read buffer until it has been answered, so that it can
 // still be passed to a backend as it came.
@@ -21,6 +27,8 @@ type request struct {
 	binds             bool // scratch.bind is filled
 	describePortal    bool
 	maxRows           int32
+	closes            int  // how many Closes follow the Execute
+	closesStatement   bool // one is of its statement
 	syncs             bool
 }
 
@@ -36,61 +44,55 @@ func (s *session) serveLocally() (done bool, err error) {
 	if st == nil {
 		return false, err
 	}
+	if s.tx != wire.TxIdle {
+		return s.endLocally(st)
+	}
 	return s.answerLocally(st, s.offer(st))
 }
 
 // recognise reads the next messages into s.current, and returns their statement if they are a request.
-func (s *session) recognise() (*statement, error) {
+func (s *session) recognise() (*prepared.Statement, error) {
 	typ, body, err := s.peekAt(0)
 	switch {
 	case err != nil:
 		return nil, err
 	case typ == wire.MsgQuery:
-		return s.recogniseQuery(body), nil
+		s.current, s.queryNoted = request{size: wire.HeaderLen + len(body), simple: true, syncs: true}, false
+		return s.noteQuery(body), nil
 	case typ == wire.MsgParse, typ == wire.MsgBind:
 		return s.recogniseExtended()
 	}
 	return nil, nil
 }
 
-func (s *session) recogniseQuery(body []byte) *statement {
-	sql, err := wire.DecodeString(body)
-	if err != nil {
-		return nil
-	}
-	s.statements.recycle(s.statements.put(nil, nil))
-	s.query.sql, s.query.classified = sql, false
-	s.current = request{size: wire.HeaderLen + len(body), simple: true, syncs: true}
-	return &s.query
-}
-
-func (s *session) recogniseExtended() (st *statement, err error) {
+func (s *session) recogniseExtended() (st *prepared.Statement, err error) {
 	r := &s.current
 	*r = request{}
 	if r.size, err = s.measure(); r.size == 0 || !s.decode(r) {
 		return nil, err
 	}
 	if !r.parses {
-		return s.statements.get(s.bind.Statement), nil
+		return s.statements.Get(s.bind.Statement), nil
 	}
-	if name := s.parse.Name; len(name) > 0 && (s.statements.get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
+	if name := s.parse.Name; len(name) > 0 && (s.statements.Get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
 		return nil, nil
 	}
-	return s.statements.create(&s.parse, s.parsing), nil
+	return s.statements.Create(&s.parse, s.parsing), nil
 }
 
 // answerLocally answers the current request if it can. The merge engine may have been offered it.
-func (s *session) answerLocally(st *statement, offered bool) (done bool, err error) {
+func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool, err error) {
 	r := &s.current
 	if offered {
 		if done, err = s.answerInsert(r, st); done {
 			return true, err
 		}
 	}
-	s.habit = outOfHabit
-	if r.runs() {
+	switch s.habit = outOfHabit; {
+	case s.link != nil: // for a replay
+	case r.runs():
 		done, err = s.builtin(r, st)
-	} else {
+	default:
 		done, err = s.prepareLocally(r, st)
 	}
 	if !done {
@@ -100,30 +102,30 @@ func (s *session) answerLocally(st *statement, offered bool) (done bool, err err
 }
 
 // forget undoes recognise.
-func (s *session) forget(st *statement) {
+func (s *session) forget(st *prepared.Statement) {
 	if s.current.parses {
-		s.statements.recycle(st)
+		s.statements.Recycle(st)
 	}
 }
 
-// closeLocally answers a Close, unless it could concern something on a pinned backend.
+// closeLocally answers a Close, unless it is malformed.
 func (s *session) closeLocally(body []byte) bool {
 	var target wire.Target
-	if s.link != nil || target.Decode(body) != nil || target.Kind != wire.KindStatement && target.Kind != wire.KindPortal {
+	if target.Decode(body) != nil || target.Kind != wire.KindStatement && target.Kind != wire.KindPortal {
 		return false
 	}
 	if target.Kind == wire.KindStatement {
-		s.statements.recycle(s.statements.put(target.Name, nil))
+		s.statements.Recycle(s.statements.Put(target.Name, nil))
 	}
 	s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 	s.in.Discard(wire.HeaderLen + len(body))
 	return true
 }
 
-func (s *session) prepareLocally(r *request, st *statement) (bool, error) {
+func (s *session) prepareLocally(r *request, st *prepared.Statement) (bool, error) {
 	var desc *merge.Description
 	if s.mayMerge() {
-		desc = s.merger.Describe(st.sql, st.declared)
+		desc = s.merger.Describe(st.SQL, st.Declared)
 	}
 	if desc == nil {
 		if desc = s.describeBuiltin(st); desc == nil {
@@ -135,24 +137,52 @@ func (s *session) prepareLocally(r *request, st *statement) (bool, error) {
 }
 
 // measure waits for the end of a request and returns its size, or zero as soon as the messages prove to be
-// something else. Waiting is safe, since a client may expect no reply before its Sync or Flush.
+// something else. A client may expect no reply before its Sync or Flush but an error, so only a pause ends the wait.
 func (s *session) measure() (size int, err error) {
-	for order := []byte{wire.MsgParse, wire.MsgDescribe, wire.MsgBind, wire.MsgDescribe, wire.MsgExecute}; ; {
+	const sequence = "PDBDECC" // by the messages' types
+	for order, executed := sequence, false; ; {
+		if size > 0 && size == len(s.in.Buffered()) {
+			if more, err := s.awaitMore(size, executed); !more {
+				return 0, err
+			}
+		}
 		typ, body, err := s.peekAt(size)
 		if err != nil {
 			return 0, err
 		}
 		size += wire.HeaderLen + len(body)
-		if typ == wire.MsgSync || typ == wire.MsgFlush {
+		if rest := s.in.Buffered()[size:]; typ == wire.MsgFlush && executed && len(rest) > 0 && rest[0] == wire.MsgSync {
+			continue
+		} else if typ == wire.MsgSync || typ == wire.MsgFlush {
 			return size, nil
 		}
-		for len(order) > 0 && order[0] != typ {
-			order = order[1:]
-		}
-		if len(order) == 0 {
+		at := strings.IndexByte(order, typ)
+		if at < 0 || typ == wire.MsgClose && !executed {
 			return 0, nil
 		}
-		order = order[1:]
+		order, executed = order[at+1:], executed || typ == wire.MsgExecute
+	}
+}
+
+// awaitMore reports whether input beyond an offset comes within a pause.
+func (s *session) awaitMore(offset int, executed bool) (bool, error) {
+	if s.docked { // where no read waits
+		_, _, err := s.in.PeekAt(offset)
+		if executed && errors.Is(err, dock.ErrNoInput) && len(s.in.Buffered()) == offset {
+			return false, nil
+		}
+		return err == nil, s.readError(err)
+	}
+	s.armed = true
+	s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+	for began := time.Now(); ; s.client.Raw.SetReadDeadline(began.Add(pause)) {
+		_, _, err := s.in.PeekAt(offset)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || len(s.in.Buffered()) > offset {
+			return true, nil // a failure repeats at the next read
+		} else if time.Since(began) >= pause {
+			s.disarm()
+			return false, nil
+		}
 	}
 }
 
@@ -178,22 +208,26 @@ func (s *session) decode(r *request) bool {
 			r.describeStatement = true
 		case typ == wire.MsgExecute:
 			executes, ok = true, r.binds && execute.Decode(body) == nil && bytes.Equal(execute.Portal, s.bind.Portal)
+		case typ == wire.MsgClose:
+			ok = target.Decode(body) == nil && (target.Kind == wire.KindPortal ||
+				target.Kind == wire.KindStatement && bytes.Equal(target.Name, s.bind.Statement))
+			r.closes, r.closesStatement = r.closes+1, r.closesStatement || target.Kind == wire.KindStatement
 		default:
 			r.syncs, ok = typ == wire.MsgSync, len(body) == 0
 		}
 	}
 	r.maxRows = execute.MaxRows
-	// On a pinned backend a named portal could collide with a held cursor.
-	return ok && r.binds == executes && (!r.binds || r.syncs && (s.link == nil || len(s.bind.Portal) == 0))
+	return ok && r.binds == executes && (!r.binds || r.syncs)
 }
 
 // acknowledge takes the request out of the input, keeps its statement, and appends the replies that come before a
 // result. Without a description it stops where the first one would go.
-func (s *session) acknowledge(r *request, st *statement, desc *merge.Description) {
+func (s *session) acknowledge(r *request, st *prepared.Statement, desc *merge.Description) {
 	s.in.Discard(r.size)
+	s.large, s.queryNoted = s.large || r.size > wire.Unmetered, false
 	if r.parses {
-		st.desc = desc
-		s.statements.recycle(s.statements.put(s.parse.Name, st))
+		st.Desc = desc
+		s.statements.Recycle(s.statements.Put(s.parse.Name, st))
 		s.out = wire.AppendEmpty(s.out, wire.MsgParseComplete)
 	}
 	if r.describeStatement {
@@ -223,7 +257,14 @@ func (s *session) appendResult(r *request, desc *merge.Description, row []byte, 
 	}
 }
 
+// finish ends a request that has succeeded.
 func (s *session) finish(r *request) error {
+	for range r.closes {
+		s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
+	}
+	if r.closesStatement {
+		s.statements.Recycle(s.statements.Put(s.bind.Statement, nil))
+	}
 	if r.syncs {
 		return s.ready()
 	}

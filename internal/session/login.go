@@ -3,28 +3,29 @@ package session
 import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/cancel"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
 )
 
-// login sends all that follows AuthenticationOk.
+// login sends AuthenticationOk and all that follows it.
 func (s *session) login(key cancel.Key) (err error) {
+	s.out, s.client.Unsent = append(s.out, s.client.Unsent...), nil
 	if s.startup, err = backend.StartupSettings(s.client.Startup); err != nil {
 		return err
 	}
-	if s.profile, err = s.m.pool.Profile(s.ctx, s.client.Login, s.startup); err != nil {
+	profile, err := s.m.pool.Profile(s.ctx, s.client.Login, s.startup)
+	if err != nil {
 		s.m.log.Warn("login refused", "client", s.client.Raw.RemoteAddr(), "database", s.client.Login.Database,
 			"user", s.client.Login.User, "error", err)
 		return asServerError(err)
 	}
 	if _, ok := s.startup.Get(backend.DateStyle); ok { // in full, so that it means the same whatever was set before
-		s.startup = s.startup.With(backend.DateStyle, s.profile.Param(backend.DateStyle))
+		s.startup = s.startup.With(backend.DateStyle, profile.Param(backend.DateStyle))
 	}
 	s.catalog = s.m.catalog(s.client.Login.Database)
-	s.params, s.pristine = s.profile.Params, s.startup
-	s.statementTimeout, s.lockTimeout = s.profile.StatementTimeout, s.profile.LockTimeout
-	s.idleTimeout = s.profile.IdleSessionTimeout
+	s.params, s.pristine = profile.Params, s.startup
+	s.watch(profile)
 	s.setSettings(s.startup)
 
 	for _, p := range s.params {

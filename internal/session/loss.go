@@ -2,9 +2,10 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"time"
 
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
 )
 
 // Some drivers take a FATAL error or a closed socket for a stale connection, and send the statement again
@@ -22,10 +23,16 @@ func (s *session) reportLoss() error {
 	if !fromServer {
 		fatal = wire.Fatalf("08006", "the session's backend went away")
 	}
-	if !l.bound && !s.pinned && s.tx == wire.TxIdle {
-		return s.surviveLoss()
+	if refused, ok := errors.AsType[beginError](l.broken); ok {
+		return s.surviveLoss(refused.cause)
 	}
-	underWay := s.midPipeline || l.replay || l.owesReplies()
+	if alone := s.holds == 0 && s.tx == wire.TxIdle; alone && !l.bound && !s.halfPrepared() {
+		return s.surviveLoss(wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run"))
+	} else if alone && l.isLone() && l.failed && !s.leftState() { // its error stands: nothing after it could commit
+		s.forgetDraws()
+		return s.surviveLoss(nil)
+	}
+	underWay := s.midPipeline || l.unreplicated || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden })
 	mayCommit := underWay && (s.tx == wire.TxIdle || l.commits) && l.bound
 	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", mayCommit, "cause", l.broken)
 	if mayCommit {
@@ -42,7 +49,7 @@ func (s *session) reportLoss() error {
 		e = errUncertain()
 		s.out = trimReplies(s.out, wire.MsgCommandComplete, wire.MsgPortalSuspended, wire.MsgDataRow)
 	}
-	if l.replay && l.failed { // its error stands: nothing after it could commit
+	if l.isLone() && l.failed {
 		e = nil
 	} else if !s.skipping {
 		s.appendOwed()
@@ -51,37 +58,40 @@ func (s *session) reportLoss() error {
 	return s.tellLoss(e)
 }
 
-// surviveLoss refuses a request of which nothing that runs had been sent. The session has lost nothing.
-func (s *session) surviveLoss() error {
+// halfPrepared reports whether a whole request has prepared a statement, and would now fail. A server never does that and goes on,
+// so a driver would take the name for free, and get 42P05 from then on.
+func (s *session) halfPrepared() bool {
 	l := s.link
-	s.m.log.Warn("lost a backend before a client's statement was sent", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
-	for i := len(l.ops) - 1; i >= l.head; i-- {
-		s.undo(&l.ops[i], false)
-	}
-	if !l.failed {
-		s.out = wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run").Append(s.out)
-	}
-	s.discard()
-	if !s.midPipeline {
-		return s.ready()
-	}
-	s.midPipeline, s.skipping = false, true
-	return s.sendReplies()
-}
-
-func (l *link) owesReplies() bool {
-	for _, o := range l.ops[l.head:] {
-		if !o.hidden {
-			return true
+	done := l.named
+	for _, o := range l.ops.Pending() {
+		if o.typ == wire.MsgParse && !o.hidden && len(o.name) > 0 {
+			done--
 		}
 	}
-	return false
+	return done > 0 && !l.failed && !s.midPipeline
+}
+
+// surviveLoss fails a request that has certainly stored nothing, with e unless it has had its error. The session has lost nothing.
+func (s *session) surviveLoss(e *wire.Error) error {
+	l := s.link
+	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
+	ops := l.ops.Pending()
+	for i := range slices.Backward(ops) {
+		s.undo(&ops[i], false)
+	}
+	if l.failed {
+		e = nil
+	}
+	if s.discard(); s.tx != wire.TxIdle {
+		s.failBegun()
+	}
+	return s.refuse(e, !s.midPipeline)
 }
 
 // appendOwed acknowledges the messages before the statement. A driver may take an error that comes before
 // BindComplete for a stale statement.
 func (s *session) appendOwed() {
-	for _, o := range s.link.ops[s.link.head:] {
+	for _, o := range s.link.ops.Pending() {
 		switch {
 		case o.hidden:
 		case o.typ == wire.MsgParse:
@@ -113,7 +123,7 @@ func (s *session) tellLoss(e *wire.Error) error {
 
 // skipToSync reads the rest of a failed pipeline. A client that does not end it gets a reset.
 func (s *session) skipToSync() error {
-	s.client.Raw.SetDeadline(time.Now().Add(s.m.cfg.ClientStallTimeout))
+	s.client.Raw.SetDeadline(time.Now().Add(lastWords))
 	if _, err := s.client.Conn.Write(s.out); err != nil {
 		return errReset
 	}

@@ -10,12 +10,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/auth"
-	"pgcarpool/internal/cancel"
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/front/memory"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/notify"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/session/reach"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // Config bounds what one client may cost.
@@ -23,7 +26,8 @@ type Config struct {
 	MaxMessageMB       int           `name:"max-message-mb" default:"64" help:"The largest message that a client may send, in MiB. Results of any size are streamed."`
 	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text may add up to max-message-mb."`
 	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many of the clients' prepared statements stay prepared on each backend."`
-	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"30s" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
+	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
+	AlwaysReadLocks    bool          `name:"always-read-locks" help:"Look for session advisory locks after every transaction that passes through, and not only where one may have been taken. Each look copies the server's whole table of locks."`
 }
 
 // Validate names the first setting that is out of range.
@@ -45,36 +49,44 @@ func (c Config) maxMessage() int { return c.MaxMessageMB << 20 }
 
 // Manager runs a node's sessions.
 type Manager struct {
-	cfg      Config
-	pool     *pool.Pool
-	engine   *merge.Engine
-	hub      *notify.Hub
-	keys     *cancel.Registry
-	log      *slog.Logger
-	metrics  metrics
-	scratch  sync.Pool // of *scratch
-	streaks  streaks
-	draining atomic.Bool
-	warned   atomic.Int64 // the minute in which a closed catalog was last logged
+	cfg       Config
+	pool      *pool.Pool
+	engine    *merge.Engine
+	hub       *notify.Hub
+	keys      *cancel.Registry
+	log       *slog.Logger
+	metrics   metrics
+	scratch   sync.Pool // of *scratch
+	memory    *memory.Budget
+	contained *contain.Place
+	draining  atomic.Bool
+	warned    atomic.Int64 // the minute in which a closed catalog was last logged
 
 	mu       sync.Mutex
-	sessions map[*session]struct{}
-	sweeping bool                      // a sweep is scheduled
-	catalogs map[string]*reach.Catalog // by database
-	drained  chan struct{}             // closed when no session is left after Drain
+	sessions map[uint32]*session  // by process ID
+	sweeping bool                 // a sweep is scheduled
+	catalogs map[string]*database // by database
+	drained  chan struct{}        // closed when no session is left after Drain
+}
+
+// database is what the sessions in one database have learnt of it.
+type database struct {
+	hint.Catalog
+	streaks carry.Streaks
 }
 
 // New returns a Manager with no sessions.
-func New(cfg Config, p *pool.Pool, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry,
+func New(cfg Config, p *pool.Pool, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry, budget *memory.Budget,
 	reg prometheus.Registerer, log *slog.Logger,
 ) *Manager {
 	return &Manager{
-		cfg: cfg, pool: p, engine: engine, hub: hub, keys: keys, log: log,
-		metrics:  newMetrics(reg),
-		scratch:  sync.Pool{New: func() any { return new(scratch) }},
-		sessions: map[*session]struct{}{},
-		catalogs: map[string]*reach.Catalog{},
-		drained:  make(chan struct{}),
+		cfg: cfg, pool: p, engine: engine, hub: hub, keys: keys, log: log, memory: budget,
+		contained: contain.At("session", reg, log),
+		metrics:   newMetrics(reg),
+		scratch:   sync.Pool{New: func() any { return new(scratch) }},
+		sessions:  map[uint32]*session{},
+		catalogs:  map[string]*database{},
+		drained:   make(chan struct{}),
 	}
 }
 
@@ -84,7 +96,8 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	s := newSession(ctx, m, client)
 	defer s.client.Raw.Close()
 	defer context.AfterFunc(ctx, s.abort)()
-	defer s.discard() // after a panic, the backend is in an unknown state
+	defer s.memory.Close()
+	defer s.letGo() // also after a panic, which the caller contains
 
 	key, releaseKey := m.keys.Register(client.Minor, s.cancel)
 	defer releaseKey()
@@ -103,7 +116,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 func (m *Manager) add(s *session) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.sessions[s] = struct{}{}
+	m.sessions[s.pid] = s
 	if !m.sweeping {
 		m.sweeping = true
 		time.AfterFunc(sweepInterval, m.sweep)
@@ -113,7 +126,7 @@ func (m *Manager) add(s *session) {
 func (m *Manager) remove(s *session) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.sessions, s)
+	delete(m.sessions, s.pid)
 	m.noteDrained()
 }
 
@@ -128,13 +141,13 @@ func (m *Manager) noteDrained() {
 	}
 }
 
-func (m *Manager) catalog(database string) *reach.Catalog {
+func (m *Manager) catalog(name string) *database {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.catalogs[database] == nil {
-		m.catalogs[database] = reach.NewCatalog()
+	if m.catalogs[name] == nil {
+		m.catalogs[name] = new(database)
 	}
-	return m.catalogs[database]
+	return m.catalogs[name]
 }
 
 // Drain ends each session as soon as it is outside a transaction and has answered all that it has begun.
@@ -142,7 +155,7 @@ func (m *Manager) catalog(database string) *reach.Catalog {
 func (m *Manager) Drain(ctx context.Context) error {
 	m.mu.Lock()
 	m.draining.Store(true)
-	for s := range m.sessions {
+	for _, s := range m.sessions {
 		s.wake()
 	}
 	m.noteDrained()

@@ -9,7 +9,7 @@ type metrics struct {
 	leases  prometheus.Counter
 	builtin prometheus.Counter
 	replays prometheus.Observer
-	probes  struct{ catalog, sequences, settings, channels, holds prometheus.Counter }
+	probes  struct{ catalog, sequences, settings, channels, holds, tripped prometheus.Counter }
 	ended   struct{ uncertain, backendLost, stalled, stateLost prometheus.Counter }
 }
 
@@ -36,6 +36,7 @@ func newMetrics(reg prometheus.Registerer) metrics {
 	}, []string{"kind"}).WithLabelValues
 	m.probes.catalog, m.probes.sequences, m.probes.settings = probes("catalog"), probes("sequences"), probes("settings")
 	m.probes.channels, m.probes.holds = probes("channels"), probes("holds")
+	m.probes.tripped = probes("tripped")
 
 	ended := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "pgcarpool_sessions_broken_total",

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/backend"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // A statement's literals keep the meaning that they had at its Parse, so it remembers the settings of that moment.
@@ -24,24 +25,25 @@ const (
 
 // deriveParsing takes s.parsing from what has been reported and probed.
 func (s *session) deriveParsing() {
-	s.parsing = backend.Settings{}
+	parsing := make([]backend.Param, 0, 10)
 	reported, unreported := classify.ParsingSettings()
 	for _, name := range reported {
-		s.parsing = s.parsing.With(name, s.param(name))
+		parsing = append(parsing, backend.Param{Name: name, Value: s.param(name)})
 	}
 	for _, name := range unreported {
 		if value, ok := s.settings.Get(name); ok {
-			s.parsing = s.parsing.With(name, value)
+			parsing = append(parsing, backend.Param{Name: name, Value: value})
 		}
 	}
+	s.parsing = backend.Settings{}.WithAll(parsing...)
 }
 
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
-func (s *session) noteAdjusts(summary *classify.Summary) {
+func (s *session) noteAdjusts(summary *classify.Summary, effects classify.Effects) {
 	l := s.link
-	if s.catalog.Has(&summary.Footprint, classify.Adjusts|classify.AnySetting|classify.ResetsLocally) {
+	if effects.Has(classify.Adjusts | classify.AnySetting | classify.ResetsLocally) {
 		l.noteAdjusted()
-		l.resets = l.resets || s.catalog.Has(&summary.Footprint, classify.Resets|classify.ResetsLocally)
+		l.resets = l.resets || effects.Has(classify.Resets|classify.ResetsLocally)
 	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.noteAdjusted()
 	}
@@ -50,7 +52,7 @@ func (s *session) noteAdjusts(summary *classify.Summary) {
 func (t *transaction) noteAdjusted() { t.adjusted, t.parsing = true, parsingStale }
 
 // refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.skipping.
-func (s *session) refreshParsing(st *statement) error {
+func (s *session) refreshParsing(st *prepared.Statement) error {
 	l := s.link
 	if l.parsing != parsingStale {
 		return nil

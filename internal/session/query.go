@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/pipeline"
+	"pgcarpool/internal/session/prepared"
 )
 
 // forwardSimple forwards a Query or a FunctionCall.
@@ -13,54 +16,87 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 	if ok, err := s.maySync(); !ok {
 		return err
 	}
-	l, recognised := s.link, s.offered && s.between()
+	l, between := s.link, s.between()
 	implicit := s.midPipeline && s.tx == wire.TxIdle && l.bound
 	if s.midPipeline { // the server may not commit after it
-		l.opens, l.mixed = true, true
+		l.mixed, l.lone = true, notLone
 	}
 	s.midPipeline = false
-	o := op{typ: typ}
-	sql, malformed := wire.DecodeString(body)
-	if typ == wire.MsgQuery && malformed == nil {
-		if !recognised {
-			s.query.sql, s.query.classified = sql, false
-		}
-		o.stmt = &s.query
-		s.statements.put(nil, nil)
-		if runs, err := s.leadUpToQuery(implicit); err != nil {
-			return err
-		} else if !runs {
-			return s.conclude()
-		}
-		sql, o.edited = s.rewrite(&s.query)
-		if s.tx == wire.TxOpen && s.query.summary.Only() == classify.Commit { // so that probes can share its Sync
-			l.bindUnnamed(sql, o.edited)
-			l.executeUnnamed(o.stmt)
-			return s.forwardSync()
-		}
-		l.send = wire.AppendQuery(l.send, sql)
-	} else {
-		if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
-			l.footprint.Effects |= classify.Unknown | classify.Opaque
-		}
-		l.send = wire.Append(l.send, typ, body)
+	if typ == wire.MsgQuery && s.noteQuery(body) != nil {
+		s.queryNoted = false
+		return s.forwardQuery(implicit, between)
 	}
+	if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
+		l.reach.Effects |= classify.Unknown | classify.Opaque
+	}
+	l.pass(body, op{typ: typ})
 	l.unnamed, l.bound = nil, true
-	l.push(o)
 	return s.conclude()
 }
 
+// noteQuery makes a Query's text that of s.query, and returns that unless the message is malformed.
+func (s *session) noteQuery(body []byte) *prepared.Statement {
+	sql, err := wire.DecodeString(body)
+	if err != nil {
+		return nil
+	}
+	s.statements.Recycle(s.statements.Put(nil, nil))
+	s.query.SQL, s.query.Classified, s.queryNoted = sql, s.query.Classified && s.queryNoted, true
+	return &s.query
+}
+
+// forwardQuery forwards s.query. implicit says that it continues a pipeline's transaction, and first that it begins one.
+func (s *session) forwardQuery(implicit, first bool) error {
+	l, st := s.link, &s.query
+	if replacement, e := s.signalling(st, nil); e != nil {
+		l.fail(e)
+	} else if replacement != nil {
+		st = replacement
+	}
+	if first && s.inserts(st) && !st.Summary.Params {
+		return s.forwardLoneQuery()
+	}
+	if runs, err := s.leadUpToQuery(implicit); err != nil {
+		return err
+	} else if !runs {
+		return s.conclude()
+	}
+	sql, edits := s.rewrite(st)
+	if s.tx == wire.TxOpen && st.Summary.Only() == classify.Commit { // so that the scrub can share its Sync
+		l.bindUnnamed(sql, edits)
+		l.executeUnnamed(st)
+		return s.forwardSync()
+	}
+	l.query(sql, op{stmt: st, edited: edits})
+	l.bound = true
+	return s.conclude()
+}
+
+// forwardLoneQuery sends an insert in the extended protocol. Only there can the commit be made durable
+// without changing the text, and only there does an error prove that nothing was committed.
+func (s *session) forwardLoneQuery() error {
+	l := s.link
+	if err := s.admit(&s.query, nil); err != nil {
+		return err
+	}
+	l.lone = loneQuery
+	l.bindUnnamed(s.rewrite(&s.query))
+	l.describe(wire.KindPortal, nil, op{})
+	l.executeUnnamed(nil)
+	return s.forwardSync()
+}
+
 // bindUnnamed begins to send the one statement of a Query in the extended protocol.
-func (l *link) bindUnnamed(sql []byte, edits *edited) {
-	l.send = wire.AppendParse(l.send, "", sql, nil)
-	l.push(op{typ: wire.MsgParse, hidden: true, edited: edits})
+func (l *link) bindUnnamed(sql []byte, edits *carry.Edited) {
+	l.relay(wire.MsgParse, []byte{0}, sql, 0, 0, 0) // no name, and no parameters
+	l.push(op{typ: wire.MsgParse, hidden: true, notices: true, edited: edits})
 	l.send = (&wire.Bind{}).Append(l.send)
-	l.push(op{typ: wire.MsgBind, hidden: true})
+	l.push(op{typ: wire.MsgBind, hidden: true, notices: true})
 	l.unnamed, l.bound = nil, true
 }
 
 // executeUnnamed runs what bindUnnamed has bound. If st is given, its commands are followed.
-func (l *link) executeUnnamed(st *statement) {
+func (l *link) executeUnnamed(st *prepared.Statement) {
 	l.send = wire.AppendExecute(l.send, "", 0)
 	l.push(op{typ: wire.MsgExecute, stmt: st})
 }
@@ -88,16 +124,17 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	}
 	l, failedBefore := s.link, s.link.failed
 	if s.summaryOf(&s.query).Has(classify.Prepare) {
-		s.query.sql = bytes.Clone(s.query.sql) // a COPY in the same Query would overwrite it
+		s.query.SQL = bytes.Clone(s.query.SQL) // a COPY in the same Query would overwrite it
 	}
 	l.failed = false
 	defer func() { l.failed = l.failed || failedBefore }()
-	if err := s.admit(&s.query); err != nil {
+	if err := s.admit(&s.query, nil); err != nil {
 		return false, err
 	}
-	l.noteEnds(s.query.summary)
-	l.copies = s.query.summary.Has(classify.Copy)
-	if n := len(l.ops); !l.unsynced && (n == 0 || l.ops[n-1].typ == wire.MsgQuery) {
+	l.noteEnds(s.query.Summary)
+	l.copies = s.query.Summary.Has(classify.Copy)
+	ops := l.ops.Pending()
+	if n := len(ops); l.ops.State() == pipeline.Synced && (n == 0 || ops[n-1].begins) {
 		return true, nil
 	}
 	if implicit || s.tx != wire.TxIdle { // a Sync could commit what the client has run

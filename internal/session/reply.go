@@ -2,13 +2,13 @@ package session
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"slices"
 
-	"pgcarpool/internal/backend"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/pipeline"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // exchange sends the queued messages and relays replies until all are answered.
@@ -20,17 +20,14 @@ func (s *session) exchangeBut(few int) error {
 	if l.broken != nil {
 		return errBackendLost
 	}
-	if s.skipping {
-		s.skipToSyncOp(false)
-	}
+	l.ops.Skip(s.undo)
 	if len(l.send) > 0 {
-		err := l.conn.Write(l.send)
-		l.send = l.send[:0]
-		if err != nil {
-			return l.lose(err)
+		l.write(l.send)
+		if l.send = l.send[:0]; l.broken != nil {
+			return errBackendLost
 		}
 	}
-	for l.head < len(l.ops)-few {
+	for len(l.ops.Pending()) > few {
 		if s.shouldSend() {
 			if err := s.sendReplies(); err != nil {
 				return err
@@ -41,18 +38,18 @@ func (s *session) exchangeBut(few int) error {
 		}
 	}
 	if few == 0 {
-		clear(l.ops)
-		l.ops, l.head, l.names = l.ops[:0], 0, l.names[:0]
+		l.ops.Clear()
+		l.names = l.names[:0]
 	}
 	return nil
 }
 
-// shouldSend passes on what the server has sent before we wait for more. A replay's completion is held back
+// shouldSend passes on what the server has sent before we wait for more. A lone insert's completion is held back
 // until its outcome is certain.
 func (s *session) shouldSend() bool {
 	l := s.link
-	o, full := &l.ops[l.head], len(s.out) >= chunk
-	if l.replay {
+	o, full := l.ops.Head(), len(s.out) >= chunk
+	if l.isLone() {
 		return full && o.typ == wire.MsgExecute && !o.hidden
 	}
 	return !o.hidden && (full || len(l.conn.R.Buffered()) == 0)
@@ -63,36 +60,29 @@ const askAttempts = 5
 
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
 func (s *session) ask(sql string) (rows [][]string, err error) {
-	if s.tx != wire.TxIdle { // a failure is that of the client's transaction
-		s.link.queueAsk(sql)
-		return s.takeAnswer()
+	alone := s.tx == wire.TxIdle // or a failure is that of the client's transaction
+	if alone && s.link.mayDefer() {
+		sql = backend.Undeferred + ";" + sql
 	}
 	for range askAttempts {
-		s.link.queueAsk(s.link.undeferred(sql))
-		if rows, err = s.takeAnswer(); !wire.HasCode(err, wire.CodeCancelled) {
+		s.link.query([]byte(sql), op{hidden: true, asked: true})
+		if rows, err = s.takeAnswer(); !alone || !wire.HasCode(err, wire.CodeCancelled) {
 			break
 		}
 	}
 	return rows, err
 }
 
-// undeferred keeps a query that is a transaction of its own from waiting for a safe snapshot.
-func (l *link) undeferred(sql string) string {
+// undefer keeps the statements that follow from waiting for a safe snapshot.
+func (l *link) undefer() {
 	if l.mayDefer() {
-		return backend.Undeferred + ";" + sql
+		l.execute(backend.Undeferred, op{hidden: true, asked: true})
 	}
-	return sql
 }
 
 // mayDefer reports whether the next transaction may be read-only, by what is reported or by a statement under way.
 func (l *link) mayDefer() bool {
 	return l.conn.MayDefer() || slices.Contains(l.reach.Settings, backend.ReadOnlyDefault)
-}
-
-// queueAsk queues a query of the session's own, which takes the place of the unnamed statement.
-func (l *link) queueAsk(sql string) {
-	l.send, l.unnamed = wire.AppendQuery(l.send, sql), nil
-	l.push(op{typ: wire.MsgQuery, hidden: true, asked: true})
 }
 
 // takeAnswer runs the queued messages, and returns the rows of those that are asked.
@@ -124,10 +114,7 @@ func (s *session) receive() error {
 	if err != nil {
 		return l.lose(err)
 	}
-	var o *op
-	if l.head < len(l.ops) {
-		o = &l.ops[l.head]
-	}
+	o := l.ops.Head()
 	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden {
 		return s.stream()
 	}
@@ -136,18 +123,17 @@ func (s *session) receive() error {
 		return l.lose(err)
 	}
 
-	switch {
-	case typ == wire.MsgParameterStatus:
-		name, _, _ := wire.DecodeParameterStatus(body)
-		l.reported = append(slices.DeleteFunc(l.reported, func(old string) bool { return old == string(name) }), string(name))
-	case typ == wire.MsgNotificationResponse:
-		l.channel.received = wire.Append(l.channel.received, typ, body)
-	case typ == wire.MsgNoticeResponse:
+	if o != nil && (o.scrubs || o.asked && o.typ == wire.MsgSync) {
+		s.lease.Observe(typ, body)
+	}
+	switch typ {
+	case wire.MsgParameterStatus: // the backend has recorded it
+	case wire.MsgNotificationResponse:
+		l.channel.Received = wire.Append(l.channel.Received, typ, body)
+	case wire.MsgNoticeResponse:
 		s.notice(o, body)
-	case typ == wire.MsgErrorResponse:
+	case wire.MsgErrorResponse:
 		return s.failure(o, body)
-	case o == nil:
-		return l.lose(fmt.Errorf("unexpected message %q", typ))
 	default:
 		return s.reply(o, typ, body)
 	}
@@ -168,15 +154,15 @@ func (s *session) stream() error {
 
 func (s *session) reply(o *op, typ byte, body []byte) error {
 	l := s.link
+	ends, err := l.ops.Reply(typ)
 	switch {
+	case err != nil:
+		return l.lose(err)
 	case typ == wire.MsgReadyForQuery:
-		if len(body) != 1 || !o.endsInReady() {
-			return l.lose(errors.New("unexpected ReadyForQuery"))
+		if len(body) != 1 {
+			return l.lose(wire.ErrMalformed)
 		}
-		s.tx, s.skipping, l.unsynced = body[0], false, false
-		if l.head++; s.settingUp {
-			s.endSetUp()
-		}
+		s.tx, s.skipping = body[0], false
 		return nil
 	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
 		s.takeParsing(body)
@@ -186,13 +172,11 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 			o.swallows--
 		}
 		return nil
-	case o.listens:
-		l.quiet = l.quiet || typ == wire.MsgDataRow
 	case o.hidden:
 		if err := l.answer.add(o, typ, body); err != nil {
 			return l.lose(err)
 		}
-	case typ != wire.MsgNoData || !l.simple:
+	case typ != wire.MsgNoData || l.lone != loneQuery:
 		s.out = wire.Append(s.out, typ, body)
 	}
 
@@ -202,30 +186,10 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 	case wire.MsgCommandComplete:
 		s.completed(o, body)
 	}
-	if o.endsWith(typ) {
-		if o.learns && o.stmt != nil {
-			s.learned(o)
-		}
-		l.head++
+	if ends && o.learns && o.stmt != nil {
+		s.learned(o)
 	}
 	return nil
-}
-
-func (o *op) endsInReady() bool {
-	return o.typ == wire.MsgSync || o.typ == wire.MsgQuery || o.typ == wire.MsgFunctionCall
-}
-
-// endsWith reports whether a reply of this type is the last to an op of the extended protocol.
-func (o *op) endsWith(typ byte) bool {
-	switch o.typ {
-	case wire.MsgParse, wire.MsgBind, wire.MsgClose:
-		return true
-	case wire.MsgDescribe:
-		return typ != wire.MsgParameterDescription
-	case wire.MsgExecute:
-		return typ == wire.MsgCommandComplete || typ == wire.MsgEmptyQueryResponse || typ == wire.MsgPortalSuspended
-	}
-	return false
 }
 
 func (a *answer) add(o *op, typ byte, body []byte) (err error) {
@@ -236,14 +200,9 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 	case o.learns && typ == wire.MsgRowDescription:
 		a.fields, err = wire.DecodeRowDescription(body)
 	case o.asked && typ == wire.MsgDataRow:
-		var buf [4][]byte
-		values, err := wire.DecodeDataRow(buf[:0], body)
-		row := make([]string, len(values))
-		for i, v := range values {
-			row[i] = string(v)
-		}
+		var row []string
+		row, err = backend.TextRow(body)
 		a.rows = append(a.rows, row)
-		return err
 	}
 	return err
 }
@@ -256,10 +215,13 @@ func (s *session) completed(o *op, tag []byte) {
 	if o.stmt == nil {
 		return
 	}
-	if o.edited != nil && slices.Contains(o.edited.refreshes, o.done) {
+	if o.stmt.Signal != nil {
+		o.stmt.Signal()
+	}
+	if o.edited != nil && slices.Contains(o.edited.Refreshes, o.done) {
 		o.swallows++
 	}
-	commands := o.stmt.summary.Commands
+	commands := o.stmt.Summary.Commands
 	i, _ := slices.BinarySearchFunc(commands, index, func(c classify.Command, index int) int { return c.Index - index })
 	for ; i < len(commands) && commands[i].Index == index; i++ {
 		c := &commands[i]
@@ -268,41 +230,38 @@ func (s *session) completed(o *op, tag []byte) {
 		}
 		switch c.Verb {
 		case classify.Prepare, classify.Deallocate, classify.DeallocateAll:
-			s.followStatements(c, o.stmt.sql)
+			s.followStatements(c, o.stmt.SQL)
 		case classify.ResetAll:
 			l.justReset = true
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
-			s.sequences, l.justReset = sequences{}, true
-			if s.holds&holdsOpaque != 0 { // the client has no more use for it, and nobody else may see it
-				s.holds, l.spoiled = s.holds&^holdsOpaque, true
+			s.sequences, l.justReset = carry.Sequences{}, true
+			if s.holds&carry.Opaque != 0 { // the client has no more use for it, and nobody else may see it
+				s.holds, l.unfit = s.holds&^carry.Opaque, true
 			}
 		case classify.DiscardSequences:
-			s.sequences = sequences{}
+			s.sequences = carry.Sequences{}
 		case classify.Commit, classify.Rollback:
 			l.ended = true
 		}
-		l.channel.follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
+		l.channel.Follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
 	}
 }
 
 func (s *session) notice(o *op, body []byte) {
 	l := s.link
 	switch {
+	case o != nil && pipeline.EndsInReady(o.typ) && l.isLone() && !l.failed && backend.UndurableNotice(wire.DecodeError(body)):
+		l.unreplicated = true
 	case o != nil && o.asked:
 		if e := wire.DecodeError(body); e.Severity == "INFO" {
 			l.answer.rows = append(l.answer.rows, []string{e.Message})
 		}
-	case o != nil && o.hidden:
-	case o != nil && o.typ == wire.MsgSync && l.replay && !l.failed && isCommitWarning(wire.DecodeError(body)):
-		l.unreplicated = true
-	case l.simple: // a simple Query describes its rows only once it has run
+	case o != nil && o.hidden && !o.notices:
+	case l.lone == loneQuery: // a simple Query describes its rows only once it has run
 		before := trimReplies(s.out, wire.MsgRowDescription)
 		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
 	default:
 		s.out = wire.Append(s.out, wire.MsgNoticeResponse, body)
 	}
 }
-
-// isCommitWarning tells the server's own warnings from those of a deferred trigger, which have a context.
-func isCommitWarning(e *wire.Error) bool { return e.Severity == "WARNING" && e.Where == "" }

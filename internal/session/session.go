@@ -7,15 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/auth"
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/dock"
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/dock"
+	"pgcarpool/internal/front/memory"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/notify"
-	"pgcarpool/internal/pool"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/reach"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // session is one client. Its goroutine owns every field that does not say otherwise.
@@ -29,6 +32,7 @@ type session struct {
 	pid       uint32
 	connected time.Time
 
+	memory   *memory.Account // all reading goes through it, and the writing of replies
 	in       *wire.Reader
 	*scratch      // nil while the session waits between requests
 	armed    bool // a read deadline is set
@@ -36,11 +40,11 @@ type session struct {
 
 	habit     habit
 	docked    bool
-	inserting *statement // while docked: of the request that the merge engine has
+	inserting *prepared.Statement // while docked: of the request that the merge engine has
 
 	idleSince    time.Time // kept only while the client has an idle-session timeout
 	writeBounded time.Time // when the write deadline was set; zero if there is none
-	unheard      unheard
+	readDelay    readDelay
 
 	// Where the client is in the protocol.
 	tx          byte // the last ReadyForQuery's status
@@ -49,29 +53,28 @@ type session struct {
 
 	// State that follows the client from one backend to the next.
 	environment
-	statements statements
-	sequences  sequences
+	statements prepared.Statements
+	sequences  carry.Sequences
 	listener   *notify.Subscriber // nil until the first LISTEN
-	catalog    *reach.Catalog
+	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 
 	// The backend, while there is one.
-	lease  *pool.Lease
-	link   *link
-	pinned bool
-	holds  holds // why it is pinned
+	lease lease.Lease
+	begin string      // the BEGIN that the next backend is owed
+	link  *link       // nil in the phases that have no backend
+	holds carry.Holds // why it is pinned
 
 	// Shared with other goroutines.
 	published published
 	aborted   atomic.Bool
+	killed    atomic.Bool
 	woken     atomic.Bool
 	cancelled atomic.Bool // a cancel has come since the request began
 
 	mu         sync.Mutex    // held for as long as a cancel is on its way to the server
 	running    *backend.Conn // where a cancel goes
 	cancelLost bool          // a cancel may yet reach that backend
-	settingUp  bool          // its set-up is unanswered. Only the session writes this, under mu if running is set
-	cancelOwed bool          // a cancel waits for that
 	waitCtx    context.Context
 	stopWait   context.CancelFunc
 }
@@ -83,8 +86,14 @@ type scratch struct {
 	parse   wire.Parse
 	bind    wire.Bind
 	request merge.Request
-	query   statement // the current simple Query; its text is borrowed
-	offered bool      // the merge engine has seen this request
+	query   prepared.Statement // the current simple Query; its text is borrowed
+	offered bool               // the merge engine has seen this request
+
+	large      bool // it may refer to a large message, or have grown for one
+	queryNoted bool // query is the message that comes next, or has just been read
+
+	reached hint.Reach         // by the statement last resolved
+	values  classify.Footprint // and by its values
 }
 
 // Buffer sizes.
@@ -97,11 +106,32 @@ const (
 func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 	s := &session{
 		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), tx: wire.TxIdle,
-		in: wire.NewReader(client.Conn, readBuffer, m.cfg.maxMessage()),
 	}
+	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, func() { go s.abort() })
+	s.in = wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())
+	s.in.Meter(s.hold)
 	s.merger = m.engine.NewClient(s.socket)
 	s.takeScratch()
 	return s
+}
+
+// hold waits for room for a large message. That counts towards the time for which an insert may be parked.
+func (s *session) hold(bytes int) error {
+	if bytes > 0 {
+		defer s.readDelay.endNow(time.Now())
+	}
+	return s.memory.Hold(bytes)
+}
+
+// memoryMode says how a large message gets its room. A client that has a backend must not wait for others, who may be waiting for it.
+func (s *session) memoryMode() memory.Mode {
+	switch {
+	case s.docked:
+		return memory.Refuse
+	case s.link != nil:
+		return memory.Overdraw
+	}
+	return memory.Wait
 }
 
 func (s *session) takeScratch() {
@@ -111,7 +141,9 @@ func (s *session) takeScratch() {
 }
 
 func (s *session) returnScratch() {
-	if cap(s.out) > keptOutput {
+	if s.large {
+		s.scratch = new(scratch)
+	} else if cap(s.out) > keptOutput {
 		s.out = nil
 	}
 	s.m.scratch.Put(s.scratch)
@@ -147,17 +179,18 @@ func (s *session) serveNext() error {
 	if err := s.await(); err != nil {
 		return err
 	}
-	if s.between() {
-		// A pinned backend that has ended took the client's locks with it. No answer may hide that.
-		if l := s.link; l != nil && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
-			return s.receive()
-		}
-		s.beginRequest()
+	if s.midPipeline || s.skipping {
+		return s.passMessage()
+	}
+	s.beginRequest()
+	if l := s.link; l == nil {
 		if done, err := s.serveLocally(); done || err != nil {
 			return err
 		}
-		s.habit = outOfHabit
+	} else if s.lease.Phase() == lease.Pinned && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
+		return s.receive() // it has ended, before anything could commit
 	}
+	s.habit = outOfHabit
 	return s.passMessage()
 }
 
@@ -177,18 +210,21 @@ func (s *session) ready() error {
 		}
 	}
 	s.midPipeline, s.skipping, s.offered = false, false, false
+	if s.tx == wire.TxIdle {
+		s.statements.Trim()
+	}
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return s.sendReplies()
 }
 
 // summaryOf classifies a statement, once.
-func (s *session) summaryOf(st *statement) *classify.Summary {
-	if !st.classified {
-		if st.summary == nil {
-			st.summary = new(classify.Summary)
+func (s *session) summaryOf(st *prepared.Statement) *classify.Summary {
+	if !st.Classified {
+		if st.Summary == nil {
+			st.Summary = new(classify.Summary)
 		}
-		st.summary.Classify(st.sql, s.dialect)
-		st.classified = true
+		st.Summary.Classify(st.SQL, s.dialect)
+		st.Classified = true
 	}
-	return st.summary
+	return st.Summary
 }

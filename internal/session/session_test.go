@@ -15,20 +15,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"pgcarpool/internal/auth"
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/cancel"
-	"pgcarpool/internal/dock"
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/front/dock"
+	"pgcarpool/internal/front/memory"
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/notify"
-	"pgcarpool/internal/pool"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 	"pgcarpool/test/harness"
 )
 
 // These tests look at what a request costs. What it answers is compared with the server in test/sessions.
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.UnitMain(m) }
 
 // rig is a Manager in this process, in front of a real server.
 type rig struct {
@@ -41,8 +42,9 @@ type rig struct {
 	ctx      context.Context
 }
 
-func newRig(t *testing.T, setup ...string) *rig {
-	pg := harness.Newest(t)
+func newRig(t *testing.T, setup ...string) *rig { return newRigOn(t, harness.Newest(t), setup...) }
+
+func newRigOn(t *testing.T, pg *harness.Postgres, setup ...string) *rig {
 	db := pg.NewDatabase(t, setup...)
 	log, reg := slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry()
 	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
@@ -56,7 +58,7 @@ func newRig(t *testing.T, setup ...string) *rig {
 
 	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, BackendStatements: 8, ClientStallTimeout: 200 * time.Millisecond}
 	r := &rig{t: t, ctx: t.Context(), login: backend.Login{Database: db.Database, User: db.User}}
-	r.Manager = New(cfg, p, engine, hub, cancel.New(cancel.Config{}, reg, log), reg, log)
+	r.Manager = New(cfg, p, engine, hub, cancel.New(cancel.Config{}, reg, log), memory.New(memory.Config{}, reg, log), reg, log)
 	t.Cleanup(p.Join(r.login, func() {}))
 	r.listener, err = net.Listen("tcp", "127.0.0.1:0")
 	harness.Must(t, err)
@@ -76,7 +78,10 @@ type rawClient struct {
 	in   *wire.Reader
 }
 
-func (r *rig) connect() *rawClient {
+func (r *rig) connect() *rawClient { return r.connectBy(func(conn net.Conn) net.Conn { return conn }) }
+
+// connectBy puts something between the session and its socket, where TLS would be.
+func (r *rig) connectBy(wrap func(net.Conn) net.Conn) *rawClient {
 	conn, err := net.Dial("tcp", r.listener.Addr().String())
 	harness.Must(r.t, err)
 	r.t.Cleanup(func() { conn.Close() })
@@ -84,7 +89,9 @@ func (r *rig) connect() *rawClient {
 	accepted, err := r.listener.Accept()
 	harness.Must(r.t, err)
 	raw := r.dock.Wrap(accepted.(*net.TCPConn))
-	r.served.Go(func() { r.Serve(r.ctx, &auth.Client{Conn: raw, Raw: raw, Login: r.login}) })
+	r.served.Go(func() { // as the listener does
+		_ = r.contained.Run(func() { r.Serve(r.ctx, &auth.Client{Conn: wrap(raw), Raw: raw, Login: r.login}) })
+	})
 	c := &rawClient{t: r.t, conn: conn, in: wire.NewReader(conn, 64, 1<<20)}
 	c.do(nil)
 	return c
@@ -132,7 +139,7 @@ func TestPingsAndResetsNeedNoBackendAndNoMemory(t *testing.T) {
 		"pgJDBC":       {prepare("", ""), execute("")},
 		"PDO":          {prepare("pdo_stmt_1", "SELECT 1"), execute("pdo_stmt_1"), query("DEALLOCATE pdo_stmt_1")},
 	} {
-		if n := testing.AllocsPerRun(200, func() { c.do(requests...) }); n > 0 && !raceEnabled {
+		if n := testing.AllocsPerRun(2000, func() { c.do(requests...) }); n > 0 && !raceEnabled {
 			t.Errorf("%s: %v allocations", driver, n)
 		}
 	}
@@ -144,7 +151,7 @@ func TestPingsAndResetsNeedNoBackendAndNoMemory(t *testing.T) {
 func TestOnlyWhatMayLeaveStateIsProbed(t *testing.T) {
 	r := newRig(t, "CREATE TABLE plain (a int); CREATE TABLE keyed (id serial); CREATE FUNCTION pure() RETURNS int RETURN 1")
 	c, probes := r.connect(), &r.metrics.probes
-	c.do(query("SELECT pure() FROM keyed"), query("BEGIN"), query("SET LOCAL work_mem = '8MB'"),
+	c.do(query("SELECT pure() FROM keyed, plain"), query("BEGIN"), query("SET LOCAL work_mem = '8MB'"),
 		query("INSERT INTO plain VALUES (1)"), query("UPDATE keyed SET id = 1"), query("COMMIT"))
 	for _, counter := range []prometheus.Counter{probes.sequences, probes.settings, probes.channels, probes.holds} {
 		if n := testutil.ToFloat64(counter); n > 0 {
@@ -153,7 +160,7 @@ func TestOnlyWhatMayLeaveStateIsProbed(t *testing.T) {
 	}
 
 	// The plain probe takes over after a streak, and its first miss must not lose a value.
-	for range 2 * sureStreak {
+	for range 16 {
 		c.do(query("INSERT INTO keyed (id) SELECT nextval('keyed_id_seq') WHERE true"))
 	}
 	c.do(query("INSERT INTO keyed (id) SELECT nextval('keyed_id_seq') WHERE false"))

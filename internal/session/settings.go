@@ -6,21 +6,26 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/pool"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/sqltext"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 )
 
 const (
-	applicationName = "application_name"
-	idleTimeout     = "idle_session_timeout"
+	applicationName  = "application_name"
+	statementTimeout = "statement_timeout"
+	lockTimeout      = "lock_timeout"
+	idleTimeout      = "idle_session_timeout"
+	searchPath       = "search_path"
+	roleSetting      = "role"
+	userSetting      = "session_authorization"
 )
 
 // environment is a client's settings, and what follows from them.
 type environment struct {
-	profile  *pool.Profile
+	watched  *pool.Profile    // the latest, which goes stale when the server reloads
 	startup  backend.Settings // what RESET returns to
 	settings backend.Settings // as of the last transaction's end
 	pristine backend.Settings // what a RESET ALL last left, and so would not change
@@ -35,30 +40,62 @@ type environment struct {
 }
 
 // watchedSettings are read by name, because pg_settings omits them or a probe disturbs them, or because the
-// session needs their defaults.
+// session needs their values even if they are the defaults.
 func watchedSettings() []string {
-	return []string{"role", "session_authorization", "statement_timeout", "lock_timeout", idleTimeout}
+	return []string{roleSetting, userSetting, statementTimeout, lockTimeout, idleTimeout}
 }
 
 // param returns the value that the client was last told.
 func (s *session) param(name string) string { return backend.FindParam(s.params, name) }
 
-// reportParams tells the client of real changes. The backend also reports those made to set it up.
+// reportParams tells the client of the parameters that its statements have changed, or a reload of the server's configuration.
 func (s *session) reportParams() {
-	changed := false
-	for _, name := range s.link.reported {
-		if value := s.link.conn.Param(name); value != s.param(name) {
-			s.out = wire.AppendParameterStatus(s.out, name, value)
-			changed = true
-		}
+	if l := s.link; !l.conn.Reports(s.params) {
+		s.tell(l.conn.Params())
 	}
-	s.link.reported = s.link.reported[:0]
-	if changed {
-		s.params = s.link.conn.Params()
-		s.setSettings(s.settings)
-	} else if s.link.adjusted {
+	if s.link.adjusted {
 		s.deriveParsing()
 	}
+}
+
+func (s *session) tell(params []backend.Param) {
+	changed := false
+	for _, p := range params {
+		if p.Value != s.param(p.Name) {
+			changed = changed || p.Name != searchPath // nothing follows from that, and some change it in each transaction
+			s.out = wire.AppendParameterStatus(s.out, p.Name, p.Value)
+		}
+	}
+	if s.params = params; changed {
+		s.setSettings(s.settings)
+	}
+}
+
+// followReload tells a client without a backend what a reload of the server's configuration has changed, and reports
+// whether its statement would be read as before.
+func (s *session) followReload() bool {
+	profile, err := s.m.pool.Profile(s.waitContext(), s.client.Login, s.settings)
+	if err != nil {
+		return true // its rows run under the values that it was told
+	}
+	parsing := s.parsing
+	s.watch(profile)
+	s.tell(profile.Params)
+	return s.parsing == parsing
+}
+
+// watch takes the profile of the session's present settings.
+func (e *environment) watch(p *pool.Profile) {
+	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
+}
+
+// readDefaults learns what RESET gives on the backend for the settings that a scrub tests.
+func (s *session) readDefaults() error {
+	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.set_config('search_path', NULL, true), pg_catalog.set_config('role', NULL, true)")
+	for _, row := range rows {
+		s.link.defaultPath, s.link.defaultRole = row[0], row[1]
+	}
+	return err
 }
 
 // setSettings replaces the settings and all that follows from them and from the reported parameters.
@@ -70,15 +107,19 @@ func (s *session) setSettings(settings backend.Settings) {
 
 	s.deriveParsing()
 	s.published.application.Store(&name)
-	s.merger.SetSession(s.client.Login, settings, s.dialect)
+	s.merger.SetSession(s.client.Login, backend.AsReported(settings, s.params), s.dialect)
 	if s.listener != nil {
 		s.listener.SetEncoding(encoding)
 	}
 }
 
-// settingsByName returns a query for the name and value of each of the settings that exists.
+// settingsByName returns queries for the name and value of each of the settings that exists. One with a FROM takes four times as long to plan.
 func settingsByName(names []string) string {
-	return `SELECT n, v FROM pg_catalog.unnest(` + textArray(names) + `) n, pg_catalog.current_setting(n, true) v WHERE v IS NOT NULL`
+	var sql []byte
+	for _, name := range names {
+		sql = fmt.Appendf(sql, "SELECT %s, pg_catalog.current_setting(%[1]s, true) WHERE pg_catalog.current_setting(%[1]s, true) IS NOT NULL;", sqltext.QuoteLiteral(name))
+	}
+	return string(sql)
 }
 
 func textArray(texts []string) string {
@@ -90,12 +131,12 @@ func textArray(texts []string) string {
 }
 
 // listedSettings follows settingsByName. It overrides what that says of any setting that the server can list.
-const listedSettings = `; SET LOCAL statement_timeout = 0;
-SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source FROM pg_catalog.pg_show_all_settings()
-WHERE source = 'session' OR name LIKE '%.%'`
+const listedSettings = `SET LOCAL statement_timeout = 0;
+SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val FROM pg_catalog.pg_show_all_settings()
+WHERE source = 'session' OR name LIKE '%.%' OR name IN ('lock_timeout', 'idle_session_timeout')`
 
 // probeSettings reads back the settings that the client's statements may have changed.
-func (s *session) probeSettings(f *classify.Footprint) error {
+func (s *session) probeSettings(f *classify.State) error {
 	names := slices.Clone(f.Settings)
 	for _, name := range f.Locals {
 		if _, known := s.settings.Get(name); !known {
@@ -113,10 +154,10 @@ func (s *session) probeSettings(f *classify.Footprint) error {
 	next, rest := s.settings, ""
 	if listing {
 		next, rest = backend.Settings{}, listedSettings
-		names = slices.DeleteFunc(names, func(name string) bool { return !classify.IsCustom(name) })
+		names = slices.DeleteFunc(names, func(name string) bool { return !backend.IsCustom(name) })
 		names = append(names, watchedSettings()...)
 		for name := range s.settings.All() {
-			if classify.IsCustom(name) {
+			if backend.IsCustom(name) {
 				names = append(names, name)
 			}
 		}
@@ -127,7 +168,7 @@ func (s *session) probeSettings(f *classify.Footprint) error {
 		return err
 	}
 	for _, row := range rows {
-		next = s.applySetting(next, row)
+		next = s.applySetting(next, row, f)
 	}
 	s.link.conn.Adopt(next)
 	if next != s.settings {
@@ -139,40 +180,96 @@ func (s *session) probeSettings(f *classify.Footprint) error {
 	return nil
 }
 
-// isHarmless reports whether any role may set the setting to the value that it has.
-func isHarmless(name string) bool {
-	return classify.IsCustom(name) || name == applicationName || name == "search_path" ||
-		slices.Contains(watchedSettings(), name) && name != "session_authorization" // which also resets role
+// probeAllSettings reads every setting that the server lists, and the custom ones whose names can be guessed.
+func (s *session) probeAllSettings() error {
+	l, before := s.link, s.settings
+	state := classify.State{Effects: classify.AnySetting}
+	state.Add(&l.reach.State)
+	if s.catalog.Customs(&state); len(state.Guesses) > 0 {
+		rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(state.Guesses) + `) n
+WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
+  THEN pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true) END`)
+		if err != nil {
+			return err
+		}
+		state.Settings = append(state.Settings, slices.Concat(rows...)...)
+	}
+	if err := s.probeSettings(&state); err != nil {
+		return err
+	}
+	if s.settings != before && s.onlyRespelled(before) {
+		s.setSettings(before)
+	}
+	if l.retested { // a reload may be why the test has tripped
+		_ = s.readDefaults() // the old ones stand
+	}
+	return nil
 }
 
-// applySetting applies a row of settingsByName or of listedSettings.
-func (s *session) applySetting(settings backend.Settings, row []string) backend.Settings {
+// onlyRespelled reports whether the settings are the old ones as the server prints them, such as 5s for 5000.
+// Those are worth keeping, since only clients with the same settings share batches.
+func (s *session) onlyRespelled(old backend.Settings) bool {
+	var tests []string
+	respelled := old
+	for name, was := range old.All() {
+		if value, ok := s.settings.Get(name); ok && value != was && !backend.IsCustom(name) {
+			respelled = respelled.With(name, value)
+			tests = append(tests, "pg_catalog.set_config("+sqltext.QuoteLiteral(name)+", "+sqltext.QuoteLiteral(was)+", true) = "+sqltext.QuoteLiteral(value))
+		}
+	}
+	if respelled != s.settings {
+		return false
+	}
+	rows, _ := s.ask("SELECT WHERE " + strings.Join(tests, " AND "))
+	return len(rows) > 0
+}
+
+// isHarmless reports whether any role may set the setting to the value that it has.
+func isHarmless(name string) bool {
+	return backend.IsCustom(name) || name == applicationName || name == searchPath ||
+		slices.Contains(watchedSettings(), name) && name != userSetting // which also resets role
+}
+
+// applySetting applies a row of settingsByName or of listedSettings, after statements that have done f.
+func (s *session) applySetting(settings backend.Settings, row []string, f *classify.State) backend.Settings {
 	name, value := row[0], row[1]
-	if listed := len(row) > 2; classify.PerTransaction(name) || listed && slices.Contains(watchedSettings(), name) {
+	_, atStartup := s.startup.Get(name)
+	switch listed := len(row) > 2; {
+	case classify.PerTransaction(name):
 		return settings
-	} else if listed && row[2] != "session" {
+	case listed && name == statementTimeout: // the listing has overwritten its source
+		if reset, _ := backend.ParseDuration(row[3] + "ms"); reset != s.statementTimeout || atStartup || s.hasSet(name, f) {
+			return settings
+		}
+		return settings.Without(name)
+	case listed && row[2] != "session":
 		return settings.Without(name)
 	}
 	isDefault := false
 	switch name {
-	case "role":
-		isDefault = value == "none"
-	case "session_authorization":
+	case roleSetting:
+		isDefault = value == s.link.defaultRole
+	case userSetting:
 		isDefault = value == s.client.Login.User
-	case "statement_timeout":
+	case statementTimeout:
 		s.statementTimeout, _ = backend.ParseDuration(value)
-		isDefault = s.statementTimeout == s.profile.StatementTimeout
-	case "lock_timeout":
+	case lockTimeout:
 		s.lockTimeout, _ = backend.ParseDuration(value)
-		isDefault = s.lockTimeout == s.profile.LockTimeout
 	case idleTimeout:
 		s.idleTimeout, _ = backend.ParseDuration(value)
-		isDefault = s.idleTimeout == s.profile.IdleSessionTimeout
 	}
-	if _, atStartup := s.startup.Get(name); isDefault && !atStartup {
+	if isDefault && !atStartup {
 		return settings.Without(name)
 	}
 	return settings.With(name, value)
+}
+
+// hasSet reports whether the client has made a setting, earlier or by f, and f has not reset it. A value cannot
+// tell that: one that equals the default still outranks the next reload.
+func (s *session) hasSet(name string, f *classify.State) bool {
+	_, earlier := s.settings.Get(name)
+	resets := func(d classify.Default) bool { return d.Covers(name) && !d.Local }
+	return (earlier || !s.link.failed && slices.Contains(f.Settings, name)) && !slices.ContainsFunc(f.Defaults, resets)
 }
 
 // isPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
@@ -180,14 +277,14 @@ func (s *session) isPristine(discards bool) bool {
 	if s.settings == s.startup {
 		return true
 	}
-	_, hasRole := s.settings.Get("role")
-	_, hasAuthorization := s.settings.Get("session_authorization")
+	_, hasRole := s.settings.Get(roleSetting)
+	_, hasAuthorization := s.settings.Get(userSetting)
 	return s.settings == s.pristine && (!discards || !hasRole && !hasAuthorization)
 }
 
 // restoreStartup completes a RESET. The backend went back to its own defaults, but the client's are those of
 // its startup message.
-func (s *session) restoreStartup(f *classify.Footprint) (err error) {
+func (s *session) restoreStartup(f *classify.State) (err error) {
 	if sql := s.restoringSQL(f); sql != "" {
 		_, err = s.ask(sql)
 	}
@@ -195,7 +292,7 @@ func (s *session) restoreStartup(f *classify.Footprint) (err error) {
 }
 
 // restoringSQL returns "" if f resets none of the startup settings.
-func (s *session) restoringSQL(f *classify.Footprint) string {
+func (s *session) restoringSQL(f *classify.State) string {
 	var rows []string
 	for name, value := range s.startup.All() {
 		reset, local := false, true
@@ -214,14 +311,4 @@ func (s *session) restoringSQL(f *classify.Footprint) string {
 	return `SELECT pg_catalog.set_config(n, v, l) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v, l)
 LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.lower(s.name) = n
 WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`
-}
-
-// spareBackend takes the client's idle-session timeout off a backend that is about to idle in the pool.
-func (s *session) spareBackend() {
-	if s.idleTimeout == 0 {
-		return
-	}
-	if _, set := s.settings.Get(idleTimeout); set && s.configure(s.settings.Without(idleTimeout)) != nil {
-		s.link.spoiled = true
-	}
 }

@@ -7,8 +7,10 @@ import (
 	"unicode/utf8"
 
 	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/session/prepared"
 )
 
 // PREPARE, EXECUTE and DEALLOCATE share their names with the protocol's statements. They reach the server
@@ -16,12 +18,15 @@ import (
 // when the session settles.
 
 // lendStatements lends the statements that a text names.
-func (s *session) lendStatements(summary *classify.Summary) error {
-	l := s.link
+func (s *session) lendStatements(text *prepared.Statement, effects classify.Effects) error {
+	l, summary := s.link, text.Summary
+	if len(summary.Commands) == 0 && !effects.Has(needAllLent) {
+		return nil
+	}
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.needsAllLent(summary)
+	all := s.needsAllLent(summary, effects)
 	if all {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -37,7 +42,7 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 			met = map[classify.Name]bool{}
 		}
 		met[c.Name] = true
-		name, st := c.Name, s.statements.named[c.Name]
+		name, st := c.Name, s.statements.Named[c.Name]
 		switch {
 		case st == nil:
 			s.freeName(name)
@@ -46,7 +51,7 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 				s.lendName(name, st)
 			}
 		default:
-			if err := s.lendToExecute(name, st); err != nil {
+			if err := s.lendToExecute(name, st, text); err != nil {
 				return err
 			}
 		}
@@ -55,21 +60,27 @@ func (s *session) lendStatements(summary *classify.Summary) error {
 }
 
 // lendToExecute accounts for a statement that an EXECUTE will run, and lends it.
-func (s *session) lendToExecute(name classify.Name, st *statement) error {
+func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement) error {
 	l, summary := s.link, s.summaryOf(st)
 	if len(summary.Commands) > 0 && !summary.Plannable {
 		l.fail(errExecutesCommand())
 		return nil
 	}
-	if err := s.lendChannels(summary); err != nil {
+	effects := s.resolve(st, nil).Effects
+	if effects.Has(classify.Dynamic) {
+		s.values.AddValues(text.SQL, nil, s.dialect)
+	}
+	s.account(summary)
+	if err := s.lendChannels(summary, effects); err != nil {
 		return err
 	}
-	l.footprint.Add(&summary.Footprint)
-	s.noteAdjusts(summary)
-	if len(summary.SettingParams) > 0 {
-		l.footprint.Effects |= classify.Opaque
+	s.noteAdjusts(summary, effects)
+	for _, p := range summary.SettingParams { // their values are expressions
+		if l.reach.Effects |= classify.AnyPath; p.Name >= 0 {
+			l.reach.Effects |= classify.Opaque
+		}
 	}
-	if s.lend(name, st); st.native {
+	if s.lend(name, st); st.Native {
 		return nil
 	}
 	return s.checkResult(st, name.Bytes(), nil)
@@ -86,37 +97,36 @@ func errExecutesCommand() *wire.Error {
 // until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary) {
+	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary, s.reachOf(summary).Effects) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
 	const refused = "SELECT;"
-	if _, err := s.ask(refused + string(s.query.sql)); !isRefusal(err) {
+	if _, err := s.ask(refused + string(s.query.SQL)); !isRefusal(err) {
 		return false, err
 	} else if e := asServerError(err); e.Code != "25P02" {
-		body := editPosition(e.Append(nil)[wire.HeaderLen:], func(position int) int { return position - len(refused) })
+		body := carry.EditPosition(e.Append(nil)[wire.HeaderLen:], func(position int) int { return position - len(refused) })
 		s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
 		return false, nil
 	}
 	end := summary.Commands[0].End
-	rest := append(bytes.Repeat([]byte{' '}, utf8.RuneCount(s.query.sql[:end])), s.query.sql[end:]...) // keeps positions
-	l.send = wire.AppendQuery(l.send, s.query.sql[:end])
-	l.push(op{typ: wire.MsgQuery, stmt: &s.query})
+	rest := append(bytes.Repeat([]byte{' '}, utf8.RuneCount(s.query.SQL[:end])), s.query.SQL[end:]...) // keeps positions
+	l.query(s.query.SQL[:end], op{stmt: &s.query})
 	if err := s.exchange(); err != nil || s.tx == wire.TxFailed {
 		return false, err
 	}
-	s.query.sql, s.query.classified = rest, false
+	s.query.SQL, s.query.Classified = rest, false
 	return true, nil
 }
 
 // leadUpToParse does what must come before a statement is parsed. An EXECUTE takes its result from the statement
 // that it names.
-func (s *session) leadUpToParse(st *statement) error {
+func (s *session) leadUpToParse(st *prepared.Statement) error {
 	if err := s.refreshParsing(st); err != nil {
 		return err
 	}
 	if summary := s.summaryOf(st); summary.Has(classify.Execute) {
-		return s.lendStatements(summary)
+		return s.lendStatements(st, s.reachOf(summary).Effects)
 	}
 	return nil
 }
@@ -128,12 +138,12 @@ func (s *session) lendAll() error {
 		return err
 	}
 	l.lentAll = true
-	for name, st := range s.statements.named {
-		first := len(l.ops)
+	for name, st := range s.statements.Named {
+		first := len(l.ops.Pending())
 		s.lend(name, st)
 		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
-			for i := first; i < len(l.ops); i++ {
-				l.ops[i].asked, l.ops[i].lends = true, true
+			for ops, i := l.ops.Pending(), first; i < len(ops); i++ {
+				ops[i].asked, ops[i].lends = true, true
 			}
 			l.sync(op{hidden: true})
 		}
@@ -143,69 +153,69 @@ func (s *session) lendAll() error {
 			}
 		}
 	}
-	l.retireAll() // last, since lending may prepare statements of the proxy's own
+	l.cache.RetireAll() // last, since lending may prepare statements of the proxy's own
 	l.closeRetired()
 	return nil
 }
 
-func (s *session) needsAllLent(summary *classify.Summary) bool {
-	const effects = classify.ListsPrepared | classify.Deallocates
+const needAllLent = classify.ListsPrepared | classify.Deallocates
+
+func (s *session) needsAllLent(summary *classify.Summary, effects classify.Effects) bool {
 	for i := range summary.Commands {
 		if c := &summary.Commands[i]; c.Verb == classify.Execute {
-			if st := s.statements.named[c.Name]; st != nil && s.catalog.Has(&s.summaryOf(st).Footprint, effects) {
+			if st := s.statements.Named[c.Name]; st != nil && s.reachOf(s.summaryOf(st)).Effects.Has(needAllLent) {
 				return true
 			}
 		}
 	}
-	return s.catalog.Has(&summary.Footprint, effects)
+	return effects.Has(needAllLent)
 }
 
 // freeName makes sure that nothing of the proxy's making has this name on the backend.
 func (s *session) freeName(name classify.Name) {
 	l := s.link
-	if bytes.HasPrefix(name.Bytes(), []byte(namePrefix)) {
-		l.retireAll()
+	if bytes.HasPrefix(name.Bytes(), []byte(prepared.Prefix)) {
+		l.cache.RetireAll()
 		l.closeRetired()
-		l.spoiled = true // a later name could collide with it
+		l.unfit = true // a later name could collide with it
 	}
-	if slices.Contains(l.lent, name) {
-		l.closeName(name.Bytes())
+	if s.mayBeStray(name) {
+		l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
 	}
 }
 
+// mayBeStray reports whether the backend may have a statement of this name that is not the client's. No scrub drops
+// statements, so that includes one that a function prepared unseen for an earlier client.
+func (s *session) mayBeStray(name classify.Name) bool {
+	l := s.link
+	return slices.Contains(l.lent, name) || s.holds&carry.Prepared == 0 && !l.reach.Effects.Has(classify.MayHold)
+}
+
 // lendName gives the backend an empty statement under the client's name, where only the name matters.
-func (s *session) lendName(name classify.Name, st *statement) {
-	if !st.native {
+func (s *session) lendName(name classify.Name, st *prepared.Statement) {
+	if !st.Native {
 		s.freeName(name)
 		s.link.noteLent(name)
-		s.link.parseAs(name.Bytes(), nil, nil)
+		s.link.parseAs(name.Bytes(), nil, nil, op{hidden: true, lends: true})
 	}
 }
 
 // lend gives the backend a statement under the client's name.
-func (s *session) lend(name classify.Name, st *statement) {
+func (s *session) lend(name classify.Name, st *prepared.Statement) {
 	l := s.link
-	if st.native {
+	if st.Native {
 		return
 	}
 	s.freeName(name)
 	l.noteLent(name)
 	s.summaryOf(st)
-	if s.isDated(st) {
-		l.run(adjustingSQL(s.parsing, st.parsing))
-		defer l.run(adjustingSQL(st.parsing, s.parsing))
-	}
+	defer s.asBefore(st)()
 	sql, edits := s.rewrite(st)
-	if st.source == nil || edits != nil || !l.lentAll {
-		l.parseAs(name.Bytes(), sql, st.params())
+	if st.Source == nil || edits != nil || !l.lentAll {
+		l.parseAs(name.Bytes(), sql, st.Params(), op{hidden: true, lends: true})
 		return
 	}
-	l.run(string(st.source)) // so that it is listed as it was made
-}
-
-func (l *link) parseAs(name, sql []byte, params []uint32) {
-	l.send = wire.AppendParse(l.send, name, sql, params)
-	l.push(op{typ: wire.MsgParse, hidden: true, lends: len(name) > 0})
+	l.run(string(st.Source)) // so that it is listed as it was made
 }
 
 // settleStatements moves the backend's changes to the client's statements into the session.
@@ -221,7 +231,7 @@ func (s *session) settleStatements() error {
 // probeStatements finds out which statements a function has deallocated.
 func (s *session) probeStatements() error {
 	l := s.link
-	l.retireAll()
+	l.cache.RetireAll()
 	if !l.lentAll || l.failed {
 		return nil
 	}
@@ -231,7 +241,7 @@ func (s *session) probeStatements() error {
 	}
 	for _, name := range l.lent {
 		if !slices.ContainsFunc(rows, func(row []string) bool { return row[0] == name.String() }) {
-			s.statements.put(name.Bytes(), nil)
+			s.statements.Put(name.Bytes(), nil)
 		}
 	}
 	return nil
@@ -249,18 +259,18 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 	switch c.Verb {
 	case classify.Prepare:
 		if s.roomFor(c.End-c.Start) != nil {
-			l.footprint.Effects |= classify.MayHold // it stays where it is
+			l.reach.Effects |= classify.MayHold // it stays where it is
 			return
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
-		s.statements.put(c.Name.Bytes(), &statement{source: source, sql: source[c.Start-c.Head:], parsing: s.parsing, native: true})
+		s.statements.Put(c.Name.Bytes(), &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true})
 		l.noteLent(c.Name)
-		l.footprint.Effects |= classify.Releases
+		l.reach.Effects |= classify.Releases
 	case classify.Deallocate:
-		s.statements.put(c.Name.Bytes(), nil)
+		s.statements.Put(c.Name.Bytes(), nil)
 	default:
-		s.statements.dropNamed()
-		l.forgetAll()
+		s.statements.DropNamed()
+		l.cache.ForgetAll()
 	}
 }
 
@@ -268,7 +278,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 func (s *session) reclaimStatements() error {
 	l := s.link
 	for _, name := range l.lent {
-		if st := s.statements.named[name]; st != nil && st.native {
+		if st := s.statements.Named[name]; st != nil && st.Native {
 			if err := s.adopt(name.Bytes(), st); err != nil {
 				return err
 			}
@@ -276,7 +286,7 @@ func (s *session) reclaimStatements() error {
 	}
 	for names := range slices.Chunk(l.lent, 256) {
 		for _, name := range names {
-			l.closeName(name.Bytes())
+			l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
 		}
 		l.sync(op{hidden: true})
 		if err := s.exchange(); err != nil {
@@ -287,11 +297,10 @@ func (s *session) reclaimStatements() error {
 	return nil
 }
 
-func (s *session) adopt(name []byte, st *statement) error {
+func (s *session) adopt(name []byte, st *prepared.Statement) error {
 	l := s.link
 	l.answer = answer{}
-	l.send = wire.AppendDescribe(l.send, wire.KindStatement, name)
-	l.push(op{typ: wire.MsgDescribe, hidden: true, asked: true, learns: true})
+	l.describe(wire.KindStatement, name, op{hidden: true, asked: true, learns: true})
 	l.sync(op{hidden: true, asked: true})
 	if err := s.exchange(); errors.Is(err, errBackendLost) {
 		return err
@@ -299,9 +308,9 @@ func (s *session) adopt(name []byte, st *statement) error {
 	if e := l.answer.err; e != nil && !l.answer.typed && e.Code != "26000" { // it exists, and its types are still unknown
 		return e
 	}
-	st.native, st.declared = false, l.answer.params
+	st.Native, st.Declared = false, l.answer.params
 	if l.answer.err == nil { // otherwise its tables are gone, and it will fail when it is used
-		st.desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
+		st.Desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
 	}
 	return nil
 }

@@ -2,11 +2,20 @@
 
 package socket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Receive reads from a non-blocking socket once.
 func Receive(fd int, p []byte) (int, error) {
 	n, err := syscall.Read(fd, p)
+	return max(n, 0), err
+}
+
+// Peek is Receive, but leaves the bytes in the socket.
+func Peek(fd int, p []byte) (int, error) {
+	n, _, err := syscall.Recvfrom(fd, p, syscall.MSG_PEEK)
 	return max(n, 0), err
 }
 
@@ -15,3 +24,5 @@ func Send(fd int, p []byte) int {
 	n, _ := syscall.Write(fd, p)
 	return max(n, 0)
 }
+
+func leastTrip(int) time.Duration { return 0 }

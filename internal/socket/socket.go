@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // bulk is the size from which data goes the ordinary way.
@@ -51,6 +52,12 @@ func NewStream(conn Polled) *Stream {
 		return true
 	}
 	return s
+}
+
+// LeastTrip returns the least round trip that the kernel has seen, or zero if it does not say.
+func (s *Stream) LeastTrip() (trip time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { trip = leastTrip(int(fd)) }) // fails only once it is closed
+	return trip
 }
 
 // Read implements io.Reader. A timeout is a net.Error, as TLS needs it to be.

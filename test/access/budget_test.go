@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -67,7 +67,7 @@ func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, sized(30))
 	others := dialMany(t, s.app, 24)
-	proxy := harness.StartProxy(t, s.URL)
+	proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
 	working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 60), work(t, asApp))
 	working.advance(t, 20)
 	expect(t, "the server was full", dials(t, proxy, "full") > 0, true)
@@ -84,7 +84,7 @@ func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
 func TestRoleWithAConnectionLimitSharesWhatItGets(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, "ALTER ROLE app CONNECTION LIMIT 2")
-		proxy := harness.StartProxy(t, s.URL, quickCache()...)
+		proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--max-backends", "24")...)
 		working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 20), work(t, asApp))
 		working.advance(t, 10)
 		outwaitCache()
@@ -97,6 +97,7 @@ func TestFullPoolRefusesSessionsAndStillInserts(t *testing.T) {
 	s := oneSite(t, "CREATE TABLE keys (k int PRIMARY KEY); INSERT INTO keys VALUES (1); GRANT ALL ON keys TO app")
 	proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--max-backends", "8", "--backend-wait", "3s")...)
 	app := s.app.Via(proxy.Addr)
+	expect(t, "a first flush", value(app.Dial(t), insert), "app")
 	var holders []*harness.Client
 	var last *harness.Client
 	for {
@@ -107,14 +108,14 @@ func TestFullPoolRefusesSessionsAndStillInserts(t *testing.T) {
 		}
 		holders = append(holders, last)
 	}
-	expect(t, "transactions at once", len(holders), 3)
+	expect(t, "transactions at once", len(holders), 5)
 
 	late := app.With("TimeZone", "Asia/Tokyo").Dial(t)
 	expect(t, "a flush", value(late, insert), "app")
 	expect(t, "a replay", late.Query("INSERT INTO keys VALUES (1)").Code(), "23505")
 	expect(t, "ready", proxy.Ready(), true)
 	holders[0].MustQuery(t, "COMMIT")
-	expect(t, "the refused client, later", value(last, "SELECT count(*) FROM t"), "1")
+	expect(t, "the refused client, later", value(last, "SELECT count(*) FROM t"), "2")
 }
 
 func TestSpareBackendsAreClosed(t *testing.T) {

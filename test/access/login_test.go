@@ -1,16 +1,15 @@
 package access
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/relay"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -125,7 +124,7 @@ func TestFailedLookupNeverWeakensTheMethod(t *testing.T) {
 	s := oneSite(t)
 	proxy := harness.StartProxy(t, unprivileged(t, s), "--auth-query", "SELECT rolpassword FROM pg_authid WHERE rolname = $1")
 	expect(t, "first reply", dialRaw(t, proxy.Addr).startup(version30, "user", "app", "database", "postgres").next(), "57P03")
-	expect(t, "the log gives the cause", strings.Contains(proxy.Log(t), "permission denied"), true)
+	proxy.AwaitLog(t, "permission denied")
 }
 
 func TestRefusalIsNotRemembered(t *testing.T) {
@@ -141,33 +140,41 @@ func TestRefusalIsNotRemembered(t *testing.T) {
 }
 
 // startRelay puts a relay in front of a server, and returns it with its upstream URL.
-func startRelay(t testing.TB, s site) (*relay.Relay, string) {
-	r, err := relay.Start(s.Addr)
+func startRelay(t testing.TB, s site) (*faultlink.Relay, string) {
+	r, err := faultlink.Start(s.Addr)
 	harness.Must(t, err)
 	t.Cleanup(r.Close)
 	return r, s.admin.Via(r.Addr()).URL()
 }
 
-func TestSteadyLoginsCostTheDatabaseNothing(t *testing.T) {
+func TestSteadyLoginsCostTheDatabaseOneCheapQueryEach(t *testing.T) {
 	s := oneSite(t)
 	link, upstream := startRelay(t, s)
-	app := s.app.Via(harness.StartProxy(t, upstream, "--login-cache", "1h").Addr)
+	proxy := harness.StartProxy(t, upstream, "--login-cache", "1h")
+	app := s.app.Via(proxy.Addr)
 	app.Dial(t)
+	before := proxy.Metrics(t)
 
+	var profiled uint32
+	_, err := fmt.Sscan(s.admin.Value(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"), &profiled)
+	harness.Must(t, err)
 	var messages atomic.Int64
-	link.SetRule(func(m relay.Message) relay.Action {
-		health := m.Type == wire.MsgQuery && bytes.Contains(m.Body, []byte("pg_is_in_recovery"))
-		if m.Is(relay.ToClient, wire.MsgAuthentication) || m.Dir == relay.ToServer && !health && m.Type != wire.MsgTerminate {
+	link.SetRule(func(m faultlink.Message) faultlink.Action {
+		if m.Dir == faultlink.ToServer && m.Link.PID() == profiled && m.Type != wire.MsgTerminate {
 			messages.Add(1)
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	for i := range 100 {
 		name := fmt.Sprint("worker ", i)
 		c := app.With("application_name", name).With("options", fmt.Sprint("-c app.tenant=", i)).Dial(t)
 		expect(t, "application_name", c.Params["application_name"], name)
 	}
-	expect(t, "messages to the database", messages.Load(), 0)
+	expect(t, "messages to the role's backend", messages.Load(), 0)
+	expect(t, "the role's backends", s.admin.Value(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"), fmt.Sprint(profiled))
+	checks := proxy.Metrics(t).Since(before)
+	expect(t, "checks", checks.Sum("pgcarpool_login_checks_total"), 100)
+	expect(t, "of which stamps", checks.Sum("pgcarpool_login_checks_total", `kind="stamp"`), 100)
 }
 
 func TestConsoleLoginIsCheckedAndOutlastsTheDatabase(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/test/harness"
 )
 
@@ -148,7 +148,7 @@ func TestBadLoginsAreRefusedClearly(t *testing.T) {
 		"HTTP":             {startup: []byte("GET "), want: "08P01"},
 		"no terminator":    {startup: packet(version30, "user\x00app"), want: "08P01"},
 		"no user":          {startup: startupPacket(version30, "database", "postgres"), want: "28000"},
-		"replication":      {startup: startupPacket(version30, "user", "postgres", "replication", "database"), want: "0A000"},
+		"replication":      {startup: startupPacket(version30, "user", "postgres", "replication", "maybe"), want: "22023"},
 		"empty cancel":     {startup: packet(1234<<16|5678, ""), want: "closed"},
 		"huge response":    {login, []byte{'p', 0x7f, 0xff, 0xff, 0xff}, "08P01"},
 		"negative length":  {login, []byte{'p', 0, 0, 0, 0}, "08P01"},

@@ -18,8 +18,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/password"
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -155,6 +155,7 @@ func BenchmarkLoginStorm(b *testing.B) {
 			b.ReportMetric(during[len(during)-1], "max-ms")
 			b.ReportMetric(used.Sum("pgcarpool_backend_dials_total"), "db-logins")
 			b.ReportMetric(used.Sum("pgcarpool_login_checks_total", `kind="lookup"`), "db-lookups")
+			b.ReportMetric(used.Sum("pgcarpool_login_checks_total", `kind="stamp"`), "db-stamps")
 		})
 	}
 }

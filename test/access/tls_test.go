@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -116,6 +116,7 @@ func TestCertificateOutOfDateIsLogged(t *testing.T) {
 	harness.Must(t, err)
 	for age, want := range map[time.Duration]bool{-time.Hour: true, time.Hour: false, 3 * time.Hour: true} {
 		proxy := harness.StartProxy(t, harness.Newest(t).URL, identityFrom(t, "proxy", key, time.Now().Add(-age)).flags()...)
+		proxy.AwaitLog(t, "listening")
 		if strings.Contains(proxy.Log(t), "tls-cert is valid only from") != want {
 			t.Errorf("a certificate that is %s old:\n%s", age, proxy.Log(t))
 		}

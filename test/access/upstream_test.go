@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -165,19 +166,75 @@ func TestCutOffNodeLosesItsBackendsAndRecovers(t *testing.T) {
 	})
 }
 
-func TestHungPrimaryHoldsNoClientForEver(t *testing.T) {
+// freeze makes the relay a server that has stopped, though its kernel still answers, until thaw is called.
+func freeze(link *faultlink.Relay) (thaw func()) {
+	thawed := make(chan struct{})
+	link.SetRule(func(faultlink.Message) faultlink.Action {
+		<-thawed
+		return faultlink.Action{}
+	})
+	return sync.OnceFunc(func() { close(thawed) })
+}
+
+func TestHungPrimaryHoldsNoClientOnceAnotherIsPromoted(t *testing.T) {
 	s := oneSite(t)
-	link, upstream := startRelay(t, s)
-	proxy := harness.StartProxy(t, upstream, "--session-silence", "4s", "--connect-timeout", "2s")
+	standby := startStandby(t, s)
+	link, _ := startRelay(t, s)
+	proxy := harness.StartProxy(t, hostsURL(link.Addr(), standby.Addr), "--session-silence", "4s", "--connect-timeout", "2s")
 	idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
 	expect(t, "a statement that outlasts the silence", value(busy, "SELECT 1 FROM pg_sleep(5)"), "1")
 	busy.MustQuery(t, "BEGIN; "+insert)
 
-	link.SetRule(func(relay.Message) relay.Action { return relay.Action{Send: relay.Nothing} })
-	expect(t, "a statement sent into the silence", busy.Query("SELECT count(*) FROM t").Code(), "08006")
-	expect(t, "ready", proxy.Ready(), false)
-
-	link.SetRule(nil)
+	defer freeze(link)()
+	harness.Must(t, busy.Send(harness.Query("SELECT count(*) FROM t")))
+	awaitUnready(t, proxy)
+	harness.Must(t, standby.Promote(t.Context()))
+	expect(t, "a statement sent into the silence", busy.Receive().Code(), "08006")
 	proxy.AwaitReady(t)
 	expect(t, "a client that was idle", value(idle, "SELECT count(*) FROM t"), "0")
+}
+
+func TestStalledPrimaryGivesTheTrueOutcome(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		link, upstream := startRelay(t, s)
+		proxy := harness.StartProxy(t, upstream, "--session-silence", "1s", "--connect-timeout", "2s")
+		clients := dialMany(t, s.app.Via(proxy.Addr), 3)
+		idle, committing, writing := clients[0], clients[1], clients[2]
+		committing.MustQuery(t, "BEGIN; "+insert)
+		writing.MustQuery(t, "BEGIN; "+insert)
+		expect(t, "before", value(idle, "SELECT count(*) FROM t"), "0")
+		s.exec(t, "ALTER ROLE app NOLOGIN") // so only the backends from before the stall can serve
+
+		thaw := freeze(link)
+		defer thaw()
+		harness.Must(t, committing.Send(harness.Query("COMMIT")))
+		written := make(chan harness.Transcript)
+		go func() { // more than the sockets hold
+			written <- writing.Do(harness.Extended("SELECT length($1)", strings.Repeat("x", 40<<20)))
+		}()
+		harness.Eventually(t, "a dial to go unanswered too", func() bool { return dials(t, proxy, "unreachable") > 0 })
+		expect(t, "ready", proxy.Ready(), false)
+		thaw()
+
+		expect(t, "the commit", fmt.Sprint(committing.Receive().Lines("CommandComplete")), "[COMMIT]")
+		expect(t, "the large statement", fmt.Sprint((<-written).Rows()), fmt.Sprint("[", 40<<20, "]"))
+		proxy.AwaitReady(t)
+		expect(t, "a client that was idle", value(idle, "SELECT count(*) FROM t"), "1")
+	})
+}
+
+// The server's end of one link is gone, and a relay hides that.
+func TestHalfOpenLinkHoldsNoClient(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		link, upstream := startRelay(t, s)
+		c := s.app.Via(harness.StartProxy(t, upstream).Addr).Dial(t)
+		pid := c.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+		for _, l := range link.Links() {
+			if fmt.Sprint(l.PID()) == pid {
+				l.Freeze()
+			}
+		}
+		s.exec(t, "SELECT pg_terminate_backend("+pid+")")
+		expect(t, "a statement sent into the link", c.Query("SELECT count(*) FROM t").Code(), "08006")
+	})
 }

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -27,11 +27,11 @@ func TestCrowd(t *testing.T) {
 	site.warmUp(t, clients...)
 
 	var inserts atomic.Int64
-	site.network.SetRule(func(m relay.Message) relay.Action {
-		if m.Is(relay.ToClient, 'Z') && m.Link.Inserted() && inserts.Add(1)%cutEvery == 0 {
-			return relay.Action{Send: relay.Nothing, Then: relay.Cut}
+	site.network.SetRule(func(m faultlink.Message) faultlink.Action {
+		if m.Is(faultlink.ToClient, 'Z') && m.Link.Inserted() && inserts.Add(1)%cutEvery == 0 {
+			return faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut}
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	rows := make([]row, rowsEach*len(clients))
 	for i := range rows {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 

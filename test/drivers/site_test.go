@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -32,7 +32,7 @@ func startServer(t *testing.T, install localpg.Install) *harness.Postgres {
 // A site is one test's own database, with a proxy that reaches it through a relay.
 type site struct {
 	*history
-	network *relay.Relay
+	network *faultlink.Relay
 	proxy   *harness.Proxy
 	direct  harness.Target
 	proxied harness.Target
@@ -40,7 +40,7 @@ type site struct {
 
 func startSite(t *testing.T, pg *harness.Postgres, sslmode string, moreSchema ...string) *site {
 	db := pg.NewDatabase(t, append([]string{schema}, moreSchema...)...)
-	network, err := relay.Start(pg.Addr)
+	network, err := faultlink.Start(pg.Addr)
 	harness.Must(t, err)
 	t.Cleanup(network.Close)
 

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -99,19 +99,19 @@ func TestOrderlyCloseIsResent(t *testing.T) {
 
 // commitUnanswered has the client send a row, and returns once the row has
 // committed. The link that carried it delivers no more of the server's replies.
-func (s *site) commitUnanswered(t *testing.T, c *client) (row, *relay.Link) {
+func (s *site) commitUnanswered(t *testing.T, c *client) (row, *faultlink.Link) {
 	t.Helper()
 	doubtful := s.newRow()
 	doubtful.Kind = "doubtful"
-	var carrier atomic.Pointer[relay.Link]
-	s.network.SetRule(func(m relay.Message) relay.Action {
-		if m.Dir == relay.ToServer && bytes.Contains(m.Body, []byte(doubtful.Kind)) {
+	var carrier atomic.Pointer[faultlink.Link]
+	s.network.SetRule(func(m faultlink.Message) faultlink.Action {
+		if m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte(doubtful.Kind)) {
 			carrier.CompareAndSwap(nil, m.Link)
 		}
-		if m.Dir == relay.ToClient && m.Link == carrier.Load() {
-			return relay.Action{Send: relay.Nothing}
+		if m.Dir == faultlink.ToClient && m.Link == carrier.Load() {
+			return faultlink.Action{Send: faultlink.Nothing}
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	c.send(t, doubtful)
 	harness.Eventually(t, "the row to commit", func() bool { return len(s.copies(t, doubtful)) > 0 })

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/bench/fault"
-	"pgcarpool/internal/bench/workload"
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/bench/fault"
+	"pgcarpool/internal/testkit/bench/workload"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 

@@ -1,12 +1,13 @@
 package faults
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -16,17 +17,19 @@ import (
 // oneFlight leaves a shape a single flush backend, behind which a large batch gathers.
 var oneFlight = []string{"--max-backends", "8"}
 
-func endsFirstRound(m relay.Message) bool { return m.Is(relay.ToServer, 'H') && m.Link.IsFlush() }
+func endsFirstRound(m faultlink.Message) bool {
+	return m.Is(faultlink.ToServer, 'H') && m.Link.IsFlush()
+}
 
 // sendLargeBatch parks enough rows for a COPY, and then lets them go under a rule.
-func (r *rig) sendLargeBatch(rule relay.Rule) []*attempt {
+func (r *rig) sendLargeBatch(rule faultlink.Rule) []*attempt {
 	const rows = 200
 	clients := r.dialMany(rows) // first, or slow logins could outlast the held flush
 	gathered := make(chan struct{})
 	release := sync.OnceFunc(func() { close(gathered) })
 	defer release()
 	var held atomic.Bool
-	r.setRule(func(m relay.Message) relay.Action {
+	r.setRule(func(m faultlink.Message) faultlink.Action {
 		if m.Link.IsFlush() {
 			held.Store(true)
 			<-gathered
@@ -51,25 +54,31 @@ func TestCopyCutAtEveryBoundary(t *testing.T) {
 // cutCopy breaks a COPY at its nth message from the end of the first round's
 // request, and reports whether that was its last. A run of data rows counts once.
 func (r *rig) cutCopy(c cut, n int) (last bool) {
-	var victim atomic.Pointer[relay.Link]
+	var victim atomic.Pointer[faultlink.Link]
 	var seen, previous atomic.Int64
-	var wasLast, secondRound atomic.Bool
-	rule, hit := relay.Once(func(m relay.Message) bool {
+	var wasLast, secondRound, rowsSent, gaveUp atomic.Bool
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if m.Link != victim.Load() || m.Dir != c.dir || (previous.Swap(int64(m.Type)) == 'D' && m.Type == 'D') {
 			return false
 		}
-		wasLast.Store(m.Is(relay.ToServer, 'S') || m.Is(relay.ToClient, 'Z'))
-		return seen.Add(1) > int64(n)
+		wasLast.Store(m.Is(faultlink.ToServer, 'S') || m.Is(faultlink.ToClient, 'Z'))
+		return seen.Add(1) > int64(n) || wasLast.Load() // a backend that has more prepared needs fewer messages
 	}, c.action)
 	var copied sync.Map
-	watch := func(m relay.Message) relay.Action {
+	watch := func(m faultlink.Message) faultlink.Action {
 		if endsFirstRound(m) {
 			victim.CompareAndSwap(nil, m.Link)
-		} else if m.Link == victim.Load() && m.Dir == relay.ToServer {
+		} else if m.Link == victim.Load() && m.Dir == faultlink.ToServer {
 			secondRound.Store(true)
 			for _, token := range tokensIn(m) {
 				copied.Store(token, true)
+				rowsSent.Store(true)
 			}
+		}
+		// On a busy machine the first round can be too late for the second, or a statement can time out.
+		late := m.Is(faultlink.ToServer, 'S') && !rowsSent.Load() || m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("C57014\x00"))
+		if m.Link == victim.Load() && (failsCheck(m) || late) {
+			gaveUp.Store(true)
 		}
 		return rule(m)
 	}
@@ -84,10 +93,12 @@ func (r *rig) cutCopy(c cut, n int) (last bool) {
 		}
 		for _, a := range attempts {
 			switch _, sent := copied.Load(a.token); {
+			case gaveUp.Load(): // the node may know that nothing was stored, and the cut is tried again
+				r.expect(a, acknowledged, uncertain)
 			case sent:
 				r.expect(a, uncertain)
 				r.expectLastSentOn(a, victim.Load())
-			case c.action.Then == relay.Reset && secondRound.Load(): // the relay may not have read the rows
+			case c.action.Then == faultlink.Reset && secondRound.Load(): // the relay may not have read the rows
 				r.expect(a, acknowledged, uncertain)
 			default:
 				r.expect(a, acknowledged)
@@ -96,6 +107,9 @@ func (r *rig) cutCopy(c cut, n int) (last bool) {
 		}
 		return len(hit) > 0
 	})
+	if gaveUp.Load() {
+		return r.cutCopy(c, n)
+	}
 	return wasLast.Load()
 }
 
@@ -106,7 +120,7 @@ func TestNodePausedBetweenRoundsOfCopy(t *testing.T) {
 		r := newRig(t, pg, oneFlight...)
 		other := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr)
 		r.insertMerged(r.dial())
-		rule, hit := relay.Once(endsFirstRound, relay.Action{Then: relay.Freeze})
+		rule, hit := faultlink.Once(endsFirstRound, faultlink.Action{Then: faultlink.Freeze})
 		attempts := r.sendLargeBatch(rule)
 		link := r.awaitLink(hit)
 		resumeNode, start := r.pause(), time.Now()

@@ -8,24 +8,24 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
 // cut is a way to break a link at some message of one direction.
 type cut struct {
-	dir    relay.Direction
-	action relay.Action
+	dir    faultlink.Direction
+	action faultlink.Action
 }
 
 var cuts = map[string]cut{
-	"close before request": {relay.ToServer, relay.Action{Send: relay.Nothing, Then: relay.Cut}},
-	"close inside request": {relay.ToServer, relay.Action{Send: relay.Half, Then: relay.Cut}},
-	"close after request":  {relay.ToServer, relay.Action{Send: relay.Whole, Then: relay.Cut}},
-	"reset after request":  {relay.ToServer, relay.Action{Send: relay.Whole, Then: relay.Reset}},
-	"close before reply":   {relay.ToClient, relay.Action{Send: relay.Nothing, Then: relay.Cut}},
-	"close inside reply":   {relay.ToClient, relay.Action{Send: relay.Half, Then: relay.Cut}},
-	"reset before reply":   {relay.ToClient, relay.Action{Send: relay.Nothing, Then: relay.Reset}},
+	"close before request": {faultlink.ToServer, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut}},
+	"close inside request": {faultlink.ToServer, faultlink.Action{Send: faultlink.Half, Then: faultlink.Cut}},
+	"close after request":  {faultlink.ToServer, faultlink.Action{Send: faultlink.Whole, Then: faultlink.Cut}},
+	"reset after request":  {faultlink.ToServer, faultlink.Action{Send: faultlink.Whole, Then: faultlink.Reset}},
+	"close before reply":   {faultlink.ToClient, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut}},
+	"close inside reply":   {faultlink.ToClient, faultlink.Action{Send: faultlink.Half, Then: faultlink.Cut}},
+	"reset before reply":   {faultlink.ToClient, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Reset}},
 }
 
 func eachCut(t *testing.T, flags []string, test func(*rig, cut)) {
@@ -40,9 +40,9 @@ func eachCut(t *testing.T, flags []string, test func(*rig, cut)) {
 }
 
 // at returns a rule that cuts at the nth message it is shown, counting from 0.
-func (c cut) at(n int) (relay.Rule, <-chan *relay.Link) {
+func (c cut) at(n int) (faultlink.Rule, <-chan *faultlink.Link) {
 	var seen atomic.Int64
-	return relay.Once(func(m relay.Message) bool { return m.Dir == c.dir && seen.Add(1) > int64(n) }, c.action)
+	return faultlink.Once(func(m faultlink.Message) bool { return m.Dir == c.dir && seen.Add(1) > int64(n) }, c.action)
 }
 
 // cutEachMessage breaks one flush at each of its messages, of which it must have at least so many.
@@ -56,7 +56,7 @@ func (r *rig) cutEachMessage(c cut, atLeast int, cutAt func(c cut, n int) (last 
 	}
 }
 
-func (r *rig) expectLastSentOn(a *attempt, link *relay.Link) {
+func (r *rig) expectLastSentOn(a *attempt, link *faultlink.Link) {
 	r.Helper()
 	if route := r.route(a); route[len(route)-1] != link {
 		r.Fatalf("%s was sent again after its link broke", a.token)
@@ -80,26 +80,31 @@ func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
 	return last
 }
 
+// failsCheck reports whether m is the error with which a flush notices an automatic ANALYZE.
+func failsCheck(m faultlink.Message) bool {
+	return m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("the table changed or was analyzed"))
+}
+
 // cutNextSharedFlush also reports whether the server had rolled the flush back, as it does after an automatic ANALYZE.
 func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
-	var victim atomic.Pointer[relay.Link]
+	var victim atomic.Pointer[faultlink.Link]
 	var seen atomic.Int64
 	var wasLast, failedCheck atomic.Bool
 	var victims atomic.Pointer[[]string]
-	rule, hit := relay.Once(func(m relay.Message) bool {
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if m.Link != victim.Load() || m.Dir != c.dir {
 			return false
 		}
-		wasLast.Store(m.Is(relay.ToServer, 'S') || m.Is(relay.ToClient, 'Z'))
+		wasLast.Store(m.Is(faultlink.ToServer, 'S') || m.Is(faultlink.ToClient, 'Z'))
 		return seen.Add(1) > int64(n) || wasLast.Load()
 	}, c.action)
-	r.setRule(func(m relay.Message) relay.Action {
+	r.setRule(func(m faultlink.Message) faultlink.Action {
 		switch tokens := tokensIn(m); {
 		case len(tokens) == 1:
-			return relay.Action{Stall: 10 * time.Millisecond} // rows gather behind it
+			return faultlink.Action{Stall: 10 * time.Millisecond} // rows gather behind it
 		case len(tokens) > 1 && victim.CompareAndSwap(nil, m.Link):
 			victims.Store(&tokens)
-		case m.Link == victim.Load() && m.Is(relay.ToClient, 'E') && bytes.Contains(m.Body, []byte("the table changed or was analyzed")):
+		case m.Link == victim.Load() && failsCheck(m):
 			failedCheck.Store(true)
 		}
 		return rule(m)
@@ -110,6 +115,8 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 			a.outcome()
 			if tokens := victims.Load(); tokens == nil || !slices.Contains(*tokens, a.token) {
 				r.expect(a, acknowledged)
+			} else if failedCheck.Load() { // if the node has read that error, it knows that the row is not stored
+				r.expect(a, uncertain, acknowledged)
 			} else {
 				r.expect(a, uncertain)
 				r.expectLastSentOn(a, victim.Load())
@@ -120,7 +127,7 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 	})
 	r.awaitEnd(victim.Load())
 	r.awaitBackends(0, fmt.Sprint("pid = ", victim.Load().PID()))
-	if c.dir == relay.ToClient && !failedCheck.Load() {
+	if c.dir == faultlink.ToClient && !failedCheck.Load() {
 		// Sync had arrived, so this is the case in which a retry would duplicate.
 		stored := r.stored()
 		for _, token := range *victims.Load() {
@@ -134,23 +141,25 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 
 func TestReplayCutAtEveryBoundary(t *testing.T) {
 	eachCut(t, nil, func(r *rig, c cut) {
-		doubted := 0
-		for n := 0; ; n++ {
-			rule, hit := c.at(n)
-			a := r.sendReplayed(r.dial(), rule)
-			if a.outcome(); len(hit) == 0 {
-				r.expect(a, acknowledged)
-				break
+		for name, send := range lonePaths {
+			doubted := 0
+			for n := 0; ; n++ {
+				rule, hit := c.at(n)
+				a := send(r, r.dial(), rule)
+				if a.outcome(); len(hit) == 0 {
+					r.expect(a, acknowledged)
+					break
+				}
+				// A cut may fall on the node's housekeeping after the commit.
+				r.expect(a, uncertain, acknowledged)
+				r.expectLastSentOn(a, <-hit)
+				if a.outcome() == uncertain {
+					doubted++
+				}
 			}
-			// A cut may fall on the node's housekeeping after the commit.
-			r.expect(a, uncertain, acknowledged)
-			r.expectLastSentOn(a, <-hit)
-			if a.outcome() == uncertain {
-				doubted++
+			if doubted < 3 {
+				r.Errorf("only %d cuts left a row uncertain that ran %s", doubted, name)
 			}
-		}
-		if doubted < 3 {
-			r.Errorf("only %d cuts left a replay uncertain", doubted)
 		}
 	})
 }
@@ -162,16 +171,16 @@ func TestReplayCutBeforeItsRow(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRig(t, pg)
 		client := r.dial()
-		if replies := client.Do(harness.Step{harness.Parse("named", insertKeyed), harness.Sync()}); replies.Failed() {
+		if replies := client.Do(harness.Step{harness.Parse("named", insertEnding), harness.Sync()}); replies.Failed() {
 			t.Fatal(replies)
 		}
 		r.console().Exec(t, "PAUSE", "RESUME") // if the node was slow to describe it, a backend has seen it
-		rule, hit := relay.Once(func(m relay.Message) bool {
-			return m.Is(relay.ToServer, 'P') && !m.Link.IsFlush() && bytes.Contains(m.Body, []byte(insertKeyed))
-		}, relay.Action{Send: relay.Nothing, Then: relay.Cut})
+		rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+			return m.Is(faultlink.ToServer, 'P') && !m.Link.IsFlush() && bytes.Contains(m.Body, []byte(insertEnding))
+		}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut})
 		r.setRule(rule)
 		a := r.sendStep(client, func(token string) harness.Step {
-			return harness.Step{harness.Bind("named", token, nil), harness.Execute(0), harness.Sync()}
+			return harness.Step{harness.Bind("named", token), harness.Execute(0), harness.Sync()}
 		})
 		link := r.awaitLink(hit)
 		if r.awaitEnd(link); !slices.Contains(r.route(a), link) {
@@ -188,9 +197,9 @@ func TestFirstRowCutAtEveryBoundary(t *testing.T) {
 		for n := 0; ; n++ {
 			client := r.dial()
 			rule, hit := c.at(n)
-			r.setRule(func(m relay.Message) relay.Action {
+			r.setRule(func(m faultlink.Message) faultlink.Action {
 				if m.Link.PID() == 0 || !m.Link.IsFlush() {
-					return relay.Action{} // still logging in, or on other business
+					return faultlink.Action{} // still logging in, or on other business
 				}
 				return rule(m)
 			})
@@ -205,7 +214,7 @@ func TestFirstRowCutAtEveryBoundary(t *testing.T) {
 			link := <-hit
 			r.awaitEnd(link)
 			// A reset keeps the relay from reading the rest of what was sent.
-			if slices.Contains(r.route(a), link) || c.action.Then == relay.Reset {
+			if slices.Contains(r.route(a), link) || c.action.Then == faultlink.Reset {
 				r.expect(a, acknowledged, failed, uncertain)
 			} else {
 				r.expect(a, acknowledged, failed)
@@ -220,41 +229,48 @@ func TestParkedRowsOutliveTheirBackends(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRig(t, pg, "--max-backends", "8")
-		r.insertMerged(r.dial())
-		r.setRule(func(m relay.Message) relay.Action {
-			if m.Is(relay.ToClient, 'Z') && m.Link.Inserted() {
-				return relay.Action{Send: relay.Nothing, Then: relay.Freeze}
-			}
-			return relay.Action{}
-		})
-		// One row at a time, until a row finds no backend free.
-		var attempts []*attempt
-		for range 24 {
-			attempts = append(attempts, r.sendMany(1)...)
-			time.Sleep(20 * time.Millisecond)
-		}
-		held := r.relay.Links()
-		r.setRule(nil)
-		r.relay.CutAll()
-		for _, link := range held {
-			r.awaitEnd(link)
-		}
+		r.awaitMerging(r.dial())
+		harness.Eventually(t, "a row that is parked when the backends break", func() bool { return r.cutBehindCrowd() > 0 })
+		r.audit()
+	})
+}
 
-		parked := 0
-		for _, a := range attempts {
-			a.outcome()
-			if route := r.route(a); len(route) > 0 && slices.Contains(held, route[0]) {
-				r.expect(a, uncertain, acknowledged)
-				continue
-			}
+// cutBehindCrowd breaks every link while flushes wait for their replies, and returns how many rows had not been sent.
+func (r *rig) cutBehindCrowd() (parked int) {
+	clients := r.dialMany(24)
+	var frozen atomic.Bool
+	r.setRule(func(m faultlink.Message) faultlink.Action {
+		if m.Is(faultlink.ToClient, 'Z') && m.Link.Inserted() {
+			frozen.Store(true)
+			return faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze}
+		}
+		return faultlink.Action{}
+	})
+	var attempts []*attempt
+	for _, client := range clients { // one at a time, so that the first few take every backend that they can get
+		attempts = append(attempts, r.send(client, insertPlain))
+		harness.Eventually(r, "the row to be taken", func() bool { return frozen.Load() && r.proxy.Metrics(r).Parked() == len(attempts) })
+	}
+	r.setRule(nil)
+	held := r.relay.Links()
+	for _, link := range held {
+		link.Cut()
+	}
+	for _, link := range held {
+		r.awaitEnd(link)
+	}
+	for _, a := range attempts {
+		a.outcome()
+		if route := r.route(a); len(route) > 0 && slices.Contains(held, route[0]) {
+			r.expect(a, uncertain, acknowledged)
+			r.expectLastSentOn(a, route[0])
+		} else {
 			r.expect(a, acknowledged)
 			parked++
 		}
-		if parked == 0 {
-			t.Error("no row was parked when the backends broke")
-		}
-		r.audit()
-	})
+		a.client.Close()
+	}
+	return parked
 }
 
 // A backend that ended while idle must not make the next row uncertain.
@@ -265,7 +281,9 @@ func TestIdleBackendsTerminated(t *testing.T) {
 		client := r.dial()
 		for range 5 {
 			r.insertMerged(client)
-			r.expect(r.sendReplayed(client, nil), acknowledged)
+			for _, send := range lonePaths {
+				r.expect(send(r, client, nil), acknowledged)
+			}
 			r.db.Exec(t, `SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
 				WHERE datname = current_database() AND pid <> pg_backend_pid()`)
 		}

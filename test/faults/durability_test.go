@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -28,6 +28,36 @@ func TestAcknowledgedRowSurvivesCrashWithAsynchronousCommit(t *testing.T) {
 			}
 		})
 	})
+}
+
+// A lone merged row is a statement of its own. These go as arrays and as a COPY.
+func TestAcknowledgedBatchSurvivesCrashWithAsynchronousCommit(t *testing.T) {
+	eachOwnServer(t, lazyWAL("off"), func(r *rig) {
+		r.db.Exec(r, "CHECKPOINT")
+		for encoding, rows := range map[string]int{"arrays": 4, "copy": 30} {
+			harness.Eventually(r, "a crash that loses an asynchronous commit after "+encoding, func() bool {
+				var encoded float64
+				lost := r.crashAfter(func(r *rig, c *harness.Client) *attempt {
+					r.awaitMerging(c)
+					before := r.proxy.Metrics(r)
+					attempts := r.sendAbreast(append(r.dialMany(rows-1), c))
+					r.expectAll(attempts, acknowledged)
+					encoded = r.proxy.Metrics(r).Since(before).Sum("pgcarpool_flushed_rows_total", `encoding="`+encoding+`"`)
+					return attempts[0]
+				}, false)
+				return lost && int(encoded) == rows
+			})
+		}
+	}, oneFlight...)
+}
+
+// sendAbreast starts one plain insert on each connection, so that they wait for the same flush.
+func (r *rig) sendAbreast(clients []*harness.Client) []*attempt {
+	r.console().Exec(r, "PAUSE")
+	defer r.console().Exec(r, "RESUME")
+	attempts := r.sendEach(clients)
+	harness.Eventually(r, "the rows to be parked", func() bool { return r.proxy.Metrics(r).Parked() == len(clients) })
+	return attempts
 }
 
 // crashAfter crashes the server after an acknowledged row and audits it. It
@@ -86,7 +116,10 @@ func TestCancelDuringReplicationWaitIsNoSuccess(t *testing.T) {
 			a := send(r, client)
 			r.awaitBackends(1, "wait_event = 'SyncRep'")
 			harness.Must(t, client.Cancel(r.proxy.Addr))
-			r.db.Exec(t, "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			harness.Eventually(t, "an answer", func() bool {
+				r.db.Exec(t, "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+				return a.answered()
+			})
 			r.expect(a, uncertain)
 		}
 		r.audit()
@@ -102,7 +135,7 @@ func TestStricterCommitLevelIsKept(t *testing.T) {
 		for name, send := range paths {
 			a := send(r, client)
 			r.expect(a, acknowledged)
-			found := standby.Rows(t, "SELECT id FROM (SELECT id, token FROM plain UNION ALL SELECT id, token FROM keyed) t WHERE token = '"+a.token+"'")
+			found := standby.Rows(t, "SELECT id FROM "+allRows+" WHERE token = '"+a.token+"'")
 			if len(found) != 1 {
 				t.Errorf("a row %s at remote_apply is on the standby %d times", name, len(found))
 			}

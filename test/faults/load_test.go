@@ -2,17 +2,19 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"pgcarpool/internal/bench/audit"
-	"pgcarpool/internal/bench/load"
-	"pgcarpool/internal/bench/record"
-	"pgcarpool/internal/bench/workload"
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/bench/audit"
+	"pgcarpool/internal/testkit/bench/load"
+	"pgcarpool/internal/testkit/bench/record"
+	"pgcarpool/internal/testkit/bench/workload"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -47,12 +49,12 @@ func (c crowd) awaitProgress() {
 }
 
 // finish stops the crowd, shows each attempt to visit, and then audits them.
-func (c crowd) finish(visit func(*record.Attempt)) *audit.Report {
+func (c crowd) finish(visit func(record.Token, *record.Attempt)) *audit.Report {
 	c.rig.Helper()
 	log := c.Stop()
 	for _, client := range log.Clients {
 		for i := range client.Attempts {
-			visit(&client.Attempts[i])
+			visit(record.NewToken(client.ID, i), &client.Attempts[i])
 		}
 	}
 	c.rig.awaitBackends(0, "backend_xid IS NOT NULL")
@@ -78,7 +80,7 @@ func TestRollingRestartLeavesNothingUncertain(t *testing.T) {
 		node.AwaitReady(t)
 		c.awaitProgress()
 	}
-	report := c.finish(func(a *record.Attempt) {
+	report := c.finish(func(_ record.Token, a *record.Attempt) {
 		if a.Code == record.CodeOf("57P01") {
 			a.Outcome = record.Failed // told to leave, so the audit must not find the row
 		}
@@ -93,27 +95,56 @@ func TestStalledDatabase(t *testing.T) {
 	const clients, payload, memoryLimit = 1000, 32 << 10, 512 << 20
 	const waitLimit = 40 * time.Second // docs/promises.md states 30 s
 	r := newRig(t, harness.Newest(t))
+	var carried, recovered sync.Map // the rows sent before the stall's end, and the links that have been answered since
+	var stalling atomic.Bool
+	ended, resume := context.WithCancel(t.Context())
+	defer resume()
+	r.setRule(func(m faultlink.Message) faultlink.Action {
+		if _, late := recovered.Load(m.Link); !late {
+			for token := range workload.Tokens(m.Body) {
+				carried.Store(token, true)
+			}
+		}
+		if stalling.Load() {
+			if <-ended.Done(); m.Is(faultlink.ToClient, 'Z') {
+				recovered.Store(m.Link, true)
+			}
+		}
+		return faultlink.Action{}
+	})
 	c := r.startCrowd(clients, payload, r.proxy)
-	resume := r.stallDatabase()
+	stalling.Store(true)
 	stalled := time.Since(c.Began())
 	var memory float64
-	// Clients whose rows were being replayed are not counted, so the rest may take a second park-timeout.
-	for _, answers := range []int{clients / 2, clients} {
-		harness.Eventually(t, "the clients to be refused or left uncertain", func() bool {
+	// Any number of the clients may have a row in a flush, which waits for its true outcome. The others are refused
+	// in waves, one for each park-timeout. The stall lasts for two, and each attempt's wait is judged below.
+	refused := r.proxy.Metrics(t).Inserts("refused")
+	for _, past := range []time.Duration{waitLimit, 75 * time.Second} {
+		before := refused
+		harness.Eventually(t, "a wave of refusals", func() bool {
 			metrics := r.proxy.Metrics(t)
-			memory = max(memory, metrics.Sum("process_resident_memory_bytes"))
-			return metrics.Inserts("refused")+metrics.Inserts("uncertain") >= answers
+			memory, refused = max(memory, metrics.Sum("process_resident_memory_bytes")), metrics.Inserts("refused")
+			return refused > before && time.Since(c.Began()) > stalled+past
 		})
 	}
+	resumed := time.Since(c.Began())
 	resume()
 	r.proxy.AwaitReady(t)
 	c.awaitProgress()
 
 	var longest time.Duration
-	report := c.finish(func(a *record.Attempt) { longest = max(longest, a.Done-max(a.Sent, stalled)) })
+	report := c.finish(func(token record.Token, a *record.Attempt) {
+		// A row of a flush waits for its outcome, even if that is a rollback. So does a bad row that its flush has set aside.
+		_, sent := carried.Load(token)
+		since := stalled
+		if a.Done >= resumed && (sent || c.workload.Sent(token, a).Kind.Invalid() && a.Sent < stalled+time.Second) {
+			since = resumed
+		}
+		longest = max(longest, a.Done-max(a.Sent, since))
+	})
 	t.Logf("longest wait %v, most memory %.0f MiB", longest, memory/(1<<20))
-	if report.Refused == 0 || longest > waitLimit || memory == 0 || memory > memoryLimit {
-		t.Error("want refusals, bounded waits and bounded memory")
+	if report.Refused == 0 || report.Uncertain > 0 || longest > waitLimit || memory == 0 || memory > memoryLimit {
+		t.Error("want refusals, nothing uncertain, bounded waits and bounded memory")
 	}
 }
 
@@ -125,15 +156,15 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	client := r.dial()
 	r.insertMerged(client)
 	r.db.Dial(t).MustQuery(t, "BEGIN; LOCK TABLE plain IN SHARE MODE")
-	var probing *relay.Link
+	var probing *faultlink.Link
 	harness.Eventually(t, "an answer that does not wait for the probes", func() bool {
-		var queried atomic.Pointer[relay.Link]
-		rule, hit := relay.Once(func(m relay.Message) bool {
-			if m.Is(relay.ToClient, 'T') && bytes.Contains(m.Body, []byte("marker")) {
+		var queried atomic.Pointer[faultlink.Link]
+		rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+			if m.Is(faultlink.ToClient, 'T') && bytes.Contains(m.Body, []byte("marker")) {
 				queried.Store(m.Link)
 			}
-			return m.Link == queried.Load() && m.Is(relay.ToClient, 'Z')
-		}, relay.Action{Then: relay.Freeze})
+			return m.Link == queried.Load() && m.Is(faultlink.ToClient, 'Z')
+		}, faultlink.Action{Then: faultlink.Freeze})
 		r.setRule(rule)
 		a := r.sendStep(client, func(string) harness.Step { return harness.Query(query) })
 		probing = r.awaitLink(hit)
@@ -154,6 +185,17 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	if r.expectCode(a, "53000"); time.Since(start) >= 2*parkTimeout {
 		t.Errorf("the row was refused after %v", time.Since(start))
 	}
+}
+
+// A row that is handed to its session waits there for what is left of park-timeout, and not for all of backend-wait.
+func TestReplayIsRefusedWithinParkTimeout(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, harness.Newest(t), "--park-timeout", "5s", "--backend-wait", "1h", "--max-role-backends", "1")
+	client := r.dial()
+	r.expect(r.sendReplayed(client, nil), acknowledged)
+	r.dial().MustQuery(t, "BEGIN; SELECT count(*) FROM plain")
+	r.expectCode(r.sendReplayed(client, nil), "53000")
+	r.audit()
 }
 
 // expectServed checks that a client gets prompt service of every kind.
@@ -216,7 +258,7 @@ func TestFloodOnOneTableHurtsNoOther(t *testing.T) {
 	holder.MustQuery(t, "COMMIT")
 	c.awaitProgress()
 
-	if report := c.finish(func(*record.Attempt) {}); report.Uncertain > 0 {
+	if report := c.finish(func(record.Token, *record.Attempt) {}); report.Uncertain > 0 {
 		t.Errorf("%d rows are uncertain", report.Uncertain)
 	}
 	r.audit()

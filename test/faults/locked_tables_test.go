@@ -8,10 +8,10 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// Eleven tables is what docs/backends.md promises for the default budget.
+// Eleven tables is what docs/backends.md promises for 24 backends.
 func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 	const tables, each = 11, 8
-	r := newRig(t, harness.Newest(t))
+	r := newRig(t, harness.Newest(t), "--max-backends", "24")
 	holder := r.db.Dial(t)
 	var clients []*harness.Client
 	for i := range tables {
@@ -41,10 +41,19 @@ func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 	}
 }
 
+// awaitTurn waits until a row of the table has run alone, as its client's own text.
+func (r *rig) awaitTurn(table string) {
+	r.Helper()
+	watcher := r.db.Dial(r)
+	harness.Eventually(r, "a row of "+table+" to wait alone", func() bool {
+		return len(watcher.MustQuery(r, "SELECT FROM pg_stat_activity WHERE datname = current_database() AND starts_with(query, 'INSERT INTO "+table+"')")) > 0
+	})
+}
+
 // Rows of one table fill the share of those that wait for a lock. A row of another must get its answer when its own lock ends.
 func TestRowsBlockedOnOneTableHoldUpNoOthers(t *testing.T) {
 	const blocked = 10
-	r := newRig(t, harness.Newest(t))
+	r := newRig(t, harness.Newest(t), "--max-backends", "24")
 	r.db.Exec(t, "CREATE TABLE hot (k int PRIMARY KEY)")
 	long, short := r.db.Dial(t), r.db.Dial(t)
 	long.MustQuery(t, fmt.Sprintf("BEGIN; INSERT INTO hot SELECT generate_series(1, %d)", blocked))
@@ -52,9 +61,10 @@ func TestRowsBlockedOnOneTableHoldUpNoOthers(t *testing.T) {
 	for k := range blocked {
 		harness.Must(t, r.dial().Send(harness.Extended("INSERT INTO hot VALUES ($1)", k+1)))
 	}
-	harness.Eventually(t, "the blocked rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") == blocked })
+	harness.Eventually(t, "the blocked rows to wait alone", func() bool { return r.proxy.Metrics(t).Parked() == blocked })
+	r.awaitTurn("hot")
 	other := r.send(r.dial(), insertKeyed, 1)
-	harness.Eventually(t, "the other row to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") > blocked })
+	r.awaitTurn("keyed")
 
 	short.MustQuery(t, "ROLLBACK")
 	r.expect(other, acknowledged)

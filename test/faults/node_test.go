@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -18,9 +18,9 @@ func (r *rig) pause() (resume func()) {
 }
 
 // holdCommitReply freezes the link on which the next insert commits.
-func (r *rig) holdCommitReply() <-chan *relay.Link {
-	rule, hit := relay.Once(func(m relay.Message) bool { return m.Is(relay.ToClient, 'Z') && m.Link.Inserted() },
-		relay.Action{Send: relay.Nothing, Then: relay.Freeze})
+func (r *rig) holdCommitReply() <-chan *faultlink.Link {
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool { return m.Is(faultlink.ToClient, 'Z') && m.Link.Inserted() },
+		faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 	r.setRule(rule)
 	return hit
 }
@@ -75,36 +75,41 @@ const upsert = "INSERT INTO keyed (token, key) VALUES ($1, $2) ON CONFLICT (key)
 
 // sticking is a point in a flush, after its insert, and what befalls its node there.
 type sticking struct {
-	dir   relay.Direction
+	dir   faultlink.Direction
 	typ   byte
-	fault relay.Fault
+	fault faultlink.Fault
 }
 
 var stickings = map[string]sticking{
-	"paused before Sync":    {relay.ToServer, 'S', relay.Freeze},
-	"cut off before Sync":   {relay.ToServer, 'S', relay.Blackhole},
-	"paused inside a Bind":  {relay.ToServer, 'B', relay.Freeze},
-	"cut off inside a Bind": {relay.ToServer, 'B', relay.Blackhole},
-	"paused during reply":   {relay.ToClient, '2', relay.Freeze},
-	"cut off during reply":  {relay.ToClient, '2', relay.Blackhole},
+	"paused before Sync":    {faultlink.ToServer, 'S', faultlink.Freeze},
+	"cut off before Sync":   {faultlink.ToServer, 'S', faultlink.Blackhole},
+	"paused inside a Bind":  {faultlink.ToServer, 'B', faultlink.Freeze},
+	"cut off inside a Bind": {faultlink.ToServer, 'B', faultlink.Blackhole},
+	"paused during reply":   {faultlink.ToClient, '2', faultlink.Freeze},
+	"cut off during reply":  {faultlink.ToClient, '2', faultlink.Blackhole},
 }
 
-// stickFlush leaves a flush of the rig's node stuck while it holds key 1.
-func (r *rig) stickFlush(at sticking) (_ *attempt, resume func()) {
+// stickFlush leaves a flush of the rig's node stuck while it holds key 1. refused is set if the server gives that flush an error.
+func (r *rig) stickFlush(at sticking, refused *atomic.Bool) (_ *attempt, resume func()) {
 	returning := "id"
-	if at.dir == relay.ToClient {
+	if at.dir == faultlink.ToClient {
 		returning = "big" // it fills every buffer on its way, so the server blocks before its commit
 	}
 	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 48 << 20))")
-	var flush atomic.Pointer[relay.Link]
-	rule, hit := relay.Once(func(m relay.Message) bool {
+	var flush atomic.Pointer[faultlink.Link]
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if len(tokensIn(m)) > 0 && m.Link.IsFlush() {
 			flush.Store(m.Link)
 			return false
 		}
 		return m.Link == flush.Load() && m.Is(at.dir, at.typ)
-	}, relay.Action{Send: relay.Half, Then: at.fault})
-	r.setRule(rule)
+	}, faultlink.Action{Send: faultlink.Half, Then: at.fault})
+	r.setRule(func(m faultlink.Message) faultlink.Action {
+		if m.Link == flush.Load() && m.Is(faultlink.ToClient, 'E') {
+			refused.Store(true)
+		}
+		return rule(m)
+	})
 	a := r.send(r.dial(), upsert+returning, 1)
 	link := r.awaitLink(hit)
 	resumeNode := r.pause()
@@ -126,14 +131,15 @@ func TestStuckFlushReleasesItsLocks(t *testing.T) {
 			waiter := other.Dial(t)
 			r.expect(r.send(waiter, upsert+"id", 3), acknowledged)
 			waiter.MustQuery(t, "SELECT count(*) FROM plain")
-			stuck, resume := r.stickFlush(at)
+			var refused atomic.Bool
+			stuck, resume := r.stickFlush(at, &refused)
 			start := time.Now()
 			blocked := r.send(waiter, upsert+"id", 1)
-			r.awaitBackends(1, "wait_event_type = 'Lock' AND application_name <> '"+relay.FlushApplication+"'")
+			r.awaitBackends(1, "wait_event_type = 'Lock' AND starts_with(query, 'INSERT INTO keyed')") // its client's own text, so alone
 			r.expect(r.send(other.Dial(t), upsert+"id", 2), acknowledged)
 
 			// Before 17 no setting ends a half-sent flush whose node's kernel still answers.
-			if pg.Install.Major < 17 && at.dir == relay.ToServer && at.fault == relay.Freeze {
+			if pg.Install.Major < 17 && at.dir == faultlink.ToServer && at.fault == faultlink.Freeze {
 				resume()
 				r.expect(stuck, acknowledged)
 			}
@@ -143,7 +149,9 @@ func TestStuckFlushReleasesItsLocks(t *testing.T) {
 			if took > lockLimit {
 				t.Errorf("that is more than %v", lockLimit)
 			}
-			if got := r.db.Value(t, "SELECT token FROM keyed WHERE key = 1"); got != blocked.token {
+			// If the server has timed the stuck statement out and said so, its row may have been sent again after the other.
+			resent := refused.Load() && len(r.route(stuck)) > 1
+			if got := r.db.Value(t, "SELECT token FROM keyed WHERE key = 1"); got != blocked.token && (!resent || got != stuck.token) {
 				t.Errorf("the key holds %s, want the later %s", got, blocked.token)
 			}
 		})

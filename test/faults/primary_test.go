@@ -5,15 +5,15 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
-func eachOwnServer(t *testing.T, settings map[string]string, test func(*rig)) {
+func eachOwnServer(t *testing.T, settings map[string]string, test func(*rig), flags ...string) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		test(newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: settings})))
+		test(newRig(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: settings}), flags...))
 	})
 }
 
@@ -122,32 +122,39 @@ func TestFailoverToSynchronousStandby(t *testing.T) {
 	})
 }
 
-// The primary stops answering and no packet says so.
+// The primary stops answering and no packet says so. If its machine still acknowledges packets, it may yet give the true outcome.
 func TestSilentPrimary(t *testing.T) {
 	t.Parallel()
-	silences := map[string]func(*rig) (undo func()){
-		"unreachable": func(r *rig) func() {
-			harness.Must(r, r.relay.SetLoss(1))
-			return func() { harness.Must(r, r.relay.SetLoss(0)) }
-		},
-		"hung": (*rig).stallDatabase,
-	}
-	eachOf(t, silences, func(t *testing.T, silence func(*rig) func()) {
+	eachOf(t, lonePaths, silencePrimary)
+}
+
+func silencePrimary(t *testing.T, send func(*rig, *harness.Client, faultlink.Rule) *attempt) {
+	eachOf(t, map[string]bool{"unreachable": false, "hung": true}, func(t *testing.T, acknowledges bool) {
 		r := newRig(t, harness.Newest(t))
 		idle, writer := r.newIdler(), r.dial()
 		r.insertMerged(writer)
-		rule, hit := relay.Once(func(relay.Message) bool { return true }, relay.Action{Then: relay.Freeze})
-		replayed := r.sendReplayed(r.dial(), rule)
-		r.awaitLink(hit)
-		undo := silence(r)
-		merged := r.send(writer, insertPlain)
-		r.awaitUnready()
-		r.expect(merged, uncertain, failed)
-		r.expect(replayed, uncertain)
-		undo()
+		rule, hit := faultlink.Once(func(faultlink.Message) bool { return true }, faultlink.Action{Then: faultlink.Freeze})
+		replayed := send(r, r.dial(), rule)
+		frozen := r.awaitLink(hit)
+		if acknowledges {
+			undo := r.stallDatabase()
+			merged := r.send(writer, insertPlain)
+			r.awaitUnready()
+			undo()
+			frozen.Resume()
+			r.expect(merged, acknowledged)
+			r.expect(replayed, acknowledged)
+		} else {
+			harness.Must(r, r.relay.SetLoss(1))
+			merged := r.send(writer, insertPlain)
+			r.awaitUnready()
+			r.expect(merged, uncertain, failed)
+			r.expect(replayed, uncertain)
+			harness.Must(r, r.relay.SetLoss(0))
+		}
 		r.proxy.AwaitReady(r)
 		r.expectIntact(idle)
-		r.relay.CutAll() // the frozen link still holds its half of the replay
+		r.relay.CutAll() // a link that is still frozen holds its half of the replay
 		r.audit()
 	})
 }
@@ -155,12 +162,12 @@ func TestSilentPrimary(t *testing.T) {
 // stallDatabase holds up each link at its next message, new links too.
 func (r *rig) stallDatabase() (undo func()) {
 	resumed := make(chan struct{})
-	r.setRule(func(relay.Message) relay.Action {
+	r.setRule(func(faultlink.Message) faultlink.Action {
 		select {
 		case <-resumed:
 		case <-r.Context().Done():
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	return func() { close(resumed) }
 }
@@ -229,5 +236,5 @@ func TestFullDisk(t *testing.T) {
 		r.db.Exec(r, "TRUNCATE plain")
 		r.awaitMerging(client)
 		r.audit()
-	})
+	}, "--max-backends", "24") // with many more at once the server extends by fallocate, for which /dev/full has another error
 }

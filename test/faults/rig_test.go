@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -20,16 +20,19 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 const (
 	schema = `
-		CREATE TABLE plain (id bigint GENERATED ALWAYS AS IDENTITY, token text);
-		CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY, token text, key int PRIMARY KEY, big text)`
-	insertPlain = "INSERT INTO plain (token) VALUES ($1) RETURNING id"
-	insertKeyed = "INSERT INTO keyed (token, key) VALUES ($1, $2) RETURNING id"
+		CREATE TABLE plain (id bigint GENERATED ALWAYS AS IDENTITY, token text, at timestamptz);
+		CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY, token text, key int PRIMARY KEY, big text);
+		CREATE TABLE ending (id smallint GENERATED ALWAYS AS IDENTITY, token text); SELECT setval('ending_id_seq', 30000)`
+	allRows      = "(SELECT token, id FROM plain UNION ALL SELECT token, id FROM keyed UNION ALL SELECT token, id FROM ending) t"
+	insertEnding = "INSERT INTO ending (token) VALUES ($1) RETURNING id"
+	insertPlain  = "INSERT INTO plain (token) VALUES ($1) RETURNING id"
+	insertKeyed  = "INSERT INTO keyed (token, key) VALUES ($1, $2) RETURNING id"
 )
 
 var tokenPattern = regexp.MustCompile(`token-\d{7}`)
 
-func tokensIn(m relay.Message) []string {
-	if m.Dir != relay.ToServer {
+func tokensIn(m faultlink.Message) []string {
+	if m.Dir != faultlink.ToServer {
 		return nil
 	}
 	return tokenPattern.FindAllString(string(m.Body), -1)
@@ -41,46 +44,46 @@ type rig struct {
 	*testing.T
 	pg    *harness.Postgres
 	db    harness.Target // direct
-	relay *relay.Relay
+	relay *faultlink.Relay
 	proxy *harness.Proxy
 
 	tokens   atomic.Int64
 	mu       sync.Mutex // guards the fields below
 	attempts []*attempt
-	routes   map[string][]*relay.Link // the links that carried each token, in order
+	routes   map[string][]*faultlink.Link // the links that carried each token, in order
 }
 
 func newRig(t *testing.T, pg *harness.Postgres, flags ...string) *rig {
-	r := &rig{T: t, pg: pg, db: pg.NewDatabase(t, schema), relay: startRelay(t, pg.Addr), routes: map[string][]*relay.Link{}}
+	r := &rig{T: t, pg: pg, db: pg.NewDatabase(t, schema), relay: startRelay(t, pg.Addr), routes: map[string][]*faultlink.Link{}}
 	r.setRule(nil)
 	r.proxy = harness.StartProxy(t, r.db.Via(r.relay.Addr()).URL(), flags...)
 	return r
 }
 
-func startRelay(t *testing.T, target string) *relay.Relay {
-	r, err := relay.Start(target)
+func startRelay(t *testing.T, target string) *faultlink.Relay {
+	r, err := faultlink.Start(target)
 	harness.Must(t, err)
 	t.Cleanup(r.Close)
 	return r
 }
 
 // setRule installs a rule behind the rig's own bookkeeping.
-func (r *rig) setRule(rule relay.Rule) {
-	r.relay.SetRule(func(m relay.Message) relay.Action {
+func (r *rig) setRule(rule faultlink.Rule) {
+	r.relay.SetRule(func(m faultlink.Message) faultlink.Action {
 		r.mu.Lock()
 		for _, token := range tokensIn(m) {
 			r.routes[token] = append(r.routes[token], m.Link)
 		}
 		r.mu.Unlock()
 		if rule == nil {
-			return relay.Action{}
+			return faultlink.Action{}
 		}
 		return rule(m)
 	})
 }
 
 // route returns the links that have carried an attempt's row.
-func (r *rig) route(a *attempt) []*relay.Link {
+func (r *rig) route(a *attempt) []*faultlink.Link {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.routes[a.token])
@@ -218,7 +221,7 @@ func (r *rig) insertMerged(c *harness.Client) {
 // stored returns the IDs stored under each token.
 func (r *rig) stored() map[string][]string {
 	ids := map[string][]string{}
-	for _, row := range r.db.Rows(r, "SELECT token, id FROM plain UNION ALL SELECT token, id FROM keyed") {
+	for _, row := range r.db.Rows(r, "SELECT token, id FROM "+allRows) {
 		token, id, _ := strings.Cut(row, "|")
 		ids[token] = append(ids[token], id)
 	}
@@ -254,8 +257,8 @@ func (r *rig) awaitBackends(n int, condition string) {
 	})
 }
 
-// awaitLink waits until a rule made by relay.Once has struck.
-func (r *rig) awaitLink(hit <-chan *relay.Link) *relay.Link {
+// awaitLink waits until a rule made by faultlink.Once has struck.
+func (r *rig) awaitLink(hit <-chan *faultlink.Link) *faultlink.Link {
 	r.Helper()
 	harness.Eventually(r, "the fault to strike", func() bool { return len(hit) > 0 })
 	return <-hit
@@ -263,35 +266,46 @@ func (r *rig) awaitLink(hit <-chan *relay.Link) *relay.Link {
 
 // awaitEnd waits until the relay has read all that was sent into a broken link.
 // A node can answer its clients before that.
-func (r *rig) awaitEnd(link *relay.Link) {
+func (r *rig) awaitEnd(link *faultlink.Link) {
 	r.Helper()
 	harness.Eventually(r, "the link to end", func() bool { return !slices.Contains(r.relay.Links(), link) })
 }
 
-// sendReplayed starts an insert that conflicts in every flush and succeeds when
-// replayed, because the stored row is deleted just before the replay passes the
-// relay. The rule sees the replay's link from that message on.
-func (r *rig) sendReplayed(c *harness.Client, rule relay.Rule) *attempt {
-	key := r.tokens.Add(1)
-	direct := r.db.With("synchronous_commit", "local").Dial(r)
-	direct.MustQuery(r, fmt.Sprintf("INSERT INTO keyed (key) VALUES (%d)", key))
-	var replay atomic.Pointer[relay.Link]
-	r.setRule(func(m relay.Message) relay.Action {
-		if len(tokensIn(m)) > 0 && !m.Link.IsFlush() && replay.CompareAndSwap(nil, m.Link) {
-			direct.Query(fmt.Sprint("DELETE FROM keyed WHERE key = ", key)) // a failure shows as 23505
-			direct.Close()
+// sendAlone starts an insert that runs alone on a flush backend, because no batch
+// can have the word "now". The rule sees that backend's link from the row on.
+func (r *rig) sendAlone(c *harness.Client, rule faultlink.Rule) *attempt {
+	r.setRuleFrom(func(m faultlink.Message) bool { return m.Link.IsFlush() }, rule)
+	return r.send(c, "INSERT INTO plain (token, at) VALUES ($1, $2) RETURNING id", "now")
+}
+
+// sendReplayed starts an insert that its session replays, because its sequence is
+// near its end. The rule sees the replay's link from the row on.
+func (r *rig) sendReplayed(c *harness.Client, rule faultlink.Rule) *attempt {
+	r.setRuleFrom(func(m faultlink.Message) bool { return !m.Link.IsFlush() }, rule)
+	return r.send(c, insertEnding)
+}
+
+// setRuleFrom shows a rule one link, from the first message with a row that starts accepts.
+func (r *rig) setRuleFrom(starts func(faultlink.Message) bool, rule faultlink.Rule) {
+	var chosen atomic.Pointer[faultlink.Link]
+	r.setRule(func(m faultlink.Message) faultlink.Action {
+		if chosen.Load() == nil && len(tokensIn(m)) > 0 && starts(m) {
+			chosen.Store(m.Link)
 		}
-		if rule == nil || m.Link != replay.Load() {
-			return relay.Action{}
+		if rule == nil || m.Link != chosen.Load() {
+			return faultlink.Action{}
 		}
 		return rule(m)
 	})
-	return r.send(c, insertKeyed, key)
 }
 
-// paths are the two ways in which a node stores an eligible row.
+// lonePaths are the two ways in which an eligible row gets a transaction of its own.
+var lonePaths = map[string]func(*rig, *harness.Client, faultlink.Rule) *attempt{"alone": (*rig).sendAlone, "replayed": (*rig).sendReplayed}
+
+// paths are all the ways in which a node stores an eligible row.
 var paths = map[string]func(*rig, *harness.Client) *attempt{
 	"merged":   func(r *rig, c *harness.Client) *attempt { return r.send(c, insertPlain) },
+	"alone":    func(r *rig, c *harness.Client) *attempt { return r.sendAlone(c, nil) },
 	"replayed": func(r *rig, c *harness.Client) *attempt { return r.sendReplayed(c, nil) },
 }
 

@@ -25,6 +25,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"go.uber.org/goleak"
 )
 
 // Patience bounds every wait. It is long because only a failing test uses it up.
@@ -48,15 +50,27 @@ func atExit(step func() error) {
 
 // Main runs a package's tests, then removes the binary and the shared servers.
 // Every package that uses the harness calls it from TestMain.
-func Main(m *testing.M) {
-	code := m.Run()
+func Main(m *testing.M) { os.Exit(tearDown(m.Run())) }
+
+// UnitMain is Main for a package that runs the proxy's code in the test's own
+// process. It also fails if a goroutine is left.
+func UnitMain(m *testing.M) {
+	goleak.VerifyTestMain(tornDown{m})
+}
+
+type tornDown struct{ m *testing.M }
+
+func (t tornDown) Run() int { return tearDown(t.m.Run()) }
+
+func tearDown(code int) int {
+	httpClient.CloseIdleConnections()
 	for _, step := range teardown.steps {
 		if err := step(); err != nil {
 			fmt.Fprintln(os.Stderr, "harness:", err)
 			code = 1
 		}
 	}
-	os.Exit(code)
+	return code
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {

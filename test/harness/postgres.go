@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 )
 
 // Postgres is a running server.

@@ -7,18 +7,20 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 )
 
 // Proxy is a pgcarpool process.
 type Proxy struct {
-	Addr string   // where clients connect
-	HTTP string   // host:port of /readyz and /metrics
-	Args []string // the command line, which may be changed before Start
-	Env  []string // added to the environment by Start
+	Addr   string   // where clients connect
+	HTTP   string   // host:port of /readyz and /metrics
+	Args   []string // the command line, which may be changed before Start
+	Env    []string // added to the environment by Start
+	Stderr *os.File // if set, Start sends the log here, and Log is empty
 
 	logPath string
 	cmd     *exec.Cmd
@@ -27,7 +29,7 @@ type Proxy struct {
 
 var (
 	httpClient   = &http.Client{Timeout: Patience}
-	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(msg=|"msg":)"(http: )?panic )`)
 )
 
 // StartProxy runs "pgcarpool serve" on free ports and waits until it is ready.
@@ -77,6 +79,9 @@ func (p *Proxy) Start(t testing.TB) {
 	cmd := exec.Command(Binary(t), p.Args...)
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
+	if p.Stderr != nil {
+		cmd.Stderr = p.Stderr
+	}
 	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
 	process, err := localpg.Spawn(cmd)
 	Must(t, err)
@@ -136,7 +141,14 @@ func (p *Proxy) Wait(t testing.TB) int {
 	return p.cmd.ProcessState.ExitCode()
 }
 
-// Log returns all that the proxy has printed.
+// AwaitLog waits until the proxy has printed text.
+func (p *Proxy) AwaitLog(t testing.TB, text string) {
+	t.Helper()
+	Eventually(t, "the log to say "+text, func() bool { return strings.Contains(p.Log(t), text) })
+}
+
+// Log returns all that the proxy has printed. A line may come a moment after
+// the reply that went with it.
 func (p *Proxy) Log(t testing.TB) string {
 	t.Helper()
 	log, err := os.ReadFile(p.logPath)

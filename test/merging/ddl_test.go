@@ -20,18 +20,14 @@ func TestDDL(t *testing.T) {
 				set := harness.Query("SET default_transaction_isolation = '" + isolation + "'")
 				inserts[i].before = append([]harness.Step{set}, inserts[i].before...)
 			}
-			before, after := flushes, c.how
-			if c.watched && isolation == "repeatable read" {
-				before, after = passes, passes
-			}
 			for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
 				t.Run(when+" at "+isolation, func(t *testing.T) {
 					t.Parallel()
 					s := c.stage(t, pg)
-					before.check(t, s.compare(inserts, false), false)
+					flushes.check(t, s.compare(inserts, false), false)
 					r := s.meetChange(inserts, c.change, during)
 					c.checkCodes(t, r)
-					after.check(t, r, false)
+					c.how.check(t, r, false)
 				})
 			}
 		}

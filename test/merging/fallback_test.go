@@ -70,14 +70,15 @@ func TestMergingStopsWhenRowSecurityStartsToApply(t *testing.T) {
 	})
 }
 
-func TestLongLiteralMergesOnlyInTheRow(t *testing.T) {
+func TestLongLiteralMergesInEveryClause(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (k int PRIMARY KEY, v text)"}, func(t *testing.T, s *stage) {
 		const upsert = "INSERT INTO t VALUES (1, '%s') ON CONFLICT (k) DO UPDATE SET v = '%s'"
 		long, client := strings.Repeat("x", 10_000), s.proxied().Dial(t)
 		client.MustQuery(t, fmt.Sprintf(upsert, long, "short"))
 		client.MustQuery(t, fmt.Sprintf(upsert, "short", long))
-		if m := s.metrics(); m.Inserts("merged") != 1 || m.Inserts("passed") != 1 {
-			t.Errorf("%d merged and %d passed through, want one of each", m.Inserts("merged"), m.Inserts("passed"))
+		s.expectOnlyMerged(2)
+		if studies := s.studies(); studies != 1 { // a literal that stayed in the form would be kept with its plan
+			t.Errorf("the two statements cost %d studies", studies)
 		}
 	})
 }

@@ -157,12 +157,14 @@ type slot struct {
 // template is one statement of an application, before a client fills in its values.
 type template struct {
 	statement
-	slots    []slot
-	head     string // up to VALUES
-	conflict string
-	rebound  *slot // the conflict clause ends by setting this column to its value again
-	tail     string
-	stored   harness.Step
+	slots      []slot
+	head       string // up to VALUES
+	conflict   string
+	rebound    *slot  // the conflict clause ends by setting this column to its value again
+	own        []slot // the values for each ? in the conflict clause
+	tail       string
+	moreValues string // those after the slots
+	stored     harness.Step
 }
 
 func (g *generator) template() template {
@@ -253,7 +255,15 @@ func (g *generator) fill(tp template) insert {
 			again = spell
 		}
 	}
-	st.sql = tp.head + " VALUES (" + strings.Join(values, ", ") + ")" + tp.conflict
+	st.sql = tp.head + " VALUES (" + strings.Join(values, ", ") + tp.moreValues + ")"
+	for i, piece := range strings.Split(tp.conflict, "?") {
+		if i > 0 && tp.own[i-1].literal {
+			st.sql += g.literal(tp.own[i-1].kind)
+		} else if i > 0 {
+			st.sql += bind(&tp.own[i-1], g.parameter(tp.own[i-1].kind))
+		}
+		st.sql += piece
+	}
 	if again != nil {
 		st.sql += again()
 	}

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -44,9 +43,9 @@ func (y *tally) add(r *round) {
 	}
 }
 
-func TestGenerated(t *testing.T) { generate(t) }
+func TestGenerated(t *testing.T) { eachSeed(t, runSeed) }
 
-func generate(t *testing.T, flags ...string) {
+func eachSeed(t *testing.T, run func(*testing.T, *harness.Postgres, uint64, *tally)) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		y := &tally{codes: map[string]int{}}
@@ -60,13 +59,13 @@ func generate(t *testing.T, flags ...string) {
 		for seed := *firstSeed; seed < *firstSeed+*schemas; seed++ {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				runSeed(t, pg, seed, y, flags)
+				run(t, pg, seed, y)
 			})
 		}
 	})
 }
 
-func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally, flags []string) {
+func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	schema := g.schema()
 	var story []string
@@ -75,7 +74,7 @@ func runSeed(t *testing.T, pg *harness.Postgres, seed uint64, y *tally, flags []
 			t.Logf("repeat with -seed %d -schemas 1; the schema:\n%s\nits rows:\n%s", seed, strings.Join(schema, ";\n"), indent(story))
 		}
 	}()
-	s := newStage(t, pg, append([]string{paletteSchema}, schema...), slices.Concat(fewBackends, flags)...)
+	s := newStage(t, pg, append([]string{paletteSchema}, schema...), fewBackends...)
 	for round := range roundsPerSchema {
 		inserts := g.inserts()
 		// An insert with a conflict target that races with its duplicate can fail on a

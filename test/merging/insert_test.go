@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"pgcarpool/test/harness"
 )
 
@@ -48,7 +50,8 @@ type statement struct {
 //	B1, B10 Bind, these formats      H   Flush
 //	E       Execute                  S   Sync
 //	E1, E2  Execute, at most so many /   wait for the replies
-//	named   the statement has a name
+//	named   the statement has a name Cp  Close the portal
+//	Np      the portal has a name
 func (s statement) with(args ...any) insert {
 	via := s.via
 	if via == "" {
@@ -85,6 +88,7 @@ func (s statement) with(args ...any) insert {
 
 func (s statement) step(pattern, name string, args []any) harness.Step {
 	var step harness.Step
+	portal := ""
 	for token := range strings.FieldsSeq(pattern) {
 		digits := strings.TrimLeft(token, "BE")
 		switch strings.TrimRight(token, "012") {
@@ -92,18 +96,23 @@ func (s statement) step(pattern, name string, args []any) harness.Step {
 			step = append(step, harness.Query(s.sql)...)
 		case "P":
 			step = append(step, harness.Parse(name, s.sql, s.types...))
+		case "Np":
+			portal = "p"
 		case "B":
 			bind := harness.Bind(name, args...)
+			bind.DestinationPortal = portal
 			for _, digit := range digits {
 				bind.ResultFormatCodes = append(bind.ResultFormatCodes, int16(digit-'0'))
 			}
 			step = append(step, bind)
 		case "E":
-			step = append(step, harness.Execute(uint32((digits + "0")[0]-'0')))
+			step = append(step, &pgproto3.Execute{Portal: portal, MaxRows: uint32((digits + "0")[0] - '0')})
 		case "Ds":
 			step = append(step, harness.DescribeStatement(name))
 		case "Dp":
-			step = append(step, harness.DescribePortal())
+			step = append(step, &pgproto3.Describe{ObjectType: 'P', Name: portal})
+		case "Cp":
+			step = append(step, &pgproto3.Close{ObjectType: 'P', Name: portal})
 		case "Cs":
 			step = append(step, harness.CloseStatement(name))
 		case "H":

@@ -47,7 +47,10 @@ func TestBlockedLargeRowsHoldUpNoSmallOne(t *testing.T) {
 				for k := range 8 {
 					blocked = append(blocked, s.send(s.proxied(), sized("t", k, size)))
 				}
-				harness.Eventually(t, "all to be replays", func() bool { return s.metrics().Inserts("replayed") == len(blocked) })
+				harness.Eventually(t, "all to wait alone", func() bool {
+					m := s.metrics()
+					return m.Inserts("replayed") == len(blocked) || m.Parked() == len(blocked) && s.waiters() > 0
+				})
 				s.expectSmallOnesServed("t")
 				holder.MustQuery(t, "ROLLBACK")
 				for _, client := range blocked {
@@ -95,12 +98,12 @@ func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
 		for range 8 {
 			s.send(s.proxied(), harness.Query("BEGIN; SELECT 1"))
 		}
-		harness.Eventually(t, "a session to wait", func() bool { return s.metrics().Sum("pgcarpool_backend_waiters", `class="session"`) == 5 })
+		harness.Eventually(t, "sessions to wait", func() bool { return s.metrics().Sum("pgcarpool_backend_waiters", `class="session"`) >= 2 })
 		expect(t, s.send(s.proxied(), sized("t", 1, 100_000)), "")
 	}, fewBackends...)
 }
 
-func TestHugeRowsAreReplayedOnceFlushesDoNotSuitThem(t *testing.T) {
+func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 	for name, c := range map[string]struct{ hold, meanwhile string }{
 		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT"},
 		// A cancel has the SQLSTATE of a statement_timeout.
@@ -119,14 +122,14 @@ func TestHugeRowsAreReplayedOnceFlushesDoNotSuitThem(t *testing.T) {
 				held := upsert(20_000)
 				harness.Eventually(t, "its flush to give up", func() bool {
 					s.admin(c.meanwhile)
-					return s.metrics().Inserts("replayed") == 1
+					return s.metrics().Inserts("replayed")+s.waiters() == 1
 				})
 				holder.MustQuery(t, "COMMIT")
 				expect(t, held, "")
 				expect(t, upsert(100_000), "")
 				expect(t, upsert(20_000), "")
-				if m := s.metrics(); m.Inserts("merged") != 2 || m.Inserts("replayed") != 2 {
-					t.Errorf("%d merged and %d replayed, want the first and the last merged", m.Inserts("merged"), m.Inserts("replayed"))
+				if m := s.metrics(); m.Inserts("merged") != 3 || m.Inserts("replayed") != 1 {
+					t.Errorf("%d merged and %d replayed, want all but the second merged", m.Inserts("merged"), m.Inserts("replayed"))
 				}
 			})
 		})

@@ -77,7 +77,8 @@ func (s *stage) block(sql, hold, end string, first, blocked int) {
 	})
 	holder.MustQuery(t, "BEGIN; "+hold+"; "+end)
 	s.check("beside a blocker", r, true, func(i int) harness.Transcript { return s.alone(inserts[i]) })
-	if r.counted.Inserts("merged") < len(inserts)-blocked {
+	// Among blocked rows a flush waits so briefly that it may take one slow batch mate for another of them.
+	if r.counted.Inserts("merged") < len(inserts)-blocked-min(1, blocked-1) {
 		t.Errorf("the batch mates did not merge: %s", r.summary())
 	}
 }
@@ -92,7 +93,7 @@ func TestBlockedRowsLeaveRoomForOthers(t *testing.T) {
 		for k := range 40 {
 			blocked = append(blocked, s.send(s.proxied(), harness.Extended(lockInsert, k+1, 0)))
 		}
-		harness.Eventually(t, "a row to wait alone", func() bool { return s.lockWaiters() > 0 })
+		harness.Eventually(t, "a row to wait alone", func() bool { return s.waiters() > 0 })
 		for k := 800; k < 810; k++ {
 			expect(t, s.send(s.proxied(), harness.Extended(lockInsert, k, 0)), "")
 			expect(t, s.send(s.proxied(), harness.Extended(lockInsert, k, 0)), "23505")
@@ -113,7 +114,7 @@ func TestRowBehindAnotherWaiterWaitsAlone(t *testing.T) {
 		holder := s.direct.Dial(t)
 		holder.MustQuery(t, "BEGIN; SELECT FROM t WHERE k = 500 FOR UPDATE")
 		first := s.send(s.proxied(), harness.Extended(upsert, 500, 0))
-		harness.Eventually(t, "the first row to wait alone", func() bool { return s.lockWaiters() > 0 })
+		harness.Eventually(t, "the first row to wait alone", func() bool { return s.waiters() > 0 })
 		second := s.send(s.proxied(), harness.Extended(upsert, 500, 0))
 		for k := 501; k < 520; k++ {
 			expect(t, s.send(s.proxied(), harness.Extended(upsert, k, 0)), "")
@@ -231,6 +232,20 @@ func TestBlockedRowKeepsItsClientsTimeouts(t *testing.T) {
 			if diff := cmp.Diff(maskAll(expect(t, want, code)), maskAll(expect(t, got, code))); diff != "" {
 				t.Errorf("%s (-direct +proxied):\n%s", setting, diff)
 			}
+		}
+	})
+}
+
+// The table's check then fails behind the row's last turn, as it also does when much DDL elsewhere resets a backend's caches.
+func TestBlockedRowsTimeoutOutlastsAChangeOfItsTable(t *testing.T) {
+	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
+		s.direct.Dial(t).MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
+		step := harness.Extended(lockInsert, 1, 0)
+		want, got := s.send(s.direct.With("statement_timeout", "4s"), step), s.send(s.proxied().With("statement_timeout", "4s"), step)
+		time.Sleep(3500 * time.Millisecond) // the stimulus
+		s.direct.Exec(t, "ALTER TABLE t SET (fillfactor = 90)")
+		if diff := cmp.Diff(maskAll(expect(t, want, "57014")), maskAll(expect(t, got, "57014"))); diff != "" {
+			t.Errorf("(-direct +proxied):\n%s", diff)
 		}
 	})
 }

@@ -64,6 +64,10 @@ var patterns = []struct{ driver, via, types, rows string }{
 	{"PDO", "named P S / B0 Dp E S\nthen DEALLOCATE s", "0 0 0 0 0 0", textRows},
 	{"ActiveRecord insert", "P B Dp E S", "", literalRows},
 	{"psql, psycopg2, Django", "Q", "", literalRows},
+	{"sqlx", "named P Ds S / B1 E1 Cp S", "uuid int4 text jsonb bytea _text", binaryRows},
+	{"R2DBC", "named P Np B Dp E Cp S", "uuid int4 varchar 0 bytea _text", textRows},
+	{"Postgrex", "P Ds H / B1 E Cs S", "", binaryRows},
+	{"a Flush just before the Sync", "named P Ds S / B1 E H S", "", mixedRows},
 	{"a row limit that is not reached", "P B E2 S", "", textRows},
 }
 

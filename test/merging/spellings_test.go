@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 

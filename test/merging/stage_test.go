@@ -24,6 +24,8 @@ type stage struct {
 	tables  *tables
 	watcher *harness.Client            // sees the server's activity; never in a transaction
 	oracles map[string]*harness.Client // direct connections, by role
+
+	rowsMade atomic.Int64 // by crowds
 }
 
 // With so few backends a shape has one flush at a time, so its rows stay together.
@@ -90,6 +92,11 @@ func (s *stage) dial(target harness.Target, role string) *harness.Client {
 func (s *stage) lockWaiters() int {
 	return len(s.watcher.MustQuery(s.t, `SELECT pid FROM pg_stat_activity WHERE datname = current_database()
 		AND wait_event_type = 'Lock' AND application_name <> 'pgcarpool flush'`))
+}
+
+// waiters counts the rows that have a turn at waiting for a lock.
+func (s *stage) waiters() int {
+	return int(s.metrics().Sum("pgcarpool_backends_leased", `class="waiter"`))
 }
 
 // round is one sending of a set of inserts.
@@ -184,7 +191,9 @@ func (s *stage) regroup() {
 	harness.Eventually(s.t, "flushes to give up on the lock", func() bool {
 		now := s.metrics()
 		// One backend may give up several times while another is held up.
-		return now.Parked() < 2 || now.Since(before).Flushes("rolled_back") > flushBackends && !s.flushingSince(began)
+		gaveUp := now.Since(before).Flushes("rolled_back")
+		allAlone := gaveUp == 0 && s.waiters() > 0 // no row is fit for a flush
+		return now.Parked() < 2 || (gaveUp > flushBackends || allAlone) && !s.flushingSince(began)
 	})
 }
 
@@ -197,6 +206,7 @@ func (s *stage) flushingSince(then time.Time) bool {
 		if !flushing {
 			return false
 		}
+		age, _, _ = strings.Cut(age, "|")
 		seconds, err := strconv.ParseFloat(age, 64)
 		harness.Must(s.t, err)
 		return seconds+rounding >= elapsed

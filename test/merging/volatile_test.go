@@ -43,6 +43,13 @@ func maskAll(replies harness.Transcript) harness.Transcript {
 	for i, line := range replies {
 		masked[i] = mask(line)
 	}
+	// A notice comes at Bind or at Execute, as the server's choice of a custom or a generic plan has it.
+	for i := 1; i < len(masked); i++ {
+		kind, _, _ := strings.Cut(masked[i], " ")
+		for j := i; j > 0 && slices.Contains([]string{"BindComplete", "NoData", "RowDescription"}, kind) && strings.HasPrefix(masked[j-1], "NoticeResponse"); j-- {
+			masked[j-1], masked[j] = masked[j], masked[j-1]
+		}
+	}
 	return masked
 }
 

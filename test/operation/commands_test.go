@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/backend"
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/test/harness"
 )
 
@@ -49,6 +49,10 @@ func TestExplain(t *testing.T) {
 		for _, placeholder := range []string{"?", "%s", "%(n)s", ":n"} {
 			wantRun(t, explain("INSERT INTO events (n) VALUES ("+placeholder+")"), 2, "write them as $1")
 		}
+		wantRun(t, explain("-- name: Append :exec\n"+insertEvent), 0, "Merged")
+		wantRun(t, explain("WITH one AS (SELECT 1) INSERT INTO audited VALUES (1)"), 2, "begins with WITH", "audit_trail")
+		wantRun(t, explain("INSERT INTO audited VALUES (pg_backend_pid()) RETURNING xmin"), 2,
+			"audit_trail.\nHint: Do the trigger's work", "pg_backend_pid.\nHint: Use only", "transaction ID")
 		wantRun(t, explain(insertEvent+"; DROP TABLE events"), 2, "Not merged")
 
 		if got := db.Value(t, "SELECT count(*), (SELECT is_called FROM events_id_seq) FROM events"); got != "0|f" {
@@ -72,7 +76,7 @@ func TestCheck(t *testing.T) {
 		}
 
 		wantRun(t, check(admin), 0, "PostgreSQL "+install.Version, "can use SCRAM", "fsync is on", "allows 37")
-		wantRun(t, check(admin, "--nodes=2"), 1, "FAILED", "2 x max-backends 24 = 48")
+		wantRun(t, check(admin, "--nodes=2", "--max-backends=24"), 1, "FAILED", "2 x max-backends 24 = 48")
 		wantRun(t, check(admin, "--auth-query=SELECT nonsense($1)"), 1, "auth-query", "nonsense")
 		wantRun(t, check(admin, "--auth-query=SELECT $1::text"), 0, "holds no stored password")
 		wantRun(t, check(admin.As("plain", "right"), "--auth-query=SELECT 'md5' || md5($1)"), 0, "can use SCRAM")

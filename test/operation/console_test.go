@@ -86,13 +86,14 @@ func TestShowClientsPoolsAndPins(t *testing.T) {
 func TestEveryListedCommandRunsInPsqlAndIsDocumented(t *testing.T) {
 	t.Parallel()
 	s, manual := newSite(t), readFile(t, "../../docs/operation.md")
+	victim := s.proxied.Dial(t)
 	commands := s.show(t, "HELP", "command")
 	if len(commands) == 0 {
 		t.Fatal("SHOW HELP is empty")
 	}
 	for _, command := range commands {
 		wantMentions(t, manual, "`"+command+"`")
-		sql := strings.TrimSuffix(command, " [table]")
+		sql := strings.NewReplacer(" [table]", "", "pid", fmt.Sprint(victim.PID)).Replace(command)
 		if out, err := exec.Command(harness.Installs(t)[0].Path("psql"), "-X", s.console.URL(), "-c", sql).CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", sql, err, out)
 		}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -37,7 +37,7 @@ func TestReadinessFollowsTheDatabase(t *testing.T) {
 
 	proxy := harness.NewProxy(t, pg.URL)
 	proxy.Start(t)
-	harness.Eventually(t, "the node to listen", func() bool { return strings.Contains(proxy.Log(t), "listening") })
+	proxy.AwaitLog(t, "listening")
 	for range 2 {
 		wantStatus(t, proxy, "/readyz", http.StatusServiceUnavailable)
 		wantStatus(t, proxy, "/healthz", http.StatusOK)
@@ -57,7 +57,7 @@ func TestAlertsAndManualNameMetricsOfAFreshNode(t *testing.T) {
 	t.Parallel()
 	metrics := newSite(t).Metrics(t)
 	selector := regexp.MustCompile(`(pgcarpool_\w+)(?:\{(\w+)[=!~]+"([\w|]+)"\})?`)
-	for _, path := range []string{"../../packaging/alerts.yml", "../../docs/operation.md"} {
+	for _, path := range []string{"../../packaging/alerts.yml", "../../docs/operation.md", released + "metrics.txt"} {
 		uses := selector.FindAllStringSubmatch(readFile(t, path), -1)
 		if len(uses) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -102,7 +102,7 @@ func TestLogIsJSONAndNothingShowsThePassword(t *testing.T) {
 	s := newSite(t, "--upstream", admin.As(admin.User, password).URL(), "--log-format=json", "--log-level=debug")
 	wantRefusal(t, s.proxied.As("no\n\"such role", ""), "28000")
 
-	harness.Eventually(t, "the refusal to be logged", func() bool { return strings.Contains(s.Log(t), "such role") })
+	s.AwaitLog(t, "such role")
 	for line := range strings.Lines(s.Log(t)) {
 		if !json.Valid([]byte(line)) {
 			t.Errorf("not JSON: %s", line)

@@ -37,7 +37,12 @@ func newSite(t *testing.T, args ...string) site {
 
 func siteOn(t *testing.T, pg *harness.Postgres, args ...string) site {
 	t.Helper()
-	s := site{Proxy: harness.StartProxy(t, pg.URL, args...), direct: pg.NewDatabase(t, createEvents, createAudited)}
+	return siteOf(t, pg, harness.StartProxy(t, pg.URL, args...))
+}
+
+func siteOf(t *testing.T, pg *harness.Postgres, proxy *harness.Proxy) site {
+	t.Helper()
+	s := site{Proxy: proxy, direct: pg.NewDatabase(t, createEvents, createAudited)}
 	s.proxied = s.direct.Via(s.Addr)
 	s.console = s.proxied
 	s.console.Database = "pgcarpool"

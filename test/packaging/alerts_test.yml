@@ -29,6 +29,7 @@ tests:
       - {series: 'pgcarpool_inserts_total{instance="passing",outcome="passed"}', values: 0+9000x120}
       - {series: 'pgcarpool_last_reload_ok{instance="stale"}', values: 0x120}
       - {series: 'pgcarpool_panics_total{instance="buggy"}', values: 0x110 1x9}
+      - {series: 'pgcarpool_log_lines_dropped_total{instance="unread"}', values: 0x110 1x9}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -44,3 +45,4 @@ tests:
           - {labels: '{alertname="PgcarpoolInsertsNotMerged",instance="passing"}', value: 1}
           - {labels: '{alertname="PgcarpoolReloadFailed",instance="stale"}', value: 1}
           - {labels: '{alertname="PgcarpoolPanic",instance="buggy"}', value: 1}
+          - {labels: '{alertname="PgcarpoolLogDropped",instance="unread"}', value: 1}

@@ -21,9 +21,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	_ "github.com/lib/pq" // the driver that resends after an orderly close
 
-	"pgcarpool/internal/localpg"
-	"pgcarpool/internal/relay"
-	"pgcarpool/internal/wire"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -33,7 +33,7 @@ const insert = "INSERT INTO events (n) VALUES ($1)"
 type balanced struct {
 	direct  harness.Target
 	front   harness.Target
-	relay   *relay.Relay
+	relay   *faultlink.Relay
 	nodes   []*harness.Proxy
 	haproxy *exec.Cmd
 	db      *sql.DB
@@ -42,16 +42,22 @@ type balanced struct {
 // startBalanced runs the example with only its addresses and size changed.
 func startBalanced(t *testing.T) *balanced {
 	t.Helper()
+	return startEdited(t, nil)
+}
+
+// startEdited also takes pairs of old and new text for the example, and flags for the nodes.
+func startEdited(t *testing.T, edits []string, flags ...string) *balanced {
+	t.Helper()
 	pg := harness.Newest(t)
 	b := &balanced{direct: pg.NewDatabase(t, "CREATE TABLE events (n bigint)")} // a key would hide a resend
 	var err error
-	b.relay, err = relay.Start(pg.Addr)
+	b.relay, err = faultlink.Start(pg.Addr)
 	harness.Must(t, err)
 	t.Cleanup(b.relay.Close)
 
 	run(t, ".", "nft", "-f", "../../packaging/haproxy.nft")
 	b.front = b.direct.Via("127.0.0.1:5432")
-	replace := []string{"maxconn 9000", "maxconn 400"}
+	replace := append([]string{"maxconn 9000", "maxconn 400"}, edits...)
 	var peers []string
 	for id := 1; id <= 3; id++ {
 		node := harness.NewProxy(t, pg.Admin().Via(b.relay.Addr()).URL(), fmt.Sprint("--node-id=", id), "--drain-delay=3s")
@@ -61,6 +67,7 @@ func startBalanced(t *testing.T) *balanced {
 	}
 	for _, node := range b.nodes {
 		node.Args = append(node.Args, "--peers", strings.Join(peers, ","))
+		node.Args = append(node.Args, flags...)
 		node.Start(t)
 		node.AwaitReady(t)
 	}
@@ -97,9 +104,9 @@ func startHAProxy(t *testing.T, edits *strings.Replacer) *exec.Cmd {
 // insertAndKill calls kill when an insert has committed and its node does not know yet.
 func (b *balanced) insertAndKill(t *testing.T, kill func(*balanced)) (stored string, err error) {
 	t.Helper()
-	rule, committed := relay.Once(func(m relay.Message) bool {
-		return m.Is(relay.ToClient, wire.MsgReadyForQuery) && m.Link.IsFlush() && m.Link.Inserted()
-	}, relay.Action{Send: relay.Nothing, Then: relay.Freeze})
+	rule, committed := faultlink.Once(func(m faultlink.Message) bool {
+		return m.Is(faultlink.ToClient, wire.MsgReadyForQuery) && m.Link.IsFlush() && m.Link.Inserted()
+	}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 	b.relay.SetRule(rule)
 
 	result := make(chan error, 1)
@@ -141,7 +148,13 @@ func TestDeathDuringACommit(t *testing.T) {
 }
 
 func TestRefusalsAndCancelsStillArrive(t *testing.T) {
-	b := startBalanced(t)
+	t.Run("as it is", func(t *testing.T) { refuseAndCancel(t, startBalanced(t)) })
+	t.Run("with the PROXY protocol", func(t *testing.T) {
+		refuseAndCancel(t, startEdited(t, []string{"default-server check", "default-server send-proxy-v2 check"}, "--proxy-protocol-from=127.0.0.1"))
+	})
+}
+
+func refuseAndCancel(t *testing.T, b *balanced) {
 	for range 50 {
 		_, err := pgconn.Connect(t.Context(), b.front.As("nobody", "").URL())
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != "28000" {

@@ -3,6 +3,7 @@
 package packaging
 
 import (
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -25,6 +26,10 @@ func TestArchiveRunsTheMainJob(t *testing.T) {
 		t.Errorf("--version printed %q", got)
 	}
 	run(t, installed, "ls", "LICENSE", "README.md", "docs/operation.md", "packaging/pgcarpool.toml", "packaging/pgcarpool.service")
+	if _, err := os.Stat(filepath.Join(installed, "journal")); err == nil {
+		t.Error("the archive has the journal")
+	}
+	checkLinks(t, installed)
 	report := run(t, installed, "./carpoolbench", "run", "--clients=200", "--bad=0.01", "--warm-up=0s", "--duration=2s", "--no-ceiling")
 	if !strings.Contains(report, "clean") {
 		t.Errorf("the audit is not reported as clean:\n%s", report)

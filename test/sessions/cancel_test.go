@@ -178,3 +178,12 @@ func TestCancelOfABlockedRowLeavesItsBatchMates(t *testing.T) {
 		})
 	}
 }
+
+func TestCancelInAnIdleTransactionSparesItsNextStatement(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "BEGIN; SELECT 2")
+		harness.Must(t, c.Cancel(s.proxy.Addr))
+		expectValues(t, c, "SELECT count(*) FROM private", "0") // a name that must first be looked up
+	})
+}

@@ -9,10 +9,12 @@ import (
 )
 
 // What fewBackends allows.
-const sessionBackends, pinnedBackends = 4, 3
+const sessionBackends, pinnedBackends = 7, 4
 
 // fillPool opens transactions on all of the backends that sessions may use.
 func fillPool(t *testing.T, s *stage) (holders []*harness.Client) {
+	// Until a node has flushed, sessions may have the flushes' place too.
+	s.proxied.Exec(t, "INSERT INTO keyless VALUES ('first')", "DELETE FROM keyless WHERE v = 'first'")
 	for range sessionBackends {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "BEGIN; SELECT count(*) FROM private")
@@ -53,11 +55,11 @@ func TestFullPoolGivesAClearErrorAndStillMerges(t *testing.T) {
 
 func TestWaitForABackendEndsOnCancelOrTimeout(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
-		patient, hasty := s.proxied.Dial(t), s.proxied.With("statement_timeout", "1s").Dial(t)
+		patient, timed := s.proxied.Dial(t), s.proxied.With("statement_timeout", "1s").Dial(t)
 		holders := fillPool(t, s)
-		insert := harness.Query("INSERT INTO keyless SELECT 'never'")
+		insert := harness.Query("INSERT INTO keyless SELECT 'never' WHERE true")
 		harness.Must(t, patient.Send(insert))
-		for _, replies := range []harness.Transcript{hasty.Do(insert), cancelUntilAnswered(t, patient, s.proxy.Addr)} {
+		for _, replies := range []harness.Transcript{timed.Do(insert), cancelUntilAnswered(t, patient, s.proxy.Addr)} {
 			if replies.Code() != canceled || replies.Broken() {
 				t.Fatalf("got:\n%v", replies)
 			}
@@ -117,5 +119,28 @@ func TestPinsCannotStarveOthers(t *testing.T) {
 				WHERE locktype = 'advisory' AND datname = current_database() ORDER BY 1`))
 		})
 		expectMerged(t, s, c)
+	})
+}
+
+// Replicas that start together queue for one migration lock, and workers poll for another. They are many more than the pins.
+func TestClientsQueueForPins(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		s.behind.Exec(t, "CREATE TABLE counter AS SELECT 0 AS n; GRANT ALL ON counter TO app")
+		clients := make([]*harness.Client, 6*pinnedBackends)
+		for i := range clients {
+			clients[i] = s.proxied.Dial(t)
+		}
+		eachClient(t, clients, func(i int, c *harness.Client) error {
+			for take := []string{"SELECT true FROM pg_advisory_lock(1)", "SELECT pg_try_advisory_lock(1)"}[i%2]; ; {
+				if replies := c.Query(take); replies.Failed() {
+					return fmt.Errorf("got:\n%v", replies)
+				} else if replies.Rows()[0] == "t" {
+					break
+				}
+			}
+			n := c.Query("TABLE counter").Rows()
+			return expectRows(c, harness.Query(fmt.Sprintf("UPDATE counter SET n = %s + 1; SELECT pg_advisory_unlock(1)", n[0])), "t")
+		})
+		expectValues(t, clients[0], "TABLE counter", fmt.Sprint(len(clients)))
 	})
 }

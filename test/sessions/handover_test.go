@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -83,17 +83,17 @@ func listenOnce(c *harness.Client, listen []harness.Step) error {
 // The shared backend may hear of a notification so late that its own LISTEN has been answered, although the client's
 // backend passed over it before the client's LISTEN. The relay makes one such, by renaming another channel's.
 func TestListenInATransactionGetsNoOlderNotification(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		s.proxied.Dial(t).MustQuery(t, "LISTEN late")
 		c, notifier := s.proxied.Dial(t), s.behind.Dial(t)
 		var sent atomic.Bool
-		r.SetRule(func(m relay.Message) relay.Action {
-			if m.Is(relay.ToServer, 'Q') && bytes.Contains(m.Body, []byte(`NOTIFY "pgcarpool_`)) {
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte(`NOTIFY "pgcarpool_`)) {
 				sent.Store(!notifier.Query("NOTIFY late, 'older'").Failed())
-			} else if m.Is(relay.ToClient, 'A') {
+			} else if m.Is(faultlink.ToClient, 'A') {
 				copy(m.Body, bytes.Replace(m.Body, []byte("late\x00older"), []byte("news\x00older"), 1))
 			}
-			return relay.Action{}
+			return faultlink.Action{}
 		})
 		replies := c.Query("BEGIN; LISTEN news; COMMIT")
 		if !sent.Load() || replies.Failed() || len(replies.Lines("NotificationResponse")) > 0 {

@@ -9,25 +9,23 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
 // A timeout or a cancel hits one of the proxy's own queries only by rare chance. So a relay puts a call in the
-// query's place, which fails or waits as the query could.
+// query's place, which fails as the query could.
 const (
 	cancelledQuery = "SELECT i()"
-	slowDiscard    = "SELECT w()"
 
-	standIns = `CREATE FUNCTION i() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE query_canceled; END $$;
-CREATE FUNCTION w() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); DISCARD SEQUENCES; END $$`
+	standIns = `CREATE FUNCTION i() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE query_canceled; END $$`
 )
 
-func eachRelayedStage(t *testing.T, test func(t *testing.T, s *stage, r *relay.Relay)) {
+func eachRelayedStage(t *testing.T, test func(t *testing.T, s *stage, r *faultlink.Relay)) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		createRoles(t, pg)
-		r, err := relay.Start(pg.Addr)
+		r, err := faultlink.Start(pg.Addr)
 		harness.Must(t, err)
 		t.Cleanup(r.Close)
 		db := pg.NewDatabase(t, schema, standIns, dropAmbient)
@@ -38,32 +36,32 @@ func eachRelayedStage(t *testing.T, test func(t *testing.T, s *stage, r *relay.R
 }
 
 // overwrite gives a Query another text, which may not be longer.
-func overwrite(m relay.Message, sql string) {
+func overwrite(m faultlink.Message, sql string) {
 	copy(m.Body, sql+strings.Repeat(" ", len(m.Body)-1-len(sql)))
 }
 
 // replaceQuery overwrites the next Query that matches a pattern, and reports whether it has.
-func replaceQuery(r *relay.Relay, pattern, with string) (done func() bool) {
+func replaceQuery(r *faultlink.Relay, pattern, with string) (done func() bool) {
 	var spent atomic.Bool
 	query := regexp.MustCompile(pattern)
-	r.SetRule(func(m relay.Message) relay.Action {
-		if m.Is(relay.ToServer, 'Q') && query.Match(m.Body) && !spent.Swap(true) {
+	r.SetRule(func(m faultlink.Message) faultlink.Action {
+		if m.Is(faultlink.ToServer, 'Q') && query.Match(m.Body) && !spent.Swap(true) {
 			overwrite(m, with)
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	return spent.Load
 }
 
 // holdMessage keeps back the next message that match accepts, until release is called.
-func holdMessage(t *testing.T, r *relay.Relay, match func(relay.Message) bool) (held func() bool, release func()) {
+func holdMessage(t *testing.T, r *faultlink.Relay, match func(faultlink.Message) bool) (held func() bool, release func()) {
 	var spent atomic.Bool
 	released := make(chan struct{})
-	r.SetRule(func(m relay.Message) relay.Action {
+	r.SetRule(func(m faultlink.Message) faultlink.Action {
 		if match(m) && !spent.Swap(true) {
 			<-released
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 	release = sync.OnceFunc(func() { close(released) })
 	t.Cleanup(release)
@@ -88,7 +86,7 @@ func expectListening(t *testing.T, s *stage, c *harness.Client) {
 func TestInterruptedProbeLosesNoState(t *testing.T) {
 	for name, text := range map[string]string{"sequences": "lastval", "channels' mark": "NOTIFY", "channels' end": "UNLISTEN"} {
 		t.Run(name, func(t *testing.T) {
-			eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+			eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 				c := s.proxied.Dial(t)
 				replaced := replaceQuery(r, text, cancelledQuery)
 				c.MustQuery(t, "LISTEN news; SELECT nextval('spare')")
@@ -103,11 +101,11 @@ func TestInterruptedProbeLosesNoState(t *testing.T) {
 }
 
 func TestLateCancelSparesAListen(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "BEGIN; LISTEN news")
-		held, release := holdMessage(t, r, func(m relay.Message) bool {
-			return m.Dir == relay.ToServer && bytes.Contains(m.Body, []byte("LISTEN"))
+		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+			return m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte("LISTEN"))
 		})
 		harness.Must(t, c.Send(harness.Query("COMMIT")))
 		harness.Eventually(t, "the shared backend's LISTEN", held)

@@ -9,8 +9,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomSessions")
-	seeds     = flag.Uint64("seeds", 6, "how many seeds TestRandomSessions plays")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the random tests")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds each of them plays")
 )
 
 // moves are the lines from which random scripts are made. $c is the client's letter, and $n a new number.
@@ -84,16 +84,19 @@ func TestRandomSessions(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			eachBusyStage(t, func(t *testing.T, s *stage) {
-				lines := randomScript(rand.New(rand.NewPCG(seed, 0)))
-				defer func() {
-					if t.Failed() {
-						t.Logf("the script:\n%s", strings.ReplaceAll(fmt.Sprint(lines), " line ", "\nline "))
-					}
-				}()
-				play(t, s, lines, seed%2 == 0)
+				playRandom(t, s, randomScript(rand.New(rand.NewPCG(seed, 0))), seed%2 == 0)
 			})
 		})
 	}
+}
+
+func playRandom(t *testing.T, s *stage, lines []line, extended bool) {
+	defer func() {
+		if t.Failed() {
+			t.Logf("the script:\n%s", strings.ReplaceAll(fmt.Sprint(lines), " line ", "\nline "))
+		}
+	}()
+	play(t, s, lines, extended)
 }
 
 func randomScript(random *rand.Rand) (lines []line) {

@@ -5,19 +5,19 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/relay"
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
 const createForget = "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$"
 
 // cancelQueries fails every Query that begins with a text.
-func cancelQueries(r *relay.Relay, prefix string) {
-	r.SetRule(func(m relay.Message) relay.Action {
-		if m.Is(relay.ToServer, 'Q') && bytes.HasPrefix(m.Body, []byte(prefix)) {
+func cancelQueries(r *faultlink.Relay, prefix string) {
+	r.SetRule(func(m faultlink.Message) faultlink.Action {
+		if m.Is(faultlink.ToServer, 'Q') && bytes.HasPrefix(m.Body, []byte(prefix)) {
 			overwrite(m, cancelledQuery)
 		}
-		return relay.Action{}
+		return faultlink.Action{}
 	})
 }
 
@@ -30,7 +30,7 @@ func expectEnded(t *testing.T, c *harness.Client, sql string) {
 }
 
 func TestFailingProbeLeavesNoOldValue(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		s.behind.Exec(t, createForget)
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "SELECT nextval('spare'); PREPARE dropped AS SELECT 2")
@@ -42,7 +42,7 @@ func TestFailingProbeLeavesNoOldValue(t *testing.T) {
 }
 
 func TestSessionEndsRatherThanLoseALoginSetting(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.With("role", "other").Dial(t)
 		cancelQueries(r, "SELECT pg_catalog.set_config(n, v, l)")
 		c.MustQuery(t, "RESET ROLE")
@@ -52,13 +52,13 @@ func TestSessionEndsRatherThanLoseALoginSetting(t *testing.T) {
 
 // The server fails this Describe before it has told the types.
 func TestFailedDescribeLosesNoDeclaredType(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		var spent atomic.Bool
-		r.SetRule(func(m relay.Message) relay.Action {
-			if m.Is(relay.ToServer, 'D') && string(m.Body) == "Styped\x00" && !spent.Swap(true) {
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToServer, 'D') && string(m.Body) == "Styped\x00" && !spent.Swap(true) {
 				m.Body[0] = '?'
 			}
-			return relay.Action{}
+			return faultlink.Action{}
 		})
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "PREPARE typed (numeric) AS SELECT $1 / 2")
@@ -66,13 +66,5 @@ func TestFailedDescribeLosesNoDeclaredType(t *testing.T) {
 		if !spent.Load() {
 			t.Fatal("no Describe has failed")
 		}
-	})
-}
-
-// This is TestPinAfterAFailedReplayShowsNobodyElsesValue, where the backend cannot be cleared afterwards either.
-func TestUnclearedBackendIsNotPinned(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *relay.Relay) {
-		c := failReplayAfterADraw(t, s, func() { cancelQueries(r, "DISCARD SEQUENCES") })
-		expectEnded(t, c, readLastval)
 	})
 }

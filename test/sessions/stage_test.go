@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 //go:embed testdata/schema.sql
 var schema string
 
-// fewBackends leaves four backends for sessions, of which three may be pinned.
+// fewBackends leaves seven backends for sessions, of which four may be pinned.
 var fewBackends = []string{"--max-backends", "10"}
 
 var rolesOnce sync.Map // *harness.Postgres to *sync.Once

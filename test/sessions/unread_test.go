@@ -1,18 +1,19 @@
 package sessions
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
-// unreadUse is a client that has made a setting through a view which the proxy has never been able to read. The same
+// unreadUse is a client that has made a setting through a view whose table is locked as soon as it commits. The same
 // transaction has drawn the second value of a sequence, and begun to listen.
 type unreadUse struct {
 	user   *harness.Client // its COMMIT has been sent
-	pid    string          // of its backend
 	locker *harness.Client // gets the lock on the view's table at that commit
 }
 
@@ -20,7 +21,6 @@ func useUnreadView(t *testing.T, s *stage) unreadUse {
 	u := unreadUse{user: s.proxied.Dial(t), locker: s.behind.Dial(t)}
 	u.user.MustQuery(t, "CREATE SEQUENCE turns; SELECT nextval('turns')")
 	u.user.MustQuery(t, "BEGIN; SELECT FROM private; SELECT nextval('turns'); LISTEN news")
-	u.pid = u.user.MustQuery(t, "SELECT pg_backend_pid()")[0]
 	s.behind.Exec(t, "CREATE VIEW counting AS SELECT set_config('app.counting', 'mine', false), count(*) FROM private")
 	harness.Must(t, u.locker.Send(harness.Query("BEGIN; LOCK private")))
 	harness.Eventually(t, "the lock to be asked for", func() bool {
@@ -62,83 +62,94 @@ func (u unreadUse) expectOtherState(t *testing.T, s *stage) {
 	}
 }
 
+// The hint takes no lock on a table, so a migration costs the client neither a wait nor a pin.
+func TestLockedTableKeepsNoStateFromBeingSaved(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		u := useUnreadView(t, s)
+		u.expectCommitted(t)
+		u.expectOtherState(t, s)
+		u.expectOwnSetting(t, s)
+		s.awaitPins(t, 0)
+	})
+}
+
 // takeAllPins returns one of the clients that have one.
 func takeAllPins(t *testing.T, s *stage) (holder *harness.Client) {
-	s.proxied.Dial(t).MustQuery(t, "LISTEN other") // the shared listener counts as one
-	for key := range pinnedBackends - 1 {
+	for key := range pinnedBackends {
 		holder = s.proxied.Dial(t)
 		holder.MustQuery(t, fmt.Sprintf("SELECT pg_advisory_lock(%d)", key))
 	}
 	return holder
 }
 
-func awaitRefusedPin(t *testing.T, s *stage) {
-	t.Helper()
-	harness.Eventually(t, "a pin to be refused", func() bool { return s.gauge(t, "pgcarpool_backend_refusals_total", `reason="pin"`) > 0 })
-}
-
-func TestSessionPinnedForALockKeepsAllItsState(t *testing.T) {
-	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
-		u := useUnreadView(t, s)
-		u.expectCommitted(t)
-		s.awaitPins(t, 1)
-		u.expectOtherState(t, s)
-		if replies := u.user.Do(parseMessages(t, "P s SELECT 2 | S")); replies.Failed() {
-			t.Fatalf("got:\n%v", replies)
-		}
-		u.locker.MustQuery(t, "COMMIT")
-		u.expectOwnSetting(t, s)
-		s.awaitPins(t, 0)
+// lockUnseen has a client take a lock in a way that shows only afterwards, and waits until it has. It returns its backend's ID.
+func lockUnseen(t *testing.T, s *stage, c *harness.Client) (pid string) {
+	harness.Must(t, c.Send(harness.Query("SELECT run('SELECT pg_advisory_' || 'lock(99)')")))
+	harness.Eventually(t, "the lock to be taken", func() bool {
+		pid = s.behind.Value(t, `SELECT max(l.pid) FROM pg_locks l JOIN pg_stat_activity USING (pid)
+			WHERE datname = current_database() AND objid = 99 AND state = 'idle' AND query LIKE '%is_holdable%'`)
+		return pid != "NULL"
 	})
-}
-
-func TestSessionWithoutAPinWaitsForTheLock(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
-		takeAllPins(t, s)
-		u := useUnreadView(t, s)
-		awaitRefusedPin(t, s)
-		expectMerged(t, s, s.proxied.Dial(t))
-		u.locker.MustQuery(t, "COMMIT")
-		u.expectCommitted(t)
-		u.expectOtherState(t, s)
-		u.expectOwnSetting(t, s)
-	})
+	return pid
 }
 
 func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
-	for name, c := range map[string]struct {
-		wait, code string
-		meanwhile  func(t *testing.T, s *stage, u unreadUse)
-	}{
-		"the lock lasts": {"10s", "53300", func(*testing.T, *stage, unreadUse) {}},
-		"its backend is lost": {"10m", "57P01", func(t *testing.T, _ *stage, u unreadUse) {
-			u.locker.MustQuery(t, "SELECT pg_terminate_backend("+u.pid+")")
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			eachQuietStage(t, []string{"--backend-wait", c.wait}, func(t *testing.T, s *stage) {
-				takeAllPins(t, s)
-				u := useUnreadView(t, s)
-				awaitRefusedPin(t, s)
-				c.meanwhile(t, s, u)
-				u.expectCommitted(t)
-				if last := u.user.Next(); !strings.Contains(last, `Severity="FATAL"`) || !strings.Contains(last, c.code) {
-					t.Fatalf("got %s", last)
-				}
-			})
+	eachQuietStage(t, []string{"--backend-wait", "5s"}, func(t *testing.T, s *stage) {
+		takeAllPins(t, s)
+		c := s.proxied.Dial(t)
+		lockUnseen(t, s, c)
+		if replies := c.Receive(); replies.Failed() {
+			t.Fatalf("got:\n%v", replies)
+		}
+		if last := c.Next(); !strings.Contains(last, `Severity="FATAL"`) || !strings.Contains(last, "53300") {
+			t.Fatalf("got %s", last)
+		}
+	})
+}
+
+// The session's lock has gone with its backend, so it must not go on.
+func TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		pid := c.MustQuery(t, "BEGIN; SELECT pg_backend_pid() FROM run('SELECT pg_advisory_' || 'lock(99)')")[0]
+		c.MustQuery(t, "INSERT INTO keyless VALUES ('committed')")
+		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+			return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("is_holdable"))
 		})
-	}
+		harness.Must(t, c.Send(harness.Query("COMMIT")))
+		harness.Eventually(t, "the locks to be asked for", held)
+		s.behind.Exec(t, "SELECT pg_terminate_backend("+pid+")", "SELECT pg_advisory_lock(99)")
+		release()
+		expectEnding(t, c.Receive(), "", "I")
+		if last := c.Next(); !strings.Contains(last, `Severity="FATAL"`) || !strings.Contains(last, "57P01") {
+			t.Errorf("got %s", last)
+		}
+		expectValues(t, s.proxied.Dial(t), "TABLE keyless", "committed")
+	})
+}
+
+func TestSessionEndsIfItsBackendIsLostWhileItWaitsForAPin(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		takeAllPins(t, s)
+		c := s.proxied.Dial(t)
+		s.behind.Exec(t, "SELECT pg_terminate_backend("+lockUnseen(t, s, c)+")")
+		expectEnding(t, c.Receive(), "", "I")
+		if last := c.Next(); !strings.Contains(last, `Severity="FATAL"`) || !strings.Contains(last, "57P01") {
+			t.Errorf("got %s", last)
+		}
+	})
 }
 
 func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
-		holder := takeAllPins(t, s)
-		u := useUnreadView(t, s)
-		awaitRefusedPin(t, s)
+		holder, c := takeAllPins(t, s), s.proxied.Dial(t)
+		pid := lockUnseen(t, s, c)
+		expectMerged(t, s, s.proxied.Dial(t))
 		holder.MustQuery(t, "SELECT pg_advisory_unlock_all()")
-		u.expectCommitted(t)
-		u.locker.MustQuery(t, "COMMIT")
-		u.expectOwnSetting(t, s)
+		if replies := c.Receive(); replies.Failed() {
+			t.Fatalf("got:\n%v", replies)
+		}
+		expectValues(t, c, "SELECT pg_backend_pid(), pg_advisory_unlock(99)", pid+"|t")
 	})
 }
 

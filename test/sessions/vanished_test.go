@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/localpg"
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -45,7 +45,7 @@ func TestAnEventTriggerComesAndGoes(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		s := bareStage(t, pg)
 		admin := s.behind.As(pg.Admin().User, pg.Admin().Password)
-		admin.Exec(t, "CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_secret('event'); END $$")
+		admin.Exec(t, "CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_secret('event'), set_config('role', 'other', false); END $$")
 		a := s.proxied.Dial(t)
 		a.MustQuery(t, "CREATE TABLE first ()")
 		a.MustQuery(t, "BEGIN")
@@ -54,12 +54,10 @@ func TestAnEventTriggerComesAndGoes(t *testing.T) {
 		a.MustQuery(t, "CREATE TABLE second ()")
 		admin.Exec(t, "DROP EVENT TRIGGER passing")
 		a.MustQuery(t, "COMMIT")
-		if got := s.proxied.Value(t, "SELECT current_setting('app.secret', true) IS NULL"); got != "t" {
-			t.Error("the next client has the setting")
+		if got := s.proxied.Value(t, "SELECT concat(current_user, current_setting('app.secret', true))"); got != "app" {
+			t.Errorf("the next client has %q", got)
 		}
-		if got := a.MustQuery(t, "SHOW app.secret"); got[0] != "event" {
-			t.Errorf("its own client has %q", got)
-		}
+		expectValues(t, a, "SELECT current_user", "other")
 	})
 }
 
@@ -86,8 +84,8 @@ func TestNewPartitionsAndSavepointsNeedNoLookUp(t *testing.T) {
 	})
 }
 
-// The proxy is unsure after each of these transactions, since a temporary table's default is in no reading.
-func TestBeingUnsureChangesNothing(t *testing.T) {
+// The proxy reads all of the session's state after each of these transactions, since they run dynamic SQL.
+func TestReadingAllStateChangesNothing(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := script{undisturbed: true}.server(t, install)
@@ -95,7 +93,7 @@ func TestBeingUnsureChangesNothing(t *testing.T) {
 		pg.Admin().Exec(t, "ALTER ROLE app SET app.secret = 'default'")
 		a := s.proxied.With("statement_timeout", "50000").With("DateStyle", "ISO").With("temp_buffers", "2000").Dial(t)
 		const work = `CREATE TEMP TABLE beside (id serial) ON COMMIT DROP; INSERT INTO beside DEFAULT VALUES;
-			SELECT pg_backend_pid(), current_setting('statement_timeout'), current_setting('app.secret')`
+			SELECT run('SELECT 1'), pg_backend_pid(), current_setting('statement_timeout'), current_setting('app.secret')`
 		first, before := a.MustQuery(t, work), s.probes(t, "settings")
 		for range 10 {
 			if got := a.MustQuery(t, work); !slices.Equal(got, first) {

@@ -4,33 +4,19 @@ import (
 	"slices"
 	"strconv"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // call notes what a built-in function does to the session. The cursor is at the opening parenthesis.
 func (sc *scanner) call(function []byte) {
-	switch string(function) {
+	switch sc.into().Effects |= EffectsOf(function); string(function) {
 	case "set_config":
 		sc.setConfig(sc.arguments())
-	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
-		sc.out.Effects |= Holds
-	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
-		sc.out.Effects |= Releases
-	case "setseed", "dblink_connect", "dblink_connect_u", "pg_replication_origin_session_setup",
-		"pg_backup_start", "pg_start_backup":
-		sc.out.Effects |= Opaque
 	case "pg_create_logical_replication_slot", "pg_create_physical_replication_slot":
 		if args, _ := sc.arguments(); len(args) > 2 { // the third makes the slot temporary
-			sc.out.Effects |= Opaque
+			sc.into().Effects |= Opaque
 		}
-	case "query_to_xml", "query_to_xmlschema", "query_to_xml_and_xmlschema", "ts_stat", "crosstab":
-		sc.runsText(sc.arguments())
-	case "set_limit": // of pg_trgm
-		sc.out.Effects |= AnySetting
-	case "pg_notify":
-		sc.out.Effects |= Notifies
-	case "pg_listening_channels":
-		sc.out.Effects |= ListsChannels
 	case "nextval", "setval":
 		sc.draw(sc.arguments())
 	case "lastval", "currval":
@@ -38,18 +24,49 @@ func (sc *scanner) call(function []byte) {
 	}
 }
 
-// mention notes the custom settings that a definition would make, in case it is used and gone before it can be
-// read from the catalog. The cursor is just past a word of DDL.
-func (sc *scanner) mention(word []byte) {
-	switch {
-	case string(word) == "set_config" && sc.punct() == '(':
-		inner := scanner{cursor: sc.cursor, out: new(Summary), dialect: sc.dialect, depth: sc.depth + 1}
-		inner.setConfig(inner.arguments())
-		sc.out.Mention(&inner.out.Footprint)
-	case string(word) == "as" && sc.tok.Kind == sqltext.String:
-		source, _ := sc.lexer.AppendString(nil, sc.tok)
-		sc.out.Mention(&body(source, sc.dialect, sc.depth+1).Footprint)
+// callAsField notes a built-in function that is written like a column of its argument.
+func (sc *scanner) callAsField(function []byte) {
+	if sc.into().Effects |= EffectsOf(function); string(function) == "nextval" {
+		sc.into().Effects |= Draws | Dynamic
 	}
+}
+
+// EffectsOf returns what a well-known function does to the session, whatever its arguments.
+func EffectsOf(function []byte) Effects {
+	switch string(function) {
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+		return Holds
+	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
+		return Releases
+	case "setseed", "dblink_connect", "dblink_connect_u", "pg_replication_origin_session_setup",
+		"pg_backup_start", "pg_start_backup", "isn_weak":
+		return Opaque
+	case "query_to_xml", "query_to_xmlschema", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite", "crosstab", "connectby",
+		"table_to_xml", "schema_to_xml", "database_to_xml":
+		return Unknown
+	case "set_limit": // of pg_trgm
+		return AnySetting
+	case "pg_notify":
+		return Notifies
+	case "pg_listening_channels":
+		return ListsChannels
+	}
+	return 0
+}
+
+// define takes the body of a function that DDL defines. The cursor is just past AS.
+func (sc *scanner) define() {
+	if sc.inert && sc.tok.Kind == sqltext.String {
+		source, _ := sc.lexer.AppendString(nil, sc.tok)
+		sc.into().Add(&body(source, sc.dialect, sc.depth+1).Footprint)
+	}
+}
+
+// AddPossible widens f by code that may as well not have run.
+func (f *Footprint) AddPossible(other *Footprint) {
+	own := f.Effects
+	f.Add(other)
+	f.Effects = own | other.Effects.Possibly()
 }
 
 // argument is one argument of a call.
@@ -110,55 +127,68 @@ func (sc *scanner) setConfig(args []argument, _ int) {
 	if len(args) == 0 {
 		return
 	}
-	local := false
+	f, local, value := sc.into(), false, -1
+	text, named := args[0].literal()
+	name := backend.FoldName(string(text))
 	if len(args) == 3 {
 		flag, _ := args[2].literal()
 		local = args[2].alone(sqltext.Word) && args[2].first.is("true") || string(flag) == "t" || string(flag) == "true"
-		if args[1].first.is("null") {
-			name, _ := args[0].literal()
-			sc.out.resets(FoldSetting(name), local)
+		if value = sc.paramOf(args[1]); args[1].first.is("null") {
+			f.resets(name, local)
 		}
 	}
-	if name, ok := args[0].literal(); ok {
-		sc.out.AddSetting(FoldSetting(name), local)
+	switch param := sc.paramOf(args[0]); {
+	case named:
+		f.AddSetting(name, local)
+	case param >= 0:
+		sc.addSettingParam(SettingParam{Name: param, Value: value, Local: local})
+	case local:
+		f.Effects |= AnyPath
+	default:
+		f.Effects |= Opaque
+	}
+	if !movesPath(name) || len(args) < 2 {
 		return
 	}
-	if first := args[0].first; sc.depth == 0 && args[0].alone(sqltext.Param) {
-		if n, err := strconv.Atoi(string(first.lexer.Text(first.tok)[1:])); err == nil && n > 0 {
-			sc.out.SettingParams = append(sc.out.SettingParams, SettingParam{Index: n - 1, Local: local})
-			return
-		}
-	}
-	if !local {
-		sc.out.Effects |= Opaque
+	if path, ok := args[1].literal(); ok {
+		f.AddPathOf(name, string(path))
+	} else if value >= 0 {
+		sc.addSettingParam(SettingParam{Name: -1, Value: value, Setting: name, Local: local})
+	} else {
+		f.Effects |= AnyPath
 	}
 }
 
-// runsText handles a function whose first argument is a query.
-func (sc *scanner) runsText(args []argument, _ int) {
-	if len(args) > 0 {
-		if text, ok := args[0].literal(); ok {
-			inner := body(text, sc.dialect, sc.depth+1)
-			sc.out.Add(&inner.Footprint)
-			return
-		}
+// paramOf returns the index of the client's parameter that an argument is, or -1.
+func (sc *scanner) paramOf(a argument) int {
+	if sc.depth > 0 || !a.alone(sqltext.Param) {
+		return -1
 	}
-	sc.out.Effects |= Unknown
-	sc.out.addRef(AnyFunction())
+	n, _ := strconv.Atoi(string(a.first.lexer.Text(a.first.tok)[1:]))
+	return n - 1
+}
+
+func (sc *scanner) addSettingParam(p SettingParam) {
+	if len(sc.out.SettingParams) == maxSettings {
+		sc.out.Effects |= Opaque
+		return
+	}
+	sc.out.SettingParams = append(sc.out.SettingParams, p)
 }
 
 func (sc *scanner) draw(args []argument, _ int) {
 	if len(args) > 0 {
 		if text, ok := args[0].literal(); ok {
 			if c := newCursor(text, sc.dialect); c.atIdent() {
-				target := sc.target
-				sc.writes(c, true)
-				sc.target = target
+				var room [2 * len(Name{})]byte
+				target := append(room[:0], sc.out.target...)
+				sc.writes(c, Fill)
+				sc.out.target = append(sc.out.target[:0], target...)
 				return
 			}
 		}
 	}
-	sc.out.Effects |= Draws
+	sc.into().Effects |= Draws | Dynamic
 }
 
 func (sc *scanner) readSequence(args []argument, end int) {
@@ -175,7 +205,16 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	if len(args) == 1 {
 		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
 	}
-	sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
+	sc.addSequenceCall(call)
+}
+
+// maxSequenceCalls bounds the calls that are rewritten, each to some hundred bytes.
+const maxSequenceCalls = 4096
+
+func (sc *scanner) addSequenceCall(call SequenceCall) {
+	if len(sc.out.SequenceCalls) < maxSequenceCalls {
+		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
+	}
 }
 
 // aliasAt reports whether an alias follows the table that ends at the given offset.

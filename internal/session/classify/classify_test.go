@@ -5,8 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unsafe"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
 )
 
 func classified(sql string) *Summary {
@@ -44,22 +45,26 @@ func TestFootprint(t *testing.T) {
 		{sql: "SELECT pg_try_advisory_lock(1)", effects: Holds},
 		{sql: "DECLARE c CURSOR WITH HOLD FOR SELECT 1", effects: Holds},
 		{sql: "DECLARE c CURSOR FOR SELECT 1"},
-		{sql: "CREATE TEMP TABLE t (a int)", effects: Holds | MayHold},
-		{sql: "CREATE TEMP TABLE t (a int) ON COMMIT DROP", effects: MayHold},
-		{sql: "SELECT 1 INTO TEMP t", effects: ChangesSchema | MayHold},
-		{sql: "CREATE FUNCTION f() RETURNS void AS $$ LISTEN c $$ LANGUAGE sql", effects: ChangesSchema | MayHold},
-		{sql: "SELECT nextval(name) FROM t", effects: Draws},
+		{sql: "CREATE TEMP TABLE t (a int)", effects: Holds | Creates},
+		{sql: "CREATE TEMP TABLE t (a int) ON COMMIT DROP", effects: Creates},
+		{sql: "SELECT 1 INTO TEMP t", effects: MayHold},
+		{sql: "CREATE FUNCTION f() RETURNS void AS $$ LISTEN c $$ LANGUAGE sql", effects: ChangesSchema | Creates},
+		{sql: "SELECT nextval(name) FROM t", effects: Draws | Dynamic},
 		{sql: "SELECT 'open", effects: Unknown},
 		{sql: "DO $$BEGIN IF a THEN SET app.x = 1; ELSE LISTEN c; END IF; UPDATE t SET b = 1; END$$", effects: Listens, settings: "app.x"},
 		{sql: "DO $$DECLARE n int; BEGIN SELECT 1 INTO n; END$$"},
-		{sql: "DO $$BEGIN EXECUTE format('SET app.x = %L', v); END$$", settings: "app.x"},
-		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %I', t); END$$"},
-		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Opaque},
-		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Opaque},
-		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
-		{sql: "DO $$BEGIN EXECUTE format('/**/ %s', given); END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
-		{sql: "DO $$BEGIN EXECUTE 'EXPLAIN (COSTS off) ' || given; END$$", effects: Unknown | Opaque | ListsChannels | Deallocates},
-		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %s;', t); END$$"},
+		{sql: "DO $$BEGIN EXECUTE format('SET app.x = %L', v); END$$", effects: Unknown, settings: "app.x"},
+		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %I', t); END$$", effects: Unknown},
+		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Unknown | Opaque},
+		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Unknown | Opaque},
+		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown},
+		{sql: "DO $$BEGIN EXECUTE format('/**/ %s', given); END$$", effects: Unknown},
+		{sql: "DO $$BEGIN EXECUTE 'EXPLAIN (COSTS off) ' || given; END$$", effects: Unknown},
+		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %s;', t); END$$", effects: Unknown},
+		{sql: "SELECT (42::bigint).pg_advisory_lock", effects: Holds},
+		{sql: "SELECT isn_weak(true)", effects: Opaque},
+		{sql: "CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION IF EXISTS pg_temp.f()", effects: Creates | Releases},
+		{sql: "SELECT set_config('search_path', p, true) FROM t", effects: AnyPath},
 		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
 	} {
 		s := classified(c.sql)
@@ -85,6 +90,10 @@ func TestCommands(t *testing.T) {
 		`;; DEALLOCATE PREPARE "A"; DEALLOCATE prepare; deallocate all`: {
 			{Deallocate, 0, "A"}, {Deallocate, 1, "prepare"}, {DeallocateAll, 2, ""},
 		},
+		"BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY": {{Begin, 0, ""}},
+		"BEGIN READ ONLY,":                           nil,
+		"WITH w AS (SELECT 1) INSERT INTO t TABLE w": {{Insert, 0, ""}},
+		"WITH w AS (INSERT INTO t VALUES (1) RETURNING a) INSERT INTO u TABLE w": {{Insert, 0, ""}},
 		"LISTEN a b":                        nil,
 		"EXPLAIN EXECUTE p(1)":              {{Execute, 0, "p"}},
 		"GRANT EXECUTE ON FUNCTION f TO r":  nil,
@@ -102,6 +111,16 @@ func TestCommands(t *testing.T) {
 	}
 }
 
+func TestClockLiterals(t *testing.T) {
+	for literal, want := range map[string]bool{
+		"'now'": true, "E'Today'": true, "$$tomorrow$$": true, "$x$ yesterday 12:00$x$": true, "'unknown'": false, "'2020-01-01'": false,
+	} {
+		if got := classified("SELECT " + literal).Clock; got != want {
+			t.Errorf("%s: got %v", literal, got)
+		}
+	}
+}
+
 func TestPrepareGivesItsText(t *testing.T) {
 	const sql = "SELECT 2; PREPARE p (int) AS SELECT $1 AS a; SELECT 3"
 	if c := classified(sql).Commands[0]; c.Verb != Prepare || sql[c.Start:c.End] != "SELECT $1 AS a" {
@@ -110,13 +129,43 @@ func TestPrepareGivesItsText(t *testing.T) {
 }
 
 func TestRefs(t *testing.T) {
-	s := classified(`WITH w AS (UPDATE ONLY s.u SET a = DEFAULT) INSERT INTO "T" SELECT F(nextval('s."Q"')) FROM v FOR UPDATE`)
-	for ref, want := range map[Ref]bool{
-		NewRef(Write, "u"): true, NewRef(Fill, "u"): true, NewRef(Fill, "T"): true, NewRef(Fill, "t"): false,
-		NewRef(Call, "f"): true, NewRef(Fill, "Q"): true, NewRef(Use, "v"): true, NewRef(Write, "v"): false,
+	s := classified(`WITH w AS (UPDATE ONLY s.u SET a = DEFAULT) INSERT INTO "T" SELECT F(nextval('s."Q"')), v.c FROM v WHERE a ## b FOR UPDATE`)
+	type ref struct {
+		kind         Kind
+		schema, name string
+	}
+	got := map[ref]bool{}
+	for kind, key := range s.Refs() {
+		got[ref{kind, string(key.Schema()), string(key.Name())}] = true
+	}
+	for r, want := range map[ref]bool{
+		{Write, "s", "u"}: true, {Change, "s", "u"}: true, {Fill, "s", "u"}: true, {Fill, "", "T"}: true, {Change, "", "T"}: false,
+		{Fill, "", "t"}: false, {Call, "", "f"}: true, {Fill, "s", "Q"}: true, {Read, "", "v"}: true, {Write, "", "v"}: false,
+		{Field, "", "c"}: true, {Call, "", "##"}: true,
 	} {
-		if slices.Contains(s.Refs, ref) != want {
-			t.Errorf("ref %x of kind %d: want %v", ref, ref.Kind(), want)
+		if got[r] != want {
+			t.Errorf("%v: want %v", r, want)
+		}
+	}
+}
+
+// A text of any length is summarised in memory that is small beside it.
+func TestRepeatsAreNotKept(t *testing.T) {
+	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "savepoint a;", "select 1;", "select lastval();", "reset a;"} {
+		sql := "x;" + strings.Repeat(unit, 200_000)
+		s := classified(sql)
+		size := len(s.Commands)*int(unsafe.Sizeof(Command{})) + len(s.SequenceCalls)*int(unsafe.Sizeof(SequenceCall{})) + len(s.refs)
+		if size > len(sql) || s.Overflows != (unit == "reset a;") {
+			t.Errorf("%s: %d bytes for a text of %d; overflows: %v", unit, size, len(sql), s.Overflows)
+		}
+	}
+}
+
+// Each of these would take hours if a look-ahead ran to the end of the block from every statement in it.
+func TestLongBlocksAreScannedOnce(t *testing.T) {
+	for _, unit := range []string{"then set a ", "begin declare ", "else commit ", "loop create ", "then truncate a ", "then alter ", "then do ", "then copy ", "execute 'a' "} {
+		if s := classified("DO $$" + strings.Repeat(unit, 200_000) + "$$"); s.Count != 1 {
+			t.Errorf("%s: %d statements", unit, s.Count)
 		}
 	}
 }

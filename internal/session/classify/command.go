@@ -1,9 +1,11 @@
 package classify
 
 import (
+	"strconv"
 	"strings"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // command classifies the statement that starts at the cursor by its first words. It consumes nothing.
@@ -43,7 +45,7 @@ func (sc *scanner) query(c cursor) {
 	if c.is("insert") {
 		sc.add(Insert)
 	}
-	if !c.take("select") {
+	if sc.with = c.is("with"); !c.take("select") {
 		return
 	}
 	verb := Other
@@ -55,16 +57,54 @@ func (sc *scanner) query(c cursor) {
 		verb = LastVal
 	case c.take("pg_advisory_unlock_all", "(", ")"):
 		verb = UnlockAll
+	case c.take("pg_cancel_backend", "("):
+		sc.signal("pg_cancel_backend", c)
+	case c.take("pg_terminate_backend", "("):
+		sc.signal("pg_terminate_backend", c)
 	}
 	sc.exactly(verb, c)
+}
+
+// signal takes the argument of a call that may be aimed at another client of the proxy.
+func (sc *scanner) signal(function string, c cursor) {
+	text := string(c.lexer.Text(c.tok))
+	pid, err := strconv.ParseUint(strings.Trim(text, "'"), 10, 31)
+	if c.advance(); c.take("::") {
+		c.advance()
+	}
+	if (err == nil && pid > 0 || text == "$1") && c.take(")") && c.atEnd() {
+		sc.out.Signal = Signal{function, uint32(pid)}
+	}
+}
+
+// takeModes passes those modes of a transaction that a primary always accepts.
+func (c *cursor) takeModes() {
+	for more := false; ; {
+		ahead := *c
+		if more {
+			ahead.take(",")
+		}
+		if ahead.take("isolation", "level") {
+			more = ahead.take("serializable") || ahead.take("repeatable", "read") || ahead.take("read", "committed")
+		} else {
+			more = ahead.take("read", "only") || ahead.take("read", "write") || ahead.take("deferrable") || ahead.take("not", "deferrable")
+		}
+		if !more {
+			return
+		}
+		*c = ahead
+	}
 }
 
 func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 	switch string(verb) {
 	case "begin", "start":
 		sc.out.Opens = true
-		if c.take("transaction") || string(verb) == "begin" {
+		named := c.take("transaction")
+		if c.takeModes(); string(verb) == "begin" {
 			sc.exactly(Begin, c)
+		} else if named {
+			sc.exactly(Start, c)
 		}
 	case "commit", "end":
 		if sc.depth > 0 && string(verb) == "end" { // of a block
@@ -75,10 +115,9 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 			sc.out.Effects |= ChangesSchema
 		}
 	case "rollback", "abort":
-		_ = c.take("work") || c.take("transaction")
-		if c.take("to") {
-			c.takeBeforeName("savepoint")
-			sc.named(RollbackTo, c)
+		if ahead := c; ahead.take("to") || ahead.take("work", "to") || ahead.take("transaction", "to") {
+			ahead.takeBeforeName("savepoint")
+			sc.named(RollbackTo, ahead)
 			break
 		}
 		sc.ends(Rollback, c)
@@ -95,8 +134,9 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 
 func (sc *scanner) ends(verb Verb, c cursor) {
 	sc.ended = true
-	sc.out.Opens = sc.out.Opens || c.finds("and", "chain")
-	sc.add(verb)
+	sc.out.Opens = c.finds("and", "chain")
+	_ = c.take("work") || c.take("transaction")
+	sc.addCommand(Command{Verb: verb, Bare: c.atEnd()})
 }
 
 func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
@@ -111,7 +151,7 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		}
 		sc.add(Reset)
 		name := c.settingName()
-		if sc.out.resets(name, false); IsCustom(name) {
+		if sc.out.resets(name, false); backend.IsCustom(name) {
 			sc.out.AddSetting(name, false)
 		}
 	case "discard":
@@ -122,6 +162,8 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		sc.out.Effects |= Releases
 		if sc.depth > 0 {
 			sc.out.Effects |= Deallocates
+		} else {
+			sc.out.Effects |= Prepares
 		}
 		c.takeBeforeName("prepare")
 		sc.oneOrAll(Deallocate, DeallocateAll, "all", c)
@@ -152,26 +194,37 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	switch string(verb) {
 	case "create":
 		sc.form, sc.inert = definition, !c.finds("as") || !c.finds("table") && !c.finds("materialized")
-		sc.out.Effects |= MayHold // search_path may start with pg_temp
+		sc.out.Effects |= Creates // search_path may start with pg_temp
+		if c.is("schema") && sc.depth == 0 {
+			sc.addCommand(Command{Verb: CreateSchema, Head: sc.tok.Start})
+		}
 		if c.take("or", "replace"); !c.takeTemporary() {
-			sc.out.Effects |= ChangesSchema
+			sc.changesSchema(c)
 		} else if !c.finds("on", "commit", "drop") {
 			sc.out.Effects |= Holds
 		}
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
 		sc.form, sc.inert = definition, !c.rewritesTable()
-		sc.out.Effects |= ChangesSchema | Releases
+		sc.out.Effects |= Releases
+		if sc.changesSchema(c); !sc.inert && c.take("table") { // its checks may run
+			c.take("if", "exists")
+			sc.writes(c, Write)
+		}
 	case "truncate":
 		c.take("table")
-		for sc.writes(c, false); !c.atEnd(); c.advance() {
+		how := Change
+		if c.finds("cascade") {
+			how = Empty
+		}
+		for sc.writes(c, how); !c.atBoundary(); c.advance() {
 			if ahead := c; ahead.take(",") {
-				sc.writes(ahead, false)
+				sc.writes(ahead, how)
 			}
 		}
 	case "copy":
 		sc.add(Copy)
 		if c.take("binary"); c.finds("from") {
-			sc.writes(c, true)
+			sc.writes(c, Fill)
 		}
 	case "refresh":
 		sc.form = definition
@@ -183,6 +236,14 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	}
 }
 
+// changesSchema notes DDL, unless it is on a function in pg_temp, as some libraries make for each statement.
+func (sc *scanner) changesSchema(c cursor) {
+	function := c.take("function")
+	if c.take("if", "exists"); !function || !c.take("pg_temp", ".") {
+		sc.out.Effects |= ChangesSchema
+	}
+}
+
 // rewritesTable reports whether an ALTER may compute a value for each row.
 func (c cursor) rewritesTable() bool {
 	return c.finds("add") && (c.finds("check") || c.finds("default") && !c.finds("by", "default")) ||
@@ -191,7 +252,7 @@ func (c cursor) rewritesTable() bool {
 
 // finds reports whether the given tokens come anywhere in the rest of the statement.
 func (c cursor) finds(texts ...string) bool {
-	for ; !c.atEnd(); c.advance() {
+	for ; !c.atBoundary(); c.advance() {
 		if c.take(texts...) {
 			return true
 		}
@@ -206,9 +267,31 @@ func (c *cursor) takeBeforeName(keyword string) {
 	}
 }
 
-func (sc *scanner) add(verb Verb) *Command {
-	sc.out.Commands = append(sc.out.Commands, Command{Verb: verb, Index: sc.out.Count})
-	return &sc.out.Commands[len(sc.out.Commands)-1]
+func (sc *scanner) add(verb Verb) { sc.addCommand(Command{Verb: verb}) }
+
+// addCommand keeps a command if the session needs it, and if there is room.
+func (sc *scanner) addCommand(c Command) {
+	s := sc.out
+	c.Index = s.Count
+	needed := true
+	switch last := len(s.Commands) - 1; c.Verb {
+	case Insert, Copy, Begin, Start:
+		needed = s.Count == 0
+	case Commit, Rollback, Savepoint, RollbackTo, Release: // late ones matter only to an UNLISTEN before them
+		needed = len(s.Commands) < sc.room/2 || s.Has(Unlisten, UnlistenAll)
+	case Ping, LastVal, UnlockAll, CloseAll, Listen: // these matter only if the session answers them itself
+		needed = len(s.Commands) < sc.room/2
+	case CreateSchema: // one without acceptDDL still runs
+		needed = len(s.Commands) < sc.room/2
+	case Execute:
+		needed = last < 0 || s.Commands[last].Verb != Execute || s.Commands[last].Name != c.Name
+	}
+	s.verbs |= 1 << c.Verb
+	if needed && len(s.Commands) == sc.room {
+		s.Overflows = true
+	} else if needed {
+		s.Commands = append(s.Commands, c)
+	}
 }
 
 // exactly adds a command if its statement ends at c.
@@ -221,7 +304,7 @@ func (sc *scanner) exactly(verb Verb, c cursor) {
 // named adds a command if c is at a name.
 func (sc *scanner) named(verb Verb, c cursor) {
 	if name, ok := c.name(&sc.out.name); ok {
-		sc.add(verb).Name = name
+		sc.addCommand(Command{Verb: verb, Name: name})
 	}
 }
 
@@ -259,6 +342,9 @@ func (sc *scanner) set(c cursor) {
 	}
 	name := c.settingName()
 	assigns := c.take("to") || c.take("=")
+	if movesPath(name) || name == "schema" || name == "session" && c.take("authorization") {
+		sc.path(c)
+	}
 	switch {
 	case name == "transaction" || name == "constraints":
 	case local && !assigns:
@@ -280,6 +366,22 @@ func (sc *scanner) set(c cursor) {
 	}
 }
 
+// path takes the schemas or the role of a SET.
+func (sc *scanner) path(c cursor) {
+	if c.atEnd() { // the rest is spliced in
+		sc.out.Effects |= AnyPath
+	}
+	for ; !c.atBoundary(); c.advance() {
+		if c.atIdent() {
+			sc.out.addSchema(string(c.ident(&sc.out.name)))
+		} else if text, ok := c.lexer.AppendString(nil, c.tok); ok {
+			sc.out.addSchema(string(text))
+		} else if c.punct() != ',' {
+			sc.out.Effects |= AnyPath
+		}
+	}
+}
+
 // isSettingPhrase reports whether word starts one of SET's special forms, such as TIME ZONE.
 func isSettingPhrase(word string) bool {
 	switch word {
@@ -297,7 +399,7 @@ func (c *cursor) settingName() string {
 			return ""
 		}
 		name, _ := c.lexer.Ident(c.tok)
-		parts = append(parts, FoldSetting([]byte(name)))
+		parts = append(parts, backend.FoldName(name))
 		c.advance()
 	}
 	return strings.Join(parts, ".")
@@ -324,11 +426,11 @@ func (sc *scanner) prepare(c cursor) {
 		sc.out.Effects |= MayHold
 		return
 	}
+	sc.out.Effects |= Prepares
 	name, ok := c.name(&sc.out.name)
 	for ok && !c.atEnd() {
 		if c.take("as") && !c.atEnd() {
-			command := sc.add(Prepare)
-			command.Name, command.Head, command.Start = name, sc.tok.Start, c.tok.Start
+			sc.addCommand(Command{Verb: Prepare, Name: name, Head: sc.tok.Start, Start: c.tok.Start})
 			return
 		}
 		c.advance()
@@ -343,7 +445,7 @@ func (sc *scanner) declare(c cursor) {
 }
 
 func (sc *scanner) do(c cursor) {
-	for ; !c.atEnd(); c.advance() {
+	for ; !c.atBoundary(); c.advance() {
 		if c.take("language") {
 			if name, _ := c.name(&sc.out.name); name.String() != "plpgsql" && string(c.lexer.Text(c.tok)) != "'plpgsql'" {
 				sc.out.Effects |= Opaque
@@ -356,6 +458,9 @@ func (sc *scanner) do(c cursor) {
 		}
 		inner := body(source, sc.dialect, sc.depth+1)
 		sc.out.Add(&inner.Footprint)
+		if inner.Defines != nil {
+			sc.out.AddPossible(inner.Defines)
+		}
 		if text := c.lexer.Text(c.tok); text[0] == '$' && !sc.discarded { // the block is there as it is
 			sc.adoptCalls(inner, c.tok.Start+(len(text)-len(source))/2)
 		}
@@ -368,6 +473,6 @@ func (sc *scanner) adoptCalls(block *Summary, offset int) {
 	for _, call := range block.SequenceCalls {
 		call.Start, call.End, call.ArgStart, call.ArgEnd = call.Start+offset, call.End+offset, call.ArgStart+offset, call.ArgEnd+offset
 		call.AfterEnd = sc.ended // a loop may come back to it
-		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
+		sc.addSequenceCall(call)
 	}
 }

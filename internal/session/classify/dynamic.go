@@ -1,77 +1,94 @@
 package classify
 
 import (
+	"bytes"
+	"iter"
 	"regexp"
+	"slices"
+	"unicode/utf8"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // execute handles EXECUTE: of a prepared statement in a client's text, of a string in a body.
 func (sc *scanner) execute() {
 	if sc.depth == 0 {
-		if sc.form != definition || sc.out.Effects.Has(MayHold) && !sc.is("function") && !sc.is("procedure") {
+		if sc.form != definition || sc.out.Effects.Has(Creates) && !sc.is("function") && !sc.is("procedure") {
 			sc.named(Execute, sc.cursor)
 		}
 		return
 	}
 	if sc.depth > 1 { // in a string, it is SQL's own EXECUTE
-		sc.out.Effects |= Unknown | ListsPrepared
+		sc.out.Effects |= ListsPrepared
 	}
-	ahead := sc.cursor
-	ahead.take("format", "(")
-	sc.dynamic = true
-	text, literal := ahead.lexer.AppendString(nil, ahead.tok)
-	sc.foreign = sc.foreign || !literal || splicesStatement(text, sc.dialect)
-}
-
-// splicesStatement reports whether a whole statement may be put into this text, by format or after its end.
-func splicesStatement(text []byte, d sqltext.Dialect) bool {
-	for c := newCursor(text, d); ; c.advance() {
-		if c.take("explain") && c.is("(") {
-			for !c.atEnd() && !c.take(")") {
-				c.advance()
-			}
-		}
-		for c.take("analyze") || c.take("verbose") {
-		}
-		if c.tok.Kind == sqltext.EOF || c.is("%") {
-			return true
-		}
-		for !c.atEnd() {
-			c.advance()
-		}
-		if ahead := c; !ahead.take(";") || ahead.tok.Kind == sqltext.EOF {
-			return false
-		}
+	if !sc.inert {
+		sc.out.Effects |= Unknown // whatever is spliced in may do anything
+		sc.dynamic = true
 	}
 }
 
 // followStrings takes every literal in a body for SQL that the body may run.
 func (sc *scanner) followStrings(source []byte) {
-	foundSQL := false
-	for c := newCursor(source, sc.dialect); c.tok.Kind != sqltext.EOF; c.advance() {
-		text, ok := c.lexer.AppendString(nil, c.tok)
-		if !ok || c.tok.Kind != sqltext.String {
-			continue
-		}
+	for text := range literals(source, sc.dialect) {
 		inner := body(text, sc.dialect, sc.depth+1)
 		sc.out.Add(&inner.Footprint)
-		head := newCursor(text, sc.dialect)
-		foundSQL = foundSQL || head.startsQuery() || inner.Effects != 0 || len(inner.Settings) > 0
-		if splicedCall.Match(text) {
-			sc.out.addRef(AnyFunction())
-		}
-		if head.is("insert") {
-			sc.out.Effects |= Draws // the table's name is usually spliced in
-		}
 	}
-	if sc.foreign {
-		sc.out.Effects |= Unknown
-		if !foundSQL { // the text comes from the caller or from a table
-			sc.out.Effects |= Opaque | ListsChannels | Deallocates
+}
+
+func literals(sql []byte, d sqltext.Dialect) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for c := newCursor(sql, d); c.tok.Kind != sqltext.EOF; c.advance() {
+			if text, ok := c.lexer.AppendString(nil, c.tok); ok && c.tok.Kind == sqltext.String && !yield(text) {
+				return
+			}
 		}
 	}
 }
 
-// splicedCall matches a query that takes the name of a function from format or from concatenation.
-var splicedCall = regexp.MustCompile(`(?is)^\s*(select|call)\b(.*%(\d+\$)?[is]\s*\(|\s*(\*\s+from\s+)?[\w.]*$)`)
+// Bounds on how much of a statement's values is examined.
+const (
+	maxValues     = 64
+	maxValueBytes = 256 << 10
+)
+
+var (
+	dottedName = regexp.MustCompile(`[A-Za-z_]\w*(\.[A-Za-z_]\w*)+`)
+	objectName = regexp.MustCompile(`^(?:"?(\w+)"?\.)?"?([A-Za-z_]\w*)"?$`)
+)
+
+// AddValues widens f by a statement's literals and parameters, for code that is Dynamic. Each may be SQL, the name of
+// a function, table or sequence, or a part of the name of a custom setting. It may also be mere data.
+func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
+	values := slices.Clone(params[:min(len(params), maxValues)])
+	for text := range literals(sql, d) {
+		if values = append(values, text); len(values) > maxValues {
+			break
+		}
+	}
+	var joined []byte
+	for _, value := range values {
+		if len(joined)+len(value) > maxValueBytes || !utf8.Valid(value) || bytes.IndexByte(value, 0) >= 0 {
+			continue
+		}
+		joined = append(joined, value...)
+		f.guess(value)
+		if match := objectName.FindSubmatch(value); match != nil {
+			for _, kind := range []Kind{Call, Write, Fill} {
+				f.Refer(kind, match[1], match[2])
+				f.Refer(kind, bytes.ToLower(match[1]), bytes.ToLower(match[2]))
+			}
+		} else {
+			inner := body(value, d, 1)
+			inner.Effects &^= Unknown &^ Listens // much data does not lex
+			f.AddPossible(&inner.Footprint)
+		}
+	}
+	f.guess(joined)
+}
+
+func (f *Footprint) guess(text []byte) {
+	for _, name := range dottedName.FindAll(text, maxSettings) {
+		include(&f.Guesses, backend.FoldName(string(name)))
+	}
+}

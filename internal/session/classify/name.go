@@ -18,49 +18,45 @@ func NameOf(text []byte) (n Name) {
 // Bytes returns the name's text.
 func (n *Name) Bytes() []byte { return n[:bytes.IndexByte(n[:], 0)] }
 
+// hold returns a copy of text, in n if it fits.
+func (n *Name) hold(text []byte) []byte { return append(n[:0], text...) }
+
 func (n Name) String() string { return string(n.Bytes()) }
 
-// Ref is a hash of an object's unqualified name and of what a statement does with the object.
-// Objects that share a Ref are taken together, which can only widen a footprint.
-type Ref uint64
+// Kind is what a statement does with an object.
+type Kind uint8
 
-// RefKind is what a statement does with an object.
-type RefKind uint8
-
-// The kinds of Ref.
+// The kinds.
 const (
-	Use   RefKind = iota // names it anywhere: views and policies apply
-	Call                 // calls it
-	Write                // changes its rows: triggers apply
-	Fill                 // fills in its defaults or, for a sequence, draws from it
+	Use    Kind = iota + 1 // names it anywhere: views, policies, casts and domains apply
+	Field                  // names it after a dot, where a function of one argument may stand
+	Read                   // selects from it
+	Call                   // calls it
+	Write                  // changes its rows: triggers apply
+	Change                 // updates or deletes some: cascades apply too
+	Fill                   // fills in its defaults or, for a sequence, draws from it
+	Empty                  // truncates it, and with it the tables that refer to it
+	Kinds
 )
 
-// NewRef returns the Ref to a folded name. Of non-ASCII bytes, which vary with the encoding, it takes only
-// whether there are any.
-func NewRef[S string | []byte](kind RefKind, name S) Ref {
-	const offset, prime = 14695981039346656037, 1099511628211 // FNV-1a
-	hash, foreign := Ref(offset), Ref(0)
-	for i := range min(len(name), len(Name{})-1) {
-		if name[i] < 0x80 {
-			hash = (hash ^ Ref(name[i])) * prime
-		} else {
-			foreign = prime
-		}
-	}
-	return (hash + foreign).As(kind)
+// Key is an object's folded name behind that of its schema, which is empty if the search path decides.
+type Key []byte
+
+// AppendKey appends a Key.
+func AppendKey[S string | []byte](dst []byte, schema, name S) []byte {
+	return append(append(append(dst, schema...), 1), name...)
 }
 
-// AnyFunction is the Ref of a call whose name is not known.
-func AnyFunction() Ref { return NewRef(Call, "\x00") }
+// Schema returns the first part of k.
+func (k Key) Schema() []byte { return k[:bytes.IndexByte(k, 1)] }
 
-// Kind returns what is done with the object.
-func (r Ref) Kind() RefKind { return RefKind(r & 3) }
+// Name returns the second part of k.
+func (k Key) Name() []byte { return k[bytes.IndexByte(k, 1)+1:] }
 
-// As returns the Ref of another kind to the same name.
-func (r Ref) As(kind RefKind) Ref { return r&^3 | Ref(kind) }
-
-// IsCustom reports whether a setting's name has a prefix. The server cannot list such settings.
-func IsCustom(name string) bool { return strings.Contains(name, ".") }
+// fitsKey reports whether a name can be part of a Key, and of a list of them.
+func fitsKey(name []byte) bool {
+	return len(name) < 256 && !slices.ContainsFunc(name, func(c byte) bool { return c <= 2 })
+}
 
 // PerTransaction reports whether a setting ends with its transaction, however it was set.
 func PerTransaction(name string) bool {
@@ -79,15 +75,4 @@ func AffectsParsing(name string) bool {
 	reported, unreported := ParsingSettings()
 	is := func(other string) bool { return strings.EqualFold(name, other) }
 	return slices.ContainsFunc(reported, is) || slices.ContainsFunc(unreported, is)
-}
-
-// FoldSetting returns a setting's name as the server compares it.
-func FoldSetting(name []byte) string {
-	folded := bytes.Clone(name)
-	for i, c := range folded {
-		if 'A' <= c && c <= 'Z' {
-			folded[i] += 'a' - 'A'
-		}
-	}
-	return string(folded)
 }

@@ -1,24 +1,31 @@
 package classify
 
 import (
-	"bytes"
+	"slices"
+	"unicode/utf8"
 
-	"pgcarpool/internal/sqltext"
+	"pgcarpool/internal/pg/sqltext"
 )
 
 // maxDepth bounds how far SQL inside string literals is followed.
 const maxDepth = 4
 
+// maxTime is the longest literal that is taken for a time.
+const maxTime = len("E'yesterday 00:00:00.000000+00:00'")
+
 // Classify replaces s with the summary of sql. It reuses s's memory.
 func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 	s.Reset()
 	*s = Summary{
-		Footprint: s.Footprint, Commands: s.Commands[:0], Sources: s.Sources[:0],
+		Footprint: s.Footprint, Commands: s.Commands[:0], target: s.target[:0],
 		SettingParams: s.SettingParams[:0], SequenceCalls: s.SequenceCalls[:0],
 	}
-	sc := scanner{cursor: newCursor(sql, d), out: s, dialect: d}
+	sc := scanner{cursor: newCursor(sql, d), out: s, dialect: d, room: roomFor(sql)}
 	sc.run()
 }
+
+// roomFor returns how many commands of a text are kept. They take no more memory than the text, or a little.
+func roomFor(sql []byte) int { return 1024 + len(sql)/128 }
 
 // Body returns the footprint of a function body in SQL or PL/pgSQL.
 func Body(source []byte, d sqltext.Dialect) Footprint { return body(source, d, 1).Footprint }
@@ -29,7 +36,8 @@ func body(source []byte, d sqltext.Dialect, depth int) *Summary {
 		s.Effects = Opaque
 		return &s
 	}
-	sc := scanner{cursor: newCursor(source, d), out: &s, dialect: d, depth: depth}
+	sc := scanner{cursor: newCursor(source, d), out: &s, dialect: d, depth: depth, room: roomFor(source)}
+	sc.inBody = true
 	sc.run()
 	if sc.dynamic {
 		sc.followStrings(source)
@@ -39,8 +47,9 @@ func body(source []byte, d sqltext.Dialect, depth int) *Summary {
 
 // cursor is a lexer and its current token. Copy it to look ahead.
 type cursor struct {
-	lexer sqltext.Lexer
-	tok   sqltext.Token
+	lexer  sqltext.Lexer
+	tok    sqltext.Token
+	inBody bool
 }
 
 func newCursor(sql []byte, d sqltext.Dialect) cursor {
@@ -55,18 +64,8 @@ func (c *cursor) is(text string) bool { return c.lexer.Is(c.tok, text) }
 
 // take passes the given tokens if they all come next.
 func (c *cursor) take(texts ...string) bool {
-	if !c.is(texts[0]) {
-		return false
-	}
-	ahead := *c
-	for _, text := range texts {
-		if !ahead.is(text) {
-			return false
-		}
-		ahead.advance()
-	}
-	*c = ahead
-	return true
+	_, ok := c.lexer.Accept(&c.tok, texts...)
+	return ok
 }
 
 // punct returns the current token's first byte if it is punctuation, or else zero.
@@ -78,6 +77,11 @@ func (c *cursor) punct() byte {
 }
 
 func (c *cursor) atEnd() bool { return c.tok.Kind == sqltext.EOF || c.punct() == ';' }
+
+// atBoundary reports whether a statement ends here, or another may start. No look-ahead passes that, so the scan is linear.
+func (c *cursor) atBoundary() bool {
+	return c.atEnd() || c.inBody && c.tok.Kind == sqltext.Word && (c.is("begin") || c.is("then") || c.is("else") || c.is("loop"))
+}
 
 func (c *cursor) atIdent() bool {
 	return c.tok.Kind == sqltext.Word || c.tok.Kind == sqltext.QuotedIdent
@@ -95,13 +99,15 @@ type scanner struct {
 	out     *Summary
 	dialect sqltext.Dialect
 	depth   int // 0 for a client's text, more inside a body
+	room    int // for commands
 
 	// Of the current statement.
 	form       form
-	nameStart  int  // where the current qualified name began
-	qualified  bool // the last token was a dot
-	afterFrom  bool // the current name stands for a table
-	target     Ref  // the relation last written
+	nameStart  int    // where the current qualified name began
+	qualified  bool   // the last token was a dot
+	afterFrom  bool   // the current name stands for a table
+	schema     []byte // the word before that dot, if there was one
+	with       bool   // it starts with WITH, and no INSERT has been met yet
 	parens     int
 	selects    uint64 // by depth of parentheses: whether that level is a query,
 	inFrom     uint64 // and whether it is in its FROM clause
@@ -111,7 +117,6 @@ type scanner struct {
 	ended     bool // a transaction has ended
 	discarded bool // the values of sequences have been discarded
 	dynamic   bool // a body runs SQL from a string
-	foreign   bool // and that string's statements are not all begun by a literal
 }
 
 // form is the broad class of a statement.
@@ -131,7 +136,8 @@ func (sc *scanner) run() {
 			sc.advance()
 			continue
 		}
-		sc.form, sc.inert, sc.parens, sc.target, sc.selects, sc.inFrom = utility, false, 0, 0, 1, 0
+		sc.form, sc.inert, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
+		sc.out.target = sc.out.target[:0]
 		commands := len(sc.out.Commands)
 		sc.command()
 		end := sc.statement()
@@ -139,7 +145,6 @@ func (sc *scanner) run() {
 			sc.out.Commands[commands].End = end
 		}
 		sc.out.Runs = sc.out.Runs || sc.form == query || sc.form == invocation
-		sc.out.Queries = sc.out.Queries || sc.form != utility && sc.form != control && !sc.inert
 		sc.out.Count++
 	}
 }
@@ -156,7 +161,11 @@ func (sc *scanner) statement() (end int) {
 			continue
 		case sqltext.String:
 			sc.out.Strings = true
-			sc.out.Clock = sc.out.Clock || readsClock(sc.lexer.Text(sc.tok))
+			sc.out.Clock = sc.out.Clock || sc.tok.End-sc.tok.Start <= maxTime && sqltext.HasClockWord(sc.lexer.Text(sc.tok))
+		case sqltext.Param:
+			sc.out.Params = true
+		case sqltext.Operator:
+			sc.refer(Call, nil, sc.lexer.Text(sc.tok))
 		case sqltext.Invalid:
 			if sc.depth <= 1 { // deeper text is often a fragment
 				sc.out.Effects |= Unknown
@@ -171,7 +180,9 @@ func (sc *scanner) statement() (end int) {
 		case p == ')':
 			sc.parens--
 		}
-		sc.qualified = sc.punct() == '.'
+		if sc.qualified = sc.punct() == '.'; !sc.qualified {
+			sc.schema = nil
+		}
 		sc.afterFrom = sc.afterFrom && sc.qualified || sc.punct() == ',' && sc.inFrom&sc.level() != 0
 		sc.advance()
 	}
@@ -184,30 +195,71 @@ func (sc *scanner) word() (opensBlock bool) {
 		sc.advance()
 		return false
 	}
-	name, keyword := sc.ident(&sc.out.word), sc.tok.Kind == sqltext.Word && !sc.qualified
-	if !sc.qualified {
-		sc.nameStart = sc.tok.Start
+	name, keyword, field := sc.ident(&sc.out.word), sc.tok.Kind == sqltext.Word && !sc.qualified, sc.qualified
+	if !field {
+		sc.nameStart, sc.schema = sc.tok.Start, nil
 	}
 	sc.qualified = false
-	ref := sc.out.refer(Use, name)
 	sc.advance()
-	switch {
-	case sc.inert:
-		sc.mention(name)
-	case sc.punct() == '(':
-		sc.out.addRef(ref.As(Call))
+	switch next := sc.punct(); {
+	case keyword && isGrammar(name):
+	case next == '.':
+		sc.schema = sc.out.schema.hold(name)
+	case next == '(':
+		sc.refer(Call, sc.schema, name)
 		sc.call(name)
-	case sc.afterFrom && sc.punct() != '.':
-		sc.out.Sources = append(sc.out.Sources, ref)
+	case sc.afterFrom:
+		sc.refer(Read, sc.schema, name)
+	case field:
+		sc.refer(Use, sc.schema, name)
+		sc.refer(Field, nil, name)
+		sc.callAsField(name)
+	default:
+		sc.refer(Use, nil, name)
 	}
-	sc.afterFrom = sc.afterFrom && sc.punct() == '.'
+	sc.afterFrom = sc.afterFrom && (sc.punct() == '.' || keyword && string(name) == "only")
 	switch string(name) {
 	case "pg_temp":
-		sc.out.Effects |= MayHold
+		sc.out.Effects |= Creates
 	case "pg_prepared_statements":
 		sc.out.Effects |= ListsPrepared
+	case "as":
+		sc.define()
 	}
 	return keyword && sc.keyword(name)
+}
+
+// isGrammar reports whether a word is one of the commonest keywords, which no statement uses as an object's name without quotes.
+func isGrammar(word []byte) bool {
+	switch string(word) {
+	case "select", "from", "where", "and", "or", "not", "null", "as", "on", "into", "in", "order", "group", "limit", "returning",
+		"case", "when", "then", "else", "end", "true", "false", "default", "distinct", "desc", "asc", "for", "with", "do", "to", "values":
+		return true
+	}
+	return false
+}
+
+// into returns the footprint of the current statement. What DDL names may run later, but does not run now.
+func (sc *scanner) into() *Footprint {
+	if !sc.inert {
+		return &sc.out.Footprint
+	}
+	if sc.out.Defines == nil {
+		sc.out.Defines = new(Footprint)
+	}
+	return sc.out.Defines
+}
+
+func (sc *scanner) refer(kind Kind, schema, name []byte) {
+	if !sc.dialect.UTF8 && (!isASCII(schema) || !isASCII(name)) { // the catalog is read in UTF-8
+		sc.into().Effects |= Unknown
+	} else if string(schema) != "pg_catalog" && string(schema) != "pg_temp" || kind == Call {
+		sc.into().Refer(kind, schema, name)
+	}
+}
+
+func isASCII(text []byte) bool {
+	return !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf })
 }
 
 // keyword notes what a keyword means wherever it stands. The cursor is just past it.
@@ -215,23 +267,25 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 	switch string(word) {
 	case "insert", "merge":
 		if ahead := sc.cursor; ahead.take("into") {
-			sc.writes(ahead, true)
+			sc.writes(ahead, Fill)
 			sc.advance()
+			if sc.with && string(word) == "insert" {
+				sc.add(Insert)
+				sc.with = false
+			}
 		}
 	case "update":
-		sc.writes(sc.cursor, false)
+		sc.writes(sc.cursor, Change)
 	case "delete":
 		if ahead := sc.cursor; ahead.take("from") {
-			sc.writes(ahead, false)
+			sc.writes(ahead, Change)
+		} else {
+			sc.referToTarget(Change) // of a MERGE
 		}
 	case "default":
-		if sc.target != 0 {
-			sc.out.addRef(sc.target.As(Fill))
-		}
+		sc.referToTarget(Fill)
 	case "into":
 		sc.selectInto()
-	case "copy", "explain":
-		sc.out.Queries = true
 	case "distinct":
 		sc.take("from") // a comparison, not a FROM clause
 	case "from", "join", "lateral":
@@ -264,13 +318,15 @@ func (sc *scanner) nest(word []byte) {
 	}
 }
 
-// writes records that the relation named at c is written.
-func (sc *scanner) writes(c cursor, fills bool) {
-	if c.take("only"); c.is("set") || sc.inert {
+// writes records that the relation named at c is written, and how.
+func (sc *scanner) writes(c cursor, how Kind) {
+	if c.take("only"); c.is("set") { // of an upsert or a MERGE
+		sc.referToTarget(how)
 		return
 	}
-	var name []byte
+	var schema, name []byte
 	for more := true; more && c.atIdent(); more = c.take(".") {
+		schema = sc.out.schema.hold(name)
 		name = c.ident(&sc.out.name)
 		c.advance()
 	}
@@ -278,44 +334,29 @@ func (sc *scanner) writes(c cursor, fills bool) {
 		return
 	}
 	if string(name) == "pg_settings" {
-		sc.out.Effects |= AnySetting
+		sc.into().Effects |= AnySetting
 	}
-	sc.target = sc.out.refer(Write, name)
-	if fills {
-		sc.out.addRef(sc.target.As(Fill))
+	sc.out.target = AppendKey(sc.out.target[:0], schema, name)
+	sc.refer(Write, schema, name)
+	sc.refer(how, schema, name)
+}
+
+func (sc *scanner) referToTarget(kind Kind) {
+	if target := Key(sc.out.target); len(target) > 0 {
+		sc.refer(kind, target.Schema(), target.Name())
 	}
 }
 
 // selectInto handles an INTO that follows no INSERT. In a body it mostly names a variable.
 func (sc *scanner) selectInto() {
-	if sc.depth == 0 {
-		sc.out.Effects |= ChangesSchema | MayHold
-	}
 	if ahead := sc.cursor; ahead.takeTemporary() {
 		sc.out.Effects |= MayHold
+	} else if sc.depth == 0 {
+		sc.out.Effects |= ChangesSchema | Creates
 	}
 }
 
 func (c *cursor) takeTemporary() bool {
 	_ = c.take("global") || c.take("local")
 	return c.take("temp") || c.take("temporary")
-}
-
-// readsClock reports whether a short literal holds a word that date and time input reads as the present.
-func readsClock(literal []byte) bool {
-	const longest = len("E'yesterday 00:00:00.000000+00:00'")
-	if len(literal) > longest {
-		return false
-	}
-	var buf [longest]byte
-	lower := buf[:len(literal)]
-	for i, c := range literal {
-		lower[i] = c | 0x20
-	}
-	for _, word := range [...]string{"now", "today", "tomorrow", "yesterday"} {
-		if bytes.Contains(lower, []byte(word)) {
-			return true
-		}
-	}
-	return false
 }

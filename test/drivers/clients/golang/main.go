@@ -1,7 +1,7 @@
 //go:build drivers
 
-// Command golang inserts rows through pgx or lib/pq. ../../doc.go describes
-// the protocol.
+// Command golang inserts rows through pgx or lib/pq, or with another driver's
+// messages. ../../doc.go describes the protocol.
 package main
 
 import (
@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/jackc/pgx/v5/pgxpool"
 	_ "github.com/jackc/pgx/v5/stdlib"
 	"github.com/lib/pq"
@@ -57,6 +58,9 @@ func run(setup string) error {
 }
 
 func open(setup string) (queryFunc, error) {
+	if flights := replays[setup]; flights != nil {
+		return (&replayer{flights: flights, types: pgtype.NewMap()}).query, nil
+	}
 	switch setup {
 	case "pgx-stdlib":
 		return openSQL("pgx", false)

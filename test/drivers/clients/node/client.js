@@ -38,6 +38,13 @@ function useSequelize() {
   return async (row) => (await History.create(row)).id;
 }
 
+function usePrisma() {
+  const { PrismaClient } = require("@prisma/client");
+  const { PrismaPg } = require("@prisma/adapter-pg");
+  const prisma = new PrismaClient({ adapter: new PrismaPg({ max: 1 }) });
+  return async (data) => (await prisma.history.create({ data })).id;
+}
+
 const setups = {
   "node-postgres": () => usePg(),
   "node-postgres-named": () => usePg("append"),
@@ -45,6 +52,7 @@ const setups = {
   "postgres.js-4": () => usePostgres(require("postgres").default),
   knex: useKnex,
   sequelize: useSequelize,
+  prisma: usePrisma,
 };
 
 function parse(line) {
@@ -59,8 +67,12 @@ function parse(line) {
   };
 }
 
-// Sequelize wraps the driver's error. Only a server's error has a severity.
+// Sequelize and Prisma wrap the driver's error. Only a server's error has a severity.
 function describe(error) {
+  const { originalCode, originalMessage } = (error.meta?.driverAdapterError ?? error).cause ?? {};
+  if (originalCode) {
+    return `${originalCode} ${originalMessage}`;
+  }
   const { severity, code, message, detail } = error.original ?? error;
   return `${severity ? code : "-"} ${message} ${detail ?? ""}`.replaceAll("\n", " ");
 }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"text/tabwriter"
+
+	"pgcarpool/internal/testkit/bench/scenario"
+	"pgcarpool/internal/testkit/bench/workload"
+)
+
+type seedsCmd struct {
+	Seeds   []uint64         `arg:"" help:"The seeds of the workloads."`
+	Options scenario.Options `embed:""`
+}
+
+func (c *seedsCmd) Run(ctx context.Context) error {
+	if c.Options.Database == "" && c.Options.Cluster.Proxies < 1 || c.Options.Database != "" && len(c.Options.Proxy) == 0 {
+		return errors.New("seeds needs a proxy to measure")
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "seed\trows/s\tdirect\tx direct\tbulk\tof bulk\tp99 ms\tdb us\tflush\tmerged\taborted\taudit\ttimes")
+	var rates, gains, shares figures
+	var failure error
+	for i := 0; i < len(c.Seeds) && ctx.Err() == nil; i++ {
+		seed, o := c.Seeds[i], c.Options
+		o.Workload.Form, o.Workload.Seed = workload.Drawn, seed
+		fmt.Fprintln(os.Stderr, "== seed", seed)
+		r, err := scenario.Run(ctx, o, os.Stderr)
+		if err != nil {
+			failure = errors.Join(failure, fmt.Errorf("seed %d: %w", seed, err))
+			continue
+		}
+		failure = errors.Join(failure, verdict(r.Audit))
+		m := r.Main()
+		rate, p := m.Summary.Rate(), m.Usage.Proxies
+		var direct float64
+		if r.Direct != nil {
+			direct = r.Direct.Summary.Rate()
+		}
+		rates.add(seed, rate, 1)
+		gains.add(seed, rate, direct)
+		shares.add(seed, 100*rate, r.Bulk.Rate)
+		fmt.Fprintf(table, "%d\t%.0f\t%.0f\t%s\t%.0f\t%s\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%.6s\n", seed, rate,
+			direct, scenario.Ratio("%.2f", rate, direct), r.Bulk.Rate, scenario.Ratio("%.0f%%", 100*rate, r.Bulk.Rate),
+			scenario.Milliseconds(m.Summary.Latency(99)), m.PerRow(m.Usage.DatabaseCPU), p.Batch(), scenario.Ratio("%.0f%%", 100*p.Merged, p.Inserts),
+			scenario.Ratio("%.1f%%", 100*(p.Flushes-p.Committed), p.Flushes), r.Audit.Verdict(), r.Audit.Times.Verdict())
+	}
+	err := table.Flush()
+	rates.print("%.0f", "rows/s")
+	shares.print("%.0f%%", "of bulk")
+	gains.print("%.2f", "x direct")
+	return errors.Join(failure, err, ctx.Err())
+}
+
+// figures is one measure of each seed.
+type figures struct {
+	seeds  []uint64
+	values []float64
+}
+
+// add notes a ratio, unless its whole was not measured.
+func (f *figures) add(seed uint64, part, whole float64) {
+	if whole > 0 {
+		f.seeds, f.values = append(f.seeds, seed), append(f.values, part/whole)
+	}
+}
+
+func (f *figures) print(format, name string) {
+	if len(f.values) == 0 {
+		return
+	}
+	var logs float64
+	for _, value := range f.values {
+		logs += math.Log(value)
+	}
+	worst := slices.Min(f.values)
+	fmt.Printf("%s: geometric mean of %d "+format+", worst "+format+" (seed %d)\n",
+		name, len(f.values), math.Exp(logs/float64(len(f.values))), worst, f.seeds[slices.Index(f.values, worst)])
+}

@@ -1,0 +1,132 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// authenticate returns what the client was admitted on.
+func (a *attempt) authenticate(ctx context.Context) (findings, error) {
+	allowed := a.policy.rules.match(a.origin)
+	if allowed == reject {
+		return findings{}, a.rejection()
+	}
+	login := backend.Login{Database: a.origin.database, User: a.origin.user}
+	console := login.Database == ConsoleDatabase && a.origin.replication == backend.NoReplication
+	var remembered *findings
+	if console {
+		login.Database, remembered = a.gate.db.Own().Database, a.gate.console.recall(login.User)
+	}
+	if remembered != nil && a.gate.db.Ready() != nil {
+		return a.examine(ctx, remembered, login, allowed)
+	}
+	live, err := a.gate.live.since(ctx, login.User, a.arrived)
+	if err != nil && remembered != nil { // the database has only just gone
+		return a.examine(ctx, remembered, login, allowed)
+	} else if err != nil {
+		return findings{}, err
+	}
+	var judge authority = live
+	if kind := a.origin.replication; kind != backend.NoReplication {
+		judge = replicationAuthority{live, kind, a.gate.trials}
+	}
+	found, err := a.examine(ctx, judge, login, allowed)
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
+		a.queue(&pgproto3.AuthenticationOk{})
+	}
+	if err == nil && console {
+		a.gate.console.keep(login.User, found)
+	}
+	return found, err
+}
+
+// examine decides on a login, and returns what the decision rested on.
+func (a *attempt) examine(ctx context.Context, judge authority, login backend.Login, allowed method) (found findings, err error) {
+	admission, err := judge.try(ctx, login)
+	found.asked, found.defaults = admission.Method, admission.Defaults
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late && allowed != byTrust {
+		// The database trusts the proxy and has said more than a stranger may hear yet.
+		found.asked, err = backend.Trust, nil
+	}
+	if err != nil || found.asked == backend.Trust && allowed == byTrust {
+		return found, err
+	}
+	if found.asked != backend.Cleartext {
+		if found.stored, err = judge.lookUp(ctx, login.User); err != nil {
+			return found, err
+		}
+	}
+	if found.stored.available {
+		found.secret, err = a.challenge(found, allowed)
+	} else {
+		found.secret, err = a.askPassword(found.asked, allowed)
+	}
+	if err == nil {
+		login.Secret = found.secret
+		admission, err = judge.try(ctx, login)
+		if found.defaults = admission.Defaults; admission.Method == backend.Trust && !found.stored.available {
+			err = password.ErrWrong // the database has begun to trust the proxy, so nobody checked it
+		}
+	}
+	if wrongPassword(err) {
+		judge.doubt(login.User)
+		err = wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
+	}
+	return found, err
+}
+
+func wrongPassword(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Code == "28P01" || errors.Is(err, password.ErrWrong)
+}
+
+// challenge has the client prove the stored password without sending it.
+func (a *attempt) challenge(found findings, allowed method) (backend.Secret, error) {
+	verifier := found.stored.verifier
+	if verifier.IsMD5() && found.asked != backend.SCRAM && allowed >= byMD5 {
+		return a.md5(verifier)
+	}
+	if !verifier.IsSCRAM() {
+		// A real salt is the same on every node and after a restart, so the decoy's comes from the cluster if it can.
+		verifier = password.Decoy([]byte(cmp.Or(a.gate.db.System(), a.gate.decoyKey)), a.origin.user, found.stored.iterations)
+	}
+	return a.scram(verifier)
+}
+
+// askPassword asks for the password itself, where that is safe and the database will check it.
+func (a *attempt) askPassword(asked backend.Method, allowed method) (backend.Secret, error) {
+	e := wire.Fatalf("28000", `the proxy cannot check the password of user "%s" on this connection`, a.origin.user)
+	switch {
+	case asked == backend.Trust:
+		e.Detail = "The database asks the proxy for no password, and the proxy may not read stored passwords."
+		e.Hint = "Make the database ask for one, give the proxy --auth-query, or trust this client in --hba-file."
+	case allowed < byPassword:
+		e.Detail = "It would have to be sent as text, which the proxy's host rules forbid."
+		e.Hint = "Give the proxy --auth-query, or allow the method password in --hba-file."
+	case !a.origin.encrypted && !a.origin.address.IsLoopback():
+		e.Detail = "It would have to be sent as text, and the connection is not encrypted."
+		e.Hint = "Connect with TLS (the proxy needs --tls-cert), or give the proxy --auth-query."
+	default:
+		return a.cleartext()
+	}
+	return backend.Secret{}, e
+}
+
+func (a *attempt) rejection() error {
+	database, encryption := a.origin.database, "no encryption"
+	if a.origin.replication == backend.Physical {
+		database = "replication"
+	}
+	if a.origin.encrypted {
+		encryption = "SSL encryption"
+	}
+	return wire.Fatalf("28000", `the proxy's host rules reject host "%s", user "%s", database "%s", %s`,
+		a.origin.host(), a.origin.user, database, encryption)
+}

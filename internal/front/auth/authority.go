@@ -1,0 +1,174 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/recent"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// authority answers the questions on which a login depends.
+type authority interface {
+	// try returns how the database admits a login. For a login
+	// without a secret, that may be only the method which it asks for.
+	try(context.Context, backend.Login) (pool.Admission, error)
+	lookUp(ctx context.Context, user string) (storedPassword, error)
+	// doubt says that a password was wrong, perhaps because an answer was out of date.
+	doubt(user string)
+}
+
+type storedPassword struct {
+	available  bool              // the proxy may read stored passwords
+	verifier   password.Verifier // zero if the role has no valid one
+	iterations int               // that a new SCRAM password would have, or 0
+}
+
+const (
+	maxCached = 10000 // logins, and stored passwords
+
+	mayReadSQL = "SELECT pg_catalog.bool_and(pg_catalog.has_column_privilege('pg_catalog.pg_authid', c, 'SELECT')) " +
+		"FROM pg_catalog.unnest('{rolname,rolpassword,rolvaliduntil}'::pg_catalog.text[]) c"
+	storedSQL = "SELECT rolpassword FROM pg_catalog.pg_authid " +
+		"WHERE rolname = $1 AND (rolvaliduntil IS NULL OR rolvaliduntil >= pg_catalog.now())"
+)
+
+// liveAuthority asks the database, once for all clients that want the same
+// answer. The pool bounds the time of each load.
+type liveAuthority struct {
+	db      Database
+	query   string // the operator's, or ""
+	stamps  recent.Cache[string, pool.Stamp]
+	logins  recent.Cache[stamped[backend.Login], pool.Admission]
+	stored  recent.Cache[stamped[string], password.Verifier]
+	mayRead recent.Cache[struct{}, bool]
+	warned  atomic.Bool
+	checks  *prometheus.CounterVec
+	log     *slog.Logger
+}
+
+// stamped is the key of an answer that holds only while its role has the stamp.
+type stamped[K comparable] struct {
+	key   K
+	stamp pool.Stamp
+}
+
+// stampedAuthority is a liveAuthority for one attempt.
+type stampedAuthority struct {
+	*liveAuthority
+	stamp pool.Stamp
+}
+
+func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log *slog.Logger) *liveAuthority {
+	l := &liveAuthority{db: db, query: query, log: log}
+	l.checks = promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
+		Name: "pgcarpool_login_checks_total", Help: "Trial logins, password look-ups and checks for changed roles sent to the database.",
+	}, []string{"kind"})
+	age := db.LoginCache()
+	l.stamps.MaxAge, l.stamps.Capacity, l.stamps.Load = age, maxCached, l.loadStamp
+	l.logins.MaxAge, l.logins.Capacity, l.logins.Load = age, maxCached, l.loadLogin
+	l.mayRead.MaxAge, l.mayRead.Capacity, l.mayRead.Load = age, 1, l.loadMayRead
+	// A look-up is far cheaper than a login, and a stale one turns a new password away.
+	l.stored.MaxAge, l.stored.Capacity, l.stored.Load = age/5, maxCached, l.loadStored
+	return l
+}
+
+// since returns an authority that knows of every change made to a role's identity and defaults before
+// a time. That takes a query, which all attempts that have arrived by its start share.
+func (l *liveAuthority) since(ctx context.Context, user string, arrived time.Time) (stampedAuthority, error) {
+	stamp, err := l.stamps.GetSince(ctx, user, arrived)
+	return stampedAuthority{l, stamp}, err
+}
+
+func (l *liveAuthority) loadStamp(user string) (pool.Stamp, error) {
+	l.checks.WithLabelValues("stamp").Inc()
+	stamp, err := l.db.Stamp(context.Background(), user)
+	if e, ok := errors.AsType[*wire.Error](err); err == nil || ok && (e.Code == "53300" || e.Code == "57P03") {
+		return stamp, err
+	}
+	l.log.Error("the look-up of a role failed", "error", err) // which may name the proxy's own role
+	return stamp, wire.Fatalf("57P03", "the proxy could not look up the role; its log gives the cause")
+}
+
+func (l stampedAuthority) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+	return l.logins.Get(ctx, stamped[backend.Login]{login, l.stamp})
+}
+
+func (l *liveAuthority) loadLogin(login stamped[backend.Login]) (pool.Admission, error) {
+	l.checks.WithLabelValues("login").Inc()
+	admission, err := l.db.Verify(context.Background(), login.key, login.stamp)
+	return orAsked(admission, err, login.key)
+}
+
+// orAsked turns the end of a trial that had no secret to give into the method that the database asked for.
+func orAsked(admission pool.Admission, err error, login backend.Login) (pool.Admission, error) {
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Unfit && login.Secret.IsZero() {
+		return pool.Admission{Method: refusal.Method}, nil
+	}
+	return admission, err
+}
+
+func (l stampedAuthority) lookUp(ctx context.Context, user string) (found storedPassword, err error) {
+	found.iterations = l.stamp.Iterations
+	found.available = l.query != ""
+	if !found.available {
+		found.available, err = l.mayRead.Get(ctx, struct{}{})
+	}
+	if found.available {
+		found.verifier, err = l.stored.Get(ctx, stamped[string]{user, l.stamp})
+	}
+	return found, err
+}
+
+func (l *liveAuthority) loadMayRead(struct{}) (bool, error) {
+	answer, err := l.lastColumn(mayReadSQL)
+	if err == nil && answer != "t" && !l.warned.Swap(true) {
+		l.log.Warn("the upstream URL's user may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set --auth-query to use SCRAM")
+	}
+	return answer == "t", err
+}
+
+func (l *liveAuthority) loadStored(user stamped[string]) (password.Verifier, error) {
+	query := l.query
+	if query == "" {
+		query = storedSQL
+	}
+	stored, err := l.lastColumn(query, user.key)
+	return password.ParseVerifier(stored), err
+}
+
+// lastColumn returns the last value of a query's first row, or "". A failure
+// refuses the login: it must never lead to a weaker method.
+func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
+	l.checks.WithLabelValues("lookup").Inc()
+	rows, err := l.db.QueryOwn(context.Background(), sql, args...)
+	if wire.HasCode(err, pool.CodeBadEncoding) {
+		return "", nil // no role has a name that is not valid text
+	}
+	if err != nil {
+		l.log.Error("the password look-up failed", "error", err)
+		return "", wire.Fatalf("57P03", "the proxy could not look up the password; its log gives the cause")
+	}
+	if len(rows) == 0 || len(rows[0]) == 0 {
+		return "", nil
+	}
+	return rows[0][len(rows[0])-1], nil
+}
+
+func (l stampedAuthority) doubt(user string) { l.stored.Doubt(stamped[string]{user, l.stamp}) }
+
+// CanLookUp tries the password look-up on the proxy's own role. It reports
+// whether a look-up is available, which clients need in order to use SCRAM, and whether it found a password.
+func (g *Gate) CanLookUp(ctx context.Context) (available, found bool, err error) {
+	stored, err := stampedAuthority{liveAuthority: g.live}.lookUp(ctx, g.db.Own().User)
+	return stored.available, stored.verifier.IsSCRAM() || stored.verifier.IsMD5(), err
+}

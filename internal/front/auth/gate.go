@@ -1,0 +1,247 @@
+// Package auth takes a client from its first byte to AuthenticationOk.
+//
+// The database decides who gets in. The gate learns which method it asks of a
+// role, has the client prove its password, and admits the client only if the
+// database has lately accepted a login with that same secret. Host rules stand
+// in for the part of pg_hba.conf that cannot see past the proxy's address.
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// ConsoleDatabase is the name under which clients reach the console. Such a
+// login is checked against the upstream URL's database.
+const ConsoleDatabase = "pgcarpool"
+
+// Database is what the gate needs of the pool.
+type Database interface {
+	Own() backend.Login
+	Vouches() bool
+	Ready() error
+	LoginCache() time.Duration
+	System() string
+	Stamp(ctx context.Context, user string) (pool.Stamp, error)
+	Verify(context.Context, backend.Login, pool.Stamp) (pool.Admission, error)
+	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
+	Join(login backend.Login, evict func()) (leave func())
+	OpenReplication(context.Context, backend.Login, backend.Replication, map[string]string) (conn *backend.Conn, end func(), err error)
+}
+
+// Client is an authenticated connection that awaits Unsent, and then its ParameterStatus.
+type Client struct {
+	Conn    net.Conn // TLS, or Raw
+	Raw     net.Conn
+	Login   backend.Login     // without its secret, which the pool keeps, unless for replication
+	Startup map[string]string // all but user and database
+	Minor   int               // of the protocol's version
+	Unsent  []byte            // only of a session: up to AuthenticationOk, which shares a packet with what follows
+
+	Replication backend.Replication
+
+	leave func()
+}
+
+// IsConsole reports whether the client has asked for the console.
+func (c *Client) IsConsole() bool {
+	return c.Login.Database == ConsoleDatabase && c.Replication == backend.NoReplication
+}
+
+// Leave must be called when the connection has ended.
+func (c *Client) Leave() {
+	if c.leave != nil {
+		c.leave()
+	}
+}
+
+// Gate admits clients. It is safe for concurrent use.
+type Gate struct {
+	db       Database
+	live     *liveAuthority
+	console  consoleMemory
+	policy   atomic.Pointer[policy]
+	timeout  time.Duration
+	pace     pace
+	trials   chan struct{} // of replication logins
+	decoyKey string
+	logins   *prometheus.CounterVec
+	log      *slog.Logger
+}
+
+// NewGate reads the certificate and the host rules.
+func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Logger) (*Gate, error) {
+	g := &Gate{
+		db: db, live: newLiveAuthority(db, config.Query, reg, log), timeout: config.LoginTimeout,
+		pace: newPace(), trials: make(chan struct{}, maxReplicationTrials), decoyKey: rand.Text(), log: log,
+		logins: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
+			Name: "pgcarpool_logins_total", Help: "Clients' attempts to log in.",
+		}, []string{"outcome"}),
+	}
+	for _, outcome := range []string{"admitted", "refused", "abandoned"} {
+		g.logins.WithLabelValues(outcome)
+	}
+	if err := g.Reload(config); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Reload reads the certificate and the host rules again, for new connections. On an error it keeps the old ones.
+func (g *Gate) Reload(config Config) error {
+	p, err := config.load(g.db.Vouches())
+	if err != nil {
+		return err
+	}
+	g.policy.Store(p)
+	for _, warning := range p.warnings {
+		g.log.Warn(warning)
+	}
+	return nil
+}
+
+// Warnings says why the certificate or the host rules, as last read, will keep some clients out.
+func (g *Gate) Warnings() []string { return g.policy.Load().warnings }
+
+// attempt is one connection on its way in.
+type attempt struct {
+	gate    *Gate
+	policy  *policy
+	conn    net.Conn
+	origin  origin
+	arrived time.Time // when its first packet had come
+	pending []byte    // goes out with the next message
+}
+
+// Admit returns a client, a cancel request or an error, which it has already
+// told the client and the log. It reads nothing past the login, and leaves raw for the caller to close.
+func (g *Gate) Admit(ctx context.Context, raw net.Conn) (*Client, *CancelRequest, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		raw.SetDeadline(time.Now())
+		close(interrupted)
+	})
+	a := &attempt{gate: g, policy: g.policy.Load(), conn: raw, origin: originOf(raw)}
+	client, request, err := a.run(ctx, raw)
+	if !stop() {
+		<-interrupted
+		err = g.interruption(ctx)
+	}
+	if err != nil {
+		if client != nil {
+			client.Leave()
+		}
+		a.fail(err)
+		return nil, nil, err
+	}
+	if client != nil {
+		g.logins.WithLabelValues("admitted").Inc()
+	}
+	return client, request, nil
+}
+
+// originOf gives a peer on a Unix socket the loopback address, since it is as near.
+func originOf(conn net.Conn) origin {
+	if tcp, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		return origin{address: tcp.AddrPort().Addr().Unmap().WithZone("")}
+	}
+	return origin{address: netip.IPv6Loopback(), unix: true}
+}
+
+func (g *Gate) interruption(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return wire.Fatalf("57014", "the login did not finish within %s", g.timeout)
+	}
+	return wire.Fatalf("57P03", "the proxy is shutting down")
+}
+
+func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelRequest, error) {
+	code, body, err := a.readOpening()
+	if err != nil {
+		return nil, nil, err
+	}
+	a.arrived = time.Now()
+	if code != codeCancel { // a cancel is cheap, and useless if it is late
+		end, err := a.gate.pace.begin(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer end()
+	}
+	if code, body, err = a.negotiate(ctx, code, body); err != nil {
+		return nil, nil, err
+	}
+	if code == codeCancel {
+		request, err := parseCancel(a.conn, body)
+		return nil, request, err
+	}
+	s, err := parseStartup(code, body)
+	if err != nil {
+		return nil, nil, err
+	}
+	a.origin.database, a.origin.user, a.pending = s.database, s.user, s.counteroffer
+	a.origin.replication = s.replication
+	found, err := a.authenticate(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	login := backend.Login{Database: s.database, User: s.user, Defaults: found.defaults}
+	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor}
+	login.Secret = found.secret
+	if client.Replication = s.replication; s.replication != backend.NoReplication {
+		client.Login = login
+	} else if s.database != ConsoleDatabase {
+		a.queue(&pgproto3.AuthenticationOk{})
+		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, func() { raw.Close() })
+		return client, nil, nil
+	}
+	return client, nil, a.send(&pgproto3.AuthenticationOk{})
+}
+
+// fail reports an error. A client that hangs up is not worth a line: psql does so to prompt for a password.
+func (a *attempt) fail(err error) {
+	outcome, level := "abandoned", slog.LevelInfo
+	if e, ok := errors.AsType[*wire.Error](err); ok {
+		outcome, level = "refused", slog.LevelWarn
+		if !e.Fatal() {
+			e = e.WithSeverity("FATAL")
+		}
+		a.conn.SetDeadline(time.Now().Add(time.Second))
+		_, _ = a.conn.Write(e.Append(a.pending)) // the client may have gone
+	} else if _, lost := errors.AsType[*os.SyscallError](err); lost || errors.Is(err, io.EOF) {
+		level = slog.LevelDebug
+	}
+	a.gate.logins.WithLabelValues(outcome).Inc()
+	a.gate.log.Log(context.Background(), level, "login "+outcome,
+		"client", a.origin.host(), "database", a.origin.database, "user", a.origin.user, "error", err)
+}
+
+// queue holds a message back until the next send.
+func (a *attempt) queue(message pgproto3.BackendMessage) {
+	a.pending, _ = message.Encode(a.pending) // only a message over a gigabyte fails
+}
+
+func (a *attempt) send(message pgproto3.BackendMessage) error {
+	a.queue(message)
+	_, err := a.conn.Write(a.pending)
+	a.pending = a.pending[:0]
+	return err
+}

@@ -1,0 +1,54 @@
+package auth
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/pg/password"
+)
+
+// policy is what a reload replaces. One login sees one policy throughout.
+type policy struct {
+	tls       *tls.Config // nil if TLS is not offered
+	binding   []byte      // the certificate's channel binding data
+	rules     rules
+	balancers []netip.Prefix
+
+	warnings []string // why some clients will not get in
+}
+
+// load reads the files. vouched says that the database may admit a login for who the proxy is.
+func (c Config) load(vouched bool) (*policy, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	p := &policy{rules: defaultRules(vouched)}
+	p.balancers, _ = parseBalancers(c.Balancers) // Validate has checked them
+	if c.HBAFile != "" {
+		text, err := os.ReadFile(c.HBAFile)
+		if err == nil {
+			p.rules, err = parseRules(string(text))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("hba-file: %w", err)
+		}
+	}
+	if c.TLSCert != "" {
+		cert, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("tls-cert and tls-key: %w", err)
+		}
+		p.tls, p.binding = serverTLS(&cert), password.Binding(cert.Leaf)
+		if from, till, now := cert.Leaf.NotBefore, cert.Leaf.NotAfter, time.Now(); now.Before(from) || now.After(till) {
+			p.warnings = append(p.warnings, fmt.Sprintf("tls-cert is valid only from %s to %s, so clients that verify it cannot connect",
+				from.Format(time.RFC3339), till.Format(time.RFC3339)))
+		}
+	} else if slices.ContainsFunc(p.rules, func(r rule) bool { return r.encrypted && !r.plain && r.method != reject }) {
+		p.warnings = append(p.warnings, "hba-file has a hostssl rule, which fits no client without tls-cert and tls-key")
+	}
+	return p, nil
+}

@@ -1,0 +1,95 @@
+// Package replication joins a client that has asked for replication to a WAL
+// sender of its own, and copies their bytes both ways unread.
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// Relay serves a node's replication connections.
+type Relay struct {
+	pool  *pool.Pool
+	keys  *cancel.Registry
+	open  prometheus.Gauge
+	place *contain.Place
+	log   *slog.Logger
+}
+
+// New returns a Relay.
+func New(p *pool.Pool, keys *cancel.Registry, reg prometheus.Registerer, log *slog.Logger) *Relay {
+	return &Relay{pool: p, keys: keys, log: log, place: contain.At("session", reg, log), open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
+		Name: "pgcarpool_replication_connections", Help: "Replication connections that pass through the node.",
+	})}
+}
+
+// Serve finishes the client's login and relays until either side or ctx ends.
+// It reports whether the client has been sent all that there was to say.
+func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) {
+	conn, end, err := r.pool.OpenReplication(ctx, client.Login, client.Replication, client.Startup)
+	if err != nil {
+		if refusal, ok := errors.AsType[*wire.Error](err); ok {
+			_, _ = client.Conn.Write(refusal.WithSeverity("FATAL").Append(nil)) // the client may have gone
+		}
+		return true
+	}
+	defer end()
+	defer conn.Hangup()
+	defer context.AfterFunc(ctx, conn.Close)()
+	r.open.Inc()
+	defer r.open.Dec()
+
+	key, release := r.keys.Register(client.Minor, func() {
+		if err := conn.Cancel(ctx); err != nil {
+			r.log.Warn("cannot pass a cancel request on to a WAL sender", "error", err)
+		}
+	})
+	defer release()
+	var greeting []byte
+	for _, param := range conn.Params() {
+		greeting = wire.AppendParameterStatus(greeting, param.Name, param.Value)
+	}
+	greeting = wire.AppendReadyForQuery(key.Append(greeting), wire.TxIdle)
+	if _, err := client.Conn.Write(greeting); err != nil {
+		return false
+	}
+	return r.copyBothWays(client, conn)
+}
+
+func (r *Relay) copyBothWays(client *auth.Client, conn *backend.Conn) (complete bool) {
+	var up sync.WaitGroup
+	up.Go(func() {
+		_ = r.place.Run(func() { _, _ = io.Copy(sender{conn}, client.Conn) })
+		conn.CloseWrite() // the server then ends, and so does the other copy
+	})
+	defer up.Wait()
+	defer client.Raw.SetReadDeadline(time.Unix(1, 0))
+	if _, err := conn.R.WriteTo(client.Conn); err != nil {
+		conn.Close()
+		return false
+	}
+	return true
+}
+
+type sender struct{ *backend.Conn }
+
+func (s sender) Write(p []byte) (int, error) {
+	if err := s.Conn.Write(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}

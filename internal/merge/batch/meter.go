@@ -1,0 +1,136 @@
+package batch
+
+import (
+	"math"
+	"time"
+)
+
+// Report is what a flight has found.
+type Report struct {
+	Rows int // that it took from the queue
+	// Of its last flush that committed or took too long, if there was one:
+	Sent         int
+	Took, Worked time.Duration // for the proxy, and for the server without its commit
+	TooLong      bool
+	// Named counts the rows that failed a flush, and Unguarded says that one failed a statement with no guard to add.
+	Named     int
+	Unguarded bool
+}
+
+// meter holds what a queue has measured. All times are in seconds.
+type meter struct {
+	trip         float64 // a flush's mean time
+	cost         float64 // the server's mean time for a row, with its share of the fixed cost
+	worked, sent float64 // means for a flush
+	least        float64 // of the server's times for a row, lately. A crowded server spares a short flush now and then.
+	untried      int     // flushes in a row that were no larger than slow rows allow
+	eager        float64 // the share of rows whose clients send the next at once
+	// By Little's law, the clients number cycles over gap: the time that a batch's rows each take to come round again, summed, over that between batches.
+	cycles, gap float64
+	tookAt      time.Duration
+
+	failed, tried         float64 // rows, among the last failureRows or so
+	failedAt, carefulTill time.Duration
+
+	flying   int // rows
+	inside   float64
+	insideAt time.Duration
+}
+
+const (
+	// Means move by one part in smoothing at each flush.
+	smoothing = 8
+	// The mean of the rows in flight is over this time, which is several flushes'.
+	insideTime = 0.02
+	leastRise  = 1.02 // at each flush
+	// The rate of failures is taken over so many rows, or over a few seconds if they take longer.
+	failureRows = 2000
+	failureTime = 3.0
+)
+
+func follow(mean *float64, sample float64) {
+	if *mean == 0 {
+		*mean = sample
+	}
+	*mean += (sample - *mean) / smoothing
+}
+
+// addFlying changes the number of rows in flight.
+func (m *meter) addFlying(rows int, now time.Duration) {
+	elapsed := (now - m.insideAt).Seconds()
+	m.inside += (float64(m.flying) - m.inside) * (1 - math.Exp(-elapsed/insideTime))
+	fading := math.Exp(-elapsed / failureTime)
+	m.failed, m.tried = m.failed*fading, m.tried*fading
+	m.flying, m.insideAt = m.flying+rows, now
+}
+
+func (m *meter) record(r Report, worth float64, now time.Duration) {
+	m.addFlying(-r.Rows, now)
+	if r.Named > 0 {
+		m.failedAt = now
+	} else if now > m.failedAt+cleanTime {
+		m.failed = 0
+	}
+	fading := math.Exp(-float64(r.Rows) / failureRows)
+	m.failed, m.tried = m.failed*fading+float64(r.Named), m.tried*fading+float64(r.Rows)
+	if r.Unguarded && m.safeRows() < carefulRows {
+		m.carefulTill = now + carefulTime
+	}
+	switch {
+	case r.TooLong:
+		m.worked, m.sent = r.Took.Seconds(), float64(r.Sent)
+	case r.Sent > 0:
+		// A stall counts only in part, so that it does not set the pace for long after.
+		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, 0.003)))
+		follow(&m.worked, r.Worked.Seconds())
+		follow(&m.sent, float64(r.Sent))
+		if m.untried++; float64(r.Sent) > max(1, longestWork/m.slowCost()) {
+			m.untried = 0
+		}
+		if perRow := r.Worked.Seconds() / float64(r.Sent); m.least == 0 || perRow < m.least*leastRise {
+			m.least = perRow
+		} else {
+			m.least *= leastRise
+		}
+		follow(&m.cost, min(r.Worked.Seconds(), 3*m.trip)/(float64(r.Sent)+worth))
+	}
+}
+
+const (
+	// A batch is cut so that about this share of them fail. Each failure wastes its rows' work and IDs.
+	failingShare = 0.2
+	// Where that leaves fewer than carefulRows, a statement for each row costs less than failing twice. It is kept up for carefulTime.
+	carefulRows = 64
+	carefulTime = 3 * time.Second
+	minSafeRows = 8
+	// After cleanTime without a failure, the cause is taken to have passed.
+	cleanTime = 2 * time.Second
+	// No batch should take the server longer than longestWork, unless it is crowded, nor ever longer than safeWork. Rows that each
+	// take longer than slowRow gain nothing from company, and need all of the server's cores.
+	longestWork, safeWork, slowRow = 0.08, 0.25, 0.001
+	// While rows go one by one, a flush's fixed cost looks like a slow row. So after so many small flushes one may be larger, to tell which it is.
+	trialAfter = 16
+)
+
+// safeRows is the largest batch that is unlikely to fail. One failure alone says nothing about the next.
+func (m *meter) safeRows() float64 {
+	if m.failed <= 1 {
+		return math.Inf(1)
+	}
+	return max(minSafeRows, failingShare*m.tried/(m.failed-1))
+}
+
+// slowCost is the time that a row counts for. It exceeds the row's own only if that is over slowRow.
+func (m *meter) slowCost() float64 { return m.least * m.least / slowRow }
+
+// quickRows is the largest batch that the server gets through in longestWork.
+func (m *meter) quickRows(crowding float64) float64 {
+	if m.worked == 0 {
+		return math.Inf(1)
+	}
+	perRow := m.worked / m.sent
+	if m.untried < trialAfter {
+		perRow = max(perRow, m.slowCost())
+	}
+	return max(1, min(longestWork*max(1, crowding), safeWork)/perRow)
+}

@@ -1,0 +1,30 @@
+package batch
+
+import (
+	"testing"
+	"time"
+)
+
+// Both servers take 20 ms over a flush of one row. Only on one of them is a second row as dear as the first.
+func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
+	meanBatch := func(fixed, perRow time.Duration) float64 {
+		const flushes, parked = 200, 50
+		var m meter
+		var now time.Duration
+		rows, sum := 1, 0
+		for range flushes {
+			took := fixed + perRow*time.Duration(rows)
+			now += took
+			m.addFlying(rows, now)
+			m.record(Report{Rows: rows, Sent: rows, Took: took, Worked: took}, 15, now)
+			rows, sum = int(min(parked, m.quickRows(1))), sum+rows
+		}
+		return float64(sum) / flushes
+	}
+	if mean := meanBatch(20*time.Millisecond, 10*time.Microsecond); mean < 20 {
+		t.Errorf("with a dear flush, the mean batch is %.1f rows", mean)
+	}
+	if mean := meanBatch(0, 20*time.Millisecond); mean > 2 {
+		t.Errorf("with slow rows, the mean batch is %.1f rows", mean)
+	}
+}

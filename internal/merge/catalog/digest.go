@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// FirstUserOID is the lowest OID of an object that is not built in.
+const FirstUserOID = 16384
+
+// Digest returns a SQL expression whose text changes when any domain, function
+// or operator that n depends on does, when one gains an overload, or when a name
+// comes to mean another type, sequence, enum value or search configuration. Such DDL
+// neither locks nor invalidates a table. It is empty if there are none.
+func (n *Names) Digest(ask *Ask) string {
+	var domains, enums, functions []string
+	for _, t := range n.Types {
+		if t.Kind == KindDomain {
+			domains = append(domains, strconv.Itoa(int(t.OID)))
+		}
+		if t.Labels != nil && ask.Strings {
+			enums = append(enums, strconv.Itoa(int(t.OID)))
+		}
+	}
+	for _, f := range n.Functions {
+		if !f.BuiltIn || f.Effect() != Clock && slices.Contains(ask.Spelled, f.Asked) {
+			functions = append(functions, f.Name)
+		}
+	}
+	for _, f := range ask.Functions {
+		functions = append(functions, f.Name)
+	}
+
+	var parts []string
+	watch := func(catalog, column string, keys []string) {
+		if len(keys) == 0 {
+			return
+		}
+		keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+		for i, key := range keys {
+			keys[i] = sqltext.QuoteLiteral(key)
+		}
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT xmin FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d ORDER BY oid::pg_catalog.int8)",
+			catalog, column, strings.Join(keys, ", "), FirstUserOID))
+	}
+	watch("pg_type", "oid", domains)
+	watch("pg_constraint", "contypid", domains)
+	watch("pg_enum", "enumtypid", enums)
+	watch("pg_proc", "proname", functions)
+	watch("pg_operator", "oprname", ask.Operators)
+	if ask.Strings && slices.ContainsFunc(functions, func(name string) bool { return strings.HasSuffix(name, "to_tsvector") }) {
+		parts = append(parts, "ARRAY(SELECT xmin FROM pg_catalog.pg_ts_config ORDER BY oid::pg_catalog.int8)")
+	}
+	for _, name := range ask.Sequences {
+		parts = append(parts, fmt.Sprintf("pg_catalog.to_regclass(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+	}
+	for _, name := range ask.TypeNames {
+		if n.TypeNames[name] >= FirstUserOID {
+			parts = append(parts, fmt.Sprintf("pg_catalog.to_regtype(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+		}
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return "pg_catalog.concat(" + strings.Join(parts, ", ") + ")"
+}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	_ "embed" // for the queries
+	"encoding/json"
+	"fmt"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+//go:embed names.sql
+var namesTemplate string
+
+var namesSQL = expand(namesTemplate)
+
+// Ask lists what one statement and its table mention.
+type Ask struct {
+	Types     []uint32       `json:"types"`
+	Calls     []uint32       `json:"calls"`
+	TypeNames []string       `json:"typeNames"`
+	Functions []sqltext.Name `json:"functions"`
+	Operators []string       `json:"operators"`
+	Sequences []string       `json:"sequences"`
+	// Strings says that the statement keeps string literals. The server looks up a label or name in one only when it parses it.
+	Strings bool `json:"-"`
+	// Spelled lists those of Calls that a plan's statements make by name, as Function.Asked has them.
+	Spelled []string `json:"-"`
+}
+
+// Names answers an Ask.
+type Names struct {
+	TypeNames map[string]uint32
+	Types     map[uint32]*Type // with the types under and inside those asked for, and those that their checks cast to
+	Functions []Function
+	Sequences map[string]Sequence
+}
+
+// Type is a data type.
+type Type struct {
+	OID          uint32
+	SQL          string // qualified and quoted, so that it implies no length
+	Kind         string // pg_type.typtype
+	Category     string // pg_type.typcategory
+	Length       int
+	Array        uint32 // the type of arrays of this type
+	Element      uint32
+	Usable       bool // the role may name it
+	Receives     bool // it has a binary input
+	CastFromText bool // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
+	CastFromChar bool // there is a cast from char
+	Labels       []string
+
+	// Of a domain:
+	Base     uint32
+	Modifier int32
+	NotNull  bool
+	Checks   []string     // conditions on VALUE
+	Rules    []Expression // the same, with what they call
+}
+
+// Values of Type.Kind.
+const (
+	KindBase      = "b"
+	KindComposite = "c"
+	KindDomain    = "d"
+	KindPseudo    = "p"
+)
+
+// Values of Type.Category.
+const (
+	CategoryDateTime = "D"
+	CategoryRange    = "R"
+)
+
+// Function is a function that the statement may call.
+type Function struct {
+	// Asked is the name or decimal OID that led to it. It is empty for one
+	// behind a user's operator or cast.
+	Asked      string
+	Name       string
+	Volatility string // pg_proc.provolatile
+	Arguments  int
+	Scalar     bool
+	BuiltIn    bool
+	Native     bool     // built in, or written in C
+	Types      []uint32 // of its result and arguments
+
+	// Of a user's IMMUTABLE function that a stored expression calls:
+	Body        string
+	Transparent bool `json:"-"` // the body is one Pure expression
+	Timed       bool `json:"-"` // which may depend on TimeZone, or read the word "now" in an argument
+}
+
+// Values of Function.Volatility.
+const (
+	Immutable = "i"
+	Stable    = "s"
+)
+
+// Resolve answers ask, after adding to it what the bodies of its functions mention.
+func Resolve(query Query, ask *Ask) (*Names, error) {
+	first, err := resolve(query, ask)
+	if err != nil || !ask.addBodies(first) {
+		return first, err
+	}
+	names, err := resolve(query, ask)
+	if err == nil {
+		names.readBodies(first)
+	}
+	return names, err
+}
+
+func resolve(query Query, ask *Ask) (*Names, error) {
+	param, err := json.Marshal(ask)
+	if err != nil {
+		return nil, err
+	}
+	text, err := query(namesSQL, string(param))
+	if err != nil {
+		return nil, fmt.Errorf("resolving names: %w", err)
+	}
+	names := &Names{}
+	return names, decode(text, names)
+}

@@ -1,0 +1,79 @@
+-- What the names and types in one statement stand for. $1 is a JSON object
+-- with the lists types, calls (function OIDs), typeNames, functions, operators
+-- and sequences.
+WITH RECURSIVE ask AS (
+  SELECT * FROM pg_catalog.json_to_record($1::json)
+    AS r(types oid[], calls oid[], "typeNames" text[], functions json[], operators text[], sequences text[])
+), named AS (
+  SELECT name, pg_catalog.to_regtype(name)::oid AS oid FROM ask, pg_catalog.unnest("typeNames") name
+), types(oid) AS (
+  SELECT pg_catalog.unnest(types) FROM ask UNION SELECT oid FROM named WHERE oid IS NOT NULL
+  UNION
+  SELECT pg_catalog.unnest((
+    SELECT CASE t.typtype
+      WHEN 'd' THEN t.typbasetype || ARRAY(
+        SELECT m[1]::oid FROM pg_catalog.pg_constraint,
+          pg_catalog.regexp_matches(conbin::text, ':(?:resulttype|(?:consttype|typid)(?= [0-9]{5})) ([0-9]+)', 'g') m
+        WHERE contypid = t.oid)
+      WHEN 'c' THEN ARRAY(SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
+      WHEN 'r' THEN ARRAY(SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid = t.oid)
+      WHEN 'm' THEN ARRAY(SELECT rngtypid FROM pg_catalog.pg_range WHERE rngmultitypid = t.oid)
+      ELSE ARRAY[t.typelem] END
+    FROM pg_catalog.pg_type t WHERE t.oid = types.oid))
+  FROM types WHERE oid <> 0
+), calls(asked, oid) AS (
+  -- Every overload that a name could mean, and every function that a cast could run.
+  SELECT o::text, o FROM ask, pg_catalog.unnest(calls) o
+  UNION ALL
+  SELECT f->>'Name', p.oid FROM ask, pg_catalog.unnest(functions) f, pg_catalog.pg_proc p
+  WHERE p.proname = (f->>'Name')::name AND (
+    SELECT nspname = ANY (CASE WHEN f->>'Schema' = '' THEN pg_catalog.current_schemas(true) ELSE ARRAY[(f->>'Schema')::name] END)
+    FROM pg_catalog.pg_namespace WHERE oid = p.pronamespace)
+  UNION ALL
+  SELECT '', o.oprcode FROM ask, pg_catalog.pg_operator o WHERE o.oprname = ANY (operators::name[]) AND o.oid >= 16384
+  UNION ALL
+  SELECT '', castfunc FROM ask, pg_catalog.pg_cast
+  WHERE oid >= 16384 AND castfunc <> 0 AND (castsource IN (SELECT oid FROM types) OR casttarget IN (SELECT oid FROM types)
+    -- What one call or operator hands to the next can be of any built-in type.
+    OR castcontext = 'i' AND castsource < 16384 AND casttarget < 16384 AND (functions IS NOT NULL OR operators IS NOT NULL))
+  UNION ALL
+  SELECT m[1], m[1]::oid FROM pg_catalog.pg_constraint, pg_catalog.regexp_matches(conbin::text, ':(?:op)?funcid ([1-9][0-9]*)', 'g') m
+  WHERE contypid = ANY (ARRAY(SELECT oid FROM types WHERE oid <> 0))
+)
+SELECT pg_catalog.json_build_object(
+  'typeNames', (SELECT pg_catalog.json_object_agg(name, oid::int8) FROM named),
+  'types', (
+    SELECT pg_catalog.json_object_agg(t.oid, pg_catalog.json_build_object(
+      'oid', t.oid::int8, 'sql', pg_catalog.format('%s.%s', typnamespace::regnamespace, '"' || pg_catalog.replace(typname, '"', '""') || '"'),
+      'kind', typtype, 'category', typcategory, 'length', typlen, 'array', typarray::int8,
+      'element', CASE WHEN typcategory = 'A' THEN typelem::int8 END,
+      'base', typbasetype::int8, 'modifier', typtypmod, 'notNull', typnotnull,
+      'receives', typreceive <> 0::oid,
+      'usable', pg_catalog.has_schema_privilege(typnamespace, 'USAGE'),
+      'castFromText', EXISTS (
+        SELECT FROM pg_catalog.pg_cast WHERE castsource IN ('pg_catalog.text'::regtype, 'pg_catalog.varchar'::regtype)
+          AND casttarget = t.oid AND castsource <> t.oid AND (castmethod = 'f' OR castmethod = 'b' AND typcategory <> 'S')),
+      'castFromChar', EXISTS (SELECT FROM pg_catalog.pg_cast WHERE castsource = 'pg_catalog.bpchar'::regtype AND casttarget = t.oid),
+      'labels', CASE WHEN typtype = 'e' THEN ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid) END,
+      'checks', ARRAY(
+        SELECT pg_catalog.pg_get_expr(conbin, 0) FROM pg_catalog.pg_constraint WHERE contypid = t.oid AND conbin IS NOT NULL ORDER BY oid),
+      'rules', ARRAY(
+        SELECT pg_catalog.json_build_object(
+          'place', 'constraint ' || conname || ' of domain ' || typname, 'text', pg_catalog.pg_get_expr(conbin, 0), 'tree', conbin::text)
+        FROM pg_catalog.pg_constraint WHERE contypid = t.oid AND conbin IS NOT NULL ORDER BY oid)))
+    FROM pg_catalog.pg_type t WHERE t.oid = ANY (ARRAY(SELECT oid FROM types))),
+  'functions', ARRAY(
+    SELECT pg_catalog.json_build_object(
+      'asked', asked, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
+      'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
+      -- Only of those that a stored expression calls. Printing a body that names a table would wait for its lock.
+      'body', CASE WHEN p.oid >= 16384 AND asked = p.oid::text AND provolatile = 'i' AND proconfig IS NULL AND pronargdefaults = 0
+                    AND (SELECT lanname IN ('sql', 'plpgsql') FROM pg_catalog.pg_language WHERE oid = prolang) THEN
+        CASE WHEN prosqlbody IS NULL THEN prosrc
+             WHEN prosqlbody::text NOT LIKE '%{RANGETBLENTRY %' THEN pg_catalog.pg_get_function_sqlbody(p.oid) END END,
+      'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang))
+    -- OFFSET keeps the planner from hashing every function there is.
+    FROM calls, LATERAL (SELECT * FROM pg_catalog.pg_proc WHERE oid = calls.oid OFFSET 0) p),
+  'sequences', (
+    SELECT pg_catalog.json_object_agg(name, {{sequence}})
+    FROM ask, pg_catalog.unnest(sequences) name, pg_catalog.pg_sequence WHERE seqrelid = pg_catalog.to_regclass(name)))

@@ -1,0 +1,199 @@
+// Package catalog reads from PostgreSQL the facts that decide whether an insert
+// may merge. It runs as the client's role with the client's settings, and needs
+// no right beyond reading the system catalogs.
+package catalog
+
+import (
+	"crypto/sha256"
+	_ "embed" // for the queries
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// Query runs a statement that takes one text parameter and returns one value.
+// The value is nil if no row came back.
+type Query func(sql, param string) ([]byte, error)
+
+// Reasons why there are no facts to give.
+var (
+	ErrNoTable  = errors.New("the table does not exist")
+	ErrChanging = errors.New("the table changed while it was being read")
+	ErrEncoding = errors.New("the table's definition has characters beyond ASCII, and client_encoding is not UTF8")
+)
+
+//go:embed table.sql
+var tableTemplate string
+
+var tableSQL = expand(tableTemplate)
+
+// expand fills in the parts that several queries share.
+var expand = strings.NewReplacer("{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL).Replace
+
+// sequenceSQL gives a Sequence for a row of pg_sequence.
+const sequenceSQL = `pg_catalog.json_build_object(
+  'oid', seqrelid::int8, 'min', seqmin, 'max', seqmax, 'increment', seqincrement, 'cycles', seqcycle,
+  'cache', seqcache, 'values', pg_catalog.abs((seqmax::float8 - seqmin::float8) / seqincrement),
+  'drawable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, UPDATE'),
+  'readable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, SELECT'))`
+
+// Table is a table, with all its partitions, as one role sees it.
+type Table struct {
+	Fingerprint Fingerprint `json:"-"`
+	Version     string      // what ReadVersion gives for as long as these facts hold
+
+	OID            uint32
+	Schema         string
+	Name           string
+	Partitioned    bool
+	Partition      bool
+	OneSnapshot    bool     // transactions are REPEATABLE READ by default
+	RowSecurity    bool     // policies apply to the role
+	HasRowSecurity bool     // they may apply to some role
+	Deferred       bool     // a constraint is checked at the commit
+	Readable       bool     // the role sees all of its rows
+	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold
+	ColumnGrants   bool     // some role has rights on single columns
+	Members        []uint32 // the table and its partitions
+	Related        []uint32 // its sequences, and the parents of its foreign keys
+	PolicyRoles    []Role   // that its policies name, if they apply
+
+	Obstacles       []string // why no insert may merge
+	UpdateObstacles []string // why, besides, no ON CONFLICT DO UPDATE may
+
+	Columns     []Column
+	Expressions []Expression
+	Checks      []string // the conditions of its enforced CHECK constraints
+	Keys        []Key
+	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
+}
+
+// Fingerprint differs between two readings of a table if any fact does.
+type Fingerprint [sha256.Size]byte
+
+// Role is a role, and whether the client's role has its rights.
+type Role struct {
+	OID  uint32
+	Held bool
+}
+
+// Column is a column of a table.
+type Column struct {
+	Name       string
+	Number     int
+	Type       uint32
+	Modifier   int32
+	TypeSQL    string // with the modifier
+	Collation  uint32
+	NotNull    bool
+	Identity   string // pg_attribute.attidentity; empty unless it is an identity column
+	Generated  bool
+	Insertable bool       // by this role
+	Referenced bool       // a change to it can fire a foreign key's action
+	Sequences  []Sequence // that its default or identity draws from
+}
+
+// IdentityAlways is the Identity of a column that is GENERATED ALWAYS.
+const IdentityAlways = "a"
+
+// Sequence is a sequence with the role's rights on it.
+type Sequence struct {
+	OID      uint32
+	Drawable bool    // nextval is allowed
+	Readable bool    // currval and lastval are
+	Cache    int64   // how many values a backend takes at a time
+	Values   float64 // about how many it has in all
+
+	Min, Max, Increment int64
+	Cycles              bool
+}
+
+// Key is a unique or exclusion index of the table or of a partition.
+type Key struct {
+	Constraint string
+	Columns    []string // all that it reads, in its own order
+	Plain      bool     // equal values in those columns are what it refuses in the whole table, and it can find them
+}
+
+// ForeignKey is a foreign key from the table.
+type ForeignKey struct {
+	Name             string
+	Columns          []string
+	Parent           uint32
+	ParentSQL        string // for a FROM clause
+	ParentColumns    []string
+	ParentPartitions int  // at all levels
+	Self             bool // the parent is this table, or in its partition tree
+	Readable         bool // the role sees all of the parent's rows
+	Lockable         bool // and may lock them
+}
+
+// ReadTable reads the table that name stands for.
+func ReadTable(query Query, name sqltext.Name) (*Table, error) {
+	text, err := query(tableSQL, name.String())
+	if err != nil {
+		return nil, fmt.Errorf("reading table %s: %w", name, err)
+	}
+	switch string(text) {
+	case "":
+		return nil, ErrChanging
+	case "null":
+		return nil, ErrNoTable
+	}
+	var read struct {
+		Table
+		Timescale bool // the extension is installed
+	}
+	if err := decode(text, &read); err != nil {
+		return nil, err
+	}
+	t := &read.Table
+	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
+	if read.Timescale {
+		return t, vetHypertable(query, t)
+	}
+	return t, nil
+}
+
+func decode(text []byte, into any) error {
+	if !utf8.Valid(text) {
+		return ErrEncoding
+	}
+	return json.Unmarshal(text, into)
+}
+
+// QualifiedName returns schema.name, unquoted, for users to read.
+func (t *Table) QualifiedName() string { return t.Schema + "." + t.Name }
+
+// Column returns the column of that name, or nil.
+func (t *Table) Column(name string) *Column {
+	if i := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name }); i >= 0 {
+		return &t.Columns[i]
+	}
+	return nil
+}
+
+// Default returns the expression that gives c its default, or nil.
+func (t *Table) Default(c *Column) *Expression {
+	if i := slices.IndexFunc(t.Expressions, func(e Expression) bool { return e.Column == c.Number }); i >= 0 {
+		return &t.Expressions[i]
+	}
+	return nil
+}
+
+// SamePolicies returns conditions that hold while the same policies apply to the role. Some
+// servers, such as 16.4, keep a prepared statement's policies after a GRANT or REVOKE of a role.
+func (t *Table) SamePolicies() (conditions []string) {
+	for _, r := range t.PolicyRoles {
+		conditions = append(conditions, fmt.Sprintf("pg_catalog.pg_has_role('%d'::pg_catalog.oid, 'USAGE') = %t", r.OID, r.Held))
+	}
+	return conditions
+}
+
+// Relations lists every relation whose change could change the table's facts.
+func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }

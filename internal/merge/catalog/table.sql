@@ -1,0 +1,187 @@
+-- Everything about the table named by $1 that decides whether and how inserts
+-- merge, as one JSON value. Every list is ordered, so that equal facts give
+-- equal text. It is null if there is no such table. No row comes back if DDL has
+-- just given the name another table, since to_regclass ignores the snapshot.
+--
+-- The catalogs' statistics say little about a table with thousands of partitions,
+-- so there are no joins to misplan: only look-ups by a key, or by an array of keys.
+-- No partition is locked.
+WITH RECURSIVE target AS (
+  SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition,
+         coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) AS root, pg_catalog.row_security_active(oid) AS secured
+  FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass($1)
+), own_constraints AS (
+  -- Without the copies that a foreign key has for its parent's partitions. Older servers lack the two flags.
+  SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
+  FROM pg_catalog.pg_constraint k
+  WHERE conrelid = (SELECT oid FROM target) AND contype IN ('c', 'f')
+    AND CASE WHEN conrelid = (SELECT conrelid FROM pg_catalog.pg_constraint WHERE oid = k.conparentid) THEN false
+             ELSE NOT pg_catalog.to_jsonb(k) @> '{"conenforced": false}' END
+), levels(top, oids) AS (
+  -- The partition trees of the table and of its foreign keys' parents, a level at a time.
+  SELECT oid, ARRAY[oid] FROM (SELECT oid FROM target UNION SELECT confrelid FROM own_constraints WHERE contype = 'f') tops
+  UNION ALL
+  SELECT top, ARRAY(
+    SELECT inhrelid FROM pg_catalog.pg_inherits
+    WHERE inhparent = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid = ANY (oids) AND relkind = 'p')))
+  FROM levels WHERE oids <> '{}'
+), members AS (
+  SELECT ARRAY(SELECT pg_catalog.unnest(oids) FROM levels WHERE top = (SELECT oid FROM target) ORDER BY 1) AS oids
+), columns AS (
+  SELECT attrelid, attname, attnum, atttypid, atttypmod, attcollation, attnotnull, attidentity, attgenerated, attacl,
+    (SELECT adbin FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+    ARRAY(
+      SELECT refobjid FROM pg_catalog.pg_depend
+      WHERE classid = 'pg_catalog.pg_attrdef'::regclass AND refclassid = 'pg_catalog.pg_class'::regclass
+        AND objid = (SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
+      UNION ALL
+      SELECT pg_catalog.unnest(ARRAY(
+        SELECT objid FROM pg_catalog.pg_depend
+        WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = owner.attrelid AND refobjsubid = owner.attnum
+          AND classid = 'pg_catalog.pg_class'::regclass AND deptype = 'i'))
+      FROM pg_catalog.pg_attribute owner
+      WHERE a.attidentity <> '' AND owner.attrelid IN (a.attrelid, (SELECT root FROM target)) AND owner.attname = a.attname) AS draws
+  FROM pg_catalog.pg_attribute a WHERE attrelid = (SELECT oid FROM target) AND attnum > 0 AND NOT attisdropped
+), constraints AS (
+  SELECT conname, contype, conrelid, confrelid, conindid, conparentid, coninhcount, condeferrable, condeferred, conbin,
+         conrelid = (SELECT oid FROM target) AS own
+  FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM members)::oid[]) AND contype <> 'n'
+), indexes AS (
+  -- Without the copies that an index has in each partition.
+  SELECT *, indrelid = (SELECT oid FROM target) AS own FROM pg_catalog.pg_index
+  WHERE indrelid = ANY ((SELECT oids FROM members)::oid[]) AND ({{index matters}})
+    AND (indrelid = (SELECT oid FROM target) OR NOT (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = indexrelid))
+), triggers AS (
+  SELECT tgrelid, tgname, tgtype, tgconstraint, NOT tgisinternal AND tgenabled <> 'D' AS users
+  FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ((SELECT oids FROM members)::oid[])
+), referenced AS (
+  -- The columns to which foreign keys point. A null stands for a generated one, which may depend on any.
+  SELECT ARRAY(SELECT DISTINCT pg_catalog.unnest((
+    SELECT ARRAY(SELECT CASE WHEN attgenerated = '' THEN attname END FROM pg_catalog.pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey))
+    FROM pg_catalog.pg_constraint WHERE oid = tgconstraint AND confrelid = tgrelid)) FROM triggers) AS names
+), related AS (
+  SELECT ARRAY(
+    SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid = ANY (ARRAY(SELECT pg_catalog.unnest(draws) FROM columns))
+    UNION SELECT confrelid FROM own_constraints WHERE contype = 'f' ORDER BY 1) AS oids
+), expressions(place, attnum, tree, text) AS (
+  -- Those with an attnum run only when that column takes its default. Printing with a relation waits for its lock.
+  SELECT CASE WHEN attgenerated = '' THEN 'the default of column ' ELSE 'generated column ' END || attname,
+         CASE WHEN attgenerated = '' THEN attnum END, adbin::text,
+         pg_catalog.pg_get_expr(adbin, CASE WHEN attgenerated = '' THEN 0 ELSE attrelid END)
+  FROM columns WHERE adbin IS NOT NULL
+  UNION ALL
+  SELECT 'the default of domain ' || typname, attnum, typdefaultbin::text, pg_catalog.pg_get_expr(typdefaultbin, 0)
+  FROM columns, LATERAL (SELECT typname, typdefaultbin FROM pg_catalog.pg_type WHERE oid = atttypid OFFSET 0) t
+  WHERE adbin IS NULL AND typdefaultbin IS NOT NULL
+  UNION ALL
+  SELECT DISTINCT 'a generated column of a partition', NULL::int2, adbin::text, '' FROM pg_catalog.pg_attrdef
+  WHERE adrelid = ANY ((SELECT oids FROM members)::oid[]) AND adrelid <> (SELECT oid FROM target)
+    AND (SELECT attgenerated <> '' FROM pg_catalog.pg_attribute WHERE attrelid = adrelid AND attnum = adnum)
+  UNION ALL
+  SELECT 'constraint ' || conname, NULL, conbin::text, pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c'
+  UNION ALL
+  SELECT 'constraint ' || conname, NULL, conbin::text, '' FROM constraints WHERE conbin IS NOT NULL AND NOT own AND coninhcount = 0
+  UNION ALL
+  SELECT 'index ' || indexrelid::regclass::text, NULL, pg_catalog.concat(indexprs::text, indpred::text), ''
+  FROM indexes WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+  UNION ALL
+  SELECT DISTINCT 'the partition key', NULL::int2, partexprs::text, '' FROM pg_catalog.pg_partitioned_table
+  WHERE partrelid = ANY ((SELECT oids FROM members)::oid[]) AND partexprs IS NOT NULL
+  UNION ALL
+  SELECT 'policy ' || polname, NULL, pg_catalog.concat(polqual::text, polwithcheck::text),
+         pg_catalog.concat(pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
+  FROM pg_catalog.pg_policy WHERE polrelid = (SELECT oid FROM target WHERE secured) AND polcmd <> 'd'
+), obstacles(text, only_updates) AS (
+  SELECT pg_catalog.min(relname::text) || cause, false FROM (
+    SELECT relname, CASE
+      WHEN relpersistence = 't' THEN ' is temporary' WHEN relkind NOT IN ('r', 'p') THEN ' is a view or foreign table'
+      WHEN relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid) THEN ' has a rule' END AS cause
+    FROM pg_catalog.pg_class c WHERE oid = ANY ((SELECT oids FROM members)::oid[])) causes
+  WHERE cause IS NOT NULL GROUP BY cause
+  UNION ALL
+  -- Triggers on INSERT, and those on UPDATE.
+  SELECT pg_catalog.min(tgrelid)::regclass::text || ' has trigger ' || tgname, tgtype & 4 = 0
+  FROM triggers WHERE users AND tgtype & 20 <> 0 GROUP BY tgname, tgtype & 4
+  UNION ALL
+  SELECT 'constraint ' || pg_catalog.min(conname::text) || ' is deferrable', false FROM constraints WHERE condeferrable AND contype IN ('p', 'u', 'x')
+  UNION ALL
+  SELECT 'a partition''s own foreign key ' || pg_catalog.min(conname::text) || ' points back at the table', false FROM constraints
+  WHERE contype = 'f' AND conparentid = 0 AND NOT own AND pg_catalog.pg_partition_root(confrelid) = (SELECT root FROM target)
+  UNION ALL
+  SELECT 'foreign key ' || conname || ' has a PERIOD and points back at the table', false FROM own_constraints
+  WHERE period AND coalesce(pg_catalog.pg_partition_root(confrelid)::oid, confrelid) = (SELECT root FROM target)
+  UNION ALL
+  VALUES (CASE WHEN pg_catalog.current_setting('default_transaction_isolation') = 'serializable' THEN 'transactions are SERIALIZABLE' END, false),
+         (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END, false),
+         (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END, false)
+), keys AS (
+  SELECT pg_catalog.min(indexrelid) AS oid, name, plain, columns FROM (
+    SELECT indexrelid,
+      CASE WHEN own THEN (
+        SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')) END AS name,
+      own AND NOT indisexclusion AND indisvalid AND indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
+        SELECT FROM pg_catalog.generate_series(0, indnkeyatts - 1) i
+        WHERE NOT (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
+           OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) AS plain,
+      ARRAY(
+        SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped
+          AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
+        ORDER BY pg_catalog.array_position(indkey::int2[], attnum), attnum) AS columns
+    FROM indexes WHERE indisunique OR indisexclusion) k
+  GROUP BY name, plain, columns
+)
+SELECT pg_catalog.json_build_object(
+  'oid', t.oid::int8,
+  'name', t.relname,
+  'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = t.relnamespace),
+  'version', (SELECT {{version of r}} FROM (SELECT t.oid || (SELECT oids FROM members) || (SELECT oids FROM related) AS r OFFSET 0) relations),
+  'partitioned', t.relkind = 'p',
+  'runsQueries', pg_catalog.has_function_privilege('pg_catalog.query_to_xml(pg_catalog.text, boolean, boolean, pg_catalog.text)', 'EXECUTE'),
+  'oneSnapshot', pg_catalog.current_setting('default_transaction_isolation') = 'repeatable read',
+  'rowSecurity', t.secured,
+  'hasRowSecurity', t.relrowsecurity,
+  'policyRoles', ARRAY(
+    SELECT pg_catalog.json_build_object('oid', r::int8, 'held', pg_catalog.pg_has_role(r, 'USAGE'))
+    FROM (SELECT DISTINCT pg_catalog.unnest(polroles) AS r FROM pg_catalog.pg_policy WHERE polrelid = t.oid AND t.secured) roles
+    WHERE r <> 0 ORDER BY r),
+  'columnGrants', EXISTS (SELECT FROM columns WHERE attacl IS NOT NULL),
+  'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
+  'partition', t.relispartition,
+  'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,
+  'timescale', EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb'),
+  'members', (SELECT oids::int8[] FROM members),
+  'related', (SELECT oids::int8[] FROM related),
+  'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL AND NOT only_updates ORDER BY 1),
+  'updateObstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL AND only_updates ORDER BY 1),
+  'columns', ARRAY(
+    SELECT pg_catalog.json_build_object(
+      'name', attname, 'number', attnum, 'type', atttypid::int8, 'modifier', atttypmod, 'collation', attcollation::int8,
+      'typeSQL', pg_catalog.format_type(atttypid, atttypmod), 'notNull', attnotnull, 'identity', attidentity, 'generated', attgenerated <> '',
+      'insertable', pg_catalog.has_column_privilege(attrelid, attnum, 'INSERT'),
+      'referenced', (attname = ANY ((SELECT names FROM referenced)::name[])) IS NOT FALSE,
+      'sequences', ARRAY(SELECT {{sequence}} FROM pg_catalog.pg_sequence WHERE seqrelid = ANY (draws) ORDER BY seqrelid))
+    FROM columns ORDER BY attnum),
+  'expressions', ARRAY(
+    SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
+    FROM expressions ORDER BY place, attnum, tree),
+  'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c' ORDER BY oid),
+  'keys', ARRAY(SELECT pg_catalog.json_build_object('constraint', name, 'plain', plain, 'columns', columns) FROM keys ORDER BY oid),
+  'foreignKeys', ARRAY(
+    SELECT (
+      SELECT pg_catalog.json_build_object(
+        'name', conname, 'parent', p.oid::int8,
+        'columns', ARRAY(
+          SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = conrelid AND attnum = n) FROM pg_catalog.unnest(conkey) n),
+        'parentSQL', pg_catalog.format('%s%s.%I', CASE WHEN p.relkind = 'r' THEN 'ONLY ' END, p.relnamespace::regnamespace, p.relname),
+        'parentColumns', ARRAY(
+          SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = p.oid AND attnum = n) FROM pg_catalog.unnest(confkey) n),
+        'parentPartitions', (SELECT pg_catalog.sum(pg_catalog.cardinality(oids)) - 1 FROM levels WHERE top = p.oid),
+        'self', coalesce(pg_catalog.pg_partition_root(p.oid)::oid, p.oid) = t.root,
+        'readable', pg_catalog.has_table_privilege(p.oid, 'SELECT') AND NOT pg_catalog.row_security_active(p.oid)
+                    AND pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE'),
+        'lockable', pg_catalog.has_table_privilege(p.oid, 'UPDATE'))
+      FROM pg_catalog.pg_class p WHERE p.oid = confrelid)
+    FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid))
+FROM target t
+UNION ALL
+SELECT 'null' WHERE pg_catalog.to_regclass($1) IS NULL

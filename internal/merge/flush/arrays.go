@@ -1,0 +1,201 @@
+package flush
+
+import (
+	"encoding/binary"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/wire"
+)
+
+// arrays queues a piece as one statement over arrays.
+func (p *program) arrays(piece *piece) {
+	rows := p.rows[piece.first:piece.end]
+	s := p.shaped(rows[0].Form.Shape)
+	key := variantKey{guards: s.inline}
+	zone := ""
+	for _, r := range rows {
+		if r.Form.list >= 0 {
+			key.lists |= 1 << r.Form.list
+		}
+		if r.zoned {
+			key.zones, zone = key.zones || zone != "" && zone != r.zone(), r.zone()
+		}
+	}
+	v := s.variant(key)
+	if v.tagged {
+		// A row that does not come back was skipped, unless a guard has noted it.
+		fate, guard := TurnedAway, s.inline&plan.GuardUnique
+		if s.Plan.SkipIsAnswer && s.returnedSequences() == 0 {
+			fate = Skipped
+		} else if s.probes {
+			guard = plan.GuardKeys
+		}
+		for _, r := range rows {
+			r.Fate, r.Guard = fate, guard
+		}
+	}
+	if !key.zones && zone != "" {
+		p.enter(zone)
+	}
+	name := p.add(&v.Statement, step{
+		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: readTagged, onTag: readArraysTag,
+	})
+	p.bindArrays(name, s.Shape, piece.first, piece.end, nil, key.zones, v.formats)
+}
+
+// appendZones appends the array of a Variant's Zones.
+func (p *program) appendZones(dst []byte, rows []*Row) []byte {
+	dst, mark := value.BeginArray(dst, pgtype.TextOID)
+	for _, r := range rows {
+		if !r.zoned || r.zone() == p.clock.current {
+			dst = wire.AppendValue(dst, nil)
+			continue
+		}
+		p.clock.current = r.zone()
+		dst = append(appendInt32(dst, len(p.clock.current)), p.clock.current...)
+	}
+	return value.EndArray(dst, mark, len(rows))
+}
+
+func (s *Shape) returnedSequences() (n int) {
+	for _, sequence := range s.Plan.Sequences {
+		if sequence.Returned() {
+			n++
+		}
+	}
+	return n
+}
+
+// bindArrays appends Bind and Execute for a range of rows. If reads is not nil, only the slots that it marks are filled.
+func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool, zones bool, results wire.Formats) {
+	out, mark := wire.Begin(p.out, wire.MsgBind)
+	out = wire.AppendString(wire.AppendString(out, ""), name) // the portal has no name
+	out = appendInt16(appendInt16(out, 1), int(wire.Binary))
+	if zones {
+		out = appendInt16(out, s.params+1)
+	} else {
+		out = appendInt16(out, s.params)
+	}
+	out = appendInt32(appendInt32(out, 4), first)
+	out = appendInt32(appendInt32(out, 4), end-1)
+	for i := range s.Plan.Slots {
+		rows := p.rows[first:end]
+		if reads != nil && !reads[i] {
+			rows = nil
+		}
+		for _, part := range s.Plan.Slots[i].Parts() {
+			out = appendPart(out, rows, s, i, part)
+		}
+	}
+	if zones {
+		out = p.appendZones(out, p.rows[first:end])
+	}
+	out = appendInt16(out, len(results))
+	for _, format := range results {
+		out = appendInt16(out, int(format))
+	}
+	p.out = wire.AppendExecute(wire.End(out, mark), "", 0)
+}
+
+// appendPart appends one array for the slot at index. An array that would hold
+// only NULLs goes empty, and the statement pads it.
+func appendPart(dst []byte, rows []*Row, s *Shape, index int, part plan.Part) []byte {
+	slot := &s.Plan.Slots[index]
+	_, element := slot.Types(part)
+	dst, mark := value.BeginArray(dst, element)
+	format := wire.Binary
+	if part == plan.TextCells {
+		format = wire.Text
+	}
+	length, elements := 0, 0
+	for _, row := range rows {
+		var cell value.Cell
+		if row.Form.Shape == s && !row.ownOnly {
+			cell = row.Cells[index]
+		}
+		if cell.Bytes == nil || cell.Format != format {
+			if part != plan.Elements {
+				dst = wire.AppendValue(dst, nil)
+			}
+			continue
+		}
+		length = len(rows)
+		if part == plan.TextCells || part == plan.BinaryCells {
+			dst = wire.AppendValue(dst, cell.Bytes)
+			continue
+		}
+		encoded, n, _ := value.Elements(cell.Bytes, slot.Type.Element)
+		switch part {
+		case plan.Elements:
+			dst = append(dst, encoded...)
+		case plan.FirstIndex:
+			dst = appendInt32(appendInt32(dst, 4), elements+1)
+		case plan.LastIndex:
+			dst = appendInt32(appendInt32(dst, 4), elements+n)
+		}
+		elements += n
+	}
+	if part == plan.Elements {
+		length = elements
+	}
+	return value.EndArray(dst, mark, length)
+}
+
+// readTagged gives a returned row to the client whose place is its last value.
+func readTagged(p *program, s *step) error {
+	shape, values := p.rows[s.first].Form.Shape, p.values
+	asked := s.variant.asked
+	if len(values) != len(s.variant.formats) {
+		p.misfit = true
+		return nil
+	}
+	place, err := strconv.Atoi(string(values[len(values)-1]))
+	if err != nil || place < s.first || place >= s.end || p.rows[place].Fate == Stored {
+		p.misfit = true
+		return nil
+	}
+	r := p.rows[place]
+	if r.Fate, r.Guard = Stored, 0; r.Form.list >= 0 {
+		r.Reply = appendReply(r.Reply, s.variant.picks[r.Form.list], values)
+	}
+	currvals := values[asked:]
+	for i, sequence := range shape.Plan.Sequences {
+		if !sequence.Returned() {
+			continue
+		}
+		if len(currvals[0]) != 8 {
+			return errMismatch
+		}
+		r.Sequences[i], currvals = Draw{Value: int64(binary.BigEndian.Uint64(currvals[0])), Readable: true}, currvals[1:]
+	}
+	return nil
+}
+
+// appendReply appends a client's DataRow.
+func appendReply(dst []byte, picks []pick, values [][]byte) []byte {
+	dst, mark := wire.Begin(dst, wire.MsgDataRow)
+	dst = appendInt16(dst, len(picks))
+	for _, pick := range picks {
+		v := values[pick.index]
+		if v == nil || pick.asText == 0 {
+			dst = wire.AppendValue(dst, v)
+			continue
+		}
+		at := len(dst)
+		dst = value.AppendText(appendInt32(dst, 0), pick.asText, v)
+		binary.BigEndian.PutUint32(dst[at:], uint32(len(dst)-at-4))
+	}
+	return wire.End(dst, mark)
+}
+
+func readArraysTag(p *program, s *step, tag []byte) {
+	if s.variant.tagged {
+		p.expectTag(tag, "INSERT 0 ", p.returned)
+	} else {
+		p.expectTag(tag, "INSERT 0 ", s.end-s.first)
+	}
+}

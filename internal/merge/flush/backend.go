@@ -1,0 +1,179 @@
+package flush
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+const (
+	// maxWeight bounds the statements on one backend. A light one costs it about 25 KB, any other 100 KB.
+	maxWeight, heavy = 3072, 4
+)
+
+// Statement is SQL that backends prepare when they first need it. Its address
+// is its identity, since equal text can mean other things under other settings.
+type Statement struct {
+	SQL    string
+	Params []uint32
+	light  bool
+	table  *Table // without which it is of no use, if there is one
+}
+
+func (s *Statement) weight() int {
+	if s.light {
+		return 1
+	}
+	return heavy
+}
+
+// prepared is a Statement on one backend.
+type prepared struct {
+	name    []byte
+	lastUse uint64
+
+	// Of a table's check:
+	stamp []byte // nil until the table is verified here
+	epoch uint64 // the table's, when it was
+	stood bool   // a flush has committed under that stamp
+}
+
+// Patience is how long the server may take to answer. Zero is no limit.
+type Patience struct {
+	Commit time.Duration // when giving up would make rows uncertain
+	Other  time.Duration
+}
+
+// Backend is a connection that is kept for flushes, with what is prepared on it.
+//
+// Its methods return a *wire.Error if the server refused something and the
+// connection is ready for more. After any other error, Lost reports true.
+type Backend struct {
+	conn     *backend.Conn
+	patience Patience
+	limited  bool // the connection has a deadline
+	lost     bool
+
+	prepared map[*Statement]*prepared
+	queries  map[string]*Statement // by text, those that mean the same under any settings
+	weight   int                   // of all that are prepared
+	sweep    bool                  // a table may have been retired
+	clock    uint64                // counts uses of statements
+
+	program program
+}
+
+// On returns the Backend for conn.
+func On(conn *backend.Conn, patience Patience) *Backend {
+	b, ok := conn.Local.(*Backend)
+	if !ok {
+		b = &Backend{conn: conn, prepared: map[*Statement]*prepared{}, queries: map[string]*Statement{}}
+		b.program.backend, conn.Local = b, b
+	}
+	b.patience, b.limited = patience, false
+	return b
+}
+
+// Lost reports whether the connection must be discarded.
+func (b *Backend) Lost() bool { return b.lost }
+
+// Rest readies b to stand idle, so that it keeps no client's row and no large read buffer alive.
+func (b *Backend) Rest() {
+	p := &b.program
+	clear(p.values[:cap(p.values)])
+	clear(p.steps)
+	clear(p.claimed)
+	p.job, p.rows, p.tables = nil, nil, p.tables[:0]
+}
+
+// lose marks the connection as lost. The result is never a *wire.Error.
+func (b *Backend) lose(cause error) error {
+	b.lost = true
+	return fmt.Errorf("backend lost: %s", cause.Error())
+}
+
+// limit gives the server a new time to answer in.
+func (b *Backend) limit(patience time.Duration) error {
+	switch wasLimited := b.limited; {
+	case patience > 0:
+		b.limited = true
+		return b.conn.SetDeadline(time.Now().Add(patience))
+	case wasLimited:
+		b.limited = false
+		return b.conn.SetDeadline(time.Time{})
+	}
+	return nil
+}
+
+// use returns s if it is prepared, and counts that as a use.
+func (b *Backend) use(s *Statement) *prepared {
+	b.clock++
+	p := b.prepared[s]
+	if p != nil {
+		p.lastUse = b.clock
+	}
+	return p
+}
+
+// add names a statement that use has not found. If its Parse does not succeed, forget it.
+func (b *Backend) add(s *Statement) *prepared {
+	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
+	b.prepared[s] = p
+	b.weight += s.weight()
+	return p
+}
+
+func (b *Backend) forget(s *Statement) {
+	if b.prepared[s] == nil {
+		return
+	}
+	b.weight -= s.weight()
+	delete(b.prepared, s)
+	if b.queries[s.SQL] == s {
+		delete(b.queries, s.SQL)
+	}
+}
+
+// appendEvictions closes the statements of retired tables, and the least recently used if there are too many.
+func (b *Backend) appendEvictions(dst []byte) []byte {
+	if b.sweep {
+		b.sweep = false
+		for s := range b.prepared {
+			if s.table != nil && s.table.retired.Load() && !slices.Contains(b.program.tables, s.table) {
+				dst = b.appendClose(dst, s)
+			}
+		}
+	}
+	for b.weight >= maxWeight {
+		var oldest *Statement
+		lastUse := b.clock + 1
+		for s, p := range b.prepared {
+			if p.lastUse < lastUse {
+				oldest, lastUse = s, p.lastUse
+			}
+		}
+		dst = b.appendClose(dst, oldest)
+	}
+	return dst
+}
+
+// appendClose closes s, if it is prepared.
+func (b *Backend) appendClose(dst []byte, s *Statement) []byte {
+	if p := b.prepared[s]; p != nil {
+		dst = wire.AppendClose(dst, wire.KindStatement, p.name)
+		b.forget(s)
+	}
+	return dst
+}
+
+// constant returns the one Statement of a text that means the same under any settings.
+func (b *Backend) constant(sql string, params ...uint32) *Statement {
+	if b.queries[sql] == nil {
+		b.queries[sql] = &Statement{SQL: sql, Params: params}
+	}
+	return b.queries[sql]
+}

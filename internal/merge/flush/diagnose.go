@@ -1,0 +1,171 @@
+package flush
+
+import (
+	"errors"
+	"slices"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/wire"
+)
+
+// A failure is judged by its SQLSTATE and by the step at which it came, never by its text.
+
+// The SQLSTATEs that get their own treatment.
+const (
+	codeForeignKey         = "23503"
+	codeUnique             = "23505"
+	codeCheck              = "23514"
+	codeExclusion          = "23P01"
+	codeTransactionTimeout = "25P04"
+	codeDeadlock           = "40P01"
+	codeOutOfMemory        = "53200" // a smaller batch may fit
+)
+
+// The classes of SQLSTATE that do.
+const (
+	classUnsupported      = "0A"
+	classData             = "22"
+	classIntegrity        = "23"
+	classTransactionState = "25"
+	classRollback         = "40"
+	classSyntaxOrAccess   = "42"
+	classResources        = "53"
+	classSystem           = "58"
+)
+
+func inClass(e *wire.Error, classes ...string) bool { return slices.Contains(classes, e.Class()) }
+
+// abortsCommit reports whether an error at Sync comes from a check or from limitTime, which precede the commit. Any other may have followed it.
+func abortsCommit(e *wire.Error) bool {
+	if e.Fatal() {
+		return e.Code == codeTransactionTimeout
+	}
+	return e.Code == wire.CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
+}
+
+func isLockWait(e *wire.Error) bool { return e.Code == wire.CodeLockTimeout || e.Code == codeDeadlock }
+
+// rolledBack returns the Result of a flush that has certainly stored nothing.
+func (p *program) rolledBack(f *failure) Result {
+	if f.step.role == forCheck {
+		f.err = p.backend.checkFailed(&f.step, f.err)
+	}
+	result := Result{Sent: len(p.rows), Err: f.err}
+	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
+	// The usual reason for a statement that fails whatever its rows is DDL. Then they need a new plan.
+	if e, ok := wire.Refusal(f.err); ok && result.Cause == batch.BadRow && !inClass(e, classIntegrity) && !p.backend.lost {
+		t := p.rows[result.First].table()
+		if err := p.backend.Verify(t, p.job.Now); errors.Is(err, ErrStale) {
+			result.Err, result.Failure = err, p.blameTable(t, batch.TableChanged)
+		} else if inClass(e, classUnsupported, classSyntaxOrAccess) {
+			result.Remedied = p.giveUp(&f.step)
+		}
+	}
+	return result
+}
+
+func (p *program) diagnose(f *failure) batch.Failure {
+	s := &f.step
+	e, refused := wire.Refusal(f.err)
+	switch {
+	case s.role == forCheck && (!refused || isLockWait(e)):
+		cause := batch.TableChanged
+		if refused {
+			cause = batch.TableLocked
+		}
+		if !p.backend.lost {
+			return p.blameTable(s.table, cause)
+		}
+		fallthrough
+	case !refused:
+		return batch.Failure{Cause: batch.NoFault}
+	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
+		return batch.Failure{Cause: batch.Unwritable}
+	case s.role == forAge, e.Code == wire.CodeCancelled && (s.role != forRows || s.encoding != Own):
+		return batch.Failure{Cause: batch.TooLong}
+	}
+
+	failure := batch.Failure{Cause: batch.BadRow, First: s.first, End: s.end, Named: s.role == forRows && s.encoding == Own, InGuard: s.role == forGuard}
+	if s.end == 0 {
+		failure.End = len(p.rows)
+	}
+	switch {
+	case !isLockWait(e):
+		failure.Remedied = p.remedy(e, &failure, s)
+	case s.role == forLock, s.role == forRows && !f.bound && s.guards&plan.GuardParents == 0:
+		return p.blameTable(p.rows[s.first].table(), batch.TableLocked) // Parse and Bind lock the table, and nothing else
+	default:
+		failure.Cause = batch.BlockedRow
+		if s.guards&plan.Conditional != 0 && !f.bound { // a guard waits for a table that the rows may not need
+			p.rows[s.first].Form.Shape.Guards.suspend(s.guards&plan.Conditional, p.job.Now)
+		}
+	}
+	return failure
+}
+
+// blameTable returns a failure of all rows for a table, which are next to each other.
+func (p *program) blameTable(t *Table, cause batch.Cause) batch.Failure {
+	failure := batch.Failure{Cause: cause}
+	for i, r := range p.rows {
+		if r.table().facts.OID == t.facts.OID {
+			if failure.End == 0 {
+				failure.First = i
+			}
+			failure.End = i + 1
+		}
+	}
+	return failure
+}
+
+// remedy turns on the guard against an error, and reports whether the flush lacked it.
+func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
+	if at.role != forRows && at.role != forGuard {
+		return false
+	}
+	var guards []plan.Guards // the cheapest first
+	switch {
+	case e.Code == codeUnique, e.Code == codeExclusion:
+		guards = []plan.Guards{plan.GuardKeys, plan.GuardUnique}
+	case e.Code == codeForeignKey:
+		guards = []plan.Guards{plan.GuardParents}
+	case e.Code == codeCheck && e.Field(wire.FieldConstraint) == "":
+		guards = []plan.Guards{plan.GuardBounds}
+	case e.Code == codeCheck:
+		guards = []plan.Guards{plan.GuardChecks}
+	case inClass(e, classData):
+		guards = []plan.Guards{plan.GuardValues}
+	}
+	s := p.shaped(p.rows[failure.First].Form.Shape)
+	applied := s.early | s.inline | s.on&plan.GuardValues
+	if at.encoding == Own {
+		applied &^= s.inline
+	} else if s.probes {
+		applied |= plan.GuardKeys
+	}
+	for _, guard := range guards {
+		if applied&guard == 0 && s.Guards.turnOn(guard, p.job.Now) {
+			// A row that has a statement of its own only for lack of company will never have the guard.
+			return at.encoding != Own || p.job.Careful
+		}
+	}
+	return false
+}
+
+// giveUp drops the part of a step that the server refuses whatever the rows are, and reports whether there was one.
+func (p *program) giveUp(at *step) bool {
+	if at.end == 0 {
+		return false
+	}
+	switch optional := at.guards &^ p.rows[at.first].Form.Shape.Plan.Required; {
+	case optional != 0:
+		for _, r := range p.rows[at.first:at.end] {
+			r.Form.Shape.Guards.suspend(optional, p.job.Now)
+		}
+		return true
+	case at.role == forRows && at.encoding == Own:
+	default:
+		p.rows[at.first].Form.Shape.refuse(at.encoding, p.job.Now)
+	}
+	return false
+}

@@ -1,0 +1,162 @@
+// Package flush sends rows to PostgreSQL in one transaction, and finds out what became of them.
+//
+// A flush is a program (program.go): a list of steps that ends in the check of each table and one
+// Sync. It has no COMMIT statement, since only without one does an ERROR mean that nothing was
+// committed. Nothing counts as stored before ReadyForQuery.
+//
+// Its rows are cut into pieces (piece.go), and each piece goes in the cheapest of three encodings that suits it:
+//
+//   - a binary COPY (copy.go), which needs an earlier round trip for its IDs and time (prelude.go);
+//   - one statement over arrays (arrays.go);
+//   - a statement for each row (own.go). That suits every row, and names the one that fails.
+//
+// A suspect row runs alone, as its client's own text and in a transaction of its own (alone.go).
+package flush
+
+import (
+	"time"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/wire"
+)
+
+// Job is a batch, and how to send it.
+type Job struct {
+	// Rows are reordered by the flush, so that those which it has sent come first.
+	Rows []*Row
+	Now  time.Duration // on the clock that Guards and Tables are given
+	// LockWait is how long the flush may wait for each lock.
+	LockWait time.Duration
+	// Careful asks for a statement for each row.
+	Careful bool
+	// Near says that the server is near enough for a second round trip to pay.
+	Near bool
+	// Claims is how many advisory locks the flush may take.
+	Claims int
+}
+
+// Result is how a flush ended. Only the first Sent rows took part in that; the Fate of the others holds in any case.
+type Result struct {
+	batch.Outcome
+	Sent int
+	Err  error // why it did not commit
+	// Worked is the server's time from the transaction's start to its commit, if it got that far.
+	Worked time.Duration
+	// Rows counts those sent in each Encoding.
+	Rows [Encodings]int
+	// Repeats is how often an upsert's most frequent key came.
+	Repeats int
+}
+
+// TimedOut reports whether the server has rolled the flush back for lasting too long, as it does after a stall.
+func (r *Result) TimedOut() bool {
+	return r.End == batch.RolledBack && wire.HasCode(r.Err, codeTransactionTimeout)
+}
+
+// LockWait is the lock_timeout that a Backend must have been given. It is long enough for a table to be extended.
+const LockWait = 25 * time.Millisecond
+
+// Flush runs job.
+func (b *Backend) Flush(job *Job) Result {
+	p := &b.program
+	p.arrange(job)
+	if failure := b.stamp(p.tables, job.Now); failure != nil {
+		return p.rolledBack(failure)
+	}
+	p.begin()
+	p.setUp()
+	if p.twoTrips {
+		if failure := p.prelude(); failure != nil {
+			return p.rolledBack(failure)
+		}
+	}
+	for i := range p.pieces {
+		p.encode(&p.pieces[i])
+	}
+	p.conclude(p.tables, readReport)
+	p.sync()
+	return p.result(p.run()[0])
+}
+
+// setUp gives the transaction what its tables and rows need.
+func (p *program) setUp() {
+	needs := func(need func(*plan.Plan) bool) bool {
+		for _, s := range p.shapes {
+			if need(s.Plan) {
+				return true
+			}
+		}
+		return false
+	}
+	// A lone insert reads nothing but its conflict, so the lower level gives what the higher would have given a moment
+	// later. With one snapshot the tables' checks would miss DDL. This must come before any statement takes one.
+	if needs(func(p *plan.Plan) bool { return p.Table.OneSnapshot }) {
+		p.call(&readCommitted)
+	}
+	p.limitTime()
+	if p.job.LockWait != LockWait {
+		p.set("lock_timeout", milliseconds(p.job.LockWait))
+	}
+	if needs(func(p *plan.Plan) bool { return hasPartitionedParent(p.Table) }) {
+		p.set("plan_cache_mode", []byte(customPlans))
+	}
+	if needs(func(p *plan.Plan) bool { return p.DropsCache }) {
+		p.call(&dropSequences)
+	}
+	if needs(func(p *plan.Plan) bool { return p.Table.Deferred }) {
+		p.call(&checkAtOnce)
+	}
+	for _, t := range p.tables {
+		due := t.dueBeforeRows(p.job.Now)
+		if due {
+			p.check(t, nil)
+		}
+		for _, s := range p.shapes {
+			if s.Table == t && s.ample.SQL != "" && (due || s.short) {
+				p.query(&s.ample, step{role: forCheck, table: t, testsSequences: true})
+			}
+		}
+	}
+	p.readClock()
+}
+
+var (
+	readCommitted = Statement{SQL: "SET transaction_isolation = 'read committed'"}
+	dropSequences = Statement{SQL: "DISCARD SEQUENCES"}
+	// Otherwise a later row could supply the parent that an earlier one lacks. Outside a block, SET would draw a warning.
+	checkAtOnce = Statement{SQL: "DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'"}
+)
+
+func (p *program) encode(piece *piece) {
+	switch p.sent[piece.encoding] += piece.end - piece.first; piece.encoding {
+	case Copy:
+		p.copyIn(piece)
+	case Arrays:
+		p.boundWaits(piece.first)
+		p.arrays(piece)
+	case Own:
+		p.own(piece)
+	}
+}
+
+// result turns the end of the flush's transaction into its Result.
+func (p *program) result(end ending) Result {
+	switch {
+	case end.uncertain != nil:
+		return Result{Outcome: batch.Outcome{End: batch.Uncertain}, Sent: len(p.rows), Err: end.uncertain}
+	case end.failure != nil:
+		return p.rolledBack(end.failure)
+	}
+	p.judgeGuardsCost()
+	for _, t := range p.tables {
+		p.backend.prepared[&t.check].stood = true
+		t.verified.Store(int64(p.job.Now))
+	}
+	for _, r := range p.rows {
+		if r.Fate == Stored && r.encoding != Own && r.Form.known != nil {
+			r.Reply = p.appendKnown(r.Reply, r)
+		}
+	}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: p.worked, Rows: p.sent, Repeats: p.repeats}
+}

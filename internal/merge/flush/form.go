@@ -1,0 +1,149 @@
+package flush
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/wire"
+)
+
+// Form is one client statement of a Shape.
+//
+// What its clients ask for does not divide the shape. A statement over arrays returns every column that any of its rows
+// wants, and each client gets its own list from those, in its own formats.
+type Form struct {
+	Shape *Shape
+
+	own     Statement
+	formats wire.Formats // one for each column that the client asks for
+	known   []plan.Known // all of them, or none
+	list    int          // of the shape's lists, if the server must give them; or noList, or tooManyLists
+	// zonedText says that one of them is a time that the client wants as text.
+	zonedText bool
+}
+
+const (
+	maxLists     = 64
+	noList       = -1
+	tooManyLists = -2
+)
+
+// column is a column as a statement over arrays returns it.
+type column struct {
+	sql    string
+	format wire.Format
+	// asText is its type, if the client wants it as text and the proxy must write that.
+	asText uint32
+}
+
+// NewForm returns the Form of a binding, whose client asks for the given formats.
+func NewForm(s *Shape, binding *plan.Binding, formats wire.Formats) *Form {
+	f := &Form{Shape: s, own: Statement{SQL: binding.Own, Params: s.Plan.OwnParams(), light: true, table: s.Table}, known: binding.Known, list: noList}
+	var list []column
+	for i, item := range binding.Returned {
+		c := column{sql: item.SQL, format: formats.At(i)}
+		switch f.formats = append(f.formats, c.format); {
+		case c.format == wire.Binary:
+		case value.HasText(item.Type):
+			c.format, c.asText = wire.Binary, item.Type
+		case item.Zoned && mayShowZone(item.Type): // the server would write it only after the last row, in that one's zone
+			c.sql, c.format, f.zonedText = "("+item.SQL+")::pg_catalog.text", wire.Binary, true
+		}
+		list = append(list, c)
+	}
+	if f.known == nil && list != nil {
+		f.list = s.addList(list)
+	}
+	return f
+}
+
+// mayShowZone rules out most built-in types. The cast of one such as inet to text differs from its output.
+func mayShowZone(oid uint32) bool {
+	switch oid {
+	case pgtype.TimestamptzOID, pgtype.TimestamptzArrayOID, pgtype.TstzrangeOID, pgtype.TstzrangeArrayOID,
+		pgtype.TstzmultirangeOID, pgtype.TstzmultirangeArrayOID, pgtype.RecordOID, pgtype.RecordArrayOID:
+		return true
+	}
+	return oid >= catalog.FirstUserOID
+}
+
+func (s *Shape) addList(list []column) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch i := slices.IndexFunc(s.lists, func(other []column) bool { return slices.Equal(list, other) }); {
+	case i >= 0:
+		return i
+	case len(s.lists) == maxLists:
+		return tooManyLists
+	}
+	s.lists = append(s.lists, list)
+	return len(s.lists) - 1
+}
+
+// variantKey selects one of a shape's statements over arrays.
+type variantKey struct {
+	guards plan.Guards
+	lists  uint64 // a bit for each
+	zones  bool
+}
+
+// variant is such a statement.
+type variant struct {
+	Statement
+	tagged  bool
+	formats wire.Formats // of its result
+	asked   int          // how many of those are the clients'
+	picks   [][]pick     // for each of the shape's lists that it serves
+}
+
+// pick is where a client's column is in a variant's result.
+type pick struct {
+	index  int
+	asText uint32
+}
+
+// maxVariants bounds what a shape keeps. Those that it drops are made again when they are needed.
+const maxVariants = 256
+
+func (s *Shape) variant(key variantKey) *variant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v := s.inserts[key]; v != nil {
+		return v
+	}
+	var (
+		v       = &variant{picks: make([][]pick, len(s.lists))}
+		of      = plan.Variant{Guards: key.guards, Zones: key.zones}
+		columns []column
+	)
+	for i, list := range s.lists {
+		if key.lists&(1<<i) == 0 {
+			continue
+		}
+		for _, c := range list {
+			// A list that repeats an item gets it computed again, since it may be volatile.
+			at := slices.Index(columns, column{sql: c.sql, format: c.format})
+			if at < 0 || slices.ContainsFunc(v.picks[i], func(p pick) bool { return p.index == at }) {
+				at, columns = len(columns), append(columns, column{sql: c.sql, format: c.format})
+				of.Returning, v.formats = append(of.Returning, c.sql), append(v.formats, c.format)
+			}
+			v.picks[i] = append(v.picks[i], pick{at, c.asText})
+		}
+	}
+	v.Statement = Statement{SQL: s.Plan.SQL(of), Params: s.Plan.Params(), table: s.Table}
+	if key.zones {
+		v.Params = append(v.Params, pgtype.TextArrayOID)
+	}
+	if v.asked, v.tagged = len(columns), s.Plan.Tagged(of); v.tagged {
+		v.formats = append(v.formats, slices.Repeat(allBinary, s.returnedSequences()+1)...)
+	}
+	if len(s.inserts) == maxVariants {
+		clear(s.inserts)
+	}
+	s.inserts[key] = v
+	return v
+}

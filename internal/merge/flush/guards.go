@@ -1,0 +1,95 @@
+package flush
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/merge/plan"
+)
+
+const (
+	// A guard costs each row up to a third of what storing it does, and an abort costs a few hundred rows their work
+	// and their time. So a guard stays on for this many rows after the last bad one that it has caught.
+	guardRows = 16 << 10
+	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
+	maxStrikes, maxSlow = 4, 8
+	// After that time it gets another chance, since the cause may have passed.
+	suspension = 4 * time.Second
+)
+
+// GuardState decides which of a shape's guards are worth their cost. A failure turns a guard on, and what
+// becomes of the rows that it turns away keeps it on. It is safe for concurrent use. A race may leave a
+// guard in the wrong state, which changes no answer.
+type GuardState struct {
+	exist  plan.Guards
+	rows   atomic.Int64 // that the shape has sent
+	slow   atomic.Int32
+	guards [plan.GuardCount]struct {
+		tillRow       atomic.Int64
+		suspendedTill atomic.Int64
+		strikes       atomic.Int32
+	}
+}
+
+// On returns the guards that are on.
+func (s *GuardState) On() (on plan.Guards) {
+	rows := s.rows.Load()
+	for i := range s.guards {
+		if rows < s.guards[i].tillRow.Load() {
+			on |= 1 << i
+		}
+	}
+	return on
+}
+
+// IsOn reports whether one guard is on.
+func (s *GuardState) IsOn(guard plan.Guards) bool {
+	return s.rows.Load() < s.guards[bits.TrailingZeros8(uint8(guard))].tillRow.Load()
+}
+
+// turnOn turns on one guard, and reports whether it could.
+func (s *GuardState) turnOn(guard plan.Guards, now time.Duration) bool {
+	if s.exist&guard == 0 {
+		return false
+	}
+	g := &s.guards[bits.TrailingZeros8(uint8(guard))]
+	if int64(now) < g.suspendedTill.Load() {
+		return false
+	}
+	g.tillRow.Store(s.rows.Load() + guardRows)
+	return true
+}
+
+// Judge records whether a guard was right to turn a row away.
+func (s *GuardState) Judge(guard plan.Guards, right bool, now time.Duration) {
+	if guard == 0 {
+		return
+	}
+	switch g := &s.guards[bits.TrailingZeros8(uint8(guard))]; {
+	case right:
+		g.strikes.Store(max(0, g.strikes.Load()-1))
+		s.turnOn(guard, now)
+	case g.strikes.Add(1) >= maxStrikes:
+		s.suspend(guard, now)
+	}
+}
+
+func (s *GuardState) judgeCost(guards plan.Guards, slow bool, now time.Duration) {
+	if !slow {
+		s.slow.Store(0)
+	} else if s.slow.Add(1) >= maxSlow {
+		s.slow.Store(0)
+		s.suspend(guards, now)
+	}
+}
+
+func (s *GuardState) suspend(guards plan.Guards, now time.Duration) {
+	for i := range s.guards {
+		if g := &s.guards[i]; guards&(1<<i) != 0 {
+			g.suspendedTill.Store(int64(now + suspension))
+			g.tillRow.Store(0)
+			g.strikes.Store(0)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package flush
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+var setLocal = Statement{SQL: "SELECT FROM pg_catalog.set_config($1, $2, true)", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
+
+// set changes a setting for the rest of the transaction. A nil value is the login's.
+func (p *program) set(name string, value []byte) { p.call(&setLocal, []byte(name), value) }
+
+func milliseconds(d time.Duration) []byte {
+	return strconv.AppendInt(nil, max(1, d.Milliseconds()), 10)
+}
+
+// beginLookUp starts a transaction that locks no rows, and so needs no limit but the backend's patience.
+func (p *program) beginLookUp() {
+	p.begin()
+	p.set("statement_timeout", []byte("0"))
+	p.set("extra_float_digits", []byte("3")) // a default's text must read back as the same value
+}
+
+// keepValue returns a step that stores the first column of its row.
+func keepValue(s step, into *[]byte) step {
+	s.onRow = func(p *program, _ *step) error {
+		if len(p.values) > 0 {
+			*into = slices.Clone(p.values[0])
+		}
+		return nil
+	}
+	return s
+}
+
+// Query is a catalog.Query. It keeps sql prepared, so pass only constants.
+func (b *Backend) Query(sql, param string) (result []byte, err error) {
+	p := &b.program
+	p.beginLookUp()
+	p.query(b.constant(sql, pgtype.TextOID), keepValue(step{}, &result), []byte(param))
+	if failure := p.runHarmless(); failure != nil {
+		return nil, failure.err
+	}
+	return result, nil
+}
+
+// unnamed stands for the statement that has no name.
+var unnamed Statement
+
+// parseUnnamed queues a Parse, and the step that will bind it.
+func (p *program) parseUnnamed(sql []byte, params []uint32, s step) {
+	parse := s
+	parse.parses = &unnamed
+	p.out, p.steps = wire.AppendParse(p.out, "", sql, params), append(p.steps, parse, s)
+}
+
+// Evaluate returns the text of an expression's value.
+func (b *Backend) Evaluate(expression string) (string, error) {
+	var result []byte
+	p := &b.program
+	p.beginLookUp()
+	p.parseUnnamed([]byte("SELECT "+expression), nil, keepValue(step{}, &result))
+	p.out = wire.AppendExecute(new(wire.Bind).Append(p.out), "", 0)
+	if failure := p.runHarmless(); failure != nil {
+		return "", failure.err
+	}
+	return string(result), nil
+}
+
+// Description is what the server says about a statement that it has parsed.
+type Description struct {
+	Params []uint32
+	Fields []wire.Field // nil if it returns no rows
+}
+
+// Describe has the server parse sql, and runs nothing. A notice counts as an
+// error, since each client that sent sql would have to get it.
+func (b *Backend) Describe(sql string, declared []uint32) (*Description, error) {
+	var (
+		d       Description
+		refusal error
+	)
+	err := b.limit(b.patience.Other)
+	if err == nil {
+		err = b.conn.Write(wire.AppendSync(wire.AppendDescribe(wire.AppendParse(nil, "", sql, declared), wire.KindStatement, "")))
+	}
+	for err == nil {
+		typ, body, readErr := b.conn.Next()
+		switch err = readErr; {
+		case err != nil:
+		case typ == wire.MsgReadyForQuery:
+			return &d, refusal
+		case typ == wire.MsgParameterDescription:
+			d.Params, err = wire.DecodeParameterDescription(body)
+		case typ == wire.MsgRowDescription:
+			d.Fields, err = wire.DecodeRowDescription(body)
+		case typ == wire.MsgErrorResponse, typ == wire.MsgNoticeResponse:
+			if e := wire.DecodeError(body); e.Severity != "LOG" && e.Severity != "DEBUG" {
+				refusal = e
+			}
+		}
+	}
+	return nil, b.lose(err)
+}
+
+// Param returns a setting that the server reports.
+func (b *Backend) Param(name string) string { return b.conn.Param(name) }
+
+// RoundTrip returns how long the server takes to answer nothing.
+func (b *Backend) RoundTrip() (time.Duration, error) {
+	p := &b.program
+	p.begin()
+	began := time.Now()
+	if failure := p.runHarmless(); failure != nil {
+		return 0, failure.err
+	}
+	return time.Since(began), nil
+}

@@ -1,0 +1,107 @@
+package flush
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/wire"
+)
+
+// A flush that held its rows for the server's deadlock_timeout, a second by default, could make an application's
+// transaction the victim of a deadlock. statement_timeout bounds each statement, and this all of them together.
+const longestWaits = 300 * time.Millisecond
+
+var inTime = Statement{SQL: "SELECT WHERE " + failUnless(
+	"pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.<) '00:00:00.4'",
+	"this batch is taking too long, so it will be sent again in parts")}
+
+// boundWaits queues the test of a flush's age, once enough statements have gone by for their waits to add up.
+func (p *program) boundWaits(first int) {
+	if p.waits += p.job.LockWait; p.waits > longestWaits && first > 0 {
+		p.waits = 0
+		p.query(&inTime, step{role: forAge, end: first})
+	}
+}
+
+// own queues a statement for each row of a piece.
+func (p *program) own(piece *piece) {
+	for place := piece.first; place < piece.end; place++ {
+		r := p.rows[place]
+		form, shape := r.Form, r.Form.Shape
+		p.boundWaits(place)
+		if r.encoding, r.zoned = Own, r.zoned || form.zonedText; shape.Plan.Conflict != plan.NoClause {
+			r.Fate = Skipped
+		}
+		if r.zoned {
+			p.enter(r.zone())
+		}
+		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
+		if s := p.shaped(shape); r.looksUp && !s.locked {
+			p.lock(s)
+		}
+
+		bind := &p.bind
+		bind.Statement = p.add(&form.own, step{role: forRows, first: place, end: place + 1, encoding: Own, row: r, onRow: readOwnRow, onTag: readOwnTag})
+		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(place)))
+		bind.Params, bind.ParamFormats = append(bind.Params[:0], p.scratch), append(bind.ParamFormats[:0], wire.Binary)
+		for _, cell := range r.Cells {
+			bind.Params, bind.ParamFormats = append(bind.Params, cell.Bytes), append(bind.ParamFormats, cell.Format)
+		}
+		bind.ResultFormats = append(bind.ResultFormats[:0], form.formats...)
+		for range ownDraws(r) {
+			bind.ResultFormats = append(bind.ResultFormats, wire.Binary)
+		}
+		p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
+		clear(bind.Params)
+		if len(r.Sequences) > ownDraws(r) { // a skipped row has drawn too, but returns nothing
+			p.readDraws(r)
+		}
+	}
+}
+
+// ownDraws returns how many values follow the client's in the result of a row's own statement.
+func ownDraws(r *Row) int {
+	if r.Form.Shape.Plan.Conflict != plan.NoClause {
+		return 0
+	}
+	return len(r.Sequences)
+}
+
+// readDraws queues a step that tells a row what its statement has just drawn.
+func (p *program) readDraws(r *Row) {
+	p.query(&r.Form.Shape.currvals, step{row: r, onRow: func(p *program, s *step) error {
+		if len(p.values) != len(s.row.Sequences) {
+			return errMismatch
+		}
+		s.row.readDraws(p.values)
+		return nil
+	}})
+}
+
+func readOwnRow(p *program, s *step) error {
+	r, asked := s.row, len(s.row.Form.formats)
+	if len(p.values) != asked+ownDraws(r) || p.returned > 1 {
+		p.misfit = true
+		return nil
+	}
+	if asked > 0 {
+		r.Reply = wire.AppendDataRow(r.Reply, p.values[:asked])
+	}
+	r.readDraws(p.values[asked:])
+	return nil
+}
+
+func readOwnTag(p *program, s *step, tag []byte) {
+	r := s.row
+	switch plan := r.Form.Shape.Plan; {
+	case string(tag) == "INSERT 0 1":
+		r.Fate = Stored
+		p.misfit = p.misfit || p.returned != min(1, len(r.Form.formats)+ownDraws(r))
+	case string(tag) != "INSERT 0 0" || r.Fate != Skipped:
+		p.misfit = true
+	case !plan.SkipIsAnswer:
+		r.Fate = TurnedAway
+	}
+}

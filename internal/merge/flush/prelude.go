@@ -1,0 +1,182 @@
+package flush
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+)
+
+// The server ends a flush's transaction that lasts too long, as when the node is paused. Rows sent into one
+// that has ended would be uncertain, so they do not follow a prelude that has taken more than latePrelude.
+const latePrelude = 500 * time.Millisecond
+
+var errLatePrelude = errors.New("the transaction is too old for its rows to follow")
+
+// prelude is the first of two round trips. It locks the tables, runs the guards, and draws the IDs
+// and reads the time for the rows to be copied. It locks no rows, so a node that stops after it holds none.
+func (p *program) prelude() *failure {
+	for i := range p.shapes {
+		if s := &p.shapes[i]; s.copyable > 0 || s.early != 0 {
+			p.lock(s)
+		}
+	}
+	p.claim()
+	for i := range p.shapes {
+		if s := &p.shapes[i]; s.early != 0 {
+			screen := s.screen(s.early)
+			first, end := p.rowsOf(s.Shape)
+			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})
+			p.bindArrays(name, s.Shape, first, end, screen.reads, false, allBinary)
+		}
+	}
+	for _, piece := range p.pieces {
+		if piece.encoding == Copy {
+			p.query(&p.rows[piece.first].Form.Shape.draw, step{first: piece.first, end: piece.end, onRow: readIDs}, appendInt32(nil, piece.end-piece.first))
+		}
+	}
+	began := time.Now()
+	if failure := p.pause(); failure != nil {
+		return failure
+	}
+	if p.preludeTook = time.Since(began); p.preludeTook > latePrelude {
+		p.runHarmless()
+		return &failure{err: errLatePrelude}
+	}
+	p.leaveOut()
+	p.cut()
+	return nil
+}
+
+// lock queues a step that locks a shape's table.
+func (p *program) lock(s *shaped) {
+	first, end := p.rowsOf(s.Shape)
+	p.query(&s.lock, step{role: forLock, first: first, end: end, bindOnly: true})
+	s.locked = true
+}
+
+// rowsOf returns the range that holds a shape's rows. Among upserts it may hold others' too.
+func (p *program) rowsOf(s *Shape) (first, end int) {
+	for i, r := range p.rows {
+		if r.Form.Shape == s {
+			if end == 0 {
+				first = i
+			}
+			end = i + 1
+		}
+	}
+	return first, end
+}
+
+// claimStatement tries an advisory lock on each hash, and returns the number of each that it could not have. A probe
+// that follows has a later snapshot, so it sees the key of any flush that had the lock before. No flush of any node then
+// aborts or waits for another's key. It also turns sorting off, on which the probes count.
+var claimStatement = Statement{
+	SQL: `SELECT n FROM (SELECT pg_catalog.unnest($1) AS hash, pg_catalog.generate_series(0, pg_catalog.cardinality($1) OPERATOR(pg_catalog.-) 1) AS n OFFSET 0) AS claims
+WHERE (SELECT pg_catalog.set_config('enable_sort', 'off', true) IS NOT NULL) AND NOT pg_catalog.pg_try_advisory_xact_lock(hash)`,
+	Params: []uint32{pgtype.Int8ArrayOID},
+}
+
+// claim queues the claims of all shapes that probe for keys. A lock does not keep out the flush's own rows, so it does.
+func (p *program) claim() {
+	if p.claimed = p.claimed[:0]; p.seen == nil {
+		p.seen = map[uint64]struct{}{}
+	}
+	clear(p.seen)
+	hashes, mark := value.BeginArray(p.scratch[:0], pgtype.Int8OID)
+	var s *shaped
+	for _, r := range p.rows {
+		if s == nil || s.Shape != r.Form.Shape {
+			s = p.shaped(r.Form.Shape)
+		}
+		for _, key := range r.Keys {
+			if key == 0 || r.ownOnly || s.early&plan.GuardKeys == 0 {
+				continue
+			}
+			if _, repeated := p.seen[key]; repeated {
+				r.Fate = Contested
+				continue
+			}
+			p.seen[key], p.claimed = struct{}{}, append(p.claimed, r)
+			hashes = binary.BigEndian.AppendUint64(appendInt32(hashes, 8), key)
+		}
+	}
+	if p.scratch = value.EndArray(hashes, mark, len(p.claimed)); len(p.claimed) > 0 {
+		p.query(&claimStatement, step{role: forGuard, end: len(p.rows), guards: plan.GuardKeys, encoding: Copy, onRow: readLostClaim}, p.scratch[4:])
+	}
+}
+
+func readLostClaim(p *program, _ *step) error {
+	n, ok := int32At(p.values, 0)
+	if !ok || n < 0 || n >= len(p.claimed) {
+		return errMismatch
+	}
+	p.claimed[n].Fate = Contested
+	return nil
+}
+
+func readObjection(p *program, s *step) error {
+	place, ok := int32At(p.values, 0)
+	guard, isGuard := int32At(p.values, 1)
+	if !ok || !isGuard || place < s.first || place >= s.end {
+		return errMismatch
+	}
+	if r := p.rows[place]; r.Form.Shape == p.rows[s.first].Form.Shape && !r.ownOnly {
+		r.Fate, r.Guard = TurnedAway, plan.Guards(guard)
+	}
+	return nil
+}
+
+func int32At(values [][]byte, i int) (int, bool) {
+	if i >= len(values) || len(values[i]) != 4 {
+		return 0, false
+	}
+	return int(int32(binary.BigEndian.Uint32(values[i]))), true
+}
+
+// drawStatement returns the time, and as many values as its parameter says from the plan's drawn sequence, if it has one.
+func drawStatement(p *plan.Plan) Statement {
+	sql := "SELECT pg_catalog.now()"
+	if drawn := p.Drawn(); drawn >= 0 {
+		sql += fmt.Sprintf(", ARRAY(SELECT pg_catalog.nextval(%s) FROM (SELECT pg_catalog.generate_series(1, $1)) AS n)", plan.Regclass(p.Sequences[drawn].OID))
+	}
+	return Statement{SQL: sql, Params: []uint32{pgtype.Int4OID}, light: true}
+}
+
+// readIDs gives the rows of a piece their IDs. The guards have had their say by now.
+func readIDs(p *program, s *step) error {
+	const header, element = 20, 4 + 8
+	rows := p.rows[s.first:s.end]
+	shape := rows[0].Form.Shape
+	if err := p.clock.read(p.values[0]); err != nil || shape.drawn < 0 {
+		return err
+	}
+	if len(p.values) != 2 || len(p.values[1]) != header+element*len(rows) {
+		return errMismatch
+	}
+	var scratch [8]byte
+	for i, r := range rows {
+		id := int64(binary.BigEndian.Uint64(p.values[1][header+element*i+4:]))
+		r.Sequences[shape.drawn] = Draw{Value: id, Readable: true}
+		if _, fits := value.AppendInteger(scratch[:0], id, shape.idType); !fits {
+			r.Fate = TurnedAway
+		}
+	}
+	return nil
+}
+
+// judgeGuardsCost tells the guards whether they have cost far more than the rows that they protect.
+func (p *program) judgeGuardsCost() {
+	const factor, least = 4, 5 * time.Millisecond
+	slow := p.preludeTook > least && p.preludeTook > factor*(p.worked-p.preludeTook)
+	for i := range p.shapes {
+		if s := &p.shapes[i]; s.early != 0 {
+			s.Guards.judgeCost(s.early, slow, p.job.Now)
+		}
+	}
+}

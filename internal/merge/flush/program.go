@@ -1,0 +1,235 @@
+package flush
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// program is the messages for one or more transactions, and how far the server has answered them.
+// It prepares statements on the way, so a first use costs no round trip. It does no I/O but in run and pause.
+type program struct {
+	backend *Backend
+	out     []byte
+	steps   []step
+
+	next     int  // the step that the server is at
+	bound    bool // its Bind has succeeded
+	returned int  // how many rows it has returned
+	misfit   bool // a count or a row was wrong. If DDL is the reason, the table's check will fail.
+	current  ending
+	ended    []ending
+	values   [][]byte // of the last DataRow; they die at the next read
+
+	// Of a flush:
+	job         *Job
+	rows        []*Row // those that are sent, in order
+	spare       []*Row
+	shapes      []shaped
+	tables      []*Table
+	pieces      []piece
+	twoTrips    bool
+	repeats     int
+	sent        [Encodings]int
+	claimed     []*Row // one for each claim
+	seen        map[uint64]struct{}
+	clock       clock
+	waits       time.Duration // that the statements since the last test of its age could add up to
+	preludeTook time.Duration
+	bind        wire.Bind
+	scratch     []byte
+	worked      time.Duration
+}
+
+// role is what a step is for, which decides what its failure means.
+type role uint8
+
+const (
+	forSetUp role = iota
+	forLock       // of its rows' table
+	forCheck      // of its table
+	forGuard      // on its rows
+	forRows
+	forAge    // of the transaction
+	forCommit // the Sync
+)
+
+// step is a Parse, a Bind with or without its Execute, or a Sync.
+type step struct {
+	role       role
+	first, end int // the rows that it is about
+	table      *Table
+	encoding   Encoding    // if it is forRows
+	guards     plan.Guards // that it runs
+	variant    *variant    // if it is over arrays
+	row        *Row        // that gets its notices
+
+	parses         *Statement
+	bindOnly       bool
+	testsSequences bool                            // it is forCheck, but of the values that are left
+	early          bool                            // its row gets the notices of its Parse and Bind too
+	onRow          func(p *program, s *step) error // reads p.values
+	onTag          func(p *program, s *step, tag []byte)
+}
+
+// ending is how a transaction ended. If neither field is set, it has durably committed.
+type ending struct {
+	failure   *failure // it has certainly not committed, and never will
+	uncertain error
+}
+
+// failure is an error with the place at which it came.
+type failure struct {
+	err   error // a *wire.Error unless the backend was lost before it could commit
+	step  step
+	bound bool // the step's tables were locked, and its values read
+}
+
+var errMismatch = errors.New("the server's replies do not match the batch")
+
+func (p *program) begin() {
+	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
+	p.waits, p.worked, p.clock.current = 0, 0, BaseZone
+	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
+}
+
+// add queues a step that runs a statement, and returns the name under which the caller must bind that.
+func (p *program) add(statement *Statement, s step) (name []byte) {
+	name = p.prepare(statement, s)
+	p.steps = append(p.steps, s)
+	return name
+}
+
+// prepare queues a statement's Parse, unless the backend has it or will have. s is the step that needs it.
+func (p *program) prepare(statement *Statement, s step) (name []byte) {
+	there := p.backend.use(statement)
+	if there == nil {
+		there, s.parses = p.backend.add(statement), statement
+		p.out, p.steps = wire.AppendParse(p.out, there.name, statement.SQL, statement.Params), append(p.steps, s)
+	}
+	return there.name
+}
+
+var allBinary = wire.Formats{wire.Binary}
+
+// query queues a step whose parameters and results are binary.
+func (p *program) query(statement *Statement, s step, params ...[]byte) {
+	bind := wire.Bind{Statement: p.add(statement, s), ParamFormats: allBinary, Params: params, ResultFormats: allBinary}
+	if p.out = bind.Append(p.out); !s.bindOnly {
+		p.out = wire.AppendExecute(p.out, "", 0)
+	}
+}
+
+// call queues a statement whose result does not matter.
+func (p *program) call(statement *Statement, params ...[]byte) { p.query(statement, step{}, params...) }
+
+// sync ends a transaction.
+func (p *program) sync() {
+	p.out = wire.AppendSync(p.out)
+	p.steps = append(p.steps, step{role: forCommit})
+}
+
+// handle takes a reply. After an error the backend is of no more use.
+func (p *program) handle(typ byte, body []byte) (err error) {
+	s := &p.steps[p.next]
+	switch typ {
+	case wire.MsgErrorResponse:
+		return p.fail(wire.DecodeError(body))
+	case wire.MsgNoticeResponse:
+		p.notice(s, body)
+		return nil
+	case wire.MsgReadyForQuery:
+		return p.end(s)
+	case wire.MsgParseComplete, wire.MsgBindComplete, wire.MsgDataRow, wire.MsgCommandComplete:
+	default:
+		return nil
+	}
+	if s.role == forCommit || (typ == wire.MsgParseComplete) != (s.parses != nil) {
+		return errMismatch
+	}
+	switch {
+	case typ == wire.MsgBindComplete && !s.bindOnly:
+		p.bound = true
+		return nil
+	case typ == wire.MsgDataRow:
+		if p.returned++; s.onRow == nil {
+			return nil
+		}
+		if p.values, err = wire.DecodeDataRow(p.values[:0], body); err != nil {
+			return err
+		}
+		return s.onRow(p, s)
+	case typ == wire.MsgCommandComplete && s.onTag != nil:
+		s.onTag(p, s, body[:max(0, len(body)-1)])
+	}
+	p.next, p.bound, p.returned = p.next+1, false, 0
+	return nil
+}
+
+// notice gives a row the notices of its own execution. One that comes earlier may be about the statement before.
+func (p *program) notice(s *step, body []byte) {
+	switch {
+	case s.role == forCommit:
+		if notice := wire.DecodeError(body); backend.UndurableNotice(notice) {
+			p.current.uncertain = fmt.Errorf("the commit is not replicated: %w", notice)
+		}
+	case s.row != nil && (p.bound || s.early):
+		s.row.Notices = wire.Append(s.row.Notices, wire.MsgNoticeResponse, body)
+	}
+}
+
+// fail takes an error. The server answers in order, so one that comes before the Sync has prevented the commit, even if it is fatal.
+func (p *program) fail(e *wire.Error) error {
+	switch s := p.steps[p.next]; {
+	case p.current.failure != nil:
+	case s.role != forCommit, abortsCommit(e):
+		p.current.failure = &failure{err: e, step: s, bound: p.bound}
+	default:
+		p.current.uncertain = e
+	}
+	p.skipToSync()
+	if e.Fatal() {
+		return e
+	}
+	return nil
+}
+
+// skipToSync passes the steps that the server skips after an error.
+func (p *program) skipToSync() {
+	for ; p.next < len(p.steps) && p.steps[p.next].role != forCommit; p.next++ {
+		if s := p.steps[p.next].parses; s != nil {
+			p.backend.forget(s)
+		}
+	}
+	p.bound, p.returned = false, 0
+}
+
+func (p *program) end(s *step) error {
+	if s.role != forCommit || p.misfit && p.current.failure == nil {
+		return errMismatch
+	}
+	p.ended = append(p.ended, p.current)
+	p.next, p.misfit, p.current = p.next+1, false, ending{}
+	return nil
+}
+
+// abort ends the transactions that a lost backend will not answer for. If sent is false, the last Sync has not left.
+func (p *program) abort(cause error, sent bool) {
+	for ; p.next < len(p.steps); p.next++ {
+		if p.steps[p.next].role != forCommit {
+			continue
+		}
+		switch {
+		case p.current.failure != nil:
+		case !sent && p.next == len(p.steps)-1:
+			p.current = ending{failure: &failure{err: cause}}
+		default:
+			p.current.uncertain = cause
+		}
+		p.ended, p.current = append(p.ended, p.current), ending{}
+	}
+}

@@ -1,0 +1,140 @@
+package flush
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/wire"
+)
+
+// Row is one client's row. A flush reads the first group of fields, and writes the second.
+type Row struct {
+	Owner any // the caller's
+	Form  *Form
+	Cells []value.Cell // one for each of the plan's slots
+	Zone  string       // the client's TimeZone; empty for its login's
+	Own   Original
+	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.
+	Keys []uint64
+
+	Fate      Fate
+	Guard     plan.Guards // that has turned it away, if any
+	Reply     []byte      // the client's DataRow message, if the row is stored and it asked for one
+	Notices   []byte      // whole messages
+	Sequences []Draw      // one for each of the plan's
+
+	// What its cells allow; see Prepare.
+	zoned, copyable, ownOnly, looksUp bool
+
+	place    int // in its flush
+	encoding Encoding
+}
+
+// Original is a statement as its client sent it.
+type Original struct {
+	SQL    []byte
+	Params []uint32
+	Bind   *wire.Bind
+	Simple bool // it came as a Query, and Bind is empty
+	// PlanMode is its client's plan_cache_mode, and empty for the login's. It decides whether values are computed with ahead of time.
+	PlanMode string
+	// SearchPath is its client's, if the backend has NeutralPath.
+	SearchPath string
+	// Timeout is what is left of its client's statement_timeout, or zero.
+	Timeout time.Duration
+}
+
+// NeutralPath is the search_path of flushes whose clients have different ones.
+const NeutralPath = "pg_catalog"
+
+// Draw is what a row drew from a sequence.
+type Draw struct {
+	Value    int64
+	Readable bool // if not, the role may not read it
+}
+
+// Fate is what a flush did with a row.
+type Fate uint8
+
+const (
+	// Stored means inserted, or updated by the client's conflict clause.
+	Stored Fate = iota
+	// Skipped means left out by the client's own conflict clause.
+	Skipped
+	// TurnedAway means left out without a verdict. The row must run alone.
+	TurnedAway
+	// Contested means left out because another flush has its key just now. The row should try again.
+	Contested
+)
+
+// Prepare must follow a change of Form or Cells. ownOnly asks for a statement of the row's own.
+func (r *Row) Prepare(ownOnly bool) {
+	p := r.Form.Shape.Plan
+	r.zoned, r.copyable, r.ownOnly = p.Zoned || r.Form.zonedText && r.Form.known == nil, p.Copy != nil && r.Form.list == noList, ownOnly || p.OwnOnly
+	// A row that a statement over arrays skips does not tell what it has drawn.
+	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false
+	for i, cell := range r.Cells {
+		switch t := &p.Slots[i].Type; {
+		case cell.Bytes == nil:
+		case t.Labels != nil:
+			r.looksUp = true
+		case cell.Format == wire.Text && t.Carrier() != value.AsText:
+			r.copyable, r.zoned = false, r.zoned || t.Temporal
+			r.looksUp = r.looksUp || !t.Temporal
+		case cell.Format == wire.Binary && t.Element != 0:
+			_, _, joins := value.Elements(cell.Bytes, t.Element)
+			r.ownOnly = r.ownOnly || !joins
+		}
+	}
+	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists || r.zoned && r.Zone == ""
+	r.Keys = r.Keys[:0]
+	for i, key := range p.Keys {
+		r.Keys = append(r.Keys, r.hash(p.Table.OID+uint32(i)<<24, key))
+	}
+}
+
+func (r *Row) hash(salt uint32, slots []int) uint64 {
+	var buf [16]byte
+	hash := uint64(salt)
+	for _, slot := range slots {
+		if r.Cells[slot].Bytes == nil {
+			return 0
+		}
+		binary.BigEndian.PutUint64(buf[:], hash)
+		binary.BigEndian.PutUint64(buf[8:], xxhash.Sum64(r.Cells[slot].Bytes))
+		hash = xxhash.Sum64(buf[:])
+	}
+	return hash
+}
+
+// Key returns the hash by which rows are ordered, so that flushes take their locks in one order. It is zero if there is none.
+func (r *Row) Key() uint64 {
+	if len(r.Keys) == 0 {
+		return 0
+	}
+	return r.Keys[0]
+}
+
+// reset gives the row the fate that it has unless the server says otherwise.
+func (r *Row) reset(fate Fate) {
+	sequences := r.Form.Shape.Plan.Sequences
+	r.Fate, r.Guard, r.Reply, r.Notices = fate, 0, r.Reply[:0], nil
+	r.Sequences = slices.Grow(r.Sequences[:0], len(sequences))[:len(sequences)]
+	clear(r.Sequences)
+}
+
+// readDraws takes the values of plan.Currvals.
+func (r *Row) readDraws(values [][]byte) {
+	for i, v := range values {
+		if r.Sequences[i].Readable = len(v) == 8; r.Sequences[i].Readable {
+			r.Sequences[i].Value = int64(binary.BigEndian.Uint64(v))
+		}
+	}
+}
+
+func (r *Row) table() *Table { return r.Form.Shape.Table }

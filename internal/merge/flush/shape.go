@@ -1,0 +1,91 @@
+package flush
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/merge/value"
+)
+
+// Shape is the rows that one statement can carry. It is safe for concurrent use.
+type Shape struct {
+	Table  *Table
+	Plan   *plan.Plan
+	Guards GuardState
+
+	id       uint64
+	lock     Statement
+	copyIn   Statement
+	currvals Statement
+	draw     Statement
+	ample    Statement // see sequences.go; its SQL may be empty
+	short    bool
+	params   int    // of the statement for many rows
+	drawn    int    // Plan.Drawn
+	idType   uint32 // of the column that takes that in a COPY
+	// An encoding is suspended if the server refuses its statement, whatever the rows.
+	refusedTill [Encodings]atomic.Int64
+
+	mu      sync.Mutex
+	lists   [][]column // that its forms ask the server for
+	inserts map[variantKey]*variant
+	screens map[plan.Guards]*screen
+}
+
+// screen is a plan's ScreenSQL.
+type screen struct {
+	Statement
+	reads []bool
+}
+
+var shapeIDs atomic.Uint64
+
+// ShapeKey is equal for the plans on one table that can share a Shape.
+func ShapeKey(p *plan.Plan) string {
+	return fmt.Sprint(p.SQL(plan.Variant{Guards: p.Guards}), p.Params(), p.Sequences, p.SkipIsAnswer, p.OncePerKey, p.Zoned, p.OwnOnly, p.Copy != nil)
+}
+
+// NewShape returns the Shape of a plan.
+func NewShape(t *Table, p *plan.Plan) *Shape {
+	s := &Shape{
+		Table: t, Plan: p, id: shapeIDs.Add(1), params: len(p.Params()), drawn: p.Drawn(),
+		lock: Statement{SQL: p.LockSQL(), light: true}, currvals: Statement{SQL: "SELECT " + strings.Join(p.Currvals(), ", "), light: true},
+		inserts: map[variantKey]*variant{}, screens: map[plan.Guards]*screen{},
+	}
+	s.Guards.exist = p.Guards
+	s.ample, s.short = ampleStatement(p)
+	if p.Copy != nil {
+		s.copyIn, s.draw = Statement{SQL: p.Copy.SQL, light: true}, drawStatement(p)
+		for _, column := range p.Copy.Columns {
+			if value.IsInteger(column.Known.Type) {
+				s.idType = column.Known.Type
+			}
+		}
+	}
+	for _, statement := range []*Statement{&s.lock, &s.copyIn, &s.currvals, &s.draw, &s.ample} {
+		statement.table = t
+	}
+	return s
+}
+
+func (s *Shape) refuse(e Encoding, now time.Duration) {
+	s.refusedTill[e].Store(int64(now + suspension))
+}
+
+func (s *Shape) refuses(e Encoding, now time.Duration) bool {
+	return int64(now) < s.refusedTill[e].Load()
+}
+
+func (s *Shape) screen(guards plan.Guards) *screen {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.screens[guards] == nil {
+		sql, reads := s.Plan.ScreenSQL(guards)
+		s.screens[guards] = &screen{Statement{SQL: sql, Params: s.Plan.Params(), table: s.Table}, reads}
+	}
+	return s.screens[guards]
+}

@@ -1,0 +1,241 @@
+package flush
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+)
+
+// Reasons for a rollback that are no row's fault.
+var (
+	// ErrStale means that a table is no longer what its plans assume.
+	ErrStale = errors.New("the table has changed")
+	// ErrRecheck means that it may have changed. The next flush finds out.
+	ErrRecheck = errors.New("the table's check failed")
+	// ErrChanging is ErrRecheck for a stamp that has not lasted for a single flush.
+	ErrChanging = errors.New("the table's check failed as soon as it was stamped")
+	// ErrNearEnd means that one of the table's sequences has few values left, which a rollback must not waste.
+	ErrNearEnd = errors.New("a sequence is near its end")
+)
+
+// Table is a table's facts, with the statement that checks that they still hold. It is safe for concurrent use.
+//
+// The check follows a flush's inserts, when the table is locked, and precedes
+// its commit, which it prevents by failing. It seldom reads the catalog. It holds the
+// literal 'now', which the server reads when it parses the statement, and the
+// server parses it again whenever a relation that it names has changed. So the
+// literal is a stamp: while it equals the one seen before the version was last
+// compared on this backend, nothing has changed since. Only if it does not is
+// the version compared again, so that ANALYZE and the like fail no flush.
+type Table struct {
+	facts *catalog.Table
+	check Statement
+
+	retired  atomic.Bool
+	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
+	verified atomic.Int64  // when the latest check that passed began
+	led      atomic.Int64  // when a check last came before the rows
+}
+
+// Identity is all that must stay the same for plans on a table to hold.
+type Identity struct {
+	Name      sqltext.Name // as clients write it; another table may come to shadow it
+	Condition string       // SQL that must stay true, or empty
+}
+
+// codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
+const codeCheckFailed = "22P02"
+
+// failUnless returns an expression that is true if condition is, and otherwise raises codeCheckFailed.
+func failUnless(condition, why string) string {
+	return fmt.Sprintf("(CASE WHEN %s THEN '1' ELSE 'pgcarpool: %s' END)::pg_catalog.int4::pg_catalog.bool", condition, why)
+}
+
+// NewTable returns the Table for facts that were read at the given time.
+func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
+	t := &Table{facts: facts}
+	t.verified.Store(int64(read))
+	var relations []string
+	for _, oid := range facts.Relations() {
+		relations = append(relations, plan.Regclass(oid))
+	}
+	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
+	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, cmp.Or(id.Condition, "true"))
+	// A role can gain or lose BYPASSRLS without DDL.
+	holds += fmt.Sprintf(" AND pg_catalog.row_security_active(%s) = %t", table, facts.RowSecurity)
+	if facts.Readable {
+		// The proxy stands in for RETURNING without needing this right, and a role can lose it without DDL.
+		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
+	}
+	if facts.ColumnGrants {
+		holds += sameColumnRights(facts)
+	}
+	sql := fmt.Sprintf("SELECT 'now'::pg_catalog.timestamptz WHERE %s AND (true OR ARRAY[%s] IS NULL)",
+		failUnless("CASE WHEN $1 IS NULL OR $1 = 'now' THEN true ELSE "+sameVersion(facts)+" END AND "+holds, "the table changed or was analyzed, so this batch will be sent again"),
+		strings.Join(relations, ", "))
+	t.check = Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}, light: len(relations) < 16, table: t}
+	return t
+}
+
+// The version of a table with more relations would take too long to read while a flush holds its rows.
+const maxRelationsInFlush = 200
+
+// sameVersion returns a condition that is true if facts still hold. Its query is parsed only when it is evaluated,
+// and so costs the usual check nothing. It needs a snapshot that is later than the stamp.
+func sameVersion(facts *catalog.Table) string {
+	if !facts.RunsQueries || len(facts.Relations()) > maxRelationsInFlush {
+		return "false"
+	}
+	query := fmt.Sprintf("SELECT WHERE pg_catalog.current_setting('transaction_isolation') = 'read committed' AND (%s) = %s",
+		strings.Replace(catalog.VersionSQL, "$1", sqltext.QuoteLiteral(facts.RelationList()), 1), sqltext.QuoteLiteral(facts.Version))
+	return fmt.Sprintf("pg_catalog.textne(pg_catalog.query_to_xml(%s, false, true, '')::pg_catalog.text, '')", sqltext.QuoteLiteral(query))
+}
+
+// sameColumnRights returns further terms of the check. A flush leaves out a column
+// that takes DEFAULT, so it would not miss a right on that column alone.
+func sameColumnRights(facts *catalog.Table) string {
+	var terms strings.Builder
+	for _, c := range facts.Columns {
+		if c.Insertable {
+			fmt.Fprintf(&terms, " AND pg_catalog.has_column_privilege(%s, '%d'::pg_catalog.int2, 'INSERT')", plan.Regclass(facts.OID), c.Number)
+		}
+	}
+	return terms.String()
+}
+
+// customPlans is the plan_cache_mode for a table with a partitioned parent. A generic plan for the key's check would lock every partition.
+const customPlans = "force_custom_plan"
+
+func hasPartitionedParent(t *catalog.Table) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(k catalog.ForeignKey) bool { return k.ParentPartitions > 0 })
+}
+
+// Verified returns when the latest check that passed began.
+func (t *Table) Verified() time.Duration { return time.Duration(t.verified.Load()) }
+
+// Retire says that the table has changed, so that backends may let go of its statements.
+func (t *Table) Retire() { t.retired.Store(true) }
+
+// leadInterval is how often a check also comes before the rows, so that a change which is already there wastes no IDs.
+const leadInterval = 10 * time.Millisecond
+
+func (t *Table) dueBeforeRows(now time.Duration) bool {
+	// A backend that is listing its role's groups just as a GRANT commits can keep the old list. An insert
+	// that waits for its table's lock has not begun that list, so nothing that precedes the lock may either.
+	if now < time.Duration(t.led.Load())+leadInterval || len(t.facts.PolicyRoles) > 0 {
+		return false
+	}
+	t.led.Store(int64(now))
+	return true
+}
+
+// check queues the check of a table that has a stamp on this backend.
+func (p *program) check(t *Table, onRow func(*program, *step) error) {
+	p.query(&t.check, step{role: forCheck, table: t, onRow: onRow}, p.backend.prepared[&t.check].stamp)
+}
+
+// readStamp keeps the stamp of a check that has passed, which is new if it had to compare the version.
+// Only a transaction's last check may do so: 'now' is the transaction's start, so a later change would give the same stamp.
+func readStamp(p *program, s *step) error {
+	if len(p.values) != 1 || len(p.values[0]) != 8 {
+		return errMismatch
+	}
+	copy(p.backend.prepared[&s.table.check].stamp, p.values[0])
+	return nil
+}
+
+// stamp compares the version of each table that has no stamp on this backend, in a transaction of its own.
+func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
+	type finding struct {
+		table          *Table
+		epoch          uint64
+		stamp, version []byte
+	}
+	var findings []*finding
+	p := &b.program
+	for _, t := range tables {
+		b.use(&t.check) // so that it is not the next to be evicted
+	}
+	for _, t := range tables {
+		f := finding{table: t, epoch: t.epoch.Load()}
+		if there := b.use(&t.check); there != nil && there.stamp != nil && there.epoch == f.epoch {
+			continue
+		}
+		if findings = append(findings, new(f)); len(findings) == 1 {
+			b.sweep = true // a new table is likely an old one's successor
+			p.begin()
+			p.call(&readCommitted)
+			p.set("statement_timeout", []byte("0"))
+		}
+		// The stamp comes first, so that a change after it fails the next check.
+		into, s := findings[len(findings)-1], step{role: forCheck, table: t}
+		p.query(&t.check, keepValue(s, &into.stamp), nil)
+		p.query(b.constant(catalog.VersionSQL, pgtype.TextOID), keepValue(s, &into.version), []byte(t.facts.RelationList()))
+	}
+	if findings == nil {
+		return nil
+	}
+	if failure := p.runHarmless(); failure != nil {
+		if wire.HasCode(failure.err, codeCheckFailed) {
+			failure.err = ErrStale
+		}
+		return failure
+	}
+	for _, f := range findings {
+		if string(f.version) != f.table.facts.Version || f.stamp == nil {
+			return &failure{err: ErrStale, step: step{role: forCheck, table: f.table}}
+		}
+		there := b.prepared[&f.table.check]
+		there.stamp, there.epoch, there.stood = f.stamp, f.epoch, false
+		f.table.verified.Store(int64(now))
+	}
+	return nil
+}
+
+// Verify returns ErrStale unless t's facts hold now.
+func (b *Backend) Verify(t *Table, now time.Duration) error {
+	if there := b.prepared[&t.check]; there != nil && there.stamp != nil {
+		var stamp []byte
+		p := &b.program
+		p.begin()
+		p.query(&t.check, keepValue(step{}, &stamp), nil)
+		if failure := p.runHarmless(); failure == nil && slices.Equal(stamp, there.stamp) {
+			t.verified.Store(int64(now))
+			return nil
+		} else if b.lost {
+			return failure.err
+		}
+		there.stamp = nil
+	}
+	if failure := b.stamp([]*Table{t}, now); failure != nil {
+		return failure.err
+	}
+	return nil
+}
+
+// checkFailed explains the failure of a table's check.
+func (b *Backend) checkFailed(at *step, err error) error {
+	switch {
+	case !wire.HasCode(err, codeCheckFailed):
+		return err
+	case at.testsSequences:
+		return ErrNearEnd
+	}
+	t := at.table
+	t.epoch.Add(1)
+	if there := b.prepared[&t.check]; there != nil && !there.stood {
+		return ErrChanging
+	}
+	return ErrRecheck
+}

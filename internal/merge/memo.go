@@ -1,0 +1,50 @@
+package merge
+
+import (
+	"sync"
+	"time"
+
+	"pgcarpool/internal/merge/catalog"
+)
+
+// memo keeps the catalog's recent answers, so that the forms of one table do not each read its facts.
+// Old facts are safe: a study ends by comparing the table's version, and each flush checks the rest.
+type memo struct {
+	mu      sync.Mutex
+	answers map[question][]byte
+	bytes   int
+	began   time.Duration
+}
+
+type question struct {
+	scope      scope
+	sql, param string
+}
+
+const (
+	memoLasts = 10 * time.Second
+	memoBytes = 8 << 20
+)
+
+// over returns query with its answers kept. It gives a kept one only if reuse is set.
+func (m *memo) over(query catalog.Query, s scope, now time.Duration, reuse bool) catalog.Query {
+	return func(sql, param string) ([]byte, error) {
+		q := question{s, sql, param}
+		m.mu.Lock()
+		if m.answers == nil || now > m.began+memoLasts || m.bytes > memoBytes {
+			m.answers, m.bytes, m.began = map[question][]byte{}, 0, now
+		}
+		answer := m.answers[q]
+		m.mu.Unlock()
+		if reuse && answer != nil {
+			return answer, nil
+		}
+		answer, err := query(sql, param)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if delete(m.answers, q); err == nil && string(answer) != "null" { // a missing table has no version to compare
+			m.answers[q], m.bytes = answer, m.bytes+len(param)+len(answer)
+		}
+		return answer, err
+	}
+}

@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// rowTime stands for now() in all of a row. It counts forward from the start of the storing transaction, a
+// microsecond a row. No row takes less, so each time lies between its client's send and the commit.
+const rowTime = "(pg_catalog.now() OPERATOR(pg_catalog.+) ($1 OPERATOR(pg_catalog.*) '00:00:00.000001'::pg_catalog.interval))"
+
+// hintShare ends the hint of each refusal that Input.Shares lifts.
+const hintShare = "If rows may share a transaction's ID and time, name the table in share-transaction."
+
+// shows refuses a statement that would see that its transaction is shared, unless the user accepts that.
+func (b *builder) shows(format string, args ...any) error {
+	if b.Shares {
+		return nil
+	}
+	return refuse(hintShare, format, args...)
+}
+
+// vetClock looks for readers of the clock that cannot be given the row's time.
+func (b *builder) vetClock() {
+	for _, e := range b.rules() {
+		if !b.readsClock(e) {
+			continue
+		}
+		b.sharesTime = true // or CHECK (at <= now()) would fail
+		b.note(b.shows("%s reads the transaction's time", e.Place))
+	}
+}
+
+func (b *builder) readsClock(e *catalog.Expression) bool {
+	return e.Clock || e.ClockText || b.hasEffect(catalog.Clock, askedBy(e)...)
+}
+
+// withRowTime returns sql with the row's time for the transaction's, and whether it reads that.
+func (b *builder) withRowTime(sql string) (string, bool) {
+	own, n := sqltext.ReplaceClock(sql, rowTime)
+	if b.sharesTime {
+		return sql, n > 0
+	}
+	return own, n > 0
+}
+
+// defaultSQL returns a column's default with the row's time, and whether a statement must spell it out for that.
+func (b *builder) defaultSQL(def *catalog.Expression) (sql string, spelled bool, err error) {
+	if def.ClockText {
+		return def.Text, false, b.shows("%s may read the transaction's time from text", def.Place)
+	}
+	sql, timed := b.withRowTime(def.Text)
+	return sql, timed && !b.sharesTime, nil
+}
+
+// isRowTime reports whether sql is nothing but the row's time, and c a timestamp that takes it.
+func (c *column) isRowTime(sql string) bool {
+	return sql == rowTime && (c.Type == pgtype.TimestamptzOID || c.Type == pgtype.TimestampOID)
+}
+
+// coarseTime reports whether a value that reads the row's time could come out the same for neighbouring rows.
+func (b *builder) coarseTime(c *column, sql string, e *sqltext.Expr) bool {
+	const microseconds = 6
+	precise := c.base.OID != pgtype.DateOID && (c.base.modifier < 0 || c.base.modifier >= microseconds)
+	if b.sharesTime || b.temporal(c.base.Type) && !precise || strings.Contains(sql, rowTime+"::") {
+		return true
+	}
+	if e == nil {
+		return sql != rowTime
+	}
+	rounds := func(f sqltext.Name) bool { return !b.hasEffect(catalog.Clock, f.Name) }
+	return slices.ContainsFunc(e.Funcs, rounds) || slices.ContainsFunc(e.Types, func(t sqltext.TypeName) bool { return t.Modified })
+}

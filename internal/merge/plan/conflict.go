@@ -1,0 +1,109 @@
+package plan
+
+import (
+	"slices"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// buildConflict writes the client's ON CONFLICT clause, and finds the keys.
+func (b *builder) buildConflict() {
+	p, conflict := &b.plan, b.Insert.Conflict
+	if conflict == nil {
+		b.addTableKeys()
+		return
+	}
+	if len(conflict.Target.Params) > 0 {
+		b.note(refuse("Write the constant there.", "the conflict target has a parameter"))
+		return
+	}
+	key := b.conflictKey()
+	if len(key) == 0 {
+		b.addTableKeys()
+	} else if slots, ok := b.slotsOf(key); ok {
+		p.Keys = [][]int{slots}
+	}
+	p.conflict = "ON CONFLICT " + conflict.Target.SQL(nil)
+	if !conflict.Update {
+		// Rows of concurrent flushes have the same time more often than rows that run alone.
+		p.SkipIsAnswer = !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return b.timed(k.Columns) })
+		p.Conflict, p.conflict = DoNothing, p.conflict+" DO NOTHING"
+		return
+	}
+	b.refusals = append(b.refusals, Obstacles(b.Table.UpdateObstacles)...)
+	if b.timed(key) {
+		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
+	}
+	p.Conflict, p.conflict = DoUpdate, p.conflict+" DO UPDATE SET "+b.updateAction()
+	p.SkipIsAnswer = conflict.Where == nil || !b.sharesTime && !p.OncePerKey || !b.comparesTimes(*conflict.Where)
+}
+
+// comparesTimes reports whether a condition could decline a row because another has had the same time.
+func (b *builder) comparesTimes(where sqltext.Expr) bool {
+	_, readsClock := b.withRowTime(where.SQL(slotSQL))
+	return readsClock || slices.ContainsFunc(where.Columns, func(ref sqltext.ColumnRef) bool {
+		assigned := func(a sqltext.Assignment) bool {
+			_, timed := b.withRowTime(a.Value.SQL(slotSQL))
+			fromTimed := func(from sqltext.ColumnRef) bool { return b.columns[from.Name] == nil || b.timed([]string{from.Name}) }
+			return a.Column == ref.Name && (timed || a.Value.Default || slices.ContainsFunc(a.Value.Columns, fromTimed))
+		}
+		c := b.columns[ref.Name] // nil for xmin and the like
+		return c == nil || c.Generated || c.timed || slices.ContainsFunc(b.Insert.Conflict.Set, assigned)
+	})
+}
+
+// timed reports whether any of the columns may depend on the row's time.
+func (b *builder) timed(names []string) bool {
+	return slices.ContainsFunc(b.row, func(c *column) bool {
+		// A generated column may depend on any other.
+		return c.timed && slices.ContainsFunc(names, func(name string) bool { return name == c.Name || b.columns[name].Generated })
+	})
+}
+
+// addTableKeys lists each plain key that is not new for every row.
+func (b *builder) addTableKeys() {
+	for _, key := range b.Table.Keys {
+		slots, ok := b.slotsOf(b.inTableOrder(key.Columns))
+		if ok && key.Plain && !slices.ContainsFunc(b.plan.Keys, func(k []int) bool { return slices.Equal(k, slots) }) {
+			b.plan.Keys = append(b.plan.Keys, slots)
+		}
+	}
+}
+
+// conflictKey returns the columns that the conflict target reads.
+func (b *builder) conflictKey() []string {
+	conflict := b.Insert.Conflict
+	key := slices.Clone(conflict.Columns)
+	for _, ref := range conflict.Target.Columns {
+		key = append(key, ref.Name)
+	}
+	for _, k := range b.Table.Keys {
+		if conflict.Constraint != "" && k.Constraint == conflict.Constraint {
+			key = append(key, k.Columns...)
+		}
+	}
+	return b.inTableOrder(key)
+}
+
+// inTableOrder sorts columns, so that every statement gives the same key the same hash.
+func (b *builder) inTableOrder(names []string) (ordered []string) {
+	for _, c := range b.row {
+		if slices.Contains(names, c.Name) {
+			ordered = append(ordered, c.Name)
+		}
+	}
+	return ordered
+}
+
+// slotsOf returns the slots that decide the columns' values, or false if something else does too.
+func (b *builder) slotsOf(names []string) (slots []int, ok bool) {
+	for _, name := range names {
+		c := b.columns[name]
+		if c.fresh || c.timed || c.Generated {
+			return nil, false
+		}
+		slots = append(slots, c.slots...)
+	}
+	return slots, true
+}

@@ -1,0 +1,29 @@
+package plan
+
+import (
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+)
+
+// defaultCell returns what a row that says DEFAULT may carry in c's slot, or nil if the default is no constant.
+func (b *builder) defaultCell(c *column) *value.Cell {
+	if c.Generated || c.Identity != "" || c.given.Plain == nil || len(c.slots) != 1 {
+		return nil
+	}
+	codec := b.binding.Sources[c.slots[0]].Codec
+	var text []byte
+	if def := b.Table.Default(c.Column); def != nil {
+		constant, ok := sqltext.ConstantOf(def.Text)
+		source, converts := b.convert(c, def.Constant, nil, true)
+		if !ok || !converts || !c.direct || def.Constant >= catalog.FirstUserOID { // a label can be renamed without a change to the table
+			return nil
+		}
+		text, codec.From = constant, source.Codec.From
+	}
+	if cell, ok := codec.Encode(text, wire.Text, new([]byte)); ok {
+		return &cell
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+// Package plan turns one client's INSERT into statements that can share a transaction with
+// other clients' rows, or says why none would behave the same. It does no I/O.
+//
+// A plan is written once, as the statement for one row. In that text $1 is the row's place in
+// its flush, and the other parameters are its slots:
+//
+//	INSERT INTO t (a, b, at) VALUES ($2, $3, now() + $1 * '1 µs') ON CONFLICT (a) DO UPDATE SET n = t.n + $4
+//
+// The statement for many rows (sql.go) and the COPY (copy.go) are derived from that.
+package plan
+
+import (
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+)
+
+// Input is a client's statement, with what the server says about it.
+type Input struct {
+	Insert *sqltext.Insert
+	// Params has the type of every parameter. Those past ClientParams are lifted literals.
+	Params       []uint32
+	ClientParams int
+	Fields       []wire.Field // of its result
+	UTF8         bool
+	ISODates     bool // DateStyle writes them so
+	// Shares says that the user accepts a shared transaction on this table, also where that shows.
+	Shares bool
+	Table  *catalog.Table
+	Bounds string         // what catalog.ReadBounds gave, if anything
+	Names  *catalog.Names // the answer to Ask
+}
+
+// Plan says how rows go together. Statements get equal plans if they differ only in how they
+// spell their values, or in what they return.
+type Plan struct {
+	Table *catalog.Table
+	Slots []Slot
+	// Sequences are those that each row draws from, in the order in which it would alone.
+	Sequences []Sequence
+	// DropsCache says that a backend must drop the sequence values that it has cached before each flush.
+	// Otherwise a client's next row could get an older value from another backend.
+	DropsCache bool
+
+	Conflict Conflict
+	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
+	Keys [][]int
+	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
+	OncePerKey bool
+	// SkipIsAnswer says that a row that the client's own conflict clause skipped
+	// would have been skipped alone too, and needs nothing more.
+	SkipIsAnswer bool
+
+	// Zoned says that TimeZone can change what is stored, and ReadsSettings that a custom setting can.
+	Zoned, ReadsSettings bool
+	// ReadsPath says that search_path can, other than by what the statement's names mean, or that ReadsSettings.
+	ReadsPath bool
+	// ZonedLater says that it can change a test that comes after a statement's last row.
+	ZonedLater bool
+	// OwnOnly says that each row needs a statement of its own.
+	OwnOnly bool
+
+	// Guards lists the guards that exist for this plan, Required those that are always on.
+	Guards, Required Guards
+
+	Copy *Copy // nil if a COPY cannot stand in
+
+	// The pieces of the statement for one row.
+	target     string // the table, and its alias
+	columns    []listed
+	drawnAt    int      // the column that takes the drawn ID, counted from 1
+	witnesses  []string // see witness.go
+	conflict   string
+	conditions map[Guards]string
+}
+
+// listed is a column that a statement names.
+type listed struct {
+	name, sql string
+	drawn     bool // the statement for one row leaves it to its default
+	always    bool // it is GENERATED ALWAYS AS IDENTITY
+}
+
+// Conflict is the kind of a client's ON CONFLICT clause.
+type Conflict uint8
+
+// The kinds of Conflict.
+const (
+	NoClause Conflict = iota
+	DoNothing
+	DoUpdate
+)
+
+// Slot is one value of each row.
+type Slot struct {
+	Type  value.Type
+	Array uint32 // the type of arrays of Type
+	sql   string // the casts that read it from text
+	lazy  bool   // a row may not read it: it is after VALUES, or in a branch
+}
+
+// Sequence is a sequence that each row draws from.
+type Sequence struct {
+	catalog.Sequence
+	// Drawn says that many rows' values are drawn first, in one run. Concurrent
+	// flushes then write to different pages of the key's index.
+	Drawn bool
+}
+
+// Returned reports whether the statement for many rows returns each row's value.
+func (s Sequence) Returned() bool { return s.Readable && !s.Drawn }
+
+// Binding is what is particular to one statement among those of a plan.
+type Binding struct {
+	Sources []Source // one for each slot
+	// Own is the statement for one row. After the client's columns it returns Currvals, unless it has a conflict clause.
+	Own string
+	// Known stands for each of the client's columns, if the proxy knows them all without the server's help.
+	Known []Known
+	// Returned has the client's columns.
+	Returned []Returned
+}
+
+// Source is the parameter that fills a slot.
+type Source struct {
+	Param   int  // counted from 0
+	Textual bool // it is a string that is cast to the slot's type, so text in either format
+	Codec   value.Codec
+	Default *value.Cell // the constant that DEFAULT would give the slot's column, if any
+}
+
+// builder holds what the steps of Build hand to each other.
+type builder struct {
+	Input
+	plan       Plan
+	binding    Binding
+	row        []*column          // every column of the table, in its order
+	columns    map[string]*column // the same, by name
+	used       map[int]bool       // parameters, counted from 1
+	ownSlots   map[int]int        // by parameter, the slots that have its own type
+	rulesZoned bool               // a check, a policy or a domain depends on TimeZone
+	refusals   []*Refusal
+	sharesTime bool // all rows of a flush get its now()
+}
+
+// Build plans a statement. Its error is a *Refusal or catalog.ErrChanging.
+func Build(in Input) (*Plan, *Binding, error) {
+	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}, ownSlots: map[int]int{}}
+	b.plan.Table = in.Table
+	if err := b.vetFacts(); err != nil {
+		return nil, nil, err
+	}
+	for _, step := range []func(){b.vetTable, b.vetStatement, b.vetClock, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
+		step()
+	}
+	if len(b.refusals) > 0 {
+		return nil, nil, &Refusal{Reason: b.refusals[0].Reason, Hint: b.refusals[0].Hint, More: b.refusals[1:]}
+	}
+	if len(b.used) != len(in.Params) {
+		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")
+	}
+	b.buildCopy()
+	b.noteNotices()
+	b.noteSettings()
+	b.binding.Own = b.plan.ownSQL(b.binding.Returned)
+	return &b.plan, &b.binding, nil
+}

@@ -1,0 +1,129 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/value"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// Known is a column whose value the proxy knows: the ID that was drawn for the row if Type is
+// an integer, and otherwise the row's time.
+type Known struct {
+	Type      uint32
+	Precision int32 // of a time; negative for all digits
+}
+
+// known reports whether the proxy knows the value of a new row's column.
+func (c *column) known() (Known, bool) {
+	return Known{c.Type, c.Modifier}, c.drawn && value.IsInteger(c.Type) || c.listed && c.isRowTime(c.sql)
+}
+
+// Returned is a column that a client asks for.
+type Returned struct {
+	SQL   string
+	Type  uint32
+	Zoned bool // its text depends on TimeZone
+}
+
+// buildReturning lists the client's columns.
+func (b *builder) buildReturning() {
+	var items []string
+	for _, e := range b.Insert.Returning {
+		if b.describedByValues(e) {
+			b.note(refuse("Cast the whole item to a type without a length.", "the length or precision of an item of RETURNING may depend on its values"))
+		}
+		sql, _, err := b.tailExpression(e, nil)
+		b.note(err)
+		items = append(items, b.spellOut(e, sql)...)
+	}
+	if len(items) != len(b.Fields) { // the study will find that DDL is the reason
+		b.note(refuse("", "it returns other columns than the table has"))
+		return
+	}
+	for i, f := range b.Fields {
+		local := f.Type == pgtype.TimestampOID || f.Type == pgtype.DateOID || f.Type == pgtype.TimeOID
+		zoned := !value.HasText(f.Type) && !local && (b.Names.Types[f.Type] == nil || b.temporalOID(f.Type))
+		b.binding.Returned = append(b.binding.Returned, Returned{items[i], f.Type, zoned})
+	}
+	b.binding.Known = b.knownColumns()
+}
+
+// spellOut returns the columns of an item of RETURNING, each in the one spelling that all clients then share.
+func (b *builder) spellOut(e sqltext.Expr, sql string) (items []string) {
+	if e.Column == nil {
+		return []string{sql}
+	}
+	qualifier := ""
+	if e.Column.Table == "old" || e.Column.Table == "new" {
+		qualifier = e.Column.Table + "."
+	}
+	if e.Column.Name != "*" {
+		return []string{qualifier + sqltext.QuoteIdent(e.Column.Name)}
+	}
+	for _, c := range b.row {
+		items = append(items, qualifier+sqltext.QuoteIdent(c.Name))
+	}
+	return items
+}
+
+// describedByValues reports whether the planner might reduce e to a part with a modifier, which a portal's description then has.
+func (b *builder) describedByValues(e sqltext.Expr) bool {
+	modifiedCast := func(t sqltext.TypeName) bool { return t.Modified }
+	modifiedColumn := func(ref sqltext.ColumnRef) bool {
+		return b.columns[ref.Name] != nil && b.columns[ref.Name].base.modifier >= 0
+	}
+	return e.Branches && len(e.Params) > 0 && (slices.ContainsFunc(e.Types, modifiedCast) || slices.ContainsFunc(e.Columns, modifiedColumn))
+}
+
+// knownColumns returns the client's columns if the proxy knows them all, and the role may read them.
+func (b *builder) knownColumns() (all []Known) {
+	if b.plan.Conflict == DoUpdate || !b.Table.Readable {
+		return nil
+	}
+	for _, e := range b.Insert.Returning {
+		c := b.returnedColumn(e)
+		if c == nil {
+			return nil
+		}
+		known, ok := c.known()
+		if !ok || !value.IsInteger(known.Type) && !b.ISODates {
+			return nil
+		}
+		all = append(all, known)
+	}
+	return all
+}
+
+// returnedColumn returns the new row's column that an item of RETURNING names, if it does no more.
+func (b *builder) returnedColumn(e sqltext.Expr) *column {
+	if e.Column == nil || e.Column.Table == "old" { // a new row's old values are NULL
+		return nil
+	}
+	return b.columns[e.Column.Name]
+}
+
+// Currvals returns, for each of the plan's sequences, the value last drawn, or NULL if the role may not read that.
+func (p *Plan) Currvals() (items []string) {
+	for _, s := range p.Sequences {
+		items = append(items, fmt.Sprintf(
+			"CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN pg_catalog.currval(%[1]s) END", Regclass(s.OID)))
+	}
+	return items
+}
+
+// Drawn returns the index of the sequence whose values are drawn first, or -1.
+func (p *Plan) Drawn() int {
+	return slices.IndexFunc(p.Sequences, func(s Sequence) bool { return s.Drawn })
+}
+
+// FromServer returns the client's columns, unless the proxy knows them.
+func (b *Binding) FromServer() (items []string) {
+	for _, item := range b.Returned[len(b.Known):] {
+		items = append(items, item.SQL)
+	}
+	return items
+}

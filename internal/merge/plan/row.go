@@ -1,0 +1,211 @@
+package plan
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// column is how each row fills one of the table's columns.
+type column struct {
+	*catalog.Column
+	base   baseType
+	given  *sqltext.Expr // the client's expression, unless it leaves the column to its default
+	listed bool          // a statement for many rows names the column
+	sql    string        // its value, or empty if only the server knows how to compute it
+	slots  []int
+	direct bool // its one slot holds the client's parameter, as the column's type
+	drawn  bool // its value is nothing but a draw, which the role could make
+	fresh  bool // computing it again would give another value
+	timed  bool // it depends on the row's time
+	coarse bool // and may be the same for neighbouring rows
+	zoned  bool // it depends on TimeZone
+}
+
+var onlyNextval = regexp.MustCompile(`^nextval\('[^']+'::regclass\)$`)
+
+// buildRow works out every column's value.
+func (b *builder) buildRow() {
+	given := map[string]*sqltext.Expr{}
+	for i := range b.Insert.Values {
+		name := b.Table.Columns[i].Name
+		if b.Insert.Columns != nil {
+			name = b.Insert.Columns[i]
+		}
+		given[name] = &b.Insert.Values[i]
+	}
+	for i := range b.Table.Columns {
+		c := &column{Column: &b.Table.Columns[i]}
+		c.base = b.baseOf(c.Type, c.Modifier)
+		b.row = append(b.row, c)
+		b.columns[c.Name] = c
+		b.note(b.fill(c, given[c.Name]))
+		b.plan.Zoned = b.plan.Zoned || c.zoned
+		if c.listed {
+			b.plan.columns = append(b.plan.columns, listed{
+				name: sqltext.QuoteIdent(c.Name), sql: c.sql, drawn: c.drawn && c.given == nil, always: c.Identity == catalog.IdentityAlways,
+			})
+			if c.drawn {
+				b.plan.drawnAt = len(b.plan.columns)
+			}
+		}
+	}
+	b.plan.target = b.tableSQL()
+	if b.Insert.Alias != "" {
+		b.plan.target += " AS " + sqltext.QuoteIdent(b.Insert.Alias)
+	}
+}
+
+func (b *builder) tableSQL() string {
+	return sqltext.Name{Schema: b.Table.Schema, Name: b.Table.Name}.String()
+}
+
+// fill works out one column from what the client wrote for it, if anything.
+func (b *builder) fill(c *column, e *sqltext.Expr) error {
+	if e != nil && !e.Default {
+		c.given, c.listed = e, true
+		if err := b.fillGiven(c); err != nil {
+			return err
+		}
+		if cell := b.defaultCell(c); cell != nil {
+			b.binding.Sources[c.slots[0]].Default = cell
+		}
+		return nil
+	}
+	if e != nil && !c.Insertable {
+		// Even DEFAULT needs the right, and a plan's statements leave the column out.
+		return refuse("Leave the column out, or grant INSERT on it.", "the role may not insert into column %s", c.Name)
+	}
+	switch def := b.Table.Default(c.Column); {
+	case c.Generated: // only the server can compute it
+	case c.Identity != "" && len(c.Sequences) != 1:
+		return refuse("Insert through the partitioned table.", "the sequence of identity column %s was not found", c.Name)
+	case c.Identity != "":
+		return b.draw(c, c.Sequences, true)
+	case def == nil:
+		c.sql = "NULL"
+	default:
+		return b.fillDefault(c, def)
+	}
+	return nil
+}
+
+func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
+	if err := b.vetStored(def, len(c.Sequences)); err != nil {
+		return err
+	}
+	if c.sql, c.listed, err = b.defaultSQL(def); err != nil {
+		return err
+	}
+	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def)
+	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
+	if c.zoned = b.storedZoned(def); c.isRowTime(c.sql) {
+		c.zoned = c.Type != timestamptzOID
+	}
+	if c.listed && !c.Insertable {
+		c.sql, c.listed, c.coarse = def.Text, false, true
+		if err := b.shows("the role may not insert into column %s, which must be named to give each row its own time", c.Name); err != nil {
+			return err
+		}
+	}
+	return b.draw(c, c.Sequences, onlyNextval.MatchString(def.Text))
+}
+
+func (b *builder) fillGiven(c *column) (err error) {
+	e := *c.given
+	if err := b.vetCalls(e); err != nil {
+		return err
+	}
+	if slot, ok, err := b.directSlot(c, e); ok || err != nil {
+		c.direct, c.slots, c.sql = true, []int{slot}, slotSQL(slot)
+		return err
+	}
+	if c.sql, c.timed, err = b.expression(e, c, &c.slots); err != nil {
+		return err
+	}
+	c.fresh, c.zoned = b.hasEffect(catalog.Fresh, funcNames(e)...), b.zoned(e, c)
+	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
+	var sequences []catalog.Sequence
+	for _, name := range e.Sequences {
+		s, ok := b.Names.Sequences[name]
+		if !ok {
+			return refuse("Name a sequence that exists.", "nextval names no sequence")
+		}
+		sequences = append(sequences, s)
+	}
+	return b.draw(c, sequences, e.Nextval != "")
+}
+
+// expression writes a client's expression over slots, which it adds to the given list, and reports
+// whether it reads the row's time. It goes into target, if that is not nil.
+func (b *builder) expression(e sqltext.Expr, target *column, slots *[]int) (sql string, timed bool, err error) {
+	castsToTime := slices.ContainsFunc(catalog.TypeNames(e), func(name string) bool { return b.temporalOID(b.Names.TypeNames[name]) })
+	slot := func(param int) string {
+		i, slotErr := b.ownTypeSlot(param)
+		if slotErr != nil {
+			err = slotErr
+			return ""
+		}
+		if castsToTime { // the cast may be given the text "now"
+			b.binding.Sources[i].Codec.To.Temporal = true
+		}
+		*slots = append(*slots, i)
+		b.plan.Slots[i].lazy = b.plan.Slots[i].lazy || e.Lazy
+		return slotSQL(i)
+	}
+	if sql, timed = b.withRowTime(e.SQL(slot)); err != nil {
+		return "", false, err
+	}
+	return sql, timed, b.addWitnesses(e, target, slot)
+}
+
+const (
+	// ampleCaches is how often a sequence must be able to fill a cache for flushes to waste one each: enough for
+	// 1,000 flushes a second for 30 years.
+	ampleCaches = 1e12
+	// A flush that rolls back wastes its rows' values. A shorter sequence than this is shared only if its end can be seen coming.
+	shortSequence = 1 << 20
+)
+
+// draw records the sequences behind a column's value. If the value is nothing
+// but a draw, and the role could make it, many rows' draws are made first.
+func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) error {
+	for _, s := range sequences {
+		s = withinType(s, c.base.OID)
+		if !s.Readable && !s.Cycles && (float64(s.Max)-float64(s.Min)) < shortSequence {
+			return refuse("Grant USAGE on the sequence, or make it longer.", "column %s draws from a short sequence whose position the role may not read", c.Name)
+		}
+		c.fresh = true
+		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1 && c.base.OID == pgtype.Int8OID && s.Values/float64(s.Cache) >= ampleCaches
+		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
+		drawn := bare && s.Drawable && s.Readable && c.Insertable && !taken
+		if drawn {
+			c.drawn, c.listed = true, true
+		}
+		b.plan.Sequences = append(b.plan.Sequences, Sequence{Sequence: s, Drawn: drawn})
+	}
+	return nil
+}
+
+// withinType narrows a sequence to the values that an integer type holds.
+func withinType(s catalog.Sequence, oid uint32) catalog.Sequence {
+	if bits := map[uint32]int{pgtype.Int2OID: 15, pgtype.Int4OID: 31}[oid]; bits != 0 {
+		s.Min, s.Max = max(s.Min, -1<<bits), min(s.Max, 1<<bits-1)
+	}
+	return s
+}
+
+// repeatable returns the column's value as an expression that may be evaluated
+// a second time, or false if there is none.
+func (c *column) repeatable() (string, bool) {
+	typeSQL := c.TypeSQL
+	if c.Type != c.base.OID {
+		typeSQL = c.base.SQL // a cast to the domain would raise the error that a guard is there to avoid
+	}
+	return fmt.Sprintf("(%s)::%s", c.sql, typeSQL), c.sql != "" && !c.fresh && c.base.Usable
+}

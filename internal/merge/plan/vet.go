@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."
+
+const hintStored = "Use only functions that read no table and change nothing: built-in ones, or IMMUTABLE ones in SQL or PL/pgSQL " +
+	"that return a single expression over built-in ones."
+
+const tsqueryOID = 3615
+
+var errSearchQuery = refuse("Store the query as text.", "it may read a text search query, which can draw a notice")
+
+// effect returns the strongest effect among the functions that asked led to,
+// and the name of one that has it.
+func (b *builder) effect(asked ...string) (effect catalog.Effect, name string) {
+	for _, f := range b.Names.Functions {
+		if slices.Contains(asked, f.Asked) && f.Effect() >= effect {
+			effect, name = f.Effect(), f.Name
+		}
+	}
+	return effect, name
+}
+
+// hasEffect reports whether any of the functions that asked led to has just that effect.
+func (b *builder) hasEffect(effect catalog.Effect, asked ...string) bool {
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool {
+		return slices.Contains(asked, f.Asked) && f.Effect() == effect
+	})
+}
+
+// askedBy returns the names under which a stored expression's calls were asked about.
+func askedBy(e *catalog.Expression) (asked []string) {
+	for _, oid := range e.Calls {
+		asked = append(asked, strconv.Itoa(int(oid)))
+	}
+	return asked
+}
+
+func funcNames(e sqltext.Expr) (names []string) {
+	for _, f := range e.Funcs {
+		names = append(names, f.Name)
+	}
+	return names
+}
+
+// calls counts the calls that a stored expression makes to the function of that name.
+func (b *builder) calls(e *catalog.Expression, name string) (n int) {
+	for _, oid := range e.Calls {
+		if _, called := b.effect(strconv.Itoa(int(oid))); called == name {
+			n++
+		}
+	}
+	return n
+}
+
+// vetFacts checks that the parts of the input fit together, which the other steps rely on.
+// Each was read in a transaction of its own, so DDL may have come between them.
+func (b *builder) vetFacts() error {
+	noColumn := func(name string) bool { return b.Table.Column(name) == nil }
+	noType := func(oid uint32) bool { return b.Names.Types[oid] == nil }
+	untyped := func(c catalog.Column) bool { return noType(c.Type) }
+	if len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
+		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) {
+		return catalog.ErrChanging
+	}
+	return nil
+}
+
+func (b *builder) vetTable() {
+	b.refusals = Obstacles(b.Table.Obstacles)
+	if effect, name := b.effect(""); effect > catalog.Pure {
+		b.note(refuse(hintBuiltIn, "an operator or a cast may call function %s", name))
+	}
+	if b.Names.Types[tsqueryOID] != nil {
+		b.note(errSearchQuery)
+	}
+	for _, e := range b.rules() {
+		b.note(b.vetStored(e, 0))
+		b.rulesZoned = b.rulesZoned || b.storedZoned(e)
+	}
+	for _, t := range b.Names.Types {
+		b.rulesZoned = b.rulesZoned || len(t.Rules) > 0 && b.temporal(t)
+	}
+	for _, key := range b.Table.ForeignKeys { // it may compare a local time with an absolute one
+		b.plan.ZonedLater = b.plan.ZonedLater || slices.ContainsFunc(key.Columns, func(name string) bool { return b.temporalOID(b.Table.Column(name).Type) })
+	}
+	b.rulesZoned = b.rulesZoned || b.plan.ZonedLater
+	b.plan.Zoned = b.rulesZoned
+}
+
+// rules lists the stored expressions that any row may run. A default is vetted only if the row uses it.
+func (b *builder) rules() (all []*catalog.Expression) {
+	for i := range b.Table.Expressions {
+		if e := &b.Table.Expressions[i]; e.Column == 0 {
+			all = append(all, e)
+		}
+	}
+	for _, oid := range slices.Sorted(maps.Keys(b.Names.Types)) {
+		for i := range b.Names.Types[oid].Rules {
+			all = append(all, &b.Names.Types[oid].Rules[i])
+		}
+	}
+	return all
+}
+
+// A custom setting is part of the shape. A built-in one may be set otherwise for a flush.
+var customSetting = regexp.MustCompile(`current_setting\('[^'.]+\.[^']+'::text[,)]`)
+
+// foldsTimed reports whether e could fix, in a prepared plan, a result that is right for only one time or zone.
+func (b *builder) foldsTimed(e *catalog.Expression) bool {
+	planned := e.Column != 0 || strings.HasPrefix(e.Place, "policy ")
+	return planned && slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed && slices.Contains(askedBy(e), f.Asked) })
+}
+
+// vetStored checks an expression of the table, which may draw once from each of so many sequences.
+func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
+	effect, name := b.effect(askedBy(e)...)
+	switch draws := b.calls(e, "nextval"); {
+	case effect == catalog.Unsafe:
+		return refuse(hintStored, "%s calls function %s", e.Place, name)
+	case b.foldsTimed(e):
+		return refuse("Write the function's expression in its place.", "%s calls an IMMUTABLE function that may depend on the time zone", e.Place)
+	case e.RowOperator:
+		return refuse("Compare the columns one by one.", "%s compares rows with an operator that is not built in", e.Place)
+	case e.Subquery:
+		return refuse("A subquery would not see the batch's earlier rows. Remove it.", "%s has a subquery", e.Place)
+	case b.calls(e, "current_setting") != len(customSetting.FindAllString(e.Text, -1)):
+		return refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
+	case draws != sequences || draws > 0 && e.Lazy:
+		return refuse("Call nextval once, on a constant, in the column's own default.", "%s calls nextval in a way that cannot be followed", e.Place)
+	case effect == catalog.Transaction:
+		return b.shows("%s calls function %s, whose result the rows of a transaction share", e.Place, name)
+	}
+	return nil
+}
+
+// vetCalls checks the functions in one of the client's expressions.
+func (b *builder) vetCalls(e sqltext.Expr) error {
+	if slices.Contains(e.Operators, "@@") {
+		return errSearchQuery
+	}
+	for _, f := range e.Funcs {
+		// A type's name before a literal is a cast, but before a parameter it may be a function.
+		isType := b.Names.TypeNames[f.String()] != 0 && len(e.Params) > 0 && slices.Max(e.Params) > b.ClientParams
+		if _, name := b.effect(f.Name); name == "" || isType {
+			return refuse("Write the cast with ::.", "%s is a cast written as a call", f)
+		}
+	}
+	switch effect, name := b.effect(funcNames(e)...); effect {
+	case catalog.Unsafe:
+		return refuse(hintBuiltIn, "the statement calls function %s", name)
+	case catalog.Transaction:
+		return b.shows("the statement calls function %s, whose result the rows of a transaction share", name)
+	}
+	return nil
+}
+
+// otherColumns may be named beside the table's own.
+var otherColumns = []string{"*", "xmin", "xmax", "ctid", "tableoid"}
+
+func (b *builder) vetStatement() {
+	if b.Insert.Overriding == "USER" {
+		b.note(refuse("Leave the column out.", "the statement has OVERRIDING USER VALUE"))
+	}
+	draws := 0
+	for _, e := range b.Insert.Values {
+		if draws += len(e.Sequences); e.Lazy && len(e.Sequences) > 0 || b.Insert.Select && draws > 1 {
+			b.note(refuse("Draw one value, by itself.", "nextval is called where it may be left out or reordered"))
+		}
+	}
+	for _, e := range tail(b.Insert) {
+		b.note(b.vetCalls(e))
+		if len(e.Sequences) > 0 {
+			b.note(refuse("Draw the value in VALUES.", "nextval is called outside VALUES"))
+		}
+		if e.Collapses {
+			b.note(refuse("Put the column first, or compute that part in the application.", "the server could compute an expression with a column ahead of time, for some values"))
+		}
+		for _, ref := range e.Columns {
+			// Any other name could be a function of the whole row.
+			if b.Table.Column(ref.Name) == nil && !slices.Contains(otherColumns, ref.Name) {
+				b.note(refuse("Name the table's columns.", "%s is not a column", strings.TrimPrefix(ref.Table+"."+ref.Name, ".")))
+			}
+		}
+		// Testing xmax for zero is the usual way to tell an insert from an update, and shows nothing.
+		compares := slices.ContainsFunc(e.Operators, func(op string) bool { return slices.Contains(comparisons, op) })
+		showsID := slices.ContainsFunc(e.Columns, func(ref sqltext.ColumnRef) bool { return ref.Name == "xmin" || ref.Name == "xmax" && !compares })
+		if showsID && !b.Shares {
+			b.note(b.shows("the statement reads a transaction ID, which the rows of a transaction share"))
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// Alone, the server plans a statement with its values, and computes whatever it can from them. So it
+// refuses SET n = 1/$2 for a zero although there is no conflict, and likewise a branch that is not taken.
+// A plan's statements are prepared without values. They therefore compute each such part for every row, as a
+// witness. If a witness fails, the row runs alone, so one that the server would have left out costs only time.
+
+// addWitnesses adds those of an expression that goes into target, if that is not nil. slot writes a parameter.
+func (b *builder) addWitnesses(e sqltext.Expr, target *column, slot func(param int) string) error {
+	for _, part := range e.Constants {
+		if len(part.Sequences) > 0 {
+			return refuse("Draw the value by itself, in VALUES.", "nextval is called where it may be left out")
+		}
+		sql, _ := b.withRowTime(part.SQL(slot))
+		bare := part.Plain != nil && !slices.ContainsFunc(b.castTypes(part.Plain.Casts), func(t uint32) bool { return t != b.Params[part.Plain.Param-1] })
+		switch {
+		case part.Result && target != nil && target.base.Usable && (!bare || !b.holdsAny(target, b.Params[part.Plain.Param-1])):
+			b.plan.witnesses = append(b.plan.witnesses, target.assigned(sql))
+		case !bare:
+			b.plan.witnesses = append(b.plan.witnesses, sql)
+		}
+		b.addConversions(e, part, sql)
+	}
+	return nil
+}
+
+// addConversions adds witnesses for the implicit casts that could be applied to a part of e, and fail.
+func (b *builder) addConversions(e sqltext.Expr, part sqltext.Constant, sql string) {
+	if len(part.Params) == len(e.Params) && part.SQL(slotSQL) == e.SQL(slotSQL) {
+		return // the whole has no neighbours
+	}
+	own, around := b.typesIn(part.Expr), b.typesIn(e)
+	if len(e.Funcs) > 0 || slices.Contains(e.Operators, "^") {
+		around = append(around, pgtype.Float8OID, timestamptzOID) // which many functions take or give
+	}
+	for _, cast := range narrowing {
+		if slices.Contains(own, cast.from) && slices.Contains(around, cast.to) {
+			// Only the server knows the part's type. By way of text, the cast is valid for any.
+			b.plan.witnesses = append(b.plan.witnesses, fmt.Sprintf(
+				"CASE WHEN pg_catalog.pg_typeof(%[1]s) OPERATOR(pg_catalog.=) '%[2]d'::pg_catalog.regtype THEN (%[1]s)::pg_catalog.text::pg_catalog.%[3]s END",
+				sql, cast.from, cast.toName))
+		}
+	}
+}
+
+// narrowing lists the implicit casts that can fail.
+var narrowing = []struct {
+	from, to uint32
+	toName   string
+}{
+	{pgtype.NumericOID, pgtype.Float4OID, "float4"}, {pgtype.NumericOID, pgtype.Float8OID, "float8"},
+	{pgtype.DateOID, pgtype.TimestampOID, "timestamp"}, {pgtype.DateOID, timestamptzOID, "timestamptz"},
+	{pgtype.TimestampOID, timestamptzOID, "timestamptz"},
+}
+
+// typesIn lists the types, under any domains, of e's parameters, casts and columns.
+func (b *builder) typesIn(e sqltext.Expr) (types []uint32) {
+	for _, n := range e.Params {
+		types = append(types, b.baseOf(b.Params[n-1], -1).OID)
+	}
+	for _, name := range catalog.TypeNames(e) {
+		if oid := b.Names.TypeNames[name]; oid != 0 {
+			types = append(types, b.baseOf(oid, -1).OID)
+		}
+	}
+	for _, ref := range e.Columns {
+		if c := b.columns[ref.Name]; c != nil {
+			types = append(types, c.base.OID)
+		}
+	}
+	return types
+}
+
+// holdsAny reports whether c takes every value of a type.
+func (b *builder) holdsAny(c *column, oid uint32) bool { return c.Type == oid && c.base.modifier < 0 }
+
+// lengthChecks are the functions that an assignment calls, where a cast would cut the value without an error.
+var lengthChecks = map[uint32]string{
+	pgtype.VarcharOID: `pg_catalog."varchar"`, pgtype.BPCharOID: "pg_catalog.bpchar",
+	pgtype.BitOID: `pg_catalog."bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
+}
+
+// assigned returns an expression that fails if assigning sql to c would.
+func (c *column) assigned(sql string) string {
+	if check := lengthChecks[c.base.OID]; check != "" && c.base.modifier >= 0 {
+		sql = fmt.Sprintf("%s((%s)::%s, %d, false)", check, sql, c.base.SQL, c.base.modifier)
+	}
+	return fmt.Sprintf("(%s)::%s", sql, c.TypeSQL)
+}

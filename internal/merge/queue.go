@@ -1,0 +1,217 @@
+package merge
+
+import (
+	"runtime"
+	"sync"
+	"time"
+	"unique"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// queue is the parked rows that may share a commit, and what starts their flights.
+type queue struct {
+	engine *Engine
+	key    queueKey
+	scope  scope
+
+	mu         sync.Mutex // guards the rest
+	rows       batch.Queue[*row]
+	serialTill time.Duration // until then, its flushes would only wait for each other
+	locked     bool          // its last flush could not lock its table
+	timer      *time.Timer
+	timerAt    time.Duration // when it will fire, or batch.Never
+}
+
+// queueKey selects a queue; see route.go.
+type queueKey struct {
+	scope unique.Handle[scope]
+	table uint32 // zero for the queue that a scope's quiet tables share
+	part  part
+}
+
+// A flush's fixed cost is that of about so many rows. Storing a large row costs more than a flush does.
+const (
+	smallRowsAFlush = 15
+	largeRowsAFlush = 0.25
+)
+
+// queues holds a bounded number of queues. Those that it drops keep working for the clients that hold them.
+type queues struct {
+	mu    sync.Mutex
+	byKey map[queueKey]*queue
+}
+
+func (e *Engine) queueFor(key queueKey) *queue {
+	all := &e.queues
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if q := all.byKey[key]; q != nil {
+		return q
+	}
+	if all.byKey == nil || len(all.byKey) >= max(e.config.MaxForms, 1000) {
+		all.byKey = map[queueKey]*queue{}
+	}
+	q := &queue{engine: e, key: key, scope: key.scope.Value(), timerAt: batch.Never}
+	if q.rows.Worth = smallRowsAFlush; key.part == largeRows {
+		q.rows.Worth = largeRowsAFlush
+	} else if key.part >= firstStripe {
+		q.serialTill = batch.Never
+	}
+	all.byKey[key] = q
+	return q
+}
+
+// ownFlightRows is the largest batch that a client flushes on its own goroutine.
+const ownFlightRows = 8
+
+// park hands r over to the queue. If that starts a small flush and a backend is
+// free, a caller that may block runs it, since waking another thread would take as long.
+func (q *queue) park(r *row, mayBlock bool) {
+	q.mu.Lock()
+	r.queue.Store(q)
+	q.rows.Add(r.entry())
+	start := q.reserve(r.arrived)
+	small := q.rows.Len() <= ownFlightRows
+	q.mu.Unlock()
+	if !start {
+		return
+	}
+	if small && mayBlock {
+		if l, err := q.engine.server.lease(q.engine.noWait, pool.Flush, q.scope); err == nil {
+			q.fly(l, nil)
+			return
+		}
+	}
+	if q.launch(); !mayBlock {
+		runtime.Gosched() // the caller has other clients to serve, and the flight would wait behind them
+	}
+}
+
+// withdraw takes r back if it is parked here.
+func (q *queue) withdraw(r *row) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.rows.Withdraw(r)
+}
+
+// take cuts the batch of the flight that was reserved.
+func (q *queue) take(f *flight) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f.began = q.engine.now()
+	f.usual, f.usualWork = q.rows.Usual()
+	f.serial = f.began < q.serialTill
+	f.entries, f.careful = q.rows.Take(f.entries[:0], f.began)
+	q.advance(f.began)
+}
+
+// finish ends a flight.
+func (q *queue) finish(f *flight) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := q.engine.now()
+	if f.report.Sent > 0 {
+		q.locked = false
+	}
+	if f.repeats >= hotKeyRepeats && q.key.table != 0 && q.key.part != largeRows {
+		q.serialTill = max(q.serialTill, now+hotKeysLast)
+	}
+	q.rows.Finish(f.report, now)
+	q.advance(now)
+}
+
+// again is how rows go back to a queue.
+type again uint8
+
+const (
+	atOnce again = iota
+	afterPause
+	afterLock    // their table is locked
+	withNextRows // they are in no hurry
+)
+
+// putBack parks rows again, each in the queue that suits it by now.
+func (e *Engine) putBack(rows []*row, how again) {
+	for now := e.now(); len(rows) > 0; {
+		key, n := rows[0].route(now), 1
+		for n < len(rows) && rows[n].route(now) == key {
+			n++
+		}
+		for _, r := range e.queueFor(key).putBack(rows[:n], how) {
+			r.outcome = Gone
+			r.giveBack()
+		}
+		rows = rows[n:]
+	}
+}
+
+// putBack parks rows again, and returns those whose clients want them back.
+func (q *queue) putBack(rows []*row, how again) (abandoned []*row) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := q.engine.now()
+	var entries []batch.Entry[*row]
+	for _, r := range rows {
+		// A client sets abandoned before it looks for its row's queue, so one of the two sees the other.
+		if r.queue.Store(q); r.abandoned.Load() {
+			abandoned = append(abandoned, r)
+		} else {
+			entries = append(entries, r.entry())
+		}
+	}
+	switch how {
+	case withNextRows:
+		for _, e := range entries {
+			e.Arrived = now
+			q.rows.Add(e)
+		}
+	case atOnce:
+		q.rows.Return(entries, now)
+	case afterPause:
+		q.rows.Return(entries, now+maxRetryPause)
+	case afterLock:
+		q.locked = true
+		q.rows.Return(entries, now+retryPause)
+	}
+	q.advance(now)
+	return abandoned
+}
+
+// advance starts a flight if one is due. The caller holds q.mu.
+func (q *queue) advance(now time.Duration) {
+	if q.reserve(now) {
+		q.launch()
+	}
+}
+
+func (q *queue) launch() {
+	q.engine.spawn(func() { q.fly(q.engine.server.lease(q.engine.ctx, pool.Flush, q.scope)) })
+}
+
+// reserve reports whether a flight is due, which the caller must then run, and
+// otherwise sets the timer. The caller holds q.mu.
+func (q *queue) reserve(now time.Duration) bool {
+	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights()
+	if q.locked || now < q.serialTill {
+		q.rows.MaxFlights = 1
+	}
+	start, askAt := q.rows.Start(now)
+	switch {
+	case askAt >= q.timerAt: // it fires soon enough
+	case q.timer == nil:
+		q.timer, q.timerAt = time.AfterFunc(askAt-now, q.onTimer), askAt
+	default:
+		q.timer.Reset(askAt - now)
+		q.timerAt = askAt
+	}
+	return start
+}
+
+func (q *queue) onTimer() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.timerAt = batch.Never
+	q.advance(q.engine.now())
+}

@@ -1,0 +1,137 @@
+package merge
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/merge/plan"
+)
+
+// There is one kind of queue, and a row's key says which it parks in.
+//
+// A scope's quiet tables share a queue, since their rows gain more from one commit than from one statement.
+// A table has queues of its own while it is busy, slow or locked, and so cannot hold up the others.
+
+// part tells a table's own queues apart. Zero is the usual one.
+type part uint8
+
+const (
+	// largeRows park by themselves, so that no small row waits for them to be stored.
+	largeRows part = iota + 1
+	// A flush holds its keys until it commits. So upserts whose batches all have the same hot keys run one at a
+	// time, on all nodes together, and use one of the server's cores. When that is not enough, they are divided by
+	// key into stripes. Every node divides them alike, and a flush waits only for those of its own stripe.
+	firstStripe
+)
+
+const (
+	largeRow = 16 << 10
+	// A row over hugeRow is not screened, and one over maxRow is not merged, since it might outlast a flush's statement_timeout.
+	hugeRow = 64 << 10
+	maxRow  = 2 << 20
+
+	// A table is busy from so many rows in busyWindow. With fewer, its batches would be too small for a statement of their own.
+	busyRows   = 200
+	busyWindow = 200 * time.Millisecond
+	// slowFlush is the server's time from which the tables of a shared flush move out.
+	slowFlush = 25 * time.Millisecond
+	// apartLasts is how long a table stays out after the last reason.
+	apartLasts = 2 * time.Second
+
+	// A table has hot keys for hotKeysLast after a batch has held one key hotKeyRepeats times.
+	hotKeyRepeats = 3
+	hotKeysLast   = time.Second
+	stripeCount   = 4
+	// Batches grow to this size only if flushes can hardly keep up. Smaller ones are not worth dividing.
+	minStripedRows = 128
+
+	// blockedLasts is how long a table or a key counts as blocked after a row has waited for it in vain.
+	blockedLasts   = time.Second
+	maxBlockedKeys = 4096
+)
+
+// traffic is what a table's rows have lately met.
+type traffic struct {
+	window      instant // when the current one began
+	rows        atomic.Int32
+	apartTill   instant
+	stripedTill instant
+	blockedTill instant
+	keysTill    instant // blockedKeys may have some until then
+
+	mu          sync.Mutex
+	blockedKeys map[uint64]time.Duration
+}
+
+// count notes rows that a flight has taken.
+func (t *traffic) count(rows int, now time.Duration) {
+	if now > t.window.load()+busyWindow {
+		t.window.store(now)
+		t.rows.Store(0)
+	}
+	if t.rows.Add(int32(rows)) >= busyRows {
+		t.setApart(now)
+	}
+}
+
+func (t *traffic) isApart(now time.Duration) bool { return now < t.apartTill.load() }
+func (t *traffic) setApart(now time.Duration)     { t.apartTill.store(now + apartLasts) }
+
+// noteBlocked records that a row has waited for a lock in vain, alone.
+func (t *traffic) noteBlocked(now time.Duration) {
+	t.blockedTill.store(now + blockedLasts)
+	t.setApart(now)
+}
+
+// lockedKey returns the hash of the key that an upsert locks, or zero.
+func (r *row) lockedKey() uint64 {
+	if r.shape.Plan.Conflict != plan.DoUpdate || r.suspect {
+		return 0
+	}
+	return r.Key()
+}
+
+// noteKey records whether an upsert's key is locked.
+func (t *traffic) noteKey(r *row, blocked bool, now time.Duration) {
+	if r.lockedKey() == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.blockedKeys == nil || len(t.blockedKeys) >= maxBlockedKeys {
+		t.blockedKeys = map[uint64]time.Duration{}
+	}
+	if delete(t.blockedKeys, r.Key()); blocked {
+		t.blockedKeys[r.Key()] = now + blockedLasts
+		t.keysTill.store(now + blockedLasts)
+	}
+}
+
+func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill.load() }
+
+// blocks reports whether a row would wait for a key that another row is waiting for.
+func (t *traffic) blocks(r *row, now time.Duration) bool {
+	if r.suspect || now >= t.keysTill.load() {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now < t.blockedKeys[r.Key()]
+}
+
+// route returns the key of the queue in which a row should park now.
+func (r *row) route(now time.Duration) queueKey {
+	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
+	switch loose := r.shape.looseKeys.Load(); {
+	case loose && now < r.shape.carefulTill.load()+hotKeysLast/2:
+		key.part = firstStripe
+	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
+		key.part = firstStripe + part(r.Key()%stripeCount)
+	case r.bytes > largeRow:
+		key.part = largeRows
+	case !t.isApart(now):
+		key.table = 0
+	}
+	return key
+}

@@ -1,0 +1,138 @@
+package merge
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+)
+
+// A study costs the database as much as a few dozen inserts. That is nothing for a few forms, but ruinous for
+// thousands that are each seldom used. So studies have an allowance. Once it is spent, a form must prove its worth
+// first, and until then its rows borrow another role's verdict or pass through.
+const (
+	// The allowance grows by one part in studyShare of the time that passes, up to studyAllowance.
+	studyShare     = 10
+	studyAllowance = 3 * time.Second
+	// Beyond it a form is studied after so many uses by any role, and for a role that has borrowed a verdict so often.
+	worthAStudy   = 3
+	worthItsOwn   = 1024
+	studiesAtOnce = 3
+	maxBackground = 12 // that no row waits for
+	maxStudyQueue = 256
+	// studyWait is the longest that a row waits for a study while it could run alone. Most take a few milliseconds.
+	studyWait = time.Second
+	// The study of a table with so many partitions takes too long to wait for at all, unless the table is so busy that its rows would queue for longer to run alone.
+	manyPartitions = 64
+)
+
+// studies rations the engine's studies.
+type studies struct {
+	pending atomic.Int32
+	slots   chan struct{}
+	memo    memo
+
+	mu        sync.Mutex
+	spentTill time.Duration // the allowance is whole again at this time
+}
+
+func (s *studies) affordable(now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spentTill < now+studyShare*studyAllowance && s.pending.Load() < maxStudyQueue
+}
+
+var errPlannerFailed = &plan.Refusal{Reason: "the proxy failed to plan it", Hint: "The proxy's log has the cause."}
+
+// run runs one attempt at a study.
+func (s *studies) run(e *Engine, in scope, attempt func(*flush.Backend) error) error {
+	err := e.withBackend(e.ctx, in, func(b *flush.Backend) error {
+		// A scope that has no backend must not hold a slot, so others' backends may wait here, for a few milliseconds.
+		s.slots <- struct{}{}
+		defer func() { <-s.slots }()
+		e.metrics.studies.Inc()
+		began := e.now()
+		err := attempt(b)
+		if now := e.now(); !isLockTimeout(err) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.spentTill = min(max(s.spentTill, now)+studyShare*(now-began), now+studyShare*studyAllowance+time.Second)
+		}
+		return err
+	})
+	if errors.Is(err, contain.ErrPanic) {
+		return errPlannerFailed
+	}
+	return err
+}
+
+// family is a form in all the scopes that differ only in their role.
+//
+// A role that borrows another's verdict sends each row as a statement of its own, for which the server checks
+// its rights. What else can differ between roles is part of the table's check, which fails then as it would after DDL.
+type family struct {
+	uses   atomic.Int32 // without any verdict
+	lender atomic.Pointer[verdict]
+}
+
+// verdict returns the verdict under which a row of t's form goes, or nil if it should run
+// alone. stop is what else must become of the statement, or nil.
+func (c *Client) verdict(t *template) (_ *verdict, stop *Result) {
+	e, now := c.engine, c.waiter.began
+	t.touch(now)
+	v := t.verdict.Load()
+	if v.usable() {
+		if v.borrowed && t.uses.Add(1) >= worthItsOwn || v.expired(e, now) && (!v.borrowed || e.studies.affordable(now)) {
+			e.startStudy(t, now)
+		}
+		return v, nil
+	}
+	waits := e.studies.affordable(now)
+	if !waits && (v == nil || v.borrowed) {
+		if lender := t.family.lender.Load(); lender.usable() && (v == nil || v.planned != lender.planned) && lender.lendable() {
+			v = e.cache.lend(e, t, lender)
+			t.verdict.Store(v)
+			return v, nil
+		}
+		if t.family.uses.Add(1) < worthAStudy || e.studies.pending.Load() >= maxBackground {
+			return nil, stopToPass
+		}
+	}
+	s := e.startStudy(t, e.now())
+	switch {
+	case s == nil:
+		return nil, nil
+	case !waits && v == nil:
+		return nil, stopToPass
+	}
+	patience := studyWait
+	if v != nil && len(v.plan.Table.Members) > manyPartitions && !v.shape.table.isApart(now) {
+		patience = 0
+	}
+	if stop := c.await(s, patience); stop != nil {
+		return nil, stop
+	}
+	if fresh := t.verdict.Load(); fresh != v {
+		return fresh, nil
+	}
+	return nil, nil
+}
+
+// lendable reports whether a plan holds for a role with other rights.
+func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity }
+
+// await waits for a study while the row could not run alone, and otherwise for at most patience. It returns nil unless
+// the statement must stop. Planning waits for the table's lock, so a client whose lock timeout has passed gets its error alone.
+func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
+	if limit := c.row.lockTimeout; limit > 0 {
+		defer c.waiter.shorten(c.waiter.began+limit, stopToRunAlone)()
+	}
+	return c.waiter.wait(s.done, func() bool {
+		asked := s.asked.load()
+		return asked != 0 && c.engine.now() >= asked+patience
+	})
+}

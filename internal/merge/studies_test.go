@@ -1,0 +1,46 @@
+package merge
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+	"pgcarpool/test/harness"
+)
+
+func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db, quiet, reg := pg.NewDatabase(t), slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+		upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), quiet)
+		harness.Must(t, err)
+		p, err := pool.New(pool.DefaultConfig(), upstream, reg, quiet)
+		harness.Must(t, err)
+		t.Cleanup(p.Close)
+		var log bytes.Buffer
+		e, in := New(DefaultConfig(), p, reg, slog.New(slog.NewTextHandler(&log, nil))), scope{login: backend.Login{Database: db.Database, User: db.User}}
+		t.Cleanup(e.Close)
+		t.Cleanup(p.Join(in.login, func() {}))
+
+		for range studiesAtOnce + 1 {
+			err = e.studies.run(e, in, func(*flush.Backend) error { panic("a bug") })
+			if _, refused := errors.AsType[*plan.Refusal](err); !refused {
+				t.Fatalf("got %v, want a refusal", err)
+			}
+		}
+		if n := strings.Count(log.String(), `place=plan panic="a bug"`); n != studiesAtOnce+1 {
+			t.Errorf("%d panics were logged", n)
+		}
+		harness.Must(t, e.studies.run(e, in, func(b *flush.Backend) error {
+			_, err := b.Evaluate("1")
+			return err
+		}))
+	})
+}

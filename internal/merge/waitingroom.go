@@ -1,0 +1,244 @@
+package merge
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// waitingRoom holds the rows that wait for another transaction's lock, away from all others.
+//
+// There may be thousands, and they share a few backends. A row runs alone in turns, each of which ends when it has waited
+// for so long. Long turns keep a row's place in the server's queue for the lock, and double in length, since a row that only
+// polled could wait for ever behind others that do queue. But they come round slowly, so one backend is kept for short
+// polls, which soon find each row whose lock has gone.
+//
+// Upserts of one key would go on waiting for each other once the lock has gone. So only one of them has a turn at a time,
+// and when that commits the others go back to their queue.
+type waitingRoom struct {
+	engine *Engine
+
+	mu      sync.Mutex // guards the rest, and the turns of its rows
+	rows    []*row     // that have no turn just now
+	running []*row     // that have
+	long    int        // of their turns
+	timer   *time.Timer
+}
+
+// turns is a row's state in the waiting room.
+type turns struct {
+	long     int // that it has had
+	lastLong time.Duration
+	nextPoll time.Duration
+	cancel   func() // ends the turn that is under way
+	running  bool   // that has got its backend
+}
+
+const (
+	pollTurn  = 3 * time.Millisecond
+	firstTurn = 50 * time.Millisecond
+	maxTurn   = 16 * time.Second
+	// A row is polled again after half of the time that it has waited, within these limits.
+	minPollGap = 10 * time.Millisecond
+	maxPollGap = time.Second
+	// A row whose client's timeout is this near needs a turn of its own, so that the server is the one to say that the time is up.
+	lastCall = time.Second
+)
+
+// admit takes a row that is expected to wait.
+func (w *waitingRoom) admit(r *row) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r.waiter.excused.Store(true)
+	r.noteBlocked(w.engine.now())
+	if r.abandoned.Load() {
+		r.outcome = Gone
+		r.giveBack()
+		return
+	}
+	w.rows = append(w.rows, r)
+	w.advance()
+}
+
+// withdraw takes r back if it has no turn, and otherwise may cut that short. A turn keeps to its client's timeouts by itself.
+func (w *waitingRoom) withdraw(r *row, cut bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r.turns.cancel != nil && (cut || !r.turns.running) {
+		r.turns.cancel()
+	}
+	i := slices.Index(w.rows, r)
+	if i >= 0 {
+		w.rows = slices.Delete(w.rows, i, i+1)
+	}
+	return i >= 0
+}
+
+// advance starts the turns that are due and have a backend. The caller holds w.mu.
+func (w *waitingRoom) advance() {
+	backends := max(1, w.engine.server.limit(pool.Waiter))
+	for len(w.running) < backends && len(w.rows) > 0 && w.engine.ctx.Err() == nil {
+		now := w.engine.now()
+		i, length := w.next(backends, now)
+		if i < 0 {
+			w.wakeIn(length)
+			return
+		}
+		r, long := w.rows[i], length > pollTurn
+		w.rows, w.running = slices.Delete(w.rows, i, i+1), append(w.running, r)
+		if long {
+			w.long, r.turns.long, r.turns.lastLong = w.long+1, r.turns.long+1, now
+		}
+		if left := r.deadline - now; long && left < 2*length { // see lastCall
+			length = max(left, 0) + firstTurn
+		}
+		length = min(length, max(r.lockDeadline()-now, pollTurn))
+		ctx, cancel := context.WithCancel(w.engine.ctx)
+		r.turns.cancel = cancel
+		w.engine.spawn(func() { w.end(r, long, w.turn(ctx, r, length)) })
+	}
+}
+
+// next picks a row and the length of its turn. If none is due, it returns -1 and the time until one is.
+func (w *waitingRoom) next(backends int, now time.Duration) (i int, length time.Duration) {
+	long, poll := -1, -1
+	for i, r := range w.rows {
+		if w.standsBehind(r, now) {
+			continue
+		}
+		if long < 0 || r.turns.lastLong < w.rows[long].turns.lastLong {
+			long = i
+		}
+		// Of those that have never been polled the newest goes first, which is the least likely to be part of a crowd.
+		if poll < 0 || r.turns.nextPoll <= w.rows[poll].turns.nextPoll {
+			poll = i
+		}
+	}
+	if poll < 0 {
+		return -1, lastCall / 4
+	}
+	due := w.rows[poll].turns.nextPoll
+	switch length := min(firstTurn<<min(w.rows[long].turns.long, 16), maxTurn); {
+	case w.long < backends-1:
+		return long, length
+	case due <= now:
+		return poll, pollTurn
+	case backends == 1:
+		return long, min(length, max(due-now, firstTurn), 4*firstTurn)
+	}
+	return -1, due - now
+}
+
+// standsBehind reports whether another row has a turn for r's key, and r has time to see what becomes of that.
+func (w *waitingRoom) standsBehind(r *row, now time.Duration) bool {
+	key := r.lockedKey()
+	return key != 0 && now+lastCall < min(r.deadline, r.lockDeadline()) &&
+		slices.ContainsFunc(w.running, func(other *row) bool { return other.lockedKey() == key })
+}
+
+func (w *waitingRoom) wakeIn(delay time.Duration) {
+	if w.timer != nil {
+		w.timer.Reset(delay)
+		return
+	}
+	w.timer = time.AfterFunc(delay, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.advance()
+	})
+}
+
+// turn runs a row alone. It ends early if ctx does.
+func (w *waitingRoom) turn(ctx context.Context, r *row, length time.Duration) flush.Verdict {
+	e := w.engine
+	l, err := e.server.lease(ctx, pool.Waiter, r.scope.Value())
+	if err != nil {
+		return flush.Verdict{End: batch.RolledBack, Err: err}
+	}
+	w.mu.Lock()
+	r.turns.running = ctx.Err() == nil
+	w.mu.Unlock()
+	if !r.turns.running {
+		l.release()
+		return flush.Verdict{End: batch.RolledBack, Err: ctx.Err()}
+	}
+	if r.deadline != batch.Never {
+		r.Own.Timeout = max(r.deadline-e.now(), 0) + time.Millisecond
+	}
+	cancelled := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(cancelled)
+		l.cancel()
+	})
+	var verdict flush.Verdict
+	panicked := e.flushPanics.Run(func() { verdict = l.RunAlone(&r.Row, length, e.now()) })
+	switch {
+	case !stop():
+		<-cancelled
+		l.discard() // the cancel may yet land
+	case panicked != nil:
+		l.discard()
+	default:
+		l.release()
+	}
+	if panicked != nil {
+		return flush.Verdict{End: batch.Uncertain, Err: panicked}
+	}
+	return verdict
+}
+
+// end acts on the verdict of a turn.
+func (w *waitingRoom) end(r *row, long bool, v flush.Verdict) {
+	outcome, waits := w.engine.judge(r, v)
+	now, table := w.engine.now(), r.shape.table
+	if v.Waited && (now >= r.blockedAt+r.heldFor || table.isBlocked(now)) {
+		table.noteBlocked(now)
+	} else if !waits && now < r.blockedAt+r.heldFor {
+		r.shape.spend(falseAlarmCost, now)
+	}
+	if v.Waited || v.End == batch.Committed {
+		table.noteKey(r, v.Waited, now)
+	}
+
+	var freed []*row
+	defer func() { w.engine.putBack(freed, atOnce) }()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r.turns.cancel()
+	r.turns.cancel, r.turns.running = nil, false
+	w.running = slices.DeleteFunc(w.running, func(other *row) bool { return other == r })
+	if long {
+		w.long--
+	}
+	if waits && !r.abandoned.Load() {
+		r.turns.nextPoll = min(now+min(max((now-r.blockedAt)/2, minPollGap), maxPollGap), r.lockDeadline())
+		w.rows = append(w.rows, r)
+		w.advance()
+		return
+	}
+	if key := r.lockedKey(); key != 0 && outcome == Committed {
+		w.rows = slices.DeleteFunc(w.rows, func(other *row) bool {
+			if other.lockedKey() == key {
+				other.ranAlone, freed = false, append(freed, other)
+			}
+			return other.lockedKey() == key
+		})
+	}
+	if hadWaited := r.turns.nextPoll != 0 || long; hadWaited && outcome == Committed { // its lock has gone, so others' may have
+		for _, other := range w.rows {
+			if other.shape.table == table {
+				other.turns.nextPoll = min(other.turns.nextPoll, now)
+			}
+		}
+	}
+	if r.outcome = outcome; waits {
+		r.outcome = Gone
+	}
+	r.giveBack()
+	w.advance()
+}

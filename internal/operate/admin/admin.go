@@ -1,0 +1,160 @@
+// Package admin is what an operator sees of a running node: the console, which
+// psql reaches as the database "pgcarpool", and the HTTP endpoints.
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/contain"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/session"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// allTables stands for every table in the no-merge setting.
+const allTables = "*"
+
+// Config says who may look into a node, and where.
+type Config struct {
+	HTTP    string   `name:"http" default:"127.0.0.1:9432" help:"Address of /readyz, /healthz and /metrics, which ask for no password."`
+	Pprof   bool     `name:"pprof" reload:"" help:"Also serve Go's profiles, under /debug/pprof/."`
+	Users   []string `name:"admin-users" placeholder:"ROLE" reload:"" help:"Roles that may use the console. Without it, only the upstream URL's user may."`
+	NoMerge []string `name:"no-merge" placeholder:"TABLE" reload:"" group:"Merging" help:"Tables whose inserts pass through, each as name or schema.name, in the catalog's spelling and unquoted; * is all."`
+}
+
+// Validate names the first setting that is malformed.
+func (c Config) Validate() error {
+	if _, _, err := net.SplitHostPort(c.HTTP); err != nil {
+		return fmt.Errorf("http: %w", err)
+	}
+	for setting, names := range map[string][]string{"admin-users": c.Users, "no-merge": c.NoMerge} {
+		if i := slices.IndexFunc(names, malformed); i >= 0 {
+			return fmt.Errorf("%s: %q is empty, or has quotes or surrounding space", setting, names[i])
+		}
+	}
+	return nil
+}
+
+// malformed catches a name that would silently match nothing.
+func malformed(name string) bool {
+	return name == "" || name != strings.TrimSpace(name) || strings.Contains(name, `"`)
+}
+
+// Setting is a row of SHOW CONFIG.
+type Setting struct {
+	Name, Value, Default string
+	Reloads              bool
+}
+
+// Backends is what the console needs of the pool.
+type Backends interface {
+	Snapshot() pool.Snapshot
+	Pause(context.Context) error
+	Resume()
+}
+
+// Merging is what the console needs of the merge engine.
+type Merging interface {
+	Shapes() []merge.ShapeInfo
+	SetMerging(table string, on bool)
+	MergingOff() []string
+}
+
+// Node is what an Admin shows and steers. All of it must be safe for concurrent use.
+type Node struct {
+	Version  string
+	User     string // the upstream URL's
+	Backends Backends
+	Merging  Merging
+	Cancels  *cancel.Registry
+	Clients  func() []session.ClientInfo
+	Kill     func(pid uint32) (found bool)
+	Settings func() []Setting
+	Ready    func() error
+	// Reload returns the names of the changed settings that need a restart.
+	Reload func() ([]string, error)
+}
+
+// Admin serves the console and the HTTP endpoints of one node.
+type Admin struct {
+	node    Node
+	metrics prometheus.Gatherer
+	log     *slog.Logger
+	cfg     atomic.Pointer[Config]
+	history history
+	place   *contain.Place
+	web     *http.Server // nil before ServeWeb
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// New applies the no-merge setting and starts sampling for SHOW SHAPES.
+func New(cfg Config, node Node, reg *prometheus.Registry, log *slog.Logger) *Admin {
+	a := &Admin{node: node, metrics: reg, log: log, place: contain.At("admin", reg, log)}
+	a.cfg.Store(new(Config))
+	a.Reload(cfg)
+
+	reg.MustRegister(a.readyGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(reg).NewGauge(prometheus.GaugeOpts{
+		Name: "pgcarpool_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": node.Version},
+	}).Set(1)
+
+	var ctx context.Context
+	ctx, a.stop = context.WithCancel(context.Background())
+	a.history.record(time.Now(), nil)
+	a.running.Go(func() { a.sampleShapes(ctx) })
+	return a
+}
+
+// Reload applies new settings. It leaves the console's switches alone unless
+// no-merge has changed, so that renewing a certificate does not undo them.
+func (a *Admin) Reload(cfg Config) {
+	ApplyNoMerge(a.node.Merging, a.cfg.Swap(&cfg).NoMerge, cfg.NoMerge)
+}
+
+// ApplyNoMerge carries out a change of the no-merge setting.
+func ApplyNoMerge(merging Merging, before, after []string) {
+	if slices.Equal(before, after) {
+		return
+	}
+	for _, table := range before {
+		if !slices.Contains(after, table) {
+			merging.SetMerging(switchOf(table), true)
+		}
+	}
+	for _, table := range after {
+		merging.SetMerging(switchOf(table), false)
+	}
+}
+
+// switchOf returns the merge engine's name for an entry of no-merge.
+func switchOf(table string) string {
+	if table == allTables {
+		return ""
+	}
+	return table
+}
+
+// Close stops the sampling and the HTTP endpoints.
+func (a *Admin) Close() {
+	a.stop()
+	if a.web != nil {
+		a.web.Close()
+	}
+	a.running.Wait()
+}

@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/pg/wire"
+)
+
+// maxQueryBytes is far more than any command needs.
+const maxQueryBytes = 16 << 10
+
+// Console serves one client of the console, until its connection ends.
+func (a *Admin) Console(ctx context.Context, client *auth.Client) {
+	c := &console{admin: a, user: client.Login.User, in: wire.NewReader(client.Conn, 512, maxQueryBytes)}
+	key, release := a.node.Cancels.Register(client.Minor, c.cancel)
+	defer release()
+	open := c.greet(key)
+	for {
+		if _, err := client.Conn.Write(c.out); err != nil || !open {
+			return
+		}
+		c.out = nil
+		open = c.next(ctx)
+	}
+}
+
+// console is the protocol's state for one client. Its methods that return a
+// bool report whether the connection stays open.
+type console struct {
+	admin    *Admin
+	user     string
+	in       *wire.Reader
+	out      []byte
+	skipping bool // an extended query has been refused, and its Sync is awaited
+
+	interrupt atomic.Pointer[context.CancelFunc] // ends the wait of the latest PAUSE
+}
+
+func (c *console) cancel() {
+	if stop := c.interrupt.Load(); stop != nil {
+		(*stop)()
+	}
+}
+
+func (c *console) authorize() bool {
+	admins := c.admin.cfg.Load().Users
+	if len(admins) == 0 {
+		admins = []string{c.admin.node.User}
+	}
+	if slices.Contains(admins, c.user) {
+		return true
+	}
+	c.admin.log.Warn("console refused", "user", c.user)
+	c.out = wire.Fatalf("42501", "role %q may not use the pgcarpool console (admin-users)", c.user).Append(c.out)
+	return false
+}
+
+func (c *console) greet(key cancel.Key) bool {
+	if !c.authorize() {
+		return false
+	}
+	for _, param := range [][2]string{
+		{"server_version", "15.0 (pgcarpool " + c.admin.node.Version + ")"}, // clients parse the number
+		{"server_encoding", "UTF8"},
+		{"client_encoding", "UTF8"},
+		{"standard_conforming_strings", "on"},
+		{"DateStyle", "ISO, MDY"},
+		{"integer_datetimes", "on"},
+	} {
+		c.out = wire.AppendParameterStatus(c.out, param[0], param[1])
+	}
+	c.out = key.Append(c.out)
+	c.out = wire.AppendReadyForQuery(c.out, wire.TxIdle)
+	return true
+}
+
+// next reads one message and answers it.
+func (c *console) next(ctx context.Context) bool {
+	typ, body, err := c.in.Next()
+	switch {
+	case errors.Is(err, wire.ErrTooLarge):
+		c.out = wire.Fatalf("54000", "a query to the console may have %d bytes at most", maxQueryBytes).Append(c.out)
+		return false
+	case err != nil, typ == wire.MsgTerminate:
+		return false
+	case !c.authorize(): // a reload may have withdrawn the right
+		return false
+	case typ == wire.MsgSync:
+		c.skipping = false
+		c.out = wire.AppendReadyForQuery(c.out, wire.TxIdle)
+	case c.skipping:
+	case typ == wire.MsgQuery:
+		if err := c.query(ctx, body); err != nil {
+			c.fail(err)
+		}
+		c.out = wire.AppendReadyForQuery(c.out, wire.TxIdle)
+	default:
+		c.skipping = true
+		c.fail(wire.Errorf("0A000", "the pgcarpool console takes only simple queries"))
+	}
+	return true
+}
+
+// query runs the commands of a Query message, up to the first that fails.
+func (c *console) query(ctx context.Context, body []byte) error {
+	text, err := wire.DecodeString(body)
+	if err != nil {
+		return err
+	}
+	commands, err := parse(text)
+	if err != nil {
+		return err
+	}
+	if len(commands) == 0 {
+		c.out = wire.AppendEmpty(c.out, wire.MsgEmptyQueryResponse)
+	}
+	for _, cmd := range commands {
+		if err := c.run(ctx, cmd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *console) run(ctx context.Context, cmd invocation) error {
+	if cmd.show != nil {
+		result, err := cmd.show(c.admin)
+		if err != nil {
+			return err
+		}
+		c.out = result.append(c.out)
+	} else {
+		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "pid", cmd.pid)
+		if err := cmd.act(c, ctx, cmd.arguments); err != nil {
+			return err
+		}
+	}
+	c.out = wire.AppendCommandComplete(c.out, cmd.tag())
+	return nil
+}
+
+func (c *console) fail(err error) {
+	report, ok := errors.AsType[*wire.Error](err)
+	if !ok {
+		report = wire.Errorf("55000", "%v", err)
+	}
+	c.out = report.WithSeverity("ERROR").Append(c.out)
+}

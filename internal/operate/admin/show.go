@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"pgcarpool/internal/session"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// clientColumns tell who a client is.
+func clientColumns(more ...column[session.ClientInfo]) []column[session.ClientInfo] {
+	type row = session.ClientInfo
+	return append([]column[row]{
+		count("pid", func(r row) uint32 { return r.PID }),
+		text("database", func(r row) string { return r.Database }),
+		text("user", func(r row) string { return r.User }),
+		text("address", func(r row) string { return r.Addr }),
+		text("application_name", func(r row) string { return r.Application }),
+		text("state", func(r row) string { return r.State.String() }),
+	}, append(more, pid("backend_pid", func(r row) uint32 { return r.BackendPID }))...)
+}
+
+func (a *Admin) showClients() (table, error) {
+	type row = session.ClientInfo
+	return tabulate(a.node.Clients(), clientColumns(
+		boolean("tls", func(r row) bool { return r.TLS }),
+		age("connected_s", func(r row) time.Time { return r.Connected }),
+	)...), nil
+}
+
+func (a *Admin) showPins() (table, error) {
+	type row = session.ClientInfo
+	pinned := slices.DeleteFunc(a.node.Clients(), func(r row) bool { return r.PinReason == "" })
+	return tabulate(pinned, clientColumns(
+		age("pinned_s", func(r row) time.Time { return r.PinnedSince }),
+		text("reason", func(r row) string { return r.PinReason }),
+	)...), nil
+}
+
+func (a *Admin) showPools() (table, error) {
+	type row = pool.LoginInfo
+	snapshot := a.node.Backends.Snapshot()
+	return tabulate(snapshot.Logins,
+		text("database", func(r row) string { return r.Database }),
+		text("user", func(r row) string { return r.User }),
+		count("clients", func(r row) int { return r.Clients }),
+		count("idle", func(r row) int { return r.Idle }),
+		count("busy", func(r row) int { return r.Busy }),
+		count("pinned", func(r row) int { return r.Pinned }),
+		count("waiting", func(r row) int { return r.Waiting }),
+		decimal("longest_wait_s", 3, func(r row) float64 { return r.LongestWait.Seconds() }),
+		boolean("paused", func(row) bool { return snapshot.Paused }),
+		text("refusal", func(r row) string { return r.Refusal }),
+	), nil
+}
+
+func (a *Admin) showServers() (table, error) {
+	type row = pool.BackendInfo
+	snapshot := a.node.Backends.Snapshot()
+	holders := map[uint32]uint32{}
+	for _, client := range a.node.Clients() {
+		if client.BackendPID != 0 {
+			holders[client.BackendPID] = client.PID
+		}
+	}
+	return tabulate(snapshot.Backends,
+		text("primary", func(row) string { return snapshot.Primary }),
+		count("pid", func(r row) uint32 { return r.PID }),
+		text("database", func(r row) string { return r.Database }),
+		text("user", func(r row) string { return r.User }),
+		text("class", func(r row) string { return r.Class.String() }),
+		text("state", func(r row) string { return r.State }),
+		age("state_s", func(r row) time.Time { return r.Since }),
+		pid("client_pid", func(r row) uint32 { return holders[r.PID] }),
+	), nil
+}
+
+func (a *Admin) showConfig() (table, error) {
+	return tabulate(a.node.Settings(),
+		text("key", func(s Setting) string { return s.Name }),
+		text("value", func(s Setting) string { return s.Value }),
+		text("default", func(s Setting) string { return s.Default }),
+		boolean("reloads", func(s Setting) bool { return s.Reloads }),
+	), nil
+}
+
+func (a *Admin) showDisabled() (table, error) {
+	return tabulate(a.node.Merging.MergingOff(), text("table", func(name string) string { return cmp.Or(name, allTables) })), nil
+}
+
+func (a *Admin) showVersion() (table, error) {
+	return tabulate([]string{a.node.Version}, text("version", func(v string) string { return "pgcarpool " + v })), nil
+}
+
+func (a *Admin) showHelp() (table, error) {
+	return tabulate(commands(), text("command", command.synopsis), text("effect", func(c command) string { return c.help })), nil
+}
+
+type stat struct {
+	name, labels string
+	value        float64
+}
+
+// showStats reads the metrics, so that the console and Prometheus cannot disagree.
+func (a *Admin) showStats() (table, error) {
+	families, err := a.metrics.Gather()
+	var stats []stat
+	for _, family := range families {
+		if name, ours := strings.CutPrefix(family.GetName(), "pgcarpool_"); ours {
+			for _, metric := range family.Metric {
+				stats = append(stats, statsOf(name, metric)...)
+			}
+		}
+	}
+	return tabulate(stats,
+		text("name", func(s stat) string { return s.name }),
+		text("labels", func(s stat) string { return s.labels }),
+		decimal("value", -1, func(s stat) float64 { return math.Round(s.value*1e6) / 1e6 }),
+	), err
+}
+
+func statsOf(name string, metric *dto.Metric) []stat {
+	var pairs []string
+	for _, label := range metric.Label {
+		pairs = append(pairs, fmt.Sprintf("%s=%s", label.GetName(), label.GetValue()))
+	}
+	labels := strings.Join(pairs, " ")
+	if h := metric.Histogram; h != nil {
+		n := float64(h.GetSampleCount())
+		return []stat{{name + "_count", labels, n}, {name + "_mean", labels, h.GetSampleSum() / max(n, 1)}}
+	}
+	return []stat{{name, labels, cmp.Or(metric.GetCounter().GetValue(), metric.GetGauge().GetValue())}}
+}

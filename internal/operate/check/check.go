@@ -1,0 +1,131 @@
+// Package check tests a node's settings against its machine and its database,
+// before the node takes clients. It writes nothing.
+package check
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/listener"
+	"pgcarpool/internal/operate/config"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// Verdict grades a finding.
+type Verdict string
+
+// After a warning the node works, with the stated cost. After a failure it does
+// not work, or cannot keep its promises.
+const (
+	OK      Verdict = "ok"
+	Warning Verdict = "warning"
+	Failed  Verdict = "FAILED"
+)
+
+// Finding is the result of one test.
+type Finding struct {
+	Verdict Verdict
+	Subject string
+	Text    string
+}
+
+// subject makes findings about one thing.
+type subject string
+
+func (s subject) is(verdict Verdict, format string, args ...any) Finding {
+	return Finding{verdict, string(s), fmt.Sprintf(format, args...)}
+}
+
+// Run tests cfg as one of the given number of like nodes.
+func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) []Finding {
+	findings := []Finding{openFiles(cfg), listeners(cfg)}
+	upstream, err := backend.NewUpstream(cfg.Backend, log)
+	if err != nil {
+		return append(findings, subject("settings").is(Failed, "%v", err))
+	}
+	db, err := inspect(ctx, upstream)
+	if err != nil {
+		return append(findings, subject("login").is(Failed, "%v", err))
+	}
+	findings = append(findings, db.login())
+	findings = append(findings, logins(ctx, cfg, upstream, log)...)
+	findings = append(findings, db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
+	return append(findings, eachDatabase(ctx, upstream)...)
+}
+
+func openFiles(cfg *config.Config) Finding {
+	const s subject = "open files"
+	fit, err := listener.ClientsThatFit(cfg.Pool.MostBackends())
+	switch {
+	case err != nil:
+		return s.is(Failed, "%v", err)
+	case fit < cfg.Server.MaxClients:
+		return s.is(Warning, "the limit allows %d clients, not max-clients (%d); raise it with ulimit -n or LimitNOFILE", fit, cfg.Server.MaxClients)
+	}
+	return s.is(OK, "the limit allows max-clients (%d)", cfg.Server.MaxClients)
+}
+
+func listeners(cfg *config.Config) Finding {
+	const s subject = "listeners"
+	web, err := net.ResolveTCPAddr("tcp", cfg.Admin.HTTP)
+	if err != nil {
+		return s.is(Failed, "http: %v", err)
+	}
+	finding := s.is(OK, "clients on %s, HTTP on %s", cfg.Server.Listen, cfg.Admin.HTTP)
+	if !web.IP.IsLoopback() && cfg.Admin.Pprof {
+		finding = s.is(Warning, "anyone who reaches %s can take profiles; turn pprof off", cfg.Admin.HTTP)
+	}
+	for _, address := range cfg.Server.Listen {
+		switch clients, err := address.Resolve(); {
+		case err != nil:
+			return s.is(Failed, "listen: %v", err)
+		case clients == nil: // a Unix socket
+		case clients.Port != 0 && clients.String() == web.String():
+			return s.is(Failed, "listen and http are both %s", clients)
+		case !clients.IP.IsLoopback() && cfg.Auth.TLSCert == "":
+			finding = s.is(Warning, "clients reach %s without encryption; set tls-cert and tls-key", address)
+		}
+	}
+	return finding
+}
+
+const clientLogins subject = "clients' logins"
+
+// logins tests the certificate, the host rules and the password look-up.
+func logins(ctx context.Context, cfg *config.Config, upstream *backend.Upstream, log *slog.Logger) []Finding {
+	const s = clientLogins
+	metrics := prometheus.NewRegistry()
+	backends, err := pool.New(cfg.Pool, upstream, metrics, log)
+	if err != nil {
+		return []Finding{s.is(Failed, "%v", err)}
+	}
+	defer backends.Close()
+	gate, err := auth.NewGate(cfg.Auth, backends, metrics, log)
+	if err != nil {
+		return []Finding{s.is(Failed, "%v", err)}
+	}
+	findings := []Finding{passwords(ctx, gate, cfg.Auth, upstream.Own().User)}
+	for _, warning := range gate.Warnings() {
+		findings = append(findings, s.is(Warning, "%s", warning))
+	}
+	return findings
+}
+
+func passwords(ctx context.Context, gate *auth.Gate, cfg auth.Config, user string) Finding {
+	const s = clientLogins
+	switch available, found, err := gate.CanLookUp(ctx); {
+	case err != nil:
+		return s.is(Failed, "auth-query: %v", err)
+	case !available:
+		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set auth-query to allow SCRAM", user)
+	case !found && cfg.Query != "":
+		return s.is(Warning, "auth-query runs, but its last column holds no stored password for role %q; if that role has one and the query should find it, clients' passwords will be refused", user)
+	}
+	return s.is(OK, "stored passwords can be looked up, so clients can use SCRAM")
+}

@@ -1,0 +1,126 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// The major versions of PostgreSQL from which and up to which the tests run.
+const oldestTested, newestTested = 15, 18
+
+// Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
+// show little there, but always the database.
+const factsSQL = `
+SELECT pg_catalog.json_build_object(
+	'Release', pg_catalog.current_setting('server_version'),
+	'Fsync', pg_catalog.current_setting('fsync')::bool,
+	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
+	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
+	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
+	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
+	` + pool.ConnectionsSQL + `)`
+
+// database is what the checks need to know of the primary.
+type database struct {
+	own     backend.Login
+	address string
+	version int
+
+	Release             string
+	Fsync               bool
+	FullPageWrites      bool
+	SynchronousCommit   string
+	SynchronousStandbys string
+	Replicas            int
+	pool.Connections
+}
+
+func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) {
+	conn, err := upstream.Dial(ctx, upstream.Own(), backend.Own)
+	if err != nil {
+		return database{}, err
+	}
+	defer conn.Quit()
+	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version}
+	if _, err := upstream.Check(ctx, conn); err != nil {
+		return db, err
+	}
+	rows, err := conn.Query(ctx, factsSQL)
+	if err != nil {
+		return db, fmt.Errorf("read the server's settings: %w", err)
+	}
+	err = json.Unmarshal([]byte(rows[0][0]), &db)
+	db.InUse-- // by this check
+	return db, err
+}
+
+func (db database) login() Finding {
+	const s subject = "login"
+	if major := db.version / 10000; major < oldestTested || major > newestTested {
+		return s.is(Warning, "%s runs PostgreSQL %s, and pgcarpool is tested on %d to %d", db.address, db.Release, oldestTested, newestTested)
+	}
+	return s.is(OK, "role %q reaches database %q on the primary %s, PostgreSQL %s", db.own.User, db.own.Database, db.address, db.Release)
+}
+
+func (db database) durability() Finding {
+	const s subject = "durability"
+	switch {
+	case !db.Fsync:
+		return s.is(Failed, "fsync is off, so a power loss can take acknowledged rows")
+	case !db.FullPageWrites:
+		return s.is(Warning, "full_page_writes is off, which is safe only on storage that never tears a page")
+	case db.SynchronousCommit == "off":
+		return s.is(Warning, "synchronous_commit is off: lone inserts still wait for the disk, but transactions and other statements do not")
+	}
+	return s.is(OK, "fsync is on, and synchronous_commit is %s", db.SynchronousCommit)
+}
+
+func (db database) failover() Finding {
+	const s subject = "failover"
+	synchronous := db.SynchronousStandbys != ""
+	switch {
+	case synchronous && db.SynchronousCommit == "local":
+		return s.is(Warning, "synchronous_commit is local, so a promoted standby may lack acknowledged rows")
+	case synchronous && db.Replicas == 0:
+		return s.is(Warning, "synchronous_standby_names is set and no standby is connected, so commits will wait for one")
+	case synchronous:
+		return s.is(OK, "commits wait for the standbys %s", db.SynchronousStandbys)
+	case db.Replicas > 0:
+		return s.is(Warning, "no standby is synchronous, so a promoted one may lack acknowledged rows")
+	}
+	return s.is(OK, "no standby is connected")
+}
+
+func (db database) budget(nodes, maxBackends int) Finding {
+	const s subject = "connections"
+	wanted, allowed := nodes*maxBackends, db.Allowed
+	if maxBackends == 0 {
+		return db.share(nodes)
+	}
+	sum := fmt.Sprintf("%d x max-backends %d = %d; the server allows %d, with %d in use", nodes, maxBackends, wanted, allowed, db.InUse)
+	switch {
+	case wanted > allowed:
+		return s.is(Failed, "%s; lower max-backends or raise max_connections", sum)
+	case wanted > allowed-db.InUse:
+		return s.is(Warning, "%s; that fits only if those move behind pgcarpool", sum)
+	}
+	return s.is(OK, "%s", sum)
+}
+
+// share is budget for nodes that size theirs from the server.
+func (db database) share(nodes int) Finding {
+	const s subject = "connections"
+	each := pool.Share(db.Connections, nodes)
+	sum := fmt.Sprintf("%d x about %d backends; the server allows %d, with %d in use", nodes, each, db.Allowed, db.InUse)
+	switch {
+	case nodes*each > db.Allowed:
+		return s.is(Failed, "%s; run fewer nodes or raise max_connections", sum)
+	case nodes*each > db.Allowed-db.InUse:
+		return s.is(Warning, "%s; that fits only if those move behind pgcarpool", sum)
+	}
+	return s.is(OK, "%s", sum)
+}

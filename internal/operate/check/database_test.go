@@ -1,0 +1,45 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"pgcarpool/internal/upstream/pool"
+)
+
+func TestVerdicts(t *testing.T) {
+	budget := func(nodes int) func(database) Finding {
+		return func(db database) Finding { return db.budget(nodes, 24) }
+	}
+	for _, test := range []struct {
+		change  func(*database)
+		check   func(database) Finding
+		verdict Verdict
+		mention string
+	}{
+		{func(*database) {}, database.login, OK, "primary"},
+		{func(db *database) { db.version = 140012 }, database.login, Warning, "tested on 15"},
+		{func(db *database) { db.version = 180009 }, database.login, OK, "primary"},
+		{func(db *database) { db.version = 190000 }, database.login, Warning, "tested on 15 to 18"},
+		{func(db *database) { db.InUse = 10 }, func(db database) Finding { return db.budget(3, 0) }, OK, "3 x about 26"},
+		{func(*database) {}, func(db database) Finding { return db.budget(40, 0) }, Failed, "run fewer nodes"},
+		{func(*database) {}, database.durability, OK, "fsync is on"},
+		{func(db *database) { db.Fsync = false }, database.durability, Failed, "fsync is off"},
+		{func(db *database) { db.FullPageWrites = false }, database.durability, Warning, "full_page_writes"},
+		{func(db *database) { db.SynchronousCommit = "off" }, database.durability, Warning, "synchronous_commit"},
+		{func(*database) {}, database.failover, OK, "no standby"},
+		{func(db *database) { db.Replicas = 1 }, database.failover, Warning, "may lack"},
+		{func(db *database) { db.SynchronousStandbys = "*" }, database.failover, Warning, "will wait"},
+		{func(db *database) { db.SynchronousStandbys, db.Replicas = "*", 1 }, database.failover, OK, "commits wait"},
+		{func(db *database) { db.SynchronousStandbys, db.Replicas, db.SynchronousCommit = "*", 1, "local" }, database.failover, Warning, "local"},
+		{func(db *database) { db.InUse = 1 }, budget(4), OK, "= 96"},
+		{func(db *database) { db.InUse = 2 }, budget(4), Warning, "2 in use"},
+		{func(*database) {}, budget(5), Failed, "allows 97"},
+	} {
+		db := database{version: 150018, Fsync: true, FullPageWrites: true, SynchronousCommit: "on", Connections: pool.Connections{Allowed: 97}}
+		test.change(&db)
+		if got := test.check(db); got.Verdict != test.verdict || !strings.Contains(got.Text, test.mention) {
+			t.Errorf("%+v: got %+v, want %s with %q", db, got, test.verdict, test.mention)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+// Package config gathers every package's settings, and reads them from flags,
+// the environment and one file, in that order of precedence.
+//
+// A setting is defined once, by the tags on a field of its package's Config:
+// name, default and help as kong reads them, "reload" if it can change while
+// the node runs, and "secret" if it may hold a password.
+package config
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/front/listener"
+	"pgcarpool/internal/front/memory"
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/operate/admin"
+	"pgcarpool/internal/session"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// fileFlag is the name of Config.File.
+const fileFlag = "config"
+
+// Config is all of a node's settings. Embed it in a kong command, and give the
+// parser the Environment option.
+type Config struct {
+	Backend backend.Config  `embed:"" group:"Database"`
+	Pool    pool.Config     `embed:"" group:"Database"`
+	Server  listener.Config `embed:"" group:"Clients"`
+	Auth    auth.Config     `embed:"" group:"Clients"`
+	Memory  memory.Config   `embed:"" group:"Clients"`
+	Session session.Config  `embed:"" group:"Sessions"`
+	Merge   merge.Config    `embed:"" group:"Merging"`
+	Cancel  cancel.Config   `embed:"" group:"Several nodes"`
+
+	File  string       `name:"config" short:"c" placeholder:"FILE" group:"Operation" help:"TOML file of settings, keyed by their names. Flags and environment variables override it."`
+	Admin admin.Config `embed:"" group:"Operation"`
+	Log   Log          `embed:"" group:"Operation"`
+}
+
+// BeforeResolve is the hook by which kong has the file read.
+func (c *Config) BeforeResolve(ctx *kong.Context) error {
+	flags := slices.DeleteFunc(ctx.Flags(), func(f *kong.Flag) bool { return !isSetting(f) })
+	if err := checkEnvironment(flags); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == fileFlag })
+	path := ctx.FlagValue(flags[i]).(string)
+	if path == "" {
+		return nil
+	}
+	f, err := readFile(path, slices.Delete(flags, i, i+1))
+	if err == nil {
+		ctx.AddResolver(kong.ResolverFunc(f.Resolve))
+	}
+	return err
+}
+
+// Validate is the hook by which kong has the values checked.
+func (c *Config) Validate() error {
+	return errors.Join(c.Backend.Validate(), c.Pool.Validate(), c.Server.Validate(), c.Auth.Validate(),
+		c.Memory.Validate(), c.Session.Validate(), c.Merge.Validate(), c.Cancel.Validate(), c.Admin.Validate())
+}
+
+// isSetting tells Config's flags from a command's own, such as --help.
+func isSetting(flag *kong.Flag) bool { return flag.Group != nil }

@@ -1,0 +1,241 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+const (
+	setUpAttempts = 3               // backends tried, while nothing of the client's has been sent
+	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, or the rollback after a client has left
+)
+
+// need is what a request asks of the pool.
+type need struct {
+	class    pool.Class
+	table    pool.Table
+	first    *prepared.Statement // its first, if that is known
+	params   [][]byte
+	runs     bool          // first is about to run, and not only to be prepared
+	limit    time.Duration // on the wait, in place of the client's own
+	deadline time.Time     // of a replay that has one
+}
+
+// needOf looks at the first message of a request.
+func (s *session) needOf(typ byte, body []byte) need {
+	n := need{class: pool.Session, runs: true}
+	switch {
+	case typ == wire.MsgQuery:
+		n.first = s.noteQuery(body)
+	case typ == wire.MsgParse && s.parse.Decode(body) == nil:
+		n.first, n.runs = s.statements.Create(&s.parse, s.parsing), false
+		s.summaryOf(n.first)
+		s.statements.Recycle(n.first) // which keeps its summary for forwardParse
+		for rest := s.in.Buffered(); !n.runs && len(rest) > 0 && rest[0] != wire.MsgSync; {
+			var whole bool
+			if typ, body, rest, whole = wire.Cut(rest); !whole {
+				break
+			} else if n.runs = typ == wire.MsgBind && s.bind.Decode(body) == nil; n.runs {
+				n.params = s.bind.Params
+			}
+		}
+	case typ == wire.MsgBind && s.bind.Decode(body) == nil:
+		n.first, n.params = s.statements.Get(s.bind.Statement), s.bind.Params
+	}
+	return n
+}
+
+// acquire leases a backend that has the client's settings, and queues any BEGIN that is owed to it. An error is for
+// the client, whose request has not run. It is FATAL if the session cannot go on.
+func (s *session) acquire(n need) *wire.Error {
+	s.setState(Waiting)
+	tx := s.tx // the proxy's own queries come ahead of the BEGIN
+	s.tx = wire.TxIdle
+	e := s.attach(n)
+	if s.tx = tx; e != nil {
+		return e
+	}
+	if s.setRunning(s.link.conn); s.cancelled.Load() { // it came during the set-up, and went to no backend
+		s.discard()
+		return errCancelled()
+	}
+	if s.begin != "" {
+		s.link.runAs(s.begin, op{hidden: true, begins: true})
+		s.begin = ""
+	}
+	return nil
+}
+
+func (s *session) attach(n need) *wire.Error {
+	ctx, stop := s.patience(cmp.Or(n.limit, s.statementTimeout))
+	defer stop()
+	if !n.deadline.IsZero() {
+		ctx, stop = context.WithDeadlineCause(ctx, n.deadline, merge.ErrOverdue)
+		defer stop()
+	}
+	want, pins := s.settings, false
+	if n.first != nil && n.runs {
+		r := s.resolve(n.first, n.params)
+		pins = r.Effects.Has(pinning)
+		for _, name := range r.Customs() { // so a backend that has had them suits
+			if _, set := want.Get(name); !set {
+				want = want.With(name, "")
+			}
+		}
+	}
+	for attempt := 1; ; attempt++ {
+		if s.cancelled.Load() {
+			return errCancelled()
+		}
+		held, err := s.takeBackend(ctx, n, want, pins)
+		if err != nil {
+			return waitError(ctx, err)
+		}
+		s.lease.Attach(held, pins)
+		s.link = linkOf(held.Conn, s.m.cfg.BackendStatements)
+		s.published.backend.Store(held.Conn.PID)
+		if s.link.hadTemporary && s.needsTempBuffers(n.first) {
+			s.discard()
+			attempt--
+			continue
+		}
+		if err = s.setUp(n); err == nil {
+			return nil
+		}
+		s.discard()
+		if e := asServerError(err); e.Class() == "22" || e.Class() == "42" {
+			e = e.WithSeverity("FATAL")
+			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
+			return e
+		} else if attempt == setUpAttempts {
+			return withSeverity(e, "ERROR")
+		}
+	}
+}
+
+// pinning is the effects for which a statement gets its pin before it runs, when a refusal loses nothing.
+const pinning = classify.Holds | classify.Opaque
+
+func (s *session) takeBackend(ctx context.Context, n need, want backend.Settings, pins bool) (*pool.Lease, error) {
+	if n.class == pool.Session {
+		s.m.metrics.leases.Inc()
+	}
+	if pins {
+		return s.m.pool.AcquirePinned(ctx, s.client.Login, want)
+	}
+	return s.m.pool.AcquireFor(ctx, n.class, n.table, s.client.Login, want)
+}
+
+// patience returns the context of a statement's wait, which a cancel ends, or a timeout unless that is zero.
+func (s *session) patience(timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout > 0 {
+		return context.WithTimeout(s.waitContext(), timeout)
+	}
+	return s.waitContext(), func() {}
+}
+
+// setUp prepares a newly leased backend. It waits for each answer, since the client's statement must not run with the
+// wrong role or settings. Mostly there is nothing to do.
+func (s *session) setUp(n need) error {
+	l := s.link
+	if l.defaultRole == "" {
+		if err := s.readDefaults(); err != nil {
+			return err
+		}
+	}
+	if l.conn.Settings() != s.settings {
+		ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
+		defer cancel()
+		if err := l.conn.Configure(ctx, s.settings); err != nil {
+			return err
+		}
+	}
+	return s.lookUp(n)
+}
+
+// needsTempBuffers reports whether the client has another temp_buffers than its backend, or may be about to.
+func (s *session) needsTempBuffers(first *prepared.Statement) bool {
+	const name, searched = "temp_buffers", 4096
+	want, _ := s.settings.Get(name)
+	have, _ := s.link.conn.Settings().Get(name)
+	return want != have || first != nil && bytes.Contains(bytes.ToLower(first.SQL[:min(len(first.SQL), searched)]), []byte(name))
+}
+
+func waitError(ctx context.Context, err error) *wire.Error {
+	switch {
+	case errors.Is(context.Cause(ctx), merge.ErrOverdue):
+		return merge.ErrOverdue
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return errTimedOut()
+	case ctx.Err() != nil:
+		return errCancelled()
+	}
+	return asServerError(err)
+}
+
+// release returns a scrubbed backend to the pool.
+func (s *session) release(proof lease.Proof) {
+	if s.setRunning(nil); s.link.unfit {
+		s.discard()
+		return
+	}
+	l := s.detach()
+	if l.reset(); cap(l.send) > 2*chunk {
+		l.send = nil
+	}
+	s.lease.Release(proof)
+}
+
+// discard closes the backend, if there is one.
+func (s *session) discard() {
+	if s.link != nil {
+		s.setRunning(nil)
+		s.detach()
+	}
+	s.lease.Close()
+}
+
+func (s *session) detach() (l *link) {
+	l, s.link, s.holds = s.link, nil, 0
+	s.published.backend.Store(0)
+	s.published.pin.Store(nil)
+	return l
+}
+
+// abandon gives up the backend of a session that is ending. Many clients leave with a transaction open, so
+// the backend is kept if a rollback and a scrub are all that it needs.
+func (s *session) abandon() {
+	l := s.link
+	if l == nil {
+		return
+	}
+	s.setRunning(nil)
+	s.widen()
+	if l.broken == nil && s.lease.Phase() == lease.Running && !s.lease.Counted() && !s.midPipeline && l.ops.Head() == nil &&
+		s.leftNothing() && s.ctx.Err() == nil && !s.killed.Load() {
+		l.conn.SetDeadline(time.Now().Add(choreTimeout))
+		if _, err := s.ask("ROLLBACK"); err == nil && s.tx == wire.TxIdle {
+			l.hadTemporary = l.hadTemporary || l.reach.Effects.Has(classify.Creates)
+			s.queueScrub(nil)
+			s.link.sync(op{hidden: true, asked: true})
+			_ = s.exchange() // without an answer there is no proof
+		}
+		if proof, ok := s.lease.Proof(); ok {
+			l.conn.Adopt(s.pooledSettings())
+			s.release(proof)
+			return
+		}
+	}
+	s.discard()
+}

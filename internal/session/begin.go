@@ -1,0 +1,65 @@
+package session
+
+import (
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// A BEGIN that cannot fail is answered at once, and travels with the transaction's first statement. That spares the
+// backend a round trip to the client. It goes as Bind and Execute with no Sync behind it: if it were a Query and a
+// cancel hit it, the statement would run in autocommit.
+
+// maxBegin is the longest BEGIN that is deferred. Backends keep each text prepared, so one with a trace's ID in a comment is not.
+const maxBegin = 96
+
+func (s *session) deferBegin(st *prepared.Statement) {
+	s.lease.Begin()
+	s.begin, s.tx = string(st.SQL), wire.TxOpen
+}
+
+// sendBegin starts the transaction of a client that pauses after its BEGIN, so that now() and the server's timeouts
+// are not far off. The client is not read meanwhile, so if no backend comes at once, the next message or pause tries again.
+func (s *session) sendBegin() {
+	begin := s.begin
+	if s.cancelled.Store(false); s.acquire(need{class: pool.Session, limit: pause}) == nil {
+		s.link.sync(op{hidden: true})
+		if s.exchange() == nil {
+			return
+		}
+		s.discard()
+	}
+	if s.lease.Phase() == lease.None {
+		s.lease.Begin()
+	}
+	s.begin, s.tx, s.skipping = begin, wire.TxOpen, false
+}
+
+// failBegun fails a transaction that has not reached a backend.
+func (s *session) failBegun() {
+	s.lease.Fail()
+	s.begin, s.tx = "", wire.TxFailed
+}
+
+// endLocally answers the current request if it ends a transaction that has no backend.
+func (s *session) endLocally(st *prepared.Statement) (done bool, err error) {
+	r, summary := &s.current, s.summaryOf(st)
+	verb := summary.Only()
+	if verb != classify.Commit && verb != classify.Rollback || !summary.Commands[0].Bare || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+		s.forget(st)
+		return false, nil
+	}
+	s.acknowledge(r, st, noResult)
+	if r.runs() {
+		tag := "ROLLBACK"
+		if verb == classify.Commit && s.tx == wire.TxOpen {
+			tag = "COMMIT"
+		}
+		s.lease.End()
+		s.begin, s.tx = "", wire.TxIdle
+		s.appendResult(r, nil, nil, tag)
+	}
+	return true, s.finish(r)
+}

@@ -1,0 +1,55 @@
+// Package carry holds the state that follows a client from one backend to the next, and writes the SQL that reads
+// it back. It does no I/O.
+package carry
+
+import (
+	"strings"
+
+	"pgcarpool/internal/session/lease"
+)
+
+// Holds is a set of reasons why a session cannot leave its backend.
+type Holds uint8
+
+// The reasons.
+const (
+	Temporary Holds = 1 << iota
+	Lock
+	Cursor
+	Prepared
+	Opaque // lasts until DISCARD ALL
+	Unread // a probe failed
+)
+
+func (h Holds) String() string {
+	var reasons []string
+	for i, reason := range [...]string{
+		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
+		"state that cannot be read back", "a failed probe",
+	} {
+		if h&(1<<i) != 0 {
+			reasons = append(reasons, reason)
+		}
+	}
+	return strings.Join(reasons, ", ")
+}
+
+// HoldsSQL has one column for each of the first four Holds, and then whether there is a temporary schema.
+const HoldsSQL = `SET LOCAL statement_timeout = 0; SELECT ` + lease.TemporarySQL + `, ` + lease.LocksSQL + `,
+EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable),
+EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql),
+pg_catalog.oidne(pg_catalog.pg_my_temp_schema(), 0::pg_catalog.oid)`
+
+// Probed returns h as the rows of HoldsSQL have changed it.
+func (h Holds) Probed(rows [][]string) (_ Holds, hadTemporary bool) {
+	h &^= Temporary | Lock | Cursor | Prepared
+	for _, row := range rows {
+		hadTemporary = row[len(row)-1] == "t"
+		for i, value := range row[:len(row)-1] {
+			if value == "t" {
+				h |= 1 << i
+			}
+		}
+	}
+	return h, hadTemporary
+}

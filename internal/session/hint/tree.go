@@ -1,0 +1,90 @@
+package hint
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+var (
+	treeCall  = regexp.MustCompile(`:funcid (\d+) [^{}]*?:args `)
+	treeConst = regexp.MustCompile(`^\{CONST [^{}]*:constvalue \d+ \[ ([-\d ]*)\]`)
+)
+
+// callsIn returns SQL that calls the built-in functions that matter in a parsed definition. Their OIDs never change.
+func callsIn(tree string) string {
+	var calls []string
+	for _, match := range treeCall.FindAllStringSubmatchIndex(tree, -1) {
+		call := ""
+		switch oid, _ := strconv.Atoi(tree[match[2]:match[3]]); oid {
+		case 1574, 1576, 1765: // with a constant, pg_depend has the sequence
+			if args := arguments(tree[match[1]:]); len(args) == 0 || constant(args[0]) == nil {
+				call = "nextval(x)"
+			}
+		case 1599:
+			call = "setseed(x)"
+		case 2078:
+			call = setConfig(arguments(tree[match[1]:]))
+		case 2880, 2881, 2882, 2883, 2886, 2887, 2888, 2889:
+			call = "pg_advisory_lock(x)"
+		case 2884, 2885, 2890, 2891, 2892:
+			call = "pg_advisory_unlock(x)"
+		case 2924, 2926, 2928:
+			call = "query_to_xml(x)"
+		case 3036:
+			call = "pg_notify(x)"
+		}
+		calls = append(calls, call)
+	}
+	return "SELECT " + strings.Join(calls, ", ")
+}
+
+func setConfig(args []string) string {
+	const header = 4 // of a text
+	name, local := "x", "false"
+	if len(args) == 3 {
+		if text := constant(args[0]); len(text) >= header {
+			name = sqltext.QuoteLiteral(string(text[header:]))
+		}
+		if strings.Trim(string(constant(args[2])), "\x00") != "" {
+			local = "true"
+		}
+	}
+	return "set_config(" + name + ", x, " + local + ")"
+}
+
+// arguments splits the list of nodes at the start of a text.
+func arguments(text string) (args []string) {
+	for i, depth, start := 0, 0, 0; i < len(text) && text[0] == '('; i++ {
+		switch text[i] {
+		case '\\':
+			i++
+		case '{':
+			if depth++; depth == 1 {
+				start = i
+			}
+		case '}':
+			if depth--; depth == 0 {
+				args = append(args, text[start:i+1])
+			}
+		case ')':
+			if depth == 0 {
+				return args
+			}
+		}
+	}
+	return nil
+}
+
+// constant returns the bytes of a node that is a constant, or nil.
+func constant(node string) (value []byte) {
+	if match := treeConst.FindStringSubmatch(node); match != nil {
+		for number := range strings.FieldsSeq(match[1]) {
+			n, _ := strconv.Atoi(number)
+			value = append(value, byte(n))
+		}
+	}
+	return value
+}

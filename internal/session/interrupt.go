@@ -1,0 +1,81 @@
+package session
+
+import (
+	"context"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Any goroutine may call wake, cancel, abort and kill.
+
+// wake makes a waiting session look at its notifications, its backend and the drain.
+func (s *session) wake() {
+	s.woken.Store(true)
+	s.client.Raw.SetReadDeadline(past())
+}
+
+// cancel stops the client's current request, wherever it is.
+func (s *session) cancel() {
+	s.interrupt(func(running *backend.Conn) (unfit bool) {
+		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
+		defer stop()
+		return running.Cancel(ctx) != nil
+	})
+}
+
+// abort resets the connection and stops whatever the session waits for.
+func (s *session) abort() {
+	s.aborted.Store(true)
+	s.client.Raw.Close()
+	s.memory.Close()
+	s.interrupt(func(running *backend.Conn) (unfit bool) {
+		running.Close()
+		return true
+	})
+}
+
+// kill ends the session as pg_terminate_backend would. A busy client gets a reset, since its statement may yet commit.
+func (s *session) kill() {
+	s.killed.Store(true)
+	if state := s.state(); state == Idle || state == IdleInTransaction {
+		s.wake() // if it has just become busy, the sweep comes back
+		return
+	}
+	s.client.Raw.Close() // before the cancel's error can reach it
+	s.cancel()
+	s.abort()
+}
+
+// interrupt ends whatever the session waits for. If that is a backend, stop must make it return.
+func (s *session) interrupt(stop func(running *backend.Conn) (unfit bool)) {
+	s.cancelled.Store(true)
+	s.merger.Cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopWait != nil {
+		s.stopWait()
+	}
+	if s.running != nil && stop(s.running) {
+		s.cancelLost = true
+	}
+}
+
+// setRunning says where a cancel goes. It waits for one that is on its way, so that none can reach the
+// backend's next user: the server has sent its signal by the time it hangs up on the request.
+func (s *session) setRunning(conn *backend.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running = conn; s.cancelLost {
+		s.link.unfit, s.cancelLost = true, false
+	}
+}
+
+// waitContext returns a context that a cancel ends. It is made anew only after one has.
+func (s *session) waitContext() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waitCtx == nil || s.waitCtx.Err() != nil {
+		s.waitCtx, s.stopWait = context.WithCancel(s.ctx)
+	}
+	return s.waitCtx
+}

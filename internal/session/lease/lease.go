@@ -1,0 +1,148 @@
+// Package lease is the one door between a client's session and the pool. It does no I/O on a backend.
+//
+// A backend returns to the pool only with the server's confirmation of a scrub that followed its client's last
+// message. Otherwise it is closed. The types enforce that: Release takes a Proof, which only the reader of the scrub's
+// replies makes, and which any later message of the client's voids.
+//
+// Cleaning only when analysis finds a backend dirty is the obvious design, and was the first. Every gap in the
+// analysis was then a leak. Here analysis decides only what is read back for the owner before the scrub.
+package lease
+
+import (
+	"context"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// Backend is a pool.Lease.
+type Backend interface {
+	Release()
+	Discard()
+	PinWait(ctx context.Context) error
+	Unpin()
+}
+
+var _ Backend = (*pool.Lease)(nil)
+
+// Lease is one client's use of backends, one after another. Its zero value is in phase None.
+type Lease struct {
+	phase   Phase
+	backend Backend
+	counted bool // against the pool's cap on pins
+
+	scrubs   uint64 // numbers them
+	progress Progress
+	left     int // statements of the scrub that have yet to complete
+}
+
+// Progress is what the replies to the latest scrub have shown.
+type Progress uint8
+
+// The stages of Progress.
+const (
+	Unanswered Progress = iota
+	Stopped             // its test has tripped, or it was skipped or cancelled; the client's state is still there
+	Confirmed
+	Misplaced // it has run inside a transaction of the client's, which is now worthless
+)
+
+// Phase returns the present phase.
+func (l *Lease) Phase() Phase { return l.phase }
+
+// Begin notes a BEGIN that the proxy has answered.
+func (l *Lease) Begin() { l.phase.fire(begin) }
+
+// Fail notes that such a transaction has failed without a backend.
+func (l *Lease) Fail() { l.phase.fire(fail) }
+
+// End notes that the client has ended the failed transaction.
+func (l *Lease) End() { l.phase.fire(end) }
+
+// Attach takes over a backend, which the pool may already count as pinned.
+func (l *Lease) Attach(b Backend, counted bool) {
+	l.phase.fire(attach)
+	l.backend, l.counted = b, counted
+}
+
+// Run must precede each message of the client's.
+func (l *Lease) Run() {
+	if l.phase != Running {
+		l.phase.fire(run)
+	}
+}
+
+// Save notes that the backend is idle, and its state is about to be read.
+func (l *Lease) Save() { l.phase.fire(save) }
+
+// Count makes the pool count the backend as pinned. It may wait, and the error is ctx's or for the client.
+func (l *Lease) Count(ctx context.Context) (err error) {
+	if !l.counted {
+		err = l.backend.PinWait(ctx)
+		l.counted = err == nil
+	}
+	return err
+}
+
+// Counted reports whether the pool counts the backend as pinned.
+func (l *Lease) Counted() bool { return l.counted }
+
+// Keep pins a backend that is Counted.
+func (l *Lease) Keep() { l.phase.fire(keep) }
+
+// Observe takes each reply to the statements of a scrub, and the ReadyForQuery that follows them.
+func (l *Lease) Observe(typ byte, body []byte) {
+	switch {
+	case l.phase != Scrubbing || l.progress != Unanswered:
+	case typ == wire.MsgCommandComplete:
+		l.left--
+	case typ == wire.MsgErrorResponse:
+		l.progress = Stopped
+	case typ != wire.MsgReadyForQuery:
+	case l.left != 0:
+		l.progress = Stopped
+	case len(body) == 1 && body[0] == wire.TxIdle:
+		l.progress = Confirmed
+	default:
+		l.progress = Misplaced
+	}
+}
+
+// Progress tells how the latest scrub has fared.
+func (l *Lease) Progress() Progress { return l.progress }
+
+// Proof shows that the server has confirmed one scrub of one Lease.
+type Proof struct {
+	lease *Lease
+	scrub uint64
+}
+
+// Proof returns the proof of the latest scrub, if there is one.
+func (l *Lease) Proof() (Proof, bool) {
+	if l.phase != Scrubbing || l.progress != Confirmed {
+		return Proof{}, false
+	}
+	return Proof{l, l.scrubs}, true
+}
+
+// Release returns the backend to the pool. No cancel may be on its way there.
+func (l *Lease) Release(p Proof) {
+	if p != (Proof{l, l.scrubs}) {
+		panic("a backend was released without proof of its last scrub")
+	}
+	l.phase.fire(release)
+	if l.counted {
+		l.backend.Unpin()
+	}
+	l.backend.Release()
+	l.backend, l.counted = nil, false
+}
+
+// Close closes the backend, if there is one.
+func (l *Lease) Close() {
+	if l.backend != nil {
+		l.phase.fire(drop)
+		l.backend.Discard()
+		l.backend, l.counted = nil, false
+	}
+}

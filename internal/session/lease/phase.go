@@ -1,0 +1,55 @@
+package lease
+
+import "fmt"
+
+// Phase is where a client is with respect to a backend.
+type Phase uint8
+
+// The phases. The first three have no backend.
+const (
+	None      Phase = iota // outside a transaction
+	Begun                  // BEGIN has been answered, and goes to the server with the next message
+	Failed                 // that transaction got no backend, and waits for its client to end it
+	Running                // the client's messages go to a backend
+	Saving                 // no transaction is open, and what the client has left is being read
+	Scrubbing              // a scrub has been queued behind the client's last message
+	Pinned                 // something cannot move, so the client keeps the backend between transactions
+)
+
+func (p Phase) String() string {
+	return [...]string{"none", "begun", "failed", "running", "saving", "scrubbing", "pinned"}[p]
+}
+
+type event uint8
+
+const (
+	begin   event = iota // the proxy answers a BEGIN
+	fail                 // the begun transaction cannot reach a backend
+	end                  // the client ends a transaction that has no backend
+	attach               // a backend is leased
+	run                  // a message of the client's is queued
+	save                 // the backend is idle, and no scrub has succeeded
+	scrub                // a scrub is queued
+	keep                 // state is found that cannot move
+	release              // a scrub is confirmed
+	drop                 // the backend is closed
+)
+
+// exits lists where each event leads from each phase. Any other is a bug.
+var exits = [...]map[event]Phase{
+	None:      {begin: Begun, attach: Running, fail: Failed},
+	Begun:     {attach: Running, fail: Failed, end: None},
+	Failed:    {end: None},
+	Running:   {run: Running, save: Saving, scrub: Scrubbing, drop: None},
+	Saving:    {save: Saving, scrub: Scrubbing, keep: Pinned, drop: None},
+	Scrubbing: {run: Running, save: Saving, release: None, drop: None},
+	Pinned:    {run: Running, drop: None},
+}
+
+func (p *Phase) fire(e event) {
+	next, ok := exits[*p][e]
+	if !ok {
+		panic(fmt.Sprintf("event %d in a lease that is %v", e, *p))
+	}
+	*p = next
+}

@@ -1,0 +1,126 @@
+// Package notify lets all of a database's listening clients share one backend.
+//
+// A session makes a Subscriber, calls Listen and Unlisten when the client's commands commit, and calls Take
+// whenever it has been woken and the client is outside a transaction. No notification is lost silently: if the
+// backend is lost or a client falls too far behind, Take reports it, and the session ends the connection.
+package notify
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+const (
+	// A client inside a transaction takes nothing, and one transaction can send a large burst, so the limits
+	// on waiting notifications are generous.
+	maxClientBacklog = 32 << 20
+	maxNodeBacklog   = 256 << 20 // a notification counts once, however many clients it waits for
+	maxChannels      = 10_000    // for each client; the server searches its list for each notification
+	referenceSize    = 8         // what a waiting notification costs each further client
+)
+
+// Hub holds a node's feeds, one for each database that has listeners.
+type Hub struct {
+	pool *pool.Pool
+	log  *slog.Logger
+
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	clientLimit, nodeLimit int // bytes of waiting notifications
+
+	received    prometheus.Counter
+	listeners   prometheus.Gauge
+	disconnects *prometheus.CounterVec
+
+	// mu guards what follows, and every feed and Subscriber. Release it with unlock.
+	mu      sync.Mutex
+	feeds   map[feedKey]*feed
+	backlog int                      // bytes of waiting notifications
+	behind  map[*Subscriber]struct{} // those for whom any wait
+	waking  []*Subscriber            // to be woken once mu is free
+}
+
+// New returns a hub that takes its backends from p.
+func New(p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Hub {
+	metrics := promauto.With(reg)
+	h := &Hub{
+		pool: p, log: log, clientLimit: maxClientBacklog, nodeLimit: maxNodeBacklog,
+		feeds: map[feedKey]*feed{}, behind: map[*Subscriber]struct{}{},
+		received: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "pgcarpool_notifications_total", Help: "Notifications received on shared backends.",
+		}),
+		listeners: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: "pgcarpool_listeners", Help: "Clients that listen through a shared backend.",
+		}),
+		disconnects: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "pgcarpool_listeners_dropped_total", Help: "Clients that were told that they have missed notifications.",
+		}, []string{"reason"}),
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	return h
+}
+
+// Subscriber returns a client's subscription, which costs nothing until it listens.
+//
+// wake is called when Take has something new to report. It may be called from any goroutine, also within
+// Take and just after Close, and must not block.
+func (h *Hub) Subscriber(login backend.Login, wake func()) *Subscriber {
+	return &Subscriber{hub: h, login: login, wake: wake}
+}
+
+// Close gives back the hub's backends. Clients that still listen are told that they were lost.
+func (h *Hub) Close() {
+	h.mu.Lock()
+	h.stop()
+	h.unlock()
+	h.running.Wait()
+}
+
+// unlock releases mu, then wakes subscribers, so that a session's own locks never nest inside it.
+func (h *Hub) unlock() {
+	waking := h.waking
+	h.waking = nil
+	h.mu.Unlock()
+	for _, s := range waking {
+		s.wake()
+	}
+}
+
+// notification is a whole NotificationResponse, shared by the subscribers that have yet to take it.
+type notification struct {
+	message []byte
+	channel []byte // within message
+	waiting int
+}
+
+// deliver queues n for each of the subscribers.
+func (h *Hub) deliver(n *notification, subscribers map[*Subscriber]struct{}) {
+	for s := range subscribers {
+		s.push(n)
+	}
+	for h.backlog > h.nodeLimit {
+		var furthest *Subscriber
+		for s := range h.behind {
+			if furthest == nil || s.backlog > furthest.backlog {
+				furthest = s
+			}
+		}
+		furthest.overflow()
+	}
+}
+
+func missed(code, why string) *wire.Error {
+	err := wire.Fatalf(code, "pgcarpool: notifications were lost because %s", why)
+	err.Hint = "Connect and LISTEN again, then read the current state."
+	return err
+}

@@ -1,0 +1,116 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// pidLen is the size of the process ID with which a notification starts.
+const pidLen = 4
+
+// run owns the feed's backend until that fails or ctx ends.
+func (f *feed) run(ctx context.Context, login backend.Login) error {
+	// The role's own timeouts must not end a backend that others share.
+	settings := backend.Settings{}.With("application_name", "pgcarpool listen").
+		With("idle_session_timeout", "0").With("statement_timeout", "0")
+	if f.key.encoding != "" {
+		settings = settings.With("client_encoding", f.key.encoding)
+	}
+	lease, err := f.hub.pool.Acquire(ctx, pool.Listen, login, settings)
+	if err != nil {
+		return err
+	}
+	defer lease.Discard()
+	if err := lease.Conn.Configure(ctx, settings); err != nil {
+		return fmt.Errorf("configure the backend: %w", err)
+	}
+	// Writing has a goroutine of its own because the server may be blocked on sending notifications.
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer f.stop()
+	defer context.AfterFunc(ctx, lease.Conn.Close)()
+	defer lease.Conn.Close()
+	writer.Go(func() { f.write(ctx, lease.Conn) })
+	return f.read(lease.Conn)
+}
+
+func (f *feed) write(ctx context.Context, conn *backend.Conn) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.kick:
+		}
+		f.hub.mu.Lock()
+		unsent := f.unsent
+		f.unsent, f.nextSync = nil, nil
+		f.hub.unlock()
+		if err := conn.Write(unsent); err != nil {
+			conn.Close() // read reports it
+			return
+		}
+	}
+}
+
+func (f *feed) read(conn *backend.Conn) error {
+	var refusal error // of the oldest request
+	for {
+		typ, body, err := conn.Next()
+		if err != nil {
+			return err
+		}
+		switch typ {
+		case wire.MsgNotificationResponse:
+			err = f.receive(body)
+		case wire.MsgErrorResponse:
+			e := wire.DecodeError(body)
+			refusal = e
+			if e.Fatal() {
+				return e
+			}
+		case wire.MsgReadyForQuery:
+			err = f.ready(refusal)
+			refusal = nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feed) receive(body []byte) error {
+	message := wire.Append(make([]byte, 0, wire.HeaderLen+len(body)), wire.MsgNotificationResponse, body)
+	name, _, ok := bytes.Cut(message[min(wire.HeaderLen+pidLen, len(message)):], []byte{0})
+	if !ok {
+		return wire.ErrMalformed
+	}
+	f.hub.received.Inc()
+	f.hub.mu.Lock()
+	defer f.hub.unlock()
+	if c := f.channels[string(name)]; c != nil {
+		f.hub.deliver(&notification{message: message, channel: name}, c.active)
+	}
+	return nil
+}
+
+func (f *feed) ready(refusal error) error {
+	f.hub.mu.Lock()
+	defer f.hub.unlock()
+	// Only a channel's name can be refused. Any other error, and any answer too many, means that the server
+	// failed to send a notification, such as one that the encoding cannot hold.
+	switch {
+	case refusal != nil && (len(f.requests) == 0 || f.requests[0].channel == ""):
+		return refusal
+	case len(f.requests) == 0:
+		return errors.New("the server answered a request that was not sent")
+	}
+	f.answer(refusal)
+	return nil
+}

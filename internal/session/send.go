@@ -1,0 +1,183 @@
+package session
+
+import (
+	"encoding/binary"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/prepared"
+)
+
+// closeRetired rides on a Parse, which is the only thing that adds statements.
+func (l *link) closeRetired() {
+	for _, p := range l.cache.TakeRetired() {
+		l.close(wire.KindStatement, p.Name, op{hidden: true, prepared: p})
+	}
+}
+
+// parse prepares text under a new name.
+func (l *link) parse(sql []byte, params []uint32, o op) *prepared.Copy {
+	l.closeRetired()
+	o.prepared = l.cache.New()
+	l.parseAs(o.prepared.Name, sql, params, o)
+	return o.prepared
+}
+
+const ownPortal = prepared.Prefix + "portal"
+
+// run executes a statement of the proxy's own among the client's messages, and hides all but its failure. It has
+// a portal of its own, since the client may yet execute the unnamed one.
+func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
+
+func (l *link) runAs(sql string, o op) {
+	l.bindAndExecute([]byte(ownPortal), l.own(sql, o), o, nil)
+	l.close(wire.KindPortal, []byte(ownPortal), op{hidden: true, begins: o.begins})
+}
+
+// execute executes a statement of the proxy's own, where the client has no use for the unnamed portal.
+func (l *link) execute(sql string, o op, args ...string) {
+	l.bindAndExecute(nil, l.own(sql, o), o, args)
+}
+
+// executeOnce is execute for a text that is not worth keeping prepared.
+func (l *link) executeOnce(sql string, o op) {
+	l.parseAs(nil, []byte(sql), nil, o)
+	l.bindAndExecute(nil, nil, o, nil)
+}
+
+// own returns the name of a statement of the proxy's own, after preparing it if need be.
+func (l *link) own(sql string, o op) []byte {
+	key := prepared.Key{Own: sql}
+	p := l.cache.Find(key)
+	if p == nil {
+		p = l.parse([]byte(sql), nil, o)
+		l.cache.Store(key, p)
+	}
+	return p.Name
+}
+
+func (l *link) bindAndExecute(portal, name []byte, o op, args []string) {
+	var mark int
+	l.send, mark = wire.Begin(l.send, wire.MsgBind)
+	l.send = append(wire.AppendString(wire.AppendString(l.send, portal), name), 0, 0, 0, byte(len(args))) // all in text
+	for _, arg := range args {
+		l.send = append(binary.BigEndian.AppendUint32(l.send, uint32(len(arg))), arg...)
+	}
+	l.send = wire.AppendExecute(wire.End(append(l.send, 0, 0), mark), portal, 0)
+	o.typ = wire.MsgBind
+	l.push(o)
+	o.typ = wire.MsgExecute
+	l.push(o)
+}
+
+// fail makes the server fail at this point of the pipeline, and the client see e as the reason.
+func (l *link) fail(e *wire.Error) {
+	l.describe(wire.KindStatement, []byte(absentName), op{hidden: true, reason: e})
+}
+
+// absentName is a statement that no backend has.
+const absentName = prepared.Prefix + "0"
+
+// op is a message that the server has yet to answer.
+type op struct {
+	typ       byte
+	hidden    bool // the proxy's own: the client sees none of its replies, except an error
+	asked     bool // nor that, which goes to link.answer with any rows
+	notices   bool // it is hidden, but its notices are the client's
+	lends     bool // it gives the backend a statement under the client's name
+	scrubs    bool // it is part of a scrub
+	begins    bool // the BEGIN that the client has been answered for
+	learns    bool // a Describe that fills in its statement's description
+	refreshes bool // its row is for session.parsing
+
+	stmt     *prepared.Statement
+	prepared *prepared.Copy
+	name     []byte              // the client's name for stmt, if this op changes what that stands for or may show it
+	alias    []byte              // the backend's name for it
+	portal   []byte              // of a Bind
+	replaced *prepared.Statement // what the client's name, or that portal, stood for before
+	reason   *wire.Error         // replaces the server's error
+	edited   *carry.Edited       // how the text differs from the client's
+	swallows int                 // so many of the Query's next statements are ones that the session has added
+	done     int                 // statements of a Query that have completed
+}
+
+// Type makes op a pipeline.Message.
+func (o op) Type() byte { return o.typ }
+
+func (l *link) push(o op) { l.ops.Push(o) }
+
+// keep copies a name out of the client's buffer, for as long as the ops live.
+func (l *link) keep(name []byte) []byte {
+	l.names = append(l.names, name...)
+	return l.names[len(l.names)-len(name):]
+}
+
+// answer gathers the replies to an op that is asked or learns.
+type answer struct {
+	rows   [][]string
+	params []uint32
+	typed  bool // params has come, even if empty
+	fields []wire.Field
+	err    *wire.Error
+}
+
+func (l *link) sync(o op) {
+	o.typ = wire.MsgSync
+	l.send = wire.AppendSync(l.send)
+	l.push(o)
+}
+
+// relay queues a message whose body is given in parts. A long middle is written from where it is, and not copied.
+func (l *link) relay(typ byte, head, middle []byte, tail ...byte) {
+	l.send = append(binary.BigEndian.AppendUint32(append(l.send, typ), uint32(4+len(head)+len(middle)+len(tail))), head...)
+	if len(middle) <= maxAhead {
+		l.send = append(l.send, middle...)
+	} else {
+		l.write(l.send)
+		l.write(middle)
+		l.send = l.send[:0]
+	}
+	l.send = append(l.send, tail...)
+}
+
+// write leaves a failure for the next exchange to report.
+func (l *link) write(p []byte) {
+	if l.broken == nil {
+		l.broken = l.conn.Write(p)
+	}
+}
+
+// pass queues a message as it is.
+func (l *link) pass(body []byte, o op) {
+	l.relay(o.typ, nil, body)
+	l.push(o)
+}
+
+func (l *link) describe(kind byte, name []byte, o op) {
+	l.send, o.typ = wire.AppendDescribe(l.send, kind, name), wire.MsgDescribe
+	l.push(o)
+}
+
+func (l *link) close(kind byte, name []byte, o op) {
+	if kind == wire.KindStatement && len(name) == 0 {
+		l.unnamed = nil
+	}
+	l.send, o.typ = wire.AppendClose(l.send, kind, name), wire.MsgClose
+	l.push(o)
+}
+
+func (l *link) parseAs(name, sql []byte, params []uint32, o op) {
+	if len(name) == 0 {
+		l.unnamed = nil
+	}
+	l.send, o.typ = wire.AppendParse(l.send, name, sql, params), wire.MsgParse
+	l.push(o)
+}
+
+// query queues a Query, which takes the place of the unnamed statement.
+func (l *link) query(sql []byte, o op) {
+	l.relay(wire.MsgQuery, nil, sql, 0)
+	l.unnamed, o.typ = nil, wire.MsgQuery
+	l.push(o)
+}

@@ -1,0 +1,108 @@
+package session
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"pgcarpool/internal/front/cancel"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/prepared"
+)
+
+// The process ID that a client gets at login is the proxy's own, and means nothing to the server. So a call of
+// pg_cancel_backend or pg_terminate_backend with such an ID is replaced by a query that applies the server's rules
+// about who may, and the session signals the other client when that query has completed.
+
+// permitSQL takes the target's role twice, the function's name, and a condition that uses any parameter. It fails with
+// codeRefused unless the caller may signal that role's sessions. Only a superuser may signal a superuser's.
+const permitSQL = `SELECT CASE WHEN pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (
+SELECT me.rolsuper OR NOT it.rolsuper AND (pg_catalog.pg_has_role(it.oid, 'USAGE') OR pg_catalog.pg_has_role('pg_signal_backend', 'USAGE'))
+FROM pg_catalog.pg_roles me, pg_catalog.pg_roles it WHERE me.rolname = CURRENT_USER AND it.rolname = %[1]s) THEN true
+ELSE pg_catalog.current_setting('pgcarpool refuses a signal')::pg_catalog.bool END AS %[3]s WHERE %[4]s`
+
+const codeRefused = "42704"
+
+// signalling returns the statement that runs in place of st, or nil if st is not aimed at a client of the proxy.
+func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.Statement, *wire.Error) {
+	summary := s.summaryOf(st)
+	signal, pid, condition := summary.Signal, summary.Signal.PID, "true"
+	if signal.Function == "" || summary.Count != 1 {
+		return nil, nil
+	}
+	if pid == 0 && b != nil && len(b.Params) == 1 {
+		pid, condition = pidOf(b), "$1::pg_catalog.int4 IS NOT NULL"
+	}
+	if !cancel.IsClientPID(pid) {
+		return nil, nil
+	}
+	target, e := s.m.clientOf(s.ctx, pid)
+	if e != nil {
+		return nil, e
+	}
+	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.cancel
+	if signal.Function == "pg_terminate_backend" {
+		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.kill
+	}
+	sql := fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.client.Login.User), signature, signal.Function, condition)
+	return &prepared.Statement{
+		SQL: []byte(sql), Declared: st.Params(), Parsing: s.parsing, Unnamed: true, Signal: act,
+		Summary: &classify.Summary{Count: 1}, Classified: true,
+	}, nil
+}
+
+// pidOf returns the one parameter of a Bind, or zero.
+func pidOf(b *wire.Bind) uint32 {
+	switch value := b.Params[0]; {
+	case !b.ParamFormats.Fits(1):
+	case b.ParamFormats.At(0) != wire.Binary:
+		pid, _ := strconv.ParseUint(string(value), 10, 31)
+		return uint32(pid)
+	case len(value) == 4:
+		return binary.BigEndian.Uint32(value)
+	}
+	return 0
+}
+
+func errMayNotSignal() *wire.Error {
+	e := wire.Errorf("42501", "permission denied to signal that session")
+	e.Detail = `That takes the privileges of its role or of "pg_signal_backend", or a superuser if its role is one.`
+	return e
+}
+
+// clientOf finds the client that a process ID stands for. The call carries no secret, so the node must be sure that
+// no other can have issued the same ID.
+func (m *Manager) clientOf(ctx context.Context, pid uint32) (*session, *wire.Error) {
+	e := wire.Errorf("0A000", "process ID %d is not that of a client of this pgcarpool node", pid)
+	e.Hint = "Its client has left, or is on another node. A cancel request, which drivers send with the client's secret, works through any node."
+	target := m.find(pid)
+	if target == nil {
+		return nil, e
+	}
+	ctx, stop := context.WithTimeout(ctx, choreTimeout)
+	defer stop()
+	if others, err := m.pool.Namesakes(ctx); err != nil || others > 0 {
+		e = wire.Errorf("0A000", "pgcarpool cannot tell whose process ID %d is, since another node may have the same node-id", pid)
+		e.Hint = "Give each node a node-id of its own."
+		return nil, e
+	}
+	return target, nil
+}
+
+func (m *Manager) find(pid uint32) *session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sessions[pid]
+}
+
+// Kill ends the client that has this process ID, as pg_terminate_backend would, and reports whether there is one.
+func (m *Manager) Kill(pid uint32) bool {
+	s := m.find(pid)
+	if s != nil {
+		s.kill()
+	}
+	return s != nil
+}

@@ -1,0 +1,119 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"pgcarpool/internal/testkit/bench/probe"
+	"pgcarpool/internal/testkit/localpg"
+)
+
+// ProxyOptions describe a proxy process. Only Upstream is required.
+type ProxyOptions struct {
+	Binary      string // empty means the pgcarpool beside this program
+	Upstream    string
+	Listen      string // empty picks a free loopback port, as for HTTP
+	HTTP        string
+	MaxBackends int // zero leaves the proxy's default
+	Flags       []string
+	CPUs        CPUs
+	Env         []string
+	Log         io.Writer // nil discards
+}
+
+// Proxy is a pgcarpool process. Its methods must not run concurrently.
+type Proxy struct {
+	Addr string
+	HTTP string
+
+	options ProxyOptions
+	process *localpg.Process
+}
+
+const startTimeout = 30 * time.Second
+
+// StartProxy starts a proxy and returns once it is ready.
+func StartProxy(ctx context.Context, o ProxyOptions) (*Proxy, error) {
+	if o.Binary == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		o.Binary = filepath.Join(filepath.Dir(self), "pgcarpool")
+	}
+	if _, err := exec.LookPath(o.Binary); err != nil {
+		return nil, fmt.Errorf("find the proxy (run make build, or give --binary): %w", err)
+	}
+	for _, addr := range []*string{&o.Listen, &o.HTTP} {
+		if *addr == "" {
+			port, err := localpg.FreePort()
+			if err != nil {
+				return nil, err
+			}
+			*addr = "127.0.0.1:" + strconv.Itoa(port)
+		}
+	}
+	p := &Proxy{Addr: o.Listen, HTTP: o.HTTP, options: o}
+	if err := p.Restart(ctx); err != nil {
+		p.Kill()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Restart kills the process if it still runs, starts another at the same
+// addresses, and returns once that is ready.
+func (p *Proxy) Restart(ctx context.Context) error {
+	p.Kill()
+	o := &p.options
+	argv := []string{o.Binary, "serve", "--listen", o.Listen, "--upstream", o.Upstream, "--http", o.HTTP}
+	if o.MaxBackends > 0 {
+		argv = append(argv, "--max-backends", strconv.Itoa(o.MaxBackends))
+	}
+	argv = append(argv, o.Flags...)
+	if len(o.CPUs) > 0 {
+		argv = append([]string{"taskset", "-c", o.CPUs.String()}, argv...)
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Env = append(os.Environ(), o.Env...)
+	cmd.Stdout, cmd.Stderr = o.Log, o.Log
+	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
+	process, err := localpg.Spawn(cmd)
+	if err != nil {
+		return fmt.Errorf("start the proxy: %w", err)
+	}
+	p.process = process
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := process.Await(ctx, p.checkReady); err != nil {
+		return fmt.Errorf("wait for the proxy: %w", err)
+	}
+	return nil
+}
+
+func (p *Proxy) checkReady(ctx context.Context) error {
+	return probe.Ready(ctx, p.HTTP)
+}
+
+// Exited is closed once the current process has ended.
+func (p *Proxy) Exited() <-chan struct{} { return p.process.Exited }
+
+// Signal sends the process a signal.
+func (p *Proxy) Signal(signal os.Signal) error { return p.process.Signal(signal) }
+
+// Stop asks the process to drain, and waits for its end.
+func (p *Proxy) Stop() { p.end(syscall.SIGTERM) }
+
+// Kill ends the process at once.
+func (p *Proxy) Kill() { p.end(syscall.SIGKILL) }
+
+func (p *Proxy) end(signal os.Signal) {
+	_ = p.process.End(signal) // our own child takes any signal
+}

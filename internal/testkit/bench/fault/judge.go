@@ -1,0 +1,144 @@
+package fault
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/testkit/bench/record"
+	"pgcarpool/internal/testkit/bench/workload"
+)
+
+// aftermath is how long past a fault's end its effects may still reach a client,
+// such as one that was between two rows when its node was killed.
+const aftermath = time.Second
+
+var (
+	unknownOutcome = record.CodeOf("08007")
+	shuttingDown   = record.CodeOf("57P01")
+	noConnection   = record.CodeOf("08003")
+)
+
+// failure is an attempt that was refused or left uncertain.
+type failure struct {
+	*record.Attempt
+	route route
+	// passed is true if the connection may have been lost while the node was only
+	// passing messages through: in a transaction, or for a connection's first Parse.
+	passed bool
+	// late is true if it went unsent into a connection whose last statement had failed.
+	// A node that loses a backend reports the error, and closes the connection afterwards.
+	late bool
+}
+
+// explains reports whether the fault gives a node the right to fail an attempt in this way.
+func (e event) explains(f failure) bool {
+	if f.Done < e.from || f.Sent > e.to+aftermath || (e.node != int(f.Node) && e.kind.reach != breaksPrimary) {
+		return false
+	}
+	switch e.kind.reach {
+	case slowsNode:
+		return false
+	case drainsNode:
+		return f.Outcome == record.Failed || f.Code == shuttingDown
+	case killsNode:
+		return f.Outcome == record.Uncertain && f.Code == record.Code{}
+	}
+	switch {
+	case f.Outcome == record.Failed, f.passed, f.late:
+		return true
+	case f.Code != unknownOutcome:
+		return false // some drivers answer any other end of a connection by resending
+	}
+	return f.route != unsent || e.kind.reach == silencesLinks
+}
+
+// judge finds the fault that explains each failure in the log. It rewrites the
+// attempts that a node turned away unrun as failed, so that the audit will
+// check that they are not stored.
+func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
+	result := newResult()
+	tallies := make([]Tally, len(events))
+	for _, c := range log.Clients {
+		for n := range c.Attempts {
+			a, token := &c.Attempts[n], record.NewToken(c.ID, n)
+			if a.Done-a.Sent > recoveryLimit {
+				result.noteUnexplained("waits of over "+recoveryLimit.String(), fmt.Sprintf("%v: %+v", token, *a))
+			}
+			if a.Outcome != record.Uncertain && (a.Outcome != record.Failed || !a.Code.Refusal()) {
+				continue
+			}
+			f := failure{Attempt: a, route: routes[token]}
+			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
+			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
+			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
+				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) {
+					a.Outcome, a.Code = record.Failed, cmp.Or(a.Code, noConnection)
+				}
+				tallies[i].count(f)
+				continue
+			}
+			result.noteUnexplained(describe(token, f, events))
+		}
+	}
+	for i, e := range events {
+		tallies[i].Injected = 1
+		result.tally(e.kind.name, tallies[i])
+	}
+	return result
+}
+
+// firstOnConnection returns the earliest attempt that shares attempt n's connection.
+func firstOnConnection(c *record.Client, n int) int {
+	connect := lastIndex(c.Connects, func(made record.Connect) bool { return made.At.Truncate(time.Microsecond) <= c.Attempts[n].Sent })
+	for n > 0 && c.Attempts[n-1].Done > c.Connects[connect].At {
+		n--
+	}
+	return n
+}
+
+func rowOf(w *workload.Workload, c *record.Client, n int) *workload.Row {
+	return new(w.Row(record.NewToken(c.ID, n), c.Attempts[n].Due))
+}
+
+// mayParse reports whether attempt n is its connection's first use of its statement.
+func mayParse(w *workload.Workload, c *record.Client, n int) bool {
+	for i := firstOnConnection(c, n); i < n; i++ {
+		if w.Statement(rowOf(w, c, i)) == w.Statement(rowOf(w, c, n)) && !c.Attempts[i].Code.Refusal() {
+			return false
+		}
+	}
+	return true
+}
+
+// followsError reports whether the statement before attempt n on its connection
+// failed. That may have been the select that reads a row back.
+func followsError(w *workload.Workload, c *record.Client, n int) bool {
+	if firstOnConnection(c, n) == n {
+		return false
+	}
+	before := &c.Attempts[n-1]
+	return before.Outcome == record.Failed || (before.Outcome == record.Acked && before.Flags == 0 && rowOf(w, c, n-1).ReadBack)
+}
+
+func lastIndex[E any](list []E, match func(E) bool) int {
+	for i, e := range slices.Backward(list) {
+		if match(e) {
+			return i
+		}
+	}
+	return -1
+}
+
+// describe returns the class of an unexplained failure, and its particulars.
+func describe(token record.Token, f failure, events []event) (class, example string) {
+	class = fmt.Sprintf("%v with error %v, %s", f.Outcome, f.Code, [...]string{"not last on any link", "sent alone", "sent in a flush"}[f.route])
+	example = fmt.Sprintf("%v on node %d from %v to %v", token, f.Node, f.Sent, f.Done)
+	if i := lastIndex(events, func(e event) bool { return e.from <= f.Done }); i >= 0 {
+		e := events[i]
+		class += fmt.Sprintf(", after %q", e.kind.name)
+		example += fmt.Sprintf("; the fault was on node %d from %v to %v", e.node, e.from, e.to)
+	}
+	return class, example
+}

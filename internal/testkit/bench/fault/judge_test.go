@@ -1,0 +1,123 @@
+package fault
+
+import (
+	"testing"
+	"time"
+
+	"pgcarpool/internal/testkit/bench/record"
+	"pgcarpool/internal/testkit/bench/workload"
+	"pgcarpool/internal/testkit/faultlink"
+)
+
+func TestJudge(t *testing.T) {
+	const s = time.Second
+	uncertain := func(code string, node uint8, sent time.Duration) record.Attempt {
+		return record.Attempt{Outcome: record.Uncertain, Code: record.CodeOf(code), Node: node, Sent: sent, Done: sent + s}
+	}
+	refused := record.Attempt{Outcome: record.Failed, Code: record.CodeOf("53300"), Node: 1, Sent: 10 * s, Done: 11 * s}
+	for name, c := range map[string]struct {
+		reach     reach
+		attempt   record.Attempt
+		route     route
+		explained bool
+	}{
+		"sent on a cut link":             {breaksLinks, uncertain("08007", 0, 10*s), sentInFlush, true},
+		"parked behind a cut link":       {breaksLinks, uncertain("08007", 0, 10*s), unsent, false},
+		"parked while the primary died":  {breaksPrimary, uncertain("08007", 1, 10*s), unsent, false},
+		"sent while the primary died":    {breaksPrimary, uncertain("08007", 1, 10*s), sentAlone, true},
+		"sent into a partition":          {silencesLinks, uncertain("08007", 0, 10*s), unsent, true},
+		"another node's link":            {breaksLinks, uncertain("08007", 1, 10*s), sentInFlush, false},
+		"long after":                     {breaksLinks, uncertain("08007", 0, 20*s), sentInFlush, false},
+		"before":                         {breaksLinks, uncertain("08007", 0, 5*s), sentInFlush, false},
+		"bare close by a living node":    {breaksLinks, uncertain("", 0, 10*s), sentInFlush, false},
+		"FATAL from a living node":       {breaksLinks, uncertain("57P01", 0, 10*s), unsent, false},
+		"killed node":                    {killsNode, uncertain("", 0, 10*s), unsent, true},
+		"told to leave":                  {drainsNode, uncertain("57P01", 0, 10*s), unsent, true},
+		"dropped by a drain":             {drainsNode, uncertain("", 0, 10*s), unsent, false},
+		"uncertain through a delay":      {slowsNode, uncertain("08007", 0, 10*s), sentInFlush, false},
+		"refused for another node":       {killsNode, refused, unsent, false},
+		"refused while the primary died": {breaksPrimary, refused, unsent, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, err := workload.New(workload.Defaults())
+			if err != nil {
+				t.Fatal(err)
+			}
+			attempts := record.Attempts{{Sent: s, Done: 2 * s}, c.attempt}
+			log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
+			events := []event{{kind: kind{name: "fault", reach: c.reach}, from: 10 * s, to: 12 * s}}
+			result := judge(w, log, events, map[record.Token]route{record.NewToken(0, 1): c.route})
+			if result.Clean() != c.explained {
+				t.Errorf("want explained = %v, got\n%v", c.explained, result)
+			}
+			if c.reach == drainsNode && c.explained && attempts[1].Outcome != record.Failed {
+				t.Error("the audit would let a row that was turned away be stored")
+			}
+		})
+	}
+}
+
+func TestCloseAfterAnErrorMustStoreNothing(t *testing.T) {
+	const s = time.Second
+	w, err := workload.New(workload.Defaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	attempts := record.Attempts{
+		{Sent: s, Done: 2 * s},
+		{Outcome: record.Failed, Code: record.CodeOf("08006"), Sent: 10 * s, Done: 11 * s},
+		{Outcome: record.Uncertain, Sent: 11 * s, Done: 12 * s},
+	}
+	log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
+	result := judge(w, log, []event{{kind: kind{reach: breaksLinks}, from: 10 * s, to: 12 * s}}, nil)
+	if !result.Clean() || attempts[2].Outcome != record.Failed || !attempts[2].Code.Refusal() {
+		t.Errorf("the last attempt is %v:\n%v", attempts[2].Outcome, result)
+	}
+}
+
+func TestWitnessKeepsLastExchangeWithRows(t *testing.T) {
+	var w witness
+	link := &faultlink.Link{}
+	for _, m := range []faultlink.Message{
+		{Index: 0, Body: []byte(`{"token": 1}`)},
+		{Index: 0},
+		{Index: 1, Body: []byte(`{"token": 2} {"token": 3}`)},
+		{Index: 3, Body: []byte(`{"token": 4}`)},
+		{Index: 0, Dir: faultlink.ToClient, Body: []byte(`{"token": 5}`)},
+		{Index: 0},
+	} {
+		m.Link = link
+		w.observe(m)
+	}
+	if got := w.lastSent(); len(got) != 3 || got[2] == unsent || got[3] == unsent || got[4] == unsent {
+		t.Errorf("last sent: %v, want tokens 2 to 4", got)
+	}
+}
+
+func TestFillDiskNeedsItsOwnFileSystem(t *testing.T) {
+	dir := t.TempDir()
+	if err := checkOwnFileSystem(dir); err == nil {
+		t.Errorf("would fill the file system that holds %s", dir)
+	}
+}
+
+func TestMeasureLoss(t *testing.T) {
+	const ms, kill = time.Millisecond, 8 * time.Second
+	at := func(node uint8, outcome record.Outcome, done time.Duration) record.Attempt {
+		return record.Attempt{Node: node, Outcome: outcome, Due: done - ms, Done: done}
+	}
+	on := func(node uint8, attempts ...record.Attempt) record.Client {
+		return record.Client{Connects: []record.Connect{{Node: node}}, Attempts: attempts}
+	}
+	loss, err := measureLoss(&record.Log{End: lossEnd, Clients: []record.Client{
+		on(0, at(0, record.Uncertain, kill+ms), at(1, record.Acked, kill+300*ms)),
+		on(0, at(0, record.Uncertain, kill+ms)),
+		on(1, at(1, record.Uncertain, kill+ms)),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if loss.Displaced != 2 || loss.Stranded != 1 || loss.Bystanders != 1 || loss.SlowestReturn != 299*ms {
+		t.Errorf("got %+v", *loss)
+	}
+}

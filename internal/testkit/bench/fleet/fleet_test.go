@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pgcarpool/internal/testkit/bench/audit"
+	"pgcarpool/internal/testkit/bench/scenario"
+	"pgcarpool/internal/testkit/bench/workload"
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func newPlan(t *testing.T, pg *harness.Postgres) Plan {
+	p := Plan{
+		Workload: workload.Defaults(), Timing: scenario.Timing{Duration: time.Second},
+		Database: pg.NewDatabase(t).URL(), Machines: 3, Lead: 2 * time.Second, Patience: harness.Patience,
+	}
+	p.Workload.Clients, p.Workload.Bad, p.Load.Rate, p.StartAt = 7, 0.1, 300, time.Now().Unix()+6
+	return p
+}
+
+func TestMachinesShareOneAuditAndTimeTheirHops(t *testing.T) {
+	t.Parallel()
+	p := newPlan(t, harness.Newest(t))
+	p.Workload.Form, p.Workload.Uniform, p.HopTime = workload.Drawn, false, time.Second
+	p.StartAt += 6 // a drawn workload has rows and parents to make
+	var machines errgroup.Group
+	for range 2 {
+		port, err := localpg.FreePort()
+		harness.Must(t, err)
+		p.Echo = append(p.Echo, fmt.Sprint("127.0.0.1:", port))
+	}
+	for node := range p.Echo {
+		machines.Go(func() error { return Hop(t.Context(), p, node) })
+	}
+	for machine := range p.Machines {
+		machines.Go(func() error { return Load(t.Context(), p, machine) })
+	}
+	m, err := Report(t.Context(), p, Observer{Cores: 1})
+	harness.Must(t, machines.Wait())
+	harness.Must(t, err)
+	if !m.Audit.Clean() || m.Audit.Stored == 0 || m.Clients != 7 || m.ClientHop.Succeeded == 0 || m.DatabaseHop.Latency(50) == 0 {
+		t.Error(m)
+	}
+}
+
+func TestAMissingMachineFailsTheAudit(t *testing.T) {
+	t.Parallel()
+	p := newPlan(t, harness.Newest(t))
+	p.Patience = time.Second
+	m, err := Report(t.Context(), p, Observer{Cores: 1})
+	harness.Must(t, err)
+	if m.Audit.Violations[audit.Unrecorded] != 7 {
+		t.Error(m)
+	}
+}
+
+func TestAReportOutlivesACrashOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{})
+	p := newPlan(t, pg)
+	p.Machines, p.Timing.Duration = 1, 10*time.Second
+	var group errgroup.Group
+	var m *Result
+	group.Go(func() error { return Load(t.Context(), p, 0) })
+	group.Go(func() (err error) {
+		m, err = Report(t.Context(), p, Observer{Cores: 1})
+		return err
+	})
+	harness.Eventually(t, "a stored row", func() bool {
+		return workload.Exec(t.Context(), p.Database, "SELECT 1/count(*) FROM carpoolbench.history_0") == nil
+	})
+	harness.Must(t, pg.Crash())
+	harness.Must(t, pg.Restart(t.Context()))
+	harness.Must(t, group.Wait())
+	if !m.Audit.Clean() || m.Audit.Uncertain == 0 {
+		t.Error(m)
+	}
+}

@@ -1,0 +1,75 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pgcarpool/internal/testkit/bench/record"
+	"pgcarpool/internal/testkit/bench/scenario"
+)
+
+// Result is a run's measurement, with the latency of its hops if the plan has
+// echo addresses, and what the other nodes' clients saw if one node was a victim.
+type Result struct {
+	*scenario.Measurement
+	ClientHop, DatabaseHop *record.Summary
+	Bystanders             *Bystanders
+}
+
+// Bystanders are the clients that began on another node than the victim.
+type Bystanders struct {
+	Clients  int
+	Errors   int // refusals and uncertain outcomes, at any time of the run
+	Timeline []*record.Summary
+}
+
+func bystanders(logs []*record.Log, victim int, t scenario.Timing) *Bystanders {
+	b := &Bystanders{}
+	theirs := make([]*record.Log, len(logs))
+	for i, log := range logs {
+		part := *log
+		part.Clients = slices.DeleteFunc(slices.Clone(log.Clients), func(c record.Client) bool {
+			return len(c.Connects) == 0 || int(c.Connects[0].Node) == victim
+		})
+		theirs[i], b.Clients = &part, b.Clients+len(part.Clients)
+		for _, c := range part.Clients {
+			for _, a := range c.Attempts {
+				if a.Outcome == record.Uncertain || a.Code.Refusal() {
+					b.Errors++
+				}
+			}
+		}
+	}
+	b.Timeline = t.Intervals(theirs, nil)
+	return b
+}
+
+func (b *Bystanders) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "the other nodes' %d clients: %d errors", b.Clients, b.Errors)
+	var passed time.Duration
+	for _, s := range b.Timeline {
+		passed += s.Window
+		fmt.Fprintf(&text, "\n    to %v: p50 %s, p99 %s ms", passed, scenario.Milliseconds(s.Latency(50)), scenario.Milliseconds(s.Latency(99)))
+	}
+	return text.String()
+}
+
+func (r *Result) String() string {
+	var text strings.Builder
+	text.WriteString(r.Measurement.String())
+	if r.Bystanders != nil {
+		fmt.Fprintf(&text, "  %v\n", r.Bystanders)
+	}
+	if r.ClientHop == nil {
+		return text.String()
+	}
+	for _, percentile := range []float64{50, 99} {
+		clients, database := r.ClientHop.Latency(percentile), r.DatabaseHop.Latency(percentile)
+		fmt.Fprintf(&text, "  p%.0f of the hops alone: clients %s ms, database %s ms; the load's is %.1f ms above their sum\n", percentile,
+			scenario.Milliseconds(clients), scenario.Milliseconds(database), (r.Summary.Latency(percentile)-clients-database).Seconds()*1000)
+	}
+	return text.String()
+}

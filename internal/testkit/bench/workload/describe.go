@@ -1,0 +1,30 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/testkit/bench/record"
+)
+
+// Describe returns the workload's schema and statements as SQL, and its traffic in comments.
+func (w *Workload) Describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "-- Drivers %s. %d live workflows; payloads of about %d bytes.\n", strings.Join(w.Drivers, ", "), w.Workflows, w.Payload)
+	fmt.Fprintf(&text, "-- %g%% bad rows, %g%% selects, %g%% in transactions; %g%% of upserts repeat a key. Earlier tables get more rows.\n",
+		100*w.Bad, 100*w.Selects, 100*w.Transactions, 100*w.Repeats)
+	tables, after := w.definitions()
+	for _, sql := range slices.Concat(tables, after) {
+		fmt.Fprintf(&text, "%s;\n", sql)
+	}
+	for table := range w.tables {
+		for client := range w.tables[table].inserts {
+			fmt.Fprintf(&text, "%s;\n", w.AppendSQL(nil, &Row{Token: record.NewToken(client, 0), Key: Key{Table: int32(table)}}, false))
+		}
+	}
+	if w.Selects > 0 {
+		fmt.Fprintf(&text, "%s;\n", w.AppendSQL(nil, &Row{Kind: Select}, false))
+	}
+	return text.String()
+}

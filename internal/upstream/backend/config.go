@@ -1,0 +1,41 @@
+// Package backend opens and speaks to single connections to the primary.
+//
+// An Upstream finds the writable host and logs in. A Conn is one backend, and
+// knows which Settings it has been given. Sharing them is the pool's job.
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Config says how to reach the primary.
+type Config struct {
+	URL            string        `name:"upstream" secret:"" help:"libpq-style URL of the database. It may list several hosts, of which the writable one is used. Its user is the proxy's own, for look-ups."`
+	PasswordFile   string        `name:"upstream-password-file" help:"File that holds the password of the upstream URL's user. It is read again on reload."`
+	ConnectTimeout time.Duration `name:"connect-timeout" default:"5s" help:"Time that one host gets to complete a login or answer a health check."`
+	FlushSilence   time.Duration `name:"flush-silence" default:"10s" help:"Time after which both ends give up a flush backend whose peer acknowledges no packets. PostgreSQL 17 and newer also roll back a flush that takes half as long to reach its commit."`
+	SessionSilence time.Duration `name:"session-silence" default:"30s" help:"Time after which both ends give up any other backend whose peer acknowledges no packets."`
+}
+
+// DefaultConfig returns the default settings for a URL.
+func DefaultConfig(address string) Config {
+	return Config{URL: address, ConnectTimeout: 5 * time.Second, FlushSilence: 10 * time.Second, SessionSilence: 30 * time.Second}
+}
+
+// Validate checks the settings without reading any file.
+func (c Config) Validate() error {
+	const least, most = time.Second, time.Hour
+	switch {
+	case c.URL == "":
+		return errors.New("upstream: give the database's URL, such as postgres://user@host:5432/postgres")
+	case c.ConnectTimeout <= 0:
+		return errors.New("connect-timeout: must be above zero")
+	case c.FlushSilence < least || c.FlushSilence > most:
+		return fmt.Errorf("flush-silence: must be from %s to %s", least, most)
+	case c.SessionSilence < least || c.SessionSilence > most:
+		return fmt.Errorf("session-silence: must be from %s to %s", least, most)
+	}
+	return nil
+}

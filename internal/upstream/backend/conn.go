@@ -1,0 +1,172 @@
+package backend
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/socket"
+)
+
+// Conn is one backend. One goroutine may read while another writes; Cancel,
+// SetDeadline and Close may be called from any.
+type Conn struct {
+	R     *wire.Reader
+	Local any // the user's own state
+	Process
+	channel
+
+	params   []Param
+	settings Settings
+	custom   []string // every custom setting that it ever had
+	fixed    Settings // those of its kind, which Configure leaves alone
+	prepared []string // the texts that QueryPrepared has prepared
+
+	broken      atomic.Bool
+	hasDeadline atomic.Bool
+}
+
+// Process is what the login tells of a backend.
+type Process struct {
+	Version    int       // server_version_num
+	PID        uint32    // the server's process
+	Generation uint64    // of the primary
+	Method     Method    // how the login was authenticated
+	Defaults   *Defaults // the login's, as the catalog had them just after it
+	RoleHash   string    // RoleHashSQL at that moment
+
+	server    identity
+	lineage   lineage // read only from a server that is not the known primary
+	cancelKey []byte
+}
+
+// channel is the way to a backend.
+type channel struct {
+	stream    net.Conn // raw, or TLS over it
+	raw       quick
+	probe     *probe
+	host      host
+	directTLS bool
+	silence   time.Duration
+}
+
+// link is a TCP or Unix connection.
+type link interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// quick is a link that is read and written as a socket.Stream.
+type quick struct {
+	link
+	in  *inlet
+	out *socket.Stream
+}
+
+func (q quick) Read(p []byte) (int, error)  { return q.in.Read(p) }
+func (q quick) Write(p []byte) (int, error) { return q.out.Write(p) }
+
+// NetworkTrip returns the least round trip that the kernel has seen on the connection, or zero.
+func (c *Conn) NetworkTrip() time.Duration { return c.raw.out.LeastTrip() }
+
+// Write sends all of p.
+func (c *Conn) Write(p []byte) error {
+	_, err := c.stream.Write(p)
+	if err != nil {
+		c.broken.Store(true)
+	}
+	return err
+}
+
+// Next is R.Next, but it also records ParameterStatus.
+func (c *Conn) Next() (typ byte, body []byte, err error) {
+	typ, body, err = c.R.Next()
+	if typ == wire.MsgParameterStatus && err == nil {
+		c.record(body)
+	}
+	return typ, body, err
+}
+
+func (c *Conn) record(body []byte) {
+	name, value, err := wire.DecodeParameterStatus(body)
+	if err != nil {
+		c.broken.Store(true)
+		return
+	}
+	for i := range c.params {
+		if c.params[i].Name == string(name) {
+			c.params[i].Value = string(value)
+			return
+		}
+	}
+	c.params = append(c.params, Param{string(name), string(value)})
+}
+
+// SetDeadline bounds reads and writes. The zero time removes the bound.
+func (c *Conn) SetDeadline(t time.Time) error {
+	c.hasDeadline.Store(!t.IsZero())
+	return c.raw.SetDeadline(t)
+}
+
+// within runs an exchange. If ctx ends first, it closes c.
+func (c *Conn) within(ctx context.Context, exchange func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, c.Close)
+	err := exchange()
+	if !stop() {
+		c.Close()
+		return ctx.Err()
+	}
+	return err
+}
+
+// Recycle prepares c for its next user, and reports whether it is fit for one.
+func (c *Conn) Recycle() bool {
+	if c.broken.Load() || c.raw.in.stalled.Load() || len(c.R.Buffered()) > 0 {
+		return false
+	}
+	c.R.Shrink(1 << 20)
+	return !c.hasDeadline.Load() || c.SetDeadline(time.Time{}) == nil
+}
+
+// Alive reports whether an idle backend is still there, at the cost of one
+// system call. An idle backend speaks only to say that it is ending.
+func (c *Conn) Alive() bool { return c.probe.quiet() }
+
+// Close drops the connection at once, which interrupts reads and writes.
+func (c *Conn) Close() {
+	c.broken.Store(true)
+	_ = c.raw.Close() // fails only if it is closed already
+}
+
+// exitWait bounds the wait for a server process to end. A busy one notices
+// within client_connection_check_interval.
+const exitWait = 1500 * time.Millisecond
+
+// Hangup closes c, and reports whether it saw the server's process end, for which it waits briefly.
+// It sends no byte, which could complete a half-sent message.
+func (c *Conn) Hangup() (ended bool) {
+	defer c.Close()
+	// A link that has already ended may have been cut on its way, which the process need not have noticed.
+	sound := c.Alive()
+	if c.raw.CloseWrite() != nil || c.SetDeadline(time.Now().Add(exitWait)) != nil {
+		return false
+	}
+	_, err := io.Copy(io.Discard, c.raw)
+	return sound && err == nil
+}
+
+// Quit is Hangup for an idle backend, which is first told to end.
+func (c *Conn) Quit() {
+	if c.SetDeadline(time.Now().Add(exitWait)) == nil {
+		_ = c.Write(wire.AppendEmpty(nil, wire.MsgTerminate)) // it may be gone already
+	}
+	c.Hangup()
+}

@@ -1,0 +1,95 @@
+package backend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/socket"
+)
+
+const (
+	readBuffer = 32 << 10 // holds the reply to a typical flush
+	maxMessage = 1 << 30  // PostgreSQL's own limit
+)
+
+// connect opens a socket to h, and encrypts it if h says so.
+func connect(ctx context.Context, h host, directTLS bool, silence time.Duration) (*Conn, error) {
+	var dialer net.Dialer
+	dialled, err := dialer.DialContext(ctx, h.network, h.address)
+	if err != nil {
+		return nil, err
+	}
+	stream := socket.NewStream(dialled.(link))
+	raw := quick{dialled.(link), &inlet{socket: stream}, stream}
+	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, directTLS: directTLS}}
+	c.server.address = h.address
+	if c.probe, err = newProbe(c.raw); err == nil {
+		err = c.setSilence(silence)
+	}
+	if err == nil && h.tls != nil {
+		err = c.within(ctx, c.encrypt)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.R = wire.NewReader(c.stream, readBuffer, maxMessage)
+	return c, nil
+}
+
+func (c *Conn) encrypt() error {
+	if !c.directTLS {
+		if err := c.send(&pgproto3.SSLRequest{}); err != nil {
+			return err
+		}
+		// Exactly one byte: nothing sent before the handshake may pass as encrypted.
+		var answer [1]byte
+		if _, err := io.ReadFull(c.raw, answer[:]); err != nil {
+			return err
+		}
+		if answer[0] == 'N' && c.host.mayBePlain {
+			return nil
+		}
+		if answer[0] != 'S' {
+			return errors.New("server does not offer TLS")
+		}
+	}
+	encrypted := tls.Client(c.raw, c.host.tls)
+	if err := encrypted.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.stream = encrypted
+	return nil
+}
+
+// Cancel asks the server to cancel whatever c is running, and returns once the
+// server has signalled the backend. It may be called from any goroutine.
+func (c *Conn) Cancel(ctx context.Context) error {
+	ctx, stop := context.WithTimeout(ctx, c.silence)
+	defer stop()
+	h := c.host
+	if h.network != "unix" {
+		h.address = c.raw.RemoteAddr().String() // the name may have moved to another server
+	}
+	side, err := connect(ctx, h, c.directTLS, c.silence)
+	if err != nil {
+		return fmt.Errorf("connect to cancel: %w", err)
+	}
+	defer side.Close()
+	return side.within(ctx, func() error {
+		if err := side.send(&pgproto3.CancelRequest{ProcessID: c.PID, SecretKey: c.cancelKey}); err != nil {
+			return err
+		}
+		// The server's only answer is to close.
+		_, err := io.Copy(io.Discard, side.raw)
+		return err
+	})
+}

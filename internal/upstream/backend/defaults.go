@@ -1,0 +1,80 @@
+package backend
+
+import (
+	"cmp"
+	"strings"
+	"sync/atomic"
+)
+
+// Defaults is what a login started with at one time: its role, and what ALTER ROLE and ALTER DATABASE had set.
+// A client keeps those of its own login, as it would directly, so it is served only by backends that have them.
+type Defaults struct {
+	role   string   // its OID
+	others string   // the database's OID, and whether the role is a superuser
+	set    Settings // by ALTER ROLE and ALTER DATABASE
+	values atomic.Pointer[values]
+}
+
+// values is what a backend had in effect at its start.
+type values struct {
+	settable  Settings // all that any user may set
+	protected Settings // extensions' settings that not every user may
+}
+
+// valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it.
+const valuesSQL = `SELECT name, reset_val, context = 'user' FROM pg_catalog.pg_show_all_settings()
+WHERE context = 'user' OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
+
+func readValues(rows [][]string) *values {
+	var settable, protected strings.Builder
+	for _, row := range rows {
+		pairs := &protected
+		if row[2] == "t" {
+			pairs = &settable
+		}
+		pairs.WriteString(FoldName(row[0]) + "\x00" + row[1] + "\x00")
+	}
+	return &values{settingsOf(settable.String()), settingsOf(protected.String())}
+}
+
+// Same reports whether backends with d and with other start alike.
+func (d *Defaults) Same(other *Defaults) bool {
+	return d == other || d != nil && other != nil && d.role == other.role && d.others == other.others && d.set == other.set
+}
+
+// SameRole reports whether the two are of one role, and not of two that have had the same name.
+func (d *Defaults) SameRole(other *Defaults) bool { return d.role == other.role }
+
+// Learn keeps the values in effect on c, which has started with d. They change when the server reloads.
+func (d *Defaults) Learn(c *Conn) {
+	if v := c.Defaults.values.Load(); v != nil {
+		d.values.Store(v)
+	}
+}
+
+// Restoring returns the startup parameters that make a login start with d, though its defaults are now current.
+// RESET then returns to d too. A setting that only a superuser may make cannot be restored.
+func (d *Defaults) Restoring(current *Defaults) (params Settings) {
+	if d == nil || current == nil || d.set == current.set {
+		return Settings{}
+	}
+	was := cmp.Or(d.values.Load(), &values{})
+	for _, side := range []Settings{d.set, current.set} {
+		for name := range side.All() {
+			old, wasSet := d.set.Get(name)
+			if now, set := current.set.Get(name); set == wasSet && now == old {
+				continue
+			}
+			_, protected := was.protected.Get(name)
+			switch value, settable := was.settable.Get(name); {
+			case settable:
+				params = params.With(name, value)
+			case name == settingRole:
+				params = params.With(name, cmp.Or(old, "none"))
+			case IsCustom(name) && !protected:
+				params = params.With(name, old)
+			}
+		}
+	}
+	return params
+}

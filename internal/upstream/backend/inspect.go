@@ -1,0 +1,100 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// writableSQL tells a standby, and a server that its configuration makes
+// read-only. A role that is read-only by its own setting says nothing about the server.
+const writableSQL = `pg_catalog.pg_is_in_recovery(),
+CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalog.bool THEN EXISTS (
+  SELECT FROM pg_catalog.pg_show_all_settings()
+  WHERE name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line')) END`
+
+// neutral sets aside the client's settings that could fail a query of ours. Its timeouts may be too short for
+// a cold catalog cache or a catalog's lock, and a schema on its search path may be half dropped.
+const neutral = Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; "
+
+// RoleHashSQL changes with the identity of the role r.objid, and with its defaults in any database.
+const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(h::pg_catalog.text, 0))
+  FROM pg_catalog.pg_db_role_setting h WHERE h.setrole IN (0, r.objid)))`
+
+// inspectSQL reads what a new backend must be known by, in a row for each of its defaults, the weakest first.
+const inspectSQL = neutral + `SELECT ` + writableSQL + `,
+pg_catalog.current_setting('server_version_num'), pg_catalog.pg_backend_pid(),
+pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric,
+r.objid, ROW(pg_catalog.current_setting('is_superuser'), d.objid), entry, ` + RoleHashSQL + `
+FROM pg_catalog.pg_get_object_address('role', ARRAY[SESSION_USER], '{}') r
+CROSS JOIN pg_catalog.pg_get_object_address('database', ARRAY[pg_catalog.current_database()], '{}') d
+LEFT JOIN pg_catalog.pg_db_role_setting s ON s.setrole IN (0, r.objid) AND s.setdatabase IN (0, d.objid)
+LEFT JOIN pg_catalog.unnest(s.setconfig) entry ON true ORDER BY s.setrole, s.setdatabase`
+
+const inspectColumns, valuesColumns = 9, 3
+
+// errPooler is fatal because a pooler would hand each backend's settings and statements to other clients.
+var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the process ID of the login differs from pg_backend_pid(); " +
+	"give --upstream the database's own address")
+
+// ErrNotPrimary means that a server takes no writes, or does not answer in time.
+var ErrNotPrimary = errors.New("not a working primary")
+
+var errShape = errors.New("unexpected answer to the proxy's own query")
+
+func (c *Conn) inspect(amongSeveral, withValues bool) error {
+	sql := inspectSQL
+	if withValues {
+		sql += ";" + valuesSQL
+	}
+	rows, err := c.script(sql)
+	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
+		// The role may not read these catalogs, which says nothing of the server.
+		return &Refusal{Err: ExplainRights(e).WithSeverity("FATAL"), Method: c.Method, Late: true}
+	}
+	if err != nil {
+		return err
+	}
+	if err := writable(rows, amongSeveral); err != nil {
+		return err
+	}
+	row := rows[0]
+	if len(row) != inspectColumns {
+		return errShape
+	}
+	if row[3] != strconv.FormatUint(uint64(c.PID), 10) {
+		return errPooler
+	}
+	c.server.started, c.RoleHash, c.Defaults = row[4], row[8], &Defaults{role: row[5], others: row[6]}
+	for ; len(rows) > 0 && len(rows[0]) == inspectColumns; rows = rows[1:] {
+		if name, value, ok := strings.Cut(rows[0][7], "="); ok {
+			c.Defaults.set = c.Defaults.set.With(name, value)
+		}
+	}
+	if slices.ContainsFunc(rows, func(row []string) bool { return len(row) != valuesColumns }) {
+		return errShape
+	}
+	if withValues {
+		c.Defaults.values.Store(readValues(rows))
+	}
+	c.Version, err = strconv.Atoi(row[2])
+	return err
+}
+
+// writable reads writableSQL's columns. A lone read-only host is still used,
+// so that clients get the server's own errors.
+func writable(rows [][]string, amongSeveral bool) error {
+	switch {
+	case len(rows) == 0 || len(rows[0]) < 2:
+		return errShape
+	case rows[0][0] == "t":
+		return fmt.Errorf("%w: it is a standby", ErrNotPrimary)
+	case rows[0][1] == "t" && amongSeveral:
+		return fmt.Errorf("%w: it is read-only", ErrNotPrimary)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// Kind says what a backend is used for. All log in alike, so that any can take another kind without a new login.
+type Kind uint8
+
+const (
+	General  Kind = iota // clients' own statements
+	Flushing             // flushes
+	Internal             // the proxy's own queries under a client's login
+	Own                  // the proxy's own queries under its own login
+)
+
+// ServesClients reports whether backends of the kind run clients' statements or rows.
+func (k Kind) ServesClients() bool { return k == General || k == Flushing }
+
+// Become gives an idle backend another kind, and leaves nothing of its last use. It returns a new Conn in place of old,
+// so that nothing which was remembered about old seems to hold for it. After an error that one must be closed.
+func (u *Upstream) Become(ctx context.Context, old *Conn, kind Kind) (*Conn, error) {
+	c := &Conn{R: old.R, Process: old.Process, channel: old.channel, params: old.Params(), custom: old.custom}
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
+	return c, c.within(ctx, func() error {
+		if _, err := c.script("DISCARD ALL"); err != nil {
+			return err
+		}
+		return u.equip(c, kind)
+	})
+}
+
+// equip gives a backend that is as it logged in the settings of its kind.
+func (u *Upstream) equip(c *Conn, kind Kind) error {
+	silence := u.config.SessionSilence
+	switch kind {
+	case Flushing:
+		silence = u.config.FlushSilence
+		c.fixed = flushSettings(silence, c.Version, u.target.Load().params)
+	case Own:
+		c.fixed = Settings{}.With("application_name", "pgcarpool").With(settingIdle, "0").
+			With(settingTimeout, "0").With("default_transaction_deferrable", "off")
+	}
+	if err := c.setSilence(silence); err != nil || c.fixed == (Settings{}) {
+		return err
+	}
+	var sql strings.Builder
+	for name, value := range c.fixed.All() {
+		fmt.Fprintf(&sql, "SET %s = %s;", name, sqltext.QuoteLiteral(value))
+	}
+	_, err := c.script(sql.String())
+	return err
+}
+
+const settingIdle = "idle_session_timeout"
+
+// flushSettings returns those of a flush backend. The upstream URL's parameters keep their values.
+func flushSettings(silence time.Duration, version int, ofURL map[string]string) Settings {
+	// An idle timeout that crossed a flush on the wire would leave it uncertain.
+	s := Settings{}.With("application_name", "pgcarpool flush").With(settingIdle, "0")
+	for name, value := range silenceParams(silence) {
+		if _, given := ofURL[name]; !given {
+			s = s.With(name, value)
+		}
+	}
+	if version >= limitsTransactions {
+		s = s.With("transaction_timeout", "0") // see TransactionLimit
+	}
+	return s
+}
+
+// limitsTransactions is the first version with transaction_timeout.
+const limitsTransactions = 170000
+
+// TransactionLimit returns the transaction_timeout that each flush should set for itself, or zero if the server has none.
+// A paused node's kernel still acknowledges packets, so nothing else frees the locks of its half-sent flush.
+//
+// The session's own value stays zero. The server ignores a timeout that it notices while the value is zero, and notices
+// nothing from the start of a commit until that value is back. So a transaction that has timed out has not committed.
+func (c *Conn) TransactionLimit() time.Duration {
+	if c.Version < limitsTransactions {
+		return 0
+	}
+	return c.silence / 2
+}

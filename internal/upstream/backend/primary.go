@@ -1,0 +1,197 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// identity tells one run of one server from all others.
+type identity struct{ address, started string }
+
+// lineage places a server in a cluster's history. Each promotion starts a higher timeline.
+type lineage struct {
+	system   string // the cluster's identifier, or "" if the server does not tell
+	timeline uint64
+}
+
+// before reports whether l is a primary that other has replaced.
+func (l lineage) before(other lineage) bool {
+	return l.system == other.system && l.timeline < other.timeline
+}
+
+// lineageSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
+const lineageSQL = neutral + `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
+FROM pg_catalog.pg_control_system()`
+
+func (c *Conn) readLineage() error {
+	rows, err := c.script(lineageSQL)
+	if _, withheld := wire.Refusal(err); withheld { // as some managed services do, which fence their own primaries
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if len(rows) != 1 || len(rows[0]) != 2 {
+		return errShape
+	}
+	c.lineage.system = rows[0][0]
+	c.lineage.timeline, err = strconv.ParseUint(rows[0][1], 16, 32)
+	return err
+}
+
+// Dial logs in to the primary, with the login's present defaults.
+func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, error) {
+	return u.DialWith(ctx, login, kind, Settings{})
+}
+
+// DialWith is Dial with further startup parameters. It tries each host once. The primary that it knows
+// ends the search. Any other is compared with the remaining hosts, and the highest timeline wins.
+func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params Settings) (*Conn, error) {
+	t := u.target.Load()
+	u.mu.Lock()
+	first, generation, primary := u.first, u.Generation(), u.primary
+	u.mu.Unlock()
+
+	var best *Conn
+	var bestHost int
+	var refused, failures error
+	for n := range len(t.hosts) {
+		i := (first + n) % len(t.hosts)
+		c, err := u.dialHost(ctx, t, t.hosts[i], login, kind, params)
+		_, isRefusal := errors.AsType[*Refusal](err)
+		switch {
+		case err == nil && c.server == primary:
+			return u.enrol(c, i, generation)
+		case err == nil && best == nil:
+			best, bestHost = c, i
+		case err == nil && best.lineage.before(c.lineage):
+			best.Quit()
+			best, bestHost = c, i
+		case err == nil:
+			c.Quit()
+		case isRefusal && t.hosts[i].address == primary.address:
+			return nil, err
+		case isRefusal:
+			refused = err // perhaps by a standby, so look further
+		case failures == nil:
+			failures = fmt.Errorf("%s: %w", t.hosts[i].address, err)
+		default:
+			failures = fmt.Errorf("%w; %s: %w", failures, t.hosts[i].address, err)
+		}
+	}
+	switch {
+	case best != nil:
+		return u.enrol(best, bestHost, generation)
+	case refused != nil && (primary == identity{} || failures == nil):
+		return nil, refused
+	}
+	return nil, failures
+}
+
+func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
+	bounded, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
+	c, err := connect(bounded, h, t.directTLS, u.config.SessionSilence)
+	if err == nil {
+		err = c.within(bounded, func() error {
+			if err := c.logIn(t, login, startupParams(t, login, params, u.config.SessionSilence)); err != nil {
+				return err
+			}
+			if err := c.inspect(len(t.hosts) > 1, kind == Internal); err != nil {
+				return err
+			}
+			if err := u.checkLineage(c); err != nil {
+				return err
+			}
+			return u.equip(c, kind)
+		})
+		if err == nil {
+			return c, nil
+		}
+		c.Hangup()
+	}
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = fmt.Errorf("no answer within connect-timeout (%s): %w", u.config.ConnectTimeout, err)
+	}
+	return nil, err
+}
+
+// checkLineage refuses an old primary that has come back. Rows stored there would be lost with it.
+func (u *Upstream) checkLineage(c *Conn) error {
+	u.mu.Lock()
+	primary, newest := u.primary, u.lineage
+	u.mu.Unlock()
+	if c.server == primary {
+		return nil
+	}
+	if err := c.readLineage(); err != nil {
+		return err
+	}
+	if c.lineage.before(newest) {
+		return fmt.Errorf("%w: it is on timeline %d, and this node has seen timeline %d; if it is the primary after all, restart the node",
+			ErrNotPrimary, c.lineage.timeline, newest.timeline)
+	}
+	return nil
+}
+
+// enrol gives c its generation. began is the generation at which its dial began.
+func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
+	u.mu.Lock()
+	isNew := c.server != u.primary
+	if isNew && u.Generation() != began {
+		u.mu.Unlock()
+		c.Close()
+		return nil, errors.New("the primary changed during the login")
+	}
+	if isNew {
+		u.primary, u.first = c.server, hostIndex
+		if c.lineage.system != "" {
+			u.lineage = c.lineage
+		}
+		u.generation.Add(1)
+	}
+	c.Generation = u.Generation()
+	u.mu.Unlock()
+	if isNew {
+		u.log.Info("found the primary", "address", c.server.address, "version", c.Param("server_version"),
+			"timeline", c.lineage.timeline, "generation", c.Generation)
+	}
+	return c, nil
+}
+
+// Primary returns the address of the last primary met.
+func (u *Upstream) Primary() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.primary.address
+}
+
+// System returns the identifier of the primary's cluster, which only its roles can learn, or "".
+func (u *Upstream) System() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.lineage.system
+}
+
+// LoadedSQL is when a backend last read the server's configuration, in microseconds.
+const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()) * 1e6)::pg_catalog.int8"
+
+// Check asks c's server whether it is still a primary. It also returns LoadedSQL's value.
+func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
+	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
+	if err == nil {
+		err = writable(rows, len(u.target.Load().hosts) > 1)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", c.server.address, err)
+	}
+	return rows[0][len(rows[0])-1], nil
+}

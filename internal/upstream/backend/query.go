@@ -1,0 +1,106 @@
+package backend
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// Query runs one statement as the unnamed statement, and returns its rows as
+// text, with "" for NULL. After a *wire.Error that is not fatal, c is still usable.
+func (c *Conn) Query(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
+	return c.run(ctx, wire.AppendParse(nil, "", sql, nil), "", args)
+}
+
+// QueryPrepared is Query for a statement that an Own backend runs often.
+func (c *Conn) QueryPrepared(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
+	i := slices.Index(c.prepared, sql)
+	if i < 0 {
+		i = len(c.prepared)
+		parse := wire.AppendSync(wire.AppendParse(nil, preparedName(i), sql, nil))
+		if _, err := c.exchangeRows(ctx, parse); err != nil {
+			return nil, err
+		}
+		c.prepared = append(c.prepared, sql)
+	}
+	return c.run(ctx, nil, preparedName(i), args)
+}
+
+func preparedName(i int) string { return "pgcarpool own " + strconv.Itoa(i) }
+
+// run sends request and then an execution of a statement.
+func (c *Conn) run(ctx context.Context, request []byte, statement string, args []string) ([][]string, error) {
+	bind := wire.Bind{Statement: []byte(statement)}
+	for _, arg := range args {
+		bind.Params = append(bind.Params, append([]byte{}, arg...))
+	}
+	return c.exchangeRows(ctx, wire.AppendSync(wire.AppendExecute(bind.Append(request), "", 0)))
+}
+
+func (c *Conn) exchangeRows(ctx context.Context, request []byte) (rows [][]string, err error) {
+	err = c.within(ctx, func() error {
+		rows, err = c.roundTrip(request)
+		return err
+	})
+	return rows, err
+}
+
+// Script is Query for any number of statements without arguments.
+func (c *Conn) Script(ctx context.Context, sql string) (rows [][]string, err error) {
+	return c.exchangeRows(ctx, wire.AppendQuery(nil, sql))
+}
+
+func (c *Conn) script(sql string) ([][]string, error) { return c.roundTrip(wire.AppendQuery(nil, sql)) }
+
+// appendRun appends one execution of the unnamed statement.
+func appendRun(dst []byte, values ...[]byte) []byte {
+	bind := wire.Bind{Params: values}
+	return wire.AppendExecute(bind.Append(dst), "", 0)
+}
+
+func (c *Conn) roundTrip(request []byte) ([][]string, error) {
+	if err := c.Write(request); err != nil {
+		return nil, err
+	}
+	return c.readRows()
+}
+
+// readRows reads up to ReadyForQuery.
+func (c *Conn) readRows() (rows [][]string, failure error) {
+	for {
+		typ, body, err := c.Next()
+		switch {
+		case err != nil:
+		case typ == wire.MsgDataRow:
+			var row []string
+			row, err = TextRow(body)
+			rows = append(rows, row)
+		case typ == wire.MsgErrorResponse:
+			e := wire.DecodeError(body)
+			failure = e
+			if e.Fatal() {
+				err = e
+			}
+		case typ == wire.MsgReadyForQuery && failure != nil:
+			return nil, failure
+		case typ == wire.MsgReadyForQuery:
+			return rows, nil
+		}
+		if err != nil {
+			c.broken.Store(true)
+			return nil, err
+		}
+	}
+}
+
+// TextRow decodes a DataRow, with "" for NULL.
+func TextRow(body []byte) ([]string, error) {
+	values, err := wire.DecodeDataRow(nil, body)
+	row := make([]string, len(values))
+	for i, v := range values {
+		row[i] = string(v)
+	}
+	return row, err
+}

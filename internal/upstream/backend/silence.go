@@ -1,0 +1,46 @@
+package backend
+
+import (
+	"net"
+	"strconv"
+	"time"
+)
+
+// A peer counts as silent after one quiet interval and this many unanswered keepalives.
+const keepaliveProbes = 4
+
+// keepaliveSeconds spreads the keepalives over the allowed silence.
+func keepaliveSeconds(silence time.Duration) int {
+	return max(1, int(silence/time.Second)/(keepaliveProbes+1))
+}
+
+// silenceParams make the server end a backend when this node is cut off or gone.
+func silenceParams(silence time.Duration) map[string]string {
+	interval := strconv.Itoa(keepaliveSeconds(silence))
+	return map[string]string{
+		"tcp_keepalives_idle":     interval,
+		"tcp_keepalives_interval": interval,
+		"tcp_keepalives_count":    strconv.Itoa(keepaliveProbes),
+		"tcp_user_timeout":        strconv.FormatInt(silence.Milliseconds(), 10),
+	}
+}
+
+// setSilence sets how long the server may leave packets unacknowledged.
+func (c *Conn) setSilence(silence time.Duration) error {
+	c.silence = silence
+	tcp, ok := c.raw.link.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	interval := time.Duration(keepaliveSeconds(silence)) * time.Second
+	return tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes})
+}
+
+// linkState is what the kernel knows of a link.
+type linkState struct {
+	// unacknowledged is how long a peer that owes an acknowledgment has sent none. Keepalives notice that only while
+	// nothing is being sent. TCP_USER_TIMEOUT always would, but also ends the link to a server that is too busy to read.
+	unacknowledged time.Duration
+	quiet          time.Duration // since data last came
+	unread         int
+}

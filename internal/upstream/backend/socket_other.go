@@ -1,0 +1,8 @@
+//go:build !linux
+
+package backend
+
+import "syscall"
+
+// readLinkState needs Linux. Elsewhere only keepalives notice a silent peer.
+func readLinkState(syscall.RawConn) linkState { return linkState{} }

@@ -1,0 +1,112 @@
+package backend
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgcarpool/internal/pg/password"
+)
+
+// Secret is a password, an md5 hash or SCRAM keys. The zero Secret is none.
+type Secret = password.Secret
+
+// Login names a role in a database.
+type Login struct {
+	Database string
+	User     string
+	Secret   Secret
+	Defaults *Defaults // those with which a client logged in; nil means the present ones
+}
+
+// host is one server that may be the primary.
+type host struct {
+	network, address string
+	tls              *tls.Config // nil: never encrypt
+	mayBePlain       bool
+}
+
+// target is what the URL and the files that it names amount to. It is immutable.
+type target struct {
+	hosts          []host
+	own            Login
+	params         map[string]string
+	directTLS      bool
+	channelBinding string
+}
+
+func (c Config) resolve() (*target, error) {
+	parsed, err := pgconn.ParseConfig(c.URL)
+	if err != nil {
+		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
+	}
+	if c.PasswordFile != "" {
+		text, err := os.ReadFile(c.PasswordFile)
+		if err != nil {
+			return nil, fmt.Errorf("upstream-password-file: %w", err)
+		}
+		parsed.Password = strings.TrimRight(string(text), "\r\n")
+	}
+	if parsed.RequireAuth != "" || parsed.SSLCertMode == "require" {
+		return nil, errors.New("upstream: require_auth and sslcertmode=require are not supported; use sslmode=verify-full or channel_binding=require")
+	}
+	certificates, err := clientCertificates(c.URL)
+	if err != nil {
+		return nil, fmt.Errorf("upstream: sslcert and sslkey: %w", err)
+	}
+	return &target{
+		hosts:          hostsOf(parsed, certificates),
+		own:            Login{Database: cmp.Or(parsed.Database, parsed.User), User: parsed.User, Secret: password.FromText(parsed.Password)},
+		params:         parsed.RuntimeParams,
+		directTLS:      parsed.SSLNegotiation == "direct",
+		channelBinding: parsed.ChannelBinding,
+	}, nil
+}
+
+// clientCertificates loads the certificate that the URL names, which pgconn keeps to itself.
+func clientCertificates(address string) ([]tls.Certificate, error) {
+	query := strings.ReplaceAll(address[strings.LastIndex(address, "?")+1:], "+", "%2B") // libpq takes a plus literally
+	options, _ := url.ParseQuery(query)                                                  // pgconn has judged its form
+	if options.Get("sslcert") == "" || options.Get("sslcertmode") == "disable" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(options.Get("sslcert"), options.Get("sslkey"))
+	return []tls.Certificate{certificate}, err
+}
+
+// withoutURL drops the URL from a parse error: in a malformed one the password cannot be found and hidden.
+func withoutURL(err error) error {
+	text := err.Error()
+	if at := strings.LastIndex(text, "`: "); at >= 0 {
+		text = text[at+len("`: "):]
+	}
+	if strings.HasPrefix(text, "failed to parse as") {
+		text = "not a valid connection URL; percent-encode any special character in the password"
+	}
+	return errors.New(text)
+}
+
+// hostsOf folds pgconn's list, which names a host twice if TLS is optional.
+func hostsOf(parsed *pgconn.Config, certificates []tls.Certificate) []host {
+	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
+	var hosts []host
+	for _, route := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
+		network, address := pgconn.NetworkAddress(route.Host, route.Port)
+		if len(hosts) == 0 || hosts[len(hosts)-1].address != address {
+			hosts = append(hosts, host{network: network, address: address})
+		}
+		if h := &hosts[len(hosts)-1]; route.TLSConfig == nil {
+			h.mayBePlain = true
+		} else {
+			h.tls = route.TLSConfig
+			h.tls.Certificates = certificates
+		}
+	}
+	return hosts
+}

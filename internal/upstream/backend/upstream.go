@@ -1,0 +1,97 @@
+package backend
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// Method is how a server authenticates a login.
+type Method uint8
+
+const (
+	Unreached Method = iota // the attempt ended before the server chose
+	Trust                   // it asked for nothing
+	Cleartext
+	MD5
+	SCRAM
+)
+
+// Refusal is a server's "no" to a login. Any other error of Dial means that no primary was reached.
+type Refusal struct {
+	Err    *wire.Error
+	Method Method
+	Late   bool // it came after authentication had succeeded
+	Unfit  bool // the secret was missing or of the wrong form, and was never sent
+}
+
+func (r *Refusal) Error() string { return r.Err.Error() }
+
+// Routine returns the name of the server's function that refused.
+func (r *Refusal) Routine() string { return routine(r.Err) }
+
+func routine(e *wire.Error) string {
+	var full pgproto3.ErrorResponse
+	if full.Decode(e.Append(nil)[wire.HeaderLen:]) != nil {
+		return ""
+	}
+	return full.Routine
+}
+
+func (r *Refusal) Unwrap() error { return r.Err }
+
+// Upstream is the set of hosts of which one is the primary. It is safe for concurrent use.
+type Upstream struct {
+	config     Config
+	log        *slog.Logger
+	target     atomic.Pointer[target]
+	generation atomic.Uint64 // written under mu
+
+	mu      sync.Mutex
+	primary identity // of the current generation
+	lineage lineage  // of the last primary that told it
+	first   int      // the host to try first
+}
+
+// NewUpstream reads the URL and the files that it names. It does not connect.
+func NewUpstream(config Config, log *slog.Logger) (*Upstream, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	u := &Upstream{config: config, log: log}
+	if err := u.Reload(); err != nil {
+		return nil, err
+	}
+	return u, nil
+}
+
+// Reload reads the password and certificates again, for new backends. On an error it keeps the old ones.
+func (u *Upstream) Reload() error {
+	t, err := u.config.resolve()
+	if err == nil {
+		u.target.Store(t)
+	}
+	return err
+}
+
+// Own returns the proxy's own login.
+func (u *Upstream) Own() Login { return u.target.Load().own }
+
+// Generation starts at 0, and rises whenever Dial meets a new or restarted primary.
+func (u *Upstream) Generation() uint64 { return u.generation.Load() }
+
+// Vouches reports whether the server may admit a login for who the proxy is,
+// by its operating system user or its certificate. That looks the same as trust.
+func (u *Upstream) Vouches() bool {
+	return slices.ContainsFunc(u.target.Load().hosts, func(h host) bool {
+		return h.network == "unix" || h.tls != nil && len(h.tls.Certificates) > 0
+	})
+}
+
+// Config returns the settings.
+func (u *Upstream) Config() Config { return u.config }

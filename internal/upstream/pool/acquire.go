@@ -1,0 +1,97 @@
+package pool
+
+import (
+	"context"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Acquire leases a backend of a login, waiting at most Config.Wait. It prefers the one that has the
+// wanted settings and that the class used last, but does not configure it.
+//
+// An error is ctx's or a *wire.Error. That is FATAL if the database no longer
+// admits the login and no backend of it is left.
+func (p *Pool) Acquire(ctx context.Context, class Class, login backend.Login, want backend.Settings) (*Lease, error) {
+	return p.AcquireFor(ctx, class, 0, login, want)
+}
+
+// AcquireFor is Acquire for a statement that may have to wait for a lock on the given table.
+func (p *Pool) AcquireFor(ctx context.Context, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
+	return p.acquire(ctx, use{class: class, kind: class.kind(table), table: table}, login, want)
+}
+
+// AcquirePinned is Acquire and Pin for a session. It holds no backend while it waits for room for the pin.
+func (p *Pool) AcquirePinned(ctx context.Context, login backend.Login, want backend.Settings) (*Lease, error) {
+	return p.acquire(ctx, use{class: Session, kind: backend.General, pins: true}, login, want)
+}
+
+func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want backend.Settings) (*Lease, error) {
+	now := time.Now()
+	u.defaults = login.Defaults
+	p.mu.Lock()
+	q := p.group(login).queue(u)
+	if u.class == Flush {
+		p.wantFlushes(p.budget.leased[Flush]+q.requests.Len()+1, now)
+	}
+	// After every dispatch no queued request can go on, so this overtakes none that could.
+	if q.requests.Len() == 0 && p.admits(q) {
+		if lease := p.takeIdle(q, want, now); lease != nil {
+			p.unlock()
+			return lease, nil
+		}
+	}
+	return p.wait(ctx, &request{queue: q, want: want, urgent: u.class == Lookup, arrived: now})
+}
+
+// wait queues r and waits for its answer. It is called with p.mu held, and releases it.
+func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
+	r.answer = make(chan answer, 1)
+	r.queue.group.active = r.arrived
+	p.enqueue(r)
+	p.dispatch()
+	p.unlock()
+
+	select {
+	case a := <-r.answer:
+		p.metrics.waits[r.queue.class].Observe(time.Since(r.arrived).Seconds())
+		return a.lease, a.err
+	case <-ctx.Done():
+	}
+	p.mu.Lock()
+	p.reply(r, nil, ctx.Err())
+	p.dispatch()
+	p.unlock()
+	if a := <-r.answer; a.lease != nil {
+		a.lease.Unpin()
+		a.lease.Release()
+	}
+	return nil, ctx.Err()
+}
+
+// held reports whether a pause holds a kind of backend back. Logins go on, or nobody could resume.
+func (p *Pool) held(kind backend.Kind) bool { return p.paused && kind.ServesClients() }
+
+func (p *Pool) admits(q *queue) bool {
+	if p.held(q.kind) || (q.pins || q.class == Listen) && !p.budget.mayHold(q.group.pinned == 0) {
+		return false
+	}
+	// Trials that hang must not keep the node from checking the primary.
+	own := q.kind == backend.Own && q.leases == 0
+	return own || p.budget.admits(q.class, q.leases == 0 && !q.pins)
+}
+
+// Patience returns how long a request of a class may wait. A client that is
+// logging in should rather try another node.
+func (p *Pool) Patience(class Class) time.Duration {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.patience(class)
+}
+
+func (p *Pool) patience(class Class) time.Duration {
+	if class == Lookup {
+		return min(p.config.Wait, 2*p.upstream.Config().ConnectTimeout)
+	}
+	return p.config.Wait
+}

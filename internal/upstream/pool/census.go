@@ -1,0 +1,217 @@
+package pool
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Nodes share nothing but the server. Each shows what it holds and claims in the application_name of its Own
+// backend, which every role may see, and reads the others' there. That is a census. It also tells which of the
+// node's own backends still have a process.
+
+const (
+	censusInterval = time.Second
+	censusPerNode  = 30 * time.Millisecond  // more, so that many nodes together ask about 30 times a second
+	hurriedCensus  = 200 * time.Millisecond // while a backend lingers, or another node has yet to make room
+
+	// missedFor is how long an open backend's process must be gone before its link counts as half open.
+	// On a sound link the server's own last words arrive sooner.
+	missedFor = 2 * time.Second
+
+	nodePrefix = "pgcarpool node "
+	nodeFormat = nodePrefix + "%d %s holds %d claims %d"
+)
+
+// ConnectionsSQL gives the members of a JSON object for Connections.
+const ConnectionsSQL = `'Allowed', pg_catalog.current_setting('max_connections')::int
+	- pg_catalog.current_setting('superuser_reserved_connections')::int
+	- COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
+'InUse', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND usesysid IS NOT NULL)`
+
+// Connections is how many the server allows to ordinary roles, and how many it has.
+type Connections struct{ Allowed, InUse int }
+
+const (
+	nameSQL   = "SELECT pg_catalog.set_config('application_name', $1, false)"
+	censusSQL = `SELECT pg_catalog.json_build_object(` + ConnectionsSQL + `,
+'Alive', pg_catalog.json_agg(pid) FILTER (WHERE pid = ANY ($1::int[])),
+'Nodes', pg_catalog.json_agg(pg_catalog.json_build_object('Name', application_name,
+	'Peer', usesysid = pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))))
+	FILTER (WHERE pg_catalog.starts_with(application_name, '` + nodePrefix + `')))
+FROM pg_catalog.pg_stat_get_activity(NULL)`
+)
+
+type census struct {
+	Connections
+	Alive []uint32
+	Nodes []struct {
+		Name string
+		Peer bool // it has the same role as this node, so no stranger can have chosen the name
+	}
+}
+
+// node is what another node shows. One with a given max-backends claims 0.
+type node struct {
+	id, holds, claims int
+	peer              bool
+}
+
+func isNodeName(name string) bool { return strings.HasPrefix(name, nodePrefix) }
+
+// others returns the nodes but for one. A node that shows on several backends counts with its highest figures.
+func (c *census) others(self string) map[string]node {
+	nodes := map[string]node{}
+	for _, shown := range c.Nodes {
+		n, instance := node{peer: shown.Peer}, ""
+		if _, err := fmt.Sscanf(shown.Name, nodeFormat, &n.id, &instance, &n.holds, &n.claims); err == nil && instance != self {
+			n.holds, n.claims = max(n.holds, nodes[instance].holds), max(n.claims, nodes[instance].claims)
+			nodes[instance] = n
+		}
+	}
+	return nodes
+}
+
+func readCensus(rows [][]string) (c census, err error) {
+	return c, json.Unmarshal([]byte(rows[0][0]), &c)
+}
+
+// SetNodeID sets the ID that this node shows to others.
+func (p *Pool) SetNodeID(id int) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.nodeID = id
+	p.askForCensus()
+}
+
+// Namesakes returns how many other nodes with this one's ID are connected to the primary now.
+func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
+	rows, err := p.queryOwn(ctx, (*backend.Conn).QueryPrepared, censusSQL, "{}")
+	if err != nil {
+		return 0, err
+	}
+	c, err := readCensus(rows)
+	p.mu.Lock()
+	defer p.unlock()
+	for _, other := range c.others(p.instance) {
+		if other.id == p.nodeID {
+			n++
+		}
+	}
+	return n, err
+}
+
+func (p *Pool) askForCensus() {
+	select {
+	case p.recount <- struct{}{}:
+	default:
+	}
+}
+
+// takeCensus shows this node's figures, reads the others', and returns when to do so again.
+func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
+	defer cancel()
+	for range 2 { // a new claim is shown at once, and is then granted
+		name, asked, pids := p.describe()
+		if conn.Param(applicationName) != name {
+			_, err = conn.QueryPrepared(ctx, nameSQL, name)
+		}
+		var rows [][]string
+		if err == nil {
+			rows, err = conn.QueryPrepared(ctx, censusSQL, pids)
+		}
+		if e, refused := wire.Refusal(err); refused && e.Class() == "42" {
+			p.applyNoCensus(e)
+			return time.Minute, nil
+		} else if err != nil {
+			return 0, fmt.Errorf("count the server's connections: %w", err)
+		}
+		c, err := readCensus(rows)
+		if err != nil {
+			return 0, err
+		}
+		if next = p.applyCensus(&c, asked); next > 0 {
+			return next, nil
+		}
+	}
+	return hurriedCensus, nil
+}
+
+// describe returns this node's name, and the slots that have a process, with their IDs as an array.
+func (p *Pool) describe() (name string, asked []*slot, pids string) {
+	p.mu.Lock()
+	defer p.unlock()
+	var list []string
+	for _, s := range p.slots {
+		if s.conn != nil && p.current(s) {
+			asked, list = append(asked, s), append(list, fmt.Sprint(s.conn.PID))
+		}
+	}
+	claims := p.claim.shown
+	if p.config.MaxBackends != 0 {
+		claims = 0
+	}
+	return fmt.Sprintf(nodeFormat, p.nodeID, p.instance, len(asked), claims), asked, "{" + strings.Join(list, ",") + "}"
+}
+
+// applyCensus returns when the next is due: 0 if the node has raised its claim.
+func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
+	p.mu.Lock()
+	defer p.unlock()
+	defer p.resize()
+	now, others := time.Now(), c.others(p.instance)
+	for _, s := range asked {
+		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
+			p.missProcess(s, now)
+		}
+	}
+	next = censusInterval + time.Duration(len(others))*censusPerNode
+	if p.count(func(s *slot) bool { return s.state == lingering }) > 0 {
+		next = hurriedCensus
+	}
+	if p.config.MaxBackends != 0 {
+		return next
+	}
+	share, free := shareOf(c.Connections, len(c.Alive), others)
+	switch p.claim = p.claim.revised(min(share, free)); {
+	case p.claim.granted < p.claim.shown:
+		return 0
+	case free < share:
+		return hurriedCensus + time.Duration(len(others))*censusPerNode
+	}
+	return next
+}
+
+// missProcess acts on a slot whose process has ended.
+func (p *Pool) missProcess(s *slot, now time.Time) {
+	switch {
+	case s.state == lingering:
+		p.removeSlot(s)
+	case s.state == idle:
+		p.closeIdle(func(other *slot) bool { return other == s })
+	case s.missed.IsZero():
+		s.missed = now
+	case s.state == leased && now.Sub(s.missed) > missedFor:
+		s.conn.Close()
+	}
+}
+
+// applyNoCensus lets a node work whose own role may not see the server's processes.
+func (p *Pool) applyNoCensus(cause error) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.closeSlots(func(s *slot) bool { return s.state == lingering })
+	if p.config.MaxBackends == 0 && p.claim.granted != uncountedSize {
+		p.note(slog.LevelWarn, "cannot count the server's connections; set max-backends", "backends", uncountedSize, "error", cause)
+		p.claim = claim{uncountedSize, uncountedSize}
+	}
+	p.resize()
+}

@@ -1,0 +1,34 @@
+package pool
+
+import "pgcarpool/internal/upstream/backend"
+
+// Class is a use of a backend. Each has its own share of the budget.
+type Class uint8
+
+const (
+	Flush   Class = iota // flushes and their catalog look-ups
+	Replay               // a row that runs alone
+	Waiter               // a row that is known to wait for a lock
+	Session              // a client's statement or transaction
+	Lookup               // checks of logins and of the primary
+	Listen               // a shared listener, held for long
+	classes
+)
+
+func (c Class) String() string {
+	return [classes]string{"flush", "replay", "waiter", "session", "lookup", "listen"}[c]
+}
+
+// Table identifies the table that a session's replay writes, so that a locked one holds up no other.
+type Table uint64
+
+// kind says which backends serve the class.
+func (c Class) kind(table Table) backend.Kind {
+	switch {
+	case c == Flush, c == Waiter && table == 0:
+		return backend.Flushing
+	case c == Lookup, c == Listen:
+		return backend.Internal
+	}
+	return backend.General
+}

@@ -1,0 +1,46 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Config sizes a Pool.
+type Config struct {
+	MaxBackends      int           `name:"max-backends" reload:"" help:"Most connections that this node holds to PostgreSQL, of all kinds together. Without it, or at 0, the nodes share what the server has free, up to 100 each."`
+	DatabaseBackends int           `name:"max-database-backends" reload:"" help:"Most connections on which this node runs the statements of any one database. Without it, or at 0, only max-backends limits them."`
+	RoleBackends     int           `name:"max-role-backends" reload:"" help:"The same for any one role, in all databases together."`
+	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
+	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
+	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"Time within which a changed password or right reaches new logins."`
+}
+
+// DefaultConfig returns the default settings.
+func DefaultConfig() Config {
+	return Config{Wait: 30 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
+}
+
+// MostBackends returns the most that the budget can be.
+func (c Config) MostBackends() int { return cmp.Or(c.MaxBackends, mostAutomatic) }
+
+// Validate checks the settings.
+func (c Config) Validate() error {
+	const least = 4 // a flush, a look-up, a pin and another session
+	switch {
+	case c.MaxBackends != 0 && c.MaxBackends < least:
+		return fmt.Errorf("max-backends: must be at least %d, or 0 to share what the server has free", least)
+	case c.DatabaseBackends < 0:
+		return errors.New("max-database-backends: must not be negative")
+	case c.RoleBackends < 0:
+		return errors.New("max-role-backends: must not be negative")
+	case c.Wait <= 0:
+		return errors.New("backend-wait: must be above zero")
+	case c.IdleTimeout <= 0:
+		return errors.New("backend-idle: must be above zero")
+	case c.LoginCache <= 0:
+		return errors.New("login-cache: must be above zero")
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// limitMemory is how long a login is treated as limited, though its dials succeed.
+const limitMemory = time.Minute
+
+// dial is one attempt to open a backend for a request.
+type dial struct {
+	request *request
+	slot    *slot
+	victim  *slot // closed first, or nil
+	login   backend.Login
+	assumed *backend.Defaults // the login's present ones, if known
+	params  backend.Settings  // turn those into the ones that the request wants
+	number  uint64            // among the group's
+	first   bool              // the group had no other backend
+}
+
+// open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
+func (p *Pool) open(r *request, victim *slot, now time.Time) {
+	q, g := r.queue, r.queue.group
+	if q.defaults != nil && !q.defaults.SameRole(g.defaults) {
+		p.reply(r, nil, roleReplaced(g.key.user))
+		return
+	}
+	p.outage.trying = true
+	g.dials++
+	d := &dial{
+		request: r, slot: &slot{group: g, kind: q.kind, state: dialing, since: now}, victim: victim,
+		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret},
+		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
+	}
+	if r.fresh {
+		d.login.Secret = r.secret
+	}
+	if victim != nil {
+		p.metrics.evictions.Inc()
+		p.budget.evicting[q.class]++
+		victim.group.removeIdle(victim)
+		p.removeSlot(victim)
+	}
+	p.slots, g.slots = append(p.slots, d.slot), append(g.slots, d.slot)
+	p.charge(d.slot, q)
+	p.workers.Go(func() { p.run(d) })
+}
+
+func (p *Pool) run(d *dial) {
+	if d.victim != nil {
+		d.victim.conn.Quit()
+	}
+	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, d.params)
+	p.mu.Lock()
+	defer p.unlock()
+	defer p.dispatch()
+	if d.victim != nil {
+		p.budget.evicting[d.request.queue.class]--
+	}
+	if err == nil {
+		p.opened(d, conn)
+		return
+	}
+	p.discharge(d.slot)
+	p.removeSlot(d.slot)
+	p.failed(d, err)
+}
+
+func (p *Pool) opened(d *dial, conn *backend.Conn) {
+	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
+	p.metrics.dials.WithLabelValues("opened").Inc()
+	p.endOutage()
+	s.conn = conn
+	if conn.Generation > p.generation {
+		p.generation, p.loaded = conn.Generation, 0
+		p.reloads.Add(1)
+		p.closeSlots(func(other *slot) bool { return !p.current(other) })
+	}
+	if r.fresh && conn.Method != backend.Trust {
+		p.learnSecret(g, d.login.Secret)
+	}
+	if !g.limited() || now.Sub(g.retry) > limitMemory {
+		g.refusal = nil
+	}
+	if d.victim == nil {
+		p.full.refusal, p.full.contested, g.contested = nil, false, false
+	}
+
+	p.learnDefaults(g, conn.Defaults)
+	if d.raced(conn) {
+		p.discharge(s)
+		p.closeSlot(s)
+		p.retry(r)
+		return
+	}
+	s.defaults = cmp.Or(r.queue.defaults, g.defaults)
+	s.defaults.Learn(conn)
+	p.deliver(r, s, now)
+}
+
+// raced reports whether the login's defaults have changed since they were last known. Then conn may have
+// started just before the change that it read, and was not given what would undo that.
+func (d *dial) raced(conn *backend.Conn) bool {
+	if d.assumed == nil {
+		return d.request.trial() && d.request.roleHash != conn.RoleHash
+	}
+	return !d.assumed.Same(conn.Defaults)
+}
+
+// deliver gives r the backend that was made ready for it, if it may still have it.
+func (p *Pool) deliver(r *request, s *slot, now time.Time) {
+	if !r.answered && p.current(s) && !p.held(s.kind) && !p.closed {
+		p.reply(r, p.lease(s, now), nil)
+		return
+	}
+	p.discharge(s)
+	p.park(s, now)
+	p.retry(r)
+}
+
+func (p *Pool) failed(d *dial, err error) {
+	now, r, g := time.Now(), d.request, d.slot.group
+	refusal, refused := errors.AsType[*backend.Refusal](err)
+	if !refused {
+		p.metrics.dials.WithLabelValues("unreachable").Inc()
+		if r.trial() && p.outage.cause == nil {
+			// A stranger's name or password may be the cause. The health check will tell.
+			p.note(slog.LevelWarn, "a trial login broke off", "database", g.key.database, "user", g.key.user, "error", err)
+			p.reply(r, nil, unavailable())
+			return
+		}
+		p.retry(r)
+		p.extendOutage(err, now)
+		return
+	}
+	p.endOutage()
+	outcome := "refused"
+	switch class := refusal.Err.Class(); {
+	case serverFull(refusal):
+		outcome = "full"
+		p.shrink(refusal, d.victim != nil, now)
+	case r.fresh && refusal.Err.Code != codeTooMany:
+		p.reply(r, nil, refusal)
+	case d.params != (backend.Settings{}) && (class == "22" || class == "42"):
+		p.reply(r, nil, defaultsLost(refusal))
+	case r.fresh || d.login.Secret == g.secret:
+		if g.refusal == nil {
+			p.note(slog.LevelWarn, "the database refuses new backends for a login", "database", g.key.database, "user", g.key.user, "error", refusal)
+		}
+		g.refusal, g.retry, g.alone = refusal, now.Add(jitter(lastBackoff)), d.first && d.number == g.dials
+		g.contested = g.contested || d.victim != nil && d.victim.group == g && d.number == g.dials
+	}
+	p.metrics.dials.WithLabelValues(outcome).Inc()
+	p.retry(r)
+}
+
+// convert gives r an idle backend of its login that has another kind.
+func (p *Pool) convert(r *request, s *slot, now time.Time) {
+	s.group.removeIdle(s)
+	s.kind, s.state, s.since = r.queue.kind, converting, now
+	p.charge(s, r.queue)
+	p.workers.Go(func() {
+		conn, err := p.upstream.Become(p.ctx, s.conn, r.queue.kind)
+		p.mu.Lock()
+		defer p.unlock()
+		if s.conn = conn; err == nil {
+			p.deliver(r, s, time.Now())
+		} else {
+			p.discharge(s)
+			p.discardSlot(s)
+			p.retry(r)
+		}
+		p.dispatch()
+	})
+}

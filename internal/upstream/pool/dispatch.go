@@ -1,0 +1,142 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// dispatch moves on every request that can be moved.
+func (p *Pool) dispatch() {
+	p.grantPins()
+	if len(p.queues) == 0 {
+		return
+	}
+	now := time.Now()
+	for {
+		var next *request
+		var step move
+		for _, q := range p.queues {
+			if r := q.head(); (next == nil || r.before(next)) && p.admits(q) {
+				if m := p.plan(r, now); m.action != stay {
+					next, step = r, m
+				}
+			}
+		}
+		if next == nil {
+			return
+		}
+		p.perform(next, step, now)
+	}
+}
+
+type action uint8
+
+const (
+	stay   action = iota
+	reuse         // take an idle backend
+	open          // dial, or take over the victim if there is one
+	refuse        // fail with the refusal
+)
+
+type move struct {
+	action     action
+	victim     *slot
+	rebalances bool // the victim is in use, and only idle for the moment
+	refusal    *backend.Refusal
+}
+
+// replace takes over the victim, if there is one.
+func replace(victim *slot) move {
+	if victim == nil {
+		return move{action: stay}
+	}
+	return move{action: open, victim: victim}
+}
+
+// plan decides what an admitted request can do now.
+func (p *Pool) plan(r *request, now time.Time) move {
+	g := r.queue.group
+	switch {
+	case !r.fresh && p.suitable(r.queue, r.want) != nil:
+		return move{action: reuse}
+	case !p.outage.allowsDial(now) || p.outage.stalled && !r.fresh:
+		return move{action: stay}
+	case g.refusing(now) && !r.fresh:
+		if m, settled := p.planRefused(r); settled {
+			return m
+		}
+		if !g.limited() {
+			return move{action: refuse, refusal: g.refusal}
+		}
+	}
+	if g.limited() {
+		if m, settled := p.planLimited(r, now); settled {
+			return m
+		}
+	}
+	return p.planGrowth(r, now)
+}
+
+// planRefused is plan for a login that can open no backend, as after its password has expired.
+// Its clients share those that it has, of any kind. settled is false if none will serve r.
+func (p *Pool) planRefused(r *request) (m move, settled bool) {
+	q := r.queue
+	if q.supply(time.Now()).coming > 0 {
+		return move{action: stay}, true
+	}
+	if victim := p.cheapest(r.mayConvert); victim != nil {
+		return replace(victim), true
+	}
+	return move{action: stay}, q.group.has(func(s *slot) bool { return s.kind != backend.Own && s.returns() || s.state == converting })
+}
+
+// planLimited is plan under a role's or database's connection limit, where one
+// backend must make way for another. Dials go one at a time: the server counts
+// those under way, so that two can make each other fail. settled is false if an ordinary dial is due.
+func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
+	g := r.queue.group
+	switch {
+	case g.has(func(s *slot) bool { return s.state == dialing || s.state == closing }):
+		return move{action: stay}, true
+	case !g.refusing(now), len(g.slots) == 0 && !g.alone: // or the backends that filled the limit have gone since
+		return move{}, false
+	case g.contested:
+		return move{action: refuse, refusal: g.refusal}, true
+	}
+	if victim := p.cheapest(func(s *slot) bool { return s.group == g }); victim != nil {
+		return replace(victim), true
+	}
+	if g.has(func(s *slot) bool { return s.returns() || s.state == converting }) {
+		return move{action: stay}, true
+	}
+	return move{action: refuse, refusal: g.refusal}, true
+}
+
+func (g *group) has(match func(*slot) bool) bool { return slices.ContainsFunc(g.slots, match) }
+
+// returns reports whether a backend is leased and can be expected back soon.
+func (s *slot) returns() bool { return s.state == leased && !s.pinned && s.queue.class != Listen }
+
+func (p *Pool) perform(r *request, m move, now time.Time) {
+	switch m.action {
+	case reuse:
+		// If the backend turns out to be dead, the next plan is another.
+		if lease := p.takeIdle(r.queue, r.want, now); lease != nil {
+			p.reply(r, lease, nil)
+		}
+	case open:
+		if m.rebalances {
+			p.rebalanced = now
+		}
+		if p.dequeue(r); m.victim != nil && r.mayConvert(m.victim) {
+			p.convert(r, m.victim, now)
+		} else {
+			p.open(r, m.victim, now)
+		}
+	case refuse:
+		p.metrics.refusals.WithLabelValues("login").Inc()
+		p.reply(r, nil, relayed(m.refusal))
+	}
+}

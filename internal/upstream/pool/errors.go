@@ -1,0 +1,84 @@
+package pool
+
+import (
+	"errors"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+const (
+	codeTooMany     = "53300"
+	codeUnavailable = "57P03"
+)
+
+var (
+	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
+	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
+	errUnchecked = errors.New("the primary has not answered yet")
+	errBusy      = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
+)
+
+// unavailable is what a client hears of an outage. The cause names hosts, so it stays in the log.
+func unavailable() *wire.Error {
+	e := wire.Errorf(codeUnavailable, "the proxy cannot reach a writable database")
+	e.Hint = "The proxy's log gives the cause."
+	return e
+}
+
+// overdue counts a request of q that has waited too long, and explains why.
+func (p *Pool) overdue(q *queue) error {
+	if q.pins && !p.budget.mayHold(q.group.pinned == 0) {
+		return p.refusePin()
+	}
+	p.metrics.refusals.WithLabelValues("timeout").Inc()
+	switch {
+	case p.held(q.kind):
+		return wire.Errorf(codeUnavailable, "the proxy is paused")
+	case p.outage.cause != nil:
+		return unavailable()
+	}
+	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.patience(q.class))
+	switch {
+	case q.group.refusal != nil:
+		e.Detail = "The database refuses further connections for this login: " + q.group.refusal.Err.Message
+	case p.budget.size < p.ceiling():
+		e.Detail = "The database has reached max_connections."
+	case p.limitsOf(q.group, q.kind).reached():
+		e.Hint = "Shorten transactions, or raise --max-database-backends or --max-role-backends."
+	default:
+		e.Hint = "Shorten transactions, or raise --max-backends."
+	}
+	return e
+}
+
+func roleReplaced(user string) error {
+	return wire.Fatalf("28000", `the role "%s" of this session has been dropped`, user)
+}
+
+// defaultsLost is what a client hears when the server no longer accepts a default that it logged in with.
+func defaultsLost(r *backend.Refusal) error {
+	e := r.Err.WithSeverity("FATAL")
+	e.Hint = "The role's defaults have changed, and this session's can no longer be given to a backend. Connect again."
+	return e
+}
+
+// relayed is what a client hears of a refusal. A connection limit may pass, so it ends only the statement.
+func relayed(r *backend.Refusal) *wire.Error {
+	if r.Err.Code == codeTooMany {
+		return r.Err.WithSeverity("ERROR")
+	}
+	return r.Err
+}
+
+func tooManyPins(limit int) error {
+	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", limit)
+	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --max-backends."
+	return e
+}
+
+// serverFull reports whether a refusal is about max_connections. The limits of
+// a role and of a database share its code, and differ in the reporting function.
+func serverFull(r *backend.Refusal) bool {
+	return r.Err.Code == codeTooMany && r.Routine() != "InitializeSessionUserId" && r.Routine() != "CheckMyDatabase"
+}

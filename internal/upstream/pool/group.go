@@ -1,0 +1,119 @@
+package pool
+
+import (
+	"container/list"
+	"log/slog"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+type groupKey struct{ database, user string }
+
+// group is what the pool knows of one role in one database.
+type group struct {
+	key      groupKey
+	secret   backend.Secret    // the newest that the server has accepted
+	defaults *backend.Defaults // the newest that a backend has read
+	idle     []*slot           // the most recently used last
+	slots    []*slot
+	queues   map[use]*queue
+	pinned   int
+	members  list.List                 // of member
+	clients  map[*backend.Defaults]int // how many members have each
+	active   time.Time                 // when it last had a client or a request
+
+	refusal   *backend.Refusal // why the last dial failed; nil if it did not
+	retry     time.Time        // when to dial again in spite of refusal
+	alone     bool             // the refused dial met none of the group's other backends
+	contested bool             // under a connection limit, another client took the place of an evicted backend
+	dials     uint64           // how many have begun
+}
+
+// member is a connected client.
+type member struct {
+	defaults *backend.Defaults
+	evict    func()
+}
+
+func (p *Pool) group(login backend.Login) *group {
+	key := groupKey{login.Database, login.User}
+	g := p.groups[key]
+	if g == nil {
+		g = &group{key: key, active: time.Now(), queues: map[use]*queue{}, clients: map[*backend.Defaults]int{}}
+		p.groups[key] = g
+	}
+	if g.secret.IsZero() {
+		g.secret = login.Secret
+	}
+	if g.defaults == nil {
+		g.defaults = login.Defaults
+	}
+	return g
+}
+
+// refusing reports whether dials for g are suspended.
+func (g *group) refusing(now time.Time) bool { return g.refusal != nil && now.Before(g.retry) }
+
+// limited reports whether the last refusal was for a connection limit.
+func (g *group) limited() bool { return g.refusal != nil && g.refusal.Err.Code == codeTooMany }
+
+// Join records a client of a login whose secret has been verified, until leave
+// is called. While a login has clients, the pool keeps its secret and at least
+// one backend. evict is called, and must not block, if the role is
+// replaced by another of the same name, whose rights the client must not gain.
+func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
+	p.mu.Lock()
+	defer p.unlock()
+	g := p.group(login)
+	place := g.members.PushBack(member{login.Defaults, evict})
+	g.clients[login.Defaults]++
+	return func() {
+		p.mu.Lock()
+		defer p.unlock()
+		g.members.Remove(place)
+		if g.clients[login.Defaults]--; g.clients[login.Defaults] == 0 {
+			delete(g.clients, login.Defaults)
+		}
+		g.active = time.Now()
+	}
+}
+
+// wanted reports whether any client has the defaults that s's backend started with.
+func (s *slot) wanted() bool {
+	for defaults := range s.group.clients {
+		if s.defaults.Same(defaults) || defaults == nil && s.defaults.Same(s.group.defaults) {
+			return true
+		}
+	}
+	return false
+}
+
+// learnSecret lets all clients of a role use a secret that the server has just
+// accepted, so that those from before a change of password get backends again.
+func (p *Pool) learnSecret(g *group, secret backend.Secret) {
+	for _, other := range p.groups {
+		if other == g || other.key.user == g.key.user && secret.Replaces(other.secret) {
+			if other.secret != secret && !other.limited() {
+				other.refusal = nil
+			}
+			other.secret = secret
+		}
+	}
+}
+
+// learnDefaults records what a new backend has read. Clients of a former role of the same name are sent away.
+func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
+	if read.Same(g.defaults) {
+		return
+	}
+	if g.defaults != nil {
+		p.note(slog.LevelInfo, "a login's defaults changed; connected clients keep theirs", "database", g.key.database, "user", g.key.user)
+	}
+	g.defaults = read
+	for e := g.members.Front(); e != nil; e = e.Next() {
+		if m := e.Value.(member); m.defaults != nil && !m.defaults.SameRole(read) {
+			p.deferred = append(p.deferred, m.evict)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// A new backend costs the server a login, and then a slow first use of every
+// table. So when many logins share the budget, one that has a backend mostly waits for it.
+const (
+	roomyShare     = 8                      // with this many slots for each login, free ones are handed out at once
+	growAfter      = 10 * time.Millisecond  // a shorter wait is cheaper than another backend
+	convertAfter   = 50 * time.Millisecond  // a backend idle for this long may serve another use of its login
+	stuckAfter     = 250 * time.Millisecond // a lease this old may not end soon, so it is not counted on
+	coldAfter      = 500 * time.Millisecond // a backend idle for this long is not needed by its login
+	rebalanceEvery = time.Second            // how often one that is in use may move to a login that is short
+)
+
+// planGrowth decides whether a request that found no idle backend gets another.
+func (p *Pool) planGrowth(r *request, now time.Time) move {
+	q := r.queue
+	limits := p.limitsOf(q.group, q.kind)
+	free := len(p.slots) < p.budget.size && !limits.reached()
+	if free && q.kind != backend.Own && len(p.groups)*roomyShare <= p.budget.size {
+		return move{action: open}
+	}
+	if !free && q.kind == backend.Own && p.needsCensus() {
+		return move{action: open}
+	}
+	own, waited := q.supply(now), now.Sub(r.arrived)
+	if !free {
+		unused := func(s *slot) bool {
+			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin()
+		}
+		if victim := p.cheapest(unused); victim != nil {
+			return replace(victim)
+		}
+	}
+	mayTake := func(s *slot) bool { return limits.frees(s) && (r.mayConvert(s) || p.mayLose(r, s)) }
+	switch {
+	case own.coming > 0 && (waited < growAfter || own.coming >= p.share(q)):
+		return move{action: stay}
+	case free:
+		return move{action: open}
+	case r.trial() && p.full.recent(now) && !slices.ContainsFunc(p.slots, mayTake):
+		return move{action: refuse, refusal: p.full.refusal}
+	case !p.budget.mayEvict(q.class):
+		return move{action: stay}
+	case own.coming+own.stuck == 0: // nothing else will serve it
+		return replace(p.cheapest(mayTake))
+	}
+	return p.planMove(own, waited, mayTake, now)
+}
+
+// needsCensus reports whether lingering slots keep out the Own backend, without which they would never go.
+// Clients leave it a place otherwise, so this happens only after the budget has shrunk.
+func (p *Pool) needsCensus() bool {
+	taken := p.count(func(s *slot) bool { return s.state == lingering || s.state == leased && s.queue.class != Lookup })
+	return taken >= p.budget.size && slices.ContainsFunc(p.slots, func(s *slot) bool { return s.state == lingering }) &&
+		!slices.ContainsFunc(p.slots, func(s *slot) bool { return s.state == idle || s.kind == backend.Own })
+}
+
+// planMove takes a backend from another use for one that already has some.
+func (p *Pool) planMove(own supply, waited time.Duration, mayTake func(*slot) bool, now time.Time) move {
+	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
+	victim := p.cheapest(func(s *slot) bool {
+		return mayTake(s) && s.kind != backend.Own && (now.Sub(s.since) > unusedFor || s.hasTwin())
+	})
+	if victim == nil && own.coming == 0 && waited > stuckAfter { // its own may be in transactions that never end
+		victim = p.cheapest(mayTake)
+	}
+	if victim == nil || now.Sub(victim.since) > coldAfter {
+		return replace(victim)
+	}
+	gap := rebalanceEvery
+	if own.coming == 0 {
+		gap = stuckAfter
+	}
+	if waited > stuckAfter && now.Sub(p.rebalanced) > gap {
+		return move{action: open, victim: victim, rebalances: true}
+	}
+	return move{action: stay}
+}
+
+// supply is the backends of a login that could serve a queue once they are free.
+type supply struct{ coming, stuck int }
+
+func (q *queue) supply(now time.Time) (own supply) {
+	if q.kind == backend.Internal {
+		return supply{}
+	}
+	for _, s := range q.group.slots {
+		switch {
+		case s.kind != q.kind || s.defaults != nil && !q.starts(s):
+		case s.state == idle:
+			return supply{} // it does not suit, and the others may not either
+		case s.state == dialing || s.state == converting || s.returns() && now.Sub(s.since) < stuckAfter:
+			own.coming++
+		case s.returns():
+			own.stuck++
+		}
+	}
+	return own
+}
+
+// share is a login's part of a class's limit, by its part of the requests that wait for that kind of backend.
+func (p *Pool) share(q *queue) int {
+	own, all := 0, 0
+	for _, other := range p.queues {
+		if other.kind == q.kind {
+			all += other.requests.Len()
+			if other.group == q.group {
+				own += other.requests.Len()
+			}
+		}
+	}
+	return p.budget.limit(q.class) * own / all
+}
+
+// limits says which of the optional limits a login has reached.
+type limits struct {
+	of             groupKey
+	database, role int // how many more backends each allows
+}
+
+func (p *Pool) limitsOf(g *group, kind backend.Kind) limits {
+	left := func(limit int, counts func(groupKey) bool) int {
+		if limit == 0 || !kind.ServesClients() {
+			return 1
+		}
+		return limit - p.count(func(s *slot) bool { return s.kind.ServesClients() && counts(s.group.key) })
+	}
+	return limits{
+		of:       g.key,
+		database: left(p.config.DatabaseBackends, func(k groupKey) bool { return k.database == g.key.database }),
+		role:     left(p.config.RoleBackends, func(k groupKey) bool { return k.user == g.key.user }),
+	}
+}
+
+func (l limits) reached() bool { return min(l.database, l.role) <= 0 }
+
+func (l limits) exceeded() bool { return min(l.database, l.role) < 0 }
+
+// frees reports whether the login could have a backend in s's place.
+func (l limits) frees(s *slot) bool {
+	return !l.reached() || s.kind.ServesClients() &&
+		(l.database > 0 || s.group.key.database == l.of.database) && (l.role > 0 || s.group.key.user == l.of.user)
+}

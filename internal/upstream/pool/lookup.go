@@ -1,0 +1,167 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// maxUnknown bounds the logins that wait to be tried for the first time.
+const maxUnknown = 1000
+
+// Admission is how the server admitted a login.
+type Admission struct {
+	Method   backend.Method
+	Defaults *backend.Defaults // for the client's backend.Login
+}
+
+// Verify opens a new backend with exactly this login, whose role had the stamp before.
+// The error is a *backend.Refusal if the server said no.
+func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (Admission, error) {
+	lease, err := p.acquireFresh(ctx, login, backend.Internal, before)
+	if err != nil {
+		return Admission{}, err
+	}
+	defer lease.Release()
+	return Admission{lease.Conn.Method, lease.slot.defaults}, nil
+}
+
+// Stamp changes whenever an earlier Admission of a role may have come to be out of date, but for its password and rights.
+type Stamp struct {
+	role       string // backend.RoleHashSQL
+	reloads    uint64
+	Iterations int // scram_iterations, or 0 if the server has no such setting
+}
+
+const (
+	stampSQL = `SELECT ` + backend.RoleHashSQL + `, pg_catalog.current_setting('scram_iterations', true), ` + backend.LoadedSQL + `
+FROM (SELECT pg_catalog.to_regrole(pg_catalog.quote_ident($1))::pg_catalog.oid) r (objid)`
+
+	// CodeBadEncoding is the server's answer to a look-up of a name that is not valid text.
+	CodeBadEncoding = "22021"
+)
+
+// Stamp reads a role's stamp, by one cheap query that takes no lock.
+func (p *Pool) Stamp(ctx context.Context, user string) (Stamp, error) {
+	rows, err := p.queryOwn(ctx, (*backend.Conn).QueryPrepared, stampSQL, user)
+	if wire.HasCode(err, CodeBadEncoding) {
+		return p.Stamp(ctx, "") // no role has a name that is not valid text
+	} else if err != nil {
+		return Stamp{}, err
+	}
+	row := rows[0]
+	p.noteLoaded(row[2])
+	iterations, _ := strconv.Atoi(row[1]) // it is empty before version 16
+	return Stamp{row[0], p.reloads.Load(), iterations}, nil
+}
+
+// acquireFresh leases a new backend. Logins that have clients go first, so that
+// a flood of wrong names or passwords does not hold them up.
+func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, before Stamp) (*Lease, error) {
+	p.mu.Lock()
+	g := p.groups[groupKey{login.Database, login.User}]
+	urgent := kind == backend.Own || g != nil && g.members.Len() > 0 && (login.Secret.IsZero() || login.Secret == g.secret)
+	if !urgent && p.waiting(Lookup) >= maxUnknown {
+		p.unlock()
+		return nil, errBusy
+	}
+	q := p.group(backend.Login{Database: login.Database, User: login.User}).queue(use{class: Lookup, kind: kind})
+	return p.wait(ctx, &request{queue: q, fresh: true, secret: login.Secret, roleHash: before.role, urgent: urgent, arrived: time.Now()})
+}
+
+// acquireOwn leases a backend of the proxy's own login. If the secret in use
+// has stopped working, the configured one may have been reloaded since.
+func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
+	own := p.Own()
+	if fresh {
+		p.mu.Lock()
+		inUse := own
+		inUse.Secret = p.group(own).secret
+		p.unlock()
+		lease, err := p.acquireFresh(ctx, inUse, backend.Own, Stamp{})
+		if !isRefusal(err) || inUse == own {
+			return lease, err
+		}
+	} else if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, own, backend.Settings{}); !isRefusal(err) {
+		return lease, err
+	}
+	return p.acquireFresh(ctx, own, backend.Own, Stamp{})
+}
+
+// isRefusal reports whether a request failed because the server does not admit its login.
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Fatal()
+}
+
+// QueryOwn runs a query as the proxy's own user, in the upstream URL's database.
+func (p *Pool) QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error) {
+	return p.queryOwn(ctx, (*backend.Conn).Query, sql, args...)
+}
+
+type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
+
+func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args ...string) (rows [][]string, err error) {
+	acquire := func() (*Lease, error) { return p.acquireOwn(ctx, false) }
+	err = p.lookUp(ctx, acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
+		rows, err = query(conn, ctx, sql, args...)
+		return err
+	})
+	return rows, err
+}
+
+// ScriptAs runs harmless statements under a client's login, on a backend that no client uses. It gives up
+// after a second if the login is at its connection limit, since the caller may hold the only backend.
+func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go p.whenLimited(ctx, login, giveUp)
+	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
+	err = p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
+		rows, err = conn.Script(ctx, sql)
+		return err
+	})
+	return rows, err
+}
+
+// whenLimited looks each second, until ctx ends, whether a login is at its connection limit, and if so calls do.
+func (p *Pool) whenLimited(ctx context.Context, login backend.Login, do func()) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		p.mu.Lock()
+		limited := p.group(login).limited()
+		p.unlock()
+		if limited {
+			do()
+		}
+	}
+}
+
+// lookUp runs a harmless exchange under the given settings, and once more if it loses its backend.
+func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
+	for range 2 {
+		lease, err := acquire()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
+		if err = lease.Conn.Configure(ctx, settings); err == nil {
+			err = exchange(ctx, lease.Conn)
+		}
+		cancel()
+		lease.Release()
+		if e, ok := errors.AsType[*wire.Error](err); err == nil || ok && !e.Fatal() {
+			return err
+		}
+		p.log.Warn("a look-up lost its backend", "error", err)
+	}
+	return unavailable()
+}

@@ -1,0 +1,60 @@
+package pool
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	waits     [classes]prometheus.Observer
+	dials     *prometheus.CounterVec
+	refusals  *prometheus.CounterVec
+	evictions prometheus.Counter
+}
+
+func (p *Pool) register(reg prometheus.Registerer) {
+	factory := promauto.With(reg)
+	counters := func(name, help, label string, values ...string) *prometheus.CounterVec {
+		vec := factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+		for _, value := range values {
+			vec.WithLabelValues(value)
+		}
+		return vec
+	}
+	gauge := func(name, help string, labels prometheus.Labels, read func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 {
+			p.mu.Lock()
+			defer p.unlock()
+			return float64(read())
+		})
+	}
+
+	p.metrics.dials = counters("pgcarpool_backend_dials_total", "Attempts to log in to the database.",
+		"outcome", "opened", "refused", "full", "unreachable")
+	p.metrics.refusals = counters("pgcarpool_backend_refusals_total", "Requests that got no backend or no pin.",
+		"reason", "timeout", "login", "pin")
+	p.metrics.evictions = factory.NewCounter(prometheus.CounterOpts{
+		Name: "pgcarpool_backend_evictions_total", Help: "Idle backends closed to make room for another.",
+	})
+	waits := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "pgcarpool_backend_wait_seconds", Help: "Time waited by requests that found no backend at once.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 4, 9),
+	}, []string{"class"})
+	for class := range classes {
+		labels := prometheus.Labels{"class": class.String()}
+		p.metrics.waits[class] = waits.With(labels)
+		gauge("pgcarpool_backends_leased", "Backends in use.", labels, func() int { return p.budget.leased[class] })
+		gauge("pgcarpool_backend_waiters", "Requests that wait for a backend.", labels, func() int { return p.waiting(class) })
+	}
+	gauge("pgcarpool_backends", "Connections to the database.", nil, func() int { return len(p.slots) })
+	gauge("pgcarpool_backends_pinned", "Backends that one client keeps.", nil, func() int { return p.budget.pinned })
+	gauge("pgcarpool_backend_budget", "Backends allowed: max-backends or the node's share of the server, or fewer while the database is full.", nil,
+		func() int { return p.budget.size })
+	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.generation) })
+	gauge("pgcarpool_primary_up", "1 while a writable primary answers.", nil, func() int {
+		if p.outage.cause != nil || p.health != nil {
+			return 0
+		}
+		return 1
+	})
+}

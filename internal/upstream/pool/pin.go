@@ -1,0 +1,102 @@
+package pool
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// pinWaiter is a lease that waits for room for a pin.
+type pinWaiter struct {
+	lease   *Lease
+	granted chan struct{}
+}
+
+// Pin marks a backend that its client keeps between transactions. Past the cap it returns a *wire.Error.
+func (l *Lease) Pin() error {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	if l.tryPin() {
+		return nil
+	}
+	return l.pool.refusePin()
+}
+
+// PinWait is Pin, but waits for room for at most Config.Wait. It may also return ctx's error.
+func (l *Lease) PinWait(ctx context.Context) error {
+	p := l.pool
+	p.mu.Lock()
+	if l.tryPin() {
+		p.unlock()
+		return nil
+	}
+	w := &pinWaiter{l, make(chan struct{})}
+	p.pinning = append(p.pinning, w)
+	timeout := time.After(p.config.Wait)
+	p.unlock()
+
+	select {
+	case <-w.granted:
+	case <-ctx.Done():
+	case <-timeout:
+	case <-p.ctx.Done():
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	if !slices.Contains(p.pinning, w) {
+		return nil
+	}
+	if p.pinning = without(p.pinning, w); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return p.refusePin()
+}
+
+// Unpin declares that the backend holds none of the state for which it was pinned.
+func (l *Lease) Unpin() {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	if l.slot != nil {
+		l.pool.setPinned(l.slot, false)
+		l.pool.dispatch()
+	}
+}
+
+// tryPin reports whether the lease needs no further pin.
+func (l *Lease) tryPin() bool {
+	s := l.slot
+	if s != nil && !s.pinned && l.pool.budget.mayHold(s.group.pinned == 0) {
+		l.pool.setPinned(s, true)
+	}
+	return s == nil || s.pinned
+}
+
+// grantPins serves those that wait with a backend, ahead of those that wait without one.
+func (p *Pool) grantPins() {
+	p.pinning = slices.DeleteFunc(p.pinning, func(w *pinWaiter) bool {
+		granted := w.lease.tryPin()
+		if granted {
+			close(w.granted)
+		}
+		return granted
+	})
+}
+
+func (p *Pool) setPinned(s *slot, pinned bool) {
+	if s.pinned == pinned {
+		return
+	}
+	change := -1
+	if pinned {
+		change = 1
+	}
+	s.pinned = pinned
+	p.budget.pinned += change
+	s.group.pinned += change
+	s.queue.leases -= change
+}
+
+func (p *Pool) refusePin() error {
+	p.metrics.refusals.WithLabelValues("pin").Inc()
+	return tooManyPins(p.budget.maxHeld())
+}

@@ -1,0 +1,161 @@
+// Package pool shares one budget of backends among all of a node's work.
+//
+// Acquire leases a backend, and Release or Discard ends the lease. Stamp, Verify and
+// Profile answer what a login needs to know, and Join tells the pool that a
+// login has a client.
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgcarpool/internal/recent"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Pool is a node's backends. It is safe for concurrent use.
+//
+// Every backend occupies a slot from before it is dialled until its server
+// process has ended, and no slot is added beyond the budget's size.
+// A request needs two things: the budget must admit it, and it must get a slot
+// of its login, by taking an idle one, by giving an idle one of another kind its own,
+// by opening a new one, or by evicting another login's idle one. Requests that lack either wait in one
+// queue for each login and use, and dispatch serves the queue with the fewest leases that can go
+// on. One queue for all would let a login that cannot open backends, after its
+// password has changed, stop everyone behind it.
+type Pool struct {
+	upstream *backend.Upstream
+	log      *slog.Logger
+	metrics  metrics
+	profiles recent.Cache[profileKey, *Profile]
+	reloads  atomic.Uint64 // rises when the server's configuration may have changed
+	instance string        // tells this process from all other nodes
+	recount  chan struct{} // asks for a census
+
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex // guards the rest, and all groups, queues, slots and requests
+	deferred []func()   // what unlock runs
+	config   Config
+	nodeID   int
+	budget   budget
+	claim    claim
+	senders  int // replication connections, which have no slots
+	demand   demand
+	slots    []*slot
+	groups   map[groupKey]*group
+	queues   []*queue     // those that are not empty
+	pinning  []*pinWaiter // oldest first
+
+	generation uint64 // slots of older ones have been closed
+	loaded     int64  // the latest time at which a backend is known to have read the configuration
+	outage     outage
+	full       fullness
+	health     error     // of the last check
+	starved    span      // for which statements have waited and none has got a backend
+	rebalanced time.Time // see planMove
+	paused     bool
+	closed     bool
+}
+
+// New starts a pool. It does not wait for the primary; see Ready.
+func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, log *slog.Logger) (*Pool, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	p := &Pool{
+		config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, health: errUnchecked,
+		instance: rand.Text()[:10], recount: make(chan struct{}, 1), claim: claim{leastAutomatic, leastAutomatic},
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.profiles.MaxAge, p.profiles.Capacity, p.profiles.Load = config.LoginCache, maxProfiles, p.loadProfile
+	p.budget.size = p.ceiling()
+	p.register(reg)
+	p.workers.Go(p.sweepLoop)
+	p.workers.Go(p.healthLoop)
+	return p, nil
+}
+
+// unlock releases p.mu, and then does what might have blocked under it.
+func (p *Pool) unlock() {
+	deferred := p.deferred
+	p.deferred = nil
+	p.mu.Unlock()
+	for _, do := range deferred {
+		do()
+	}
+}
+
+// note logs a line once p.mu has been released.
+func (p *Pool) note(level slog.Level, message string, args ...any) {
+	p.deferred = append(p.deferred, func() { p.log.Log(context.Background(), level, message, args...) })
+}
+
+// Close fails all waiting requests and closes all backends, leased ones too.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.refuseQueued(func(*queue) error { return errClosed })
+	p.closeSlots(anySlot)
+	p.unlock()
+	p.stop()
+	p.workers.Wait()
+}
+
+// Reload applies valid settings. Backends beyond a lower limit are closed as their leases end.
+func (p *Pool) Reload(config Config) {
+	p.mu.Lock()
+	defer p.unlock()
+	if config.MaxBackends == 0 && p.config.MaxBackends != 0 {
+		p.claim = claim{p.budget.size, p.budget.size}
+	}
+	p.config = config
+	p.resize()
+	p.askForCensus()
+}
+
+// ceiling returns the budget's size while the server has room.
+func (p *Pool) ceiling() int {
+	if limit := p.config.MaxBackends; limit > 0 {
+		return limit - min(p.senders, limit/4)
+	}
+	return p.claim.granted
+}
+
+// resize applies a new ceiling.
+func (p *Pool) resize() {
+	if p.full.refusal == nil || p.ceiling() < p.budget.size {
+		p.budget.size = p.ceiling()
+	}
+	p.dispatch()
+}
+
+// Limit returns how many leases of a class one login can hold at once. It changes with the budget.
+func (p *Pool) Limit(class Class) int {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.budget.limit(class)
+}
+
+// Generation rises when the primary restarts or changes. Backends of older generations are closed.
+func (p *Pool) Generation() uint64 { return p.upstream.Generation() }
+
+// Own returns the proxy's own login.
+func (p *Pool) Own() backend.Login { return p.upstream.Own() }
+
+// Vouches reports whether the server may admit a login for who the proxy is, with no password.
+func (p *Pool) Vouches() bool { return p.upstream.Vouches() }
+
+// System returns the identifier of the primary's cluster, or "".
+func (p *Pool) System() string { return p.upstream.System() }
+
+// LoginCache returns how long an answer about a login may be reused.
+func (p *Pool) LoginCache() time.Duration { return p.profiles.MaxAge }

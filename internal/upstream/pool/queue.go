@@ -1,0 +1,144 @@
+package pool
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// request is a caller that waits for a lease.
+type request struct {
+	queue    *queue
+	want     backend.Settings
+	fresh    bool           // it wants a new login, with secret
+	secret   backend.Secret // if fresh
+	roleHash string         // if it is a trial: the role's, from before it arrived
+	urgent   bool           // it goes before all that are not
+	arrived  time.Time
+	place    *list.Element // nil while it is not queued
+	answered bool          // or abandoned
+	answer   chan answer   // has room for the one answer
+}
+
+type answer struct {
+	lease *Lease
+	err   error
+}
+
+// trial reports whether r tries a login that a client chose.
+func (r *request) trial() bool { return r.fresh && r.queue.kind != backend.Own }
+
+func (r *request) before(other *request) bool {
+	switch {
+	case r.urgent != other.urgent:
+		return r.urgent
+	case r.queue.leases != other.queue.leases:
+		return r.queue.leases < other.queue.leases
+	}
+	return r.arrived.Before(other.arrived)
+}
+
+// use is what a login wants a backend for.
+type use struct {
+	class    Class
+	kind     backend.Kind
+	pins     bool // the lease starts pinned
+	table    Table
+	defaults *backend.Defaults // nil: the login's present ones
+}
+
+// queue holds the requests of one login and use, oldest first.
+type queue struct {
+	use
+	group    *group
+	requests list.List
+	leases   int // that it holds or is opening, but for pinned ones
+}
+
+func (g *group) queue(u use) *queue {
+	q := g.queues[u]
+	if q == nil {
+		q = &queue{use: u, group: g}
+		g.queues[u] = q
+	}
+	return q
+}
+
+func (q *queue) head() *request { return q.requests.Front().Value.(*request) }
+
+// starts reports whether s's backend has the defaults that q's clients logged in with.
+func (q *queue) starts(s *slot) bool {
+	if q.defaults == nil {
+		return s.defaults.Same(q.group.defaults)
+	}
+	return s.defaults.Same(q.defaults)
+}
+
+// enqueue puts r in its place: at the back if it is new, near the front if its dial failed.
+func (p *Pool) enqueue(r *request) {
+	if p.closed {
+		p.reply(r, nil, errClosed)
+		return
+	}
+	switch q := r.queue; {
+	case q.requests.Len() == 0:
+		p.queues = append(p.queues, q)
+		r.place = q.requests.PushBack(r)
+	case r.before(q.head()):
+		r.place = q.requests.PushFront(r)
+	default:
+		ahead := q.requests.Back()
+		for r.before(ahead.Value.(*request)) {
+			ahead = ahead.Prev()
+		}
+		r.place = q.requests.InsertAfter(r, ahead)
+	}
+}
+
+func (p *Pool) dequeue(r *request) {
+	if r.place == nil {
+		return
+	}
+	q := r.queue
+	q.requests.Remove(r.place)
+	r.place = nil
+	if q.requests.Len() == 0 {
+		p.queues = without(p.queues, q)
+	}
+}
+
+// retry queues r again, unless it has been answered.
+func (p *Pool) retry(r *request) {
+	if !r.answered {
+		p.enqueue(r)
+	}
+}
+
+// reply answers r, unless it has been answered.
+func (p *Pool) reply(r *request, lease *Lease, err error) {
+	if !r.answered {
+		p.dequeue(r)
+		r.answered = true
+		r.answer <- answer{lease, err}
+	}
+}
+
+// refuseQueued fails all requests of each queue for which reason returns an error.
+func (p *Pool) refuseQueued(reason func(*queue) error) {
+	for _, q := range slices.Backward(p.queues) {
+		for err := reason(q); err != nil && q.requests.Len() > 0; {
+			p.reply(q.head(), nil, err)
+		}
+	}
+}
+
+func (p *Pool) waiting(class Class) (n int) {
+	for _, q := range p.queues {
+		if q.class == class {
+			n += q.requests.Len()
+		}
+	}
+	return n
+}

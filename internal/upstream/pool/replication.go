@@ -1,0 +1,54 @@
+package pool
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// OpenReplication opens a replication connection, which the pool does not keep. Call end once it is closed.
+// The error is a *backend.Refusal if the server said no, and else a *wire.Error.
+func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind backend.Replication, startup map[string]string,
+) (conn *backend.Conn, end func(), err error) {
+	if err = p.holdPlace(ctx); err == nil {
+		conn, err = p.upstream.DialReplication(ctx, login, kind, startup)
+		if err != nil && !isRefusal(err) {
+			p.log.Warn("cannot open a replication connection", "error", err)
+			err = unavailable()
+		}
+	}
+	end = sync.OnceFunc(func() { p.countSenders(-1) })
+	if err != nil {
+		end()
+	}
+	return conn, end, err
+}
+
+func (p *Pool) countSenders(change int) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.senders += change
+	p.resize()
+}
+
+// holdPlace takes a place out of a given max-backends, and waits until a backend has made way.
+// The server has places of its own for WAL senders, so a budget that is sized from it is not touched.
+func (p *Pool) holdPlace(ctx context.Context) error {
+	p.countSenders(1)
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(sweepInterval) {
+		p.mu.Lock()
+		limit, senders, slots, patience := p.config.MaxBackends, p.senders, len(p.slots), p.patience(Lookup)
+		p.unlock()
+		if limit == 0 || senders <= limit/4 && senders+slots <= limit {
+			return nil
+		} else if senders > limit/4 || time.Since(began) > patience {
+			break
+		}
+	}
+	e := wire.Errorf(codeTooMany, "the proxy has no room for another replication connection")
+	e.Hint = "A quarter of max-backends may be such. Raise it, or connect to the database directly."
+	return e
+}

@@ -1,0 +1,197 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+type slotState uint8
+
+const (
+	dialing    slotState = iota // to leased or idle, or it goes
+	converting                  // it takes another kind; to leased, idle or closing
+	idle                        // to leased, converting or closing
+	leased                      // to idle or closing
+	closing                     // it goes once its process is seen to end; else to lingering
+	lingering                   // it goes once a census misses its process
+)
+
+// slot is one backend's place in the budget.
+type slot struct {
+	group    *group
+	kind     backend.Kind
+	conn     *backend.Conn     // nil while dialing
+	defaults *backend.Defaults // that the backend started with; nil while dialing
+
+	state   slotState
+	since   time.Time // when it entered the state
+	queue   *queue    // of its current or last lease
+	charged bool      // the budget counts it under the queue's class
+	pinned  bool
+	missed  time.Time // when a census first missed its process
+}
+
+// trustedIdle is how long after its last answer a backend is taken to be alive without asking the kernel.
+const trustedIdle = 100 * time.Microsecond
+
+// suitable returns the idle slot that serves a request best, or nil. Short of
+// equal settings it prefers one that has had the custom ones, and spares those that can serve anyone.
+func (p *Pool) suitable(q *queue, want backend.Settings) (best *slot) {
+	if p.outage.stalled {
+		return nil
+	}
+	for _, s := range slices.Backward(q.group.idle) {
+		if s.kind != q.kind || !q.starts(s) || !s.conn.Suits(want) {
+			continue
+		}
+		switch equal := s.conn.Settings() == want; {
+		case equal && (s.queue.class == q.class || q.kind != backend.Flushing):
+			return s
+		case best == nil, best.conn.Settings() != want && (equal || s.conn.Customs() > best.conn.Customs()):
+			best = s
+		}
+	}
+	return best
+}
+
+// takeIdle leases an idle backend, or returns nil.
+func (p *Pool) takeIdle(q *queue, want backend.Settings, now time.Time) *Lease {
+	for {
+		s := p.suitable(q, want)
+		if s == nil {
+			return nil
+		}
+		q.group.removeIdle(s)
+		if now.Sub(s.since) < trustedIdle || s.conn.Alive() {
+			p.charge(s, q)
+			return p.lease(s, now)
+		}
+		p.closeSlot(s)
+	}
+}
+
+func (g *group) removeIdle(s *slot) { g.idle = without(g.idle, s) }
+
+// without removes an element that the list holds.
+func without[T comparable](list []T, element T) []T {
+	i := slices.Index(list, element)
+	return slices.Delete(list, i, i+1)
+}
+
+func anySlot(*slot) bool { return true }
+
+func (p *Pool) count(match func(*slot) bool) (n int) {
+	for _, s := range p.slots {
+		if match(s) {
+			n++
+		}
+	}
+	return n
+}
+
+// charge counts a slot's lease, or the dial for it.
+func (p *Pool) charge(s *slot, q *queue) {
+	s.queue, s.charged = q, true
+	p.budget.leased[q.class]++
+	q.leases++
+	p.setPinned(s, q.pins)
+}
+
+// discharge ends a lease for its queue. The class goes on paying until refund.
+func (p *Pool) discharge(s *slot) {
+	p.setPinned(s, false)
+	s.queue.leases--
+}
+
+func (p *Pool) refund(s *slot) {
+	if s.charged {
+		s.charged = false
+		p.budget.leased[s.queue.class]--
+	}
+}
+
+// park makes a slot idle, or closes it if it is out of date or not wanted.
+func (p *Pool) park(s *slot, now time.Time) {
+	p.refund(s)
+	if p.closed || !p.current(s) || p.held(s.kind) || p.surplus() > 0 && !s.isLast() && s.kind != backend.Own ||
+		p.limitsOf(s.group, s.kind).exceeded() {
+		p.closeSlot(s)
+		return
+	}
+	s.state, s.since, s.group.active = idle, now, now
+	s.group.idle = append(s.group.idle, s)
+}
+
+// surplus returns how many backends must still be closed to fit the budget, after that has shrunk.
+func (p *Pool) surplus() int {
+	if len(p.slots) <= p.budget.size {
+		return 0
+	}
+	return p.count(func(s *slot) bool { return s.state != closing && s.state != lingering }) - max(p.budget.size, 1)
+}
+
+func (p *Pool) current(s *slot) bool { return s.conn.Generation == p.generation }
+
+// closeSlot closes a backend that is at rest.
+func (p *Pool) closeSlot(s *slot) {
+	p.hangUp(s, func() bool {
+		s.conn.Quit()
+		return true
+	})
+}
+
+// discardSlot closes a backend, whatever it is doing. One that is at a client's work can
+// outlive its link, as one does that waits for a standby, and keeps its place until it has ended.
+func (p *Pool) discardSlot(s *slot) {
+	p.hangUp(s, func() bool { return s.conn.Hangup() || !s.kind.ServesClients() })
+}
+
+func (p *Pool) hangUp(s *slot, hangup func() (ended bool)) {
+	if p.closed {
+		s.conn.Close()
+		p.removeSlot(s)
+		return
+	}
+	s.state = closing
+	p.workers.Go(func() {
+		ended := hangup()
+		p.mu.Lock()
+		defer p.unlock()
+		if !ended && p.current(s) && !p.closed {
+			s.state, s.since = lingering, time.Now()
+			p.askForCensus()
+		} else {
+			p.removeSlot(s)
+		}
+		p.dispatch()
+	})
+}
+
+func (p *Pool) removeSlot(s *slot) {
+	p.refund(s)
+	p.slots, s.group.slots = without(p.slots, s), without(s.group.slots, s)
+}
+
+// closeIdle closes the idle backends that match.
+func (p *Pool) closeIdle(match func(*slot) bool) {
+	for _, s := range slices.Backward(p.slots) {
+		if s.state == idle && match(s) {
+			s.group.removeIdle(s)
+			p.closeSlot(s)
+		}
+	}
+}
+
+// closeSlots closes the open backends that match, and forgets lingering ones. The holder of a leased one sees its I/O fail.
+func (p *Pool) closeSlots(match func(*slot) bool) {
+	for _, s := range slices.Backward(p.slots) {
+		if s.state == leased && match(s) {
+			s.conn.Close()
+		} else if s.state == lingering && match(s) {
+			p.removeSlot(s)
+		}
+	}
+	p.closeIdle(match)
+}

@@ -1,0 +1,68 @@
+package pool
+
+import "pgcarpool/internal/upstream/backend"
+
+// mayConvert reports whether s could serve r by taking another kind, with no new login.
+func (r *request) mayConvert(s *slot) bool {
+	q := r.queue
+	return !r.fresh && s.group == q.group && s.kind != q.kind && s.kind != backend.Own &&
+		s.conn != nil && q.starts(s) && s.conn.Suits(r.want)
+}
+
+// mayLose reports whether s may be closed to open a backend for r. When the server is full,
+// another client may take the place in between, and then the node has lost both.
+func (p *Pool) mayLose(r *request, s *slot) bool {
+	switch {
+	case s.kind == backend.Own && !s.hasTwin():
+		return r.queue.class == Lookup && p.full.refusal == nil
+	case s.kind != backend.Own && s.group.members.Len() == 0, p.full.refusal == nil:
+		return true
+	}
+	return !p.full.contested && (!r.fresh || !s.isLast())
+}
+
+// cheapest returns the matching idle slot that costs least to lose, or nil.
+func (p *Pool) cheapest(match func(*slot) bool) (best *slot) {
+	least := 0
+	for _, s := range p.slots {
+		if s.state != idle || !match(s) {
+			continue
+		}
+		if cost := s.cost(); best == nil || cost < least || cost == least && s.since.Before(best.since) {
+			best, least = s, cost
+		}
+	}
+	return best
+}
+
+func (s *slot) cost() int {
+	switch {
+	case s.kind == backend.Own && !s.hasTwin():
+		return 4
+	case s.group.refusal != nil:
+		return 3 // it cannot be opened again
+	case !s.kind.ServesClients():
+		return 0
+	case s.hasTwin():
+		return 1
+	}
+	return 2
+}
+
+// works reports whether a backend can serve its login again.
+func (s *slot) works() bool { return s.state != closing && s.state != lingering && !s.pinned }
+
+// hasTwin reports whether s's login would have a backend like it without it.
+func (s *slot) hasTwin() bool {
+	return s.group.has(func(other *slot) bool {
+		return other != s && other.works() && other.kind == s.kind && (s.kind == backend.Own || other.defaults.Same(s.defaults))
+	})
+}
+
+// isLast reports whether s's clients would have no backend of any kind without it.
+func (s *slot) isLast() bool {
+	return !s.group.has(func(other *slot) bool {
+		return other != s && other.works() && other.kind != backend.Own && other.defaults.Same(s.defaults) &&
+			(other.state == idle || other.queue.class != Listen)
+	})
+}

@@ -1,0 +1,88 @@
+package merging
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// Each of a sequence's values goes to a stored row, and only then do clients get 2200H.
+func TestLastValuesOfASequenceAreNotWasted(t *testing.T) {
+	type ending struct {
+		column string
+		last   int // where setval puts the sequence, after its form has merged
+		left   int
+	}
+	eachNamed(t, map[string]ending{
+		"a smallint identity":   {"smallint GENERATED ALWAYS AS IDENTITY", 32767 - 50, 50},
+		"a serial":              {"serial", 2147483647 - 50, 50},
+		"a bigint with a limit": {"bigint GENERATED ALWAYS AS IDENTITY (MAXVALUE 9000000)", 9000000 - 50, 50},
+		"a falling identity":    {"smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1)", -32768 + 50, 50},
+		"steps of a thousand":   {"int GENERATED ALWAYS AS IDENTITY (INCREMENT 1000)", 2147483647 - 50_000, 50},
+		"reached under load":    {"smallint GENERATED ALWAYS AS IDENTITY", 32767 - 9000, 9000},
+	}, func(t *testing.T, end ending) {
+		eachStage(t, []string{"CREATE TABLE t (k int, id " + end.column + ")"}, func(t *testing.T, s *stage) {
+			c, row := s.crowd(s.proxied(), 96), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
+			c.warm(row)
+			s.admin(fmt.Sprintf("DELETE FROM t; SELECT setval('t_id_seq', %d)", end.last))
+			made := append(c.send(end.left-50, row), c.abreast(row)...)
+			codes := map[string]int{}
+			for _, e := range made {
+				codes[e.replies.Code()]++
+			}
+			if stored := s.count("SELECT count(*) FROM t"); stored != end.left || codes[""] != stored || codes["2200H"] != 46 {
+				t.Errorf("with %d values left, %d rows are stored, and clients got %v", end.left, stored, codes)
+			}
+		})
+	})
+}
+
+// No guard can foresee these failures.
+func TestBadRowsWasteFewIDs(t *testing.T) {
+	type failure struct{ schema, conflict, code string }
+	eachNamed(t, map[string]failure{
+		"row security":         {"ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v > 0)", "", "42501"},
+		"an unreadable parent": {"CREATE TABLE parent (v int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 20000); ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES parent", "", "23503"},
+		"a second unique key":  {"ALTER TABLE t ADD UNIQUE (v); INSERT INTO t (id, k, v) VALUES (71500000, 0, 0)", "ON CONFLICT (k) DO NOTHING", "23505"},
+		"an upsert's other key": {"ALTER TABLE t ADD UNIQUE (v); INSERT INTO t (id, k, v) VALUES (71500000, 0, 0)",
+			"ON CONFLICT (k) DO UPDATE SET v = excluded.v", "23505"},
+	}, func(t *testing.T, f failure) {
+		schema := []string{"CREATE TABLE t (id bigserial, k int UNIQUE, v int); GRANT ALL ON t, t_id_seq TO writer", f.schema}
+		eachStage(t, schema, func(t *testing.T, s *stage) {
+			c := s.crowd(s.proxied().As("writer", ""), 300)
+			made := c.send(15000, func(n int) harness.Step {
+				return harness.Extended("INSERT INTO t (k, v) VALUES ($1, $2) "+f.conflict+" RETURNING id", int4(n), ifBad(n, 0, n))
+			})
+			expectCodes(t, made, badGet(f.code))
+			s.expectFewIDs()
+			s.expectSharedCommit(s.count("SELECT count(*) FROM t"))
+		})
+	})
+}
+
+func TestNextIDFollowsTheClientsOwnSetval(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (id bigserial, k int)"}, func(t *testing.T, s *stage) {
+		c, row := s.crowd(s.proxied(), 100), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
+		for _, value := range []int{1000, 500_000, 10} {
+			expectCodes(t, c.send(1000, row), nil)
+			c.clients[0].MustQuery(t, fmt.Sprintf("SELECT setval('t_id_seq', %d)", value))
+			if got := c.exchange(0, row).replies; !slices.Equal(got.Rows(), []string{fmt.Sprint(value + 1)}) {
+				t.Errorf("after setval to %d the client got:\n%v", value, got)
+			}
+		}
+	})
+}
+
+func TestLastValuesOfANamedSequenceAreNotWasted(t *testing.T) {
+	eachStage(t, []string{"CREATE SEQUENCE s AS int; CREATE TABLE t (k int, id int)"}, func(t *testing.T, s *stage) {
+		c, row := s.crowd(s.proxied(), 96), numbered("INSERT INTO t VALUES ($1, nextval('s')) RETURNING id")
+		c.warm(row)
+		s.admin("DELETE FROM t; SELECT setval('s', 2147483647 - 50)")
+		c.abreast(row)
+		if stored := s.count("SELECT count(*) FROM t"); stored != 50 {
+			t.Errorf("with 50 values left, %d rows are stored", stored)
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package sessions
+
+import (
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// A SET outranks the server's configuration even if its value is, or once was, the default.
+func TestOwnTimeoutsOutlastAReload(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		s := quietStage(t, pg)
+		const (
+			set  = "SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0"
+			show = "SELECT current_setting('statement_timeout'), current_setting('lock_timeout'), current_setting('idle_session_timeout')"
+			read = "SELECT run('SELECT 2')" // after which all settings are read
+		)
+		early, late, reset, plain := s.connect(t, asIs), s.connect(t, asIs), s.connect(t, asIs), s.connect(t, asIs)
+		run := func(c pair, statements ...string) {
+			t.Helper()
+			for _, sql := range statements {
+				s.same(t, sql, c.direct.Query(sql), c.proxied.Query(sql))
+			}
+		}
+		run(early, set, read)
+		run(reset, set, "RESET ALL")
+		run(plain, read)
+		reload := func(value string) {
+			pg.Admin().Exec(t, "ALTER SYSTEM SET statement_timeout = '"+value+"'", "ALTER SYSTEM SET lock_timeout = '"+value+"'",
+				"ALTER SYSTEM SET idle_session_timeout = '"+value+"'", "SELECT pg_reload_conf()")
+			// The server has signalled all of its backends before it starts another with the new value.
+			harness.Eventually(t, "the reload", func() bool { return s.direct.Value(t, "SHOW lock_timeout") == value })
+		}
+		reload("1h")
+		run(late, set)
+		for _, value := range []string{"1h", "2h"} {
+			reload(value)
+			for _, c := range []pair{early, late, reset, plain} {
+				run(c, show, read, show)
+			}
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package sessions
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// Each of these has a server of its own, since other tests' nodes have the same node-id.
+func eachLoneNode(t *testing.T, test func(t *testing.T, s *stage, pg *harness.Postgres)) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		test(t, quietStage(t, pg), pg)
+	})
+}
+
+func expectSignalled(t *testing.T, replies harness.Transcript) {
+	t.Helper()
+	if replies.Failed() || !slices.Equal(replies.Rows(), []string{"t"}) {
+		t.Fatalf("got:\n%v", replies)
+	}
+}
+
+func TestCancelByProcessIDReachesItsClient(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
+		target, caller, locker := s.proxied.Dial(t), s.proxied.Dial(t), s.behind.Dial(t)
+		for _, call := range []harness.Step{
+			harness.Query(fmt.Sprintf("SELECT pg_cancel_backend(%d)", target.PID)),
+			harness.Extended("SELECT pg_cancel_backend($1);", target.PID), // as Knex does
+		} {
+			harness.Must(t, target.Send(harness.Query(longSleep)))
+			awaitRunning(t, s.behind, "pg_sleep(1000)", 1)
+			expectSignalled(t, caller.Do(call))
+			expectEnding(t, target.Receive(), canceled, "I")
+		}
+
+		locker.MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
+		harness.Must(t, target.Send(harness.Extended("INSERT INTO t (k) VALUES ($1)", 1)))
+		answer := make(chan harness.Transcript, 1)
+		go func() { answer <- target.Receive() }()
+		harness.Eventually(t, "the insert's end", func() bool {
+			expectSignalled(t, caller.Do(harness.Extended("SELECT pg_cancel_backend($1)", target.PID)))
+			return len(answer) > 0
+		})
+		expectEnding(t, <-answer, canceled, "I")
+		locker.MustQuery(t, "ROLLBACK")
+		expectValues(t, target, "SELECT k FROM t")
+	})
+}
+
+func TestTerminateByProcessIDFollowsTheServersRules(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
+		pg.Admin().Exec(t, "CREATE ROLE stranger LOGIN", "CREATE ROLE signaller LOGIN IN ROLE pg_signal_backend")
+		for _, db := range []harness.Target{s.direct, s.proxied} {
+			for _, c := range []struct {
+				caller, target string
+				may            bool
+			}{
+				{"app", "app", true}, {"stranger", "app", false}, {"signaller", "app", true},
+				{"signaller", "postgres", false}, {"postgres", "postgres", true},
+			} {
+				target := db.As(c.target, "").Dial(t)
+				replies := db.As(c.caller, "").Dial(t).Query(fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID))
+				if !c.may {
+					expectEnding(t, replies, "42501", "I")
+					target.MustQuery(t, "SELECT 2")
+				} else if expectSignalled(t, replies); !strings.Contains(target.Next(), "57P01") {
+					t.Errorf("%v: the target was not told", c)
+				}
+			}
+		}
+	})
+}
+
+func TestProcessIDIsRefusedWhereItsOwnerIsInDoubt(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
+		near, caller := s.proxied.Dial(t), s.proxied.Dial(t)
+		far := s.behind.Via(harness.StartProxy(t, pg.URL).Addr).Dial(t)
+		for _, target := range []*harness.Client{near, far} {
+			expectEnding(t, caller.Query(fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID)), "0A000", "I")
+			target.MustQuery(t, "SELECT 2")
+		}
+	})
+}
