@@ -42,7 +42,8 @@ const (
 	smoothing = 8
 	// The mean of the rows in flight is over this time, which is several flushes'.
 	insideTime = 0.02
-	leastRise  = 1.02 // at each flush
+	leastRise  = 1.02  // at each flush
+	leastStall = 0.003 // no shorter flush is taken for a stall
 	// The rate of failures is taken over so many rows, or over a few seconds if they take longer.
 	failureRows = 2000
 	failureTime = 3.0
@@ -79,9 +80,11 @@ func (m *meter) record(r Report, worth float64, now time.Duration) {
 	switch {
 	case r.TooLong:
 		m.worked, m.sent = r.Took.Seconds(), float64(r.Sent)
+	case r.Sent == 1 && m.trip == 0: // a lone first row has timed a cold backend, which says nothing of what rows cost
+		m.trip = min(r.Took.Seconds(), leastStall)
 	case r.Sent > 0:
 		// A stall counts only in part, so that it does not set the pace for long after.
-		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, 0.003)))
+		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, leastStall)))
 		follow(&m.worked, r.Worked.Seconds())
 		follow(&m.sent, float64(r.Sent))
 		if m.untried++; float64(r.Sent) > max(1, longestWork/m.slowCost()) {

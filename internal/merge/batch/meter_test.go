@@ -28,3 +28,17 @@ func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 		t.Errorf("with slow rows, the mean batch is %.1f rows", mean)
 	}
 }
+
+func TestColdFirstRowDoesNotCutTheNextBatch(t *testing.T) {
+	const cold, parked = 20 * time.Millisecond, 100
+	q := Queue[int]{Worth: 15, Server: Server{Share: 1, Crowding: 1}, MaxFlights: 1}
+	q.Add(Entry[int]{})
+	q.Take(nil, 0)
+	q.Finish(Report{Rows: 1, Sent: 1, Took: cold, Worked: cold}, cold)
+	for row := range parked {
+		q.Add(Entry[int]{Row: row, Arrived: cold})
+	}
+	if batch, _ := q.Take(nil, cold); len(batch) != parked {
+		t.Errorf("the batch has %d of %d parked rows", len(batch), parked)
+	}
+}
