@@ -147,7 +147,7 @@ func (p *Plan) deliver(ctx context.Context, machine int, logs map[part]*record.L
 			skew, err := load.Skew(ctx, conn)
 			for of, log := range logs {
 				var data []byte
-				if log.Skew = skew; err == nil {
+				if log.Skew = max(log.Skew, skew); err == nil {
 					data, err = log.Encode()
 				}
 				if err == nil {

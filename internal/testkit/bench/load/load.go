@@ -165,6 +165,12 @@ func (r *Run) Answered() (n int64) {
 // Wait returns when every client has reached the duration or the limit, or the context has ended.
 func (r *Run) Wait() { r.running.Wait() }
 
+// clockStep returns by how much the wall clock, which dates the rows, has been set since the run began. Attempts are timed by the monotonic one.
+func (r *Run) clockStep() time.Duration {
+	now := time.Now()
+	return (now.Round(0).Sub(r.began) - now.Sub(r.began)).Abs()
+}
+
 // Stop waits for the replies still due, closes the connections and returns the record.
 func (r *Run) Stop() *record.Log {
 	log := &record.Log{Start: r.began, End: r.now(), Interval: r.interval}
@@ -175,6 +181,7 @@ func (r *Run) Stop() *record.Log {
 	r.running.Wait()
 	_ = r.holders.Wait() // Err reports it
 	r.closeAll()
+	log.Skew = r.clockStep()
 	for _, c := range r.clients {
 		log.Clients = append(log.Clients, c.record(r.began))
 	}

@@ -189,8 +189,9 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 			return err
 		}
 		if b.cluster == nil {
-			if err := workload.WithConn(ctx, b.url, func(conn *pgx.Conn) (err error) {
-				log.Skew, err = load.Skew(ctx, conn)
+			if err := workload.WithConn(ctx, b.url, func(conn *pgx.Conn) error {
+				skew, err := load.Skew(ctx, conn)
+				log.Skew += skew
 				return err
 			}); err != nil {
 				return err
