@@ -4,6 +4,8 @@ Each entry records one design decision or investigation: the problem, what was t
 wrong. Its figures are those of the time; [docs/](../README.md#documentation) describes the product as it is. Entries on
 [replaced designs](#replaced-designs) come last.
 
+[bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
+
 ## Merging
 
 - [one-flush](one-flush.md): one kind of flush with three encodings, and one recovery from its failures.

@@ -139,7 +139,11 @@ func TestClientsQueueForPins(t *testing.T) {
 				}
 			}
 			n := c.Query("TABLE counter").Rows()
-			return expectRows(c, harness.Query(fmt.Sprintf("UPDATE counter SET n = %s + 1; SELECT pg_advisory_unlock(1)", n[0])), "t")
+			// In one Query with the update, the unlock would come before the commit.
+			if err := expectRows(c, harness.Query(fmt.Sprintf("UPDATE counter SET n = %s + 1", n[0]))); err != nil {
+				return err
+			}
+			return expectRows(c, harness.Query("SELECT pg_advisory_unlock(1)"), "t")
 		})
 		expectValues(t, clients[0], "TABLE counter", fmt.Sprint(len(clients)))
 	})

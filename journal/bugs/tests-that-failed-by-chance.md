@@ -1,0 +1,25 @@
+# Seven tests that failed by chance
+
+**Found by:** CI, in two runs of three failures each, and once more in a run beside other work.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `TestMixedFlushCutAtEveryBoundary` | The second row was acknowledged where "uncertain" was wanted | The rows had not shared a flush: the node logged `rows=1` for the uncertain one. After a slow flush a queue cuts its batches smaller, down to one row. The test hoped for one batch | The test was wrong; see below |
+| `TestCopy` | "COPY was tried: false", three times running | The first row of a queue runs on a cold backend, and its time alone set the size of the next batch: 39, 44 and 74 of 130 parked rows in three passing runs. From 2.2 ms on that is under the 16 rows that a `COPY` needs | A lone first row no longer counts as a measure of what rows cost. Five runs of five then took all 130. `TestColdFirstRowDoesNotCutTheNextBatch` fails without it |
+| `TestClientsQueueForPins` | A counter under an advisory lock reached 23 of 24 | The test sent `UPDATE ..; SELECT pg_advisory_unlock(1)` as one Query, so it unlocked before it committed. On direct connections that lost an update in 30 rounds of 30, and as two statements in none | The test was wrong. It sends two statements, and still demands 24 |
+| `TestBlockedRowKeepsItsClientsTimeouts` | A timeout lost the server's context | A timeout met while planning was relayed only if the table's check passed afterwards | It is [always relayed](../one-flush.md) |
+| `TestHotKeysMergeAgainAfterALock` | Rows ran alone long after the lock had gone | Upserts of one key ran alone side by side, met each other's lock, and marked the key as blocked again | [Only one has a turn](../one-flush.md#rows-that-wait-for-a-lock) |
+| `TestUpsertsOnKeysOfUnknownEqualityDoNotDeadlock` | Too many rollbacks | Flushes that had failed on keys such as `lower(k)` recovered side by side, in no common order | [They go to one stripe](../one-flush.md#rows-that-wait-for-a-lock) |
+| Every test of `bench/audit`, once | A third to two thirds of the rows of direct connections had a time after their reply | Inferred, not reproduced: the machine's wall clock was being set, since the kernel logged a snapshot of the virtual machine in that minute. Rows are dated by the wall clock, and attempts by the monotonic one | The audit allows for the difference that the two clocks gained during the run, which is otherwise under a microsecond |
+
+## Was a row sent again after its link broke?
+
+No. Besides the log's `rows=1`, the new test reads from the relay which rows the broken flush carried, up to its Sync. Each of those must be
+uncertain and appear on no other link, and any other row must be acknowledged. A boundary counts only once its flush had both rows, and the
+test brings that about with a node that has studied both forms and timed no flush. A build that parks uncertain rows again fails all
+seven kinds of cut.
+
+## A wrong guess
+
+We first tried to provoke `TestCopy` with busy cores: 36 runs passed, since the scheduler favours a backend that has just woken. The sizes of the
+batches in the debug log showed the cause at once.
