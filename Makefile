@@ -6,7 +6,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo test test-drivers test-packaging lint dist clean
+.PHONY: build demo test test-drivers test-packaging test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -26,6 +26,10 @@ test-drivers:
 test-packaging:
 	go mod download
 	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
+
+# Shows the README's known issues. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
+test-known: build
+	test/known/run
 
 lint:
 	go vet -tags drivers,packaging ./...
