@@ -39,6 +39,16 @@ func (s *session) forward(typ byte, body []byte) error {
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
 		return nil
 	}
+	if s.lease.Phase() == lease.Pinned {
+		if e := s.rouse(); e != nil {
+			return s.refuse(e, simple)
+		}
+		for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); { // it may have ended, before anything could commit
+			if err := s.receive(); err != nil {
+				return err
+			}
+		}
+	}
 	if e := s.reachBackend(typ, body); e != nil {
 		return s.refuse(e, simple)
 	}
@@ -82,6 +92,17 @@ func (s *session) dropLargeMessage() {
 	s.in.Shrink(0)
 }
 
+// rouse holds a pinned client's next transaction back during a pause, as the pool does those of others.
+func (s *session) rouse() *wire.Error {
+	s.setState(Waiting)
+	ctx, stop := s.patience(s.statementTimeout)
+	defer stop()
+	if err := s.lease.Rouse(ctx); err != nil {
+		return waitError(ctx, err)
+	}
+	return nil
+}
+
 // reachBackend makes sure that there is a backend for a message.
 func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 	switch phase := s.lease.Phase(); phase {
@@ -91,6 +112,7 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 		_ = s.lookUp(s.needOf(typ, body)) // a loss shows again at the next exchange
 		if s.setRunning(s.link.conn); s.cancelled.Load() {
 			s.setRunning(nil)
+			s.lease.Rest()
 			return errCancelled()
 		}
 	case lease.None, lease.Begun:

@@ -172,6 +172,7 @@ func (s *session) awaitPin() error {
 
 // pin keeps the backend between transactions.
 func (s *session) pin() error {
+	s.lease.Rest()
 	if err := s.awaitPin(); err != nil {
 		return s.loseState(err)
 	}

@@ -183,12 +183,10 @@ func (s *session) serveNext() error {
 		return s.passMessage()
 	}
 	s.beginRequest()
-	if l := s.link; l == nil {
+	if s.link == nil {
 		if done, err := s.serveLocally(); done || err != nil {
 			return err
 		}
-	} else if s.lease.Phase() == lease.Pinned && (len(l.conn.R.Buffered()) > 0 || !l.conn.Alive()) {
-		return s.receive() // it has ended, before anything could commit
 	}
 	s.habit = outOfHabit
 	return s.passMessage()

@@ -21,6 +21,8 @@ type Backend interface {
 	Discard()
 	PinWait(ctx context.Context) error
 	Unpin()
+	Rest()
+	Rouse(ctx context.Context) error
 }
 
 var _ Backend = (*pool.Lease)(nil)
@@ -89,6 +91,12 @@ func (l *Lease) Counted() bool { return l.counted }
 
 // Keep pins a backend that is Counted.
 func (l *Lease) Keep() { l.phase.fire(keep) }
+
+// Rest tells the pool that the client is between transactions, so that a pause does not wait for it.
+func (l *Lease) Rest() { l.backend.Rest() }
+
+// Rouse must precede a pinned client's next transaction. It waits out a pause, and the error is ctx's or for the client.
+func (l *Lease) Rouse(ctx context.Context) error { return l.backend.Rouse(ctx) }
 
 // Observe takes each reply to the statements of a scrub, and the ReadyForQuery that follows them.
 func (l *Lease) Observe(typ byte, body []byte) {

@@ -14,6 +14,7 @@ const (
 
 var (
 	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
+	errPaused    = wire.Errorf(codeUnavailable, "the proxy is paused")
 	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
 	errUnchecked = errors.New("the primary has not answered yet")
 	errBusy      = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
@@ -34,7 +35,7 @@ func (p *Pool) overdue(q *queue) error {
 	p.metrics.refusals.WithLabelValues("timeout").Inc()
 	switch {
 	case p.held(q.kind):
-		return wire.Errorf(codeUnavailable, "the proxy is paused")
+		return errPaused
 	case p.outage.cause != nil:
 		return unavailable()
 	}

@@ -37,7 +37,7 @@ func (l *Lease) end(reuse bool) {
 		return
 	}
 	reuse = reuse && !s.pinned && s.queue.class != Listen && s.conn.Recycle()
-	l.slot = nil
+	l.slot, s.resting = nil, false
 	p.discharge(s)
 	if reuse {
 		p.served(s)

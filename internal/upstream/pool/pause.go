@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// Pause holds back clients' requests and closes idle backends until Resume. It
-// returns when only pins, listeners and look-ups are left. If ctx ends first, the pool stays paused.
+// Pause holds back clients' requests and closes idle backends until Resume. It returns when
+// only resting leases, listeners and look-ups are left. If ctx ends first, the pool stays paused.
 func (p *Pool) Pause(ctx context.Context) error {
 	p.mu.Lock()
-	p.paused = true
+	if !p.paused {
+		p.paused, p.resumed = true, make(chan struct{})
+	}
 	p.unlock()
 	poll := time.NewTicker(10 * time.Millisecond)
 	defer poll.Stop()
@@ -33,7 +35,7 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() })
 	for _, s := range p.slots {
-		if s.kind.ServesClients() && !s.pinned {
+		if s.kind.ServesClients() && !s.resting {
 			return false, nil
 		}
 	}
@@ -44,8 +46,49 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 func (p *Pool) Resume() {
 	p.mu.Lock()
 	defer p.unlock()
-	p.paused = false
+	if p.paused {
+		p.paused = false
+		close(p.resumed)
+	}
 	p.dispatch()
+}
+
+// Rest declares that the backend has no transaction open, and starts none before Rouse. A pause does not wait for it.
+func (l *Lease) Rest() {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	if l.slot != nil {
+		l.slot.resting = true
+	}
+}
+
+// Rouse ends a rest. Like Acquire, it waits for the end of a pause for at most Config.Wait.
+// After an error, which is ctx's or a *wire.Error, the lease still rests.
+func (l *Lease) Rouse(ctx context.Context) error {
+	p := l.pool
+	p.mu.Lock()
+	defer p.unlock()
+	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed; {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if time.Until(deadline) <= 0 {
+			p.metrics.refusals.WithLabelValues("timeout").Inc()
+			return errPaused
+		}
+		resumed := p.resumed
+		p.unlock()
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		case <-p.ctx.Done():
+		case <-time.After(time.Until(deadline)):
+		}
+		p.mu.Lock()
+	}
+	if l.slot != nil {
+		l.slot.resting = false
+	}
+	return nil
 }
 
 // Paused reports whether the pool is paused.

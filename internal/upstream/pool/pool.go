@@ -63,6 +63,7 @@ type Pool struct {
 	starved    span      // for which statements have waited and none has got a backend
 	rebalanced time.Time // see planMove
 	paused     bool
+	resumed    chan struct{} // closed when the latest pause ends
 	closed     bool
 }
 

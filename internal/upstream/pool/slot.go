@@ -30,6 +30,7 @@ type slot struct {
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
 	pinned  bool
+	resting bool      // see Lease.Rest
 	missed  time.Time // when a census first missed its process
 }
 

@@ -1,0 +1,86 @@
+package access
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+func (s site) console(proxy *harness.Proxy) harness.Target {
+	console := s.admin.Via(proxy.Addr)
+	console.Database = "pgcarpool"
+	return console
+}
+
+// awaitHeld waits until a client's statement waits in the node, or has stored a row in t.
+func (s site) awaitHeld(t *testing.T, proxy *harness.Proxy) {
+	t.Helper()
+	harness.Eventually(t, "the statement to wait", func() bool {
+		return slices.ContainsFunc(s.console(proxy).Rows(t, "SHOW CLIENTS"), func(row string) bool { return strings.Contains(row, "|waiting|") }) ||
+			s.admin.Value(t, "SELECT count(*) FROM t") != "0"
+	})
+}
+
+func TestPauseHoldsPinnedClients(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, "--admin-users", "postgres", "--backend-wait", "10m")
+		for _, pin := range []string{"SELECT pg_advisory_lock(1)", "CREATE TEMP TABLE staging ()"} {
+			s.exec(t, "TRUNCATE t")
+			c := s.app.Via(proxy.Addr).Dial(t)
+			c.MustQuery(t, pin)
+			s.console(proxy).Exec(t, "PAUSE")
+
+			harness.Must(t, c.Send(harness.Query(insert)))
+			s.awaitHeld(t, proxy)
+			harness.Must(t, c.Cancel(proxy.Addr))
+			expect(t, "a held insert can be cancelled", strings.Contains(c.Receive().String(), "57014"), true)
+			s.console(proxy).Exec(t, "PAUSE")
+
+			harness.Must(t, c.Send(harness.Query("BEGIN; "+insert+"; COMMIT")))
+			s.awaitHeld(t, proxy)
+			expect(t, "rows during the pause", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+			s.console(proxy).Exec(t, "RESUME")
+			expect(t, "failed after the pause", c.Receive().Failed(), false)
+			expect(t, "rows after the pause", s.admin.Value(t, "SELECT count(*) FROM t"), "1")
+		}
+	})
+}
+
+func TestPauseWaitsForAPinnedClientsTransaction(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, "--admin-users", "postgres")
+		c, console := s.app.Via(proxy.Addr).Dial(t), s.console(proxy).Dial(t)
+		c.MustQuery(t, "SELECT pg_advisory_lock(1)")
+		c.MustQuery(t, "BEGIN; "+insert)
+
+		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
+		harness.Must(t, console.Cancel(proxy.Addr))
+		expect(t, "PAUSE was still waiting", strings.Contains(console.Receive().String(), "57014"), true)
+
+		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		c.MustQuery(t, "COMMIT")
+		expect(t, "PAUSE failed", console.Receive().Failed(), false)
+	})
+}
+
+func TestPinnedClientHeldDuringARestartIsNotToldThatItsOutcomeIsUnknown(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, "--admin-users", "postgres", "--backend-wait", "10m")
+		c, console := s.app.Via(proxy.Addr).Dial(t), s.console(proxy).Dial(t)
+		c.MustQuery(t, "SELECT pg_advisory_lock(1)")
+		console.MustQuery(t, "PAUSE")
+		harness.Must(t, c.Send(harness.Query(insert)))
+		s.awaitHeld(t, proxy)
+		harness.Must(t, s.Shutdown())
+		harness.Must(t, s.Restart(t.Context()))
+		console.MustQuery(t, "RESUME")
+		replies := c.Receive()
+		if !replies.Failed() || strings.Contains(replies.String(), "08007") {
+			t.Errorf("the held insert got:\n%v", replies)
+		}
+		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+	})
+}
