@@ -234,21 +234,37 @@ func (p *Plan) collect(ctx context.Context) (map[part][]*record.Log, error) {
 	if len(p.Echo) > 0 {
 		expected += p.loaded() + len(p.Echo)
 	}
-	logs := map[part][]*record.Log{}
-	return logs, workload.WithConn(ctx, p.Database, func(conn *pgx.Conn) error {
-		for arrived := 0; arrived < expected && time.Since(p.last()) < p.Patience; {
-			if err := errors.Join(load.Sleep(ctx, 200*time.Millisecond), conn.QueryRow(ctx, "SELECT count(*) FROM "+p.records()).Scan(&arrived)); err != nil {
-				return err
-			}
+	for {
+		logs, err := p.readRecords(ctx, expected)
+		if logs != nil || time.Since(p.last()) >= p.Patience && err != nil { // until then, the database may be restarting
+			return logs, err
 		}
+		if err := load.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readRecords returns none while some are missing and may yet come.
+func (p *Plan) readRecords(ctx context.Context, expected int) (all map[part][]*record.Log, err error) {
+	err = workload.WithConn(ctx, p.Database, func(conn *pgx.Conn) error {
+		var arrived int
+		err := conn.QueryRow(ctx, "SELECT count(*) FROM "+p.records()).Scan(&arrived)
+		if err != nil || arrived < expected && time.Since(p.last()) < p.Patience {
+			return err
+		}
+		logs := map[part][]*record.Log{}
 		var of part
 		var data []byte
 		rows, _ := conn.Query(ctx, "SELECT part, record FROM "+p.records()) // ForEachRow reports the error
-		_, err := pgx.ForEachRow(rows, []any{&of, &data}, func() error {
+		if _, err = pgx.ForEachRow(rows, []any{&of, &data}, func() error {
 			log, err := record.Decode(data)
 			logs[of] = append(logs[of], log)
 			return err
-		})
+		}); err == nil {
+			all = logs
+		}
 		return err
 	})
+	return all, err
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pgcarpool/internal/testkit/bench/audit"
+	"pgcarpool/internal/testkit/bench/record"
 	"pgcarpool/internal/testkit/bench/scenario"
 	"pgcarpool/internal/testkit/bench/workload"
 	"pgcarpool/internal/testkit/localpg"
@@ -58,6 +59,26 @@ func TestAMissingMachineFailsTheAudit(t *testing.T) {
 	harness.Must(t, err)
 	if m.Audit.Violations[audit.Unrecorded] != 7 {
 		t.Error(m)
+	}
+}
+
+func TestRecordsAreCollectedAcrossARestart(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{})
+	p := newPlan(t, pg)
+	p.Machines = 1
+	harness.Must(t, workload.Exec(t.Context(), p.Database, "CREATE SCHEMA carpoolbench", "CREATE TABLE "+p.records()+" (part text, machine int, record bytea)"))
+	var group errgroup.Group
+	var logs map[part][]*record.Log
+	harness.Must(t, pg.Shutdown())
+	group.Go(func() (err error) {
+		logs, err = p.collect(t.Context())
+		return err
+	})
+	harness.Must(t, pg.Restart(t.Context()))
+	harness.Must(t, p.deliver(t.Context(), 0, map[part]*record.Log{mainLoad: {}}))
+	if harness.Must(t, group.Wait()); len(logs[mainLoad]) != 1 {
+		t.Errorf("collected %v", logs)
 	}
 }
 
