@@ -100,10 +100,20 @@ func checkValue(flag *kong.Flag, value any) error {
 	if several(reflect.TypeOf(value).Kind()) && !several(flag.Target.Kind()) {
 		return fmt.Errorf("%s: takes one value", flag.Name)
 	}
+	if isTruth(value) && flag.Target.Kind() != reflect.Bool {
+		return fmt.Errorf("%s: is no switch, so it takes neither true nor false; a name goes in quotes", flag.Name)
+	}
 	scan := kong.ScanAsType(kong.FlagValueToken, spell(value))
 	target := reflect.New(flag.Target.Type()).Elem()
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scan}, target); err != nil {
 		return fmt.Errorf("%s: %w", flag.Name, err)
 	}
 	return nil
+}
+
+// isTruth reports whether a value is true or false, or a list that has one.
+func isTruth(value any) bool {
+	list, _ := value.([]any)
+	_, truth := value.(bool)
+	return truth || slices.ContainsFunc(list, isTruth)
 }
