@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -125,7 +126,10 @@ func (n *node) listen(cfg *config.Config) error {
 		Console:     n.admin.Console,
 		Session:     n.sessions.Serve,
 		Replication: replication.New(n.pool, n.cancels, n.metrics, n.log).Serve,
-		Drain:       n.sessions.Drain,
+		Drain: func(ctx context.Context) error {
+			n.pool.Drain()
+			return n.sessions.Drain(ctx)
+		},
 	}, n.metrics, n.log)
 	if err != nil {
 		return err

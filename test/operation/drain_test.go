@@ -1,7 +1,10 @@
 package operation
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -141,4 +144,42 @@ func TestPauseHidesARestartOfTheDatabase(t *testing.T) {
 		inserting.Wait()
 		wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), fmt.Sprint(acknowledged.Load()))
 	})
+}
+
+func TestPauseLetsTheDatabaseShutDownSmartly(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{})
+	s := siteOn(t, pg)
+	client := s.proxied.Dial(t)
+	client.MustQuery(t, insertEvent)
+	s.console.Exec(t, "PAUSE")
+	harness.Must(t, syscall.Kill(pg.PID(), syscall.SIGTERM))
+	harness.Eventually(t, "the database to stop", func() bool {
+		_, err := os.Stat(filepath.Join(pg.DataDir(), "postmaster.pid"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	harness.Must(t, client.Send(harness.Query(insertEvent)))
+	harness.Must(t, pg.Shutdown()) // which only waits for the process
+	harness.Must(t, pg.Restart(t.Context()))
+	s.console.Exec(t, "RESUME")
+	wantRows(t, client.Receive().Rows(), "2")
+}
+
+func TestDrainRefusesWhatAPauseHolds(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "--drain-timeout", "1h", "--backend-wait", "1h", "--park-timeout", "1h")
+	merged, passed, pinned := s.proxied.Dial(t), s.proxied.Dial(t), s.proxied.Dial(t)
+	merged.MustQuery(t, insertEvent)
+	pinned.MustQuery(t, "SELECT pg_advisory_lock(1)")
+	s.console.Exec(t, "PAUSE")
+	for client, sql := range map[*harness.Client]string{merged: insertEvent, passed: "BEGIN; " + insertEvent + "; COMMIT", pinned: insertEvent} {
+		harness.Must(t, client.Send(harness.Query(sql)))
+	}
+	harness.Eventually(t, "the statements to be held", func() bool { return s.Metrics(t).Sum("pgcarpool_backend_waiters") >= 2 })
+	s.Signal(t, syscall.SIGTERM)
+	for _, client := range []*harness.Client{merged, passed, pinned} {
+		wantCode(t, client.Receive(), "57P01")
+	}
+	s.wantExit(t, 0)
+	wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "1")
 }

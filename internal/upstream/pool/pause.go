@@ -3,6 +3,8 @@ package pool
 import (
 	"context"
 	"time"
+
+	"pgcarpool/internal/pg/wire"
 )
 
 // Pause holds back clients' requests and closes idle backends until Resume. It returns when
@@ -53,6 +55,32 @@ func (p *Pool) Resume() {
 	p.dispatch()
 }
 
+// Drain says that the node is stopping. Nobody can resume it then, so what a pause holds back is refused.
+func (p *Pool) Drain() {
+	p.mu.Lock()
+	defer p.unlock()
+	if p.draining = true; p.paused {
+		close(p.resumed) // for those in Rouse to look again
+		p.resumed = make(chan struct{})
+	}
+}
+
+var errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
+
+// sweepPause keeps no backend open, not even the node's own, since a smart shutdown of the server waits for each.
+func (p *Pool) sweepPause() {
+	if !p.paused {
+		return
+	}
+	p.closeIdle(anySlot)
+	p.refuseQueued(func(q *queue) error {
+		if p.draining && p.held(q.kind) {
+			return errDrained
+		}
+		return nil
+	})
+}
+
 // Rest declares that the backend has no transaction open, and starts none before Rouse. A pause does not wait for it.
 func (l *Lease) Rest() {
 	l.pool.mu.Lock()
@@ -71,6 +99,8 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed; {
 		if ctx.Err() != nil {
 			return ctx.Err()
+		} else if p.draining {
+			return errDrained
 		} else if time.Until(deadline) <= 0 {
 			p.metrics.refusals.WithLabelValues("timeout").Inc()
 			return errPaused

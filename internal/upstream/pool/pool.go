@@ -64,6 +64,7 @@ type Pool struct {
 	rebalanced time.Time // see planMove
 	paused     bool
 	resumed    chan struct{} // closed when the latest pause ends
+	draining   bool          // no pause will end
 	closed     bool
 }
 

@@ -37,6 +37,7 @@ func (p *Pool) sweep(now time.Time) {
 	defer p.unlock()
 	p.noteStarvation(now)
 	p.expireRequests(now)
+	p.sweepPause()
 	for _, s := range p.slots {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
 			p.deferred = append(p.deferred, s.conn.Tend)
