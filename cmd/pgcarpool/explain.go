@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/operate/admin"
 	"pgcarpool/internal/operate/config"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
@@ -102,7 +101,7 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	defer leave()
 	engine := merge.New(cmd.Merge, backends, metrics, log)
 	defer engine.Close()
-	admin.ApplyNoMerge(engine, nil, cmd.Admin.NoMerge)
+	engine.SetMergingOff(cmd.Admin.MergingOff())
 
 	settings := backend.Settings{}.With("client_encoding", "UTF8")
 	for name, value := range cmd.Set {

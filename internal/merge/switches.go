@@ -2,7 +2,6 @@ package merge
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"pgcarpool/internal/merge/catalog"
@@ -13,24 +12,16 @@ const reasonOff = "merging is turned off for this table"
 
 // switches holds the tables for which merging is turned off.
 type switches struct {
-	mu    sync.Mutex // orders changes
 	names atomic.Pointer[[]string]
 }
 
-// SetMerging turns merging on or off for the tables called name or
-// schema.name, in every database. The empty name stands for all tables, and
-// turning that on clears every other switch too.
-func (e *Engine) SetMerging(table string, on bool) {
-	e.switches.mu.Lock()
-	defer e.switches.mu.Unlock()
-	names := slices.DeleteFunc(e.MergingOff(), func(name string) bool { return name == table || on && table == "" })
-	if !on {
-		names = append(names, table)
-	}
-	e.switches.names.Store(&names)
+// SetMergingOff turns merging off for the tables called name or schema.name, in every database, and on for all others.
+// The empty name stands for all tables.
+func (e *Engine) SetMergingOff(tables []string) {
+	e.switches.names.Store(new(slices.Compact(slices.Sorted(slices.Values(tables)))))
 }
 
-// MergingOff lists what SetMerging has turned off.
+// MergingOff lists what SetMergingOff has turned off.
 func (e *Engine) MergingOff() []string { return slices.Clone(e.switches.list()) }
 
 func (w *switches) list() []string {

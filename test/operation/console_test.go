@@ -143,6 +143,13 @@ func TestMergingCanBeSwitched(t *testing.T) {
 		{"", "DISABLE MERGING", false},
 		{"", "ENABLE MERGING", true},
 		{"no-merge = ['*']", "RELOAD", false},
+		{"no-merge = ['*']", "ENABLE MERGING", false}, // neither list undoes the other
+		{"no-merge = ['events']", "RELOAD", false},
+		{"no-merge = ['events']", "DISABLE MERGING events", false},
+		{"no-merge = ['events']", "ENABLE MERGING events", false},
+		{"no-merge = ['events']", "DISABLE MERGING events", false},
+		{"", "RELOAD", false},
+		{"", "ENABLE MERGING events", true},
 		{"no-merge = ['public.events']", "RELOAD", false},
 		{"no-merge = ['audited']", "RELOAD", true},
 	} {

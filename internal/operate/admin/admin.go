@@ -70,7 +70,7 @@ type Backends interface {
 // Merging is what the console needs of the merge engine.
 type Merging interface {
 	Shapes() []merge.ShapeInfo
-	SetMerging(table string, on bool)
+	SetMergingOff(tables []string)
 	MergingOff() []string
 }
 
@@ -99,6 +99,9 @@ type Admin struct {
 	place   *contain.Place
 	web     *http.Server // nil before ServeWeb
 
+	switching sync.Mutex
+	disabled  []string // by DISABLE MERGING
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -106,7 +109,6 @@ type Admin struct {
 // New applies the no-merge setting and starts sampling for SHOW SHAPES.
 func New(cfg Config, node Node, reg *prometheus.Registry, log *slog.Logger) *Admin {
 	a := &Admin{node: node, metrics: reg, log: log, place: contain.At("admin", reg, log)}
-	a.cfg.Store(new(Config))
 	a.Reload(cfg)
 
 	reg.MustRegister(a.readyGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -121,33 +123,29 @@ func New(cfg Config, node Node, reg *prometheus.Registry, log *slog.Logger) *Adm
 	return a
 }
 
-// Reload applies new settings. It leaves the console's switches alone unless
-// no-merge has changed, so that renewing a certificate does not undo them.
+// Reload applies new settings. It leaves the console's switches alone.
 func (a *Admin) Reload(cfg Config) {
-	ApplyNoMerge(a.node.Merging, a.cfg.Swap(&cfg).NoMerge, cfg.NoMerge)
+	a.cfg.Store(&cfg)
+	a.switchMerging(func(disabled []string) []string { return disabled })
 }
 
-// ApplyNoMerge carries out a change of the no-merge setting.
-func ApplyNoMerge(merging Merging, before, after []string) {
-	if slices.Equal(before, after) {
-		return
-	}
-	for _, table := range before {
-		if !slices.Contains(after, table) {
-			merging.SetMerging(switchOf(table), true)
+// switchMerging changes the console's list of tables. Merging is off for those, and for the ones in no-merge.
+func (a *Admin) switchMerging(change func(disabled []string) []string) {
+	a.switching.Lock()
+	defer a.switching.Unlock()
+	a.disabled = change(a.disabled)
+	a.node.Merging.SetMergingOff(slices.Concat(a.cfg.Load().MergingOff(), a.disabled))
+}
+
+// MergingOff returns no-merge as the merge engine spells it.
+func (c Config) MergingOff() []string {
+	tables := slices.Clone(c.NoMerge)
+	for i, table := range tables {
+		if table == allTables {
+			tables[i] = ""
 		}
 	}
-	for _, table := range after {
-		merging.SetMerging(switchOf(table), false)
-	}
-}
-
-// switchOf returns the merge engine's name for an entry of no-merge.
-func switchOf(table string) string {
-	if table == allTables {
-		return ""
-	}
-	return table
+	return tables
 }
 
 // Close stops the sampling and the HTTP endpoints.

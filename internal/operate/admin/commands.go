@@ -95,19 +95,30 @@ func (c *console) kill(_ context.Context, args arguments) error {
 }
 
 func (c *console) disable(_ context.Context, args arguments) error {
-	c.admin.node.Merging.SetMerging(args.table, false)
+	c.admin.switchMerging(func(disabled []string) []string { return append(without(disabled, args.table), args.table) })
 	return nil
 }
 
-func (c *console) enable(_ context.Context, args arguments) error {
-	merging, table := c.admin.node.Merging, args.table
-	switch off := merging.MergingOff(); {
-	case table == "":
-	case slices.Contains(off, ""):
-		return wire.Errorf("55000", "merging is off for all tables; turn it on by ENABLE MERGING alone")
-	case !slices.Contains(off, table):
-		return wire.Errorf("42704", "SHOW DISABLED does not list %q", table)
-	}
-	merging.SetMerging(table, true)
-	return nil
+func (c *console) enable(_ context.Context, args arguments) (err error) {
+	table, configured := args.table, c.admin.cfg.Load().MergingOff()
+	c.admin.switchMerging(func(disabled []string) []string {
+		switch {
+		case table == "":
+			return nil
+		case slices.Contains(disabled, ""):
+			err = wire.Errorf("55000", "merging is off for all tables; turn it on by ENABLE MERGING alone")
+		case slices.Contains(disabled, table):
+			return without(disabled, table)
+		case slices.Contains(configured, table), slices.Contains(configured, ""):
+			err = wire.Errorf("55000", "the setting no-merge turns merging off for %q; change it, and RELOAD", table)
+		default:
+			err = wire.Errorf("42704", "SHOW DISABLED does not list %q", table)
+		}
+		return disabled
+	})
+	return err
+}
+
+func without(tables []string, table string) []string {
+	return slices.DeleteFunc(tables, func(other string) bool { return other == table })
 }
