@@ -103,9 +103,10 @@ func (s *session) attach(n need) *wire.Error {
 			return waitError(ctx, err)
 		}
 		s.lease.Attach(held, pins)
-		s.link = linkOf(held.Conn, s.m.cfg.BackendStatements)
+		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
-		if s.link.hadTemporary && s.needsTempBuffers(n.first) {
+		// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
+		if s.link.hadTemporary && (!s.hadTemporary || s.needsTempBuffers(n.first)) {
 			s.discard()
 			attempt--
 			continue
@@ -208,6 +209,7 @@ func (s *session) discard() {
 
 func (s *session) detach() (l *link) {
 	l, s.link, s.holds = s.link, nil, 0
+	s.statements.Leave()
 	s.published.backend.Store(0)
 	s.published.pin.Store(nil)
 	return l

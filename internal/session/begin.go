@@ -12,7 +12,7 @@ import (
 // backend a round trip to the client. It goes as Bind and Execute with no Sync behind it: if it were a Query and a
 // cancel hit it, the statement would run in autocommit.
 
-// maxBegin is the longest BEGIN that is deferred. Backends keep each text prepared, so one with a trace's ID in a comment is not.
+// maxBegin is the longest BEGIN that is deferred. The session keeps its text meanwhile.
 const maxBegin = 96
 
 func (s *session) deferBegin(st *prepared.Statement) {

@@ -133,6 +133,9 @@ func (s *session) leftNothing() bool {
 	if s.listener != nil {
 		effects |= classify.Notifies
 	}
+	if !s.hadTemporary {
+		effects |= classify.Creates
+	}
 	unknown := func(name string) bool {
 		_, known := s.settings.Get(name)
 		return !known

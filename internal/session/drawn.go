@@ -37,7 +37,7 @@ func (s *session) queueSequenceProbe(test *lease.Test) {
 	s.m.metrics.probes.sequences.Inc()
 	l.undefer()
 	if d := l.draws(); d.Unnamed || len(d.Named) > lease.MaxSequences || l.failed || !l.replaySince.IsZero() || !s.streak().Sure() {
-		l.executeOnce(s.sequences.ProbeSQL(d, firstLockWait), op{hidden: true, asked: true})
+		l.execute(s.sequences.ProbeSQL(d, firstLockWait), op{hidden: true, asked: true})
 	} else {
 		test.Sequences = d.Named
 	}

@@ -1,13 +1,11 @@
 package session
 
 import (
-	"bytes"
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/pipeline"
-	"pgcarpool/internal/session/prepared"
 )
 
 // failure handles an ErrorResponse.
@@ -20,13 +18,7 @@ func (s *session) failure(o *op, body []byte) error {
 	case l.owesBegin(): // the server skips all that follows
 		return l.lose(beginError{e})
 	case o.asked:
-		if l.answer.err = e; e.Code == "26000" && o.typ == wire.MsgBind { // a function has deallocated our statements
-			l.cache.ForgetAll()
-			l.unfit = true
-		}
-		if o.lends && e.Class() != "42" { // such as a timeout; the statement's absence is no sign of a DEALLOCATE
-			l.lentAll = false
-		}
+		l.answer.err = e
 	default:
 		l.failed = true
 		l.channel.Failed = true
@@ -60,16 +52,10 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 		s.out = errMayNotSignal().Append(s.out)
 		return
 	}
-	if o.hidden && o.typ == wire.MsgParse && o.lends { // its text is not that of the client's message
+	if o.lends { // its text is not that of the client's message
 		body = carry.EditPosition(body, func(int) int { return 0 })
-	}
-	if o.edited != nil {
+	} else if o.edited != nil {
 		body = carry.EditPosition(body, o.edited.Origin)
-	}
-	if bytes.HasPrefix(o.alias, []byte(prepared.Prefix)) {
-		// A function has deallocated our statements.
-		l.unfit = l.unfit || e.Code == "26000" && string(o.alias) != absentName
-		body = bytes.ReplaceAll(body, o.alias, o.name)
 	}
 	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
 }

@@ -178,7 +178,7 @@ func (s *session) forwardSync() error {
 		l.run(backend.DurableCommit)
 	}
 	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
-		l.cache.Retire(l.parse(nil, nil, op{hidden: true}))
+		l.parseAs(nil, nil, nil, op{hidden: true})
 	}
 	s.midPipeline = false
 	l.sync(op{})

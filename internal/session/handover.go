@@ -1,14 +1,12 @@
 package session
 
 import (
-	"crypto/rand"
 	"slices"
 
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/prepared"
 )
 
 // While a channel moves from a leased backend to the hub, both get its notifications, each in its own time.
@@ -127,7 +125,7 @@ func (s *session) catchUpNotifications() error {
 // handOver moves the backend's channels to the hub, and delivers all notifications up to then, each once.
 // The hub has had those that are kept all along.
 func (s *session) handOver(channels []string, kept map[string]bool) error {
-	mark := prepared.Prefix + rand.Text()
+	mark := newName()
 	for _, channel := range append(channels, mark) {
 		if e := s.listen(s.ctx, channel); e != nil { // it has committed, so a cancel is too late
 			return e

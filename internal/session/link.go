@@ -16,7 +16,6 @@ import (
 type link struct {
 	conn *backend.Conn
 
-	cache   *prepared.Cache
 	unnamed *prepared.Statement // what the unnamed statement is, if that is known
 
 	defaultRole, defaultPath string // what RESET gives; the role is empty until they have been read
@@ -47,8 +46,7 @@ type transaction struct {
 
 	portal  *prepared.Statement                   // of the unnamed portal
 	portals map[classify.Name]*prepared.Statement // named portals whose statements are followed
-	lent    []classify.Name                       // the client's own statement names that may exist on the backend
-	lentAll bool                                  // all of them were lent
+	lent    []classify.Name                       // the statements that PREPARE has made on the backend
 	channel carry.Channels
 
 	bound     bool // a portal has been made or a Query run
@@ -129,10 +127,10 @@ func (l *link) nextTransaction(holds carry.Holds) {
 	l.forgetTransaction()
 }
 
-func linkOf(conn *backend.Conn, capacity int) *link {
+func linkOf(conn *backend.Conn) *link {
 	l, ok := conn.Local.(*link)
 	if !ok {
-		l = &link{conn: conn, cache: prepared.NewCache(capacity)}
+		l = &link{conn: conn}
 		conn.Local = l
 	}
 	return l

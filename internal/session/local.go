@@ -74,7 +74,7 @@ func (s *session) recogniseExtended() (st *prepared.Statement, err error) {
 	if !r.parses {
 		return s.statements.Get(s.bind.Statement), nil
 	}
-	if name := s.parse.Name; len(name) > 0 && (s.statements.Get(name) != nil || s.roomFor(len(s.parse.SQL)) != nil) {
+	if name := s.parse.Name; len(name) > 0 && (s.statements.Get(name) != nil || s.roomFor(prepared.SizeOf(len(s.parse.SQL), len(s.parse.Params))) != nil) {
 		return nil, nil
 	}
 	return s.statements.Create(&s.parse, s.parsing), nil

@@ -24,8 +24,8 @@ import (
 // Config bounds what one client may cost.
 type Config struct {
 	MaxMessageMB       int           `name:"max-message-mb" default:"64" help:"The largest message that a client may send, in MiB. Results of any size are streamed."`
-	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text may add up to max-message-mb."`
-	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many of the clients' prepared statements stay prepared on each backend."`
+	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text and types may add up to max-message-mb."`
+	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"Has no effect, and is accepted for older config files."`
 	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
 	AlwaysReadLocks    bool          `name:"always-read-locks" help:"Look for session advisory locks after every transaction that passes through, and not only where one may have been taken. Each look copies the server's whole table of locks."`
 }
@@ -37,8 +37,6 @@ func (c Config) Validate() error {
 		return errors.New("max-message-mb: must be from 1 to 1024")
 	case c.MaxStatements < 1:
 		return errors.New("max-client-statements: must be at least 1")
-	case c.BackendStatements < 8:
-		return errors.New("max-backend-statements: must be at least 8")
 	case c.ClientStallTimeout <= 0:
 		return errors.New("client-stall-timeout: must be positive")
 	}

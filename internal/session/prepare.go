@@ -1,18 +1,18 @@
 package session
 
 import (
-	"bytes"
-	"crypto/rand"
-
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
 )
 
-// A client's statements live on backends under the proxy's names, where clients that prepared the same thing
-// share them. The session's table changes as each message is forwarded, so that later messages of a pipeline
-// see the change, and undo takes it back if the server fails or skips the message.
+// A lease begins with no statement and no plan on its backend. Each of the client's statements is parsed there, under
+// the client's own name, when it is first needed, and the scrub drops them all. Keeping them would save that Parse, but
+// a parsed statement holds the tables, constants and settings of whoever parsed it, and of that moment.
+//
+// The session's table changes as each message is forwarded, so that later messages of a pipeline see the change, and
+// undo takes it back if the server fails or skips the message.
 
 func (s *session) forwardParse(body []byte) error {
 	l, p := s.link, &s.parse
@@ -21,12 +21,9 @@ func (s *session) forwardParse(body []byte) error {
 		return nil
 	}
 	if len(p.Name) > 0 {
-		if existing := s.statements.Get(p.Name); existing != nil { // let the server say so
-			s.lendName(classify.NameOf(p.Name), existing)
-			l.pass(body, op{typ: wire.MsgParse})
-			return nil
-		}
-		if e := s.roomFor(len(p.SQL)); e != nil {
+		if existing := s.statements.Get(p.Name); existing != nil { // the server refuses, unless a function has deallocated it
+			s.lendName(p.Name, existing)
+		} else if e := s.roomFor(prepared.SizeOf(len(p.SQL), len(p.Params))); e != nil {
 			l.fail(e)
 			return nil
 		}
@@ -36,32 +33,27 @@ func (s *session) forwardParse(body []byte) error {
 		return err
 	}
 	st.Parsing = s.parsing
-	o := op{typ: wire.MsgParse, stmt: st, name: bytes.Clone(p.Name), replaced: s.statements.Put(p.Name, st)}
-	if len(p.Name) == 0 && s.nextIs(wire.MsgBind) { // mostly used once, so not worth a name
-		l.pass(body, o)
-		l.unnamed = st
+	name := l.keep(p.Name)
+	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})
+	if s.setCopy(name, st, prepared.Ready); len(name) > 0 {
+		l.named++
+	} else if s.nextIs(wire.MsgBind) { // mostly used once, so not worth describing
 		return nil
 	}
-	if len(p.Name) > 0 {
-		l.named++
-	}
-	s.prepareAfresh(st, o)
-	if l.lentAll && len(p.Name) > 0 { // or it would be taken for one that a function has deallocated
-		s.lend(classify.NameOf(p.Name), st)
-	}
+	s.learn(name, st)
 	return nil
 }
 
-// prepareAfresh parses a statement even if the backend has its like, since only a new Parse tells what the
-// text means now.
-func (s *session) prepareAfresh(st *prepared.Statement, o op) {
-	l := s.link
-	st.Copy = s.parseAsBefore(st, st.SQL, o)
-	if !s.summaryOf(st).Plannable {
-		l.cache.Store(s.keyFor(st), st.Copy)
-		return
+// learn asks for the types that a statement's Parse has just fixed.
+func (s *session) learn(name []byte, st *prepared.Statement) {
+	if s.summaryOf(st).Plannable {
+		s.link.describe(wire.KindStatement, name, op{hidden: true, learns: true, stmt: st})
 	}
-	l.describe(wire.KindStatement, st.Copy.Name, op{hidden: true, learns: true, stmt: st, prepared: st.Copy})
+}
+
+// learned completes learn.
+func (s *session) learned(o *op) {
+	s.statements.Describe(o.stmt, &merge.Description{Params: s.link.answer.params, Fields: s.link.answer.fields})
 }
 
 // isDated reports whether a statement's literals would be read differently now than when it was parsed.
@@ -78,105 +70,133 @@ func (s *session) asBefore(st *prepared.Statement) (restore func()) {
 	return func() { s.link.run(adjustingSQL(st.Parsing, s.parsing)) }
 }
 
-func (s *session) parseAsBefore(st *prepared.Statement, sql []byte, o op) *prepared.Copy {
+// copyOf returns what the backend has of a statement.
+func (s *session) copyOf(name []byte, st *prepared.Statement) prepared.Copy {
+	switch {
+	case len(name) > 0:
+		return s.statements.Copy(st)
+	case s.link.unnamed == st:
+		return prepared.Ready
+	}
+	return prepared.Absent
+}
+
+func (s *session) setCopy(name []byte, st *prepared.Statement, c prepared.Copy) {
+	switch {
+	case len(name) > 0:
+		s.statements.SetCopy(st, c)
+	case c >= prepared.Unchecked:
+		s.link.unnamed = st
+	default:
+		s.link.unnamed = nil
+	}
+}
+
+// has reports whether the backend has at least such a copy of a statement, and one that needs no rewriting.
+func (s *session) has(name []byte, st *prepared.Statement, least prepared.Copy) bool {
+	rewritten := s.isRewritten(st)
+	return st.Native || s.copyOf(name, st) >= least && !rewritten
+}
+
+// isRewritten classifies a statement, and reports whether each use of it needs a text of its own.
+func (s *session) isRewritten(st *prepared.Statement) bool {
+	return len(s.summaryOf(st).SequenceCalls) > 0 && s.sequences.Any()
+}
+
+// parseAgain gives the backend a text under a statement's name.
+func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as prepared.Copy, o op) {
+	l := s.link
+	if len(name) > 0 {
+		l.close(wire.KindStatement, name, op{hidden: true})
+	}
+	o.hidden, o.copies = true, st
+	l.parseAs(name, sql, st.Params(), o)
+	s.setCopy(name, st, as)
+}
+
+// place parses a statement on the backend, with the meaning that its literals had at its own Parse.
+func (s *session) place(name []byte, st *prepared.Statement, o op) error {
+	l, as := s.link, prepared.Unchecked
+	sql, edits := s.rewrite(st)
+	if o.edited = edits; edits != nil {
+		as = prepared.StandIn
+	}
+	if len(l.send)+len(sql) > maxAhead && l.awaitsRows() {
+		if err := s.catchUp(); err != nil {
+			return err
+		}
+	}
 	defer s.asBefore(st)()
-	return s.link.parse(sql, st.Params(), o)
+	s.parseAgain(name, st, sql, as, o)
+	return nil
 }
 
-// keyFor returns the key under which a classified statement is shared.
-func (s *session) keyFor(st *prepared.Statement) prepared.Key {
-	if st.Unnamed { // a shared one would turn to a generic plan, so each only replaces the last
-		return prepared.Key{}
-	}
-	key := prepared.Key{Digest: st.Identity(), Parsing: s.parsing}
-	if s.link.parsing != parsingReported && st.Summary.Strings { // the settings are not known, so it is shared with nobody
-		rand.Read(key.Digest[:])
-	}
-	return key
-}
-
-// learned completes prepareAfresh.
-func (s *session) learned(o *op) {
-	l, st := s.link, o.stmt
-	st.Described(&merge.Description{Params: l.answer.params, Fields: l.answer.fields})
-	if l.cache.Has(o.prepared) {
-		l.cache.Store(s.keyFor(st), o.prepared)
-	}
-}
-
-// locate returns the backend's name for a client's statement, after preparing it there if need be. The
-// caller must check s.skipping.
-func (s *session) locate(name []byte, st *prepared.Statement) ([]byte, error) {
+// provide makes sure that the backend has a statement that is about to run. The caller must check s.skipping.
+func (s *session) provide(name []byte, st *prepared.Statement, o op) error {
 	l := s.link
 	switch {
-	case st == nil:
-		return s.missing(name), nil
-	case st.Native:
-		return name, nil
-	case s.tx == wire.TxFailed && !l.recovers && !s.summaryOf(st).Recovers():
+	case st == nil && len(name) == 0: // so that the server says that there is none
+		l.close(wire.KindStatement, name, op{hidden: true})
+		return nil
+	case st == nil, s.has(name, st, prepared.Ready):
+		return nil
+	case s.tx == wire.TxFailed && !l.recovers && !st.Summary.Recovers():
 		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
-		p := l.parse(nil, st.Params(), op{hidden: true})
-		l.cache.Retire(p)
-		return p.Name, nil
-	case s.needsOwnCopy(st):
-		sql, edits := s.rewrite(st)
-		p := s.parseAsBefore(st, sql, op{hidden: true, edited: edits})
-		defer l.cache.Retire(p)
-		return p.Name, s.checkResult(st, p.Name, nil)
-	case l.unnamed == st:
-		return nil, nil
-	case l.cache.Has(st.Copy):
-		return st.Copy.Name, nil
-	case st.Desc == nil && s.summaryOf(st).Plannable:
-		s.prepareAfresh(st, op{hidden: true})
-		return st.Copy.Name, nil
-	}
-	s.summaryOf(st)
-	key := s.keyFor(st)
-	if p := l.cache.Find(key); !st.Unnamed && p != nil {
-		st.Copy = p
-		return p.Name, nil
-	}
-	p := s.parseAsBefore(st, st.SQL, op{hidden: true})
-	l.cache.Store(key, p)
-	st.Copy = p
-	return p.Name, s.checkResult(st, p.Name, p)
-}
-
-// needsOwnCopy reports whether a statement is parsed anew for each use. When the server plans a cached statement
-// again it also reads its literals again, so a dated one could be misled by a shared copy, or spoil it.
-func (s *session) needsOwnCopy(st *prepared.Statement) bool {
-	return s.isDated(st) || len(s.summaryOf(st).SequenceCalls) > 0 && s.sequences.Any()
-}
-
-// checkResult fails as the server would if DDL has changed the result of a statement just prepared again.
-// That must be known before the statement runs, so it costs a round trip.
-func (s *session) checkResult(st *prepared.Statement, name []byte, shared *prepared.Copy) error {
-	l := s.link
-	if st.Desc == nil || len(st.Desc.Fields) == 0 || !st.Summary.Plannable {
+		s.parseAgain(name, st, nil, prepared.StandIn, o)
 		return nil
 	}
-	l.describe(wire.KindStatement, name, op{hidden: true, learns: true, prepared: shared})
+	// The settings that a dated one needs must not begin the client's transaction.
+	if !s.has(name, st, prepared.Unchecked) && s.isDated(st) && s.tx == wire.TxIdle && !l.bound {
+		if err := s.apart(func() error { return s.place(name, st, o) }); err != nil || s.skipping {
+			return err
+		}
+	}
+	if !s.has(name, st, prepared.Unchecked) {
+		if err := s.place(name, st, o); err != nil {
+			return err
+		}
+	}
+	if s.copyOf(name, st) == prepared.Unchecked {
+		s.setCopy(name, st, prepared.Ready)
+	}
+	return s.checkResult(name, st)
+}
+
+// apart runs the messages that queue adds as a transaction of their own, and hides its failure. Nothing of the client's
+// may have run. The caller must check s.skipping.
+func (s *session) apart(queue func() error) error {
+	l := s.link
+	if err := s.catchUp(); err != nil || s.skipping {
+		return err
+	}
+	if err := queue(); err != nil {
+		return err
+	}
+	ops := l.ops.Pending()
+	for i := range ops {
+		ops[i].asked = true
+	}
+	l.sync(op{hidden: true})
+	return s.exchange()
+}
+
+// checkResult fails as the server would if DDL has changed the result of a statement just parsed again.
+// That must be known before the statement runs, so it costs a round trip.
+func (s *session) checkResult(name []byte, st *prepared.Statement) error {
+	l := s.link
+	if st.Desc == nil {
+		s.learn(name, st)
+		return nil
+	} else if len(st.Desc.Fields) == 0 || !st.Summary.Plannable {
+		return nil
+	}
+	l.describe(wire.KindStatement, name, op{hidden: true, learns: true, copies: st})
 	if err := s.catchUp(); err != nil || s.skipping || prepared.SameResult(st.Desc.Fields, l.answer.fields) {
 		return err
 	}
-	if shared != nil {
-		l.cache.Retire(shared)
-	}
+	s.setCopy(name, st, prepared.StandIn)
 	l.fail(errResultChanged())
 	return s.catchUp()
-}
-
-// missing returns a name for which the server will say that the client has no such statement.
-func (s *session) missing(name []byte) []byte {
-	l := s.link
-	if bytes.HasPrefix(name, []byte(prepared.Prefix)) {
-		return []byte(absentName)
-	}
-	if len(name) == 0 || s.mayBeStray(classify.NameOf(name)) {
-		l.close(wire.KindStatement, name, op{hidden: true})
-	}
-	return name
 }
 
 func (s *session) forwardBind(body []byte) error {
@@ -191,21 +211,20 @@ func (s *session) forwardBind(body []byte) error {
 			l.fail(e)
 			return nil
 		} else if replacement != nil {
-			st = replacement
+			name, st = nil, replacement
 		}
 		if err := s.admit(st, b.Params); err != nil {
 			return err
 		}
 		st.Bound = true
 	}
-	alias, err := s.locate(name, st)
-	if err != nil || s.skipping {
+	if err := s.provide(name, st, op{}); err != nil || s.skipping {
 		return err
 	}
 	var room [128]byte
-	l.relay(wire.MsgBind, wire.AppendString(wire.AppendString(room[:0], b.Portal), alias), body[len(b.Portal)+len(name)+2:])
+	l.relay(wire.MsgBind, wire.AppendString(wire.AppendString(room[:0], b.Portal), name), body[len(b.Portal)+len(b.Statement)+2:])
 	l.bound, l.admitted = true, st
-	l.push(op{typ: wire.MsgBind, name: l.keep(name), alias: l.keep(alias), portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)})
+	l.push(op{typ: wire.MsgBind, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)})
 	l.notePortal(b.Portal, st)
 	return nil
 }
@@ -249,15 +268,36 @@ func (s *session) forwardDescribe(body []byte) error {
 			return err
 		}
 	}
-	if st != nil && s.tx == wire.TxFailed && !l.recovers && s.mayReturnRows(st) {
-		l.fail(errAborted())
-		return nil
+	if st != nil && !s.has(target.Name, st, prepared.Ready) {
+		if s.tx == wire.TxFailed && !l.recovers && s.mayReturnRows(st) {
+			l.fail(errAborted())
+			return nil
+		} else if st.Desc != nil && st.Summary.Plannable {
+			return s.describeAsBefore(target.Name, st)
+		}
 	}
-	name, err := s.locate(target.Name, st)
-	if err != nil || s.skipping {
+	if err := s.provide(target.Name, st, op{}); err != nil || s.skipping {
 		return err
 	}
-	l.describe(wire.KindStatement, name, op{name: l.keep(target.Name), alias: name})
+	l.pass(body, op{typ: wire.MsgDescribe})
+	return nil
+}
+
+// describeAsBefore describes a statement that the backend lacks. The server gives the parameters before it looks at any
+// table, and looks only if there are rows.
+func (s *session) describeAsBefore(name []byte, st *prepared.Statement) error {
+	l, fields := s.link, st.Desc.Fields
+	if err := s.catchUp(); err != nil || s.skipping {
+		return err
+	}
+	s.out = wire.AppendParameterDescription(s.out, st.Desc.Params)
+	if len(fields) > 0 && (!l.bound || !s.isDated(st)) { // a dated one's settings must not come between a Bind and its Execute
+		if err := s.provide(name, st, op{}); err != nil || s.skipping {
+			return err
+		}
+		fields = l.answer.fields
+	}
+	s.out = wire.AppendRowDescription(s.out, fields, nil)
 	return nil
 }
 
@@ -278,23 +318,20 @@ func (s *session) forwardClose(body []byte) {
 		l.pass(body, op{typ: wire.MsgClose})
 		return
 	}
-	o := op{name: l.keep(target.Name), replaced: s.statements.Put(target.Name, nil)}
-	if bytes.HasPrefix(target.Name, []byte(prepared.Prefix)) {
-		target.Name = []byte(absentName)
-	}
-	l.close(wire.KindStatement, target.Name, o)
+	l.close(wire.KindStatement, target.Name, op{name: l.keep(target.Name), replaced: s.statements.Put(target.Name, nil)})
 }
 
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
 	l := s.link
+	if o.copies != nil {
+		s.statements.SetCopy(o.copies, prepared.Absent)
+		l.unnamed = nil
+	}
 	switch o.typ {
 	case wire.MsgParse:
 		l.unnamed = nil
-		if o.prepared != nil {
-			l.cache.Forget(o.prepared)
-		}
-		if failed { // the server drops the old unnamed statement first
+		if failed && len(o.name) == 0 { // the server drops the old unnamed statement first
 			o.replaced = nil
 		}
 		if o.stmt != nil {
@@ -304,19 +341,17 @@ func (s *session) undo(o *op, failed bool) {
 		if !o.hidden {
 			l.notePortal(o.portal, o.replaced)
 		}
-	case wire.MsgDescribe, wire.MsgClose:
-		if o.prepared != nil {
-			l.cache.Retire(o.prepared)
-		} else if o.replaced != nil {
+	case wire.MsgClose:
+		if o.replaced != nil {
 			s.statements.Put(o.name, o.replaced)
 		}
 	}
 }
 
-// roomFor returns an error if the client may not keep one more named statement of this length.
-func (s *session) roomFor(length int) *wire.Error {
+// roomFor returns an error if the client may not keep one more named statement of this size.
+func (s *session) roomFor(size int) *wire.Error {
 	cfg := &s.m.cfg
-	if len(s.statements.Named) < cfg.MaxStatements && s.statements.Size()+length <= cfg.maxMessage() {
+	if len(s.statements.Named) < cfg.MaxStatements && s.statements.Size()+size <= cfg.maxMessage() {
 		return nil
 	}
 	e := wire.Errorf("54000", "a client may keep %d prepared statements, of %d MiB in all", cfg.MaxStatements, cfg.MaxMessageMB)

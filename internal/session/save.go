@@ -146,6 +146,7 @@ func (s *session) probeHolds() error {
 	rows, err := s.ask(carry.HoldsSQL)
 	if err == nil {
 		s.holds, s.link.hadTemporary = s.holds.Probed(rows)
+		s.hadTemporary = s.hadTemporary || s.link.hadTemporary
 	}
 	return err
 }

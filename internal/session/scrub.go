@@ -73,6 +73,7 @@ func (s *session) queueScrub(test *lease.Test) {
 	if l.answer = (answer{}); !l.probing {
 		l.undefer()
 	}
+	s.statements.Leave()
 	s.lease.Scrub(test, s.pooledSettings(), scrubber{l})
 }
 

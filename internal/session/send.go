@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 
 	"pgcarpool/internal/pg/wire"
@@ -8,52 +9,28 @@ import (
 	"pgcarpool/internal/session/prepared"
 )
 
-// closeRetired rides on a Parse, which is the only thing that adds statements.
-func (l *link) closeRetired() {
-	for _, p := range l.cache.TakeRetired() {
-		l.close(wire.KindStatement, p.Name, op{hidden: true, prepared: p})
-	}
-}
+// The names of the proxy's own statement and portal, and of a statement that no backend has. No client's will equal them.
+var ownName, absentName = []byte(newName()), []byte(newName())
 
-// parse prepares text under a new name.
-func (l *link) parse(sql []byte, params []uint32, o op) *prepared.Copy {
-	l.closeRetired()
-	o.prepared = l.cache.New()
-	l.parseAs(o.prepared.Name, sql, params, o)
-	return o.prepared
-}
-
-const ownPortal = prepared.Prefix + "portal"
+func newName() string { return "pgcarpool_" + rand.Text() }
 
 // run executes a statement of the proxy's own among the client's messages, and hides all but its failure. It has
-// a portal of its own, since the client may yet execute the unnamed one.
+// a name and a portal of its own, since the client may yet use the unnamed ones.
 func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
 
 func (l *link) runAs(sql string, o op) {
-	l.bindAndExecute([]byte(ownPortal), l.own(sql, o), o, nil)
-	l.close(wire.KindPortal, []byte(ownPortal), op{hidden: true, begins: o.begins})
+	closing := op{hidden: true, begins: o.begins}
+	l.close(wire.KindStatement, ownName, closing) // which a failure may have left
+	l.parseAs(ownName, []byte(sql), nil, o)
+	l.bindAndExecute(ownName, ownName, o, nil)
+	l.close(wire.KindPortal, ownName, closing)
+	l.close(wire.KindStatement, ownName, closing)
 }
 
 // execute executes a statement of the proxy's own, where the client has no use for the unnamed portal.
 func (l *link) execute(sql string, o op, args ...string) {
-	l.bindAndExecute(nil, l.own(sql, o), o, args)
-}
-
-// executeOnce is execute for a text that is not worth keeping prepared.
-func (l *link) executeOnce(sql string, o op) {
 	l.parseAs(nil, []byte(sql), nil, o)
-	l.bindAndExecute(nil, nil, o, nil)
-}
-
-// own returns the name of a statement of the proxy's own, after preparing it if need be.
-func (l *link) own(sql string, o op) []byte {
-	key := prepared.Key{Own: sql}
-	p := l.cache.Find(key)
-	if p == nil {
-		p = l.parse([]byte(sql), nil, o)
-		l.cache.Store(key, p)
-	}
-	return p.Name
+	l.bindAndExecute(nil, nil, o, args)
 }
 
 func (l *link) bindAndExecute(portal, name []byte, o op, args []string) {
@@ -72,11 +49,8 @@ func (l *link) bindAndExecute(portal, name []byte, o op, args []string) {
 
 // fail makes the server fail at this point of the pipeline, and the client see e as the reason.
 func (l *link) fail(e *wire.Error) {
-	l.describe(wire.KindStatement, []byte(absentName), op{hidden: true, reason: e})
+	l.describe(wire.KindStatement, absentName, op{hidden: true, reason: e})
 }
-
-// absentName is a statement that no backend has.
-const absentName = prepared.Prefix + "0"
 
 // op is a message that the server has yet to answer.
 type op struct {
@@ -84,16 +58,15 @@ type op struct {
 	hidden    bool // the proxy's own: the client sees none of its replies, except an error
 	asked     bool // nor that, which goes to link.answer with any rows
 	notices   bool // it is hidden, but its notices are the client's
-	lends     bool // it gives the backend a statement under the client's name
+	lends     bool // it parses a statement that the client's text only names
 	scrubs    bool // it is part of a scrub
 	begins    bool // the BEGIN that the client has been answered for
 	learns    bool // a Describe that fills in its statement's description
 	refreshes bool // its row is for session.parsing
 
 	stmt     *prepared.Statement
-	prepared *prepared.Copy
-	name     []byte              // the client's name for stmt, if this op changes what that stands for or may show it
-	alias    []byte              // the backend's name for it
+	copies   *prepared.Statement // of which the backend has no sound copy unless this op succeeds
+	name     []byte              // the client's name for a statement, if this op changes what that stands for
 	portal   []byte              // of a Bind
 	replaced *prepared.Statement // what the client's name, or that portal, stood for before
 	reason   *wire.Error         // replaces the server's error

@@ -59,6 +59,8 @@ type session struct {
 	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 
+	hadTemporary bool // a connection of its own would have a temporary schema
+
 	// The backend, while there is one.
 	lease lease.Lease
 	begin string      // the BEGIN that the next backend is owed

@@ -56,7 +56,7 @@ func newRigOn(t *testing.T, pg *harness.Postgres, setup ...string) *rig {
 	t.Cleanup(engine.Close)
 	t.Cleanup(hub.Close)
 
-	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, BackendStatements: 8, ClientStallTimeout: 200 * time.Millisecond}
+	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, ClientStallTimeout: 200 * time.Millisecond}
 	r := &rig{t: t, ctx: t.Context(), login: backend.Login{Database: db.Database, User: db.User}}
 	r.Manager = New(cfg, p, engine, hub, cancel.New(cancel.Config{}, reg, log), memory.New(memory.Config{}, reg, log), reg, log)
 	t.Cleanup(p.Join(r.login, func() {}))

@@ -14,8 +14,7 @@ import (
 )
 
 // PREPARE, EXECUTE and DEALLOCATE share their names with the protocol's statements. They reach the server
-// unchanged: any statement that they name is lent to the backend under the client's own name, and taken back
-// when the session settles.
+// unchanged, after any statement that they name has been lent to the backend.
 
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(text *prepared.Statement, effects classify.Effects) error {
@@ -26,13 +25,13 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.needsAllLent(summary, effects)
-	if all {
+	if s.needsAllLent(summary, effects) {
 		if err := s.lendAll(); err != nil {
 			return err
 		}
 	}
 	var met map[classify.Name]bool // all lending precedes the text, so a name's first command decides
+	early := false                 // a statement is parsed ahead of others that precede its EXECUTE
 	for i := range summary.Commands {
 		c := &summary.Commands[i]
 		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || met[c.Name] {
@@ -45,16 +44,18 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 		name, st := c.Name, s.statements.Named[c.Name]
 		switch {
 		case st == nil:
-			s.freeName(name)
 		case c.Verb != classify.Execute:
-			if !all {
-				s.lendName(name, st)
-			}
+			s.lendName(name.Bytes(), st)
 		default:
+			absent := !s.has(name.Bytes(), st, prepared.Ready)
 			if err := s.lendToExecute(name, st, text); err != nil {
 				return err
 			}
+			early = early || absent && c.Index > 0
 		}
+	}
+	if early && effects.Has(classify.Creates|classify.ChangesSchema|classify.Dynamic) {
+		l.run("DISCARD PLANS") // so that EXECUTE finds the tables that the text has made by then
 	}
 	return nil
 }
@@ -80,10 +81,7 @@ func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement
 			l.reach.Effects |= classify.Opaque
 		}
 	}
-	if s.lend(name, st); st.Native {
-		return nil
-	}
-	return s.checkResult(st, name.Bytes(), nil)
+	return s.provide(name.Bytes(), st, op{lends: true})
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -131,30 +129,41 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 	return nil
 }
 
-// lendAll leaves the backend with the client's statements and no others.
+// lendAll gives the backend all of the client's statements.
 func (s *session) lendAll() error {
 	l := s.link
 	if ok, err := s.maySync(); !ok {
 		return err
 	}
-	l.lentAll = true
 	for name, st := range s.statements.Named {
-		first := len(l.ops.Pending())
-		s.lend(name, st)
-		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
-			for ops, i := l.ops.Pending(), first; i < len(ops); i++ {
-				ops[i].asked, ops[i].lends = true, true
-			}
-			l.sync(op{hidden: true})
+		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || slices.Contains(l.lent, name)) {
+			continue
 		}
-		if len(l.send) > maxAhead {
-			if err := s.catchUp(); err != nil {
-				return err
-			}
+		lend := func() error { return s.lendAsMade(name, st) }
+		var err error
+		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
+			err = s.apart(lend)
+		} else {
+			err = lend()
+		}
+		if err != nil {
+			return err
 		}
 	}
-	l.cache.RetireAll() // last, since lending may prepare statements of the proxy's own
-	l.closeRetired()
+	return nil
+}
+
+// lendAsMade lends a statement so that pg_prepared_statements shows how it was made.
+func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
+	l := s.link
+	if rewritten := s.isRewritten(st); st.Source == nil || rewritten {
+		return s.place(name.Bytes(), st, op{lends: true})
+	}
+	defer s.asBefore(st)()
+	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+	l.runAs(string(st.Source), op{hidden: true, lends: true, copies: st})
+	s.statements.SetCopy(st, prepared.Unchecked)
+	l.noteLent(name)
 	return nil
 }
 
@@ -171,56 +180,21 @@ func (s *session) needsAllLent(summary *classify.Summary, effects classify.Effec
 	return effects.Has(needAllLent)
 }
 
-// freeName makes sure that nothing of the proxy's making has this name on the backend.
-func (s *session) freeName(name classify.Name) {
-	l := s.link
-	if bytes.HasPrefix(name.Bytes(), []byte(prepared.Prefix)) {
-		l.cache.RetireAll()
-		l.closeRetired()
-		l.unfit = true // a later name could collide with it
+// lendName makes sure that the backend has a statement's name, where only the name matters.
+func (s *session) lendName(name []byte, st *prepared.Statement) {
+	if s.statements.Copy(st) == prepared.Absent {
+		s.parseAgain(name, st, nil, prepared.StandIn, op{lends: true})
 	}
-	if s.mayBeStray(name) {
-		l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-	}
-}
-
-// mayBeStray reports whether the backend may have a statement of this name that is not the client's. No scrub drops
-// statements, so that includes one that a function prepared unseen for an earlier client.
-func (s *session) mayBeStray(name classify.Name) bool {
-	l := s.link
-	return slices.Contains(l.lent, name) || s.holds&carry.Prepared == 0 && !l.reach.Effects.Has(classify.MayHold)
-}
-
-// lendName gives the backend an empty statement under the client's name, where only the name matters.
-func (s *session) lendName(name classify.Name, st *prepared.Statement) {
-	if !st.Native {
-		s.freeName(name)
-		s.link.noteLent(name)
-		s.link.parseAs(name.Bytes(), nil, nil, op{hidden: true, lends: true})
-	}
-}
-
-// lend gives the backend a statement under the client's name.
-func (s *session) lend(name classify.Name, st *prepared.Statement) {
-	l := s.link
-	if st.Native {
-		return
-	}
-	s.freeName(name)
-	l.noteLent(name)
-	s.summaryOf(st)
-	defer s.asBefore(st)()
-	sql, edits := s.rewrite(st)
-	if st.Source == nil || edits != nil || !l.lentAll {
-		l.parseAs(name.Bytes(), sql, st.Params(), op{hidden: true, lends: true})
-		return
-	}
-	l.run(string(st.Source)) // so that it is listed as it was made
 }
 
 // settleStatements moves the backend's changes to the client's statements into the session.
 func (s *session) settleStatements() error {
-	if s.link.reach.Effects.Has(classify.Deallocates) {
+	l := s.link
+	unheard := l.failed && l.reach.Effects.Has(classify.Prepares) // a Query's last statement does not complete if its commit fails
+	if unheard {
+		l.reach.Effects |= classify.MayHold
+	}
+	if unheard || l.reach.Effects.Has(classify.Deallocates) {
 		if err := s.probeStatements(); err != nil {
 			return err
 		}
@@ -228,19 +202,18 @@ func (s *session) settleStatements() error {
 	return s.reclaimStatements()
 }
 
-// probeStatements finds out which statements a function has deallocated.
+// probeStatements drops the statements that the backend was given, and no longer has.
 func (s *session) probeStatements() error {
-	l := s.link
-	l.cache.RetireAll()
-	if !l.lentAll || l.failed {
-		return nil
-	}
 	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statement()")
 	if err != nil {
 		return err
 	}
-	for _, name := range l.lent {
-		if !slices.ContainsFunc(rows, func(row []string) bool { return row[0] == name.String() }) {
+	listed := map[classify.Name]bool{}
+	for _, row := range rows {
+		listed[classify.NameOf([]byte(row[0]))] = true
+	}
+	for name, st := range s.statements.Named {
+		if !listed[name] && s.statements.Copy(st) != prepared.Absent {
 			s.statements.Put(name.Bytes(), nil)
 		}
 	}
@@ -258,23 +231,25 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 	l := s.link
 	switch c.Verb {
 	case classify.Prepare:
-		if s.roomFor(c.End-c.Start) != nil {
+		if s.roomFor(c.End-c.Head) != nil {
 			l.reach.Effects |= classify.MayHold // it stays where it is
 			return
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
-		s.statements.Put(c.Name.Bytes(), &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true})
+		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true}
+		s.statements.Put(c.Name.Bytes(), st)
+		s.statements.SetCopy(st, prepared.Ready)
 		l.noteLent(c.Name)
 		l.reach.Effects |= classify.Releases
 	case classify.Deallocate:
 		s.statements.Put(c.Name.Bytes(), nil)
 	default:
 		s.statements.DropNamed()
-		l.cache.ForgetAll()
 	}
 }
 
-// reclaimStatements takes back the lent names, and first the types of those that PREPARE made.
+// reclaimStatements learns the types of the statements that PREPARE has made, and closes them: any other that the
+// backend lists as made so is a function's.
 func (s *session) reclaimStatements() error {
 	l := s.link
 	for _, name := range l.lent {
@@ -286,7 +261,10 @@ func (s *session) reclaimStatements() error {
 	}
 	for names := range slices.Chunk(l.lent, 256) {
 		for _, name := range names {
-			l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+			if st := s.statements.Named[name]; st != nil {
+				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+				s.statements.SetCopy(st, prepared.Absent)
+			}
 		}
 		l.sync(op{hidden: true})
 		if err := s.exchange(); err != nil {
@@ -297,9 +275,12 @@ func (s *session) reclaimStatements() error {
 	return nil
 }
 
+// adopt waits for no lock, since the client's answer waits with it. The server gives the parameters before it takes any.
 func (s *session) adopt(name []byte, st *prepared.Statement) error {
 	l := s.link
 	l.answer = answer{}
+	l.undefer()
+	l.execute("SELECT WHERE pg_catalog.set_config('lock_timeout', '1ms', true) IS NULL", op{hidden: true, asked: true})
 	l.describe(wire.KindStatement, name, op{hidden: true, asked: true, learns: true})
 	l.sync(op{hidden: true, asked: true})
 	if err := s.exchange(); errors.Is(err, errBackendLost) {
@@ -309,8 +290,10 @@ func (s *session) adopt(name []byte, st *prepared.Statement) error {
 		return e
 	}
 	st.Native, st.Declared = false, l.answer.params
-	if l.answer.err == nil { // otherwise its tables are gone, and it will fail when it is used
-		st.Desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
+	var desc *merge.Description
+	if l.answer.err == nil { // otherwise its tables are gone or locked, and its next use tells
+		desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
 	}
+	s.statements.Describe(st, desc)
 	return nil
 }

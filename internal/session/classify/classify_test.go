@@ -111,16 +111,6 @@ func TestCommands(t *testing.T) {
 	}
 }
 
-func TestClockLiterals(t *testing.T) {
-	for literal, want := range map[string]bool{
-		"'now'": true, "E'Today'": true, "$$tomorrow$$": true, "$x$ yesterday 12:00$x$": true, "'unknown'": false, "'2020-01-01'": false,
-	} {
-		if got := classified("SELECT " + literal).Clock; got != want {
-			t.Errorf("%s: got %v", literal, got)
-		}
-	}
-}
-
 func TestPrepareGivesItsText(t *testing.T) {
 	const sql = "SELECT 2; PREPARE p (int) AS SELECT $1 AS a; SELECT 3"
 	if c := classified(sql).Commands[0]; c.Verb != Prepare || sql[c.Start:c.End] != "SELECT $1 AS a" {

@@ -28,14 +28,15 @@ type Kind uint8
 
 // The kinds.
 const (
-	Use    Kind = iota + 1 // names it anywhere: views, policies, casts and domains apply
-	Field                  // names it after a dot, where a function of one argument may stand
-	Read                   // selects from it
-	Call                   // calls it
-	Write                  // changes its rows: triggers apply
-	Change                 // updates or deletes some: cascades apply too
-	Fill                   // fills in its defaults or, for a sequence, draws from it
-	Empty                  // truncates it, and with it the tables that refer to it
+	Use     Kind = iota + 1 // names it anywhere: views, policies, casts and domains apply
+	Field                   // names it after a dot, where a function of one argument may stand
+	Read                    // selects from it
+	Call                    // calls it
+	Write                   // changes its rows: triggers apply
+	Change                  // updates or deletes some: cascades apply too
+	Fill                    // fills in its defaults or, for a sequence, draws from it
+	Empty                   // truncates it, and with it the tables that refer to it
+	Declare                 // gives it to a variable as its type, which a backend looks up only once
 	Kinds
 )
 

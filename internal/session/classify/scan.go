@@ -10,9 +10,6 @@ import (
 // maxDepth bounds how far SQL inside string literals is followed.
 const maxDepth = 4
 
-// maxTime is the longest literal that is taken for a time.
-const maxTime = len("E'yesterday 00:00:00.000000+00:00'")
-
 // Classify replaces s with the summary of sql. It reuses s's memory.
 func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 	s.Reset()
@@ -161,7 +158,6 @@ func (sc *scanner) statement() (end int) {
 			continue
 		case sqltext.String:
 			sc.out.Strings = true
-			sc.out.Clock = sc.out.Clock || sc.tok.End-sc.tok.Start <= maxTime && sqltext.HasClockWord(sc.lexer.Text(sc.tok))
 		case sqltext.Param:
 			sc.out.Params = true
 		case sqltext.Operator:

@@ -22,7 +22,6 @@ type Summary struct {
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
 	Opens         bool // it may leave a transaction open that it has begun
 	Strings       bool // it has string literals, whose meaning can depend on settings
-	Clock         bool // a literal such as 'now' takes its value when the text is parsed
 	Params        bool // it has a parameter such as $1
 	Runs          bool // it has a query, a write, a call or a block of its own
 	Overflows     bool // it has more commands than can be followed

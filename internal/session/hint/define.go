@@ -50,6 +50,8 @@ func (o *object) add(route, what string, a, b []byte) {
 	switch {
 	case what == "many":
 		o.many = true
+	case what == "namesakes":
+		o.effect(classify.Declare).Effects |= classify.Taints
 	case what == "parent":
 		o.parent = true
 	case what == "domain":
@@ -103,6 +105,7 @@ func (e *effect) add(route, what string, a, b []byte) {
 		}
 	case "source":
 		e.addSource(string(a))
+		e.AddDeclarations(a, sourceDialect)
 	case "tree":
 		e.addSource(callsIn(string(a)))
 	case "c":

@@ -219,11 +219,11 @@ func (c *Catalog) visit(kind classify.Kind, key classify.Key, r *Reach) {
 	switch {
 	case o == nil:
 		r.miss(string(key))
-		r.Unread = r.Unread || kind != classify.Use && kind != classify.Field
+		r.Unread = r.Unread || kind != classify.Use && kind != classify.Field && kind != classify.Declare
 		return
 	case !r.mark(o, 1<<kind):
 		return
-	case o.many:
+	case o.many && kind != classify.Declare:
 		r.ambiguous = append(r.ambiguous, use{kind, classify.Key(o.key).Name()})
 		return
 	}

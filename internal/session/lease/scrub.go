@@ -33,7 +33,7 @@ const Signed = "ddl "
 // MaxSequences is the most that a Test reads.
 const MaxSequences = 4
 
-// Sender queues one statement, with no Sync. Its text is one of few, so it is worth keeping prepared.
+// Sender queues one statement, with no Sync.
 type Sender interface {
 	Send(sql string, args ...string)
 }
@@ -62,7 +62,9 @@ func (l *Lease) Scrub(test *Test, settings backend.Settings, to Sender) {
 	send("RESET ALL")
 	send("CLOSE ALL")
 	send("DISCARD SEQUENCES")
-	if test == nil { // or it has shown that there are none
+	send("DEALLOCATE ALL")
+	send("DISCARD PLANS") // those of functions and triggers
+	if test == nil {      // or it has shown that there are none
 		send("UNLISTEN *")
 		send("DISCARD TEMP")
 		send("SELECT "+unlockSQL, seed)

@@ -1,12 +1,10 @@
-// Package prepared keeps a client's prepared statements, and the copies of them that backends have. It does no I/O.
+// Package prepared keeps a client's prepared statements, and knows which of them its backend has. It does no I/O.
 package prepared
 
 import (
 	"bytes"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
@@ -24,21 +22,30 @@ type Statement struct {
 
 	Summary    *classify.Summary // valid if Classified
 	Classified bool
-	digest     Digest // valid if not zero
-	Copy       *Copy  // where it was last prepared
 	Signal     func() // what it does when it has completed, if it stands in for pg_cancel_backend or the like
-	Unnamed    bool
-	Bound      bool // a backend has been given a Bind of it
-	Native     bool // made by PREPARE in this lease, so that the backend has it under the client's name
+	Bound      bool   // a backend has been given a Bind of it
+	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
+
+	copy  Copy   // valid during lease
+	lease uint64 // see Statements.lease
+	size  int    // as Statements.size has it
 }
 
-// Digest identifies what a statement means, so that clients can share one on a backend.
-type Digest [16]byte
+// Copy says what the client's backend has under a statement's name.
+type Copy uint8
+
+// The kinds of Copy.
+const (
+	Absent    Copy = iota // nothing that is known
+	StandIn               // an empty or rewritten text, which takes the name but must not run again
+	Unchecked             // the statement, whose result DDL may have changed since its own Parse
+	Ready
+)
 
 // set makes st a copy of what p prepares. It reuses st's memory.
 func (st *Statement) set(p *wire.Parse) {
 	*st = Statement{
-		Classified: st.Classified && bytes.Equal(st.SQL, p.SQL), Summary: st.Summary, Unnamed: len(p.Name) == 0,
+		Classified: st.Classified && bytes.Equal(st.SQL, p.SQL), Summary: st.Summary,
 		SQL: append(st.SQL[:0], p.SQL...), Declared: append(st.Declared[:0], p.Params...),
 	}
 }
@@ -51,27 +58,17 @@ func (st *Statement) Params() []uint32 {
 	return st.Declared
 }
 
-// Identity covers the result's type, so that a client that prepares after DDL does not share with one that
-// prepared before. The statement must have been classified.
-func (st *Statement) Identity() Digest {
-	if st.digest != (Digest{}) {
-		return st.digest
+// measure returns the memory of all that the client can make large. A column's name is no longer than a Name.
+func (st *Statement) measure() int {
+	size := SizeOf(max(len(st.SQL), len(st.Source)), len(st.Declared))
+	if d := st.Desc; d != nil {
+		size += SizeOf(len(d.Fields)*int(unsafe.Sizeof(wire.Field{})+unsafe.Sizeof(classify.Name{})), len(d.Params))
 	}
-	if st.Summary.Clock || st.Summary.Has(classify.Execute) { // its meaning is its client's alone
-		rand.Read(st.digest[:])
-		return st.digest
-	}
-	var buf [512]byte
-	text := wire.AppendParameterDescription(wire.AppendString(buf[:0], st.SQL), st.Params())
-	if st.Desc != nil {
-		for _, f := range st.Desc.Fields {
-			text = binary.BigEndian.AppendUint64(wire.AppendString(text, f.Name), uint64(f.Type)<<32|uint64(uint32(f.Modifier)))
-		}
-	}
-	sum := sha256.Sum256(text)
-	st.digest = Digest(sum[:len(Digest{})])
-	return st.digest
+	return size
 }
+
+// SizeOf returns what a text and its parameters' types add to Statements.Size.
+func SizeOf(text, params int) int { return text + 4*params }
 
 // SameResult is the server's test of whether a prepared statement survives DDL.
 func SameResult(a, b []wire.Field) bool {
@@ -84,7 +81,8 @@ func SameResult(a, b []wire.Field) bool {
 type Statements struct {
 	unnamed *Statement
 	Named   map[classify.Name]*Statement
-	size    int        // of the named ones' text
+	size    int        // of the named ones
+	lease   uint64     // counts calls of Leave
 	spare   *Statement // for drivers that prepare anew for each row
 }
 
@@ -107,15 +105,15 @@ func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 	}
 	key := classify.NameOf(name)
 	if old = all.Named[key]; old != nil {
-		all.size -= len(old.SQL)
+		all.size, old.size = all.size-old.size, 0
 		delete(all.Named, key)
 	}
 	if st != nil {
 		if all.Named == nil {
 			all.Named = map[classify.Name]*Statement{}
 		}
-		all.Named[key] = st
-		all.size += len(st.SQL)
+		all.Named[key], st.size = st, st.measure()
+		all.size += st.size
 	}
 	return old
 }
@@ -149,10 +147,35 @@ func (all *Statements) Trim() {
 }
 
 // DropNamed drops all but the unnamed one.
-func (all *Statements) DropNamed() { all.Named, all.size = nil, 0 }
+func (all *Statements) DropNamed() {
+	for _, st := range all.Named {
+		st.size = 0
+	}
+	all.Named, all.size = nil, 0
+}
 
-// Size returns the length of the named statements' texts.
+// Size returns the memory that the named statements keep.
 func (all *Statements) Size() int { return all.size }
 
-// Described records what the server has said of a statement.
-func (st *Statement) Described(desc *merge.Description) { st.Desc, st.digest = desc, Digest{} }
+// Describe records what the server has said of a statement.
+func (all *Statements) Describe(st *Statement, desc *merge.Description) {
+	if st.Desc = desc; st.size > 0 {
+		all.size -= st.size
+		st.size = st.measure()
+		all.size += st.size
+	}
+}
+
+// Copy returns what the backend has of a named statement.
+func (all *Statements) Copy(st *Statement) Copy {
+	if st.lease != all.lease {
+		return Absent
+	}
+	return st.copy
+}
+
+// SetCopy records what the backend has of a named statement.
+func (all *Statements) SetCopy(st *Statement, c Copy) { st.copy, st.lease = c, all.lease }
+
+// Leave makes every Copy Absent. No statement outlives its client's use of a backend.
+func (all *Statements) Leave() { all.lease++ }

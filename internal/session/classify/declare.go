@@ -1,0 +1,62 @@
+package classify
+
+import "pgcarpool/internal/pg/sqltext"
+
+// AddDeclarations widens f by the variables of a PL/pgSQL function. A backend looks their types up when it first runs the
+// function, and no reset makes it look again. So a type is wrong for a later client if it is a column's, which DDL can
+// change, or if its name means another under that client's search_path.
+func (f *Footprint) AddDeclarations(source []byte, d sqltext.Dialect) {
+	declaring := false
+	for c := newCursor(source, d); c.tok.Kind != sqltext.EOF; {
+		switch {
+		case c.take("declare"):
+			declaring = true
+		case c.take("begin"):
+			declaring = false
+		case c.take("<<"): // a label
+			c.advance()
+		case declaring && c.atIdent():
+			f.addDeclaration(&c)
+		default:
+			c.advance()
+		}
+	}
+}
+
+// addDeclaration passes one declaration.
+func (f *Footprint) addDeclaration(c *cursor) {
+	f.addVariable(c)
+	for ; !c.atEnd(); c.advance() {
+		if c.take("cursor", "(") {
+			for more := true; more; more = c.take(",") {
+				f.addVariable(c)
+				for !c.atEnd() && !c.is(",") && !c.is("for") && !c.is("is") {
+					c.advance()
+				}
+			}
+		}
+		if c.atEnd() {
+			return
+		}
+	}
+}
+
+// addVariable passes a variable's name, and that of its type.
+func (f *Footprint) addVariable(c *cursor) {
+	c.advance()
+	if c.take("constant"); !c.atIdent() || c.is("cursor") {
+		return
+	}
+	var room Name
+	name, qualified := c.ident(&room), false
+	for c.advance(); c.take("."); c.advance() {
+		qualified = true
+	}
+	if c.take("%", "type") {
+		if qualified { // or it is another variable's
+			f.Effects |= Taints
+		}
+	} else if !qualified {
+		f.Refer(Declare, nil, name)
+	}
+}
