@@ -324,8 +324,12 @@ func (s *session) forwardClose(body []byte) {
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
 	l := s.link
-	if o.copies != nil {
-		s.statements.SetCopy(o.copies, prepared.Absent)
+	if st := o.copies; st != nil {
+		left := prepared.Absent
+		if o.typ == wire.MsgDescribe {
+			left = min(s.statements.Copy(st), prepared.Unchecked)
+		}
+		s.statements.SetCopy(st, left)
 		l.unnamed = nil
 	}
 	switch o.typ {

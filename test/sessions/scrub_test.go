@@ -17,7 +17,7 @@ import (
 func breakBinds(r *faultlink.Relay, n int64, andLater bool) (broken func() bool) {
 	var seen atomic.Int64
 	r.SetRule(func(m faultlink.Message) faultlink.Action {
-		if m.Is(faultlink.ToServer, 'B') && bytes.HasPrefix(m.Body, []byte("\x00pgcarpool_")) {
+		if m.Is(faultlink.ToServer, 'B') && bytes.HasPrefix(m.Body, []byte("\x00\x00")) {
 			if at := seen.Add(1); at == n || andLater && at > n {
 				m.Body[len(m.Body)-1] = 1 // a count of result formats that do not follow
 			}
@@ -99,16 +99,23 @@ func TestCommonWorkCostsNoErrorAndNoBackend(t *testing.T) {
 			INSERT INTO t (v) VALUES ('found') RETURNING * INTO response; END $body$ LANGUAGE plpgsql;
 			SELECT id FROM pg_temp.testfunc(); DROP FUNCTION IF EXISTS pg_temp.testfunc();`
 		elsewhere, pids := s.behind.Dial(t), map[string]bool{}
-		for round := range 12 {
-			c := s.proxied.Dial(t)
+		work := func(c *harness.Client, round int, middle string) {
 			pids[c.MustQuery(t, fmt.Sprint("SET app.tenant = ", round, "; SELECT pg_backend_pid()"))[0]] = true
 			elsewhere.MustQuery(t, "CREATE TEMP TABLE passing (id serial); ANALYZE passing; DROP TABLE passing")
-			for _, sql := range []string{"BEGIN", "SET LOCAL app.tenant = 0", findOrCreate, "COMMIT", "UPDATE t SET v = 'x'"} {
+			for _, sql := range []string{"BEGIN", "SET LOCAL app.tenant = 0", middle, "COMMIT", "UPDATE t SET v = 'x'"} {
 				c.MustQuery(t, sql)
 			}
 			pids[c.MustQuery(t, "SELECT pg_backend_pid()")[0]] = true
 			c.MustQuery(t, ";")
+		}
+		for round := range 12 {
+			c := s.proxied.Dial(t)
+			work(c, round, "SELECT stateless(1)")
 			c.Close()
+		}
+		c := s.proxied.Dial(t) // a backend with a temporary schema serves only clients that have made one
+		for round := range 12 {
+			work(c, round, findOrCreate)
 		}
 		if n := s.probes(t, "tripped"); n > 0 || len(pids) > 2 {
 			t.Errorf("%d scrubs have failed, on %d backends", n, len(pids))
