@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime/debug"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -45,9 +47,23 @@ func run(args arguments) error {
 	}
 	ctx, err := newParser(new(commandLine)).Parse(args.withoutFalseFlags())
 	if err != nil {
-		return err
+		return args.redact(err)
 	}
 	return ctx.Run(args)
+}
+
+// mayHoldPassword matches a connection URL or string.
+var mayHoldPassword = regexp.MustCompile(`://.*@|(?i)password\s*=`)
+
+// redact hides the arguments that may hold a password from the parser's error, which quotes one that is out of place.
+func (args arguments) redact(err error) error {
+	text := err.Error()
+	for _, arg := range args {
+		if mayHoldPassword.MatchString(arg) {
+			text = strings.ReplaceAll(text, arg, "(a connection URL, which belongs after --upstream)")
+		}
+	}
+	return errors.New(text)
 }
 
 func newParser(cli *commandLine) *kong.Kong {

@@ -30,7 +30,9 @@ func TestLoginsEndAsTheyWouldDirectly(t *testing.T) {
 		t.Run(mode, func(t *testing.T) {
 			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 				options := localpg.Options{Install: install, HBA: passwordRules}
+				var flags []string
 				if mode == "trust" {
+					flags = []string{"--hba-file", writeFile(t, "hba", "host all all all trust")}
 					options.HBA = []string{"host all banned all reject", "host all all all trust"}
 				}
 				long := strings.Repeat("n", 63)
@@ -47,7 +49,7 @@ func TestLoginsEndAsTheyWouldDirectly(t *testing.T) {
 				if mode == "no lookup" {
 					upstream = unprivileged(t, s)
 				}
-				proxy := harness.StartProxy(t, upstream)
+				proxy := harness.StartProxy(t, upstream, flags...)
 				refused := 0
 				for name, target := range map[string]harness.Target{
 					"right password":   s.app,

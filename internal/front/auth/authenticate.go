@@ -24,12 +24,12 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 	if console {
 		login.Database, remembered = a.gate.db.Own().Database, a.gate.console.recall(login.User)
 	}
-	if remembered != nil && a.gate.db.Ready() != nil {
+	if remembered != nil && a.gate.db.Down() {
 		return a.examine(ctx, remembered, login, allowed)
 	}
 	live, err := a.gate.live.since(ctx, login.User, a.arrived)
-	if err != nil && remembered != nil { // the database has only just gone
-		return a.examine(ctx, remembered, login, allowed)
+	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
+		return a.examine(ctx, secondOpinion{remembered, a.gate, err}, login, allowed)
 	} else if err != nil {
 		return findings{}, err
 	}
@@ -51,27 +51,33 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 func (a *attempt) examine(ctx context.Context, judge authority, login backend.Login, allowed method) (found findings, err error) {
 	admission, err := judge.try(ctx, login)
 	found.asked, found.defaults = admission.Method, admission.Defaults
-	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late && allowed != byTrust {
+	var withheld error
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
 		// The database trusts the proxy and has said more than a stranger may hear yet.
-		found.asked, err = backend.Trust, nil
-	}
-	if err != nil || found.asked == backend.Trust && allowed == byTrust {
+		found.asked, withheld = backend.Trust, err
+	} else if err != nil {
 		return found, err
 	}
-	if found.asked != backend.Cleartext {
+	trusted := found.asked == backend.Trust && allowed >= byTrust
+	if a.gate.live.query != "" || found.asked != backend.Cleartext && (!trusted || allowed == byNearness) {
 		if found.stored, err = judge.lookUp(ctx, login.User); err != nil {
 			return found, err
 		}
 	}
-	if found.stored.available {
+	switch {
+	case trusted && !found.stored.barred && (allowed == byTrust || !found.stored.needed):
+		return found, withheld
+	case found.stored.available && found.asked != backend.Cleartext:
 		found.secret, err = a.challenge(found, allowed)
-	} else {
-		found.secret, err = a.askPassword(found.asked, allowed)
+	default:
+		if found.secret, err = a.askPassword(found.asked, allowed); err == nil && found.stored.barred {
+			err = password.ErrWrong
+		}
 	}
 	if err == nil {
 		login.Secret = found.secret
 		admission, err = judge.try(ctx, login)
-		if found.defaults = admission.Defaults; admission.Method == backend.Trust && !found.stored.available {
+		if found.defaults = admission.Defaults; admission.Method == backend.Trust && (!found.stored.available || found.asked == backend.Cleartext) {
 			err = password.ErrWrong // the database has begun to trust the proxy, so nobody checked it
 		}
 	}

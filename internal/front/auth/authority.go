@@ -28,9 +28,16 @@ type authority interface {
 }
 
 type storedPassword struct {
-	available  bool              // the proxy may read stored passwords
-	verifier   password.Verifier // zero if the role has no valid one
-	iterations int               // that a new SCRAM password would have, or 0
+	available  bool // the proxy may read stored passwords
+	iterations int  // that a new SCRAM password would have, or 0
+	entry
+}
+
+// entry is what the look-up has found of a role.
+type entry struct {
+	verifier password.Verifier // zero if the role has no valid one
+	needed   bool              // it has a password, though that may have expired
+	barred   bool              // the operator's query leaves it out
 }
 
 const (
@@ -38,8 +45,10 @@ const (
 
 	mayReadSQL = "SELECT pg_catalog.bool_and(pg_catalog.has_column_privilege('pg_catalog.pg_authid', c, 'SELECT')) " +
 		"FROM pg_catalog.unnest('{rolname,rolpassword,rolvaliduntil}'::pg_catalog.text[]) c"
-	storedSQL = "SELECT rolpassword FROM pg_catalog.pg_authid " +
-		"WHERE rolname = $1 AND (rolvaliduntil IS NULL OR rolvaliduntil >= pg_catalog.now())"
+	storedSQL = "SELECT CASE WHEN rolpassword IS NULL THEN '" + noPassword + "' WHEN rolvaliduntil < pg_catalog.now() THEN 'expired' " +
+		"ELSE rolpassword END FROM pg_catalog.pg_authid WHERE rolname = $1"
+
+	noPassword = "none" // a look-up's answer for a role that may log in, and has no stored password
 )
 
 // liveAuthority asks the database, once for all clients that want the same
@@ -49,7 +58,7 @@ type liveAuthority struct {
 	query   string // the operator's, or ""
 	stamps  recent.Cache[string, pool.Stamp]
 	logins  recent.Cache[stamped[backend.Login], pool.Admission]
-	stored  recent.Cache[stamped[string], password.Verifier]
+	stored  recent.Cache[stamped[string], entry]
 	mayRead recent.Cache[struct{}, bool]
 	warned  atomic.Bool
 	checks  *prometheus.CounterVec
@@ -124,7 +133,7 @@ func (l stampedAuthority) lookUp(ctx context.Context, user string) (found stored
 		found.available, err = l.mayRead.Get(ctx, struct{}{})
 	}
 	if found.available {
-		found.verifier, err = l.stored.Get(ctx, stamped[string]{user, l.stamp})
+		found.entry, err = l.stored.Get(ctx, stamped[string]{user, l.stamp})
 	}
 	return found, err
 }
@@ -137,13 +146,13 @@ func (l *liveAuthority) loadMayRead(struct{}) (bool, error) {
 	return answer == "t", err
 }
 
-func (l *liveAuthority) loadStored(user stamped[string]) (password.Verifier, error) {
+func (l *liveAuthority) loadStored(user stamped[string]) (entry, error) {
 	query := l.query
 	if query == "" {
 		query = storedSQL
 	}
 	stored, err := l.lastColumn(query, user.key)
-	return password.ParseVerifier(stored), err
+	return entry{password.ParseVerifier(stored), stored != "" && stored != noPassword, stored == "" && l.query != ""}, err
 }
 
 // lastColumn returns the last value of a query's first row, or "". A failure

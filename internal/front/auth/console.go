@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -33,6 +34,28 @@ func (f *findings) try(_ context.Context, login backend.Login) (pool.Admission, 
 func (f *findings) lookUp(context.Context, string) (storedPassword, error) { return f.stored, nil }
 
 func (*findings) doubt(string) {}
+
+// secondOpinion is findings for a database that may be up though the look-up has failed. If it is, it decides.
+type secondOpinion struct {
+	*findings
+	gate    *Gate
+	failure error // of the look-up
+}
+
+func (o secondOpinion) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+	remembered, err := o.findings.try(ctx, login)
+	if err != nil || login.Secret != o.secret {
+		return remembered, err
+	}
+	admission, err := o.gate.db.Verify(ctx, login, pool.Stamp{})
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Err.Code != "53300" {
+		o.gate.console.byUser.CompareAndDelete(login.User, o.findings)
+		return admission, err
+	} else if err == nil && admission.Method == backend.Trust && !o.secret.IsZero() { // only the look-up could check it
+		return admission, o.failure
+	}
+	return remembered, ctx.Err()
+}
 
 // consoleMemory holds each role's last console login.
 type consoleMemory struct{ byUser sync.Map }

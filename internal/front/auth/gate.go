@@ -35,7 +35,7 @@ const ConsoleDatabase = "pgcarpool"
 type Database interface {
 	Own() backend.Login
 	Vouches() bool
-	Ready() error
+	Down() bool
 	LoginCache() time.Duration
 	System() string
 	Stamp(ctx context.Context, user string) (pool.Stamp, error)

@@ -20,6 +20,9 @@ const (
 	byMD5
 	byPassword
 	byTrust // without a password, if the database asks for none
+
+	// byNearness is byTrust for a role that is not known to have a password, and else byPassword. Only the default rules have it.
+	byNearness
 )
 
 var methodNames = []string{reject: "reject", byScram: "scram-sha-256", byMD5: "md5", byPassword: "password", byTrust: "trust"}
@@ -86,16 +89,16 @@ func (rs rules) match(o origin) method {
 	return reject
 }
 
-// defaultRules lets a loopback client do what it could do directly, since it
-// shares the proxy's address. It does not share the proxy's identity.
+// defaultRules lets a loopback client in as a role that has no password, since it shares the proxy's address.
+// It does not share the proxy's identity, and it may be a balancer or a tunnel that anyone can reach.
 func defaultRules(vouched bool) rules {
 	anyone := rule{plain: true, encrypted: true, unix: true, databases: names{all: true, physical: true}, users: names{all: true}, method: byPassword}
 	if vouched {
 		return rules{anyone}
 	}
 	v4, v6 := anyone, anyone
-	v4.network, v4.method = netip.MustParsePrefix("127.0.0.0/8"), byTrust
-	v6.network, v6.method = netip.MustParsePrefix("::1/128"), byTrust
+	v4.network, v4.method = netip.MustParsePrefix("127.0.0.0/8"), byNearness
+	v6.network, v6.method = netip.MustParsePrefix("::1/128"), byNearness
 	return rules{v4, v6, anyone}
 }
 

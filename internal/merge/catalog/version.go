@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"pgcarpool/internal/upstream/backend"
 )
 
 // ContextSQL is an expression for what a role's own rights and defaults can change about a table's facts and a statement's names.
@@ -18,7 +20,7 @@ const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR i
 
 // VersionOfR is an expression for the version of the table whose RelationList is r.
 // Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
-const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode(pg_catalog.sha256(pg_catalog.textsend(pg_catalog.concat(
+const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode(pg_catalog.sha256(pg_catalog.textsend(pg_catalog.concat(` + backend.StartedSQL + `,
   ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid = ANY (r) ORDER BY oid),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = ANY (r) AND attnum > 0 ORDER BY attrelid, attnum),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = ANY (r) ORDER BY adrelid, adnum),

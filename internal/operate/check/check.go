@@ -123,7 +123,7 @@ func passwords(ctx context.Context, gate *auth.Gate, cfg auth.Config, user strin
 	case err != nil:
 		return s.is(Failed, "auth-query: %v", err)
 	case !available:
-		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback; set auth-query to allow SCRAM", user)
+		return s.is(Warning, "role %q may not read pg_authid, so clients must send passwords as text, over TLS or loopback, and a loopback client needs none if the database trusts the proxy; set auth-query to allow SCRAM", user)
 	case !found && cfg.Query != "":
 		return s.is(Warning, "auth-query runs, but its last column holds no stored password for role %q; if that role has one and the query should find it, clients' passwords will be refused", user)
 	}

@@ -11,9 +11,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"strings"
-	"unicode/utf8"
-
-	"github.com/xdg-go/stringprep"
 )
 
 // The SASL mechanisms, without and with channel binding.
@@ -66,15 +63,6 @@ func (s Secret) keys(salt []byte, iterations int) (clientKey, serverKey []byte, 
 		return sign(salted, "Client Key"), sign(salted, "Server Key"), err
 	}
 	return nil, nil, ErrUnfit
-}
-
-// normalize applies SASLprep. Like PostgreSQL, it keeps a password that SASLprep refuses.
-func normalize(password string) string {
-	prepared, err := stringprep.SASLprep.Prepare(password)
-	if err != nil || prepared == "" || !utf8.ValidString(password) {
-		return password
-	}
-	return prepared
 }
 
 // attributes returns the values of a message's first attributes, whose

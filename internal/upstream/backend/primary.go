@@ -50,6 +50,8 @@ func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, err
 
 // DialWith is Dial with further startup parameters. It tries each host once. The primary that it knows
 // ends the search. Any other is compared with the remaining hosts, and the highest timeline wins.
+//
+// A primary that refuses the proxy's own login may have been fenced, so a successor is then looked for.
 func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params Settings) (*Conn, error) {
 	t := u.target.Load()
 	u.mu.Lock()
@@ -58,7 +60,7 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 
 	var best *Conn
 	var bestHost int
-	var refused, failures error
+	var refused, fenced, failures error
 	for n := range len(t.hosts) {
 		i := (first + n) % len(t.hosts)
 		c, err := u.dialHost(ctx, t, t.hosts[i], login, kind, params)
@@ -66,6 +68,8 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 		switch {
 		case err == nil && c.server == primary:
 			return u.enrol(c, i, generation)
+		case err == nil && fenced != nil && !u.succeeds(c):
+			c.Quit()
 		case err == nil && best == nil:
 			best, bestHost = c, i
 		case err == nil && best.lineage.before(c.lineage):
@@ -74,7 +78,9 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 		case err == nil:
 			c.Quit()
 		case isRefusal && t.hosts[i].address == primary.address:
-			return nil, err
+			if fenced = err; kind != Own {
+				return nil, err
+			}
 		case isRefusal:
 			refused = err // perhaps by a standby, so look further
 		case failures == nil:
@@ -86,10 +92,38 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 	switch {
 	case best != nil:
 		return u.enrol(best, bestHost, generation)
+	case fenced != nil:
+		return nil, fenced
 	case refused != nil && (primary == identity{} || failures == nil):
 		return nil, refused
 	}
 	return nil, failures
+}
+
+// succeeds reports whether c's server has been promoted since the known primary, or does not tell.
+func (u *Upstream) succeeds(c *Conn) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return c.lineage.system == "" || u.lineage.before(c.lineage)
+}
+
+// Scout looks for a successor among the other hosts, if Check cannot see that the primary has been made read-only.
+func (u *Upstream) Scout(ctx context.Context) {
+	t := u.target.Load()
+	u.mu.Lock()
+	first, generation := u.first, u.Generation()
+	u.mu.Unlock()
+	for i, h := range t.hosts {
+		if i == first || !u.blind.Load() {
+			continue
+		}
+		if c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{}); err == nil {
+			if c.lineage.system != "" && u.succeeds(c) {
+				_, _ = u.enrol(c, i, generation) // it fails only if another dial has found a new primary
+			}
+			c.Quit()
+		}
+	}
 }
 
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
@@ -177,6 +211,10 @@ func (u *Upstream) System() string {
 	return u.lineage.system
 }
 
+// StartedSQL is when the server started, in microseconds. A restored or promoted server hands out transaction IDs
+// again, so a version that is made of a catalog row's xmin must include it.
+const StartedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()) * 1e6)::pg_catalog.int8"
+
 // LoadedSQL is when a backend last read the server's configuration, in microseconds.
 const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()) * 1e6)::pg_catalog.int8"
 
@@ -184,8 +222,12 @@ const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()
 func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
+	_, overridden := c.Defaults.set.Get("default_transaction_read_only")
+	u.blind.Store(overridden)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
-	if err == nil {
+	if err == nil && c.Generation != u.Generation() {
+		err = fmt.Errorf("%w: another has taken over", ErrNotPrimary)
+	} else if err == nil {
 		err = writable(rows, len(u.target.Load().hosts) > 1)
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"regexp"
 	"strings"
 
 	"pgcarpool/internal/pg/wire"
@@ -9,31 +10,26 @@ import (
 // Hardened databases withhold system views from their roles. So the proxy's own queries call the functions behind
 // those views, and of the catalog's tables they cannot do without only three.
 
-// needed lists the objects in pg_catalog without which a role's login is refused, each as a FROM clause would use it.
-var needed = []string{
-	"pg_db_role_setting", "pg_depend", "pg_sequence",
-	"current_setting('', true)", "set_config('', '', true)", "pg_show_all_settings()", "pg_get_object_address('', '{}', '{}')",
-	"pg_lock_status()", "pg_cursor()", "pg_prepared_statement()", "pg_listening_channels()", "pg_advisory_unlock_all()", "setseed(0)",
-}
+// These are the objects in pg_catalog without which a role's login is refused, each as a FROM clause would use it.
+var (
+	neededTables    = []string{"pg_db_role_setting", "pg_depend", "pg_sequence"}
+	neededFunctions = []string{
+		"current_setting('', true)", "set_config('', '', true)", "pg_show_all_settings()", "pg_get_object_address('', '{}', '{}')",
+		"pg_lock_status()", "pg_cursor()", "pg_prepared_statement()", "pg_listening_channels()", "pg_advisory_unlock_all()", "setseed(0)",
+	}
+)
 
 // NeededTables and NeededFunctions name those objects, with commas between them.
 var (
-	NeededTables    = neededNames(false)
-	NeededFunctions = neededNames(true)
+	NeededTables    = strings.Join(neededTables, ", ")
+	NeededFunctions = regexp.MustCompile(`\(.*?\)`).ReplaceAllString(strings.Join(neededFunctions, ", "), "")
 )
 
-// RightsSQL fails if the role lacks one of those rights. It runs nothing, and lifts the timeouts.
-var RightsSQL = neutral + "SELECT FROM pg_catalog." + strings.Join(needed, ", pg_catalog.") + " LIMIT 0"
-
-func neededNames(functions bool) string {
-	var names []string
-	for _, use := range needed {
-		if name, _, isFunction := strings.Cut(use, "("); isFunction == functions {
-			names = append(names, name)
-		}
-	}
-	return strings.Join(names, ", ")
-}
+// RightsSQL fails if the role lacks one of those rights. It returns no row, and lifts the timeouts. It reads a table
+// only to get the server's denial, since a login must not wait for a catalog's lock.
+var RightsSQL = neutral + `SELECT FROM pg_catalog.unnest('{` + NeededTables + `}'::pg_catalog.text[]) name
+WHERE CASE WHEN NOT pg_catalog.has_table_privilege(name, 'SELECT') THEN pg_catalog.query_to_xml('SELECT FROM ' || name || ' LIMIT 0', false, false, '') IS NULL END;
+SELECT FROM pg_catalog.` + strings.Join(neededFunctions, ", pg_catalog.") + " LIMIT 0"
 
 // ExplainRights turns the server's denial of a table or function to one of the proxy's own queries into a FATAL
 // error that says whose query it was. It returns any other error as it is.

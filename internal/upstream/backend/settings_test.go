@@ -38,7 +38,10 @@ func TestStartupSettings(t *testing.T) {
 }
 
 func TestBadURLIsNotRepeated(t *testing.T) {
-	for _, url := range []string{"postgres://u:hunter2/x@h:p/db", "postgres://u:hunter2%zz@h/db", "password='hunter2 host=h", "postgres://u:hunter2@h/db?sslmode=no"} {
+	for _, url := range []string{
+		"postgresql+psycopg://u:hunter2@h/db?sslmode=disable", `"postgres://u:hunter2@h/db?sslmode=disable"`, "postgres://u:x@hunter2@h/db", "postgres://u:1/hunter2@h/db",
+		"postgres://u:hunter2/x@h:p/db", "postgres://u:hunter2%zz@h/db", "password='hunter2 host=h", "postgres://u:hunter2@h/db?sslmode=no",
+	} {
 		if _, err := DefaultConfig(url).resolve(); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%s gave %v", url, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -41,7 +42,16 @@ type target struct {
 	channelBinding string
 }
 
+// wellFormed matches a URL whose password has a clear end, or keywords with values. pgconn would take a password
+// in any other text for a setting, a host or a database, which errors then name.
+var wellFormed = regexp.MustCompile(`^postgres(ql)?://([^@/?]*@)?[^@?]*(\?|$)|^\s*[\w.]+\s*=`)
+
+var errNotURL = errors.New("not a valid connection URL; begin it with postgres://, and percent-encode any special character in the password")
+
 func (c Config) resolve() (*target, error) {
+	if !wellFormed.MatchString(c.URL) {
+		return nil, fmt.Errorf("upstream: %w", errNotURL)
+	}
 	parsed, err := pgconn.ParseConfig(c.URL)
 	if err != nil {
 		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
@@ -87,7 +97,7 @@ func withoutURL(err error) error {
 		text = text[at+len("`: "):]
 	}
 	if strings.HasPrefix(text, "failed to parse as") {
-		text = "not a valid connection URL; percent-encode any special character in the password"
+		return errNotURL
 	}
 	return errors.New(text)
 }

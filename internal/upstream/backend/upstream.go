@@ -51,6 +51,7 @@ type Upstream struct {
 	log        *slog.Logger
 	target     atomic.Pointer[target]
 	generation atomic.Uint64 // written under mu
+	blind      atomic.Bool   // a default of the proxy's own login hides whether the server is read-only
 
 	mu      sync.Mutex
 	primary identity // of the current generation

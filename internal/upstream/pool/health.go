@@ -16,7 +16,8 @@ import (
 const (
 	healthInterval   = 500 * time.Millisecond // also how soon a reload of the server is noticed
 	recoveryInterval = 100 * time.Millisecond // the outage's backoff paces the dials
-	leastInterval    = 10 * time.Millisecond  // between checks, however often a census is asked for
+	scoutInterval    = 2 * time.Second
+	leastInterval    = 10 * time.Millisecond // between checks, however often a census is asked for
 
 	// starvedAfter is how long statements may wait, with none being served, before the node says so.
 	starvedAfter = 5 * time.Second
@@ -34,6 +35,13 @@ func (p *Pool) Ready() error {
 		return p.outage.cause
 	}
 	return p.health
+}
+
+// Down reports whether no primary answers at all. One that refuses the proxy's own login is not down.
+func (p *Pool) Down() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.outage.cause != nil
 }
 
 // Available is Ready, but also fails while no statement can get a backend.
@@ -101,6 +109,18 @@ func (p *Pool) healthLoop() {
 		case <-p.recount:
 			censusDue = time.Time{}
 			time.Sleep(leastInterval)
+		}
+	}
+}
+
+// scoutLoop is apart from healthLoop, which a host that does not answer would hold up.
+func (p *Pool) scoutLoop() {
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-time.After(scoutInterval):
+			p.upstream.Scout(p.ctx)
 		}
 	}
 }

@@ -83,6 +83,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
 	p.workers.Go(p.healthLoop)
+	p.workers.Go(p.scoutLoop)
 	return p, nil
 }
 

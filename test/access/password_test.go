@@ -1,0 +1,92 @@
+package access
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// A loopback client may be a balancer or a tunnel.
+func TestLoopbackClientProvesThePasswordOfARoleThatHasOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localpg.Options{}, "CREATE ROLE open LOGIN; CREATE ROLE expired LOGIN PASSWORD 'pw' VALID UNTIL '2001-01-01'")
+	app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+	expectLogin(t, "a role without one", app.As("open", ""), "ok")
+	expectLogin(t, "the right one", app, "ok")
+	expectLogin(t, "none", app.As("app", ""), "28P01")
+	expectLogin(t, "none, for an absent database", inDatabase(app.As("app", ""), "absent"), "28P01")
+	expectLogin(t, "the right one, for an absent database", inDatabase(app, "absent"), "3D000")
+	expectLogin(t, "none, after it has expired", app.As("expired", ""), "28P01")
+
+	trusting := harness.StartProxy(t, s.URL, "--hba-file", writeFile(t, "hba", "host all all 127.0.0.1/32 trust"))
+	expectLogin(t, "none, under a rule that trusts", app.As("app", "").Via(trusting.Addr), "ok")
+}
+
+func TestAuthQueryKeepsARoleOutUnderEveryMethod(t *testing.T) {
+	t.Parallel()
+	const query = "SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = $1 AND NOT rolsuper"
+	for _, method := range []string{"trust", "password", "md5", "scram-sha-256"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, localpg.Options{HBA: []string{"host all postgres,open all trust", "host all all all " + method}},
+				"CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'pw'; CREATE ROLE open LOGIN")
+			for _, rules := range [][]string{nil, {"--hba-file", writeFile(t, "hba", "host all all all trust")}} {
+				app := s.app.Via(harness.StartProxy(t, s.URL, append(rules, "--auth-query", query)...).Addr)
+				expectLogin(t, "a role that it returns", app, "ok")
+				expectLogin(t, "one with no password", app.As("open", ""), "ok")
+				expectLogin(t, "one that it leaves out", app.As("dba", "pw"), "28P01")
+			}
+		})
+	}
+}
+
+func TestConsoleTakesNoOldPasswordWhileTheDatabaseIsUp(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE carpool SUPERUSER LOGIN PASSWORD 'leaked'")
+	own := s.admin.As("carpool", "leaked")
+	proxy := harness.StartProxy(t, own.URL(), append(quickCache(), "--admin-users", "carpool,app")...)
+	console := inDatabase(own, "pgcarpool").Via(proxy.Addr)
+	expectLogin(t, "before", console, "ok")
+	expectLogin(t, "another operator, before", console.As("app", "first"), "ok")
+
+	s.exec(t, "ALTER ROLE carpool PASSWORD 'fresh'")
+	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'carpool'")
+	awaitUnready(t, proxy)
+	expectLogin(t, "the old password", console, "28P01")
+	expectLogin(t, "another operator", console.As("app", "first"), "ok")
+	harness.Must(t, s.Shutdown())
+	expectLogin(t, "the old password, once the database is down", console, "57P03")
+}
+
+func TestPasswordsWithRareCharactersAreNormalizedAsTheServerDoes(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		app := s.app.Via(harness.StartProxy(t, unprivileged(t, s)).Addr)
+		for i, text := range []string{"p\u00e4ss", "pa\u00a0ss", "pa\u200bss", "pa\u2150ss", "pa\U0001f201ss", "pa\u0340ss", "pa\u1806ss", "\u05d0\u2100", "\u00ad"} {
+			user := fmt.Sprint("app", i)
+			s.exec(t, fmt.Sprintf("CREATE ROLE %s LOGIN PASSWORD '%s'", user, text))
+			expectLogin(t, fmt.Sprintf("%+q", text), app.As(user, text), "ok")
+		}
+	})
+}
+
+func TestMisplacedURLIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	url := "postgres://app:hunter2@" + harness.FreeAddr(t) + "/db"
+	for _, args := range [][]string{{"check", url}, {url}, {"serve", "-upstream", url}, {"check", "--upstream", "'" + url + "?sslmode=disable'"}} {
+		out, err := exec.Command(harness.Binary(t), args...).CombinedOutput()
+		if err == nil || strings.Contains(string(out), "hunter2") {
+			t.Errorf("%q: %v\n%s", args, err, out)
+		}
+	}
+}
+
+func TestLoginDoesNotWaitForALockedCatalog(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL)
+		s.admin.Dial(t).MustQuery(t, "BEGIN; LOCK pg_depend, pg_sequence")
+		expectLogin(t, "while they are locked", s.app.Via(proxy.Addr), "ok")
+	})
+}
