@@ -6,7 +6,8 @@ Case: `wrong-locked-catalog-refuses-logins`. Found by a model in an earlier test
 
 **Cause.** A login tested its role's rights by selecting from the tables, which takes their locks.
 
-**Fix.** It asks `has_table_privilege`, and reads a table only if that says no, to get the server's own error.
+**Fix.** It asks `has_any_column_privilege`, and opens a table only if that says no, to get the server's own error.
+`query_to_xml` was tried for that first, but hardened databases revoke it.
 
 **Cost.** None.
 

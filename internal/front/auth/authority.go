@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -170,7 +171,11 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 	if len(rows) == 0 || len(rows[0]) == 0 {
 		return "", nil
 	}
-	return rows[0][len(rows[0])-1], nil
+	row := rows[0]
+	if len(row) > 1 && row[0] != "" { // as PgBouncer's query gives a role's name, and its password or NULL
+		return cmp.Or(row[len(row)-1], noPassword), nil
+	}
+	return row[len(row)-1], nil
 }
 
 func (l stampedAuthority) doubt(user string) { l.stored.Doubt(stamped[string]{user, l.stamp}) }

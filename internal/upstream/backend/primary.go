@@ -225,11 +225,12 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	_, overridden := c.Defaults.set.Get("default_transaction_read_only")
 	u.blind.Store(overridden)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
-	if err == nil && c.Generation != u.Generation() {
+	switch {
+	case err == nil && c.Generation != u.Generation():
 		err = fmt.Errorf("%w: another has taken over", ErrNotPrimary)
-	} else if err == nil {
+	case err == nil:
 		err = writable(rows, len(u.target.Load().hosts) > 1)
-	} else if errors.Is(err, context.DeadlineExceeded) {
+	case errors.Is(err, context.DeadlineExceeded):
 		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)
 	}
 	if err != nil {

@@ -25,10 +25,10 @@ var (
 	NeededFunctions = regexp.MustCompile(`\(.*?\)`).ReplaceAllString(strings.Join(neededFunctions, ", "), "")
 )
 
-// RightsSQL fails if the role lacks one of those rights. It returns no row, and lifts the timeouts. It reads a table
-// only to get the server's denial, since a login must not wait for a catalog's lock.
+// RightsSQL fails if the role lacks one of those rights. It returns no row, and lifts the timeouts. It opens a table, by
+// currtid2, only to get the server's denial, since a login must not wait for a catalog's lock.
 var RightsSQL = neutral + `SELECT FROM pg_catalog.unnest('{` + NeededTables + `}'::pg_catalog.text[]) name
-WHERE CASE WHEN NOT pg_catalog.has_table_privilege(name, 'SELECT') THEN pg_catalog.query_to_xml('SELECT FROM ' || name || ' LIMIT 0', false, false, '') IS NULL END;
+WHERE CASE WHEN NOT pg_catalog.has_any_column_privilege(name, 'SELECT') THEN pg_catalog.currtid2(name, '(0,1)') IS NULL END;
 SELECT FROM pg_catalog.` + strings.Join(neededFunctions, ", pg_catalog.") + " LIMIT 0"
 
 // ExplainRights turns the server's denial of a table or function to one of the proxy's own queries into a FATAL

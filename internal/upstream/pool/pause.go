@@ -97,11 +97,12 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.unlock()
 	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed; {
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return ctx.Err()
-		} else if p.draining {
+		case p.draining:
 			return errDrained
-		} else if time.Until(deadline) <= 0 {
+		case time.Until(deadline) <= 0:
 			p.metrics.refusals.WithLabelValues("timeout").Inc()
 			return errPaused
 		}
