@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	setUpAttempts = 3               // backends tried, while nothing of the client's has been sent
+	setUpAttempts = 3               // backends tried, if they refuse the client's settings
 	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, or the rollback after a client has left
 )
 
@@ -94,7 +94,7 @@ func (s *session) attach(n need) *wire.Error {
 			}
 		}
 	}
-	for attempt := 1; ; attempt++ {
+	for refusals, began := 0, time.Now(); ; {
 		if s.cancelled.Load() {
 			return errCancelled()
 		}
@@ -108,7 +108,6 @@ func (s *session) attach(n need) *wire.Error {
 		// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
 		if s.link.hadTemporary && (!s.hadTemporary || s.needsTempBuffers(n.first)) {
 			s.discard()
-			attempt--
 			continue
 		}
 		if err = s.setUp(n); err == nil {
@@ -119,8 +118,14 @@ func (s *session) attach(n need) *wire.Error {
 			e = e.WithSeverity("FATAL")
 			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
 			return e
-		} else if attempt == setUpAttempts {
-			return withSeverity(e, "ERROR")
+		} else if isRefusal(err) {
+			if refusals++; refusals == setUpAttempts {
+				return e
+			}
+		} else if ctx.Err() != nil {
+			return waitError(ctx, err)
+		} else if time.Since(began) >= s.m.pool.Patience(n.class) { // all idle backends may have died together
+			return errUnsent()
 		}
 	}
 }
@@ -161,6 +166,11 @@ func (s *session) setUp(n need) error {
 		if err := l.conn.Configure(ctx, s.settings); err != nil {
 			return err
 		}
+	} else if s.idleTimeout > 0 && time.Since(l.released) > s.idleTimeout/4 { // the server may be about to end it
+		l.sync(op{hidden: true, asked: true})
+		if err := s.exchange(); err != nil {
+			return err
+		}
 	}
 	return s.lookUp(n)
 }
@@ -192,6 +202,7 @@ func (s *session) release(proof lease.Proof) {
 		return
 	}
 	l := s.detach()
+	l.released = time.Now()
 	if l.reset(); cap(l.send) > 2*chunk {
 		l.send = nil
 	}

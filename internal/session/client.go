@@ -171,6 +171,9 @@ func (s *session) sendReplies() error {
 	if len(s.out) == 0 {
 		return nil
 	}
+	if err := s.secureAside(); err != nil {
+		return err
+	}
 	_, err := s.Write(s.out)
 	s.out = s.out[:0]
 	return err

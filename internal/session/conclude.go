@@ -15,11 +15,15 @@ var errMisplacedScrub = errors.New("a transaction that should have ended is stil
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
 func (s *session) conclude() error {
 	l := s.link
+	l.asked, l.ends = true, l.executed && !s.inBlock()
 	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
-	if l.unreplicated && !s.resumeWait() {
-		return l.lose(errUnreplicated)
+	if s.tx == wire.TxIdle {
+		l.noteIdle()
+	}
+	if err := s.secure(); err != nil {
+		return err
 	}
 	if !l.replaySince.IsZero() {
 		s.m.metrics.replays.Observe(time.Since(l.replaySince).Seconds())
@@ -42,37 +46,15 @@ func (s *session) conclude() error {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
+	l.asked = false
 	s.reportParams()
 	return s.ready()
-}
-
-// laterCommitSQL writes to the log and leaves nothing. Standbys take the log in order, so one that has this commit has all before it.
-const laterCommitSQL = `SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0)), pg_catalog.set_config('client_min_messages', 'warning', true),
-pg_catalog.set_config('synchronous_commit', CASE WHEN pg_catalog.texteq(level, 'remote_apply') THEN level ELSE 'on' END, true)
-FROM pg_catalog.current_setting('synchronous_commit') level`
-
-// resumeWait waits again for the standby if the client's own cancel has ended the wait of its lone insert, which had
-// committed by then. It reports whether the standby has the row.
-func (s *session) resumeWait() bool {
-	l := s.link
-	if !s.cancelled.Load() || s.exchange() != nil {
-		return false
-	}
-	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
-	for l.unreplicated { // a further cancel ends this wait too
-		l.unreplicated = false
-		if _, err := s.ask(laterCommitSQL); err != nil {
-			l.unreplicated = true
-			return false
-		}
-	}
-	return true
 }
 
 // endLease answers a request that has left no transaction open, and gives up the backend unless it is pinned.
 // Neither the client nor the pool waits for the other.
 func (s *session) endLease(answer func() error) error {
-	s.link.inFlight = inFlight{}
+	s.link.inFlight, s.link.asked = inFlight{}, false
 	s.setRunning(nil)
 	var err error
 	switch scrubbing := s.lease.Phase() == lease.Scrubbing; {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"pgcarpool/internal/contain"
@@ -40,11 +41,30 @@ func (s *session) copyIn(o *op) error {
 		l.broken = pumpErr
 		return s.readError(pumpErr)
 	}
+	if err == nil && p.flushes && p.synced && !p.finished {
+		l.synced = l.failedBeforeData()
+	}
 	if err == nil && p.stray != 0 {
 		return s.refuseStray(p.stray)
 	}
 	return err
 }
+
+// failedBeforeData reports whether the error that ends a COPY came before the server read from the client. It would then
+// have answered a Sync, and not ignored it. Later errors name the COPY's line.
+func (l *link) failedBeforeData() bool {
+	typ, body, err := l.conn.R.Peek()
+	if err != nil || typ != wire.MsgErrorResponse {
+		return false
+	}
+	e := wire.DecodeError(body)
+	return !strings.Contains(e.Field(fieldContext), "COPY ") && e.Code != wire.CodeCancelled && e.Code != codeBadCopy
+}
+
+const (
+	fieldContext = 'W'
+	codeBadCopy  = "22P04" // of a binary header, which has no line
+)
 
 const strayReason = "pgcarpool: unexpected message"
 
@@ -79,12 +99,15 @@ func (s *session) awaitCopyEnd() error {
 
 // pump carries COPY data from the client to the backend. While it runs it owns the client's reader.
 type pump struct {
-	in      *wire.Reader
-	conn    *backend.Conn
-	rearm   func() // clears the client's read deadline
-	flushes bool   // the COPY came by Execute, so its end is not sent unasked
-	stray   byte   // the type of a message that came in place of the end of the data
-	stop    atomic.Bool
+	in       *wire.Reader
+	conn     *backend.Conn
+	rearm    func() // clears the client's read deadline
+	flushes  bool   // the COPY came by Execute, so its end is not sent unasked
+	stray    byte   // the type of a message that came in place of the end of the data
+	synced   bool   // a Sync came ahead of the data
+	started  bool   // data has come
+	finished bool   // and its end
+	stop     atomic.Bool
 }
 
 // run returns nil when the data has ended or the server wants no more.
@@ -114,17 +137,19 @@ func (p *pump) run() error {
 		case typ == wire.MsgCopyData:
 			send = wire.Append(send, typ, body)
 		case typ == wire.MsgSync || typ == wire.MsgFlush: // the server ignores these during a COPY
+			p.synced = p.synced || typ == wire.MsgSync && !p.started
 		default:
 			p.finish(send, typ, body)
 			return nil
 		}
+		p.started = p.started || typ == wire.MsgCopyData
 		p.in.Discard(wire.HeaderLen + len(body))
 	}
 }
 
 // finish ends the data. A message that does not belong to the COPY is left for the session.
 func (p *pump) finish(send []byte, typ byte, body []byte) {
-	if typ == wire.MsgCopyDone || typ == wire.MsgCopyFail {
+	if p.finished = true; typ == wire.MsgCopyDone || typ == wire.MsgCopyFail {
 		send = wire.Append(send, typ, body)
 		p.in.Discard(wire.HeaderLen + len(body))
 	} else {

@@ -81,7 +81,9 @@ func (s *session) answerCleanUp() bool {
 	s.query.SQL, err = wire.DecodeString(body)
 	s.query.Classified = false
 	summary := s.summaryOf(&s.query)
-	keeps := func(c classify.Command) bool { return !slices.Contains(cleanUps, c.Verb) }
+	keeps := func(c classify.Command) bool {
+		return !slices.Contains(cleanUps, c.Verb) || c.Verb == classify.Rollback && !c.Bare
+	}
 	if err != nil || summary.Count == 0 || summary.Count != len(summary.Commands) || slices.ContainsFunc(summary.Commands, keeps) {
 		return false
 	}

@@ -53,8 +53,10 @@ func errAborted() *wire.Error {
 	return serverError("ERROR", "25P02", message, "postgres.c", "exec_describe_statement_message")
 }
 
+const codeIdle = "57P05"
+
 func errIdle() *wire.Error {
-	return serverError("FATAL", "57P05", "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")
+	return serverError("FATAL", codeIdle, "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")
 }
 
 // serverError also names the server's routine, by which drivers know to prepare a statement again.
@@ -63,6 +65,10 @@ func serverError(severity, code, message, file, routine string) *wire.Error {
 		Severity: severity, SeverityUnlocalized: severity, Code: code, Message: message, File: file, Routine: routine,
 	}).Encode(nil)
 	return wire.DecodeError(msg[wire.HeaderLen:])
+}
+
+func errUnsent() *wire.Error {
+	return wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run")
 }
 
 // errUncertain has a fixed text: some drivers resend a statement whose error mentions a network failure.

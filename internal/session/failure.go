@@ -13,20 +13,31 @@ func (s *session) failure(o *op, body []byte) error {
 	l := s.link
 	e := wire.DecodeError(body)
 	switch {
-	case o == nil || e.Fatal():
+	case o == nil || e.Fatal() && o.asked:
+		return l.lose(e)
+	case e.Fatal():
+		if l.aborted = !pipeline.EndsInReady(o.typ); isStatementsOwn(e) {
+			l.stopped = true
+			s.relayError(o, e, e.WithSeverity("ERROR").Append(nil)[wire.HeaderLen:])
+		}
 		return l.lose(e)
 	case l.owesBegin(): // the server skips all that follows
 		return l.lose(beginError{e})
 	case o.asked:
 		l.answer.err = e
 	default:
-		l.failed = true
+		l.failed, l.stopped, l.completed = true, true, false
 		l.channel.Failed = true
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)
 	s.skipping = l.ops.State() == pipeline.Skipping
 	return nil
+}
+
+// isStatementsOwn reports whether an error is FATAL only because of exit_on_error.
+func isStatementsOwn(e *wire.Error) bool {
+	return !slices.Contains([]string{"08", "25", "40", "53", "57", "58", "F0", "XX"}, e.Class())
 }
 
 // owesBegin reports whether the BEGIN that the client has been answered for is still under way.

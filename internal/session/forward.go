@@ -6,7 +6,6 @@ import (
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/prepared"
-	"pgcarpool/internal/upstream/backend"
 )
 
 // maxAhead bounds what is sent behind a message that the server has yet to answer. The server may stop
@@ -36,12 +35,13 @@ func (s *session) passMessage() error {
 
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
+	s.noteIntent(typ, body)
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
 		return nil
 	}
 	if s.lease.Phase() == lease.Pinned {
 		if e := s.rouse(); e != nil {
-			return s.refuse(e, simple)
+			return s.turnAway(e, simple)
 		}
 		for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); { // it may have ended, before anything could commit
 			if err := s.receive(); err != nil {
@@ -50,7 +50,21 @@ func (s *session) forward(typ byte, body []byte) error {
 		}
 	}
 	if e := s.reachBackend(typ, body); e != nil {
-		return s.refuse(e, simple)
+		return s.turnAway(e, simple)
+	}
+	s.link.asked = true
+	err := s.forwardLeased(typ, body, simple)
+	if err != nil && !s.skipping {
+		s.midPipeline = !simple // which says whether a Sync will follow
+	} else if err == nil && s.link != nil {
+		s.link.asked = false
+	}
+	return err
+}
+
+func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
+	if s.link.broken != nil {
+		return errBackendLost
 	}
 	s.lease.Run()
 	s.setState(Active)
@@ -60,6 +74,10 @@ func (s *session) forward(typ byte, body []byte) error {
 		}
 	}
 
+	if typ == wire.MsgFunctionCall {
+		s.noteRun(nil)
+		s.link.open = max(s.link.open, mayHaveWritten)
+	}
 	if simple {
 		return s.forwardSimple(typ, body)
 	}
@@ -125,21 +143,6 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 	return nil
 }
 
-// refuse fails a request that has certainly stored nothing. If its end has yet to come, the rest is skipped.
-func (s *session) refuse(e *wire.Error, whole bool) error {
-	if s.queryNoted = false; e != nil && e.Fatal() {
-		s.midPipeline = !whole
-		return s.tellLoss(e.WithSeverity("ERROR"))
-	} else if e != nil {
-		s.out = e.Append(s.out)
-	}
-	if whole {
-		return s.ready()
-	}
-	s.midPipeline, s.skipping = false, true
-	return s.sendReplies()
-}
-
 // awaitsRows reports whether the replies to the queued messages could be long.
 func (l *link) awaitsRows() bool {
 	const few = 16
@@ -172,10 +175,10 @@ func (s *session) maySync() (ok bool, err error) {
 func (s *session) forwardSync() error {
 	l := s.link
 	if l == nil || s.lease.Phase() == lease.Pinned {
-		return s.ready()
+		return s.endUnsent()
 	}
-	if l.isLone() && !s.skipping {
-		l.run(backend.DurableCommit)
+	if l.executed && !s.inBlock() && !s.skipping {
+		l.raiseLevel()
 	}
 	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true})
@@ -268,6 +271,13 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 			return err
 		}
 	}
+	var summary *classify.Summary
+	if o.stmt != nil {
+		summary = o.stmt.Summary
+	} else if admitted != nil && admitted.Summary.Plannable {
+		summary = admitted.Summary
+	}
+	s.leadUpToExecute(summary)
 	l.pass(body, o)
 	if lone := l.lone == nothingExecuted && s.tx == wire.TxIdle && !l.mixed && o.stmt != nil && s.inserts(o.stmt); lone {
 		l.lone, l.resumable = loneExecute, o.stmt
@@ -277,8 +287,6 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	if o.stmt == nil {
 		return nil
 	}
-	summary := o.stmt.Summary
-	l.noteEnds(summary)
 	if summary.Has(classify.Reset, classify.ResetAll) && !s.nextIs(wire.MsgSync) {
 		if sql := s.restoringSQL(&summary.State); sql != "" {
 			l.run(sql)
@@ -288,7 +296,9 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	if summary.Has(classify.Copy) ||
 		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll,
 			classify.DiscardSequences) && !s.nextIs(wire.MsgSync) {
-		if err := s.catchUp(); err != nil || s.skipping || !summary.Has(classify.DiscardAll) {
+		if err := s.catchUp(); err == nil && l.synced {
+			return s.forwardSync()
+		} else if err != nil || s.skipping || !summary.Has(classify.DiscardAll) {
 			return err
 		}
 		// DISCARD ALL has committed by itself, so a Query here splits no transaction of the client's.
@@ -301,10 +311,31 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	return nil
 }
 
-func (f *inFlight) noteEnds(summary *classify.Summary) {
-	f.commits = f.commits || summary.Has(classify.Commit)
+// inBlock reports whether a transaction block is open after the queued messages, if none of them fails.
+func (s *session) inBlock() bool { return s.link.opens || s.tx != wire.TxIdle && !s.link.closes }
+
+// leadUpToExecute must come just before the Execute of a client's statement, whose summary is nil if it is not known.
+func (s *session) leadUpToExecute(summary *classify.Summary) {
+	l := s.link
+	if !s.inBlock() { // a procedure and some DDL commit by themselves
+		l.commits = l.commits || summary == nil || !summary.Plannable && !summary.Opens
+	} else if summary != nil && summary.Only() == classify.Commit && s.tx != wire.TxFailed {
+		l.raiseLevel()
+	}
+	s.noteRun(summary)
+}
+
+// noteRun follows the transaction through a text that is about to run. A nil summary is of one that leaves it as it is.
+func (s *session) noteRun(summary *classify.Summary) {
+	l := s.link
+	if summary == nil {
+		l.executed = true
+		return
+	}
 	closes := summary.Has(classify.Commit, classify.Rollback)
-	f.closes, f.opens = f.closes || closes, summary.Opens || f.opens && !closes
+	l.executed = !closes || summary.Count > 1 || !s.inBlock()
+	l.commits = l.commits || summary.Has(classify.Commit)
+	l.closes, l.opens = l.closes || closes, summary.Opens || l.opens && !closes
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

@@ -69,7 +69,7 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		s.m.metrics.ended.uncertain.Inc()
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
-		return true, s.tellLoss(result.Err)
+		return true, s.tellLoss(result.Err, false)
 	}
 	return true, errClientLeft
 }

@@ -30,6 +30,10 @@ type link struct {
 	answer answer // to the session's own query
 	broken error  // why the backend is lost
 	unfit  bool   // it works, but must not serve another lease
+	asked  bool   // a message of the client's is being forwarded
+
+	released     time.Time // when it last went back to the pool
+	configLoaded string    // when it had last read its configuration, as of the last levelSQL
 
 	earlier classify.Footprint // of the transactions since it was pinned
 	transaction
@@ -42,6 +46,7 @@ type transaction struct {
 	reach     hint.Reach
 	kind      uint64 // a hash of those that may draw from sequences
 	inFlight
+	durability
 	ending
 
 	portal  *prepared.Statement                   // of the unnamed portal
@@ -62,29 +67,33 @@ type transaction struct {
 type inFlight struct {
 	admitted *prepared.Statement // by the client's last message, Describes aside
 
-	commits  bool
+	executed bool // run something since the last end of a transaction among them
+	commits  bool // commit before the request's end
+	ends     bool // and that end, which may commit, has been queued
+	stopped  bool // the server has failed one of them, and the client has been given that error
+	aborted  bool // the server has ended the backend before it came to the request's end
 	closes   bool // end a transaction, one way or the other
 	opens    bool // leave a new transaction open
 	recovers bool // end the failed state of one
 	copies   bool // ask for COPY data
+	synced   bool // a Sync has come during a COPY that had failed already
 	resets   bool // reset settings
 
 	named int // statements that the client has asked to prepare under a name
 
 	parsing parsingState // how far session.parsing has kept up with them
 
-	lone         loneState
-	resumable    *prepared.Statement // that insert, until the next Bind: a further Execute only fetches more of its rows
-	unreplicated bool                // the commit of a lone insert has stopped waiting for a standby
-	replaySince  time.Time           // when the merge engine handed that insert back, if it did
+	lone        loneState
+	resumable   *prepared.Statement // that insert, until the next Bind: a further Execute only fetches more of its rows
+	replaySince time.Time           // when the merge engine handed that insert back, if it did
 }
 
-// loneState says whether a request is a lone insert, whose success must mean a durable commit.
+// loneState says whether a request is a lone insert, whose replies are held back until its outcome is certain.
 type loneState uint8
 
 const (
 	nothingExecuted loneState = iota
-	loneExecute               // so far; its replies are held back until its outcome is certain
+	loneExecute               // so far
 	loneQuery                 // the same, and the client sent it as a simple Query
 	notLone
 )

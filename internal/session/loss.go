@@ -13,49 +13,95 @@ import (
 // whose backend is lost ends. The session then ends too, since the statement could still commit after the
 // client's next one.
 
-var errUnreplicated = errors.New("the commit stopped waiting for a standby")
+// fate is what has become of the request whose backend is lost.
+type fate uint8
+
+const (
+	unsent     fate = iota // nothing has run
+	rolledBack             // or it has failed, and the client has the server's own error
+	uncertain
+)
+
+// fate judges by the messages that were sent, and the replies that were read. A message is sent with the next exchange
+// after it is queued, and only an exchange finds a loss.
+func (l *link) fate() fate {
+	switch {
+	case l.committed != noDoubt:
+		return uncertain
+	case !l.bound:
+		return unsent
+	case wire.HasCode(l.broken, codeIdle): // the server was still waiting for the request
+		return rolledBack
+	case l.stopped:
+		return rolledBack
+	case l.commits || l.ends && !l.aborted:
+		return uncertain
+	}
+	return rolledBack
+}
 
 // reportLoss tells the client what the loss of its backend means, and returns why the session ends, if
 // it does.
 func (s *session) reportLoss() error {
 	l := s.link
-	fatal, fromServer := errors.AsType[*wire.Error](l.broken)
-	if !fromServer {
-		fatal = wire.Fatalf("08006", "the session's backend went away")
-	}
 	if refused, ok := errors.AsType[beginError](l.broken); ok {
 		return s.surviveLoss(refused.cause)
 	}
-	if alone := s.holds == 0 && s.tx == wire.TxIdle; alone && !l.bound && !s.halfPrepared() {
-		return s.surviveLoss(wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run"))
-	} else if alone && l.isLone() && l.failed && !s.leftState() { // its error stands: nothing after it could commit
+	cause, fromServer := errors.AsType[*wire.Error](l.broken)
+	if !fromServer {
+		cause = wire.Fatalf("08006", "the session's backend went away")
+	}
+	fate, intact := l.fate(), s.holds == 0 && s.tx == wire.TxIdle
+	switch {
+	case fate == unsent && intact && !s.halfPrepared():
+		return s.surviveLoss(errUnsent())
+	case fate == rolledBack && intact && l.isLone() && l.failed && !s.leftState():
 		s.forgetDraws()
 		return s.surviveLoss(nil)
 	}
-	underWay := s.midPipeline || l.unreplicated || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden })
-	mayCommit := underWay && (s.tx == wire.TxIdle || l.commits) && l.bound
-	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", mayCommit, "cause", l.broken)
-	if mayCommit {
+	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", fate == uncertain, "cause", l.broken)
+	if fate == uncertain {
 		s.m.metrics.ended.uncertain.Inc()
 	} else {
 		s.m.metrics.ended.backendLost.Inc()
 	}
-	if !underWay {
-		return fatal
+	// A driver drops an error that answers nothing, and would take the ReadyForQuery behind it for a commit.
+	if !l.owesReply() && l.committed == noDoubt {
+		return cause
 	}
 
-	e := fatal.WithSeverity("ERROR")
-	if mayCommit {
-		e = errUncertain()
-		s.out = trimReplies(s.out, wire.MsgCommandComplete, wire.MsgPortalSuspended, wire.MsgDataRow)
-	}
-	if l.isLone() && l.failed {
+	e := cause.WithSeverity("ERROR")
+	switch {
+	case l.committed != noDoubt:
+		e, s.out = errUncertain(), trimReplies(beforeSuccess(s.out), wire.MsgDataRow)
+	case fate == uncertain:
+		e, s.out = errUncertain(), trimReplies(s.out, slices.Concat(successes, []byte{wire.MsgDataRow})...)
+	case l.stopped:
 		e = nil
-	} else if !s.skipping {
+	}
+	if !l.stopped && l.committed == noDoubt {
 		s.appendOwed()
 	}
+	inBlock := s.inBlock()
 	s.discard()
-	return s.tellLoss(e)
+	return s.tellLoss(e, inBlock)
+}
+
+// owesReply reports whether the client waits for the answer to a message.
+func (l *link) owesReply() bool {
+	return l.asked || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden || o.reason != nil })
+}
+
+// beforeSuccess cuts out off at the first end of a statement.
+func beforeSuccess(out []byte) []byte {
+	for rest := out; len(rest) > 0; {
+		typ, _, next, _ := wire.Cut(rest)
+		if slices.Contains(successes, typ) {
+			return out[:len(out)-len(rest)]
+		}
+		rest = next
+	}
+	return out
 }
 
 // halfPrepared reports whether a whole request has prepared a statement, and would now fail. A server never does that and goes on,
@@ -79,13 +125,18 @@ func (s *session) surviveLoss(e *wire.Error) error {
 	for i := range slices.Backward(ops) {
 		s.undo(&ops[i], false)
 	}
-	if l.failed {
-		e = nil
-	}
+	stopped, owed := l.stopped, l.owesReply()
 	if s.discard(); s.tx != wire.TxIdle {
 		s.failBegun()
 	}
-	return s.refuse(e, !s.midPipeline)
+	switch {
+	case stopped:
+		return s.refuse(nil, !s.midPipeline)
+	case !owed && s.tx == wire.TxIdle: // it had only prepared statements, which the next backend is given
+		s.midPipeline = false
+		return nil
+	}
+	return s.turnAway(e, !s.midPipeline)
 }
 
 // appendOwed acknowledges the messages before the statement. A driver may take an error that comes before
@@ -106,9 +157,9 @@ func (s *session) appendOwed() {
 	}
 }
 
-// tellLoss ends the current request with e. It reports a failed transaction, which makes pools drop the
-// connection instead of finding it closed later.
-func (s *session) tellLoss(e *wire.Error) error {
+// tellLoss ends the current request with e, and then the session. Only a request that would have left a transaction open
+// reports a failed one: drivers take that status to mean that nothing was committed.
+func (s *session) tellLoss(e *wire.Error, inBlock bool) error {
 	if e != nil {
 		s.out = e.Append(s.out)
 	}
@@ -117,7 +168,10 @@ func (s *session) tellLoss(e *wire.Error) error {
 			return err
 		}
 	}
-	s.out = wire.AppendReadyForQuery(s.out, wire.TxFailed)
+	if s.tx = wire.TxIdle; inBlock {
+		s.tx = wire.TxFailed
+	}
+	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return errTold
 }
 

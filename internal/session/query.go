@@ -64,6 +64,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	sql, edits := s.rewrite(st)
 	if s.tx == wire.TxOpen && st.Summary.Only() == classify.Commit { // so that the scrub can share its Sync
 		l.bindUnnamed(sql, edits)
+		s.leadUpToExecute(st.Summary)
 		l.executeUnnamed(st)
 		return s.forwardSync()
 	}
@@ -82,6 +83,7 @@ func (s *session) forwardLoneQuery() error {
 	l.lone = loneQuery
 	l.bindUnnamed(s.rewrite(&s.query))
 	l.describe(wire.KindPortal, nil, op{})
+	s.leadUpToExecute(s.query.Summary)
 	l.executeUnnamed(nil)
 	return s.forwardSync()
 }
@@ -131,7 +133,9 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	if err := s.admit(&s.query, nil); err != nil {
 		return false, err
 	}
-	l.noteEnds(s.query.Summary)
+	if s.tx != wire.TxOpen || s.query.Summary.Only() != classify.Commit { // forwardQuery sends that by Execute
+		s.noteRun(s.query.Summary)
+	}
 	l.copies = s.query.Summary.Has(classify.Copy)
 	ops := l.ops.Pending()
 	if n := len(ops); l.ops.State() == pipeline.Synced && (n == 0 || ops[n-1].begins) {

@@ -44,15 +44,21 @@ func (s *session) exchangeBut(few int) error {
 	return nil
 }
 
-// shouldSend passes on what the server has sent before we wait for more. A lone insert's completion is held back
-// until its outcome is certain.
+// successes are the replies that end a statement which has not failed.
+var successes = []byte{wire.MsgCommandComplete, wire.MsgPortalSuspended, wire.MsgFunctionCallResponse}
+
+// shouldSend passes on what the server has sent before we wait for more. A success is held back while its commit may be
+// under way or in doubt.
 func (s *session) shouldSend() bool {
 	l := s.link
 	o, full := l.ops.Head(), len(s.out) >= chunk
-	if l.isLone() {
-		return full && o.typ == wire.MsgExecute && !o.hidden
+	switch {
+	case o.hidden || l.completed && pipeline.EndsInReady(o.typ):
+		return false
+	case l.isLone():
+		return full && o.typ == wire.MsgExecute
 	}
-	return !o.hidden && (full || len(l.conn.R.Buffered()) == 0)
+	return full || !l.completed && l.committed == noDoubt && len(l.conn.R.Buffered()) == 0
 }
 
 // askAttempts bounds the tries of a query that the client's statement timeout or a late cancel keeps hitting.
@@ -116,7 +122,7 @@ func (s *session) receive() error {
 	}
 	o := l.ops.Head()
 	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden {
-		return s.stream()
+		return s.stream(length)
 	}
 	typ, body, err := l.conn.Next()
 	if err != nil {
@@ -140,10 +146,17 @@ func (s *session) receive() error {
 	return nil
 }
 
-// stream relays a large message without holding it.
-func (s *session) stream() error {
+// stream relays a large message without holding it, unless the client would have to be told of a loss in its middle:
+// some drivers answer a reset by sending their statement again.
+func (s *session) stream(length int) error {
+	l := s.link
 	if err := s.sendReplies(); err != nil {
 		return err
+	}
+	if l.completed = false; (l.ends || l.commits) && length <= s.m.cfg.maxMessage() && l.reach.MayWrite() {
+		if _, _, err := l.conn.R.Peek(); err != nil {
+			return l.lose(err)
+		}
 	}
 	if err := s.link.conn.R.Stream(s); err != nil {
 		s.link.broken = err
@@ -164,6 +177,8 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 		s.tx, s.skipping = body[0], false
 		return nil
+	case typ == wire.MsgDataRow && o.raises:
+		return l.levelRaised(body)
 	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
 		s.takeParsing(body)
 		return nil
@@ -178,6 +193,12 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 	case typ != wire.MsgNoData || l.lone != loneQuery:
 		s.out = wire.Append(s.out, typ, body)
+		l.completed = slices.Contains(successes, typ)
+		if inserts := l.isLone() || o.stmt != nil && o.stmt.Summary.Has(classify.Insert); typ == wire.MsgCommandComplete {
+			l.noteResult(body, inserts)
+		} else if typ == wire.MsgPortalSuspended {
+			l.noteResult([]byte("SELECT"), inserts)
+		}
 	}
 
 	switch typ {
@@ -251,8 +272,9 @@ func (s *session) completed(o *op, tag []byte) {
 func (s *session) notice(o *op, body []byte) {
 	l := s.link
 	switch {
-	case o != nil && pipeline.EndsInReady(o.typ) && l.isLone() && !l.failed && backend.UndurableNotice(wire.DecodeError(body)):
-		l.unreplicated = true
+	case backend.UndurableNotice(wire.DecodeError(body)) && (o == nil || !o.asked || l.committed != noDoubt):
+		l.committed, l.interrupted = needsBarrier, true
+	case l.muted && wire.DecodeError(body).Severity == "WARNING":
 	case o != nil && o.asked:
 		if e := wire.DecodeError(body); e.Severity == "INFO" {
 			l.answer.rows = append(l.answer.rows, []string{e.Message})
@@ -262,6 +284,6 @@ func (s *session) notice(o *op, body []byte) {
 		before := trimReplies(s.out, wire.MsgRowDescription)
 		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
 	default:
-		s.out = wire.Append(s.out, wire.MsgNoticeResponse, body)
+		s.out, l.completed = wire.Append(s.out, wire.MsgNoticeResponse, body), false
 	}
 }

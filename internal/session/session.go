@@ -50,6 +50,7 @@ type session struct {
 	tx          byte // the last ReadyForQuery's status
 	midPipeline bool // extended messages have gone to the backend since then
 	skipping    bool // after an error, messages are dropped until Sync
+	intent      intent
 
 	// State that follows the client from one backend to the next.
 	environment

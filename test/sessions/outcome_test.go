@@ -21,7 +21,7 @@ var loneInserts = []struct{ before, messages string }{
 	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') RETURNING v | B | E - 1 | E | S"},
 	{"PREPARE p AS INSERT INTO keyless VALUES ('a')", "Q EXECUTE p"},
 	{"SELECT pg_advisory_lock_shared(1)", "Q INSERT INTO keyless VALUES ('a')"},
-	{"CREATE TEMP TABLE scratch ()", "P - INSERT INTO keyless VALUES ('a') | B | E | S"},
+	{"DECLARE kept CURSOR WITH HOLD FOR SELECT 2", "P - INSERT INTO keyless VALUES ('a') | B | E | S"},
 	{"SET client_encoding = SJIS", "Q INSERT INTO keyless VALUES ('a')"},
 }
 
@@ -47,7 +47,6 @@ func TestEveryLoneInsertCommitsDurably(t *testing.T) {
 				t.Errorf("%v:\n%v", insert, replies)
 			}
 		}
-		s.proxied.Exec(t, "BEGIN", "INSERT INTO keyless VALUES ('a')", "COMMIT") // keeps its client's level, and so does not wait
 	})
 }
 

@@ -39,6 +39,9 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	p.begin()
 	p.alone(r, lockWait)
 	ends := p.run()
+	if ends[0].committed() {
+		ends[0].uncertain = b.vouch(r)
+	}
 	return b.verdict(r, ends[0], ends[1])
 }
 

@@ -76,7 +76,11 @@ func (b *Backend) Flush(job *Job) Result {
 	}
 	p.conclude(p.tables, readReport)
 	p.sync()
-	return p.result(p.run()[0])
+	end := p.run()[0]
+	if end.committed() {
+		end.uncertain = b.vouch(p.rows...)
+	}
+	return p.result(end)
 }
 
 // setUp gives the transaction what its tables and rows need.

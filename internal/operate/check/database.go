@@ -74,7 +74,7 @@ func (db database) durability() Finding {
 	case !db.FullPageWrites:
 		return s.is(Warning, "full_page_writes is off, which is safe only on storage that never tears a page")
 	case db.SynchronousCommit == "off":
-		return s.is(Warning, "synchronous_commit is off: lone inserts still wait for the disk, but transactions and other statements do not")
+		return s.is(Warning, "synchronous_commit is off, but every commit through pgcarpool waits for the disk")
 	}
 	return s.is(OK, "fsync is on, and synchronous_commit is %s", db.SynchronousCommit)
 }
@@ -84,7 +84,7 @@ func (db database) failover() Finding {
 	synchronous := db.SynchronousStandbys != ""
 	switch {
 	case synchronous && db.SynchronousCommit == "local":
-		return s.is(Warning, "synchronous_commit is local, so a promoted standby may lack acknowledged rows")
+		return s.is(Warning, "synchronous_commit is local, but every commit through pgcarpool waits for the standbys %s", db.SynchronousStandbys)
 	case synchronous && db.Replicas == 0:
 		return s.is(Warning, "synchronous_standby_names is set and no standby is connected, so commits will wait for one")
 	case synchronous:

@@ -36,6 +36,7 @@ const (
 	AnyPath                            // sets search_path to a value that is not known
 	Prepares                           // makes or drops prepared statements where the session follows
 	Taints                             // may leave what no scrub clears, though its client is unlikely to need it
+	Relaxes                            // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.
@@ -127,6 +128,9 @@ func (s *State) AddSetting(name string, local bool) {
 	list := &s.Settings
 	if AffectsParsing(name) {
 		s.Effects |= Adjusts
+	}
+	if name == "synchronous_commit" || name == "client_min_messages" {
+		s.Effects |= Relaxes
 	}
 	switch {
 	case name == "seed":

@@ -2,18 +2,36 @@ package backend
 
 import "pgcarpool/internal/pg/wire"
 
-// DurableCommit, run last in an inserting transaction, makes its commit wait for the disk, and lets through the
-// warning that the commit gives if it stops waiting for a standby. It returns one row with no columns.
-const DurableCommit = "SELECT WHERE " + DurableCondition
-
-// DurableCondition is DurableCommit as an expression, which is always true. It leaves stricter settings as they are.
-const DurableCondition = `CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'off'
-  THEN pg_catalog.set_config('synchronous_commit', 'on', true) IS NOT NULL ELSE true END
-AND CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
-  THEN pg_catalog.set_config('client_min_messages', 'warning', true) IS NOT NULL ELSE true END`
+// DurableCondition is always true. Evaluated last in a transaction, it makes the commit wait for the disk and for any
+// synchronous standby, and lets through the warning that the commit gives if it stops waiting. It sets both values even
+// where they stay the same, or a reload could lower them before the commit.
+const DurableCondition = `pg_catalog.set_config('synchronous_commit',
+  CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('synchronous_commit'), 'remote_apply') THEN 'remote_apply' ELSE 'on' END, true) IS NOT NULL
+AND pg_catalog.set_config('client_min_messages',
+  pg_catalog.replace(pg_catalog.current_setting('client_min_messages'), 'error', 'warning'), true) IS NOT NULL`
 
 // UndurableNotice reports whether a notice says that a commit stopped waiting for its synchronous standby.
 // After a cancel that warning has only the general SQLSTATE 01000, so it is known by the function that raises it.
 func UndurableNotice(notice *wire.Error) bool {
 	return notice.Severity == "WARNING" && routine(notice) == "SyncRepWaitForLSN"
+}
+
+// A commit waits only if its transaction has written to the log. The first of these does so in a subtransaction that is
+// rolled back, so that not even logical decoding sees it. The second is for a role that may not do that.
+var traceless = [...]string{
+	`DO 'BEGIN IF NOT pg_catalog.pg_is_in_recovery() THEN PERFORM pg_catalog.pg_logical_emit_message(true, ''pgcarpool'', '''');
+RAISE EXCEPTION ''undone''; END IF; EXCEPTION WHEN raise_exception THEN END'`,
+	`SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0)) WHERE NOT pg_catalog.pg_is_in_recovery()`,
+}
+
+// Barrier makes all earlier commits on a server durable, by a durable commit that changes nothing: the disk and the
+// standbys take the log in order. run must send a simple Query to an idle backend, and watch for an UndurableNotice.
+func Barrier(run func(sql string) error) (err error) {
+	for _, write := range traceless {
+		err = run(Undeferred + "; SET LOCAL statement_timeout = 0; " + write + "; SELECT WHERE " + DurableCondition)
+		if e, refused := wire.Refusal(err); !refused || e.Class() != "42" {
+			break
+		}
+	}
+	return err
 }

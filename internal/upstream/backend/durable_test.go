@@ -10,9 +10,9 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// commitNotices sends an insert with DurableCommit, calls meanwhile, and counts the notices up to the end of the replies.
+// commitNotices sends an insert with DurableCondition, calls meanwhile, and counts the notices up to the end of the replies.
 func commitNotices(t *testing.T, conn *backend.Conn, meanwhile func()) (undurable, other int) {
-	harness.Must(t, conn.Write(wire.AppendQuery(nil, "INSERT INTO t VALUES (1); "+backend.DurableCommit)))
+	harness.Must(t, conn.Write(wire.AppendQuery(nil, "INSERT INTO t VALUES (1); SELECT WHERE "+backend.DurableCondition)))
 	meanwhile()
 	for {
 		typ, body, err := conn.Next()

@@ -62,8 +62,8 @@ const settingIdle = "idle_session_timeout"
 
 // flushSettings returns those of a flush backend. The upstream URL's parameters keep their values.
 func flushSettings(silence time.Duration, version int, ofURL map[string]string) Settings {
-	// An idle timeout that crossed a flush on the wire would leave it uncertain.
-	s := Settings{}.With("application_name", "pgcarpool flush").With(settingIdle, "0")
+	// An idle timeout that crossed a flush on the wire would leave it uncertain, and a bad row must not cost a backend.
+	s := Settings{}.With("application_name", "pgcarpool flush").With(settingIdle, "0").With("exit_on_error", "off")
 	for name, value := range silenceParams(silence) {
 		if _, given := ofURL[name]; !given {
 			s = s.With(name, value)

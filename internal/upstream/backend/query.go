@@ -83,6 +83,8 @@ func (c *Conn) readRows() (rows [][]string, failure error) {
 			if e.Fatal() {
 				err = e
 			}
+		case typ == wire.MsgNoticeResponse && UndurableNotice(wire.DecodeError(body)):
+			failure = wire.DecodeError(body)
 		case typ == wire.MsgReadyForQuery && failure != nil:
 			return nil, failure
 		case typ == wire.MsgReadyForQuery:

@@ -1,0 +1,28 @@
+package flush
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+func (e ending) committed() bool { return e.failure == nil && e.uncertain == nil }
+
+// vouch follows a commit. A skipped row's success says that another row is stored, whose own commit may not have waited
+// for the disk or the standby. If no row was stored with it, this commit has waited for nothing either.
+func (b *Backend) vouch(rows ...*Row) error {
+	has := func(fate Fate) bool { return slices.ContainsFunc(rows, func(r *Row) bool { return r.Fate == fate }) }
+	if has(Stored) || !has(Skipped) {
+		return nil
+	}
+	err := backend.Barrier(func(sql string) error {
+		_, err := b.conn.Script(context.Background(), sql) // under the commit's deadline
+		return err
+	})
+	if err != nil {
+		return b.lose(fmt.Errorf("a skipped row's rival may not be durable: %w", err))
+	}
+	return nil
+}

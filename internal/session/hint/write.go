@@ -1,0 +1,22 @@
+package hint
+
+import (
+	"slices"
+
+	"pgcarpool/internal/session/classify"
+)
+
+// writers are the built-in functions that store something.
+var writers = []string{
+	"lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lo_truncate", "lo_truncate64", "lo_unlink", "lowrite",
+	"pg_logical_emit_message", "pg_import_system_collations",
+}
+
+// MayWrite reports whether the statements may store anything.
+func (r *Reach) MayWrite() bool {
+	return r.Unread || r.Effects.Has(classify.ChangesSchema|classify.Creates|classify.Dynamic|classify.Opaque) ||
+		slices.ContainsFunc(r.objects, func(o *object) bool {
+			kinds := r.done[o]
+			return kinds&(1<<classify.Write) != 0 || kinds&(1<<classify.Call) != 0 && slices.Contains(writers, string(classify.Key(o.key).Name()))
+		})
+}

@@ -1,0 +1,17 @@
+# A statement behind a refused SET or BEGIN ran as if that had never been sent
+
+**Found by** a model testing clients and broken links. Case: `loss-insert-behind-refused-set-lands-in-other-schema`. A `BEGIN` in one
+request with its first statement, as pgJDBC and Npgsql can send it, had the same fault.
+
+**How it showed.** `SET search_path` got 53300, and the insert that was pipelined behind it merged into the last tenant's table.
+
+**Cause.** The proxy refuses statements that a server never would, so drivers do not wait for their answers.
+
+**Fix.** The session notes what a refused request would have left, in its skipped messages too. A transaction has then failed. A setting or
+a role ends the session. A lock or a temporary table ends it only if more input has come, since callers wait for those and try again.
+
+**Cost.** A client whose `SET` gets no backend must connect again.
+
+**Not taken.** Refusing only what has already arrived misses what is still on the network.
+
+**Test.** `TestNothingRunsBehindARefusalInTheWrongPlace` in `test/sessions`.

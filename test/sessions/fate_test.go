@@ -1,0 +1,172 @@
+package sessions
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/test/harness"
+)
+
+// cutReplies cuts the next link that carries a mark to the server, in place of the first reply of a type.
+func cutReplies(r *faultlink.Relay, mark string, typ byte, portion faultlink.Portion) <-chan *faultlink.Link {
+	var carrier atomic.Pointer[faultlink.Link]
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+		if m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte(mark)) {
+			carrier.CompareAndSwap(nil, m.Link)
+		}
+		return m.Link == carrier.Load() && m.Is(faultlink.ToClient, typ)
+	}, faultlink.Action{Send: portion, Then: faultlink.Cut})
+	r.SetRule(rule)
+	return hit
+}
+
+// Only a request that could have committed is uncertain, and only one that leaves a transaction open reports a failed one.
+func TestLostRequestIsToldWhatItMayHaveDone(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		const insert = "INSERT INTO keyless SELECT 'doomed'"
+		for _, c := range []struct{ before, messages, code, status string }{
+			{"", "Q " + insert, "08007", "I"},
+			{"", "P - INSERT INTO keyless VALUES ($1) | B - doomed | E | S", "08007", "I"},
+			{"", "Q BEGIN; " + insert, "08006", "E"},
+			{"", "P - BEGIN | B | E | P - " + insert + " | B | E | S", "08006", "E"},
+			{"", "Q BEGIN; " + insert + "; COMMIT", "08007", "I"},
+			{"BEGIN; TABLE t", "Q " + insert, "08006", "E"},
+			{"BEGIN; TABLE t", "Q COMMIT -- doomed", "08007", "I"},
+			{"BEGIN; TABLE t", "Q ROLLBACK -- doomed", "08006", "I"},
+			{"BEGIN; TABLE t", "Q ROLLBACK; " + insert, "08007", "I"},
+			{"BEGIN; TABLE t", "P - ROLLBACK | B | E | P - " + insert + " | B | E | S", "08007", "I"},
+			{"BEGIN; TABLE t", "Q " + insert + "; COMMIT; BEGIN", "08007", "E"},
+		} {
+			client := s.proxied.Dial(t)
+			client.MustQuery(t, c.before)
+			cutReplies(r, "doomed", 'C', faultlink.Nothing)
+			t.Log(c)
+			expectEnding(t, client.Do(parseMessages(t, c.messages)), c.code, c.status)
+		}
+	})
+}
+
+func TestLossInsideAWideRowIsTold(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		cutReplies(r, "doomed", 'D', faultlink.Half)
+		expectEnding(t, s.proxied.Dial(t).Query("INSERT INTO keyless SELECT repeat('doomed', 100000) RETURNING v"), "08007", "I")
+	})
+}
+
+// psycopg drops an error that answers none of its messages, and takes a bare ReadyForQuery for the pipeline's commit.
+func TestLostPipelineGetsNoReadyForItsSync(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.proxied.Dial(t)
+		pid := c.Do(parseMessages(t, "P - INSERT INTO keyless VALUES ('a') RETURNING pg_backend_pid() | B | E | H")).Rows()[0]
+		s.behind.Exec(t, "SELECT pg_terminate_backend("+pid+")")
+		if first := c.Next(); !strings.Contains(first, "57P01") {
+			t.Fatalf("got %s", first)
+		}
+		if replies := c.Do(harness.Step{harness.Sync()}); !replies.Broken() {
+			t.Fatalf("got:\n%v", replies)
+		}
+	})
+}
+
+func TestEndingSessionConfirmsOnlyAPlainRollback(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		for _, sql := range []string{"ROLLBACK PREPARED 'one'", "ROLLBACK AND CHAIN", "ROLLBACK nonsense"} {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, "BEGIN; TABLE t")
+			cutReplies(r, "doomed", 'C', faultlink.Nothing)
+			expectEnding(t, c.Query("SELECT 'doomed'"), "08006", "E")
+			if replies := c.Query(sql); !replies.Broken() {
+				t.Errorf("%s:\n%v", sql, replies)
+			}
+		}
+	})
+}
+
+func TestNothingRunsBehindARefusalInTheWrongPlace(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
+		const insert = "P - INSERT INTO t (v) VALUES ('behind') | B | E | S"
+		refused := []string{
+			"Q SET search_path = extra",
+			"Q SET ROLE other",
+			"P - SELECT set_config($1, 'extra', false) | B - search_path | E | S",
+			"P - TABLE keyless | B | E | P - SET search_path = extra | B | E | S",
+			"Q SELECT become_other()",
+			"Q SELECT pg_advisory_lock(1)",
+			"Q CREATE TEMP TABLE t (v text)",
+			"Q BEGIN; TABLE keyless",
+			"P - BEGIN | B | E | P - TABLE keyless | B | E | S",
+			"P - TABLE keyless | B | E | P - BEGIN | B | E | S",
+		}
+		clients := make([]*harness.Client, len(refused))
+		for i := range clients {
+			clients[i] = s.proxied.Dial(t)
+			clients[i].MustQuery(t, "INSERT INTO t (v) VALUES ('known')") // so that it could merge
+		}
+		patient := s.proxied.Dial(t)
+		holders := fillPool(t, s)
+		for i, c := range clients {
+			harness.Must(t, c.Send(parseMessages(t, refused[i]+" | "+insert)))
+		}
+		harness.Must(t, patient.Send(harness.Query("SELECT pg_advisory_lock(1)")))
+		for i, c := range clients {
+			if replies := c.Receive(); replies.Code() != "53300" || strings.Contains(replies.String(), "INSERT") {
+				t.Errorf("%s:\n%v", refused[i], replies)
+			}
+		}
+		expectEnding(t, patient.Receive(), "53300", "I")
+		holders[0].MustQuery(t, "COMMIT")
+		patient.MustQuery(t, "SELECT pg_advisory_lock(1)")
+		expectValues(t, patient, "SELECT count(*) FROM t WHERE v = 'behind'", "0")
+	})
+}
+
+func TestExitOnErrorCostsOnlyTheStatementAtFault(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		db := s.proxied.With("exit_on_error", "on")
+		db.Exec(t, "INSERT INTO t (k) VALUES (1)")
+		for _, step := range []harness.Step{
+			harness.Extended("INSERT INTO t (k) VALUES ($1)", 1), harness.Query("INSERT INTO t (k) SELECT 1"), harness.Query("UPDATE t SET k = -1"),
+		} {
+			if replies := db.Dial(t).Do(step); !strings.HasPrefix(replies.Code(), "23") || len(replies.Lines("ErrorResponse")) != 1 {
+				t.Errorf("%v:\n%v", step, replies)
+			}
+		}
+	})
+}
+
+// The server's timer may end a pooled backend while a statement is on its way there.
+func TestBackendNearItsIdleTimeoutIsRousedFirst(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		s.behind.As("postgres", "").Exec(t, "ALTER ROLE app IN DATABASE "+s.behind.Database+" SET idle_session_timeout = '8s'")
+		pid := s.proxied.Value(t, "SELECT pg_backend_pid()")
+		harness.Eventually(t, "the backend to have idled", func() bool {
+			return s.behind.Rows(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid+" AND state_change > now() - interval '4s'") == nil
+		})
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Dir == faultlink.ToServer && m.Index == 0 && number(t, pid) == m.Link.PID() {
+				return faultlink.Action{Stall: 5 * time.Second}
+			}
+			return faultlink.Action{}
+		})
+		s.proxied.Exec(t, "SELECT pg_backend_pid()")
+	})
+}
+
+// The server ignores a Sync only while it reads a COPY's data.
+func TestCopyThatFailsAtOnceAnswersItsFirstSync(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.connect(t, asIs)
+		play := func(c *harness.Client) (replies harness.Transcript) {
+			harness.Must(t, c.Send(parseMessages(t, "P - COPY keyless FROM STDIN (FREEZE) | B | E | S")))
+			for len(replies) == 0 || !replies.Broken() && replies.Lines("ReadyForQuery") == nil {
+				replies = append(replies, c.Next())
+			}
+			return replies
+		}
+		s.same(t, "COPY", play(c.direct), play(c.proxied))
+	})
+}
