@@ -20,7 +20,7 @@ A commit waits only if its transaction has an ID and has written to the log. The
 it rolls back, so no decoder sees it and no catalog grows. It runs on the client's own backend, which proves that the server has not crashed
 in between. If that backend is already in its next transaction, another runs it, and checks that the first still exists.
 
-**Costs,** counted and not timed: one more statement in each transaction, without a round trip; one more round trip for a simple Query
+**Costs,** counted and not timed: one more statement to parse and run in each transaction, without a round trip; one more round trip for a simple Query
 that may write; one more commit after an insert that stored nothing, after a statement that names either setting, and once on each backend
 after its start or a reload. `off`, `local` and `remote_write` no longer make a commit faster.
 

@@ -21,7 +21,7 @@ def dbapi(connect, wrap_json):
         nonlocal conn
         if conn is None or conn.closed:
             conn = connect()
-            conn.autocommit = True
+        conn.autocommit = True
         values = row | {"payload": wrap_json(row["payload"])}
         with conn.cursor() as cursor:
             cursor.execute(INSERT.format(*(f"%({name})s" for name in row)), values)
