@@ -114,17 +114,18 @@ func (s *session) attach(n need) *wire.Error {
 			return nil
 		}
 		s.discard()
-		if e := asServerError(err); e.Class() == "22" || e.Class() == "42" {
+		switch e := asServerError(err); {
+		case e.Class() == "22" || e.Class() == "42":
 			e = e.WithSeverity("FATAL")
 			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
 			return e
-		} else if isRefusal(err) {
+		case isRefusal(err):
 			if refusals++; refusals == setUpAttempts {
 				return e
 			}
-		} else if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return waitError(ctx, err)
-		} else if time.Since(began) >= s.m.pool.Patience(n.class) { // all idle backends may have died together
+		case time.Since(began) >= s.m.pool.Patience(n.class): // all idle backends may have died together
 			return errUnsent()
 		}
 	}

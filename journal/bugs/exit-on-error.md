@@ -3,7 +3,7 @@
 **Found by** a model testing clients and broken links. Case: `wrong-bad-row-fails-batch-mates-under-exit-on-error`.
 
 **Cause.** Flush backends inherited the setting, so a bad row's error counted as a lost backend. 91fca2a gave the batch 08007. Later code
-knew that such a flush had rolled back, but not whose fault it was, and sent the same rows again. A statement that passed through got 08007
+knew that such a flush had rolled back, but not whose fault it was, and sent the same rows again until they got 53000 after 30 s. A statement that passed through got 08007
 in place of its error.
 
 **Fix.** Flush backends turn the setting off. Elsewhere, an error that is FATAL only because of it reaches the client as the statement's
