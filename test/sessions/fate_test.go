@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
@@ -142,17 +141,23 @@ func TestExitOnErrorCostsOnlyTheStatementAtFault(t *testing.T) {
 func TestBackendNearItsIdleTimeoutIsRousedFirst(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		s.behind.As("postgres", "").Exec(t, "ALTER ROLE app IN DATABASE "+s.behind.Database+" SET idle_session_timeout = '8s'")
-		pid := s.proxied.Value(t, "SELECT pg_backend_pid()")
+		c := s.proxied.Dial(t)
+		var pid string
+		for range 3 { // so that nothing is left to look up
+			pid = c.MustQuery(t, "SELECT pg_backend_pid()")[0]
+		}
+		watcher := s.behind.With("idle_session_timeout", "0").Dial(t)
 		harness.Eventually(t, "the backend to have idled", func() bool {
-			return s.behind.Rows(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid+" AND state_change > now() - interval '4s'") == nil
+			c.MustQuery(t, "SELECT 1")
+			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid+" AND state_change > now() - interval '4s'") == nil
 		})
-		r.SetRule(func(m faultlink.Message) faultlink.Action {
-			if m.Dir == faultlink.ToServer && m.Index == 0 && number(t, pid) == m.Link.PID() {
-				return faultlink.Action{Stall: 5 * time.Second}
-			}
-			return faultlink.Action{}
+		_, release := holdMessage(t, r, func(m faultlink.Message) bool { return m.Dir == faultlink.ToServer && m.Link.PID() == number(t, pid) })
+		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid()")))
+		harness.Eventually(t, "the backend's end", func() bool {
+			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid) == nil
 		})
-		s.proxied.Exec(t, "SELECT pg_backend_pid()")
+		release()
+		expectEnding(t, c.Receive(), "", "I")
 	})
 }
 
