@@ -23,6 +23,18 @@ func (f *Footprint) AddDeclarations(source []byte, d sqltext.Dialect) {
 	}
 }
 
+// compile notes that the backend which creates a function looks up its variables' types too. The cursor is just past AS.
+func (sc *scanner) compile() {
+	if !sc.inert || sc.tok.Kind != sqltext.String {
+		return
+	}
+	var declared Footprint
+	source, _ := sc.lexer.AppendString(nil, sc.tok)
+	if declared.AddDeclarations(source, sc.dialect); !declared.Empty() {
+		sc.out.Effects |= Taints
+	}
+}
+
 // addDeclaration passes one declaration.
 func (f *Footprint) addDeclaration(c *cursor) {
 	f.addVariable(c)

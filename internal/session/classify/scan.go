@@ -221,6 +221,7 @@ func (sc *scanner) word() (opensBlock bool) {
 		sc.out.Effects |= ListsPrepared
 	case "as":
 		sc.define()
+		sc.compile()
 	}
 	return keyword && sc.keyword(name)
 }
