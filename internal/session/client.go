@@ -62,8 +62,8 @@ func (s *session) attend() error {
 	if !s.between() {
 		return nil
 	}
-	if s.m.draining.Load() {
-		return errShutdown()
+	if s.m.draining() {
+		return errDraining
 	}
 	if !s.idleSince.IsZero() && time.Since(s.idleSince) >= s.idleTimeout && !s.in.Ready() {
 		return errIdle()
@@ -184,6 +184,7 @@ func (s *session) sendReplies() error {
 func (s *session) Write(p []byte) (int, error) {
 	s.boundWrite()
 	n, err := s.memory.Write(p)
+	s.noteWritten(n)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		s.m.metrics.ended.stalled.Inc()
 		s.m.log.Warn("disconnecting a client that holds a backend and does not read", "client", s.client.Raw.RemoteAddr())

@@ -74,7 +74,7 @@ func (s *session) workDocked() bool {
 				return false
 			}
 		}
-		if s.habit <= 0 || s.socket.Evicted() || s.woken.Load() || s.m.draining.Load() {
+		if s.habit <= 0 || s.socket.Evicted() || s.woken.Load() || s.m.draining() {
 			return false
 		}
 		s.beginRequest()

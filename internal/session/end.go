@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 // end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
 // is set to reset when it closes, which is right for a crash but can discard replies.
 func (s *session) end(cause error) {
+	if errors.Is(cause, errDraining) { // a pinned client keeps its locks until it is told
+		cause = s.seeOff()
+	}
 	s.abandon()
 	s.letGo()
 	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
@@ -32,10 +36,25 @@ func (s *session) end(cause error) {
 	}
 	_ = s.socket.ResetOnClose(false)
 	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
-		// Closing with input unread would send a reset too.
 		if half.CloseWrite() == nil {
-			_, _ = io.Copy(io.Discard, s.client.Raw)
+			s.awaitDelivery()
 		}
+	}
+}
+
+// awaitDelivery discards the client's input until it closes, or has received all of its replies. Input for a closed
+// socket is answered by a reset, which discards what is still on its way.
+func (s *session) awaitDelivery() {
+	for left, since := 0, time.Now(); time.Since(since) < s.m.cfg.ClientStallTimeout; {
+		_, err := io.Copy(io.Discard, s.client.Raw)
+		unsent := s.socket.Undelivered()
+		if !errors.Is(err, os.ErrDeadlineExceeded) || unsent == 0 || s.killed.Load() {
+			return
+		}
+		if unsent != left {
+			left, since = unsent, time.Now()
+		}
+		s.client.Raw.SetReadDeadline(time.Now().Add(parting))
 	}
 }
 
@@ -55,29 +74,31 @@ func (s *session) letGo() {
 // the client time to read that error, which some drivers drop if they see the close along with it. Their next
 // statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
 func (s *session) part(linger bool) error {
-	s.client.Raw.SetDeadline(time.Now().Add(parting))
-	if linger { // this error must arrive, even if the node is held up for a moment
-		s.client.Raw.SetWriteDeadline(time.Now().Add(lastWords))
+	if s.client.Raw.SetDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
+		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
 	for {
-		if _, err := s.client.Conn.Write(s.out); err != nil || !linger {
+		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err
 		}
-		s.out = s.out[:0]
-		if !s.answerCleanUp() {
-			s.client.Raw.SetDeadline(time.Now().Add(parting))
-			return nil
+		if s.out = s.out[:0]; !linger {
+			break
+		}
+		if typ, body, err := s.in.Next(); err != nil || !s.answerCleanUp(typ, body) {
+			break
 		}
 	}
+	s.client.Raw.SetDeadline(time.Now().Add(parting))
+	return nil
 }
 
-// answerCleanUp answers the next request if it only rolls back and resets, which the session's end does anyway.
+// answerCleanUp answers a request if it only rolls back and resets, which the session's end does anyway.
 // If that request failed, SQLAlchemy and asyncpg would raise its error in place of the one that matters.
-func (s *session) answerCleanUp() bool {
-	typ, body, err := s.in.Next()
-	if err != nil || typ != wire.MsgQuery {
+func (s *session) answerCleanUp(typ byte, body []byte) bool {
+	if typ != wire.MsgQuery {
 		return false
 	}
+	var err error
 	s.query.SQL, err = wire.DecodeString(body)
 	s.query.Classified = false
 	summary := s.summaryOf(&s.query)

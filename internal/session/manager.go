@@ -57,8 +57,8 @@ type Manager struct {
 	scratch   sync.Pool // of *scratch
 	memory    *memory.Budget
 	contained *contain.Place
-	draining  atomic.Bool
-	warned    atomic.Int64 // the minute in which a closed catalog was last logged
+	leaveBy   atomic.Pointer[time.Time] // set by Drain: when sessions stop waiting for their clients
+	warned    atomic.Int64              // the minute in which a closed catalog was last logged
 
 	mu       sync.Mutex
 	sessions map[uint32]*session  // by process ID
@@ -133,7 +133,7 @@ func (m *Manager) noteDrained() {
 	select {
 	case <-m.drained:
 	default:
-		if m.draining.Load() && len(m.sessions) == 0 {
+		if m.draining() && len(m.sessions) == 0 {
 			close(m.drained)
 		}
 	}
@@ -148,11 +148,14 @@ func (m *Manager) catalog(name string) *database {
 	return m.catalogs[name]
 }
 
-// Drain ends each session as soon as it is outside a transaction and has answered all that it has begun.
-// It returns when none is left, or with ctx's error.
+func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
+
+// Drain ends each session as soon as it is outside a transaction and its client has the answers to all that it has begun.
+// It returns when none is left, or with the error of ctx, which must have a deadline.
 func (m *Manager) Drain(ctx context.Context) error {
+	deadline, _ := ctx.Deadline()
 	m.mu.Lock()
-	m.draining.Store(true)
+	m.leaveBy.Store(new(deadline.Add(-2 * parting))) // the goodbye itself takes one
 	for _, s := range m.sessions {
 		s.wake()
 	}

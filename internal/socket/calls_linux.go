@@ -30,6 +30,12 @@ func Send(fd int, p []byte) int {
 	return int(n)
 }
 
+// Undelivered returns how many bytes of a TCP socket its peer has yet to acknowledge, or zero if the kernel does not say.
+func Undelivered(fd int) int {
+	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	return bytes
+}
+
 func leastTrip(fd int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil { // it is a Unix socket

@@ -25,4 +25,7 @@ func Send(fd int, p []byte) int {
 	return max(n, 0)
 }
 
+// Undelivered returns zero, since the kernel does not say.
+func Undelivered(int) int { return 0 }
+
 func leastTrip(int) time.Duration { return 0 }

@@ -127,6 +127,17 @@ func (c *Conn) CloseWrite() error {
 	return c.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) })
 }
 
+// Undelivered returns how many bytes the peer has yet to acknowledge. A Unix socket's are with the peer at once.
+func (c *Conn) Undelivered() (bytes int) {
+	if c.unix == nil {
+		_ = c.control(func(fd int) error { // a closed socket has none
+			bytes = socket.Undelivered(fd)
+			return nil
+		})
+	}
+	return bytes
+}
+
 // Gone reports whether either side has closed the connection.
 func (c *Conn) Gone() bool {
 	ready := 0

@@ -1,0 +1,90 @@
+package session
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// A draining node does not close a connection right behind its last reply. A driver that sees both together fails a
+// statement that has committed, and a balancer may reset what it has yet to pass on. So the node stays until the client
+// has had time to read, and gives 57P01 as the answer to its next request. Only an idle client is told unasked.
+
+var (
+	errDraining = errors.New("the node is draining")
+	errSeenOff  = errors.New("the client has been told of the drain")
+)
+
+// A client is taken to read at least slowReader bytes a second, and to be at most mostBehind behind.
+const (
+	slowReader = 128 << 10
+	mostBehind = time.Minute
+)
+
+// noteWritten moves the time by which a slow client has read its replies.
+func (s *session) noteWritten(bytes int) {
+	now := time.Now()
+	behind := max(0, s.readBy.Sub(now)) + time.Duration(bytes)*time.Second/slowReader
+	s.readBy = now.Add(min(behind, mostBehind))
+}
+
+// seeOff runs nothing more for the client of a draining node, and returns the cause with which its session ends.
+func (s *session) seeOff() error {
+	if err := s.sendReplies(); err != nil {
+		return err
+	}
+	readBy, told := s.readBy, false
+	for until := readBy.Add(parting); !told || time.Now().Before(until); {
+		typ, body, err := s.nextBy(until)
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded) && told:
+			return errSeenOff
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return errShutdown()
+		case err != nil, typ == wire.MsgTerminate:
+			return errClientLeft
+		case !told && s.answerCleanUp(typ, body):
+			until = later(until, time.Now().Add(parting))
+		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall:
+			// Without ReadyForQuery, libpq reads on and reports only the close.
+			s.out, told, until = wire.AppendReadyForQuery(errShutdown().Append(s.out), wire.TxIdle), true, readBy
+		case typ == wire.MsgFlush:
+			s.out, told, until = errShutdown().Append(s.out), true, readBy
+		default: // the end of its request is on the way
+			until = later(until, time.Now().Add(parting))
+		}
+		if err := s.sendReplies(); err != nil {
+			return err
+		}
+	}
+	return errSeenOff
+}
+
+// nextBy waits for the client's next message until the given time, or until the drain must end.
+func (s *session) nextBy(until time.Time) (typ byte, body []byte, err error) {
+	for {
+		s.woken.Store(false)
+		deadline := *s.m.leaveBy.Load()
+		if !time.Now().Before(deadline) || s.killed.Load() {
+			return 0, nil, os.ErrDeadlineExceeded
+		}
+		if until = later(until, time.Now().Add(pause)); until.Before(deadline) { // what has arrived already is still read
+			deadline = until
+		}
+		if s.client.Raw.SetReadDeadline(deadline); s.woken.Load() {
+			continue
+		}
+		if typ, body, err = s.in.Next(); !errors.Is(err, os.ErrDeadlineExceeded) || !s.woken.Load() {
+			return typ, body, err
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

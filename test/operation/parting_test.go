@@ -1,0 +1,57 @@
+package operation
+
+import (
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// A wide reply earns its client a minute to read it, so nothing here has to be quick.
+func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]harness.Step{"simple": harness.Query(insertEvent), "extended": harness.Extended(insertEvent)} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, "--drain-timeout", "1h")
+			idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
+			client.MustQuery(t, "SELECT repeat('x', 8000000)")
+			s.terminate(t)
+			wantMentions(t, idle.Next(), "57P01")
+
+			client.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL") // as a pool does
+			replies := client.Do(next)
+			if len(replies) != 2 || replies.Code() != "57P01" || !strings.HasPrefix(replies[1], "ReadyForQuery") {
+				t.Errorf("want 57P01 and ReadyForQuery, got:\n%v", replies)
+			}
+			client.Close()
+			s.wantExit(t, 0)
+			wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "0")
+		})
+	}
+}
+
+// The client is behind with a reply that fits in the node's socket, and sends more when its session has long ended.
+func TestEndOfASessionDiscardsNoReply(t *testing.T) {
+	t.Parallel()
+	const wide = "INSERT INTO events (n) VALUES (1) RETURNING repeat('x', 1000000)"
+	for _, cause := range []string{"57P01", "08P01"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, "--drain-timeout", "1h")
+			client := s.proxied.Dial(t)
+			harness.Must(t, client.Send(harness.Query(wide)))
+			harness.Eventually(t, "the row to be stored", func() bool { return s.direct.Value(t, "SELECT count(*) FROM events") == "1" })
+			if cause == "57P01" {
+				s.terminate(t)
+			} else {
+				_, err := client.Conn.Write([]byte("?\x00\x00\x00\x04"))
+				harness.Must(t, err)
+			}
+			s.direct.Exec(t, "SELECT pg_sleep(3)") // the client's stall
+			harness.Must(t, client.Send(harness.Query("SELECT 1")))
+			if replies := client.Receive(); len(replies.Rows()) != 1 || replies.Code() != cause {
+				t.Errorf("want the row and then %s, got:\n%.500s", cause, replies.String())
+			}
+		})
+	}
+}
