@@ -57,7 +57,7 @@ func (s *site) requireSharedCommit(t *testing.T, clients []*client) {
 	t.Helper()
 	shared := make([]bool, len(clients))
 	harness.Eventually(t, "each client to share a commit", func() bool {
-		ids := s.insertTogether(t, clients...)
+		ids := s.insertGathered(t, clients)
 		commits := s.commits(t, ids)
 		for i := range ids {
 			others := slices.Delete(slices.Clone(ids), i, i+1)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
@@ -76,11 +78,36 @@ func newCertificate(t *testing.T) (cert, key string) {
 // insertTogether has each client insert a good row at the same time, and returns their IDs.
 func (s *site) insertTogether(t *testing.T, clients ...*client) []int64 {
 	t.Helper()
+	return s.insertAll(t, clients, func() {})
+}
+
+// insertGathered is insertTogether, but locks the table until all of the rows have reached the proxy.
+func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
+	t.Helper()
+	exec := func(sql string) {
+		_, err := s.db.Exec(t.Context(), sql)
+		harness.Must(t, err)
+	}
+	exec("BEGIN; LOCK history IN SHARE MODE")
+	return s.insertAll(t, clients, func() {
+		harness.Eventually(t, "the rows to wait", func() bool {
+			exec("SELECT pg_stat_clear_snapshot()")
+			passed := query(t, s.history, pgx.RowTo[int], `SELECT pid FROM pg_stat_activity
+				WHERE datname = current_database() AND wait_event_type = 'Lock' AND application_name <> $1`, faultlink.FlushApplication)
+			return s.proxy.Metrics(t).Parked()+len(passed) >= len(clients)
+		})
+		exec("COMMIT")
+	})
+}
+
+func (s *site) insertAll(t *testing.T, clients []*client, sent func()) []int64 {
+	t.Helper()
 	rows := make([]row, len(clients))
 	for i, c := range clients {
 		rows[i] = s.newRow()
 		c.send(t, rows[i])
 	}
+	sent()
 	ids := make([]int64, len(clients))
 	for i, c := range clients {
 		got := c.receive(t)
