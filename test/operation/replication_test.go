@@ -90,3 +90,18 @@ func TestReplicationNeedsThePasswordAndARule(t *testing.T) {
 		t.Errorf("the log holds the password:\n%s", log)
 	}
 }
+
+func TestReplicationEndsWhenThePrimaryIsReplaced(t *testing.T) {
+	t.Parallel()
+	old := harness.StartPostgres(t, localpg.Options{Settings: map[string]string{"wal_level": "logical"}})
+	standby, err := old.Standby(t.Context(), localpg.Options{})
+	harness.Must(t, err)
+	t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+	proxy := harness.StartProxy(t, old.Admin().Via(old.Addr+","+standby.Addr).URL())
+	consumer := old.Admin().Via(proxy.Addr).With("replication", "database").Dial(t)
+	consumer.MustQuery(t, "IDENTIFY_SYSTEM")
+
+	old.Admin().Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+	harness.Must(t, standby.Promote(t.Context()))
+	harness.Eventually(t, "the consumer to be disconnected", func() bool { return consumer.Query("IDENTIFY_SYSTEM").Broken() })
+}

@@ -9,22 +9,44 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
-// OpenReplication opens a replication connection, which the pool does not keep. Call end once it is closed.
+// OpenReplication opens a replication connection, which the pool does not keep, but closes once it meets another primary.
+// Call end when it is closed.
 // The error is a *backend.Refusal if the server said no, and else a *wire.Error.
 func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind backend.Replication, startup map[string]string,
 ) (conn *backend.Conn, end func(), err error) {
+	var generation uint64
 	if err = p.holdPlace(ctx); err == nil {
+		generation = p.upstream.Generation()
 		conn, err = p.upstream.DialReplication(ctx, login, kind, startup)
 		if err != nil && !isRefusal(err) {
 			p.log.Warn("cannot open a replication connection", "error", err)
 			err = unavailable()
 		}
 	}
-	end = sync.OnceFunc(func() { p.countSenders(-1) })
 	if err != nil {
-		end()
+		p.countSenders(-1)
+		return nil, nil, err
 	}
-	return conn, end, err
+	ctx, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { p.closeWhenReplaced(ctx, conn, generation) })
+	return conn, func() {
+		stop()
+		watcher.Wait()
+		p.countSenders(-1)
+	}, nil
+}
+
+// closeWhenReplaced keeps a consumer from waiting for ever on a demoted server, which keeps its sockets open.
+func (p *Pool) closeWhenReplaced(ctx context.Context, conn *backend.Conn, generation uint64) {
+	for tick := time.Tick(healthInterval); p.upstream.Generation() == generation; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+	conn.Close()
 }
 
 func (p *Pool) countSenders(change int) {
