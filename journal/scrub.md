@@ -152,7 +152,7 @@ nothing gave 0.81, which is the ceiling. Two scans of `pg_depend` in place of si
 
 Only reading the locks after every lease frees invariant 3 from the hint, and `pg_lock_status` is the one way to read them. That took
 selects from 0.81 of PgBouncer's rate to 0.62, and transactions of one insert from 0.97 to 0.71. It copies every session's locks: one
-read took 0.16 ms, and 4.4 ms while another session had 5,000 tables locked, as a dump does. So it is a setting, `always-read-locks`, and off.
+read took 0.16 ms, and 4.4 ms while another session had 5,000 tables locked, as a dump does. At first it was a setting, and off. A dropped lock is a wrong answer, so now they are always read.
 
 ## A backend that is lost while preparing
 

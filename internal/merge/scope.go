@@ -51,6 +51,11 @@ var flushSettings = []backend.Param{
 }
 
 func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) scopes {
+	// No merged statement resets a setting, so clients with different startup parameters can share a flush's backend.
+	var given backend.Settings
+	login.Startup, given = login.Startup.Split(backend.Movable)
+	settings = given.Overlay(settings)
+
 	var s scopes
 	s.path, _ = settings.Get("search_path")
 	s.schemas = parsePath(s.path)

@@ -21,6 +21,9 @@ const (
 	choreTimeout  = 5 * time.Second // for a set-up, a cancel request, or the rollback after a client has left
 )
 
+// codeReservedName is the server's refusal of a custom setting that has a loaded library's prefix.
+const codeReservedName = "42602"
+
 // need is what a request asks of the pool.
 type need struct {
 	class    pool.Class
@@ -110,11 +113,13 @@ func (s *session) attach(n need) *wire.Error {
 			s.discard()
 			continue
 		}
+		used := s.link.defaultRole != ""
 		if err = s.setUp(n); err == nil {
 			return nil
 		}
 		s.discard()
 		switch e := asServerError(err); {
+		case used && e.Code == codeReservedName: // by a library that another client has loaded
 		case e.Class() == "22" || e.Class() == "42":
 			e = e.WithSeverity("FATAL")
 			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
@@ -139,9 +144,9 @@ func (s *session) takeBackend(ctx context.Context, n need, want backend.Settings
 		s.m.metrics.leases.Inc()
 	}
 	if pins {
-		return s.m.pool.AcquirePinned(ctx, s.client.Login, want)
+		return s.m.pool.AcquirePinned(ctx, s.fullLogin(), want)
 	}
-	return s.m.pool.AcquireFor(ctx, n.class, n.table, s.client.Login, want)
+	return s.m.pool.AcquireFor(ctx, n.class, n.table, s.fullLogin(), want)
 }
 
 // patience returns the context of a statement's wait, which a cancel ends, or a timeout unless that is zero.
@@ -164,16 +169,25 @@ func (s *session) setUp(n need) error {
 	if l.conn.Settings() != s.settings {
 		ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
 		defer cancel()
-		if err := l.conn.Configure(ctx, s.settings); err != nil {
+		err := l.conn.Configure(ctx, s.settings)
+		if left := s.leftBy(n); isRefusal(err) && left != s.settings { // the request resets what has become invalid
+			if err = l.conn.Configure(ctx, left); err == nil {
+				s.setSettings(left)
+			}
+		}
+		if err != nil {
 			return err
 		}
-	} else if s.idleTimeout > 0 && time.Since(l.released) > s.idleTimeout/4 { // the server may be about to end it
+	} else if s.idleTimeout > 0 { // no scrub has lifted that, so the server may be about to end it
 		l.sync(op{hidden: true, asked: true})
 		if err := s.exchange(); err != nil {
 			return err
 		}
 	}
-	return s.lookUp(n)
+	if err := s.lookUp(n); err != nil {
+		return err
+	}
+	return s.readAbsent()
 }
 
 // needsTempBuffers reports whether the client has another temp_buffers than its backend, or may be about to.
@@ -203,7 +217,6 @@ func (s *session) release(proof lease.Proof) {
 		return
 	}
 	l := s.detach()
-	l.released = time.Now()
 	if l.reset(); cap(l.send) > 2*chunk {
 		l.send = nil
 	}

@@ -11,26 +11,30 @@ const nothingLeft = `DO $$BEGIN
 ASSERT current_user = session_user AND session_user = 'postgres', 'role';
 ASSERT coalesce(current_setting('app.tenant', true), '') = '', 'custom setting';
 ASSERT NOT EXISTS (SELECT FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%'), 'setting';
+ASSERT current_setting('role') = 'none' AND current_setting('application_name') = '', 'hidden setting';
+ASSERT NOT EXISTS (SELECT FROM pg_prepared_statements), 'statement';
+ASSERT to_regtype('scratch') IS NULL, 'temporary type';
 ASSERT NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()), 'lock';
 ASSERT to_regclass('scratch') IS NULL AND to_regproc('pg_temp.scratch') IS NULL, 'temporary object';
 ASSERT NOT EXISTS (SELECT FROM pg_cursors WHERE is_holdable), 'cursor';
 ASSERT NOT EXISTS (SELECT pg_listening_channels()), 'channel';
 ASSERT random() NOT IN (SELECT r FROM seeded), 'seed';
 BEGIN PERFORM lastval(); ASSERT false, 'lastval'; EXCEPTION WHEN object_not_in_prerequisite_state THEN END;
+BEGIN PERFORM currval('turns'); ASSERT false, 'currval'; EXCEPTION WHEN object_not_in_prerequisite_state THEN END;
 END$$`
 
-// A lock stays with its owner without the hint's help, if the server may be asked for its locks each time.
-func TestLockOutlastsABlindHintIfLocksAreAlwaysRead(t *testing.T) {
+// A lock stays with its owner without the hint's help.
+func TestLockOutlastsABlindHint(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRigOn(t, pg)
-		r.cfg.AlwaysReadLocks, r.catalog(r.login.Database).Blind = true, true
+		r.catalog(r.login.Database).Blind = true
 		owner, rival := r.connect(), r.connect()
 		const lock = "SELECT pg_advisory_lock(7)"
 		for _, requests := range [][][]byte{
 			{query(lock)}, {prepare("", lock), execute("")},
 			{query("BEGIN"), query(lock), query("COMMIT")}, {query("BEGIN"), query(lock), query("ROLLBACK")},
 		} {
-			owner.do(query("SELECT 2"), query("SELECT 2")) // a backend's first test reads the locks in any case
+			owner.do(query("SELECT 2"), query("SELECT 2")) // a backend's first test reads more
 			owner.do(append(requests, query(";"))...)
 			rival.do(query("DO $$BEGIN ASSERT NOT pg_try_advisory_xact_lock(7); END$$"))
 			owner.do(query("DO $$BEGIN ASSERT pg_advisory_unlock(7); END$$"))
@@ -52,6 +56,9 @@ CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECU
 			"SELECT pg_advisory_lock(7)", "SELECT pg_advisory_lock_shared(7, 7)", "CREATE TEMP TABLE scratch ()",
 			"CREATE FUNCTION pg_temp.scratch() RETURNS int RETURN 7", "DECLARE held CURSOR WITH HOLD FOR SELECT 7", "LISTEN news",
 			"SELECT setseed(0.5)", "SELECT nextval('turns')", "PREPARE stray AS SELECT 7", "DEALLOCATE ALL; SET work_mem = 7000",
+			"SET ROLE postgres", "SET application_name = mine", "SET NAMES 'LATIN1'", "SET session_replication_role = replica",
+			"SET dynamic_library_path = '/nowhere:$libdir'; SET ROLE pg_monitor", "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+			"SELECT setval('turns', 7)", "CREATE TYPE pg_temp.scratch AS ENUM ()", "UPDATE pg_settings SET setting = 7000 WHERE name = 'work_mem'",
 		} {
 			call := "SELECT run($q$" + route + "$q$)"
 			for how, requests := range map[string][][]byte{

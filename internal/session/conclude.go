@@ -41,8 +41,8 @@ func (s *session) conclude() error {
 		s.lease.Run()
 	}
 	l.inFlight = inFlight{}
-	if resets && s.tx == wire.TxOpen { // outside a transaction, save does this
-		if err := s.restoreStartup(&l.reach.State); isRefusal(err) {
+	if resets && l.runs && s.tx == wire.TxOpen { // outside a transaction, save does this
+		if err := s.restoreName(&l.reach.State); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
@@ -88,7 +88,7 @@ func (s *session) scrubAhead() int {
 	if !ends || l.copies || s.skipping || l.ops.Head() == nil || s.holds != 0 {
 		return 0
 	}
-	if s.widen(); !s.leftNothing() || l.reach.Size() > maxScrubAhead || s.settings.Size() > maxAhead/4 {
+	if s.widen(); !s.leftNothing() || l.reach.Size() > maxScrubAhead || s.settings.Size()+s.given.Size()+l.absent.size > maxAhead/4 {
 		return 0
 	}
 	request, end := len(l.ops.Pending()), op{hidden: true, asked: true}
@@ -118,10 +118,7 @@ func (s *session) leftNothing() bool {
 	if !s.hadTemporary {
 		effects |= classify.Creates
 	}
-	unknown := func(name string) bool {
-		_, known := s.settings.Get(name)
-		return !known
-	}
+	unknown := func(name string) bool { return !s.knows(name) }
 	return !r.Effects.Has(effects) && len(r.Settings) == 0 && !slices.ContainsFunc(r.Locals, unknown) &&
 		len(l.lent) == 0 && !l.channel.Touched && r.Complete(s.catalog.LastChange())
 }

@@ -287,8 +287,8 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	if o.stmt == nil {
 		return nil
 	}
-	if summary.Has(classify.Reset, classify.ResetAll) && !s.nextIs(wire.MsgSync) {
-		if sql := s.restoringSQL(&summary.State); sql != "" {
+	for i := range summary.Commands {
+		if sql := s.namingSQL(&summary.Commands[i]); sql != "" {
 			l.run(sql)
 		}
 	}
@@ -302,11 +302,13 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 			return err
 		}
 		// DISCARD ALL has committed by itself, so a Query here splits no transaction of the client's.
-		err := s.restoreStartup(&summary.State)
-		if !isRefusal(err) {
-			return err
+		if sql := s.namingSQL(&classify.Command{Verb: classify.ResetAll}); sql != "" {
+			_, err := s.ask(sql)
+			if !isRefusal(err) {
+				return err
+			}
+			l.fail(asServerError(err))
 		}
-		l.fail(asServerError(err))
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ type link struct {
 	defaultRole, defaultPath string // what RESET gives; the role is empty until they have been read
 
 	signs        hint.Signs
+	absent       absence
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
 
 	// The messages under way.
@@ -32,8 +33,7 @@ type link struct {
 	unfit  bool   // it works, but must not serve another lease
 	asked  bool   // a message of the client's is being forwarded
 
-	released     time.Time // when it last went back to the pool
-	configLoaded string    // when it had last read its configuration, as of the last levelSQL
+	configLoaded string // when it had last read its configuration, as of the last levelSQL
 
 	earlier classify.Footprint // of the transactions since it was pinned
 	transaction
@@ -54,13 +54,12 @@ type transaction struct {
 	lent    []classify.Name                       // the statements that PREPARE has made on the backend
 	channel carry.Channels
 
-	bound     bool // a portal has been made or a Query run
-	runs      bool // a query, a write or a call has
-	failed    bool // a statement has failed
-	ended     bool // a transaction has ended, and the lease went on
-	mixed     bool // a Query has come inside a pipeline
-	adjusted  bool // a statement may have changed how literals are read
-	justReset bool // the last statement reset all settings
+	bound    bool // a portal has been made or a Query run
+	runs     bool // a query, a write or a call has
+	failed   bool // a statement has failed
+	ended    bool // a transaction has ended, and the lease went on
+	mixed    bool // a Query has come inside a pipeline
+	adjusted bool // a statement may have changed how literals are read
 }
 
 // inFlight is what the statements since the last ReadyForQuery may do.
@@ -102,13 +101,12 @@ func (f *inFlight) isLone() bool { return f.lone == loneExecute || f.lone == lon
 
 // ending is how far the saving and the scrub have got.
 type ending struct {
-	probing    bool        // the scrub under way reads sequences' values
-	verifying  hint.Scope  // and verifies the hint
-	testedAt   hint.Moment // when it was queued
-	retested   bool        // a scrub was stopped, and with it went any sign of DDL
-	saved      bool        // what the hint names has been read
-	thorough   bool        // all state that can be found has been read
-	unrestored bool        // a setting given at login could not be put back, so no statement may follow
+	probing   bool        // the scrub under way reads sequences' values
+	verifying hint.Scope  // and verifies the hint
+	testedAt  hint.Moment // when it was queued
+	retested  bool        // a scrub was stopped, and with it went any sign of DDL
+	saved     bool        // what the hint names has been read
+	thorough  bool        // all state that can be found has been read
 }
 
 // reset forgets a client, and keeps the memory.

@@ -8,25 +8,28 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
+// fullLogin returns that of the backends which run the client's statements.
+func (s *session) fullLogin() backend.Login {
+	login := s.client.Login
+	login.Startup = s.startup
+	return login
+}
+
 // login sends AuthenticationOk and all that follows it.
 func (s *session) login(key cancel.Key) (err error) {
 	s.out, s.client.Unsent = append(s.out, s.client.Unsent...), nil
-	if s.startup, err = backend.StartupSettings(s.client.Startup); err != nil {
-		return err
-	}
-	profile, err := s.m.pool.Profile(s.ctx, s.client.Login, s.startup)
+	s.startup, s.named = backend.ReadStartup(s.client.Startup)
+	s.given = s.startup.Settings()
+	profile, err := s.m.pool.Profile(s.ctx, s.fullLogin(), s.named)
 	if err != nil {
 		s.m.log.Warn("login refused", "client", s.client.Raw.RemoteAddr(), "database", s.client.Login.Database,
 			"user", s.client.Login.User, "error", err)
 		return asServerError(err)
 	}
-	if _, ok := s.startup.Get(backend.DateStyle); ok { // in full, so that it means the same whatever was set before
-		s.startup = s.startup.With(backend.DateStyle, profile.Param(backend.DateStyle))
-	}
 	s.catalog = s.m.catalog(s.client.Login.Database)
-	s.params, s.pristine = profile.Params, s.startup
+	s.params = profile.Params
 	s.watch(profile)
-	s.setSettings(s.startup)
+	s.setSettings(s.named)
 
 	for _, p := range s.params {
 		s.out = wire.AppendParameterStatus(s.out, p.Name, p.Value)

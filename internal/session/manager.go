@@ -27,7 +27,6 @@ type Config struct {
 	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text and types may add up to max-message-mb."`
 	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"Has no effect, and is accepted for older config files."`
 	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
-	AlwaysReadLocks    bool          `name:"always-read-locks" help:"Look for session advisory locks after every transaction that passes through, and not only where one may have been taken. Each look copies the server's whole table of locks."`
 }
 
 // Validate names the first setting that is out of range.

@@ -74,7 +74,7 @@ func (s *session) widen() {
 // path is a hint.Path. It has what a RESET would bring back, and each role, which "$user" may come to stand for.
 func (s *session) path() []string {
 	state := classify.State{Schemas: []string{s.client.Login.User}}
-	for _, settings := range []backend.Settings{s.settings, s.startup} {
+	for _, settings := range []backend.Settings{s.settings, s.given} {
 		for name, value := range settings.All() {
 			state.AddPathOf(name, value)
 		}

@@ -231,7 +231,6 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 // completed follows the commands of a statement that has succeeded.
 func (s *session) completed(o *op, tag []byte) {
 	l, index := s.link, o.done
-	l.justReset = l.justReset && o.hidden
 	o.done++
 	if o.stmt == nil {
 		return
@@ -252,11 +251,9 @@ func (s *session) completed(o *op, tag []byte) {
 		switch c.Verb {
 		case classify.Prepare, classify.Deallocate, classify.DeallocateAll:
 			s.followStatements(c, o.stmt.SQL)
-		case classify.ResetAll:
-			l.justReset = true
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
-			s.sequences, l.justReset = carry.Sequences{}, true
+			s.sequences = carry.Sequences{}
 			if s.holds&carry.Opaque != 0 { // the client has no more use for it, and nobody else may see it
 				s.holds, l.unfit = s.holds&^carry.Opaque, true
 			}

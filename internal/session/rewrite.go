@@ -12,7 +12,7 @@ import (
 const acceptDDL = "SELECT FROM pg_catalog.pg_get_object_address('schema', '{pg_catalog}', '{}')"
 
 // rewrite returns the text to send for a classified statement. It is the client's own, and the second result
-// nil, unless it reads a sequence's last value, or has statements that follow a RESET, a PREPARE that may
+// nil, unless it reads a sequence's last value, or has a RESET of application_name, a PREPARE that may
 // follow a change of settings, or a CREATE SCHEMA that may follow a wait.
 func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	calls := st.Summary.SequenceCalls
@@ -41,7 +41,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		if c := &st.Summary.Commands[i]; s.restoresAfter(st, c) {
 			editCallsBefore(c.End)
 			e.CopyTo(c.End)
-			e.Add(";" + s.restoringSQL(&st.Summary.State))
+			e.Add(";" + s.namingSQL(c))
 		} else if refreshes && c.Verb == classify.Prepare && c.Index > 0 {
 			addBefore(c, parsingSQL())
 		} else if c.Verb == classify.CreateSchema && c.Index > 0 {
@@ -52,8 +52,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	return e.Finish()
 }
 
-// restoresAfter reports whether the startup settings must come back between a command and the next statement.
+// restoresAfter reports whether a command of a Query must be followed by namingSQL.
 func (s *session) restoresAfter(st *prepared.Statement, c *classify.Command) bool {
-	return (c.Verb == classify.Reset || c.Verb == classify.ResetAll) && c.Index < st.Summary.Count-1 &&
-		s.restoringSQL(&st.Summary.State) != ""
+	return st == &s.query && s.namingSQL(c) != ""
 }

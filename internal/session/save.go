@@ -18,12 +18,17 @@ import (
 func (s *session) save() error {
 	l := s.link
 	var before hint.Moment
-	tripped := false
+	tripped, unseen := false, false
 	if s.lease.Phase() == lease.Scrubbing {
 		_ = s.exchange() // a loss shows below
 
+		if s.lease.Refused() {
+			return s.keepSettings()
+		}
+
 		// A scrub that was skipped or cancelled, or has lost its backend, has found nothing. It gets one more try.
-		tripped = l.tripped() || l.saved
+		unseen = l.tripped()
+		tripped = unseen || l.saved
 		if l.retested = l.answer.err != nil; l.retested {
 			l.signs.Note(hint.All)
 		}
@@ -38,8 +43,9 @@ func (s *session) save() error {
 	s.lease.Save()
 	l.unnamed = nil // between transactions the session replaces it without telling the backend
 	version := l.reach.Version(hint.All)
+	unseen = unseen && !s.loadedLibrary()
 	err := s.collect(before)
-	if tripped && l.reach.Version(hint.All) != version { // it may have run a definition that neither hint has
+	if unseen || tripped && l.reach.Version(hint.All) != version { // it may have run a definition that neither hint has
 		l.unfit = true
 	}
 	if isRefusal(err) { // mostly a lock or a half-dropped object, which is over in a moment
@@ -55,7 +61,7 @@ func (s *session) save() error {
 		return nil
 	case l.broken != nil:
 		return s.loseState(l.broken)
-	case isRefusal(err) && !l.unrestored: // the next saving tries again
+	case isRefusal(err): // the next saving tries again
 		s.m.log.Warn("could not read a session's state", "client", s.client.Raw.RemoteAddr(), "code", asServerError(err).Code)
 		s.holds |= carry.Unread
 	case err != nil:
@@ -66,6 +72,19 @@ func (s *session) save() error {
 	if s.holds == 0 {
 		return nil
 	}
+	return s.pin()
+}
+
+// keepSettings pins a client that has a setting which no other backend would take, as when a function has made it
+// with its owner's rights. The scrub's test has shown that there is nothing else to save.
+func (s *session) keepSettings() error {
+	l := s.link
+	l.signs.Note(hint.All)
+	l.answer.err = nil // it came after all that was asked
+	s.finishSequenceProbe()
+	s.lease.Save()
+	s.reportParams()
+	s.holds |= carry.Setting
 	return s.pin()
 }
 
@@ -105,15 +124,21 @@ func (s *session) collect(before hint.Moment) error {
 		r.Effects |= classify.Draws
 	}
 	l.thorough = r.Effects&classify.Unknown == classify.Unknown
+	if l.thorough {
+		effects, err := hint.Extensions(s.askCatalog)
+		if r.Effects |= effects; err != nil {
+			r.Effects |= classify.Taints
+		}
+	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
 	if r.Effects.Has(classify.Opaque) {
 		s.holds |= carry.Opaque
 	}
-	if r.Effects.Has(classify.Resets) {
-		err := s.restoreStartup(&r.State)
-		if l.unrestored = err != nil; l.unrestored {
-			return err
-		}
+	if l.thorough {
+		r.Defaults = append(r.Defaults, classify.Default{Name: applicationName})
+	}
+	if err := s.restoreName(&r.State); err != nil {
+		return err
 	}
 	// Sequences are read even if that fails, or a session that is pinned for it would give their old values.
 	err := s.settleStatements()
@@ -123,10 +148,14 @@ func (s *session) collect(before hint.Moment) error {
 	if err != nil {
 		return err
 	}
+	settings := s.settings
 	if l.thorough {
 		err = s.probeAllSettings()
 	} else {
 		err = s.probeSettings(&r.State)
+	}
+	if s.settings != settings {
+		s.holds &^= carry.Setting // the scrub finds out anew
 	}
 	if err == nil {
 		err = s.settleChannels(r.Effects)

@@ -15,11 +15,7 @@ import (
 // its closing. It returns an error only if state is lost, and the session must end.
 func (s *session) giveBack() error {
 	for l := s.link; l != nil && s.lease.Phase() != lease.Pinned; l = s.link {
-		if s.lease.Phase() == lease.Saving {
-			if l.unfit {
-				s.discard()
-				break
-			}
+		if s.lease.Phase() == lease.Saving { // also ahead of a closing, which would take what the hint has missed
 			s.queueScrub(s.testAfterSaving())
 			l.sync(op{hidden: true, asked: true})
 		}
@@ -27,7 +23,7 @@ func (s *session) giveBack() error {
 		if proof, ok := s.lease.Proof(); ok {
 			s.finishScrub()
 			s.release(proof)
-		} else if l.thorough || s.lease.Progress() == lease.Misplaced || l.saved && l.broken != nil && !l.tripped() {
+		} else if l.thorough && !s.lease.Refused() || s.lease.Progress() == lease.Misplaced || l.saved && l.broken != nil && !l.tripped() {
 			s.discard()
 		} else if err := s.save(); err != nil {
 			return err
@@ -46,11 +42,13 @@ func (s *session) test() lease.Test {
 		return otherwise
 	}
 	l.hadTemporary = l.hadTemporary || l.reach.Effects.Has(classify.Creates) && s.lease.Phase() != lease.Saving // which has looked
+	l.absent.names = slices.DeleteFunc(l.absent.names, s.knows)
 	l.testedAt = hint.Now()
 	l.verifying = l.reach.Doubted(&l.signs, l.testedAt)
 	return lease.Test{
 		Role: value(roleSetting, l.defaultRole), User: value(userSetting, s.client.Login.User), Path: value(searchPath, l.defaultPath),
-		Temporary: l.hadTemporary, Locks: l.retested || s.m.cfg.AlwaysReadLocks, Reach: &l.reach, Verify: l.verifying,
+		Settings: s.given.Overlay(s.settings), Absent: l.absent.names,
+		Temporary: l.hadTemporary, Reach: &l.reach, Verify: l.verifying,
 	}
 }
 
@@ -85,8 +83,13 @@ func (to scrubber) Send(sql string, args ...string) {
 }
 
 // pooledSettings is what the backend is given again, for the next client that has the same. It is about to idle, so
-// the client's idle-session timeout is left out.
-func (s *session) pooledSettings() backend.Settings { return s.settings.Without(idleTimeout) }
+// the client's idle-session timeout is lifted.
+func (s *session) pooledSettings() backend.Settings {
+	if s.idleTimeout > 0 {
+		return s.settings.With(idleTimeout, "0")
+	}
+	return s.settings
+}
 
 // finishScrub takes the answers of a confirmed scrub.
 func (s *session) finishScrub() {

@@ -8,13 +8,14 @@ import (
 
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
 
 const (
-	applicationName  = "application_name"
+	applicationName  = backend.ApplicationName
 	statementTimeout = "statement_timeout"
 	lockTimeout      = "lock_timeout"
 	idleTimeout      = "idle_session_timeout"
@@ -26,9 +27,10 @@ const (
 // environment is a client's settings, and what follows from them.
 type environment struct {
 	watched  *pool.Profile    // the latest, which goes stale when the server reloads
-	startup  backend.Settings // what RESET returns to
-	settings backend.Settings // as of the last transaction's end
-	pristine backend.Settings // what a RESET ALL last left, and so would not change
+	startup  backend.Startup  // its backends have logged in with this
+	given    backend.Settings // by startup
+	named    backend.Settings // the application_name of its login, which its backends are given later
+	settings backend.Settings // what its backends are given, as of the last transaction's end
 	params   []backend.Param  // what the client has been told; shared, so copied to be changed
 
 	dialect          sqltext.Dialect
@@ -43,6 +45,13 @@ type environment struct {
 // session needs their values even if they are the defaults.
 func watchedSettings() []string {
 	return []string{roleSetting, userSetting, statementTimeout, lockTimeout, idleTimeout}
+}
+
+// knows reports whether the client has made a setting, at login or since.
+func (e *environment) knows(name string) bool {
+	_, given := e.given.Get(name)
+	_, set := e.settings.Get(name)
+	return given || set
 }
 
 // param returns the value that the client was last told.
@@ -74,7 +83,7 @@ func (s *session) tell(params []backend.Param) {
 // followReload tells a client without a backend what a reload of the server's configuration has changed, and reports
 // whether its statement would be read as before.
 func (s *session) followReload() bool {
-	profile, err := s.m.pool.Profile(s.waitContext(), s.client.Login, s.settings)
+	profile, err := s.m.pool.Profile(s.waitContext(), s.fullLogin(), s.settings)
 	if err != nil {
 		return true // its rows run under the values that it was told
 	}
@@ -107,7 +116,7 @@ func (s *session) setSettings(settings backend.Settings) {
 
 	s.deriveParsing()
 	s.published.application.Store(&name)
-	s.merger.SetSession(s.client.Login, backend.AsReported(settings, s.params), s.dialect)
+	s.merger.SetSession(s.fullLogin(), backend.AsReported(settings, s.params), s.dialect)
 	if s.listener != nil {
 		s.listener.SetEncoding(encoding)
 	}
@@ -130,54 +139,106 @@ func textArray(texts []string) string {
 	return "ARRAY[" + strings.Join(quoted, ",") + "]"
 }
 
-// listedSettings follows settingsByName. It overrides what that says of any setting that the server can list.
-const listedSettings = `SET LOCAL statement_timeout = 0;
-SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val FROM pg_catalog.pg_show_all_settings()
-WHERE source = 'session' OR name LIKE '%.%' OR name IN ('lock_timeout', 'idle_session_timeout')`
+// listedSettings follows settingsByName, and overrides what that says of any setting that the server can list.
+// It has the named ones too, if the role may see them.
+func listedSettings(named []string) string {
+	return `SET LOCAL statement_timeout = 0;
+SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val, vartype FROM pg_catalog.pg_show_all_settings()
+WHERE source = 'session' OR name LIKE '%.%' OR pg_catalog.lower(name) = ANY (` + textArray(append(watchedSettings(), named...)) + `)`
+}
 
 // probeSettings reads back the settings that the client's statements may have changed.
 func (s *session) probeSettings(f *classify.State) error {
 	names := slices.Clone(f.Settings)
 	for _, name := range f.Locals {
-		if _, known := s.settings.Get(name); !known {
+		if !s.knows(name) {
 			names = append(names, name)
 		}
 	}
 	// Listing costs a millisecond, but only the list tells a setting that was made from one left at its
 	// default. That matters where the role could not make it again.
-	listing := f.Effects.Has(classify.AnySetting) || s.link.failed && len(names) > 0 ||
+	listing := f.Effects.Has(classify.AnySetting|classify.Precise) || s.link.failed && len(names) > 0 ||
 		slices.ContainsFunc(names, func(name string) bool { return !isHarmless(name) })
 	if !listing && len(names) == 0 {
 		return nil
 	}
 
-	next, rest := s.settings, ""
-	if listing {
-		next, rest = backend.Settings{}, listedSettings
-		names = slices.DeleteFunc(names, func(name string) bool { return !backend.IsCustom(name) })
-		names = append(names, watchedSettings()...)
-		for name := range s.settings.All() {
-			if backend.IsCustom(name) {
-				names = append(names, name)
-			}
-		}
-	}
 	s.m.metrics.probes.settings.Inc()
-	rows, err := s.ask(settingsByName(names) + rest)
+	next := s.settings
+	var rows [][]string
+	var err error
+	if listing {
+		next = backend.Settings{}
+		rows, err = s.listSettings(names, f)
+	} else {
+		rows, err = s.ask(settingsByName(names))
+	}
 	if err != nil {
 		return err
 	}
 	for _, row := range rows {
 		next = s.applySetting(next, row, f)
 	}
+	_, hasUser := next.Get(userSetting) // which unsets the role
+	if role, _ := next.Get(roleSetting); role == s.link.defaultRole && !hasUser {
+		next = next.Without(roleSetting)
+	}
 	s.link.conn.Adopt(next)
 	if next != s.settings {
 		s.setSettings(next)
 	}
-	if s.link.justReset && !s.link.failed {
-		s.pristine = next
-	}
 	return nil
+}
+
+// listSettings returns the rows of all settings that can be listed, and of the custom ones that the client has or has
+// named. It pins the client if a value cannot be read in full.
+func (s *session) listSettings(named []string, f *classify.State) ([][]string, error) {
+	byName, builtIn := watchedSettings(), []string(nil)
+	all := s.settings
+	for _, name := range named {
+		all = all.With(name, "")
+	}
+	for name := range s.given.Overlay(all).All() {
+		if _, made := all.Get(name); backend.IsCustom(name) {
+			byName = append(byName, name)
+		} else if made && !isHarmless(name) && name != userSetting {
+			builtIn = append(builtIn, name)
+		}
+	}
+	rows, err := s.ask(settingsByName(byName) + listedSettings(builtIn))
+	if err != nil {
+		return nil, err
+	}
+	find := func(name string) int {
+		return slices.IndexFunc(rows, func(row []string) bool { return row[0] == name })
+	}
+	unlisted := func() []string {
+		return slices.DeleteFunc(slices.Clone(builtIn), func(name string) bool { return find(name) >= 0 })
+	}
+	if otherUser := rows[find(userSetting)][1] != s.client.Login.User; otherUser || rows[find(roleSetting)][1] != "none" {
+		asLogin := "SET LOCAL ROLE NONE; " // which may see more
+		if otherUser {
+			asLogin = "SET LOCAL SESSION AUTHORIZATION DEFAULT; " + asLogin
+		}
+		more, err := s.ask(asLogin + listedSettings(builtIn))
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, more...)
+	}
+
+	rounded := slices.ContainsFunc(rows, func(row []string) bool {
+		return len(row) > 2 && row[2] == "session" && row[4] == "real" &&
+			(f.Effects.Has(classify.Precise) && slices.Contains(named, row[0]) || classify.Digits([]byte(row[1])) == classify.PrintedDigits)
+	})
+	var hidden [][]string
+	if names := unlisted(); len(names) > 0 && !s.link.failed {
+		hidden, err = s.ask(`SELECT FROM pg_catalog.unnest(` + textArray(names) + `) n WHERE 'NO_SHOW_ALL' <> ALL (pg_catalog.pg_settings_get_flags(n))`)
+	}
+	if rounded || len(hidden) > 0 {
+		s.holds |= carry.Opaque
+	}
+	return rows, err
 }
 
 // probeAllSettings reads every setting that the server lists, and the custom ones whose names can be guessed.
@@ -185,7 +246,12 @@ func (s *session) probeAllSettings() error {
 	l, before := s.link, s.settings
 	state := classify.State{Effects: classify.AnySetting}
 	state.Add(&l.reach.State)
-	if s.catalog.Customs(&state); len(state.Guesses) > 0 {
+	if err := s.survey(func() error { return s.catalog.Resurvey(s.askCatalog, &l.signs) }); err != nil {
+		return err
+	}
+	state.Add(&classify.State{Guesses: s.catalog.Customs()})
+	l.absent = absence{}
+	if len(state.Guesses) > 0 {
 		rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(state.Guesses) + `) n
 WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
   THEN pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true) END`)
@@ -233,22 +299,20 @@ func isHarmless(name string) bool {
 // applySetting applies a row of settingsByName or of listedSettings, after statements that have done f.
 func (s *session) applySetting(settings backend.Settings, row []string, f *classify.State) backend.Settings {
 	name, value := row[0], row[1]
-	_, atStartup := s.startup.Get(name)
 	switch listed := len(row) > 2; {
 	case classify.PerTransaction(name):
 		return settings
 	case listed && name == statementTimeout: // the listing has overwritten its source
-		if reset, _ := backend.ParseDuration(row[3] + "ms"); reset != s.statementTimeout || atStartup || s.hasSet(name, f) {
+		if reset, _ := backend.ParseDuration(row[3] + "ms"); reset != s.statementTimeout || s.hasSet(name, f) {
 			return settings
 		}
 		return settings.Without(name)
 	case listed && row[2] != "session":
 		return settings.Without(name)
 	}
-	isDefault := false
+	given, isGiven := s.given.Get(name)
+	isDefault := isGiven && value == given && backend.IsCustom(name)
 	switch name {
-	case roleSetting:
-		isDefault = value == s.link.defaultRole
 	case userSetting:
 		isDefault = value == s.client.Login.User
 	case statementTimeout:
@@ -258,7 +322,7 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *class
 	case idleTimeout:
 		s.idleTimeout, _ = backend.ParseDuration(value)
 	}
-	if isDefault && !atStartup {
+	if isDefault {
 		return settings.Without(name)
 	}
 	return settings.With(name, value)
@@ -272,43 +336,50 @@ func (s *session) hasSet(name string, f *classify.State) bool {
 	return (earlier || !s.link.failed && slices.Contains(f.Settings, name)) && !slices.ContainsFunc(f.Defaults, resets)
 }
 
+// leftBy returns the client's settings less those that a request's first statement resets, if it does nothing else.
+func (s *session) leftBy(n need) backend.Settings {
+	left := s.settings
+	if n.first == nil || !n.runs || s.begin != "" {
+		return left
+	}
+	summary := s.summaryOf(n.first)
+	for name := range s.settings.All() {
+		resets := func(d classify.Default) bool { return d.Covers(name) && !d.Local }
+		if summary.Count == 1 && !summary.Runs && name != applicationName && slices.ContainsFunc(summary.Defaults, resets) {
+			left = left.Without(name)
+		}
+	}
+	return left
+}
+
 // isPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (s *session) isPristine(discards bool) bool {
-	if s.settings == s.startup {
-		return true
-	}
-	_, hasRole := s.settings.Get(roleSetting)
-	_, hasAuthorization := s.settings.Get(userSetting)
-	return s.settings == s.pristine && (!discards || !hasRole && !hasAuthorization)
+	return s.settings == s.named || !discards && s.settings.Without(roleSetting).Without(userSetting) == s.named
 }
 
-// restoreStartup completes a RESET. The backend went back to its own defaults, but the client's are those of
-// its startup message.
-func (s *session) restoreStartup(f *classify.State) (err error) {
-	if sql := s.restoringSQL(f); sql != "" {
-		_, err = s.ask(sql)
+// A backend has not logged in with the client's application_name, so a RESET of that one setting must be completed.
+
+// namingSQL returns the statement that must follow a command, or "". It takes no snapshot.
+func (s *session) namingSQL(c *classify.Command) string {
+	name, named := s.named.Get(applicationName)
+	switch {
+	case !named || c.Verb != classify.ResetAll && c.Verb != classify.ResetName:
+		return ""
+	case c.Local:
+		return "SET LOCAL application_name = " + sqltext.QuoteLiteral(name)
+	}
+	return "SET application_name = " + sqltext.QuoteLiteral(name)
+}
+
+// restoreName is for the resets that no statement can follow at once: DISCARD ALL, and those inside a query.
+func (s *session) restoreName(f *classify.State) (err error) {
+	name, named := s.named.Get(applicationName)
+	resets := func(local bool) bool {
+		return slices.ContainsFunc(f.Defaults, func(d classify.Default) bool { return d.Covers(applicationName) && d.Local == local })
+	}
+	if named && s.link.conn.Param(applicationName) != name && (resets(false) || resets(true)) {
+		_, err = s.ask(fmt.Sprintf(`SELECT pg_catalog.set_config(name, %s, %t) FROM pg_catalog.pg_show_all_settings()
+WHERE pg_catalog.texteq(name, 'application_name') AND pg_catalog.textne(source, 'session')`, sqltext.QuoteLiteral(name), !resets(false)))
 	}
 	return err
-}
-
-// restoringSQL returns "" if f resets none of the startup settings.
-func (s *session) restoringSQL(f *classify.State) string {
-	var rows []string
-	for name, value := range s.startup.All() {
-		reset, local := false, true
-		for _, d := range f.Defaults {
-			if d.Covers(name) {
-				reset, local = true, local && d.Local
-			}
-		}
-		if reset {
-			rows = append(rows, fmt.Sprintf("(%s,%s,%t)", sqltext.QuoteLiteral(name), sqltext.QuoteLiteral(value), local))
-		}
-	}
-	if len(rows) == 0 {
-		return ""
-	}
-	return `SELECT pg_catalog.set_config(n, v, l) FROM (VALUES ` + strings.Join(rows, ",") + `) startup (n, v, l)
-LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.lower(s.name) = n
-WHERE coalesce(s.source <> 'session', pg_catalog.current_setting(n, true) = CASE n WHEN 'role' THEN 'none' ELSE '' END)`
 }

@@ -142,9 +142,9 @@ func TestClientsWithAndWithoutCustomSettingsSettleOnTheirBackends(t *testing.T) 
 	s := oneSite(t)
 	proxy := harness.StartProxy(t, s.URL, "--max-backends", "48")
 	app := s.app.Via(proxy.Addr)
-	clients := dialMany(t, app, 4)
-	for i := range 4 {
-		clients = append(clients, app.With("app.tenant", strconv.Itoa(i)).Dial(t), app.With("app.tenant", strconv.Itoa(i+4)).Dial(t))
+	clients := dialMany(t, app, 12)
+	for i, c := range clients[4:] {
+		c.MustQuery(t, "SET app.tenant = "+strconv.Itoa(i))
 	}
 	before := dials(t, proxy, "opened")
 	for round := range 100 {
@@ -162,4 +162,18 @@ func TestClientsWithAndWithoutCustomSettingsSettleOnTheirBackends(t *testing.T) 
 	if opened := dials(t, proxy, "opened") - before; opened > 4 {
 		t.Errorf("%v backends were opened for one statement at a time", opened)
 	}
+}
+
+func TestClientsThatDifferInTheirNamesShareBackends(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL)
+	pids := map[string]bool{}
+	for i := range 50 {
+		name := fmt.Sprint("worker ", i)
+		c := s.app.Via(proxy.Addr).With("application_name", name).With("TimeZone", "Asia/Tokyo").Dial(t)
+		expect(t, "name", value(c, "SHOW application_name"), name)
+		pids[value(c, "SELECT pg_backend_pid()")] = true
+		c.MustQuery(t, ";") // answered once the backend is back
+	}
+	expect(t, "backends", len(pids), 1)
 }

@@ -78,6 +78,23 @@ func TestRotatedPasswordWithNoFlushBackend(t *testing.T) {
 	expect(t, "first insert", value(c, insert), "app")
 }
 
+func TestRotatedPasswordWithAnotherClientsCustomSetting(t *testing.T) {
+	s := oneSite(t)
+	clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 2)
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	clients[0].MustQuery(t, "SET app.tenant = 'acme'")
+	expect(t, "the other's tenant", value(clients[1], "SELECT concat('none', current_setting('app.tenant', true))"), "none")
+	expect(t, "its own", value(clients[0], "SHOW app.tenant"), "acme")
+}
+
+func TestRotatedPasswordWithStartupParameters(t *testing.T) {
+	s := oneSite(t)
+	c := s.app.With("TimeZone", "Asia/Tokyo").Via(harness.StartProxy(t, s.URL).Addr).Dial(t)
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	expect(t, "first query", value(c, "SHOW TimeZone"), "Asia/Tokyo")
+	expect(t, "first insert", value(c, insert), "app")
+}
+
 func TestOwnPasswordIsReloaded(t *testing.T) {
 	s := oneSite(t, "CREATE ROLE carpool SUPERUSER LOGIN PASSWORD 'old'")
 	file := writeFile(t, "password", "old\n")

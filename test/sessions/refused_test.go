@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
 )
 
 const createForget = "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql AS $$ BEGIN DEALLOCATE dropped; END $$"
@@ -21,14 +20,6 @@ func cancelQueries(r *faultlink.Relay, prefix string) {
 	})
 }
 
-// expectEnded checks that a statement meets the end of a session whose own query was cancelled.
-func expectEnded(t *testing.T, c *harness.Client, sql string) {
-	t.Helper()
-	if replies := c.Query(sql); replies.Code() != canceled || !replies.Broken() {
-		t.Fatalf("got:\n%v", replies)
-	}
-}
-
 func TestFailingProbeLeavesNoOldValue(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		s.behind.Exec(t, createForget)
@@ -38,15 +29,6 @@ func TestFailingProbeLeavesNoOldValue(t *testing.T) {
 		c.MustQuery(t, "SELECT forget(), nextval('spare')")
 		s.awaitPins(t, 1)
 		expectValues(t, c, "SELECT lastval()", "101")
-	})
-}
-
-func TestSessionEndsRatherThanLoseALoginSetting(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		c := s.proxied.With("role", "other").Dial(t)
-		cancelQueries(r, "SELECT pg_catalog.set_config(n, v, l)")
-		c.MustQuery(t, "RESET ROLE")
-		expectEnded(t, c, "SELECT current_user")
 	})
 }
 

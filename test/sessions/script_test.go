@@ -29,6 +29,7 @@ import (
 //	await                read one message that comes unasked
 //	until SQL            wait until the query returns true on new connections to both twins
 //	outside SQL          run the statement on both twins, without the proxy
+//	admin SQL            the same, as a superuser
 //	undisturbed          as the first line: play on a server of its own, where no other test's DDL drops cached plans
 //	pins N               wait until N backends are pinned
 func TestScripts(t *testing.T) {
@@ -160,6 +161,9 @@ func (p player) do(t *testing.T, l line) {
 	case "outside":
 		p.direct.Exec(t, rest)
 		p.behind.Exec(t, rest)
+	case "admin":
+		p.direct.As("postgres", "").Exec(t, rest)
+		p.behind.As("postgres", "").Exec(t, rest)
 	case "pins":
 		n, err := strconv.Atoi(rest)
 		harness.Must(t, err)

@@ -28,7 +28,7 @@ func acquaint(t *testing.T, s *stage, sql string) {
 
 func TestCancelWhileTheBackendGetsItsSettings(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		c := s.proxied.With("app.secret", "awaited").Dial(t) // a login gives a backend no custom setting's value
+		c := s.proxied.With("application_name", "awaited").Dial(t) // no backend logs in with that
 		acquaint(t, s, "SELECT 2")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Is(faultlink.ToServer, 'B') && bytes.Contains(m.Body, []byte("awaited"))
@@ -40,7 +40,7 @@ func TestCancelWhileTheBackendGetsItsSettings(t *testing.T) {
 		if replies := c.Receive(); replies.Code() != canceled {
 			t.Fatalf("got:\n%v", replies)
 		}
-		expectValues(t, c, "SHOW app.secret", "awaited")
+		expectValues(t, c, "SHOW application_name", "awaited")
 	})
 }
 

@@ -57,7 +57,7 @@ func TestAnEventTriggerComesAndGoes(t *testing.T) {
 		if got := s.proxied.Value(t, "SELECT concat(current_user, current_setting('app.secret', true))"); got != "app" {
 			t.Errorf("the next client has %q", got)
 		}
-		expectValues(t, a, "SELECT current_user", "other")
+		expectValues(t, a, "SELECT current_user, current_setting('app.secret')", "other|event")
 	})
 }
 

@@ -210,6 +210,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		client.Login = login
 	} else if s.database != ConsoleDatabase {
 		a.queue(&pgproto3.AuthenticationOk{})
+		login.Startup, _ = backend.ReadStartup(s.params)
 		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, func() { raw.Close() })
 		return client, nil, nil
 	}

@@ -28,7 +28,6 @@ const (
 	newestMinor   = 2
 
 	// PostgreSQL's own limits, in bytes.
-	maxStartup   = 10000
 	maxName      = 63
 	maxCancelKey = 256
 )
@@ -54,7 +53,7 @@ func readPacket(r io.Reader) (code uint32, body []byte, err error) {
 	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
 		return 0, nil, err
 	}
-	if length < 8 || length-4 > maxStartup {
+	if length < 8 || length-4 > backend.MaxStartup {
 		return 0, nil, violation("invalid length of startup packet")
 	}
 	body = make([]byte, length-4)

@@ -17,15 +17,16 @@ const (
 	Lock
 	Cursor
 	Prepared
-	Opaque // lasts until DISCARD ALL
-	Unread // a probe failed
+	Opaque  // lasts until DISCARD ALL
+	Unread  // a probe failed
+	Setting // the login cannot make one of its settings again; lasts until they change
 )
 
 func (h Holds) String() string {
 	var reasons []string
 	for i, reason := range [...]string{
 		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
-		"state that cannot be read back", "a failed probe",
+		"state that cannot be read back", "a failed probe", "a setting that its login may not make",
 	} {
 		if h&(1<<i) != 0 {
 			reasons = append(reasons, reason)

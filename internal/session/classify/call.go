@@ -133,7 +133,7 @@ func (sc *scanner) setConfig(args []argument, _ int) {
 	if len(args) == 3 {
 		flag, _ := args[2].literal()
 		local = args[2].alone(sqltext.Word) && args[2].first.is("true") || string(flag) == "t" || string(flag) == "true"
-		if value = sc.paramOf(args[1]); args[1].first.is("null") {
+		if value = sc.paramOf(args[1]); args[1].first.is("null") || name == backend.ApplicationName && !args[1].alone(sqltext.String) {
 			f.resets(name, local)
 		}
 	}
@@ -142,19 +142,19 @@ func (sc *scanner) setConfig(args []argument, _ int) {
 		f.AddSetting(name, local)
 	case param >= 0:
 		sc.addSettingParam(SettingParam{Name: param, Value: value, Local: local})
-	case local:
-		f.Effects |= AnyPath
+	case local: // the name of a custom setting outlasts the transaction
+		f.Effects |= AnyPath | Adjusts | Taints
 	default:
 		f.Effects |= Opaque
 	}
-	if !movesPath(name) || len(args) < 2 {
+	if len(args) < 2 {
 		return
 	}
-	if path, ok := args[1].literal(); ok {
-		f.AddPathOf(name, string(path))
-	} else if value >= 0 {
+	if text, ok := args[1].literal(); ok {
+		f.addValue(name, text)
+	} else if value >= 0 && named {
 		sc.addSettingParam(SettingParam{Name: -1, Value: value, Setting: name, Local: local})
-	} else {
+	} else if movesPath(name) {
 		f.Effects |= AnyPath
 	}
 }

@@ -141,11 +141,11 @@ func TestRefs(t *testing.T) {
 
 // A text of any length is summarised in memory that is small beside it.
 func TestRepeatsAreNotKept(t *testing.T) {
-	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "savepoint a;", "select 1;", "select lastval();", "reset a;"} {
+	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "savepoint a;", "select 1;", "select lastval();", "reset application_name;"} {
 		sql := "x;" + strings.Repeat(unit, 200_000)
 		s := classified(sql)
 		size := len(s.Commands)*int(unsafe.Sizeof(Command{})) + len(s.SequenceCalls)*int(unsafe.Sizeof(SequenceCall{})) + len(s.refs)
-		if size > len(sql) || s.Overflows != (unit == "reset a;") {
+		if size > len(sql) || s.Overflows != (unit == "reset application_name;") {
 			t.Errorf("%s: %d bytes for a text of %d; overflows: %v", unit, size, len(sql), s.Overflows)
 		}
 	}

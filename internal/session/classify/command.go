@@ -149,9 +149,8 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 			sc.exactly(ResetAll, c)
 			break
 		}
-		sc.add(Reset)
 		name := c.settingName()
-		if sc.out.resets(name, false); backend.IsCustom(name) {
+		if sc.reset(name, false); backend.IsCustom(name) {
 			sc.out.AddSetting(name, false)
 		}
 	case "discard":
@@ -333,8 +332,8 @@ func (sc *scanner) oneOrAll(one, all Verb, wildcard string, c cursor) {
 }
 
 func (sc *scanner) set(c cursor) {
-	local := c.take("local")
-	if ahead := c; !local && ahead.take("session") && ahead.atIdent() && !ahead.is("authorization") {
+	local := c.takeScope("local")
+	if ahead := c; !local && ahead.takeScope("session") && ahead.atIdent() && !ahead.is("authorization") {
 		c = ahead
 	}
 	if sc.depth > 1 && c.atEnd() && !local { // the name is spliced in
@@ -344,6 +343,10 @@ func (sc *scanner) set(c cursor) {
 	assigns := c.take("to") || c.take("=")
 	if movesPath(name) || name == "schema" || name == "session" && c.take("authorization") {
 		sc.path(c)
+	} else if value, ok := c.lexer.AppendString(nil, c.tok); ok {
+		sc.out.addValue(name, value)
+	} else {
+		sc.out.addValue(name, c.lexer.Text(c.tok))
 	}
 	switch {
 	case name == "transaction" || name == "constraints":
@@ -360,10 +363,25 @@ func (sc *scanner) set(c cursor) {
 	default:
 		sc.out.Effects |= AnySetting
 	}
-	if c.finds("default") || name == "time" && c.finds("local") {
-		sc.out.resets(name, local)
-		sc.add(Reset)
+	if c.finds("default") || name == "time" && c.finds("local") || name == "names" && c.atBoundary() {
+		sc.reset(name, local)
 	}
+}
+
+func (sc *scanner) reset(name string, local bool) {
+	if sc.out.resets(name, local); name == backend.ApplicationName {
+		sc.addCommand(Command{Verb: ResetName, Local: local})
+	}
+}
+
+// takeScope passes LOCAL or SESSION, unless the word starts the setting's name.
+func (c *cursor) takeScope(word string) bool {
+	ahead := *c
+	if !ahead.take(word) || ahead.is(".") {
+		return false
+	}
+	*c = ahead
+	return true
 }
 
 // path takes the schemas or the role of a SET.

@@ -72,7 +72,7 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 			continue
 		}
 		joined = append(joined, value...)
-		f.guess(value)
+		f.Guess(value)
 		if match := objectName.FindSubmatch(value); match != nil {
 			for _, kind := range []Kind{Call, Write, Fill} {
 				f.Refer(kind, match[1], match[2])
@@ -84,11 +84,12 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 			f.AddPossible(&inner.Footprint)
 		}
 	}
-	f.guess(joined)
+	f.Guess(joined)
 }
 
-func (f *Footprint) guess(text []byte) {
+// Guess adds to Guesses the words of a text that could name a custom setting.
+func (s *State) Guess(text []byte) {
 	for _, name := range dottedName.FindAll(text, maxSettings) {
-		include(&f.Guesses, backend.FoldName(string(name)))
+		include(&s.Guesses, backend.FoldName(string(name)))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,6 +38,7 @@ const (
 	Prepares                           // makes or drops prepared statements where the session follows
 	Taints                             // may leave what no scrub clears, though its client is unlikely to need it
 	Relaxes                            // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
+	Precise                            // gives a setting a number with more digits than the server prints
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.
@@ -149,6 +151,28 @@ func (s *State) AddSetting(name string, local bool) {
 // movesPath reports whether a setting decides which schemas are searched. A role does, through "$user".
 func movesPath(name string) bool {
 	return name == "search_path" || name == "role" || name == "session_authorization"
+}
+
+// addValue records what follows from the value that a setting is given.
+func (s *State) addValue(setting string, value []byte) {
+	if movesPath(setting) {
+		s.AddPathOf(setting, string(value))
+	} else if Digits(value) > PrintedDigits {
+		s.Effects |= Precise
+	}
+}
+
+// PrintedDigits is how many significant digits the server prints of a setting that is a real number.
+const PrintedDigits = 6
+
+var decimal = regexp.MustCompile(`^\s*[-+]?(\d*)\.?(\d*)(?:[eE][-+]?\d+)?\s*[a-z]{0,3}$`)
+
+// Digits returns the significant digits of a number, which may have a unit. It is zero for any other text.
+func Digits(text []byte) int {
+	if match := decimal.FindSubmatch(text); match != nil {
+		return len(bytes.Trim(slices.Concat(match[1], match[2]), "0"))
+	}
+	return 0
 }
 
 // AddPathOf records the schemas that a setting's value may put on the search path.

@@ -54,6 +54,7 @@ func (s *Summary) Recovers() bool {
 type Command struct {
 	Verb       Verb
 	Bare       bool // a Commit or Rollback with nothing behind it
+	Local      bool // a ResetName until the transaction ends
 	Index      int  // among the text's statements
 	Name       Name // of the statement, channel or savepoint
 	Start, End int  // Start only for Prepare: the text after AS
@@ -78,7 +79,7 @@ const (
 	RollbackTo
 	Release
 	CloseAll
-	Reset // RESET of one setting, or SET to its default
+	ResetName // RESET of application_name, or SET to its default
 	ResetAll
 	DiscardAll
 	DiscardSequences
@@ -97,7 +98,7 @@ const (
 // for what is no parameter.
 type SettingParam struct {
 	Name, Value int
-	Setting     string // without a Name; it is one that moves the search path
+	Setting     string // without a Name
 	Local       bool
 }
 
@@ -110,8 +111,8 @@ func (s *Summary) AddParams(to *State, params [][]byte) {
 		} else if p.Name >= 0 {
 			name = backend.FoldName(string(params[p.Name]))
 		}
-		if to.AddSetting(name, p.Local); movesPath(name) && p.Value >= 0 {
-			to.AddPathOf(name, string(params[p.Value]))
+		if to.AddSetting(name, p.Local); p.Value >= 0 {
+			to.addValue(name, params[p.Value])
 		} else if movesPath(name) {
 			to.Effects |= AnyPath
 		}

@@ -4,8 +4,8 @@
 // It only decides what is read back for the statement's own client. Every lease ends in a scrub whatever the hint
 // says, so a hint that is wrong or old lets nothing reach another client.
 //
-// Objects are looked up by name when a statement first names them, and shared among a database's backends. No query
-// here reads a whole catalog, or takes a lock on a table of the user's.
+// Objects are looked up by name when a statement first names them, and shared among a database's backends. Only the
+// survey reads whole catalogs, and no query takes a lock on a table of the user's.
 package hint
 
 import (
@@ -35,9 +35,11 @@ type Catalog struct {
 
 	changed atomic.Int64 // the Moment of the last DDL through this node
 
+	surveyed atomic.Pointer[survey] // the latest
+
 	mu      sync.RWMutex
 	objects map[string]*object // by classify.Key
-	customs classify.State     // its Guesses are the custom settings that any object makes
+	customs classify.State     // its Guesses are the custom settings that any object makes or reads
 }
 
 // maxObjects bounds a Catalog, which starts afresh when it is full. Most entries say that a word names nothing.
@@ -86,13 +88,6 @@ func (c *Catalog) Changed() { c.changed.Store(int64(Now())) }
 // LastChange returns the Moment of the last call of Changed.
 func (c *Catalog) LastChange() Moment { return Moment(c.changed.Load()) }
 
-// Customs adds to s, as Guesses, the custom settings that any known object makes.
-func (c *Catalog) Customs(s *classify.State) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	s.Add(&c.customs)
-}
-
 // Ask runs the statements of Shield and then sql, in a transaction of their own, and returns the rows.
 type Ask func(sql string, args ...string) ([][]string, error)
 
@@ -101,7 +96,7 @@ func Shield() []string { return []string{backend.Undeferred, "SELECT WHERE " + S
 
 // ShieldSQL is the part of Shield that may come after a transaction's first query, as a condition that is always false.
 const ShieldSQL = `pg_catalog.concat(pg_catalog.set_config('statement_timeout', '0', true),
-pg_catalog.set_config('lock_timeout', '1s', true), ` + neutralSQL + `,
+pg_catalog.set_config('lock_timeout', '1s', true), ` + backend.UntimedSQL + `, ` + neutralSQL + `,
 pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true)) IS NULL`
 
 const neutralSQL = `pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), pg_catalog.set_config('jit', 'off', true),
@@ -190,7 +185,7 @@ func (c *Catalog) store(objects []*object) {
 		c.objects[o.key] = o
 		for _, e := range o.effects {
 			if e != nil {
-				c.customs.Add(&classify.State{Guesses: e.Customs()})
+				c.customs.Guess([]byte(strings.Join(e.Customs(), " ")))
 			}
 		}
 	}

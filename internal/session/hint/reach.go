@@ -81,15 +81,15 @@ func (r *Reach) outdated(since Moment) []string {
 	return keys
 }
 
-// maxAge bounds how long DDL that leaves no sign, such as that of a cast, goes unnoticed.
-const maxAge = Moment(time.Minute)
+// MaxAge bounds how long DDL that leaves no sign, such as that of a cast, goes unnoticed.
+const MaxAge = Moment(time.Minute)
 
 // Doubted returns the Scope in which r should be verified on a backend. Where the last test has shown DDL more is
 // likely, and LateSQL costs twenty times as much.
 func (r *Reach) Doubted(signs *Signs, now Moment) Scope {
 	doubted, since, parent := signs.last, signs.latest, false
 	for i := range since {
-		since[i] = max(since[i], now-maxAge)
+		since[i] = max(since[i], now-MaxAge)
 	}
 	for _, o := range r.objects {
 		if doubted, parent = doubted|o.olderThan(since), parent || o.parent; o.unsigned {

@@ -41,12 +41,14 @@ func callsIn(tree string) string {
 	return "SELECT " + strings.Join(calls, ", ")
 }
 
+// textHeader is the bytes ahead of the characters in a constant of type text.
+const textHeader = 4
+
 func setConfig(args []string) string {
-	const header = 4 // of a text
 	name, local := "x", "false"
 	if len(args) == 3 {
-		if text := constant(args[0]); len(text) >= header {
-			name = sqltext.QuoteLiteral(string(text[header:]))
+		if text := constant(args[0]); len(text) >= textHeader {
+			name = sqltext.QuoteLiteral(string(text[textHeader:]))
 		}
 		if strings.Trim(string(constant(args[2])), "\x00") != "" {
 			local = "true"
@@ -79,12 +81,18 @@ func arguments(text string) (args []string) {
 }
 
 // constant returns the bytes of a node that is a constant, or nil.
-func constant(node string) (value []byte) {
+func constant(node string) []byte {
 	if match := treeConst.FindStringSubmatch(node); match != nil {
-		for number := range strings.FieldsSeq(match[1]) {
-			n, _ := strconv.Atoi(number)
-			value = append(value, byte(n))
-		}
+		return datum(match[1])
+	}
+	return nil
+}
+
+// datum reads the bytes of a constant as a tree lists them.
+func datum(numbers string) (value []byte) {
+	for number := range strings.FieldsSeq(numbers) {
+		n, _ := strconv.Atoi(number)
+		value = append(value, byte(n))
 	}
 	return value
 }

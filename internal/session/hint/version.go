@@ -94,10 +94,10 @@ func OutdatedSQL(scope Scope, keys, version string) string {
 	return "(SELECT coalesce(sum(v), 0) FROM (" + strings.ReplaceAll(versionsOf(scope, " + "), "$1", keys) + ") versions (v)) <> " + version + "::int8"
 }
 
-// LateSQL returns a condition that is true if another condition is, or OutdatedSQL for All. It needs no shield, and
+// LateSQL returns a condition like OutdatedSQL for All. It needs no shield, and
 // costs next to nothing until it is evaluated, since only then are its two queries parsed, one after the other.
-func LateSQL(keys, version, other string) string {
-	queries := "SELECT " + neutralSQL + "; SELECT WHERE " + other + " OR " + OutdatedSQL(All, "%1$L", "%2$L")
+func LateSQL(keys, version string) string {
+	queries := "SELECT " + neutralSQL + "; SELECT WHERE " + OutdatedSQL(All, "%1$L", "%2$L")
 	return "pg_catalog.textne(pg_catalog.query_to_xml(pg_catalog.format(" +
 		sqltext.QuoteLiteral(queries) + ", " + keys + ", " + version + "), false, true, '')::pg_catalog.text, '')"
 }

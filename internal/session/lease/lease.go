@@ -35,7 +35,9 @@ type Lease struct {
 
 	scrubs   uint64 // numbers them
 	progress Progress
-	left     int // statements of the scrub that have yet to complete
+	left     int  // statements of the scrub that have yet to complete
+	giving   int  // how many of them, the last, give the backend its settings
+	refused  bool // the server has refused one of those
 }
 
 // Progress is what the replies to the latest scrub have shown.
@@ -106,6 +108,8 @@ func (l *Lease) Observe(typ byte, body []byte) {
 		l.left--
 	case typ == wire.MsgErrorResponse:
 		l.progress = Stopped
+		class := wire.DecodeError(body).Class()
+		l.refused = l.left <= l.giving && (class == "42" || class == "22")
 	case typ != wire.MsgReadyForQuery:
 	case l.left != 0:
 		l.progress = Stopped
@@ -118,6 +122,10 @@ func (l *Lease) Observe(typ byte, body []byte) {
 
 // Progress tells how the latest scrub has fared.
 func (l *Lease) Progress() Progress { return l.progress }
+
+// Refused reports whether the latest scrub has passed its test, and has then been rolled back because the server does
+// not take a setting again. The client's settings are still there.
+func (l *Lease) Refused() bool { return l.phase == Scrubbing && l.refused }
 
 // Proof shows that the server has confirmed one scrub of one Lease.
 type Proof struct {

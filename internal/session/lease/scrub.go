@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 
 	"pgcarpool/internal/session/hint"
@@ -17,10 +18,11 @@ import (
 // The test's one row has "0 lastval" and "OID currval" for each of Sequences, and then Signed and a hint.Scope.
 // No other text in a scrub's answer starts with a digit.
 type Test struct {
-	Role, User, Path string // role, session_authorization and search_path
+	Role, User, Path string           // role, session_authorization and search_path
+	Settings         backend.Settings // the custom ones among these are compared
+	Absent           []string         // custom settings that must not exist
 	Sequences        []uint32
 	Temporary        bool // the backend may have a temporary schema, which must then be empty
-	Locks            bool // its advisory locks are read, and not only after DDL
 
 	// The hint by which nothing was found to save is verified if there has been DDL, and in any case for Verify.
 	Reach  *hint.Reach
@@ -44,14 +46,14 @@ type Sender interface {
 // They run under the client's search_path, so every name is qualified.
 func (l *Lease) Scrub(test *Test, settings backend.Settings, to Sender) {
 	l.phase.fire(scrub)
-	l.scrubs, l.progress, l.left = l.scrubs+1, Unanswered, 0
+	l.scrubs, l.progress, l.left, l.giving, l.refused = l.scrubs+1, Unanswered, 0, 0, false
 	send := func(sql string, args ...string) {
 		l.left++
 		to.Send(sql, args...)
 	}
 	seed := strconv.FormatFloat(2*rand.Float64()-1, 'g', -1, 64)
 	if test != nil {
-		test.send(settings, seed, send)
+		test.send(seed, send)
 	}
 	_, hasRole := settings.Get(role)
 	_, hasUser := settings.Get(user)
@@ -70,6 +72,7 @@ func (l *Lease) Scrub(test *Test, settings backend.Settings, to Sender) {
 		send("SELECT "+unlockSQL, seed)
 	}
 	for name, value := range settings.InOrder() {
+		l.giving++
 		send("SELECT WHERE pg_catalog.set_config($1, $2, false) IS NULL", name, value)
 	}
 }
@@ -89,29 +92,33 @@ WHERE pg_catalog.texteq(locktype, 'advisory') AND pg_catalog.int4eq(pid, pg_cata
 AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid)`
 
 	customSQL = "SELECT " + tripSQL + " WHERE pg_catalog.texteq(pg_catalog.current_setting($1, true), $2) IS NOT TRUE"
+	absentSQL = "SELECT " + tripSQL + " FROM pg_catalog.string_to_table($1, ' ') n WHERE pg_catalog.current_setting(n, true) IS NOT NULL"
 )
 
-func (t *Test) send(settings backend.Settings, seed string, send func(string, ...string)) {
-	for name, value := range settings.All() {
+func (t *Test) send(seed string, send func(string, ...string)) {
+	for name, value := range t.Settings.All() {
 		if backend.IsCustom(name) {
 			send(customSQL, name, value)
 		}
+	}
+	if len(t.Absent) > 0 {
+		send(absentSQL, strings.Join(t.Absent, " "))
 	}
 	keys, version := t.Reach.Keys(), func(scope hint.Scope) string { return strconv.FormatInt(t.Reach.Version(scope), 10) }
 	args := append(make([]string, 0, 6+MaxSequences), seed, t.Role, t.User, t.Path, keys, version(hint.All))
 	for _, oid := range t.Sequences {
 		args = append(args, strconv.FormatUint(uint64(oid), 10))
 	}
-	texts := testForm{len(t.Sequences), t.Temporary, t.Locks, t.Verify}.texts()
+	texts := testForm{len(t.Sequences), t.Temporary, t.Verify}.texts()
 	if send(texts.test, args...); t.Verify != 0 {
 		send(texts.verify, seed, keys, version(t.Verify))
 	}
 }
 
 type testForm struct {
-	sequences        int
-	temporary, locks bool
-	verify           hint.Scope
+	sequences int
+	temporary bool
+	verify    hint.Scope
 }
 
 type testTexts struct{ test, verify string }
@@ -126,14 +133,11 @@ func (f testForm) texts() testTexts {
 	if f.temporary {
 		found = TemporarySQL
 	}
-	if f.locks {
-		found += " OR " + LocksSQL
-	}
-	// After DDL, a definition may have come, taken a lock and gone, so the locks are read even if the hint holds.
-	afterDDL, last := hint.LateSQL("$5::pg_catalog.text", "$6::pg_catalog.text", LocksSQL), unlockSQL
+	found += " OR " + LocksSQL
+	afterDDL, last := hint.LateSQL("$5::pg_catalog.text", "$6::pg_catalog.text"), unlockSQL
 	if f.verify != 0 {
-		afterDDL = fmt.Sprintf("CASE WHEN pg_catalog.int4eq(pg_catalog.int4or(signs, %d), %[1]d) THEN %s ELSE %s END", f.verify, LocksSQL, afterDDL)
-		last = "$1::pg_catalog.text IS NULL, " + hint.ShieldSQL // the locks go once the hint has been verified
+		afterDDL = fmt.Sprintf("CASE WHEN pg_catalog.int4ne(pg_catalog.int4or(signs, %d), %[1]d) THEN %s END", f.verify, afterDDL)
+		last = "$1::pg_catalog.text IS NULL, " + hint.ShieldSQL // the seed goes once the hint has been verified
 	}
 	var drawn []byte
 	if f.sequences > 0 {

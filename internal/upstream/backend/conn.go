@@ -37,6 +37,7 @@ type Process struct {
 	Generation uint64    // of the primary
 	Method     Method    // how the login was authenticated
 	Defaults   *Defaults // the login's, as the catalog had them just after it
+	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
 
 	server    identity

@@ -19,14 +19,22 @@ CASE WHEN pg_catalog.current_setting('default_transaction_read_only')::pg_catalo
 
 // neutral sets aside the client's settings that could fail a query of ours. Its timeouts may be too short for
 // a cold catalog cache or a catalog's lock, and a schema on its search path may be half dropped.
-const neutral = Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; "
+const neutral = "SET LOCAL statement_timeout = 0; " + Undeferred + "; SET LOCAL lock_timeout = 0; SET LOCAL search_path = pg_catalog; " +
+	"SELECT WHERE " + UntimedSQL + " IS NULL; "
+
+// UntimedSQL is an expression that lifts transaction_timeout until the transaction ends, if the server has that setting.
+const UntimedSQL = `CASE WHEN pg_catalog.current_setting('transaction_timeout', true) IS NULL THEN ''
+ELSE pg_catalog.set_config('transaction_timeout', '0', true) END`
+
+// alike makes all backends of a login read the same, whatever role and encoding they have started with.
+const alike = neutral + "SET LOCAL ROLE NONE; SET LOCAL client_encoding = SQL_ASCII; "
 
 // RoleHashSQL changes with the identity of the role r.objid, and with its defaults in any database.
 const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(h::pg_catalog.text, 0))
   FROM pg_catalog.pg_db_role_setting h WHERE h.setrole IN (0, r.objid)))`
 
 // inspectSQL reads what a new backend must be known by, in a row for each of its defaults, the weakest first.
-const inspectSQL = neutral + `SELECT ` + writableSQL + `,
+const inspectSQL = alike + `SELECT ` + writableSQL + `,
 pg_catalog.current_setting('server_version_num'), pg_catalog.pg_backend_pid(),
 pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric,
 r.objid, ROW(pg_catalog.current_setting('is_superuser'), d.objid), entry, ` + RoleHashSQL + `
@@ -48,12 +56,12 @@ var errShape = errors.New("unexpected answer to the proxy's own query")
 
 func (c *Conn) inspect(amongSeveral, withValues bool) error {
 	sql := inspectSQL
-	if withValues {
+	if withValues = withValues && c.Startup == (Startup{}); withValues {
 		sql += ";" + valuesSQL
 	}
-	rows, err := c.script(sql)
-	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() == "42" {
-		// The role may not read these catalogs, which says nothing of the server.
+	rows, err := c.insist(wire.AppendQuery(nil, sql))
+	if e, ok := errors.AsType[*wire.Error](err); ok && (e.Class() == "42" || e.Class() == "25" || e.Code == wire.CodeCancelled) {
+		// The role may not read these catalogs, or its timeouts are too short, which says nothing of the server.
 		return &Refusal{Err: ExplainRights(e).WithSeverity("FATAL"), Method: c.Method, Late: true}
 	}
 	if err != nil {

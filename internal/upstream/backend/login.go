@@ -25,12 +25,24 @@ func startupParams(t *target, login Login, further Settings, silence time.Durati
 		delete(params, FoldName(name))
 		params[name] = value
 	}
+	params = login.Startup.over(params)
 	params["user"], params["database"] = login.User, login.Database
 	return params
 }
 
+// MaxStartup is PostgreSQL's limit on a startup message, in bytes.
+const MaxStartup = 10000
+
 // logIn runs the startup exchange up to the first ReadyForQuery.
 func (c *Conn) logIn(t *target, login Login, params map[string]string) error {
+	size := 5 // the protocol's version, and the terminator
+	for name, value := range params {
+		size += len(name) + len(value) + 2
+	}
+	if size > MaxStartup { // the server would hang up without a word
+		return &Refusal{Err: wire.Fatalf("54000", "the startup parameters leave no room for the proxy's own; shorten them by %d bytes", size-MaxStartup), Late: true}
+	}
+	c.Startup = login.Startup
 	err := c.send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: params})
 	if err == nil {
 		err = c.authenticate(login, t.channelBinding)

@@ -30,5 +30,8 @@ func (s Settings) InOrder() iter.Seq2[string, string] {
 	}
 }
 
+// lastSettings are set after all others, in this order.
+func lastSettings() []string { return []string{settingAuthorization, settingRole, settingTimeout} }
+
 // Size returns the bytes in the names and values.
 func (s Settings) Size() int { return len(s.text()) }

@@ -24,7 +24,7 @@ func (l lineage) before(other lineage) bool {
 }
 
 // lineageSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
-const lineageSQL = neutral + `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
+const lineageSQL = alike + `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
 FROM pg_catalog.pg_control_system()`
 
 func (c *Conn) readLineage() error {

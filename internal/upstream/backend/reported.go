@@ -32,7 +32,7 @@ func AsReported(settings Settings, told []Param) Settings {
 	reported := make([]Param, 0, 8)
 	for _, p := range told {
 		switch p.Name {
-		case "TimeZone", DateStyle, "IntervalStyle", "standard_conforming_strings", settingEncoding:
+		case "TimeZone", "DateStyle", "IntervalStyle", "standard_conforming_strings", settingEncoding:
 			reported = append(reported, p)
 		}
 	}

@@ -95,6 +95,15 @@ func (s Settings) WithAll(changes ...Param) Settings {
 	return settingsOf(string(pairs))
 }
 
+// Overlay returns s with all of other's settings added or replaced.
+func (s Settings) Overlay(other Settings) Settings {
+	var changes []Param
+	for name, value := range other.All() {
+		changes = append(changes, Param{name, value})
+	}
+	return s.WithAll(changes...)
+}
+
 func byName(a, b Param) int { return strings.Compare(a.Name, b.Name) }
 
 // Without returns s with one setting removed.

@@ -24,15 +24,36 @@ func TestSettingsAreValues(t *testing.T) {
 	}
 }
 
-func TestStartupSettings(t *testing.T) {
-	got, err := StartupSettings(map[string]string{"options": ` -c a=1  -cb=x\ y\\ --c-d=e=f -c DateStyle=SQL`, "datestyle": "ISO"})
+func TestSplittingStartupParameters(t *testing.T) {
+	s, named := ReadStartup(map[string]string{
+		"options": ` -c a=1  -cb=x\ y\\ --c-d=e=f -c DateStyle=SQL -c application_name=lost`, "datestyle": "ISO", "Application_Name": "mine",
+	})
 	want := map[string]string{"a": "1", "b": `x y\`, "c_d": "e=f", "datestyle": "ISO"}
-	if err != nil || !maps.Equal(maps.Collect(got.All()), want) {
-		t.Errorf("got %q, %v", got.text(), err)
+	if got := s.Settings(); !maps.Equal(maps.Collect(got.All()), want) || named != (Settings{}).With(ApplicationName, "mine") {
+		t.Errorf("got %q and %q", got.text(), named.text())
 	}
-	for _, options := range []string{"-c", "-c a", "--a", "-d 5", "a=b"} {
-		if _, err := StartupSettings(map[string]string{"options": options}); err == nil {
-			t.Errorf("%q was accepted", options)
+	if rest, taken := s.Split(Movable); rest != (Startup{}) || taken != s.Settings() {
+		t.Errorf("%q was taken, and %q is left", taken.text(), rest.params.text())
+	}
+	for _, options := range []string{"-c", "-c a", "--a", "-c a=1 -d 5", "a=b"} {
+		s, _ := ReadStartup(map[string]string{"options": options, "work_mem": "1MB"})
+		if rest, _ := s.Split(Movable); rest != startupOf(map[string]string{"options": options}) {
+			t.Errorf("%q has become %q", options, rest.params.text())
+		}
+	}
+}
+
+func TestOnlyTheURLGivesSettings(t *testing.T) {
+	t.Setenv("PGOPTIONS", "-c search_path=scratch")
+	t.Setenv("PGTZ", "Asia/Tokyo")
+	t.Setenv("PGAPPNAME", "shell")
+	for url, want := range map[string]map[string]string{
+		"postgres://u@h/db": {},
+		"postgres://u@h/db?sslmode=disable&TimeZone=UTC&app%2Ex=1": {"TimeZone": "UTC", "app.x": "1"},
+		"options = '-c jit=off' host=h":                            {"options": "-c jit=off"},
+	} {
+		if got, err := DefaultConfig(url).resolve(); err != nil || !maps.Equal(got.params, want) {
+			t.Errorf("%s gave %v, %v", url, got, err)
 		}
 	}
 }

@@ -1,16 +1,115 @@
 package backend
 
 import (
+	"maps"
+	"slices"
 	"strings"
-
-	"pgcarpool/internal/pg/wire"
+	"unicode/utf8"
 )
 
-// StartupSettings returns the settings that a client's startup parameters ask
-// for, apart from user and database. Its errors are *wire.Error.
-func StartupSettings(params map[string]string) (Settings, error) {
-	var s Settings
-	for args := splitOptions(params["options"]); len(args) > 0; args = args[1:] {
+// Startup is a client's startup parameters, as it spelt them. It is immutable, and == is exact and cheap.
+//
+// Its statements run on backends that have logged in with them, since only then does every form of RESET return to
+// them. See journal/startup-options.md.
+type Startup struct {
+	params Settings // their names are not folded
+}
+
+// ApplicationName is the one setting that is no part of a Startup, since each client may have its own.
+const ApplicationName = "application_name"
+
+const paramOptions = "options"
+
+// ReadStartup takes a client's parameters, other than user and database. named has its ApplicationName, if it gave one.
+func ReadStartup(params map[string]string) (s Startup, named Settings) {
+	return startupOf(params).Split(func(name, _ string) bool { return name == ApplicationName })
+}
+
+func startupOf(params map[string]string) Startup {
+	var pairs strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(params)) {
+		if name != paramOptions || params[name] != "" {
+			pairs.WriteString(name + "\x00" + params[name] + "\x00")
+		}
+	}
+	return Startup{settingsOf(pairs.String())}
+}
+
+// Settings returns the settings that s makes by name.
+func (s Startup) Settings() (all Settings) {
+	params := maps.Collect(s.params.All())
+	options, _ := readOptions(params[paramOptions])
+	for _, o := range options {
+		all = all.With(o.Name, o.Value)
+	}
+	for name, value := range s.params.All() {
+		if name != paramOptions {
+			all = all.With(name, value)
+		}
+	}
+	return all
+}
+
+// Split takes the chosen settings out of s. Options with other switches than -c stay whole, for the server to read.
+func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, taken Settings) {
+	for name, value := range s.Settings().All() {
+		if chosen(name, value) {
+			taken = taken.With(name, value)
+		}
+	}
+	if taken == (Settings{}) {
+		return s, taken
+	}
+	isTaken := func(name string) bool {
+		_, ok := taken.Get(name)
+		return ok
+	}
+	params := maps.Collect(s.params.All())
+	maps.DeleteFunc(params, func(name, _ string) bool { return name != paramOptions && isTaken(name) })
+	if options, whole := readOptions(params[paramOptions]); whole {
+		var kept []string
+		for _, o := range options {
+			if !isTaken(o.Name) {
+				kept = append(kept, "-c "+optionEscaper.Replace(o.Name+"="+o.Value))
+			}
+		}
+		params[paramOptions] = strings.Join(kept, " ")
+	}
+	return startupOf(params), taken
+}
+
+// Movable reports whether a setting has the same effect from set_config as from a startup message, RESET aside.
+// It is meant for Split.
+func Movable(name, value string) bool {
+	switch name {
+	case ApplicationName:
+		return true
+	case "seed", settingAuthorization, "transaction_isolation", "transaction_read_only", "transaction_deferrable", // ignored at login
+		"log_connections", "log_disconnections", "local_preload_libraries", "session_preload_libraries": // taken only then
+		return false
+	}
+	return !strings.ContainsFunc(value, func(r rune) bool { return r >= utf8.RuneSelf }) // or set_config converts its encoding
+}
+
+// over returns the parameters of a login that has s on top of others.
+func (s Startup) over(others map[string]string) map[string]string {
+	own := s.Settings()
+	maps.DeleteFunc(others, func(name, _ string) bool {
+		_, given := own.Get(name)
+		return given && name != paramOptions
+	})
+	for name, value := range s.params.All() {
+		if name == paramOptions {
+			value = others[name] + " " + value
+		}
+		others[name] = value
+	}
+	return others
+}
+
+// readOptions returns the settings that the parameter "options" makes, and whether it has nothing else.
+func readOptions(options string) (settings []Param, whole bool) {
+	for args := splitOptions(options); len(args) > 0; args = args[1:] {
 		arg := args[0]
 		switch {
 		case arg == "-c" && len(args) > 1:
@@ -19,23 +118,18 @@ func StartupSettings(params map[string]string) (Settings, error) {
 		case strings.HasPrefix(arg, "-c") || strings.HasPrefix(arg, "--"):
 			arg = arg[2:]
 		default:
-			e := wire.Fatalf("42601", "invalid command-line argument for server process: %s", arg)
-			e.Hint = "The proxy takes only -c name=value and --name=value."
-			return Settings{}, e
+			return nil, false
 		}
 		name, value, ok := strings.Cut(arg, "=")
 		if !ok {
-			return Settings{}, wire.Fatalf("42601", "-c %s requires a value", arg)
+			return nil, false
 		}
-		s = s.With(strings.ReplaceAll(name, "-", "_"), value)
+		settings = append(settings, Param{strings.ReplaceAll(name, "-", "_"), value})
 	}
-	for name, value := range params {
-		if name != "options" {
-			s = s.With(name, value)
-		}
-	}
-	return s, nil
+	return settings, true
 }
+
+var optionEscaper = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", "\n", "\\\n", "\v", "\\\v", "\f", "\\\f", "\r", "\\\r")
 
 // splitOptions splits at white space. A backslash protects the next byte.
 func splitOptions(options string) []string {

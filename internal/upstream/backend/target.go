@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"regexp"
@@ -24,6 +25,7 @@ type Login struct {
 	User     string
 	Secret   Secret
 	Defaults *Defaults // those with which a client logged in; nil means the present ones
+	Startup  Startup
 }
 
 // host is one server that may be the primary.
@@ -73,10 +75,22 @@ func (c Config) resolve() (*target, error) {
 	return &target{
 		hosts:          hostsOf(parsed, certificates),
 		own:            Login{Database: cmp.Or(parsed.Database, parsed.User), User: parsed.User, Secret: password.FromText(parsed.Password)},
-		params:         parsed.RuntimeParams,
+		params:         writtenIn(c.URL, parsed.RuntimeParams),
 		directTLS:      parsed.SSLNegotiation == "direct",
 		channelBinding: parsed.ChannelBinding,
 	}, nil
+}
+
+// writtenIn keeps the server's settings that the URL itself has. pgconn adds those of the node's environment, such as
+// PGOPTIONS and PGTZ, which would become every client's.
+func writtenIn(address string, params map[string]string) map[string]string {
+	if decoded, err := url.PathUnescape(address); err == nil {
+		address = decoded
+	}
+	maps.DeleteFunc(params, func(name, _ string) bool {
+		return !regexp.MustCompile(`(^|[?&\s])` + regexp.QuoteMeta(name) + `\s*=`).MatchString(address)
+	})
+	return params
 }
 
 // clientCertificates loads the certificate that the URL names, which pgconn keeps to itself.

@@ -28,7 +28,7 @@ func (p *Pool) AcquirePinned(ctx context.Context, login backend.Login, want back
 
 func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want backend.Settings) (*Lease, error) {
 	now := time.Now()
-	u.defaults = login.Defaults
+	u.defaults, u.startup = login.Defaults, login.Startup
 	p.mu.Lock()
 	q := p.group(login).queue(u)
 	if u.class == Flush {
@@ -78,7 +78,7 @@ func (p *Pool) admits(q *queue) bool {
 	}
 	// Trials that hang must not keep the node from checking the primary.
 	own := q.kind == backend.Own && q.leases == 0
-	return own || p.budget.admits(q.class, q.leases == 0 && !q.pins)
+	return own || p.budget.admits(q.class, !q.pins && q.unserved())
 }
 
 // Patience returns how long a request of a class may wait. A client that is

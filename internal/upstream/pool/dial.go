@@ -34,8 +34,8 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	p.outage.trying = true
 	g.dials++
 	d := &dial{
-		request: r, slot: &slot{group: g, kind: q.kind, state: dialing, since: now}, victim: victim,
-		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret},
+		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
+		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
 	}
 	if r.fresh {
@@ -129,8 +129,8 @@ func (p *Pool) failed(d *dial, err error) {
 	refusal, refused := errors.AsType[*backend.Refusal](err)
 	if !refused {
 		p.metrics.dials.WithLabelValues("unreachable").Inc()
-		if r.trial() && p.outage.cause == nil {
-			// A stranger's name or password may be the cause. The health check will tell.
+		if (r.trial() || r.queue.class == Lookup && r.queue.startup != (backend.Startup{})) && p.outage.cause == nil {
+			// A stranger's name, password or options may be the cause. The health check will tell.
 			p.note(slog.LevelWarn, "a trial login broke off", "database", g.key.database, "user", g.key.user, "error", err)
 			p.reply(r, nil, unavailable())
 			return
@@ -147,6 +147,8 @@ func (p *Pool) failed(d *dial, err error) {
 		p.shrink(refusal, d.victim != nil, now)
 	case r.fresh && refusal.Err.Code != codeTooMany:
 		p.reply(r, nil, refusal)
+	case d.login.Startup != (backend.Startup{}) && refusesOptions(refusal): // the login's other clients are not concerned
+		p.reply(r, nil, relayed(refusal))
 	case d.params != (backend.Settings{}) && (class == "22" || class == "42"):
 		p.reply(r, nil, defaultsLost(refusal))
 	case r.fresh || d.login.Secret == g.secret:

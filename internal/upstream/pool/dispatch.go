@@ -89,6 +89,14 @@ func (p *Pool) planRefused(r *request) (m move, settled bool) {
 	if victim := p.cheapest(r.mayConvert); victim != nil {
 		return replace(victim), true
 	}
+	// On such a backend another client's custom setting reads as '' in place of NULL. The only other choice is to end the session.
+	used := func(s *slot) bool {
+		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.want)
+	}
+	if s := p.cheapest(used); s != nil && !q.group.limited() {
+		r.want = s.conn.Fitting(r.want)
+		return p.plan(r, time.Now()), true
+	}
 	return move{action: stay}, q.group.has(func(s *slot) bool { return s.kind != backend.Own && s.returns() || s.state == converting })
 }
 

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"slices"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
@@ -76,6 +77,11 @@ func tooManyPins(limit int) error {
 	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", limit)
 	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --max-backends."
 	return e
+}
+
+// refusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.
+func refusesOptions(r *backend.Refusal) bool {
+	return r.Late && !slices.Contains([]string{"InitPostgres", "InitializeSessionUserId", "CheckMyDatabase"}, r.Routine())
 }
 
 // serverFull reports whether a refusal is about max_connections. The limits of

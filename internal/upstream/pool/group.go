@@ -21,6 +21,7 @@ type group struct {
 	pinned   int
 	members  list.List                 // of member
 	clients  map[*backend.Defaults]int // how many members have each
+	startups map[backend.Startup]int   // the same
 	active   time.Time                 // when it last had a client or a request
 
 	refusal   *backend.Refusal // why the last dial failed; nil if it did not
@@ -40,7 +41,7 @@ func (p *Pool) group(login backend.Login) *group {
 	key := groupKey{login.Database, login.User}
 	g := p.groups[key]
 	if g == nil {
-		g = &group{key: key, active: time.Now(), queues: map[use]*queue{}, clients: map[*backend.Defaults]int{}}
+		g = &group{key: key, active: time.Now(), queues: map[use]*queue{}, clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{}}
 		p.groups[key] = g
 	}
 	if g.secret.IsZero() {
@@ -68,6 +69,7 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	g := p.group(login)
 	place := g.members.PushBack(member{login.Defaults, evict})
 	g.clients[login.Defaults]++
+	g.startups[login.Startup]++
 	return func() {
 		p.mu.Lock()
 		defer p.unlock()
@@ -75,12 +77,19 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 		if g.clients[login.Defaults]--; g.clients[login.Defaults] == 0 {
 			delete(g.clients, login.Defaults)
 		}
+		if g.startups[login.Startup]--; g.startups[login.Startup] == 0 {
+			delete(g.startups, login.Startup)
+		}
 		g.active = time.Now()
 	}
 }
 
-// wanted reports whether any client has the defaults that s's backend started with.
+// wanted reports whether any client has the defaults and the parameters that s's backend started with. One without
+// parameters serves the flushes and look-ups of all.
 func (s *slot) wanted() bool {
+	if s.startup != (backend.Startup{}) && s.group.startups[s.startup] == 0 {
+		return false
+	}
 	for defaults := range s.group.clients {
 		if s.defaults.Same(defaults) || defaults == nil && s.defaults.Same(s.group.defaults) {
 			return true

@@ -93,7 +93,7 @@ func (q *queue) supply(now time.Time) (own supply) {
 	}
 	for _, s := range q.group.slots {
 		switch {
-		case s.kind != q.kind || s.defaults != nil && !q.starts(s):
+		case s.kind != q.kind || s.startup != q.startup || s.defaults != nil && !q.starts(s):
 		case s.state == idle:
 			return supply{} // it does not suit, and the others may not either
 		case s.state == dialing || s.state == converting || s.returns() && now.Sub(s.since) < stuckAfter:

@@ -36,7 +36,7 @@ func (p *Profile) Param(name string) string { return backend.FindParam(p.Params,
 
 const (
 	maxProfiles     = 4096
-	applicationName = "application_name"
+	applicationName = backend.ApplicationName
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
 		"SHOW idle_session_timeout; SHOW synchronous_commit; "
@@ -46,6 +46,7 @@ type profileKey struct {
 	login    groupKey
 	settings backend.Settings
 	defaults *backend.Defaults
+	startup  backend.Startup
 	reloads  uint64
 }
 
@@ -55,7 +56,8 @@ type profileKey struct {
 // Clients often differ in application_name or a custom setting alone. These
 // change nothing else in a profile, so such clients share one look-up.
 func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
-	key := profileKey{groupKey{login.Database, login.User}, settings, login.Defaults, p.reloads.Load()}
+	startup, _ := login.Startup.Split(func(name, _ string) bool { return backend.IsCustom(name) })
+	key := profileKey{groupKey{login.Database, login.User}, settings, login.Defaults, startup, p.reloads.Load()}
 	var rename *string
 	for name, value := range settings.All() {
 		if name == applicationName && reportedAsIs(value) {
@@ -91,7 +93,10 @@ func reportedAsIs(name string) bool {
 
 // loadProfile uses a look-up backend, which is free even when sessions hold all of theirs.
 func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
-	login := backend.Login{Database: key.login.database, User: key.login.user, Defaults: key.defaults}
+	login := backend.Login{Database: key.login.database, User: key.login.user, Defaults: key.defaults, Startup: key.startup}
+	if role, _ := key.startup.Settings().Get("role"); key.settings == (backend.Settings{}) && role != "" && backend.Movable("role", role) {
+		key.settings = key.settings.With("role", role) // the right to it may have gone since the backend's login
+	}
 	acquire := func() (*Lease, error) { return p.Acquire(p.ctx, Lookup, login, key.settings) }
 	err = p.lookUp(p.ctx, acquire, key.settings, func(ctx context.Context, conn *backend.Conn) error {
 		if profile, err = readProfile(ctx, conn); err == nil {

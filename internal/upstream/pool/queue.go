@@ -47,6 +47,7 @@ type use struct {
 	pins     bool // the lease starts pinned
 	table    Table
 	defaults *backend.Defaults // nil: the login's present ones
+	startup  backend.Startup
 }
 
 // queue holds the requests of one login and use, oldest first.
@@ -68,8 +69,20 @@ func (g *group) queue(u use) *queue {
 
 func (q *queue) head() *request { return q.requests.Front().Value.(*request) }
 
-// starts reports whether s's backend has the defaults that q's clients logged in with.
+// unserved reports whether q's login has no lease for q's use, whatever its clients' startup parameters.
+func (q *queue) unserved() bool {
+	return q.leases == 0 && !q.group.has(func(s *slot) bool {
+		other := s.queue.use
+		other.startup = q.startup
+		return other == q.use && s.queue.leases > 0
+	})
+}
+
+// starts reports whether s's backend has the defaults and the parameters that q's clients logged in with.
 func (q *queue) starts(s *slot) bool {
+	if s.startup != q.startup {
+		return false
+	}
 	if q.defaults == nil {
 		return s.defaults.Same(q.group.defaults)
 	}

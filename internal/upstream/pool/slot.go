@@ -24,6 +24,7 @@ type slot struct {
 	kind     backend.Kind
 	conn     *backend.Conn     // nil while dialing
 	defaults *backend.Defaults // that the backend started with; nil while dialing
+	startup  backend.Startup
 
 	state   slotState
 	since   time.Time // when it entered the state

@@ -52,17 +52,21 @@ func (s *slot) cost() int {
 // works reports whether a backend can serve its login again.
 func (s *slot) works() bool { return s.state != closing && s.state != lingering && !s.pinned }
 
+func (s *slot) startsLike(other *slot) bool {
+	return s.defaults.Same(other.defaults) && s.startup == other.startup
+}
+
 // hasTwin reports whether s's login would have a backend like it without it.
 func (s *slot) hasTwin() bool {
 	return s.group.has(func(other *slot) bool {
-		return other != s && other.works() && other.kind == s.kind && (s.kind == backend.Own || other.defaults.Same(s.defaults))
+		return other != s && other.works() && other.kind == s.kind && (s.kind == backend.Own || other.startsLike(s))
 	})
 }
 
 // isLast reports whether s's clients would have no backend of any kind without it.
 func (s *slot) isLast() bool {
 	return !s.group.has(func(other *slot) bool {
-		return other != s && other.works() && other.kind != backend.Own && other.defaults.Same(s.defaults) &&
+		return other != s && other.works() && other.kind != backend.Own && other.startsLike(s) &&
 			(other.state == idle || other.queue.class != Listen)
 	})
 }

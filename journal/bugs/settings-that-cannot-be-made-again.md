@@ -1,0 +1,20 @@
+# A setting that could not be made again ended sessions, or changed
+
+Cases: `leak-privileged-setting-ends-other-clients`, `wrong-privileged-setting-made-under-set-role-ends-sessions`, `leak-hidden-setting-made-before-set-role`,
+`wrong-real-valued-setting-loses-digits`, `wrong-setting-that-became-invalid-ends-session`. Found by models testing settings.
+
+**How it showed.** A setting made with another role's rights, or whose right was then revoked, ended its client's session and a bystander's with 42501.
+One that the current role may not read was lost. A real number lost its seventh digit. A custom setting with the prefix of a loaded library ended its session.
+
+**Cause.** Every setting was taken to be one that the login can read in full, make and undo.
+
+**Fix.** A backend is cleared by `RESET ALL`, which needs no right. The scrub gives the client's settings again in the same transaction, so if the server
+refuses one, they are all still there, and the client is pinned. Settings are also listed with the login's rights. One that stays hidden, or has
+more digits than the server prints, pins too. A backend that refuses a prefix is replaced. A setting that has become invalid can be reset.
+
+**Cost.** Those pins. A flush's backend gets all of its settings again when one changes.
+
+**Not fixed.** A setting that becomes invalid while its client has no backend, as when its role is dropped, ends the session at any other statement than its reset:
+no backend can be given it. A computed real number whose first six digits end in a zero is rounded to them.
+
+**Test.** test/sessions/testdata/unmovable.txt.

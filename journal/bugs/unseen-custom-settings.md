@@ -1,0 +1,22 @@
+# What unseen code had left was lost, or stayed for others
+
+Cases: `leak-setting-made-by-deferred-trigger-with-execute`, `leak-setting-made-by-view-with-computed-name`, `loss-setting-lost-when-its-function-is-replaced`,
+`wrong-other-clients-local-setting-reads-as-empty`, `leak-dblink-connection-stays-when-catalog-is-hidden`. Found by a model's earlier test of sessions.
+
+**How it showed.** A tenant that dynamic SQL or a short-lived definition had set was gone from its client's next row. Other clients read
+its name as `''` in place of NULL, or could use a `dblink` connection.
+
+**Cause.** The server cannot list custom settings, and the proxy looked only for the names in definitions that it had followed.
+
+**Fix.** The node searches all of a database's definitions for the custom settings that they make *or read*: a setting matters only where it is
+read. Each scrub first tests that none of these has appeared, and after dynamic SQL all are read back. After such SQL, an open `dblink` connection pins,
+and the backend is closed if the database has an extension that may keep state. So is one whose test has found something unexpected, or that has had a local setting with a computed name.
+
+**Cost.** One more statement in each scrub, if there are such names. One pass over six catalogs each minute, and after dynamic SQL that follows DDL.
+A login for each backend that is closed.
+
+**Not fixed.** A name that is in no lasting definition, and in no literal or parameter of the transaction, cannot be learnt. Its value is lost.
+Only a pin would keep it, and a pin for all dynamic SQL or each replaced function would soon use up the backends. Closing the backend after
+all dynamic SQL was rejected too: a trigger with `EXECUTE` would cost a login for each row. Neither was built.
+
+**Test.** The last four scripts of test/sessions/testdata/unmovable.txt, the last five of vanished.txt, and `TestAnEventTriggerComesAndGoes`.
