@@ -137,9 +137,9 @@ func TestExitOnErrorCostsOnlyTheStatementAtFault(t *testing.T) {
 	})
 }
 
-// The server's timer may end a pooled backend while a statement is on its way there.
-func TestBackendNearItsIdleTimeoutIsRousedFirst(t *testing.T) {
-	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+// The server's timer must not end a pooled backend, since a statement may be on its way there.
+func TestPooledBackendOutlastsItsIdleTimeout(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		s.behind.As("postgres", "").Exec(t, "ALTER ROLE app IN DATABASE "+s.behind.Database+" SET idle_session_timeout = '8s'")
 		c := s.proxied.Dial(t)
 		var pid string
@@ -149,15 +149,10 @@ func TestBackendNearItsIdleTimeoutIsRousedFirst(t *testing.T) {
 		watcher := s.behind.With("idle_session_timeout", "0").Dial(t)
 		harness.Eventually(t, "the backend to have idled", func() bool {
 			c.MustQuery(t, "SELECT 1")
-			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid+" AND state_change > now() - interval '4s'") == nil
+			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid+" AND state_change > now() - interval '9s'") == nil
 		})
-		_, release := holdMessage(t, r, func(m faultlink.Message) bool { return m.Dir == faultlink.ToServer && m.Link.PID() == number(t, pid) })
-		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid()")))
-		harness.Eventually(t, "the backend's end", func() bool {
-			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE pid = "+pid) == nil
-		})
-		release()
-		expectEnding(t, c.Receive(), "", "I")
+		expectValues(t, watcher, "SELECT state FROM pg_stat_activity WHERE pid = "+pid, "idle")
+		expectValues(t, c, "SHOW idle_session_timeout", "8s")
 	})
 }
 
