@@ -27,17 +27,19 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 		return nil, err
 	}
 	cfg, needRestart := n.cfg.Load().Updated(next)
-	// Only these three can fail, and only the last changes a setting.
+	// Only these three can fail, and only the last changes anything.
 	fit, err := listener.ClientsThatFit(cfg.Pool.MostBackends())
 	if err != nil {
 		return nil, err
 	}
-	if err := n.upstream.Reload(); err != nil {
+	applyUpstream, err := n.upstream.Reread()
+	if err != nil {
 		return nil, err
 	}
 	if err := n.gate.Reload(cfg.Auth); err != nil {
 		return nil, err
 	}
+	applyUpstream()
 	n.server.Reload(cfg.Server, fit)
 	n.pool.Reload(cfg.Pool)
 	n.admin.Reload(cfg.Admin)

@@ -34,6 +34,11 @@ func (s *session) login(key cancel.Key) (err error) {
 	for _, p := range s.params {
 		s.out = wire.AppendParameterStatus(s.out, p.Name, p.Value)
 	}
+	if s.client.Triggered {
+		if err := s.meetLoginTrigger(); err != nil {
+			return err
+		}
+	}
 	if s.out, err = (&pgproto3.BackendKeyData{ProcessID: key.PID, SecretKey: key.Secret}).Encode(s.out); err != nil {
 		return err
 	}

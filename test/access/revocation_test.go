@@ -61,12 +61,15 @@ func TestRotatedPassword(t *testing.T) {
 		s.exec(t, killBackends)
 		expect(t, "no backend left", old[0].Query("SELECT current_user").Code(), "28P01")
 
-		// One login with the new password serves all who are connected.
+		// A login with the new password brings none of them back.
 		outwaitCache()
 		expectLogin(t, "old password", app, "28P01")
-		expectLogin(t, "new password", app.As("app", "second"), "ok")
+		fresh := dialMany(t, app.As("app", "second"), 20)
+		for _, c := range old[1:] {
+			expect(t, "a client with the old password is cut off", c.Query("SELECT current_user").Broken(), true)
+		}
 		s.exec(t, killBackends)
-		startCrowd(t, old[1:], work(t, asApp)).advance(t, 3)
+		startCrowd(t, fresh, work(t, asApp)).advance(t, 3)
 	})
 }
 

@@ -47,3 +47,26 @@ func TestSwitchoverIsFollowedThoughTheProxysRoleIsReadOnly(t *testing.T) {
 		expect(t, "the host in use", value(c, where), standby.Addr)
 	})
 }
+
+func TestRoleThatMayNotReadTheTimelineLeadsNoNodeBackToAnOldPrimary(t *testing.T) {
+	s := oneSite(t, "REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC")
+	standby := startStandby(t, s)
+	link, _ := startRelay(t, s)
+	link.SetTarget(standby.Addr)
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, link.Addr()))
+	c := s.app.Via(proxy.Addr).Dial(t)
+	harness.Must(t, s.Shutdown())
+	harness.Must(t, standby.Promote(t.Context()))
+	proxy.AwaitLog(t, "timeline=2")
+	harness.Must(t, s.Restart(t.Context()))
+
+	// The node's own backend lives on, so the client's dial is the first to meet the old primary.
+	link.SetTarget(harness.FreeAddr(t))
+	harness.Must(t, standby.Exec(t.Context(), "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'app'"))
+	tried := dials(t, proxy, "unreachable")
+	harness.Must(t, c.Send(harness.Query(insert)))
+	harness.Eventually(t, "the node to dial", func() bool { return dials(t, proxy, "unreachable") > tried || generation(t, proxy) > 2 })
+	link.SetTarget(standby.Addr)
+	expect(t, "the insert failed", c.Receive().Failed(), false)
+	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}

@@ -190,3 +190,35 @@ func TestProxysCertificateDoesNotAdmitClients(t *testing.T) {
 	expectLogin(t, "no password", s.admin.Via(proxy.Addr), "28P01")
 	expectLogin(t, "password", s.admin.As("postgres", "pw").Via(proxy.Addr), "ok")
 }
+
+func TestProxysCertificateMayComeFromTheEnvironment(t *testing.T) {
+	t.Parallel()
+	server, client := newIdentity(t, "database"), newIdentity(t, "postgres")
+	options := server.serverOptions("hostssl all postgres all cert")
+	options.Settings["ssl_ca_file"], options.Files["ca.crt"] = "ca.crt", []byte(client.cert)
+	s := newSite(t, options)
+	proxy := harness.NewProxy(t, server.verifiedBy(s.admin).URL())
+	proxy.Env = []string{"PGSSLCERT=" + client.certFile, "PGSSLKEY=" + client.keyFile}
+	proxy.Start(t)
+	proxy.AwaitReady(t)
+	expectLogin(t, "an application", s.app.Via(proxy.Addr), "ok")
+}
+
+func TestPreferredTLSIsLeftOutIfTheDatabaseRejectsIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newIdentity(t, "database").serverOptions("hostssl all app all reject", "hostnossl all app all scram-sha-256"))
+	expectLogin(t, "prefer", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "prefer").URL()).Addr), "ok")
+	expectLogin(t, "require", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "require").URL()).Addr), "28000")
+}
+
+func TestFailedReloadKeepsTheUpstreamsCertificates(t *testing.T) {
+	t.Parallel()
+	server := newIdentity(t, "database")
+	s := newSite(t, server.serverOptions())
+	rules := writeFile(t, "hba", "host all all all trust")
+	proxy := harness.StartProxy(t, server.verifiedBy(s.admin).URL(), "--hba-file", rules)
+	writeFile(t, rules, "half a line")
+	writeFile(t, server.certFile, newIdentity(t, "another").cert)
+	expect(t, "the reload failed", s.console(proxy).Dial(t).Query("RELOAD").Failed(), true)
+	expectLogin(t, "afterwards", s.app.Via(proxy.Addr), "ok")
+}

@@ -27,7 +27,7 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 	if remembered != nil && a.gate.db.Down() {
 		return a.examine(ctx, remembered, login, allowed)
 	}
-	live, err := a.gate.live.since(ctx, login.User, a.arrived)
+	live, err := a.gate.live.since(ctx, login, a.arrived)
 	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
 		return a.examine(ctx, secondOpinion{remembered, a.gate, err}, login, allowed)
 	} else if err != nil {
@@ -38,6 +38,7 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 		judge = replicationAuthority{live, kind, a.gate.trials}
 	}
 	found, err := a.examine(ctx, judge, login, allowed)
+	found.triggered = live.stamp.Triggered
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
 		a.queue(&pgproto3.AuthenticationOk{})
 	}

@@ -57,7 +57,7 @@ const (
 type liveAuthority struct {
 	db      Database
 	query   string // the operator's, or ""
-	stamps  recent.Cache[string, pool.Stamp]
+	stamps  recent.Cache[backend.Login, pool.Stamp]
 	logins  recent.Cache[stamped[backend.Login], pool.Admission]
 	stored  recent.Cache[stamped[string], entry]
 	mayRead recent.Cache[struct{}, bool]
@@ -92,16 +92,16 @@ func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log 
 	return l
 }
 
-// since returns an authority that knows of every change made to a role's identity and defaults before
+// since returns an authority that knows of every change made to a login's identity and defaults before
 // a time. That takes a query, which all attempts that have arrived by its start share.
-func (l *liveAuthority) since(ctx context.Context, user string, arrived time.Time) (stampedAuthority, error) {
-	stamp, err := l.stamps.GetSince(ctx, user, arrived)
+func (l *liveAuthority) since(ctx context.Context, login backend.Login, arrived time.Time) (stampedAuthority, error) {
+	stamp, err := l.stamps.GetSince(ctx, login, arrived)
 	return stampedAuthority{l, stamp}, err
 }
 
-func (l *liveAuthority) loadStamp(user string) (pool.Stamp, error) {
+func (l *liveAuthority) loadStamp(login backend.Login) (pool.Stamp, error) {
 	l.checks.WithLabelValues("stamp").Inc()
-	stamp, err := l.db.Stamp(context.Background(), user)
+	stamp, err := l.db.Stamp(context.Background(), login.Database, login.User)
 	if e, ok := errors.AsType[*wire.Error](err); err == nil || ok && (e.Code == "53300" || e.Code == "57P03") {
 		return stamp, err
 	}
@@ -176,6 +176,16 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 		return cmp.Or(row[len(row)-1], noPassword), nil
 	}
 	return row[len(row)-1], nil
+}
+
+// judge is a pool.Judge.
+func (l *liveAuthority) judge(ctx context.Context, login backend.Login) (valid func(backend.Secret) bool, err error) {
+	now, err := l.since(ctx, login, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	stored, err := now.lookUp(ctx, login.User)
+	return func(secret backend.Secret) bool { return !stored.available || stored.verifier.Matches(secret) }, err
 }
 
 func (l stampedAuthority) doubt(user string) { l.stored.Doubt(stamped[string]{user, l.stamp}) }

@@ -17,11 +17,12 @@ const consoleGrace = 15 * time.Minute
 
 // findings are the answers on which a login was admitted. As an authority they admit that login again.
 type findings struct {
-	asked    backend.Method
-	stored   storedPassword
-	secret   backend.Secret
-	defaults *backend.Defaults
-	at       time.Time
+	asked     backend.Method
+	stored    storedPassword
+	secret    backend.Secret
+	defaults  *backend.Defaults
+	triggered bool
+	at        time.Time
 }
 
 func (f *findings) try(_ context.Context, login backend.Login) (pool.Admission, error) {

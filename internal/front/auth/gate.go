@@ -38,9 +38,10 @@ type Database interface {
 	Down() bool
 	LoginCache() time.Duration
 	System() string
-	Stamp(ctx context.Context, user string) (pool.Stamp, error)
+	Stamp(ctx context.Context, database, user string) (pool.Stamp, error)
 	Verify(context.Context, backend.Login, pool.Stamp) (pool.Admission, error)
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
+	SetJudge(pool.Judge)
 	Join(login backend.Login, evict func()) (leave func())
 	OpenReplication(context.Context, backend.Login, backend.Replication, map[string]string) (conn *backend.Conn, end func(), err error)
 }
@@ -55,6 +56,7 @@ type Client struct {
 	Unsent  []byte            // only of a session: up to AuthenticationOk, which shares a packet with what follows
 
 	Replication backend.Replication
+	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
 	leave func()
 }
@@ -100,6 +102,7 @@ func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Lo
 	if err := g.Reload(config); err != nil {
 		return nil, err
 	}
+	db.SetJudge(g.live.judge)
 	return g, nil
 }
 
@@ -204,7 +207,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, err
 	}
 	login := backend.Login{Database: s.database, User: s.user, Defaults: found.defaults}
-	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor}
+	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered}
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login

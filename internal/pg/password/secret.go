@@ -41,11 +41,6 @@ func FromText(password string) Secret {
 // IsZero reports whether there is no secret.
 func (s Secret) IsZero() bool { return s.form == formNone }
 
-// Replaces reports whether s can answer every method that old can.
-func (s Secret) Replaces(old Secret) bool {
-	return old.IsZero() || s.form == formText || s.form == old.form
-}
-
 func (Secret) String() string { return "[secret]" }
 
 func (s Secret) GoString() string { return s.String() }

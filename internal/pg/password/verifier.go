@@ -54,6 +54,14 @@ func (v Verifier) IsMD5() bool { return !v.md5.IsZero() }
 // IsSCRAM reports whether v can serve a SCRAM exchange.
 func (v Verifier) IsSCRAM() bool { return v.iterations > 0 }
 
+// Matches reports whether a secret that a client has proved is still that of v.
+func (v Verifier) Matches(s Secret) bool {
+	if s.form == formSCRAM {
+		return equal(digest([]byte(s.value[:sha256.Size])), v.storedKey)
+	}
+	return v.IsMD5() && s == v.md5
+}
+
 // CheckMD5 checks the response to an md5 challenge.
 func (v Verifier) CheckMD5(salt []byte, response string) (Secret, error) {
 	want, err := v.md5.MD5Response("", salt)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // Scope is a set of kinds of definition. Each kind has its own version, so that a stream of temporary tables or
@@ -82,7 +83,7 @@ func versionsOf(scope Scope, separator string) string {
 	var sums []string
 	for i, rows := range strings.Split(versionsTemplate, ";") {
 		if scope.has(i) {
-			sums = append(sums, "(SELECT coalesce(sum(hashint8(oid::int8 * 65599 + xmin::text::int8)::int8 + 2147483649), 0) FROM ("+rows+") parts (oid, xmin))")
+			sums = append(sums, "(SELECT coalesce(sum(hashint8(oid::int8 * 65599 + xmin::text::int8 + "+backend.StartedSQL+")::int8 + 2147483649), 0) FROM ("+rows+") parts (oid, xmin))")
 		}
 	}
 	return fragments.Replace("SELECT " + strings.Join(sums, separator) + " FROM {names}")

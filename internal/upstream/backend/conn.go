@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -27,6 +28,7 @@ type Conn struct {
 	prepared []string // the texts that QueryPrepared has prepared
 
 	broken      atomic.Bool
+	terminated  atomic.Bool
 	hasDeadline atomic.Bool
 }
 
@@ -89,9 +91,14 @@ func (c *Conn) Next() (typ byte, body []byte, err error) {
 	typ, body, err = c.R.Next()
 	if typ == wire.MsgParameterStatus && err == nil {
 		c.record(body)
+	} else if typ == wire.MsgErrorResponse && bytes.Contains(body, []byte("\x00C57P01\x00")) {
+		c.terminated.Store(true)
 	}
 	return typ, body, err
 }
+
+// Terminated reports whether Next has read that an administrator ended the backend.
+func (c *Conn) Terminated() bool { return c.terminated.Load() }
 
 func (c *Conn) record(body []byte) {
 	name, value, err := wire.DecodeParameterStatus(body)

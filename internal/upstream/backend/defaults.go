@@ -9,10 +9,12 @@ import (
 // Defaults is what a login started with at one time: its role, and what ALTER ROLE and ALTER DATABASE had set.
 // A client keeps those of its own login, as it would directly, so it is served only by backends that have them.
 type Defaults struct {
-	role   string   // its OID
-	others string   // the database's OID, and whether the role is a superuser
-	set    Settings // by ALTER ROLE and ALTER DATABASE
-	values atomic.Pointer[values]
+	role      string // its OID
+	database  string // its OID
+	system    string // the cluster's identifier, or ""
+	superuser bool
+	set       Settings // by ALTER ROLE and ALTER DATABASE
+	values    atomic.Pointer[values]
 }
 
 // values is what a backend had in effect at its start.
@@ -39,11 +41,43 @@ func readValues(rows [][]string) *values {
 
 // Same reports whether backends with d and with other start alike.
 func (d *Defaults) Same(other *Defaults) bool {
-	return d == other || d != nil && other != nil && d.role == other.role && d.others == other.others && d.set == other.set
+	return d == other || d != nil && other != nil && d.SameLogin(other) && d.superuser == other.superuser && d.set == other.set
 }
 
-// SameRole reports whether the two are of one role, and not of two that have had the same name.
-func (d *Defaults) SameRole(other *Defaults) bool { return d.role == other.role }
+// SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
+func (d *Defaults) SameLogin(other *Defaults) bool {
+	return d.role == other.role && d.database == other.database && (d.system == other.system || d.system == "" || other.system == "")
+}
+
+// AnyoneMaySet reports whether the settings are known to need no right.
+func (d *Defaults) AnyoneMaySet(settings Settings) bool {
+	v := cmp.Or(d.values.Load(), &values{})
+	for name := range settings.All() {
+		if _, settable := v.settable.Get(name); !settable {
+			return false
+		}
+	}
+	return true
+}
+
+// Settle corrects d's values, which come from a backend that may have started with earlier defaults.
+// It cannot if one of those has been removed, since nothing tells what would be in effect without it.
+func (d *Defaults) Settle(earlier *Defaults) (settled bool) {
+	v := *cmp.Or(d.values.Load(), &values{})
+	for name := range earlier.set.All() {
+		if _, kept := d.set.Get(name); !kept {
+			return false
+		}
+	}
+	for name, value := range d.set.All() {
+		_, settable := v.settable.Get(name)
+		if old, wasSet := earlier.set.Get(name); settable && (!wasSet || old != value) {
+			v.settable = v.settable.With(name, value)
+		}
+	}
+	d.values.Store(&v)
+	return true
+}
 
 // Learn keeps the values in effect on c, which has started with d. They change when the server reloads.
 func (d *Defaults) Learn(c *Conn) {

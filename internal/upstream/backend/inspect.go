@@ -29,21 +29,26 @@ ELSE pg_catalog.set_config('transaction_timeout', '0', true) END`
 // alike makes all backends of a login read the same, whatever role and encoding they have started with.
 const alike = neutral + "SET LOCAL ROLE NONE; SET LOCAL client_encoding = SQL_ASCII; "
 
+// inEffectSQL is true if a login of the role r.objid gets the default in entry. It does not get a role that it may not take.
+const inEffectSQL = `CASE WHEN entry NOT ILIKE 'role=_%' OR entry ILIKE 'role=none' THEN true
+ELSE pg_catalog.pg_has_role(r.objid, pg_catalog.to_regrole(pg_catalog.quote_ident(pg_catalog.substr(entry, 6))),
+  CASE WHEN pg_catalog.current_setting('server_version_num')::pg_catalog.int4 < 160000 THEN 'MEMBER' ELSE 'SET' END) END`
+
 // RoleHashSQL changes with the identity of the role r.objid, and with its defaults in any database.
-const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(h::pg_catalog.text, 0))
-  FROM pg_catalog.pg_db_role_setting h WHERE h.setrole IN (0, r.objid)))`
+const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(h.setdatabase, h.setrole, entry)::pg_catalog.text, 0))
+  FROM pg_catalog.pg_db_role_setting h, pg_catalog.unnest(h.setconfig) entry WHERE h.setrole IN (0, r.objid) AND ` + inEffectSQL + `))`
 
 // inspectSQL reads what a new backend must be known by, in a row for each of its defaults, the weakest first.
 const inspectSQL = alike + `SELECT ` + writableSQL + `,
 pg_catalog.current_setting('server_version_num'), pg_catalog.pg_backend_pid(),
 pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric,
-r.objid, ROW(pg_catalog.current_setting('is_superuser'), d.objid), entry, ` + RoleHashSQL + `
+r.objid, d.objid, entry, ` + RoleHashSQL + `, pg_catalog.current_setting('is_superuser')
 FROM pg_catalog.pg_get_object_address('role', ARRAY[SESSION_USER], '{}') r
 CROSS JOIN pg_catalog.pg_get_object_address('database', ARRAY[pg_catalog.current_database()], '{}') d
 LEFT JOIN pg_catalog.pg_db_role_setting s ON s.setrole IN (0, r.objid) AND s.setdatabase IN (0, d.objid)
-LEFT JOIN pg_catalog.unnest(s.setconfig) entry ON true ORDER BY s.setrole, s.setdatabase`
+LEFT JOIN pg_catalog.unnest(s.setconfig) entry ON ` + inEffectSQL + ` ORDER BY s.setrole, s.setdatabase`
 
-const inspectColumns, valuesColumns = 9, 3
+const inspectColumns, valuesColumns = 10, 3
 
 // errPooler is fatal because a pooler would hand each backend's settings and statements to other clients.
 var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the process ID of the login differs from pg_backend_pid(); " +
@@ -54,12 +59,19 @@ var ErrNotPrimary = errors.New("not a working primary")
 
 var errShape = errors.New("unexpected answer to the proxy's own query")
 
-func (c *Conn) inspect(amongSeveral, withValues bool) error {
+func (c *Conn) inspect(amongSeveral, withValues, keepsState bool) error {
 	sql := inspectSQL
 	if withValues = withValues && c.Startup == (Startup{}); withValues {
 		sql += ";" + valuesSQL
 	}
-	rows, err := c.insist(wire.AppendQuery(nil, sql))
+	var rows [][]string
+	var err error
+	if !keepsState && c.mayHaveLoginTrigger() {
+		_, err = c.insist(wire.AppendQuery(nil, "DISCARD ALL"))
+	}
+	if err == nil {
+		rows, err = c.insist(wire.AppendQuery(nil, sql))
+	}
 	if e, ok := errors.AsType[*wire.Error](err); ok && (e.Class() == "42" || e.Class() == "25" || e.Code == wire.CodeCancelled) {
 		// The role may not read these catalogs, or its timeouts are too short, which says nothing of the server.
 		return &Refusal{Err: ExplainRights(e).WithSeverity("FATAL"), Method: c.Method, Late: true}
@@ -77,7 +89,7 @@ func (c *Conn) inspect(amongSeveral, withValues bool) error {
 	if row[3] != strconv.FormatUint(uint64(c.PID), 10) {
 		return errPooler
 	}
-	c.server.started, c.RoleHash, c.Defaults = row[4], row[8], &Defaults{role: row[5], others: row[6]}
+	c.server.started, c.RoleHash, c.Defaults = row[4], row[8], &Defaults{role: row[5], database: row[6], superuser: row[9] == "on"}
 	for ; len(rows) > 0 && len(rows[0]) == inspectColumns; rows = rows[1:] {
 		if name, value, ok := strings.Cut(rows[0][7], "="); ok {
 			c.Defaults.set = c.Defaults.set.With(name, value)
@@ -91,6 +103,14 @@ func (c *Conn) inspect(amongSeveral, withValues bool) error {
 	}
 	c.Version, err = strconv.Atoi(row[2])
 	return err
+}
+
+// mayHaveLoginTrigger reports whether code may have run at c's login. What that has left is meant for one client.
+func (c *Conn) mayHaveLoginTrigger() bool {
+	const first = 17
+	var major int
+	_, err := fmt.Sscanf(c.Param("server_version"), "%d", &major)
+	return err != nil || major >= first
 }
 
 // writable reads writableSQL's columns. A lone read-only host is still used,

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
+	"time"
 
 	"pgcarpool/internal/pg/wire"
 )
@@ -45,11 +47,17 @@ func (c *Conn) readLineage() error {
 
 // Dial logs in to the primary, with the login's present defaults.
 func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, error) {
-	return u.DialWith(ctx, login, kind, Settings{})
+	c, err := u.DialWith(ctx, login, kind, Settings{})
+	if late, ok := errors.AsType[*Unanswered](err); ok {
+		late.conn.Close()
+	}
+	return c, err
 }
 
 // DialWith is Dial with further startup parameters. It tries each host once. The primary that it knows
 // ends the search. Any other is compared with the remaining hosts, and the highest timeline wins.
+//
+// If the error is an *Unanswered, the caller must await it.
 //
 // A primary that refuses the proxy's own login may have been fenced, so a successor is then looked for.
 func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params Settings) (*Conn, error) {
@@ -65,7 +73,10 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 		i := (first + n) % len(t.hosts)
 		c, err := u.dialHost(ctx, t, t.hosts[i], login, kind, params)
 		_, isRefusal := errors.AsType[*Refusal](err)
+		_, isLate := errors.AsType[*Unanswered](err)
 		switch {
+		case isLate:
+			return nil, err
 		case err == nil && c.server == primary:
 			return u.enrol(c, i, generation)
 		case err == nil && fenced != nil && !u.succeeds(c):
@@ -126,19 +137,40 @@ func (u *Upstream) Scout(ctx context.Context) {
 	}
 }
 
+// dialHost logs in without TLS if pg_hba.conf rejects a login with it and sslmode allows, as libpq does.
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
+	c, err := u.dialRoute(ctx, t, h, login, kind, params)
+	if h.tls != nil && h.mayBePlain && isRejected(err) {
+		h.tls = nil
+		if plain, plainErr := u.dialRoute(ctx, t, h, login, kind, params); !isRejected(plainErr) {
+			return plain, plainErr
+		}
+	}
+	return c, err
+}
+
+// isRejected reports whether pg_hba.conf has no way in for a login.
+func isRejected(err error) bool {
+	r, ok := errors.AsType[*Refusal](err)
+	return ok && r.Err.Code == "28000" && r.Method == Unreached
+}
+
+func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	bounded, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
 	c, err := connect(bounded, h, t.directTLS, u.config.SessionSilence)
 	if err == nil {
-		err = c.within(bounded, func() error {
+		deadline, _ := bounded.Deadline()
+		err = c.within(ctx, func() error {
+			c.SetDeadline(deadline)
+			defer c.SetDeadline(time.Time{})
 			if err := c.logIn(t, login, startupParams(t, login, params, u.config.SessionSilence)); err != nil {
 				return err
 			}
-			if err := c.inspect(len(t.hosts) > 1, kind == Internal); err != nil {
+			if err := c.inspect(len(t.hosts) > 1, kind == Internal, login.KeepsState); err != nil {
 				return err
 			}
-			if err := u.checkLineage(c); err != nil {
+			if err := u.checkLineage(c, login.Database == t.own.Database && login.User == t.own.User); err != nil {
 				return err
 			}
 			return u.equip(c, kind)
@@ -146,16 +178,22 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 		if err == nil {
 			return c, nil
 		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && kind != Own && h.address == u.Primary() {
+			return nil, &Unanswered{c}
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.Close()
+		}
 		c.Hangup()
 	}
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	if (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)) && ctx.Err() == nil {
 		err = fmt.Errorf("no answer within connect-timeout (%s): %w", u.config.ConnectTimeout, err)
 	}
 	return nil, err
 }
 
 // checkLineage refuses an old primary that has come back. Rows stored there would be lost with it.
-func (u *Upstream) checkLineage(c *Conn) error {
+// Only the proxy's own login may accept a server that does not tell, since a client's role may just lack the right.
+func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	u.mu.Lock()
 	primary, newest := u.primary, u.lineage
 	u.mu.Unlock()
@@ -164,6 +202,9 @@ func (u *Upstream) checkLineage(c *Conn) error {
 	}
 	if err := c.readLineage(); err != nil {
 		return err
+	}
+	if c.lineage.system == "" && !own {
+		return errors.New("the role may not read its timeline, and the proxy's own login has yet to")
 	}
 	if c.lineage.before(newest) {
 		return fmt.Errorf("%w: it is on timeline %d, and this node has seen timeline %d; if it is the primary after all, restart the node",
@@ -188,7 +229,7 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		}
 		u.generation.Add(1)
 	}
-	c.Generation = u.Generation()
+	c.Generation, c.Defaults.system = u.Generation(), u.lineage.system
 	u.mu.Unlock()
 	if isNew {
 		u.log.Info("found the primary", "address", c.server.address, "version", c.Param("server_version"),

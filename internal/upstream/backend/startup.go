@@ -25,6 +25,9 @@ func ReadStartup(params map[string]string) (s Startup, named Settings) {
 	return startupOf(params).Split(func(name, _ string) bool { return name == ApplicationName })
 }
 
+// WholeStartup is ReadStartup for a backend that serves one client alone, and so can have its ApplicationName too.
+func WholeStartup(params map[string]string) Startup { return startupOf(params) }
+
 func startupOf(params map[string]string) Startup {
 	var pairs strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(params)) {

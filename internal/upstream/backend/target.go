@@ -21,11 +21,12 @@ type Secret = password.Secret
 
 // Login names a role in a database.
 type Login struct {
-	Database string
-	User     string
-	Secret   Secret
-	Defaults *Defaults // those with which a client logged in; nil means the present ones
-	Startup  Startup
+	Database   string
+	User       string
+	Secret     Secret
+	Defaults   *Defaults // those with which a client logged in; nil means the present ones
+	Startup    Startup
+	KeepsState bool // what a login trigger leaves stays on the backend
 }
 
 // host is one server that may be the primary.
@@ -93,14 +94,15 @@ func writtenIn(address string, params map[string]string) map[string]string {
 	return params
 }
 
-// clientCertificates loads the certificate that the URL names, which pgconn keeps to itself.
+// clientCertificates loads the certificate that the URL or the environment names, which pgconn keeps to itself.
 func clientCertificates(address string) ([]tls.Certificate, error) {
 	query := strings.ReplaceAll(address[strings.LastIndex(address, "?")+1:], "+", "%2B") // libpq takes a plus literally
 	options, _ := url.ParseQuery(query)                                                  // pgconn has judged its form
-	if options.Get("sslcert") == "" || options.Get("sslcertmode") == "disable" {
+	cert, key := cmp.Or(options.Get("sslcert"), os.Getenv("PGSSLCERT")), cmp.Or(options.Get("sslkey"), os.Getenv("PGSSLKEY"))
+	if cert == "" || options.Get("sslcertmode") == "disable" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(options.Get("sslcert"), options.Get("sslkey"))
+	certificate, err := tls.LoadX509KeyPair(cert, key)
 	return []tls.Certificate{certificate}, err
 }
 

@@ -65,19 +65,18 @@ func NewUpstream(config Config, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	u := &Upstream{config: config, log: log}
-	if err := u.Reload(); err != nil {
+	apply, err := u.Reread()
+	if err != nil {
 		return nil, err
 	}
+	apply()
 	return u, nil
 }
 
-// Reload reads the password and certificates again, for new backends. On an error it keeps the old ones.
-func (u *Upstream) Reload() error {
+// Reread reads the password and certificates again. New backends use them once apply has been called.
+func (u *Upstream) Reread() (apply func(), err error) {
 	t, err := u.config.resolve()
-	if err == nil {
-		u.target.Store(t)
-	}
-	return err
+	return func() { u.target.Store(t) }, err
 }
 
 // Own returns the proxy's own login.

@@ -26,11 +26,24 @@ func (p *Pool) AcquirePinned(ctx context.Context, login backend.Login, want back
 	return p.acquire(ctx, use{class: Session, kind: backend.General, pins: true}, login, want)
 }
 
+// AcquireNew leases a backend that logs in for this one session, and keeps what a login trigger leaves.
+// The error is a *backend.Refusal if the server said no.
+func (p *Pool) AcquireNew(ctx context.Context, login backend.Login) (*Lease, error) {
+	return p.acquireNew(ctx, Session, login)
+}
+
+func (p *Pool) acquireNew(ctx context.Context, class Class, login backend.Login) (*Lease, error) {
+	p.mu.Lock()
+	g := p.group(login)
+	q := g.queue(use{class: class, kind: class.kind(0), defaults: login.Defaults, startup: login.Startup})
+	return p.wait(ctx, &request{queue: q, fresh: true, secret: g.secret, arrived: time.Now()})
+}
+
 func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want backend.Settings) (*Lease, error) {
 	now := time.Now()
 	u.defaults, u.startup = login.Defaults, login.Startup
 	p.mu.Lock()
-	q := p.group(login).queue(u)
+	q := p.groupFor(login, u.kind).queue(u)
 	if u.class == Flush {
 		p.wantFlushes(p.budget.leased[Flush]+q.requests.Len()+1, now)
 	}

@@ -27,8 +27,8 @@ type dial struct {
 // open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
 func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	q, g := r.queue, r.queue.group
-	if q.defaults != nil && !q.defaults.SameRole(g.defaults) {
-		p.reply(r, nil, roleReplaced(g.key.user))
+	if q.defaults != nil && !q.defaults.SameLogin(g.defaults) {
+		p.reply(r, nil, loginReplaced(g.key))
 		return
 	}
 	p.outage.trying = true
@@ -39,7 +39,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
 	}
 	if r.fresh {
-		d.login.Secret = r.secret
+		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
 	}
 	if victim != nil {
 		p.metrics.evictions.Inc()
@@ -68,7 +68,11 @@ func (p *Pool) run(d *dial) {
 		return
 	}
 	p.discharge(d.slot)
-	p.removeSlot(d.slot)
+	if late, ok := errors.AsType[*backend.Unanswered](err); ok {
+		p.abandon(d.slot, late)
+	} else {
+		p.removeSlot(d.slot)
+	}
 	p.failed(d, err)
 }
 
@@ -76,14 +80,15 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
 	p.metrics.dials.WithLabelValues("opened").Inc()
 	p.endOutage()
-	s.conn = conn
+	s.conn, g.unanswered = conn, backoff{}
 	if conn.Generation > p.generation {
 		p.generation, p.loaded = conn.Generation, 0
 		p.reloads.Add(1)
+		p.dropAbandoned()
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })
 	}
-	if r.fresh && conn.Method != backend.Trust {
-		p.learnSecret(g, d.login.Secret)
+	if conn.Method != backend.Trust {
+		p.learnSecret(d)
 	}
 	if !g.limited() || now.Sub(g.retry) > limitMemory {
 		g.refusal = nil
@@ -93,7 +98,9 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	}
 
 	p.learnDefaults(g, conn.Defaults)
-	if d.raced(conn) {
+	raced := d.raced(conn)
+	// Such a trial still tells how the login is admitted. If it were repeated, steady changes would keep every client out.
+	if s.spent = raced && r.trial() && r.queue.defaults == nil && d.assumed != nil && conn.Defaults.Settle(d.assumed); raced && !s.spent {
 		p.discharge(s)
 		p.closeSlot(s)
 		p.retry(r)
@@ -107,8 +114,13 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 // raced reports whether the login's defaults have changed since they were last known. Then conn may have
 // started just before the change that it read, and was not given what would undo that.
 func (d *dial) raced(conn *backend.Conn) bool {
-	if d.assumed == nil {
+	switch q := d.request.queue; {
+	case q.kind == backend.Own:
+		return false
+	case d.assumed == nil:
 		return d.request.trial() && d.request.roleHash != conn.RoleHash
+	case q.defaults != nil && q.defaults.SameLogin(conn.Defaults):
+		return d.params != q.defaults.Restoring(conn.Defaults)
 	}
 	return !d.assumed.Same(conn.Defaults)
 }
@@ -129,10 +141,8 @@ func (p *Pool) failed(d *dial, err error) {
 	refusal, refused := errors.AsType[*backend.Refusal](err)
 	if !refused {
 		p.metrics.dials.WithLabelValues("unreachable").Inc()
-		if (r.trial() || r.queue.class == Lookup && r.queue.startup != (backend.Startup{})) && p.outage.cause == nil {
-			// A stranger's name, password or options may be the cause. The health check will tell.
-			p.note(slog.LevelWarn, "a trial login broke off", "database", g.key.database, "user", g.key.user, "error", err)
-			p.reply(r, nil, unavailable())
+		if !g.key.own {
+			p.gotNoAnswer(d, err, now)
 			return
 		}
 		p.retry(r)
@@ -140,6 +150,7 @@ func (p *Pool) failed(d *dial, err error) {
 		return
 	}
 	p.endOutage()
+	g.unanswered = backoff{}
 	outcome := "refused"
 	switch class := refusal.Err.Class(); {
 	case serverFull(refusal):
@@ -156,7 +167,8 @@ func (p *Pool) failed(d *dial, err error) {
 			p.note(slog.LevelWarn, "the database refuses new backends for a login", "database", g.key.database, "user", g.key.user, "error", refusal)
 		}
 		g.refusal, g.retry, g.alone = refusal, now.Add(jitter(lastBackoff)), d.first && d.number == g.dials
-		g.contested = g.contested || d.victim != nil && d.victim.group == g && d.number == g.dials
+		g.tried = d.slot.since
+		g.contested = g.contested || d.victim != nil && g.limits(d.victim) && d.number == g.dials
 	}
 	p.metrics.dials.WithLabelValues(outcome).Inc()
 	p.retry(r)

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,11 +62,17 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	switch {
 	case !r.fresh && p.suitable(r.queue, r.want) != nil:
 		return move{action: reuse}
-	case !p.outage.allowsDial(now) || p.outage.stalled && !r.fresh:
+	case !p.outage.allowsDial(r, now), r.fresh && g.holdsBack(now):
 		return move{action: stay}
+	case g.holdsBack(now):
+		m, _ := p.planRefused(r)
+		return m
 	case g.refusing(now) && !r.fresh:
 		if m, settled := p.planRefused(r); settled {
 			return m
+		}
+		if !g.limited() && r.arrived.After(g.tried) { // the cause may have gone before it came
+			return move{action: stay}
 		}
 		if !g.limited() {
 			return move{action: refuse, refusal: g.refusal}
@@ -113,13 +120,36 @@ func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
 	case g.contested:
 		return move{action: refuse, refusal: g.refusal}, true
 	}
-	if victim := p.cheapest(func(s *slot) bool { return s.group == g }); victim != nil {
+	// First its own backends, then those that another login can spare, and only then another's last.
+	own := func(s *slot) bool { return s.group == g }
+	spare := func(s *slot) bool { return g.limits(s) && (s.group.members.Len() == 0 || !s.isLast()) }
+	back := func(s *slot) bool { return s.returns() || s.state == converting }
+	victim := cmp.Or(p.cheapest(own), p.cheapest(spare))
+	if victim == nil && !g.has(back) {
+		victim = p.cheapest(g.limits)
+	}
+	if victim != nil {
 		return replace(victim), true
 	}
-	if g.has(func(s *slot) bool { return s.returns() || s.state == converting }) {
+	if slices.ContainsFunc(p.slots, func(s *slot) bool { return g.limits(s) && back(s) }) {
 		return move{action: stay}, true
 	}
 	return move{action: refuse, refusal: g.refusal}, true
+}
+
+// limits reports whether s counts against the connection limit that has refused g, and may make way.
+// A role's limit spans its databases, and a database's its roles.
+func (g *group) limits(s *slot) bool {
+	switch other := s.group; {
+	case other == g:
+		return true
+	case other.key.own, other.refusal != nil && !other.limited(): // it is needed, or cannot be opened again
+		return false
+	case g.refusal.Routine() == routineOfRole:
+		return other.key.user == g.key.user
+	default:
+		return other.key.database == g.key.database
+	}
 }
 
 func (g *group) has(match func(*slot) bool) bool { return slices.ContainsFunc(g.slots, match) }

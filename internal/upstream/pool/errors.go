@@ -11,6 +11,10 @@ import (
 const (
 	codeTooMany     = "53300"
 	codeUnavailable = "57P03"
+
+	// The server's functions that admit a role, and admit it to a database.
+	routineOfRole     = "InitializeSessionUserId"
+	routineOfDatabase = "CheckMyDatabase"
 )
 
 var (
@@ -37,7 +41,7 @@ func (p *Pool) overdue(q *queue) error {
 	switch {
 	case p.held(q.kind):
 		return errPaused
-	case p.outage.cause != nil:
+	case p.outage.cause != nil, q.group.unanswered.length > 0:
 		return unavailable()
 	}
 	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.patience(q.class))
@@ -54,8 +58,8 @@ func (p *Pool) overdue(q *queue) error {
 	return e
 }
 
-func roleReplaced(user string) error {
-	return wire.Fatalf("28000", `the role "%s" of this session has been dropped`, user)
+func loginReplaced(key groupKey) error {
+	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped`, key.user, key.database)
 }
 
 // defaultsLost is what a client hears when the server no longer accepts a default that it logged in with.
@@ -81,11 +85,11 @@ func tooManyPins(limit int) error {
 
 // refusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.
 func refusesOptions(r *backend.Refusal) bool {
-	return r.Late && !slices.Contains([]string{"InitPostgres", "InitializeSessionUserId", "CheckMyDatabase"}, r.Routine())
+	return r.Late && !slices.Contains([]string{"InitPostgres", routineOfRole, routineOfDatabase}, r.Routine())
 }
 
 // serverFull reports whether a refusal is about max_connections. The limits of
 // a role and of a database share its code, and differ in the reporting function.
 func serverFull(r *backend.Refusal) bool {
-	return r.Err.Code == codeTooMany && r.Routine() != "InitializeSessionUserId" && r.Routine() != "CheckMyDatabase"
+	return r.Err.Code == codeTooMany && r.Routine() != routineOfRole && r.Routine() != routineOfDatabase
 }

@@ -8,7 +8,10 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
-type groupKey struct{ database, user string }
+type groupKey struct {
+	database, user string
+	own            bool // the proxy's own backends, which share nothing with clients of the same role
+}
 
 // group is what the pool knows of one role in one database.
 type group struct {
@@ -26,19 +29,31 @@ type group struct {
 
 	refusal   *backend.Refusal // why the last dial failed; nil if it did not
 	retry     time.Time        // when to dial again in spite of refusal
+	tried     time.Time        // when the refused dial began
 	alone     bool             // the refused dial met none of the group's other backends
 	contested bool             // under a connection limit, another client took the place of an evicted backend
 	dials     uint64           // how many have begun
+
+	unanswered backoff
+	standing
 }
 
 // member is a connected client.
 type member struct {
 	defaults *backend.Defaults
+	secret   backend.Secret // that it has proved
 	evict    func()
 }
 
-func (p *Pool) group(login backend.Login) *group {
-	key := groupKey{login.Database, login.User}
+func keyOf(login backend.Login, kind backend.Kind) groupKey {
+	return groupKey{login.Database, login.User, kind == backend.Own}
+}
+
+// group returns that of a client's login.
+func (p *Pool) group(login backend.Login) *group { return p.groupFor(login, backend.General) }
+
+func (p *Pool) groupFor(login backend.Login, kind backend.Kind) *group {
+	key := keyOf(login, kind)
 	g := p.groups[key]
 	if g == nil {
 		g = &group{key: key, active: time.Now(), queues: map[use]*queue{}, clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{}}
@@ -61,13 +76,13 @@ func (g *group) limited() bool { return g.refusal != nil && g.refusal.Err.Code =
 
 // Join records a client of a login whose secret has been verified, until leave
 // is called. While a login has clients, the pool keeps its secret and at least
-// one backend. evict is called, and must not block, if the role is
-// replaced by another of the same name, whose rights the client must not gain.
+// one backend. evict is called, and must not block, if the role or the database is
+// replaced by another of the same name, or if the client's secret may no longer be used; see standing.
 func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.group(login)
-	place := g.members.PushBack(member{login.Defaults, evict})
+	place := g.members.PushBack(member{login.Defaults, login.Secret, evict})
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
 	return func() {
@@ -98,20 +113,7 @@ func (s *slot) wanted() bool {
 	return false
 }
 
-// learnSecret lets all clients of a role use a secret that the server has just
-// accepted, so that those from before a change of password get backends again.
-func (p *Pool) learnSecret(g *group, secret backend.Secret) {
-	for _, other := range p.groups {
-		if other == g || other.key.user == g.key.user && secret.Replaces(other.secret) {
-			if other.secret != secret && !other.limited() {
-				other.refusal = nil
-			}
-			other.secret = secret
-		}
-	}
-}
-
-// learnDefaults records what a new backend has read. Clients of a former role of the same name are sent away.
+// learnDefaults records what a new backend has read. Clients of a former role or database of the same name are sent away.
 func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 	if read.Same(g.defaults) {
 		return
@@ -120,8 +122,13 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 		p.note(slog.LevelInfo, "a login's defaults changed; connected clients keep theirs", "database", g.key.database, "user", g.key.user)
 	}
 	g.defaults = read
+	p.evict(g, func(m member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
+}
+
+// evict disconnects the clients that match.
+func (p *Pool) evict(g *group, match func(member) bool) {
 	for e := g.members.Front(); e != nil; e = e.Next() {
-		if m := e.Value.(member); m.defaults != nil && !m.defaults.SameRole(read) {
+		if m := e.Value.(member); match(m) {
 			p.deferred = append(p.deferred, m.evict)
 		}
 	}

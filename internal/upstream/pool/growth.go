@@ -26,7 +26,7 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	if free && q.kind != backend.Own && len(p.groups)*roomyShare <= p.budget.size {
 		return move{action: open}
 	}
-	if !free && q.kind == backend.Own && p.needsCensus() {
+	if !free && q.class == Lookup && p.crowdsOutLookups() && !p.full.recent(now) {
 		return move{action: open}
 	}
 	own, waited := q.supply(now), now.Sub(r.arrived)
@@ -54,12 +54,11 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	return p.planMove(own, waited, mayTake, now)
 }
 
-// needsCensus reports whether lingering slots keep out the Own backend, without which they would never go.
-// Clients leave it a place otherwise, so this happens only after the budget has shrunk.
-func (p *Pool) needsCensus() bool {
-	taken := p.count(func(s *slot) bool { return s.state == lingering || s.state == leased && s.queue.class != Lookup })
-	return taken >= p.budget.size && slices.ContainsFunc(p.slots, func(s *slot) bool { return s.state == lingering }) &&
-		!slices.ContainsFunc(p.slots, func(s *slot) bool { return s.state == idle || s.kind == backend.Own })
+// crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one
+// beyond it. Clients leave those a place otherwise, so this happens only after the budget has shrunk.
+func (p *Pool) crowdsOutLookups() bool {
+	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
+	return p.count(taken) >= p.budget.size && p.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
 }
 
 // planMove takes a backend from another use for one that already has some.

@@ -89,6 +89,7 @@ func (p *Pool) healthLoop() {
 	var censusDue time.Time
 	for {
 		err := p.check(&censusDue)
+		p.settleDoubt(err)
 		p.mu.Lock()
 		if err != nil && p.outage.cause == nil && !p.closed && (p.health == nil || p.health.Error() != err.Error()) {
 			p.note(slog.LevelError, "the health check failed", "error", err)
@@ -110,6 +111,21 @@ func (p *Pool) healthLoop() {
 			censusDue = time.Time{}
 			time.Sleep(leastInterval)
 		}
+	}
+}
+
+// settleDoubt dials if a client's dial has got no answer, though the check has passed on a backend that was open.
+// Should this one get none either, that starts an outage.
+func (p *Pool) settleDoubt(checked error) {
+	p.mu.Lock()
+	doubted := p.doubted
+	p.doubted = false
+	p.unlock()
+	if !doubted || checked != nil {
+		return
+	}
+	if lease, err := p.acquireOwn(p.ctx, true); err == nil {
+		lease.Release()
 	}
 }
 

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -30,46 +29,17 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (A
 	return Admission{lease.Conn.Method, lease.slot.defaults}, nil
 }
 
-// Stamp changes whenever an earlier Admission of a role may have come to be out of date, but for its password and rights.
-type Stamp struct {
-	role       string // backend.RoleHashSQL
-	reloads    uint64
-	Iterations int // scram_iterations, or 0 if the server has no such setting
-}
-
-const (
-	stampSQL = `SELECT ` + backend.RoleHashSQL + `, pg_catalog.current_setting('scram_iterations', true), ` + backend.LoadedSQL + `
-FROM (SELECT pg_catalog.to_regrole(pg_catalog.quote_ident($1))::pg_catalog.oid) r (objid)`
-
-	// CodeBadEncoding is the server's answer to a look-up of a name that is not valid text.
-	CodeBadEncoding = "22021"
-)
-
-// Stamp reads a role's stamp, by one cheap query that takes no lock.
-func (p *Pool) Stamp(ctx context.Context, user string) (Stamp, error) {
-	rows, err := p.queryOwn(ctx, (*backend.Conn).QueryPrepared, stampSQL, user)
-	if wire.HasCode(err, CodeBadEncoding) {
-		return p.Stamp(ctx, "") // no role has a name that is not valid text
-	} else if err != nil {
-		return Stamp{}, err
-	}
-	row := rows[0]
-	p.noteLoaded(row[2])
-	iterations, _ := strconv.Atoi(row[1]) // it is empty before version 16
-	return Stamp{row[0], p.reloads.Load(), iterations}, nil
-}
-
 // acquireFresh leases a new backend. Logins that have clients go first, so that
 // a flood of wrong names or passwords does not hold them up.
 func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, before Stamp) (*Lease, error) {
 	p.mu.Lock()
-	g := p.groups[groupKey{login.Database, login.User}]
+	g := p.groups[keyOf(login, kind)]
 	urgent := kind == backend.Own || g != nil && g.members.Len() > 0 && (login.Secret.IsZero() || login.Secret == g.secret)
 	if !urgent && p.waiting(Lookup) >= maxUnknown {
 		p.unlock()
 		return nil, errBusy
 	}
-	q := p.group(backend.Login{Database: login.Database, User: login.User}).queue(use{class: Lookup, kind: kind})
+	q := p.groupFor(backend.Login{Database: login.Database, User: login.User}, kind).queue(use{class: Lookup, kind: kind})
 	return p.wait(ctx, &request{queue: q, fresh: true, secret: login.Secret, roleHash: before.role, urgent: urgent, arrived: time.Now()})
 }
 
@@ -80,7 +50,7 @@ func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 	if fresh {
 		p.mu.Lock()
 		inUse := own
-		inUse.Secret = p.group(own).secret
+		inUse.Secret = p.groupFor(own, backend.Own).secret
 		p.unlock()
 		lease, err := p.acquireFresh(ctx, inUse, backend.Own, Stamp{})
 		if !isRefusal(err) || inUse == own {

@@ -16,7 +16,7 @@ const (
 // jitter returns from half of d to all of it, so that nodes do not move in step.
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
 
-// outage paces dials while no primary answers: one at a time, ever more slowly.
+// outage paces dials while no primary answers: only of the proxy's own login, one at a time, ever more slowly.
 type outage struct {
 	cause   error // nil while the primary answers
 	backoff time.Duration
@@ -28,8 +28,8 @@ type outage struct {
 	stalled bool
 }
 
-func (o *outage) allowsDial(now time.Time) bool {
-	return o.cause == nil || !o.trying && !now.Before(o.retry)
+func (o *outage) allowsDial(r *request, now time.Time) bool {
+	return o.cause == nil || r.queue.kind == backend.Own && (r.fresh || !o.stalled) && !o.trying && !now.Before(o.retry)
 }
 
 // extendOutage puts off the next dial. Statements wait for it; logins fail now.
@@ -40,8 +40,11 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 	if p.outage.cause == nil || p.outage.cause.Error() != cause.Error() && p.outage.backoff < lastBackoff {
 		p.note(slog.LevelError, "cannot reach a writable database", "error", cause)
 	}
-	backoff := min(max(firstBackoff, 2*p.outage.backoff), lastBackoff)
-	p.outage = outage{cause: cause, backoff: backoff, retry: now.Add(jitter(backoff)), stalled: p.outage.stalled}
+	if p.outage.cause == nil {
+		p.dropAbandoned()
+	}
+	pause := min(max(firstBackoff, 2*p.outage.backoff), lastBackoff)
+	p.outage = outage{cause: cause, backoff: pause, retry: now.Add(jitter(pause)), stalled: p.outage.stalled}
 	p.refuseQueued(func(q *queue) error {
 		if q.class != Lookup {
 			return nil
@@ -53,6 +56,9 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 func (p *Pool) endOutage() {
 	if p.outage.cause != nil {
 		p.note(slog.LevelInfo, "the database answers again")
+		for _, g := range p.groups {
+			g.unanswered = backoff{}
+		}
 	}
 	p.outage = outage{}
 }

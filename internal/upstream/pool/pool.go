@@ -35,6 +35,7 @@ type Pool struct {
 	metrics  metrics
 	profiles recent.Cache[profileKey, *Profile]
 	reloads  atomic.Uint64 // rises when the server's configuration may have changed
+	denied   atomic.Int64  // the minute in which the Own login was last denied pg_database
 	instance string        // tells this process from all other nodes
 	recount  chan struct{} // asks for a census
 
@@ -46,6 +47,7 @@ type Pool struct {
 	deferred []func()   // what unlock runs
 	config   Config
 	nodeID   int
+	judge    Judge
 	budget   budget
 	claim    claim
 	senders  int // replication connections, which have no slots
@@ -55,8 +57,11 @@ type Pool struct {
 	queues   []*queue     // those that are not empty
 	pinning  []*pinWaiter // oldest first
 
-	generation uint64 // slots of older ones have been closed
-	loaded     int64  // the latest time at which a backend is known to have read the configuration
+	generation uint64          // slots of older ones have been closed
+	calm       context.Context // ends with that generation, and when an outage begins
+	endCalm    context.CancelFunc
+	doubted    bool  // a client's dial has got no answer, so the next check dials too
+	loaded     int64 // the latest time at which a backend is known to have read the configuration
 	outage     outage
 	full       fullness
 	health     error     // of the last check
@@ -78,6 +83,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 		instance: rand.Text()[:10], recount: make(chan struct{}, 1), claim: claim{leastAutomatic, leastAutomatic},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.calm, p.endCalm = context.WithCancel(p.ctx)
 	p.profiles.MaxAge, p.profiles.Capacity, p.profiles.Load = config.LoginCache, maxProfiles, p.loadProfile
 	p.budget.size = p.ceiling()
 	p.register(reg)

@@ -409,7 +409,7 @@ func TestFirstTrialIsRepeatedOnlyAfterAChange(t *testing.T) {
 	for want, change := range map[string]string{"1": "SELECT '%s'", "2": "ALTER ROLE %s SET work_mem = '5MB'"} {
 		login.User = db.Database + "_" + want
 		db.Exec(t, "CREATE ROLE "+login.User+" LOGIN")
-		stamp, err := p.Stamp(t.Context(), login.User)
+		stamp, err := p.Stamp(t.Context(), login.Database, login.User)
 		harness.Must(t, err)
 		db.Exec(t, fmt.Sprintf(change, login.User))
 		_, err = p.Verify(t.Context(), login, stamp)

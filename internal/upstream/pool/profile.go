@@ -3,6 +3,7 @@ package pool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,7 +58,7 @@ type profileKey struct {
 // change nothing else in a profile, so such clients share one look-up.
 func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
 	startup, _ := login.Startup.Split(func(name, _ string) bool { return backend.IsCustom(name) })
-	key := profileKey{groupKey{login.Database, login.User}, settings, login.Defaults, startup, p.reloads.Load()}
+	key := profileKey{keyOf(login, backend.Internal), settings, login.Defaults, startup, p.reloads.Load()}
 	var rename *string
 	for name, value := range settings.All() {
 		if name == applicationName && reportedAsIs(value) {
@@ -94,8 +95,8 @@ func reportedAsIs(name string) bool {
 // loadProfile uses a look-up backend, which is free even when sessions hold all of theirs.
 func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
 	login := backend.Login{Database: key.login.database, User: key.login.user, Defaults: key.defaults, Startup: key.startup}
-	if role, _ := key.startup.Settings().Get("role"); key.settings == (backend.Settings{}) && role != "" && backend.Movable("role", role) {
-		key.settings = key.settings.With("role", role) // the right to it may have gone since the backend's login
+	if err := p.retryOptions(login); err != nil {
+		return nil, err
 	}
 	acquire := func() (*Lease, error) { return p.Acquire(p.ctx, Lookup, login, key.settings) }
 	err = p.lookUp(p.ctx, acquire, key.settings, func(ctx context.Context, conn *backend.Conn) error {
@@ -108,6 +109,21 @@ func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
 		return nil, backend.ExplainRights(e)
 	}
 	return profile, err
+}
+
+// retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only
+// when a backend starts, so one that is open proves nothing.
+func (p *Pool) retryOptions(login backend.Login) error {
+	if login.Defaults == nil || login.Defaults.AnyoneMaySet(login.Startup.Settings()) {
+		return nil
+	}
+	lease, err := p.acquireNew(p.ctx, Lookup, login)
+	if err == nil {
+		lease.Release()
+	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusesOptions(refusal) {
+		return err
+	}
+	return nil // any other refusal is for the trial login to find
 }
 
 func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {

@@ -31,6 +31,7 @@ type slot struct {
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
 	pinned  bool
+	spent   bool      // its defaults are in doubt, so it serves one lease
 	resting bool      // see Lease.Rest
 	missed  time.Time // when a census first missed its process
 }
@@ -117,7 +118,7 @@ func (p *Pool) refund(s *slot) {
 // park makes a slot idle, or closes it if it is out of date or not wanted.
 func (p *Pool) park(s *slot, now time.Time) {
 	p.refund(s)
-	if p.closed || !p.current(s) || p.held(s.kind) || p.surplus() > 0 && !s.isLast() && s.kind != backend.Own ||
+	if p.closed || s.spent || !p.current(s) || p.held(s.kind) || p.surplus() > 0 && !s.isLast() && s.kind != backend.Own ||
 		p.limitsOf(s.group, s.kind).exceeded() {
 		p.closeSlot(s)
 		return
@@ -151,6 +152,9 @@ func (p *Pool) discardSlot(s *slot) {
 }
 
 func (p *Pool) hangUp(s *slot, hangup func() (ended bool)) {
+	if s.conn.Terminated() || s.state == idle && !s.conn.Alive() {
+		p.noteLoss(s.group)
+	}
 	if p.closed {
 		s.conn.Close()
 		p.removeSlot(s)

@@ -1,0 +1,33 @@
+package session
+
+import (
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// meetLoginTrigger has a backend log in just as the client did, so that the database's login trigger sees the client.
+// What the trigger leaves there is saved as if the client's first statement had left it.
+func (s *session) meetLoginTrigger() error {
+	login := s.client.Login
+	login.Startup = backend.WholeStartup(s.client.Startup)
+	held, err := s.m.pool.AcquireNew(s.ctx, login)
+	if err != nil {
+		return asServerError(err)
+	}
+	s.lease.Attach(held, false)
+	s.link = linkOf(held.Conn)
+	s.published.backend.Store(held.Conn.PID)
+	s.link.reach.Effects |= classify.Unknown
+	s.link.unfit = true // no other client has its startup parameters
+
+	if err = s.readDefaults(); err == nil && s.named != (backend.Settings{}) { // other backends get the name as a setting
+		_, err = s.ask("SELECT pg_catalog.set_config('application_name', pg_catalog.current_setting('application_name'), false)")
+	}
+	if err != nil {
+		return asServerError(err)
+	}
+	if err := s.save(); err != nil {
+		return err
+	}
+	return s.giveBack()
+}

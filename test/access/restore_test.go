@@ -1,0 +1,60 @@
+package access
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// inTransaction runs DDL as the transaction with a given ID, which must lie ahead.
+func inTransaction(t *testing.T, admin harness.Target, id int, ddl string) {
+	t.Helper()
+	c := admin.Dial(t)
+	for range id {
+		if value(c, "SELECT pg_current_xact_id()") == fmt.Sprint(id-1) {
+			break
+		}
+	}
+	expect(t, "the transaction's ID", value(c, ddl+"; SELECT pg_current_xact_id()"), fmt.Sprint(id))
+}
+
+// A server that is restored from a backup hands out the same transaction IDs again, for other DDL.
+func TestNothingLearntOutlivesARestore(t *testing.T) {
+	const (
+		release = `ALTER TABLE payment ALTER amount TYPE %s;
+			CREATE OR REPLACE FUNCTION sign_in(who text) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN %s; END$$`
+		pay       = "INSERT INTO payment (amount) VALUES ($1) RETURNING id"
+		releaseID = 1000
+	)
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		options := localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}}
+		s := newSite(t, options, "CREATE TABLE payment (id serial, amount int)", fmt.Sprintf(release, "int", "who"))
+		backup, err := s.Standby(t.Context(), options)
+		harness.Must(t, err)
+		t.Cleanup(func() { harness.Must(t, backup.Stop()) })
+		harness.Must(t, backup.Shutdown())
+
+		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "real", "lower(who)"))
+		proxy := harness.StartProxy(t, hostsURL(s.Addr, backup.Addr))
+		c := s.admin.Via(proxy.Addr).Dial(t)
+		play := func(admin harness.Target) (amount, tenant string) {
+			id := c.Do(harness.Extended(pay, "1234567.89")).Rows()
+			c.MustQuery(t, "SELECT sign_in('acme')")
+			return admin.Value(t, "SELECT amount FROM payment WHERE id = "+strings.Join(id, "")), value(c, "SELECT current_setting('app.' || 'tenant', true)")
+		}
+		play(s.admin)
+
+		harness.Must(t, s.Shutdown())
+		harness.Must(t, backup.Restart(t.Context()))
+		harness.Must(t, backup.Promote(t.Context()))
+		restored := s.admin.Via(backup.Addr)
+		inTransaction(t, restored, releaseID, fmt.Sprintf(release, "numeric", "set_config('app.tenant', who, false)"))
+		amount, tenant := play(restored)
+		expect(t, "the stored amount", amount, "1234567.89")
+		expect(t, "the setting that the new function makes", tenant, "acme")
+	})
+}
