@@ -115,6 +115,8 @@ func TestFullPoolRefusesSessionsAndStillInserts(t *testing.T) {
 	expect(t, "a replay", late.Query("INSERT INTO keys VALUES (1)").Code(), "23505")
 	expect(t, "ready", proxy.Ready(), true)
 	holders[0].MustQuery(t, "COMMIT")
+	expect(t, "the refused transaction has failed", last.Query("SELECT count(*) FROM t").Code(), "25P02")
+	last.MustQuery(t, "ROLLBACK")
 	expect(t, "the refused client, later", value(last, "SELECT count(*) FROM t"), "2")
 }
 
