@@ -24,9 +24,10 @@ func (s *session) deferBegin(st *prepared.Statement) {
 // are not far off. The client is not read meanwhile, so if no backend comes at once, the next message or pause tries again.
 func (s *session) sendBegin() {
 	begin := s.begin
+	defer func() { s.cancelKept = s.cancelled.Load() && s.socket.Readable() }()
 	if s.cancelled.Store(false); s.acquire(need{class: pool.Session, limit: pause}) == nil {
 		s.link.sync(op{hidden: true})
-		if s.exchange() == nil {
+		if s.exchange() == nil && !s.cancelled.Load() {
 			return
 		}
 		s.discard()
@@ -41,6 +42,27 @@ func (s *session) sendBegin() {
 func (s *session) failBegun() {
 	s.lease.Fail()
 	s.begin, s.tx = "", wire.TxFailed
+}
+
+// failedSQL leaves a backend in a failed transaction.
+const failedSQL = `BEGIN; RELEASE "pgcarpool fails this transaction on purpose"`
+
+// failOnBackend moves a transaction that has failed without a backend to one, unless the server would only refuse the message.
+func (s *session) failOnBackend(n need) *wire.Error {
+	if n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers() {
+		return errAborted()
+	}
+	s.lease.End()
+	e := s.acquire(n)
+	if e == nil {
+		if _, err := s.ask(failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
+			return nil
+		}
+		s.discard()
+		e = errUnsent()
+	}
+	s.failBegun()
+	return e
 }
 
 // endLocally answers the current request if it ends a transaction that has no backend.

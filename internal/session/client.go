@@ -26,7 +26,7 @@ func (s *session) await() error {
 		if s.in.Ready() && len(s.out) < chunk {
 			return nil
 		}
-		if err := s.sendReplies(); err != nil {
+		if err := s.sendAskedFor(); err != nil {
 			return err
 		}
 		if s.link != nil && s.link.ops.Head() != nil && len(s.in.Buffered()) == 0 {

@@ -125,7 +125,7 @@ func (s *session) rouse() *wire.Error {
 func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 	switch phase := s.lease.Phase(); phase {
 	case lease.Failed:
-		return errAborted()
+		return s.failOnBackend(s.needOf(typ, body))
 	case lease.Pinned:
 		_ = s.lookUp(s.needOf(typ, body)) // a loss shows again at the next exchange
 		if s.setRunning(s.link.conn); s.cancelled.Load() {

@@ -65,23 +65,28 @@ func (s *session) reportLoss() error {
 	} else {
 		s.m.metrics.ended.backendLost.Inc()
 	}
+	if fate != uncertain && l.stopped { // the client has its error
+		return s.endLost(nil)
+	}
+	// No success that is still here leaves, since a driver may take it for the commit.
+	before := beforeSuccess(s.out)
+	withheld := len(before) < len(s.out)
+	s.out = trimReplies(before, wire.MsgDataRow)
 	// A driver drops an error that answers nothing, and would take the ReadyForQuery behind it for a commit.
-	if !l.owesReply() && l.committed == noDoubt {
+	if !withheld && !l.owesReply() {
 		return cause
 	}
-
-	e := cause.WithSeverity("ERROR")
-	switch {
-	case l.committed != noDoubt:
-		e, s.out = errUncertain(), trimReplies(beforeSuccess(s.out), wire.MsgDataRow)
-	case fate == uncertain:
-		e, s.out = errUncertain(), trimReplies(s.out, slices.Concat(successes, []byte{wire.MsgDataRow})...)
-	case l.stopped:
-		e = nil
-	}
-	if !l.stopped && l.committed == noDoubt {
+	if !withheld {
 		s.appendOwed()
 	}
+	if fate == uncertain {
+		return s.endLost(errUncertain())
+	}
+	return s.endLost(cause.WithSeverity("ERROR"))
+}
+
+// endLost closes the lost backend, and ends its request with e.
+func (s *session) endLost(e *wire.Error) error {
 	inBlock := s.inBlock()
 	s.discard()
 	return s.tellLoss(e, inBlock)

@@ -87,7 +87,6 @@ func (s *session) endUnsent() error {
 		return s.tellLoss(nil, i.opens)
 	}
 	if i.opens {
-		s.lease.Begin()
 		s.failBegun()
 	}
 	return s.ready()

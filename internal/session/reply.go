@@ -61,6 +61,23 @@ func (s *session) shouldSend() bool {
 	return full || !l.completed && l.committed == noDoubt && len(l.conn.R.Buffered()) == 0
 }
 
+// sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush or
+// the commit, and some drivers take it for the commit.
+func (s *session) sendAskedFor() error {
+	if !s.midPipeline || s.link == nil || !s.link.completed {
+		return s.sendReplies()
+	} else if len(s.out) < chunk {
+		return nil
+	}
+	rest := trimReplies(s.out, successes...)
+	last := slices.Clone(s.out[len(rest):])
+	if len(last) < chunk {
+		s.out = rest
+		defer func() { s.out = append(s.out, last...) }()
+	}
+	return s.sendReplies()
+}
+
 // askAttempts bounds the tries of a query that the client's statement timeout or a late cancel keeps hitting.
 const askAttempts = 5
 

@@ -51,6 +51,7 @@ type session struct {
 	tx          byte // the last ReadyForQuery's status
 	midPipeline bool // extended messages have gone to the backend since then
 	skipping    bool // after an error, messages are dropped until Sync
+	cancelKept  bool // a cancel has come behind a request that had not been read
 	intent      intent
 
 	// State that follows the client from one backend to the next.
@@ -199,8 +200,9 @@ func (s *session) serveNext() error {
 func (s *session) beginRequest() {
 	s.offered, s.idleSince = false, time.Time{}
 	if s.cancelled.Load() {
-		s.cancelled.Store(false)
+		s.cancelled.Store(s.cancelKept)
 	}
+	s.cancelKept = false
 }
 
 // ready ends a request.

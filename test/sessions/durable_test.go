@@ -30,6 +30,8 @@ var commits = []struct{ before, messages string }{
 	{"", "Q UPDATE keyless SET v = v"},
 	{"", "P - UPDATE keyless SET v = v | B | E | S"},
 	{"", "P - INSERT INTO keyless VALUES ('a') | B | E | B | E | S"},
+	{"", "P - INSERT INTO keyless VALUES ('today') | B | E | S"},
+	{"", "P - COPY keyless FROM STDIN | B | E | S | d a\\n | c | S"},
 	{"", "Q BEGIN; INSERT INTO keyless VALUES ('a'); COMMIT"},
 	{"", "Q BEGIN; SET synchronous_commit = off; INSERT INTO keyless VALUES ('a'); COMMIT; SET synchronous_commit = on"},
 	{"", "Q SELECT store()"},

@@ -170,3 +170,68 @@ func TestCopyThatFailsAtOnceAnswersItsFirstSync(t *testing.T) {
 		s.same(t, "COPY", play(c.direct), play(c.proxied))
 	})
 }
+
+// The proxy has the server run what has come so far, but a client that has sent no Flush takes the tag for the commit.
+func TestSuccessWaitsForALateSync(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.proxied.Dial(t)
+		harness.Must(t, c.Send(parseMessages(t, "P - INSERT INTO keyless VALUES ('a'), ('b') | B | E")))
+		var writer []string
+		harness.Eventually(t, "the insert to have run", func() bool {
+			writer = s.behind.Rows(t, `SELECT pid FROM pg_stat_activity WHERE datname = current_database()
+				AND backend_xid IS NOT NULL AND wait_event = 'ClientRead'`)
+			return writer != nil
+		})
+		s.behind.Exec(t, "SELECT pg_terminate_backend("+writer[0]+", 60000)")
+		if replies := c.Do(harness.Step{harness.Sync()}); !replies.Failed() || replies.Lines("CommandComplete") != nil {
+			t.Fatalf("got:\n%v", replies)
+		}
+	})
+}
+
+func TestTransactionThatGotNoBackendEndsLikeAnyFailedOne(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		endings := []string{
+			"Q ROLLBACK AND CHAIN", "Q ROLLBACK; BEGIN", "Q COMMIT; TABLE keyless", "Q ROLLBACK TO absent", "Q ;",
+			"P s ROLLBACK | H | Ds s | H | S | B s | E | S", "P - ROLLBACK | B | E | P - SELECT 2 | B | E | S",
+		}
+		clients := make([]pair, len(endings))
+		for i := range clients {
+			clients[i] = s.connect(t, asIs)
+		}
+		holders := fillPool(t, s)
+		for _, c := range clients {
+			for _, side := range []*harness.Client{c.direct, c.proxied} {
+				side.MustQuery(t, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+			}
+			c.direct.Query("SELECT 1/0")
+			harness.Must(t, c.proxied.Send(harness.Query("SELECT 2")))
+			expectEnding(t, cancelUntilAnswered(t, c.proxied, s.proxy.Addr), canceled, "E")
+		}
+		for _, holder := range holders {
+			holder.MustQuery(t, "COMMIT")
+		}
+		for i, c := range clients {
+			for _, step := range []harness.Step{parseMessages(t, endings[i]), harness.Query("SHOW transaction_isolation"), harness.Query("ROLLBACK")} {
+				s.same(t, endings[i], c.direct.Do(step), c.proxied.Do(step))
+			}
+		}
+	})
+}
+
+// A client is not read while its BEGIN is on the way, so a statement and its cancel may both come before the statement is seen.
+func TestCancelBehindAnUnreadStatementIsKept(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "TABLE keyless")
+		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+			return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "BEGIN\x00"
+		})
+		c.MustQuery(t, "BEGIN")
+		harness.Eventually(t, "the BEGIN to have run", held)
+		harness.Must(t, c.Send(harness.Query("TABLE keyless")))
+		harness.Must(t, c.Cancel(s.proxy.Addr))
+		release()
+		expectEnding(t, c.Receive(), canceled, "E")
+	})
+}
