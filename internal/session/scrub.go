@@ -20,13 +20,17 @@ func (s *session) giveBack() error {
 			l.sync(op{hidden: true, asked: true})
 		}
 		_ = s.exchange() // only the scrub is left, so losing the backend now loses no outcome
-		if proof, ok := s.lease.Proof(); ok {
+		switch proof, ok := s.lease.Proof(); {
+		case ok:
 			s.finishScrub()
 			s.release(proof)
-		} else if l.thorough && !s.lease.Refused() || s.lease.Progress() == lease.Misplaced || l.saved && l.broken != nil && !l.tripped() {
+		case l.thorough && !s.lease.Refused(), s.lease.Progress() == lease.Misplaced,
+			l.saved && l.broken != nil && !l.tripped() && s.hintHeld():
 			s.discard()
-		} else if err := s.save(); err != nil {
-			return err
+		default:
+			if err := s.save(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -233,5 +234,33 @@ func TestCancelBehindAnUnreadStatementIsKept(t *testing.T) {
 		harness.Must(t, c.Cancel(s.proxy.Addr))
 		release()
 		expectEnding(t, c.Receive(), canceled, "E")
+	})
+}
+
+// The scrub's test would have shown that the function is new, but the backend is lost before it answers.
+func TestSessionDoesNotOutliveASettingThatNoHintKnew(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		const define = "CREATE OR REPLACE FUNCTION enter() RETURNS int LANGUAGE plpgsql AS $$ BEGIN %s RETURN 1; END $$"
+		for _, sql := range []string{"SELECT enter(), 'doomed'", "SET application_name = other; SELECT enter(), 'doomed'"} {
+			s.behind.Exec(t, fmt.Sprintf(define, ""))
+			c := s.proxied.Dial(t)
+			for range 3 {
+				c.MustQuery(t, "SELECT enter(), 'known'")
+			}
+			c.MustQuery(t, ";") // answered once the backend is back
+			s.behind.Exec(t, fmt.Sprintf(define, "SET search_path = extra;"))
+			var carrier atomic.Pointer[faultlink.Link]
+			rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+				if m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte("doomed")) {
+					carrier.Store(m.Link)
+				}
+				return m.Link == carrier.Load() && m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("pgcarpool saves"))
+			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut})
+			r.SetRule(rule)
+			c.MustQuery(t, sql)
+			if replies := c.Query("SHOW search_path"); !replies.Failed() && replies.Rows()[0] != "extra" {
+				t.Errorf("%s, with %d cuts:\n%v", sql, len(hit), replies)
+			}
+		}
 	})
 }
