@@ -72,6 +72,9 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	if p.plan.ReadsSettings {
 		x.Limits = append(x.Limits, "It may read custom settings, so only clients with the same values of those share a batch.")
 	}
+	if p.plan.DropsCache {
+		x.Limits = append(x.Limits, "It draws from a sequence with a CACHE, and each batch uses up what it has cached. CACHE 1 wastes nothing.")
+	}
 	if p.plan.OncePerKey {
 		x.Limits = append(x.Limits, "It updates with a rounded time, so rows of one key commit one after another.")
 	}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A form is studied again after its verdict's lifetime, in the background. That
-	// picks up what a flush's check does not see: casts, and the labels of enums.
+	// picks up what a flush's check need not see, such as new labels of enums.
 	lifetime = time.Minute
 	// A refusal lasts for firstRefusal, and twice as long each time it is repeated.
 	firstRefusal = time.Second

@@ -50,3 +50,19 @@ func (s *stage) meetChange(inserts []insert, change string, during bool) *round 
 	})
 	return r
 }
+
+// TestDDL puts its tables back after each round, which has the server parse the node's statements again. Here nothing does.
+func TestRenamedIndexIsNoticed(t *testing.T) {
+	schema := []string{`CREATE TABLE t (a int CONSTRAINT used UNIQUE, b int CONSTRAINT spare UNIQUE, v int) WITH (autovacuum_enabled = off)`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		const upsert = "INSERT INTO t VALUES ($1, $2) ON CONFLICT ON CONSTRAINT used DO UPDATE SET v = 1 RETURNING a"
+		c := s.crowd(s.proxied(), 1)
+		for range 10 {
+			c.warm(func(n int) harness.Step { return harness.Extended(upsert, n, n) })
+		}
+		s.admin("ALTER INDEX used RENAME TO retired; ALTER INDEX spare RENAME TO used")
+		if got := c.clients[0].Do(harness.Extended(upsert, 1, 2)); !slices.Equal(got.Rows(), []string{"2"}) {
+			t.Errorf("want the row whose b is 2, got:\n%v", got)
+		}
+	})
+}

@@ -17,3 +17,14 @@ func TestRoleWithNoRightsMayParseAnUpsertWithADecimalNumber(t *testing.T) {
 		}
 	})
 }
+
+func TestNewClientCannotReachASchemaThatItsRoleHasLost(t *testing.T) {
+	schema := []string{`CREATE SCHEMA app; CREATE TABLE app.t (k int) WITH (autovacuum_enabled = off); GRANT ALL ON app.t TO writer;
+		DO $$ BEGIN EXECUTE format('CREATE ROLE %1$I ROLE writer; GRANT USAGE ON SCHEMA app TO %1$I', current_database()); END $$`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		target, row := s.proxied().As("writer", "").With("search_path", "app"), numbered("INSERT INTO t VALUES ($1)")
+		s.crowd(target, 1).warm(row)
+		s.admin("DO $$ BEGIN EXECUTE format('REVOKE %I FROM writer', current_database()); END $$")
+		expect(t, s.send(target, row(0)), "42P01")
+	})
+}

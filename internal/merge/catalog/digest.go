@@ -14,10 +14,10 @@ const FirstUserOID = 16384
 
 // Digest returns a SQL expression whose text changes when any domain, function
 // or operator that n depends on does, when one gains an overload, or when a name
-// comes to mean another type, sequence, enum value or search configuration. Such DDL
-// neither locks nor invalidates a table. It is empty if there are none.
+// comes to mean another type, sequence, constraint, schema, enum value or search configuration.
+// Such DDL neither locks nor invalidates a table. It is empty if there are none.
 func (n *Names) Digest(ask *Ask) string {
-	var domains, enums, functions []string
+	var domains, enums, functions, schemas []string
 	for _, t := range n.Types {
 		if t.Kind == KindDomain {
 			domains = append(domains, strconv.Itoa(int(t.OID)))
@@ -33,6 +33,9 @@ func (n *Names) Digest(ask *Ask) string {
 	}
 	for _, f := range ask.Functions {
 		functions = append(functions, f.Name)
+		if f.Schema != "" {
+			schemas = append(schemas, f.Schema)
+		}
 	}
 
 	var parts []string
@@ -56,7 +59,19 @@ func (n *Names) Digest(ask *Ask) string {
 		parts = append(parts, "ARRAY(SELECT xmin FROM pg_catalog.pg_ts_config ORDER BY oid::pg_catalog.int8)")
 	}
 	for _, name := range ask.Sequences {
-		parts = append(parts, fmt.Sprintf("pg_catalog.to_regclass(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(seqrelid, ' ', xmin) FROM pg_catalog.pg_sequence WHERE seqrelid = pg_catalog.to_regclass(%s))",
+			sqltext.QuoteLiteral(name)))
+	}
+	if ask.Constraint != "" { // renaming its index renames it too
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.pg_constraint WHERE conrelid = '%d' AND contypid = '0' AND conname = %s)",
+			ask.Table, sqltext.QuoteLiteral(ask.Constraint)))
+	}
+	// The server tests the right to use a schema only when it parses a statement, and a role can lose that without DDL.
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(schemas))) {
+		if name != "pg_catalog" {
+			parts = append(parts, fmt.Sprintf("ARRAY(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = %s AND pg_catalog.has_schema_privilege(oid, 'USAGE'))",
+				sqltext.QuoteLiteral(name)))
+		}
 	}
 	for _, name := range ask.TypeNames {
 		if n.TypeNames[name] >= FirstUserOID {

@@ -21,6 +21,11 @@ type Ask struct {
 	Functions []sqltext.Name `json:"functions"`
 	Operators []string       `json:"operators"`
 	Sequences []string       `json:"sequences"`
+	// Casts is the table's. It only keeps an answer from before a new cast from being reused.
+	Casts string `json:"casts"`
+	// Constraint is the one that ON CONFLICT names, if any, of the table with the OID Table.
+	Constraint string `json:"-"`
+	Table      uint32 `json:"-"`
 	// Strings says that the statement keeps string literals. The server looks up a label or name in one only when it parses it.
 	Strings bool `json:"-"`
 	// Spelled lists those of Calls that a plan's statements make by name, as Function.Asked has them.

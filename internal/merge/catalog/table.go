@@ -33,14 +33,17 @@ var tableTemplate string
 var tableSQL = expand(tableTemplate)
 
 // expand fills in the parts that several queries share.
-var expand = strings.NewReplacer("{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL).Replace
+var expand = strings.NewReplacer("{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL).Replace
 
 // sequenceSQL gives a Sequence for a row of pg_sequence.
 const sequenceSQL = `pg_catalog.json_build_object(
   'oid', seqrelid::int8, 'min', seqmin, 'max', seqmax, 'increment', seqincrement, 'cycles', seqcycle,
-  'cache', seqcache, 'values', pg_catalog.abs((seqmax::float8 - seqmin::float8) / seqincrement),
+  'cache', seqcache,
   'drawable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, UPDATE'),
   'readable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, SELECT'))`
+
+// castsSQL changes with the casts that are not built in. Creating one invalidates no table and no prepared statement.
+const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= '16384' ORDER BY oid)::pg_catalog.text`
 
 // Table is a table, with all its partitions, as one role sees it.
 type Table struct {
@@ -62,6 +65,7 @@ type Table struct {
 	Members        []uint32 // the table and its partitions
 	Related        []uint32 // its sequences, and the parents of its foreign keys
 	PolicyRoles    []Role   // that its policies name, if they apply
+	Casts          string   // see SameCasts
 
 	Obstacles       []string // why no insert may merge
 	UpdateObstacles []string // why, besides, no ON CONFLICT DO UPDATE may
@@ -104,10 +108,9 @@ const IdentityAlways = "a"
 // Sequence is a sequence with the role's rights on it.
 type Sequence struct {
 	OID      uint32
-	Drawable bool    // nextval is allowed
-	Readable bool    // currval and lastval are
-	Cache    int64   // how many values a backend takes at a time
-	Values   float64 // about how many it has in all
+	Drawable bool  // nextval is allowed
+	Readable bool  // currval and lastval are
+	Cache    int64 // how many values a backend takes at a time
 
 	Min, Max, Increment int64
 	Cycles              bool
@@ -130,7 +133,6 @@ type ForeignKey struct {
 	ParentPartitions int  // at all levels
 	Self             bool // the parent is this table, or in its partition tree
 	Readable         bool // the role sees all of the parent's rows
-	Lockable         bool // and may lock them
 }
 
 // ReadTable reads the table that name stands for.
@@ -194,6 +196,9 @@ func (t *Table) SamePolicies() (conditions []string) {
 	}
 	return conditions
 }
+
+// SameCasts returns a condition that holds until a cast is created or dropped.
+func (t *Table) SameCasts() string { return castsSQL + " = " + sqltext.QuoteLiteral(t.Casts) }
 
 // Relations lists every relation whose change could change the table's facts.
 func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }

@@ -43,7 +43,7 @@ WITH RECURSIVE target AS (
       WHERE a.attidentity <> '' AND owner.attrelid IN (a.attrelid, (SELECT root FROM target)) AND owner.attname = a.attname) AS draws
   FROM pg_catalog.pg_attribute a WHERE attrelid = (SELECT oid FROM target) AND attnum > 0 AND NOT attisdropped
 ), constraints AS (
-  SELECT conname, contype, conrelid, confrelid, conindid, conparentid, coninhcount, condeferrable, condeferred, conbin,
+  SELECT conname, contype, conrelid, confrelid, conindid, conexclop || conpfeqop AS operators, conparentid, coninhcount, condeferrable, condeferred, conbin,
          conrelid = (SELECT oid FROM target) AS own
   FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM members)::oid[]) AND contype <> 'n'
 ), indexes AS (
@@ -111,6 +111,16 @@ WITH RECURSIVE target AS (
   SELECT 'foreign key ' || conname || ' has a PERIOD and points back at the table', false FROM own_constraints
   WHERE period AND coalesce(pg_catalog.pg_partition_root(confrelid)::oid, confrelid) = (SELECT root FROM target)
   UNION ALL
+  -- No expression shows what an operator class or a constraint's operators call.
+  SELECT 'a key compares values with function ' || pg_catalog.min(proname::text), false FROM pg_catalog.pg_proc
+  WHERE oid = ANY (ARRAY(
+      SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (ARRAY(SELECT pg_catalog.unnest(operators) FROM constraints))
+      UNION ALL
+      SELECT amproc::oid FROM pg_catalog.pg_amproc WHERE amprocfamily = ANY (ARRAY(
+        SELECT opcfamily FROM pg_catalog.pg_opclass
+        WHERE oid = ANY (ARRAY(SELECT c FROM indexes, pg_catalog.unnest(indclass) c WHERE c >= 16384))))))
+    AND oid >= 16384 AND NOT (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
+  UNION ALL
   VALUES (CASE WHEN pg_catalog.current_setting('default_transaction_isolation') = 'serializable' THEN 'transactions are SERIALIZABLE' END, false),
          (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END, false),
          (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END, false)
@@ -149,6 +159,7 @@ SELECT pg_catalog.json_build_object(
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,
   'timescale', EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb'),
+  'casts', {{casts}},
   'members', (SELECT oids::int8[] FROM members),
   'related', (SELECT oids::int8[] FROM related),
   'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL AND NOT only_updates ORDER BY 1),
@@ -178,8 +189,7 @@ SELECT pg_catalog.json_build_object(
         'parentPartitions', (SELECT pg_catalog.sum(pg_catalog.cardinality(oids)) - 1 FROM levels WHERE top = p.oid),
         'self', coalesce(pg_catalog.pg_partition_root(p.oid)::oid, p.oid) = t.root,
         'readable', pg_catalog.has_table_privilege(p.oid, 'SELECT') AND NOT pg_catalog.row_security_active(p.oid)
-                    AND pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE'),
-        'lockable', pg_catalog.has_table_privilege(p.oid, 'UPDATE'))
+                    AND pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE'))
       FROM pg_catalog.pg_class p WHERE p.oid = confrelid)
     FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid))
 FROM target t

@@ -157,10 +157,10 @@ func (p *program) giveUp(at *step) bool {
 	if at.end == 0 {
 		return false
 	}
-	switch optional := at.guards &^ p.rows[at.first].Form.Shape.Plan.Required; {
-	case optional != 0:
+	switch {
+	case at.guards != 0:
 		for _, r := range p.rows[at.first:at.end] {
-			r.Form.Shape.Guards.suspend(optional, p.job.Now)
+			r.Form.Shape.Guards.suspend(at.guards, p.job.Now)
 		}
 		return true
 	case at.role == forRows && at.encoding == Own:

@@ -106,7 +106,7 @@ func (p *program) arrange(job *Job) {
 func (s *shaped) chooseGuards(job *Job, claims *int) {
 	on := s.Guards.On()
 	s.on = on
-	s.early, s.inline = on&plan.Conditional&^s.Plan.Required, on&plan.GuardUnique|s.Plan.Required
+	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
 	if !job.Near || s.rows < minCopyRows {
 		s.guardInline()
 		return

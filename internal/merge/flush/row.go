@@ -87,8 +87,7 @@ func (r *Row) Prepare(ownOnly bool) {
 			r.copyable, r.zoned = false, r.zoned || t.Temporal
 			r.looksUp = r.looksUp || !t.Temporal
 		case cell.Format == wire.Binary && t.Element != 0:
-			_, _, joins := value.Elements(cell.Bytes, t.Element)
-			r.ownOnly = r.ownOnly || !joins
+			r.ownOnly = r.ownOnly || !value.Joins(cell.Bytes, t.Element)
 		}
 	}
 	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists || r.zoned && r.Zone == ""

@@ -10,7 +10,7 @@ import (
 
 // Ask lists the names and types that Build needs resolved.
 func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog.Ask {
-	ask := &catalog.Ask{Types: slices.Clone(params)}
+	ask := &catalog.Ask{Types: slices.Clone(params), Casts: table.Casts, Table: table.OID}
 	for _, c := range table.Columns {
 		ask.Types = append(ask.Types, c.Type)
 	}
@@ -23,6 +23,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Add(e)
 	}
 	ask.Types = slices.Compact(slices.Sorted(slices.Values(ask.Types))) // so that a table's forms ask alike
+	if insert.Conflict != nil {
+		ask.Constraint = insert.Conflict.Constraint
+	}
 	ask.Strings = slices.ContainsFunc(tail(insert), func(e sqltext.Expr) bool {
 		return strings.Contains(e.SQL(func(int) string { return "" }), "'")
 	})

@@ -27,7 +27,7 @@ type CopyColumn struct {
 // buildCopy sets the plan's Copy, if the statement suits one.
 func (b *builder) buildCopy() {
 	p := &b.plan
-	if p.Conflict != NoClause || p.Required != 0 || b.Table.RowSecurity || b.rulesZoned ||
+	if p.Conflict != NoClause || p.OwnOnly || b.Table.RowSecurity || b.rulesZoned ||
 		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return
 	}

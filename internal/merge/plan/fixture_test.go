@@ -41,7 +41,7 @@ func events() *catalog.Table {
 		Keys:        []catalog.Key{{Columns: []string{"id"}, Plain: true}, {Constraint: "natural", Columns: []string{"flow", "seq"}, Plain: true}},
 	}
 	t.Columns[0].Identity = catalog.IdentityAlways
-	t.Columns[0].Sequences = []catalog.Sequence{{OID: 101, Drawable: true, Readable: true, Cache: 1, Values: 1 << 63, Min: 1, Max: math.MaxInt64, Increment: 1}}
+	t.Columns[0].Sequences = []catalog.Sequence{{OID: 101, Drawable: true, Readable: true, Cache: 1, Min: 1, Max: math.MaxInt64, Increment: 1}}
 	t.Columns[1].NotNull = true
 	return t
 }
@@ -140,7 +140,7 @@ func withParent(self, readable bool) func(*catalog.Table) {
 	return func(t *catalog.Table) {
 		t.ForeignKeys = []catalog.ForeignKey{{
 			Name: "parent", Columns: []string{"flow"}, ParentSQL: "ONLY flows", ParentColumns: []string{"note"},
-			Self: self, Readable: readable, Lockable: true,
+			Self: self, Readable: readable,
 		}}
 	}
 }

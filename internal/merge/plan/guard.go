@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/value"
 	"pgcarpool/internal/pg/sqltext"
 )
 
@@ -55,9 +54,9 @@ func (b *builder) buildGuards() {
 			if p.Conflict == DoUpdate {
 				b.note(refuse("Plain inserts can merge on this table.", "foreign key %s points back at the table", key.Name))
 			}
-			p.Required, p.OwnOnly = GuardParents, p.OwnOnly || !ok || !b.comparesAsKey(key)
+			p.OwnOnly = true
 		}
-		if ok && (key.Self || key.ParentPartitions <= maxProbedPartitions) {
+		if ok && key.ParentPartitions <= maxProbedPartitions {
 			conditions[GuardParents] = append(conditions[GuardParents], exists)
 		}
 	}
@@ -68,21 +67,6 @@ func (b *builder) buildGuards() {
 			p.conditions[guard] = strings.Join(list, " AND ")
 		}
 	}
-}
-
-// comparesAsKey reports whether a guard finds no parent that a foreign key to the table itself would not.
-func (b *builder) comparesAsKey(key catalog.ForeignKey) bool {
-	for i, name := range key.Columns {
-		c, parent := b.columns[name], b.columns[key.ParentColumns[i]]
-		if c.Type != c.base.OID && c.base.modifier >= 0 {
-			return false // the guard would see the value before its domain rounds it
-		}
-		// Between other types, = need not be the key's operator.
-		if own, theirs := c.base.OID, parent.base.OID; !value.Converts(own, theirs) || !value.Converts(theirs, own) {
-			return false
-		}
-	}
-	return true
 }
 
 // keyConditions returns tests that a row repeats no stored key. Drawn IDs are taken to be new.

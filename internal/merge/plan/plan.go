@@ -61,8 +61,8 @@ type Plan struct {
 	// OwnOnly says that each row needs a statement of its own.
 	OwnOnly bool
 
-	// Guards lists the guards that exist for this plan, Required those that are always on.
-	Guards, Required Guards
+	// Guards lists the guards that exist for this plan.
+	Guards Guards
 
 	Copy *Copy // nil if a COPY cannot stand in
 

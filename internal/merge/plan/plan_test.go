@@ -162,22 +162,23 @@ func TestGuardsOnOffer(t *testing.T) {
 	natural := [][]int{{0, 1}}
 	for name, test := range map[string]struct {
 		insert
-		guards, required Guards
-		keys             [][]int
+		guards  Guards
+		ownOnly bool
+		keys    [][]int
 	}{
-		"plain":                {insert{}, always | duplicates, 0, natural},
-		"unreadable":           {insert{alter: unreadable}, always | GuardUnique, 0, natural},
-		"partitioned":          {insert{alter: partitioned}, always | GuardUnique, 0, natural},
-		"a key with now()":     {insert{alter: keyedByTime}, always | GuardUnique, 0, nil},
-		"a partial index":      {insert{alter: func(t *catalog.Table) { t.Keys[1].Plain = false }}, always | GuardUnique, 0, nil},
-		"a conflict clause":    {insert{tail: "ON CONFLICT DO NOTHING"}, always, 0, natural},
-		"a parent":             {insert{alter: withParent(false, true)}, always | duplicates | parents, 0, natural},
-		"an unreadable parent": {insert{alter: withParent(false, false)}, always | duplicates, 0, natural},
-		"its own parent":       {insert{alter: withParent(true, true)}, always | duplicates | parents, GuardParents, natural},
+		"plain":                {insert{}, always | duplicates, false, natural},
+		"unreadable":           {insert{alter: unreadable}, always | GuardUnique, false, natural},
+		"partitioned":          {insert{alter: partitioned}, always | GuardUnique, false, natural},
+		"a key with now()":     {insert{alter: keyedByTime}, always | GuardUnique, false, nil},
+		"a partial index":      {insert{alter: func(t *catalog.Table) { t.Keys[1].Plain = false }}, always | GuardUnique, false, nil},
+		"a conflict clause":    {insert{tail: "ON CONFLICT DO NOTHING"}, always, false, natural},
+		"a parent":             {insert{alter: withParent(false, true)}, always | duplicates | parents, false, natural},
+		"an unreadable parent": {insert{alter: withParent(false, false)}, always | duplicates, false, natural},
+		"its own parent":       {insert{alter: withParent(true, true)}, always | duplicates | parents, true, natural},
 	} {
 		p := test.plan(t)
-		if p.Guards != test.guards || p.Required != test.required || !slices.EqualFunc(p.Keys, test.keys, slices.Equal) {
-			t.Errorf("%s: guards %b, required %b, keys %v", name, p.Guards, p.Required, p.Keys)
+		if p.Guards != test.guards || p.OwnOnly != test.ownOnly || !slices.EqualFunc(p.Keys, test.keys, slices.Equal) {
+			t.Errorf("%s: guards %b, own only %t, keys %v", name, p.Guards, p.OwnOnly, p.Keys)
 		}
 	}
 }
@@ -282,15 +283,10 @@ func TestScreenReadsOnlyWhatItsGuardsNeed(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeCachedSequenceIsDropped(t *testing.T) {
-	for _, test := range []struct {
-		cache  int64
-		values float64
-		want   bool
-	}{{1, 1 << 63, false}, {20, 1 << 63, true}, {20, 1 << 31, false}} {
-		p := insert{alter: func(t *catalog.Table) { s := &t.Columns[0].Sequences[0]; s.Cache, s.Values = test.cache, test.values }}.plan(t)
-		if p.DropsCache != test.want {
-			t.Errorf("cache %d of %g values: DropsCache = %t", test.cache, test.values, p.DropsCache)
+func TestACachedSequenceIsDropped(t *testing.T) {
+	for cache, want := range map[int64]bool{1: false, 20: true} {
+		if p := (insert{alter: func(t *catalog.Table) { t.Columns[0].Sequences[0].Cache = cache }}).plan(t); p.DropsCache != want {
+			t.Errorf("cache %d: DropsCache = %t", cache, p.DropsCache)
 		}
 	}
 }

@@ -164,13 +164,8 @@ func (b *builder) expression(e sqltext.Expr, target *column, slots *[]int) (sql 
 	return sql, timed, b.addWitnesses(e, target, slot)
 }
 
-const (
-	// ampleCaches is how often a sequence must be able to fill a cache for flushes to waste one each: enough for
-	// 1,000 flushes a second for 30 years.
-	ampleCaches = 1e12
-	// A flush that rolls back wastes its rows' values. A shorter sequence than this is shared only if its end can be seen coming.
-	shortSequence = 1 << 20
-)
+// A flush that rolls back wastes its rows' values. A shorter sequence than this is shared only if its end can be seen coming.
+const shortSequence = 1 << 20
 
 // draw records the sequences behind a column's value. If the value is nothing
 // but a draw, and the role could make it, many rows' draws are made first.
@@ -181,7 +176,7 @@ func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) error
 			return refuse("Grant USAGE on the sequence, or make it longer.", "column %s draws from a short sequence whose position the role may not read", c.Name)
 		}
 		c.fresh = true
-		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1 && c.base.OID == pgtype.Int8OID && s.Values/float64(s.Cache) >= ampleCaches
+		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1
 		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
 		drawn := bare && s.Drawable && s.Readable && c.Insertable && !taken
 		if drawn {

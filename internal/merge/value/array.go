@@ -53,6 +53,17 @@ func Elements(array []byte, element uint32) (elements []byte, n int, ok bool) {
 	return array[headerLen:], int(length), len(rest) == 0
 }
 
+// Joins reports whether a binary array may be joined with others. Each slice of an array that
+// has a NULL gets room for NULLs, which changes its stored bytes and its binary form.
+func Joins(array []byte, element uint32) bool {
+	rest, _, ok := Elements(array, element)
+	for ok && len(rest) > 0 {
+		size := int32(binary.BigEndian.Uint32(rest))
+		rest, ok = rest[4+max(size, 0):], size >= 0
+	}
+	return ok
+}
+
 // BeginArray appends the start of a Bind parameter that is a binary array.
 // Pass the returned mark to EndArray once the elements follow.
 func BeginArray(dst []byte, element uint32) (out []byte, mark int) {
