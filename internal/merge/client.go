@@ -215,8 +215,7 @@ func (c *Client) collect() {
 	}
 	c.parked = nil
 	if stop := c.waiter.waitFor(row); stop != nil {
-		if c.takeBack(stop); row.stalled && stop == stopOverdue && row.outcome == Gone { // it was sent in time, and alone it would have outlasted the stall
-			c.waiter.limit(c.engine.now() + c.engine.config.ParkTimeout)
+		if c.takeBack(stop); row.outcome == Gone && c.extend(stop) {
 			if stop = c.waiter.interrupted(); stop == nil {
 				c.result.reset(replan)
 				return
@@ -241,6 +240,21 @@ func (c *Client) collect() {
 			c.result, row.ranAlone = *stop, false
 		}
 	}
+}
+
+// extend gives more time to a row that is not stored, if alone it would not have run out, and reports whether it did.
+func (c *Client) extend(stop *Result) bool {
+	w, row := &c.waiter, &c.row
+	switch {
+	case stop == stopOverdue && row.stalled: // it was sent in time, and alone it would have outlasted the stall
+		w.limit(c.engine.now() + c.engine.config.ParkTimeout)
+	case stop == stopTimedOut && row.lost > 0:
+		w.timeout, row.deadline = w.timeout+row.lost, row.deadline+row.lost
+		w.limit(w.limitAt)
+	default:
+		return false
+	}
+	return true
 }
 
 // takeBack makes the client its row's owner again. If the row has been sent, it waits for the outcome.

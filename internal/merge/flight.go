@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/merge/plan"
 	"pgcarpool/internal/pg/wire"
 )
 
@@ -175,6 +176,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	for _, r := range group.Rows {
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
+		job.InTurn = job.InTurn || f.queue.key.part == firstStripe && began < r.shape.inTurnTill.load() && began >= r.shape.noTurnTill.load()
 	}
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
@@ -188,8 +190,21 @@ func (f *flight) flush(group batch.Group[*row]) {
 	left := group.Rows[result.Sent:]
 	group.Rows = group.Rows[:result.Sent]
 	f.measure(group.Rows, &result, e.now()-began)
+	f.excuse(group.Rows, &result, e.now()-began)
 	f.recover(batch.Recover(group, result.Outcome), &result)
 	f.settle(left)
+}
+
+// excuse notes the time that the flight's rows have lost to a flush which one of them has rolled back, unless it is known to be that one.
+func (f *flight) excuse(sent []*row, result *flush.Result, took time.Duration) {
+	if result.End != batch.RolledBack || !result.NoTurn && !slices.Contains([]batch.Cause{batch.TooLong, batch.BadRow, batch.BlockedRow}, result.Cause) {
+		return
+	}
+	for _, r := range f.rows {
+		if r.flight.Load() == f && (!result.Named || r != sent[result.First]) {
+			r.lost += took
+		}
+	}
 }
 
 // recover does what the recovery of a flush says.
@@ -206,6 +221,12 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		f.engine.log.Warn("a flush has an uncertain outcome", "table", next.Uncertain[0].shape.Plan.Table.QualifiedName(),
 			"rows", len(next.Uncertain), "error", result.Err)
 		f.answer(next.Uncertain, Uncertain)
+	}
+	if wire.HasCode(result.Err, plan.CodeTooWide) { // only its session can stream its result
+		for _, r := range next.Alone {
+			r.shape.spend(aloneCost, f.engine.now())
+		}
+		next.Alone, next.Passed = nil, next.Alone
 	}
 	for _, r := range next.Alone {
 		r.Guard = 0
@@ -263,7 +284,9 @@ func (f *flight) outwait(rows []*row) {
 		}
 		return alone
 	})
-	f.putBack(rows, afterLock)
+	if len(rows) > 0 {
+		f.putBack(f.useTicket(rows), afterLock)
+	}
 }
 
 // recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.
@@ -320,17 +343,23 @@ func (f *flight) lockWait(rows []*row, now time.Duration) time.Duration {
 	}
 }
 
-const codeKeyRepeated = "21000"
+const (
+	codeKeyRepeated = "21000"
+	turnsLast       = 10 * time.Second
+	// The flush that keeps others from their turn may be a paused node's.
+	noTurnLasts = 2 * time.Second
+)
 
 // metLooseKeys reports whether a flush has failed on keys whose equality the proxy cannot see. Such rows then go to
-// one stripe, whose flushes cannot deadlock each other, and for the first half of that time as statements of their own.
+// one stripe, whose flushes take turns and so cannot deadlock each other, and at first as statements of their own.
 func (f *flight) metLooseKeys(s *shape, result *flush.Result, now time.Duration) bool {
 	if wire.HasCode(result.Err, codeKeyRepeated) {
 		s.looseKeys.Store(true)
-	} else if result.Cause != batch.BlockedRow || !s.looseKeys.Load() {
+	} else if result.Cause != batch.BlockedRow || !s.looseKeys.Load() && !s.Plan.LooseKeys {
 		return false
 	}
 	s.carefulTill.store(now + hotKeysLast/2)
+	s.inTurnTill.store(now + turnsLast)
 	if f.queue.key.part != firstStripe { // flights that recovered side by side would go on deadlocking
 		result.Cause = batch.NoFault
 	}
@@ -348,6 +377,10 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	case result.End == batch.Committed:
 		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
 	case result.End == batch.Uncertain:
+	case result.NoTurn:
+		for _, r := range rows {
+			r.shape.noTurnTill.store(now + noTurnLasts)
+		}
 	case result.Cause == batch.TooLong:
 		report.Sent, report.Took, report.TooLong = len(rows), took, true
 	case result.Cause != batch.BadRow && result.Cause != batch.BlockedRow:

@@ -22,6 +22,9 @@ type server interface {
 type lease interface {
 	Flush(*flush.Job) flush.Result
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
+	AwaitLock(s *flush.Shape, wait, now time.Duration) error
+	EndStuckFlushes() int
+	Rest()
 	Lost() bool
 	readLoad() (reading, error)
 	// cancel stops what it is running. It may be called from any goroutine, and discard must follow.
@@ -70,6 +73,11 @@ func (e *Engine) withBackend(ctx context.Context, s scope, work func(*flush.Back
 	if err != nil {
 		return err
 	}
+	return e.workOn(l, work)
+}
+
+// workOn is withBackend for one that is leased already, and ends that lease.
+func (e *Engine) workOn(l pooledLease, work func(*flush.Backend) error) (err error) {
 	if panicked := e.planPanics.Run(func() { err = work(l.Backend) }); panicked != nil {
 		l.discard()
 		return panicked
@@ -79,10 +87,9 @@ func (e *Engine) withBackend(ctx context.Context, s scope, work func(*flush.Back
 }
 
 func (l pooledLease) release() {
-	if l.Lost() {
+	if l.Rest(); l.Lost() {
 		l.discard()
 	} else {
-		l.Rest()
 		l.pooled.Release()
 	}
 }
@@ -91,6 +98,23 @@ func (l pooledLease) discard() { l.pooled.Discard() }
 
 func (l pooledLease) cancel() {
 	_ = l.pooled.Conn.Cancel(context.Background()) // if it fails, the statement runs its course
+}
+
+// runCancellable runs work on a backend, and has the server stop it if ctx ends. After that or a panic, it discards the backend and reports false.
+func (e *Engine) runCancellable(ctx context.Context, l lease, work func()) (kept bool) {
+	cancelled := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(cancelled)
+		l.cancel()
+	})
+	if kept = e.flushPanics.Run(work) == nil; !stop() {
+		<-cancelled
+		kept = false // the cancel may yet land
+	}
+	if !kept {
+		l.discard()
+	}
+	return kept
 }
 
 // isFatal reports whether the database no longer admits a login.

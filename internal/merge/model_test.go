@@ -41,6 +41,7 @@ type database struct {
 	// bad says whether a row fails, and lockedTill until when it must wait.
 	bad        func(row int) bool
 	lockedTill func(row int) time.Time
+	slow       int            // a row that outlasts any statement
 	reached    map[string]int // the branches that were taken
 }
 
@@ -158,6 +159,11 @@ func (l *modelLease) cancel()    { close(l.cancelled) }
 func (l *modelLease) release()   { <-l.free }
 func (l *modelLease) discard()   { <-l.free }
 
+func (l *modelLease) Rest()                {}
+func (l *modelLease) EndStuckFlushes() int { return 0 }
+
+func (l *modelLease) AwaitLock(*flush.Shape, time.Duration, time.Duration) error { return nil }
+
 var errModelLost = errors.New("backend lost")
 
 func (l *modelLease) Flush(job *flush.Job) flush.Result {
@@ -209,6 +215,14 @@ func (l *modelLease) anyFails(rows []*flush.Row) bool {
 func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
 	result := flush.Result{Sent: len(rows)}
 	for i, r := range rows {
+		if numberOf(r) == l.slow {
+			time.Sleep(800 * time.Millisecond)
+			result.End, result.Err, result.Failure = batch.RolledBack, wire.Errorf(wire.CodeCancelled, ""), batch.Failure{Cause: batch.TooLong}
+			if job.Careful || len(rows) == 1 {
+				result.Failure = batch.Failure{Cause: batch.BadRow, First: i, End: i + 1, Named: true}
+			}
+			return result
+		}
 		if !l.anyFails(rows[i : i+1]) {
 			continue
 		}
@@ -254,6 +268,10 @@ func (l *modelLease) RunAlone(r *flush.Row, lockWait, _ time.Duration) flush.Ver
 		if wait > lockWait {
 			return refusal(wire.CodeLockTimeout, true)
 		}
+	}
+	if n == l.slow {
+		time.Sleep(800 * time.Millisecond)
+		return refusal(wire.CodeCancelled, true)
 	}
 	if l.bad(n) {
 		return refusal("23514", false)

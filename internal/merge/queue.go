@@ -20,6 +20,7 @@ type queue struct {
 	rows       batch.Queue[*row]
 	serialTill time.Duration // until then, its flushes would only wait for each other
 	locked     bool          // its last flush could not lock its table
+	ticket     *ticket       // its place in the server's queue for that lock, if it has one
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -72,7 +73,7 @@ func (q *queue) park(r *row, mayBlock bool) {
 	q.mu.Lock()
 	r.queue.Store(q)
 	q.rows.Add(r.entry())
-	start := q.reserve(r.arrived)
+	start := q.reserve(q.engine.now())
 	small := q.rows.Len() <= ownFlightRows
 	q.mu.Unlock()
 	if !start {

@@ -124,7 +124,7 @@ func (t *traffic) blocks(r *row, now time.Duration) bool {
 func (r *row) route(now time.Duration) queueKey {
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
 	switch loose := r.shape.looseKeys.Load(); {
-	case loose && now < r.shape.carefulTill.load()+hotKeysLast/2:
+	case now < r.shape.inTurnTill.load():
 		key.part = firstStripe
 	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
 		key.part = firstStripe + part(r.Key()%stripeCount)

@@ -43,8 +43,9 @@ type row struct {
 type attempt struct {
 	suspect  bool // it goes in no flush, and its cells mean nothing
 	screened bool
-	stalled  bool        // its client's time ran out in a flush that a stalled server has then rolled back
-	accuser  plan.Guards // that has turned it away
+	stalled  bool          // its client's time ran out in a flush that a stalled server has then rolled back
+	lost     time.Duration // to other rows' faults, which does not count towards its client's timeout
+	accuser  plan.Guards   // that has turned it away
 	contests int
 	turns    turns
 

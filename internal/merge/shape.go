@@ -21,6 +21,8 @@ type shape struct {
 	// Its flushes then lock their keys in no common order, and one statement cannot be kept from meeting a key twice.
 	looseKeys   atomic.Bool
 	carefulTill instant // until then, each of its rows is a statement of its own
+	inTurnTill  instant // until then, its flushes take turns, on all nodes together
+	noTurnTill  instant // but not before then, since one has waited for its turn in vain
 }
 
 // Merging must never leave a load slower than passing it through, whatever the reason. So a shape keeps an account: each row

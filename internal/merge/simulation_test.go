@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // TestPromisesHoldThroughEveryRecovery runs the real queues, flights and waiting room against a server
@@ -105,6 +106,35 @@ func (d *database) contradicts(n int, r Result) string {
 		return "it got another's error: " + r.Err.Error()
 	}
 	return ""
+}
+
+func TestSlowRowTimesOutNoBatchMate(t *testing.T) {
+	for _, rows := range []int{4, 64} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDatabase(1, 4)
+			d.slow = rows / 2
+			e := newNode(t, d, 8)
+			var taken []lease // so that the rows leave together
+			for range e.server.limit(pool.Flush) {
+				l, _ := e.server.lease(t.Context(), pool.Flush, scope{})
+				taken = append(taken, l)
+			}
+			var wg sync.WaitGroup
+			for n := 1; n <= rows; n++ {
+				wg.Go(func() {
+					if r := newModelClient(e).insertNumber(n, 500*time.Millisecond); (r.Outcome == Committed) == (n == d.slow) {
+						t.Errorf("row %d of %d has the outcome %d: %v", n, rows, r.Outcome, r.Err)
+					}
+				})
+			}
+			synctest.Wait()
+			for _, l := range taken {
+				l.release()
+			}
+			wg.Wait()
+			time.Sleep(time.Minute) // for the timers that are left
+		})
+	}
 }
 
 // measured is the second half of a run.

@@ -48,9 +48,9 @@ func (s *studies) affordable(now time.Duration) bool {
 
 var errPlannerFailed = &plan.Refusal{Reason: "the proxy failed to plan it", Hint: "The proxy's log has the cause."}
 
-// run runs one attempt at a study.
-func (s *studies) run(e *Engine, in scope, attempt func(*flush.Backend) error) error {
-	err := e.withBackend(e.ctx, in, func(b *flush.Backend) error {
+// run runs one attempt at a study, after its table has been locked for so long.
+func (s *studies) run(e *Engine, t *template, lockedFor time.Duration, attempt func(*flush.Backend) error) error {
+	err := e.withTable(t, lockedFor, func(b *flush.Backend) error {
 		// A scope that has no backend must not hold a slot, so others' backends may wait here, for a few milliseconds.
 		s.slots <- struct{}{}
 		defer func() { <-s.slots }()
@@ -68,6 +68,26 @@ func (s *studies) run(e *Engine, in scope, attempt func(*flush.Backend) error) e
 		return errPlannerFailed
 	}
 	return err
+}
+
+// withTable is withBackend for a study. Once polling has failed for a while it queues for the table's lock, as a ticket does, and keeps that.
+func (e *Engine) withTable(t *template, lockedFor time.Duration, work func(*flush.Backend) error) error {
+	in := t.key.scope.Value()
+	hold := func(l lease, turn time.Duration) (err error) {
+		b, f := l.(pooledLease).Backend, t.form
+		if in.pathless {
+			if f, err = qualified(b, f); err != nil {
+				return err
+			}
+		}
+		return b.HoldLock(targetOf([]byte(f.sql), in.dialect), turn)
+	}
+	if lockedFor >= ticketAfter {
+		if l, err := e.standInLine(e.ctx, in, lockedFor, hold); err == nil {
+			return e.workOn(l.(pooledLease), work)
+		}
+	}
+	return e.withBackend(e.ctx, in, work)
 }
 
 // family is a form in all the scopes that differ only in their role.

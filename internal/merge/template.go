@@ -140,10 +140,14 @@ func (e *Engine) startStudy(t *template, now time.Duration) *study {
 // decide returns a verdict on t, or nil if there is none to be had just now. While the table
 // is locked or the database is away, it keeps trying for as long as a client may be waiting.
 func (e *Engine) decide(t *template, s *study) *verdict {
-	undone, locked := 0, false
+	undone, locked, began := 0, false, e.now()
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
-		err := e.studies.run(e, t.key.scope.Value(), func(b *flush.Backend) (err error) {
+		var lockedFor time.Duration
+		if locked {
+			lockedFor = v.born - began
+		}
+		err := e.studies.run(e, t, lockedFor, func(b *flush.Backend) (err error) {
 			if asked = true; !locked {
 				s.asked.store(e.now())
 			}

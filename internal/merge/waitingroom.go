@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pgcarpool/internal/contain"
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/upstream/pool"
@@ -21,12 +22,14 @@ import (
 // Upserts of one key would go on waiting for each other once the lock has gone. So only one of them has a turn at a time,
 // and when that commits the others go back to their queue.
 type waitingRoom struct {
-	engine *Engine
+	engine   *Engine
+	searched instant // for stuck flushes
 
 	mu      sync.Mutex // guards the rest, and the turns of its rows
 	rows    []*row     // that have no turn just now
 	running []*row     // that have
-	long    int        // of their turns
+	lent    int        // backends; see lend
+	long    int        // of those, and of the turns
 	timer   *time.Timer
 }
 
@@ -82,7 +85,7 @@ func (w *waitingRoom) withdraw(r *row, cut bool) bool {
 // advance starts the turns that are due and have a backend. The caller holds w.mu.
 func (w *waitingRoom) advance() {
 	backends := max(1, w.engine.server.limit(pool.Waiter))
-	for len(w.running) < backends && len(w.rows) > 0 && w.engine.ctx.Err() == nil {
+	for len(w.running)+w.lent < backends && len(w.rows) > 0 && w.engine.ctx.Err() == nil {
 		now := w.engine.now()
 		i, length := w.next(backends, now)
 		if i < 0 {
@@ -170,26 +173,63 @@ func (w *waitingRoom) turn(ctx context.Context, r *row, length time.Duration) fl
 	if r.deadline != batch.Never {
 		r.Own.Timeout = max(r.deadline-e.now(), 0) + time.Millisecond
 	}
-	cancelled := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(cancelled)
-		l.cancel()
-	})
-	var verdict flush.Verdict
-	panicked := e.flushPanics.Run(func() { verdict = l.RunAlone(&r.Row, length, e.now()) })
-	switch {
-	case !stop():
-		<-cancelled
-		l.discard() // the cancel may yet land
-	case panicked != nil:
-		l.discard()
-	default:
+	now := e.now()
+	r.Own.Retried = now+2*length < min(r.deadline, r.lockDeadline())
+	verdict := flush.Verdict{End: batch.Uncertain, Err: contain.ErrPanic}
+	if e.runCancellable(ctx, l, func() { verdict = l.RunAlone(&r.Row, length, now) }) {
+		if verdict.Waited {
+			e.endStuckFlushes(l, e.now()-r.blockedAt)
+		}
 		l.release()
 	}
-	if panicked != nil {
-		return flush.Verdict{End: batch.Uncertain, Err: panicked}
-	}
+	r.Own.Retried = false
 	return verdict
+}
+
+// endStuckFlushes looks, now and then, for a paused node's flush behind a lock that has been waited for so long.
+func (e *Engine) endStuckFlushes(l lease, waited time.Duration) {
+	const interval = time.Second
+	now := e.now()
+	if waited < flush.StuckAfter || now < e.waitingRoom.searched.load()+interval {
+		return
+	}
+	e.waitingRoom.searched.store(now)
+	if n := l.EndStuckFlushes(); n > 0 {
+		e.log.Warn("ended flushes that a node had left half sent", "backends", n)
+	}
+}
+
+// lend sets a backend aside for one long wait that is no row's turn, if there is one to spare, and says how long that may be.
+func (w *waitingRoom) lend() (longest time.Duration, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch backends := w.engine.server.limit(pool.Waiter); {
+	case w.long < backends-1:
+		longest = maxTurn
+	case len(w.rows)+len(w.running)+w.lent == 0: // the only one
+		longest = maxPollGap
+	default:
+		return 0, false
+	}
+	w.long, w.lent = w.long+1, w.lent+1
+	return longest, true
+}
+
+// takeBack ends what lend has begun.
+func (w *waitingRoom) takeBack() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.long, w.lent = w.long-1, w.lent-1
+	w.advance()
+}
+
+// pollGap returns the time until a row's next poll. One that wastes an ID each time is polled ever less often.
+func pollGap(r *row, now time.Duration) time.Duration {
+	waited, longest := now-r.blockedAt, maxPollGap
+	if len(r.Sequences) > 0 {
+		longest = max(longest, waited/8)
+	}
+	return min(max(waited/2, minPollGap), longest)
 }
 
 // end acts on the verdict of a turn.
@@ -216,7 +256,7 @@ func (w *waitingRoom) end(r *row, long bool, v flush.Verdict) {
 		w.long--
 	}
 	if waits && !r.abandoned.Load() {
-		r.turns.nextPoll = min(now+min(max((now-r.blockedAt)/2, minPollGap), maxPollGap), r.lockDeadline())
+		r.turns.nextPoll = min(now+pollGap(r, now), r.lockDeadline())
 		w.rows = append(w.rows, r)
 		w.advance()
 		return

@@ -90,12 +90,13 @@ var stickings = map[string]sticking{
 }
 
 // stickFlush leaves a flush of the rig's node stuck while it holds key 1. refused is set if the server gives that flush an error.
-func (r *rig) stickFlush(at sticking, refused *atomic.Bool) (_ *attempt, resume func()) {
+func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 	returning := "id"
 	if at.dir == faultlink.ToClient {
-		returning = "big" // it fills every buffer on its way, so the server blocks before its commit
+		// Each is narrow enough to merge. Together they fill every buffer on their way, so the server blocks before its commit.
+		returning = strings.Repeat("big,", 799) + "big"
 	}
-	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 48 << 20))")
+	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 62 << 10))")
 	var flush atomic.Pointer[faultlink.Link]
 	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if len(tokensIn(m)) > 0 && m.Link.IsFlush() {
@@ -111,13 +112,10 @@ func (r *rig) stickFlush(at sticking, refused *atomic.Bool) (_ *attempt, resume 
 		return rule(m)
 	})
 	a := r.send(r.dial(), upsert+returning, 1)
-	link := r.awaitLink(hit)
-	resumeNode := r.pause()
+	r.awaitLink(hit)
+	r.pause()
 	r.awaitBackends(1, "backend_xid IS NOT NULL AND wait_event_type = 'Client'")
-	return a, func() {
-		link.Resume()
-		resumeNode()
-	}
+	return a
 }
 
 // A flush gets stuck while it holds a key that another node's client needs.
@@ -132,17 +130,12 @@ func TestStuckFlushReleasesItsLocks(t *testing.T) {
 			r.expect(r.send(waiter, upsert+"id", 3), acknowledged)
 			waiter.MustQuery(t, "SELECT count(*) FROM plain")
 			var refused atomic.Bool
-			stuck, resume := r.stickFlush(at, &refused)
+			stuck := r.stickFlush(at, &refused)
 			start := time.Now()
 			blocked := r.send(waiter, upsert+"id", 1)
 			r.awaitBackends(1, "wait_event_type = 'Lock' AND starts_with(query, 'INSERT INTO keyed')") // its client's own text, so alone
 			r.expect(r.send(other.Dial(t), upsert+"id", 2), acknowledged)
 
-			// Before 17 no setting ends a half-sent flush whose node's kernel still answers.
-			if pg.Install.Major < 17 && at.dir == faultlink.ToServer && at.fault == faultlink.Freeze {
-				resume()
-				r.expect(stuck, acknowledged)
-			}
 			r.expect(blocked, acknowledged)
 			took := time.Since(start)
 			t.Logf("the key was free after %v", took.Round(100*time.Millisecond))

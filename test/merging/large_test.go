@@ -151,11 +151,11 @@ func TestIdleClientsKeepNoLargeReply(t *testing.T) {
 func TestIdleBackendKeepsNoLargeReply(t *testing.T) {
 	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
 		// The reply has more columns than anything that the backend reads after it.
-		const size, insert = 8 << 20, "INSERT INTO t VALUES ($1, 'x') RETURNING k, k, k, repeat(v, 8 << 20)"
+		const size, insert = 8 << 20, "INSERT INTO t VALUES ($1, $2) RETURNING k, k, k, v, v, v, v, v, v, v, v"
 		client, before, k := s.proxied().Dial(t), s.proxy.LiveHeap(t), 0
 		harness.Eventually(t, "a row to merge", func() bool { // a slow flush has its row replayed
 			k++
-			harness.Must(t, client.Send(harness.Extended(insert, k)))
+			harness.Must(t, client.Send(harness.Extended(insert, k, strings.Repeat("x", size/8))))
 			expect(t, client, "")
 			return s.metrics().Inserts("merged") > 0
 		})

@@ -132,7 +132,8 @@ type ForeignKey struct {
 	ParentColumns    []string
 	ParentPartitions int  // at all levels
 	Self             bool // the parent is this table, or in its partition tree
-	Readable         bool // the role sees all of the parent's rows
+	Nameable         bool // the role may name the parent, and no policy applies to it there
+	Readable         bool // and it sees all of the parent's rows
 }
 
 // ReadTable reads the table that name stands for.

@@ -188,9 +188,10 @@ SELECT pg_catalog.json_build_object(
           SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = p.oid AND attnum = n) FROM pg_catalog.unnest(confkey) n),
         'parentPartitions', (SELECT pg_catalog.sum(pg_catalog.cardinality(oids)) - 1 FROM levels WHERE top = p.oid),
         'self', coalesce(pg_catalog.pg_partition_root(p.oid)::oid, p.oid) = t.root,
-        'readable', pg_catalog.has_table_privilege(p.oid, 'SELECT') AND NOT pg_catalog.row_security_active(p.oid)
-                    AND pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE'))
-      FROM pg_catalog.pg_class p WHERE p.oid = confrelid)
+        'nameable', nameable, 'readable', nameable AND pg_catalog.has_table_privilege(p.oid, 'SELECT'))
+      FROM pg_catalog.pg_class p,
+        LATERAL (SELECT pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE') AND NOT pg_catalog.row_security_active(p.oid)) AS r(nameable)
+      WHERE p.oid = confrelid)
     FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid))
 FROM target t
 UNION ALL

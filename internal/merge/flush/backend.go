@@ -57,6 +57,9 @@ type Backend struct {
 	patience Patience
 	limited  bool // the connection has a deadline
 	lost     bool
+	// A transaction that holds a table's lock may be open; see line.go.
+	lockedSince time.Time
+	inBlock     bool
 
 	prepared map[*Statement]*prepared
 	queries  map[string]*Statement // by text, those that mean the same under any settings
@@ -81,8 +84,9 @@ func On(conn *backend.Conn, patience Patience) *Backend {
 // Lost reports whether the connection must be discarded.
 func (b *Backend) Lost() bool { return b.lost }
 
-// Rest readies b to stand idle, so that it keeps no client's row and no large read buffer alive.
+// Rest readies b to stand idle, so that it holds no lock, and keeps no client's row and no large read buffer alive.
 func (b *Backend) Rest() {
+	b.letGo()
 	p := &b.program
 	clear(p.values[:cap(p.values)])
 	clear(p.steps)

@@ -51,7 +51,7 @@ func (p *program) rolledBack(f *failure) Result {
 	if f.step.role == forCheck {
 		f.err = p.backend.checkFailed(&f.step, f.err)
 	}
-	result := Result{Sent: len(p.rows), Err: f.err}
+	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
 	// The usual reason for a statement that fails whatever its rows is DDL. Then they need a new plan.
 	if e, ok := wire.Refusal(f.err); ok && result.Cause == batch.BadRow && !inClass(e, classIntegrity) && !p.backend.lost {
@@ -78,7 +78,7 @@ func (p *program) diagnose(f *failure) batch.Failure {
 			return p.blameTable(s.table, cause)
 		}
 		fallthrough
-	case !refused:
+	case !refused, s.role == forTurn:
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}

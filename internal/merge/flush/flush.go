@@ -32,6 +32,8 @@ type Job struct {
 	Careful bool
 	// Near says that the server is near enough for a second round trip to pay.
 	Near bool
+	// InTurn keeps the flush from running beside others of its table that ask for the same, on any node.
+	InTurn bool
 	// Claims is how many advisory locks the flush may take.
 	Claims int
 }
@@ -45,6 +47,8 @@ type Result struct {
 	Worked time.Duration
 	// Rows counts those sent in each Encoding.
 	Rows [Encodings]int
+	// NoTurn says that it has failed for want of its turn.
+	NoTurn bool
 	// Repeats is how often an upsert's most frequent key came.
 	Repeats int
 }
@@ -60,6 +64,9 @@ const LockWait = 25 * time.Millisecond
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Result {
 	p := &b.program
+	if p.aged = 0; !b.lockedSince.IsZero() {
+		p.aged, b.lockedSince = time.Since(b.lockedSince), time.Time{}
+	}
 	p.arrange(job)
 	if failure := b.stamp(p.tables, job.Now); failure != nil {
 		return p.rolledBack(failure)
@@ -99,6 +106,9 @@ func (p *program) setUp() {
 		p.call(&readCommitted)
 	}
 	p.limitTime()
+	if p.job.InTurn && len(p.rows) > 1 {
+		p.takeTurn()
+	}
 	if p.job.LockWait != LockWait {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}
@@ -162,5 +172,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: p.worked, Rows: p.sent, Repeats: p.repeats}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked-p.aged), Rows: p.sent, Repeats: p.repeats}
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"pgcarpool/internal/merge/plan"
 	"pgcarpool/internal/pg/wire"
 )
@@ -14,14 +16,18 @@ import (
 const longestWaits = 300 * time.Millisecond
 
 var inTime = Statement{SQL: "SELECT WHERE " + failUnless(
-	"pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.<) '00:00:00.4'",
-	"this batch is taking too long, so it will be sent again in parts")}
+	"pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.<) $1",
+	"this batch is taking too long, so it will be sent again in parts"), Params: []uint32{pgtype.IntervalOID}}
+
+// oldest is the age up to which a flush passes inTime.
+const oldest = 400 * time.Millisecond
 
 // boundWaits queues the test of a flush's age, once enough statements have gone by for their waits to add up.
 func (p *program) boundWaits(first int) {
 	if p.waits += p.job.LockWait; p.waits > longestWaits && first > 0 {
 		p.waits = 0
-		p.query(&inTime, step{role: forAge, end: first})
+		limit := binary.BigEndian.AppendUint64(nil, uint64((oldest + p.aged).Microseconds()))
+		p.query(&inTime, step{role: forAge, end: first}, appendInt32(appendInt32(limit, 0), 0)) // and no days or months
 	}
 }
 

@@ -39,6 +39,7 @@ type program struct {
 	seen        map[uint64]struct{}
 	clock       clock
 	waits       time.Duration // that the statements since the last test of its age could add up to
+	aged        time.Duration // its transaction, before it had any rows
 	preludeTook time.Duration
 	bind        wire.Bind
 	scratch     []byte
@@ -51,6 +52,7 @@ type role uint8
 const (
 	forSetUp role = iota
 	forLock       // of its rows' table
+	forTurn       // at that
 	forCheck      // of its table
 	forGuard      // on its rows
 	forRows

@@ -47,6 +47,8 @@ type Original struct {
 	SearchPath string
 	// Timeout is what is left of its client's statement_timeout, or zero.
 	Timeout time.Duration
+	// Retried says that the row will run again if it waits for a lock in vain.
+	Retried bool
 }
 
 // NeutralPath is the search_path of flushes whose clients have different ones.

@@ -24,6 +24,10 @@ func (b *builder) buildConflict() {
 	} else if slots, ok := b.slotsOf(key); ok {
 		p.Keys = [][]int{slots}
 	}
+	p.LooseKeys = slices.ContainsFunc(b.row, func(c *column) bool {
+		inAnyKey := slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return slices.Contains(k.Columns, c.Name) })
+		return (slices.Contains(key, c.Name) || len(key) == 0 && inAnyKey) && (!b.equalIsSame(c) || !c.direct && !c.fresh && len(c.slots) > 0 || c.Generated)
+	})
 	p.conflict = "ON CONFLICT " + conflict.Target.SQL(nil)
 	if !conflict.Update {
 		// Rows of concurrent flushes have the same time more often than rows that run alone.

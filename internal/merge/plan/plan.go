@@ -46,6 +46,8 @@ type Plan struct {
 	Conflict Conflict
 	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
 	Keys [][]int
+	// LooseKeys says that the conflict clause may find two keys equal whose values differ, as under lower().
+	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped

@@ -32,13 +32,16 @@ type Returned struct {
 // buildReturning lists the client's columns.
 func (b *builder) buildReturning() {
 	var items []string
+	var written []sqltext.Expr // for each of those
 	for _, e := range b.Insert.Returning {
 		if b.describedByValues(e) {
 			b.note(refuse("Cast the whole item to a type without a length.", "the length or precision of an item of RETURNING may depend on its values"))
 		}
 		sql, _, err := b.tailExpression(e, nil)
 		b.note(err)
-		items = append(items, b.spellOut(e, sql)...)
+		for _, item := range b.spellOut(e, sql) {
+			items, written = append(items, item), append(written, e)
+		}
 	}
 	if len(items) != len(b.Fields) { // the study will find that DDL is the reason
 		b.note(refuse("", "it returns other columns than the table has"))
@@ -47,7 +50,7 @@ func (b *builder) buildReturning() {
 	for i, f := range b.Fields {
 		local := f.Type == pgtype.TimestampOID || f.Type == pgtype.DateOID || f.Type == pgtype.TimeOID
 		zoned := !value.HasText(f.Type) && !local && (b.Names.Types[f.Type] == nil || b.temporalOID(f.Type))
-		b.binding.Returned = append(b.binding.Returned, Returned{items[i], f.Type, zoned})
+		b.binding.Returned = append(b.binding.Returned, Returned{b.bounded(items[i], written[i], f), f.Type, zoned})
 	}
 	b.binding.Known = b.knownColumns()
 }

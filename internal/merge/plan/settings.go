@@ -96,6 +96,7 @@ func (b *builder) temporalOID(oid uint32) bool {
 
 // noteNotices finds the plans whose rows may draw a notice, which has an owner only in a statement of the row's own.
 func (b *builder) noteNotices() {
-	warnsOfLongWords := func(f catalog.Function) bool { return strings.HasSuffix(f.Name, "to_tsvector") }
-	b.plan.OwnOnly = b.plan.OwnOnly || slices.ContainsFunc(b.Names.Functions, warnsOfLongWords)
+	b.plan.OwnOnly = b.plan.OwnOnly || slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return warnsOfLongWords(f.Name) })
 }
+
+func warnsOfLongWords(function string) bool { return strings.HasSuffix(function, "to_tsvector") }
