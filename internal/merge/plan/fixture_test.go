@@ -103,7 +103,7 @@ func (in insert) build(t *testing.T) (*Plan, *Binding, error) {
 		in.names(names)
 	}
 	return Build(Input{
-		Insert: parsed, Params: slices.Clone(in.params), ClientParams: lifted.Params, Fields: make([]wire.Field, len(parsed.Returning)),
+		Insert: parsed, Params: slices.Clone(in.params), ClientParams: lifted.Params, Fields: slices.Repeat([]wire.Field{{Size: 8}}, len(parsed.Returning)),
 		UTF8: true, ISODates: true, Shares: in.shares, Bounds: in.bounds, Table: table, Names: names,
 	})
 }

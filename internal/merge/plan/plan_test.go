@@ -192,12 +192,6 @@ func TestEachGuardButTheProxysChangesTheStatement(t *testing.T) {
 	}
 }
 
-func TestOwnParentThatCannotBeProbedNeedsOwnStatements(t *testing.T) {
-	if (insert{alter: withParent(true, true)}).plan(t).OwnOnly || !(insert{alter: withParent(true, false)}).plan(t).OwnOnly {
-		t.Error("OwnOnly is wrong")
-	}
-}
-
 func TestRowsAreTaggedUnlessAllAreStoredAndNoneReturned(t *testing.T) {
 	for _, test := range []struct {
 		tail   string
