@@ -41,9 +41,8 @@ At first a row whose `park-timeout` had passed meanwhile got 53000, which was tr
   of its own last write, so it kept retransmitting, and each copy reset the server's keepalive timer. It now waits for
   that acknowledgment before it goes dark.
 
-## What we left
+## Older servers
 
 On 15 and 16 nothing ends a half-sent flush whose node is paused, because the node's kernel still answers. Other nodes
-could find that backend in `pg_stat_activity` and terminate it, which would be safe. We chose not to have a proxy end
-server processes that it does not own. The window is a pause in the middle of one write, and only rows that need those
-keys wait.
+could find that backend in `pg_stat_activity` and terminate it, which would be safe. At first we chose not to have a proxy end
+server processes that it does not own, but rows then waited without limit. Now they do: see [the bug](bugs/paused-node-kept-keys-locked.md).

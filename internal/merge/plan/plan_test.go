@@ -175,6 +175,7 @@ func TestGuardsOnOffer(t *testing.T) {
 		"a parent":             {insert{alter: withParent(false, true)}, always | duplicates | parents, false, natural},
 		"an unreadable parent": {insert{alter: withParent(false, false)}, always | duplicates, false, natural},
 		"its own parent":       {insert{alter: withParent(true, true)}, always | duplicates | parents, true, natural},
+		"its own, unreadable":  {insert{alter: withParent(true, false)}, always | duplicates, true, natural},
 	} {
 		p := test.plan(t)
 		if p.Guards != test.guards || p.OwnOnly != test.ownOnly || !slices.EqualFunc(p.Keys, test.keys, slices.Equal) {

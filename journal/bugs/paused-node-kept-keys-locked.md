@@ -1,0 +1,14 @@
+# A paused node's half-sent flush kept its keys
+
+Case: `hang-paused-node-keeps-keys-locked`. Found by a model testing release 0.1.0.
+
+**How it showed.** On PostgreSQL 15, other nodes' rows for those keys waited for as long as the node was paused.
+
+**Cause.** Before 17 [no setting](../stuck-flushes.md) ends a transaction that waits for its next message.
+
+**Fix.** On those servers, a node whose row has waited for a lock for 5 s terminates the flush backends of its database and role that have been waiting
+that long for the rest of a flush. Their node learns of a rollback or of an uncertain outcome, and both are true.
+
+**Cost.** A query a second on a node with such rows. A role cannot end another role's backends, so only rows of the same role, or of a member, free the keys.
+
+**Test.** `TestStuckFlushReleasesItsLocks` in test/faults, which no longer resumes the node on older servers.
