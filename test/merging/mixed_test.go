@@ -20,6 +20,9 @@ func TestCasesInPairs(t *testing.T) {
 		const most = 12
 		s := c.stage(t, pg)
 		for pair := range slices.Chunk(c.inserts[:min(len(c.inserts), most)], 2) {
+			if strings.Contains(fmt.Sprint(pair), "CREATE TEMP") {
+				continue // a pinned client's row is in no flush; TestCases covers it
+			}
 			r := s.compareAbreast(pair)
 			if own := int(r.counted.Sum("pgcarpool_flushed_rows_total", `encoding="own"`)); own < r.counted.Inserts("merged") {
 				t.Errorf("only %d rows were statements of their own: %s", own, r.summary())

@@ -78,7 +78,7 @@ func (p *program) diagnose(f *failure) batch.Failure {
 			return p.blameTable(s.table, cause)
 		}
 		fallthrough
-	case !refused, s.role == forTurn:
+	case !refused, s.role == forTurn, len(p.rows) == 0: // the guards may have turned all away
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}

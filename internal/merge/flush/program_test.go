@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/pg/wire"
 )
 
@@ -64,6 +65,16 @@ func TestHowATransactionEnded(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// The guards may have turned every row away before a later step fails.
+func TestRollbackWithNoRowsLeftBlamesNone(t *testing.T) {
+	p := &program{backend: new(Backend), job: new(Job)}
+	for _, code := range []string{"42501", wire.CodeLockTimeout} {
+		if result := p.rolledBack(&failure{err: wire.Errorf(code, "refused")}); result.End != batch.RolledBack || result.Cause != batch.NoFault {
+			t.Errorf("%s: got %+v", code, result)
 		}
 	}
 }
