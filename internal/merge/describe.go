@@ -9,18 +9,16 @@ import (
 	"pgcarpool/internal/pg/wire"
 )
 
-const (
-	// A description may be given out for this long after its table was last checked.
-	describeFresh = 100 * time.Millisecond
-	// Describe cannot be cancelled, so it soon leaves the waiting to the server.
-	describeWait = time.Second
-)
+// Describe cannot be cancelled, so it soon leaves the waiting to the server.
+const describeWait = time.Second
 
-// Describe returns the description of sql if it is an insert that merges, or else nil.
+// Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,
+// so it rests on a check of the table that began after the call. Clients that ask together share one.
 func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
 	e := c.engine
-	c.waiter.begin(e.now(), describeWait, 0)
+	asked := e.now()
+	c.waiter.begin(asked, describeWait, 0)
 	c.row.lockTimeout = 0
 	for {
 		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
@@ -31,14 +29,14 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 		if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
 			return nil
 		}
-		if v.shape.table.Verified() > max(e.now()-describeFresh, e.schemaChanged.load()) {
+		if v.shape.table.Verified() >= asked {
 			return v.description
 		}
 		check := e.verify(t.key.scope.Value(), v.shape.table)
 		switch {
 		case c.waiter.wait(check.done, nil) != nil, check.err != nil && !errors.Is(check.err, flush.ErrStale):
 			return nil
-		case check.err == nil && check.began > e.schemaChanged.load():
+		case check.err == nil && check.began >= asked:
 			return v.description
 		}
 	}

@@ -1,9 +1,8 @@
 package session
 
 import (
-	"encoding/binary"
 	"slices"
-	"strconv"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -14,8 +13,8 @@ import (
 	"pgcarpool/internal/session/prepared"
 )
 
-// Pools send pings and resets around every statement, and PDO a DEALLOCATE and a SELECT lastval(). Their
-// answers follow from the session's own state, so they are built in.
+// Pools send pings and resets around every statement, and PDO a DEALLOCATE. Their answers follow from the session's
+// own state, so they are built in.
 
 const voidOID = 2278
 
@@ -31,7 +30,6 @@ var builtins = map[classify.Verb]struct {
 	tag    string
 }{
 	classify.Ping:          {oneColumn("?column?", pgtype.Int4OID, 4), "SELECT 1"},
-	classify.LastVal:       {oneColumn("lastval", pgtype.Int8OID, 8), "SELECT 1"},
 	classify.UnlockAll:     {oneColumn("pg_advisory_unlock_all", voidOID, 4), "SELECT 1"},
 	classify.CloseAll:      {noResult, "CLOSE CURSOR ALL"},
 	classify.ResetAll:      {noResult, "RESET"},
@@ -48,7 +46,7 @@ var builtins = map[classify.Verb]struct {
 // describeBuiltin returns the description of a statement that parses the same in every database, or nil.
 func (s *session) describeBuiltin(st *prepared.Statement) *merge.Description {
 	summary := s.summaryOf(st)
-	if len(st.Declared) > 0 {
+	if len(st.Declared) > 0 || !s.isSurelyValid(st.SQL) {
 		return nil
 	}
 	if summary.Count == 0 {
@@ -57,10 +55,16 @@ func (s *session) describeBuiltin(st *prepared.Statement) *merge.Description {
 	return builtins[summary.Only()].result
 }
 
+// isSurelyValid reports whether the server would have no fault to find with a text's encoding.
+func (s *session) isSurelyValid(sql []byte) bool {
+	return !slices.ContainsFunc(sql, func(c byte) bool { return c >= utf8.RuneSelf }) ||
+		s.param("client_encoding") == "UTF8" && s.param("server_encoding") == "UTF8" && utf8.Valid(sql)
+}
+
 // builtin answers a request if all of its statements are built in and sure to succeed.
 func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err error) {
 	summary := s.summaryOf(st)
-	if len(summary.Commands) != summary.Count || summary.Opens && len(st.SQL) > maxBegin {
+	if len(summary.Commands) != summary.Count || summary.Opens && len(st.SQL) > maxBegin || !s.isSurelyValid(st.SQL) {
 		return false, nil
 	}
 	for i := range summary.Commands {
@@ -107,13 +111,14 @@ func (s *session) bindFits(r *request, desc *merge.Description) bool {
 // canAnswer reports whether a command needs no backend. Those that can fail must be their request's only one.
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
-	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll, classify.UnlockAll, classify.CloseAll, classify.DeallocateAll:
+	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
 		return true
 	case classify.Begin, classify.Start:
 		return only
-	case classify.LastVal:
-		_, known := s.sequences.Last(s.judgement())
-		return known
+	case classify.UnlockAll: // every login may call it, but not every role
+		_, hasRole := s.settings.Get(roleSetting)
+		_, hasUser := s.settings.Get(userSetting)
+		return !hasRole && !hasUser
 	case classify.Deallocate:
 		return only && s.statements.Get(c.Name.Bytes()) != nil
 	case classify.ResetAll:
@@ -129,10 +134,11 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 	var row []byte
 	switch c.Verb {
 	case classify.Ping:
-		row = s.appendNumberRow(buf[:0], r, 1, 4)
-	case classify.LastVal:
-		last, _ := s.sequences.Last(s.judgement())
-		row = s.appendNumberRow(buf[:0], r, last, 8)
+		one := []byte("1")
+		if r.binds && s.bind.ResultFormats.At(0) == wire.Binary {
+			one = []byte{0, 0, 0, 1}
+		}
+		row = wire.AppendDataRow(buf[:0], [][]byte{one})
 	case classify.UnlockAll:
 		row = wire.AppendDataRow(buf[:0], [][]byte{{}})
 	case classify.Deallocate:
@@ -147,14 +153,4 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 		s.unlisten(c)
 	}
 	s.appendResult(r, builtins[c.Verb].result, row, builtins[c.Verb].tag)
-}
-
-// appendNumberRow appends a row of one integer, whose binary form has the given size.
-func (s *session) appendNumberRow(dst []byte, r *request, n int64, size int) []byte {
-	var buf [20]byte
-	value := strconv.AppendInt(buf[:0], n, 10)
-	if r.binds && s.bind.ResultFormats.At(0) == wire.Binary {
-		value = binary.BigEndian.AppendUint64(buf[:0], uint64(n))[8-size:]
-	}
-	return wire.AppendDataRow(dst, [][]byte{value})
 }

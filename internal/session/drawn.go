@@ -22,10 +22,6 @@ func (l *link) draws() carry.Draws {
 	return carry.Draws{Named: l.reach.Sequences, Unnamed: unnamed, Sets: l.footprint.Calls("setval")}
 }
 
-func (s *session) judgement() carry.Judgement {
-	return carry.Judgement{Settings: s.settings, DDL: s.catalog.LastChange()}
-}
-
 // streak tells kinds of transaction apart by the statements that may draw. Kinds that collide only choose the other probe.
 func (s *session) streak() *carry.Streak {
 	return s.catalog.streaks.Of(s.link.kind + uint64(len(s.link.reach.Sequences)))
@@ -47,7 +43,7 @@ func (s *session) queueSequenceProbe(test *lease.Test) {
 func (s *session) finishSequenceProbe() {
 	l := s.link
 	if l.probing {
-		found := s.sequences.Absorb(l.answer.rows, l.draws(), s.judgement())
+		found := s.sequences.Absorb(l.answer.rows, l.draws())
 		if !l.failed || l.answer.err != nil {
 			s.streak().Note(found > len(l.reach.Sequences))
 		}
@@ -55,12 +51,21 @@ func (s *session) finishSequenceProbe() {
 	l.probing, l.answer = false, answer{}
 }
 
+// preparedLockSQL has a row if a prepared transaction keeps a sequence from being read.
+const preparedLockSQL = `SET LOCAL search_path = pg_catalog, pg_temp; SELECT FROM pg_lock_status() JOIN pg_sequence ON seqrelid = relation
+WHERE pid IS NULL AND mode NOT IN ('AccessShareLock', 'RowExclusiveLock') LIMIT 1`
+
 // probeSequences waits for a locked sequence as long as a statement may wait for a backend.
 func (s *session) probeSequences() error {
 	const untimed = "SET LOCAL statement_timeout = 0; "
 	s.m.metrics.probes.sequences.Inc()
 	d, deadline := s.link.draws(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, firstLockWait))
+	if wire.HasCode(err, wire.CodeLockTimeout) {
+		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
+			return err
+		}
+	}
 	for wire.HasCode(err, wire.CodeLockTimeout) && time.Now().Before(deadline) && !s.aborted.Load() {
 		rows, err = s.ask(untimed + s.sequences.ProbeSQL(d, laterLockWait))
 	}
@@ -68,7 +73,7 @@ func (s *session) probeSequences() error {
 		s.sequences = carry.Sequences{}
 		return nil
 	}
-	s.sequences.Absorb(rows, d, s.judgement())
+	s.sequences.Absorb(rows, d)
 	return err
 }
 

@@ -63,10 +63,11 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 		s.out = errMayNotSignal().Append(s.out)
 		return
 	}
-	if o.lends { // its text is not that of the client's message
-		body = carry.EditPosition(body, func(int) int { return 0 })
-	} else if o.edited != nil {
+	if o.edited != nil {
 		body = carry.EditPosition(body, o.edited.Origin)
+	}
+	if o.copies != nil {
+		body = carry.EditPosition(body, func(position int) int { return position + o.copies.Offset })
 	}
 	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
 }

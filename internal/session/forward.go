@@ -193,7 +193,9 @@ func (s *session) forwardFlush() error {
 	switch {
 	case l == nil:
 	case s.tx == wire.TxIdle && s.midPipeline && !l.bound:
-		// Drivers prepare with Flush and may then idle. Nothing has run, so the backend need not wait for them.
+		if keep, err := s.awaitBind(); keep || err != nil {
+			return err
+		}
 		return s.endPreparing()
 	default:
 		if err := s.catchUp(); err != nil {

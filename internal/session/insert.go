@@ -41,7 +41,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, err error) {
 	result := s.merger.Finish()
 	if len(result.Sequences) > 0 {
-		s.sequences.Drew(result.Sequences, s.judgement())
+		s.sequences.Drew(result.Sequences)
 	}
 	switch result.Outcome {
 	case merge.Pass:

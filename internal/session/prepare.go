@@ -3,6 +3,7 @@ package session
 import (
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
 )
@@ -56,6 +57,32 @@ func (s *session) learned(o *op) {
 	s.statements.Describe(o.stmt, &merge.Description{Params: s.link.answer.params, Fields: s.link.answer.fields})
 }
 
+// awaitBind follows a Flush before which nothing has run, and reports whether the lease should go on. Until a Sync the
+// server holds the locks of a Parse, so that no DDL can change the statement before its Bind. But some drivers prepare
+// this way and then idle, so the backend is kept only while nobody else needs it.
+func (s *session) awaitBind() (keep bool, err error) {
+	l := s.link
+	if err := s.catchUp(); err != nil || s.skipping {
+		return false, err
+	}
+	if err := s.sendReplies(); err != nil {
+		return false, err
+	}
+	for more := false; !more; {
+		if more, err = s.awaitMore(0, false); err != nil {
+			return false, err
+		} else if !more && (s.m.pool.Needed() || s.m.draining.Load() || s.killed.Load() || !l.conn.Alive()) {
+			return false, nil
+		}
+	}
+	typ, body, _, whole := wire.Cut(s.in.Buffered())
+	if !whole || typ != wire.MsgBind || s.bind.Decode(body) != nil {
+		return s.nextIs(wire.MsgBind), nil
+	}
+	st := s.statements.Get(s.bind.Statement)
+	return st != nil && !s.inserts(st), nil // an insert may yet merge
+}
+
 // isDated reports whether a statement's literals would be read differently now than when it was parsed.
 func (s *session) isDated(st *prepared.Statement) bool {
 	return st.Parsing != s.parsing && s.summaryOf(st).Strings && st.Summary.Plannable
@@ -104,21 +131,20 @@ func (s *session) isRewritten(st *prepared.Statement) bool {
 }
 
 // parseAgain gives the backend a text under a statement's name.
-func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as prepared.Copy, o op) {
+func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as prepared.Copy, edits *carry.Edited) {
 	l := s.link
 	if len(name) > 0 {
 		l.close(wire.KindStatement, name, op{hidden: true})
 	}
-	o.hidden, o.copies = true, st
-	l.parseAs(name, sql, st.Params(), o)
+	l.parseAs(name, sql, st.Params(), op{hidden: true, copies: st, edited: edits})
 	s.setCopy(name, st, as)
 }
 
 // place parses a statement on the backend, with the meaning that its literals had at its own Parse.
-func (s *session) place(name []byte, st *prepared.Statement, o op) error {
+func (s *session) place(name []byte, st *prepared.Statement) error {
 	l, as := s.link, prepared.Unchecked
 	sql, edits := s.rewrite(st)
-	if o.edited = edits; edits != nil {
+	if edits != nil {
 		as = prepared.StandIn
 	}
 	if len(l.send)+len(sql) > maxAhead && l.awaitsRows() {
@@ -127,12 +153,12 @@ func (s *session) place(name []byte, st *prepared.Statement, o op) error {
 		}
 	}
 	defer s.asBefore(st)()
-	s.parseAgain(name, st, sql, as, o)
+	s.parseAgain(name, st, sql, as, edits)
 	return nil
 }
 
 // provide makes sure that the backend has a statement that is about to run. The caller must check s.skipping.
-func (s *session) provide(name []byte, st *prepared.Statement, o op) error {
+func (s *session) provide(name []byte, st *prepared.Statement) error {
 	l := s.link
 	switch {
 	case st == nil && len(name) == 0: // so that the server says that there is none
@@ -142,17 +168,17 @@ func (s *session) provide(name []byte, st *prepared.Statement, o op) error {
 		return nil
 	case s.tx == wire.TxFailed && !l.recovers && !st.Summary.Recovers():
 		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
-		s.parseAgain(name, st, nil, prepared.StandIn, o)
+		s.parseAgain(name, st, nil, prepared.StandIn, nil)
 		return nil
 	}
 	// The settings that a dated one needs must not begin the client's transaction.
 	if !s.has(name, st, prepared.Unchecked) && s.isDated(st) && s.tx == wire.TxIdle && !l.bound {
-		if err := s.apart(func() error { return s.place(name, st, o) }); err != nil || s.skipping {
+		if err := s.apart(func() error { return s.place(name, st) }); err != nil || s.skipping {
 			return err
 		}
 	}
 	if !s.has(name, st, prepared.Unchecked) {
-		if err := s.place(name, st, o); err != nil {
+		if err := s.place(name, st); err != nil {
 			return err
 		}
 	}
@@ -218,7 +244,7 @@ func (s *session) forwardBind(body []byte) error {
 		}
 		st.Bound = true
 	}
-	if err := s.provide(name, st, op{}); err != nil || s.skipping {
+	if err := s.provide(name, st); err != nil || s.skipping {
 		return err
 	}
 	var room [128]byte
@@ -276,7 +302,7 @@ func (s *session) forwardDescribe(body []byte) error {
 			return s.describeAsBefore(target.Name, st)
 		}
 	}
-	if err := s.provide(target.Name, st, op{}); err != nil || s.skipping {
+	if err := s.provide(target.Name, st); err != nil || s.skipping {
 		return err
 	}
 	l.pass(body, op{typ: wire.MsgDescribe})
@@ -292,7 +318,7 @@ func (s *session) describeAsBefore(name []byte, st *prepared.Statement) error {
 	}
 	s.out = wire.AppendParameterDescription(s.out, st.Desc.Params)
 	if len(fields) > 0 && (!l.bound || !s.isDated(st)) { // a dated one's settings must not come between a Bind and its Execute
-		if err := s.provide(name, st, op{}); err != nil || s.skipping {
+		if err := s.provide(name, st); err != nil || s.skipping {
 			return err
 		}
 		fields = l.answer.fields

@@ -58,7 +58,6 @@ type op struct {
 	hidden    bool // the proxy's own: the client sees none of its replies, except an error
 	asked     bool // nor that, which goes to link.answer with any rows
 	notices   bool // it is hidden, but its notices are the client's
-	lends     bool // it parses a statement that the client's text only names
 	scrubs    bool // it is part of a scrub
 	begins    bool // the BEGIN that the client has been answered for
 	learns    bool // a Describe that fills in its statement's description

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -177,6 +178,25 @@ func TestLimits(t *testing.T) {
 	c.do(query("DEALLOCATE a"), prepare("e", "SELECT 5"), execute("e"))
 	if e := c.try(query(strings.Repeat(" ", 1<<20))[:64]); e == nil || e.Code != "54000" || !e.Fatal() {
 		t.Errorf("the start of a message that is too large: %v", e)
+	}
+}
+
+func TestTypesAndColumnsCountTowardsTheLimit(t *testing.T) {
+	var columns []string
+	for i := range 1600 {
+		columns = append(columns, fmt.Sprintf("c%062d int", i))
+	}
+	r := newRig(t, "CREATE TABLE wide ("+strings.Join(columns, ", ")+")")
+	r.cfg.MaxStatements = 100
+	for sql, types := range map[string][]uint32{"SELECT 2": slices.Repeat([]uint32{23}, 30000), "TABLE wide": nil} {
+		c := r.connect()
+		var e *wire.Error
+		for n := 0; n < 20 && e == nil; n++ {
+			e = c.try(wire.AppendSync(wire.AppendParse(nil, fmt.Sprint(n), sql, types)))
+		}
+		if e == nil || e.Code != "54000" {
+			t.Errorf("%s: got %v", sql, e)
+		}
 	}
 }
 

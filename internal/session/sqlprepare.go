@@ -63,7 +63,13 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 // lendToExecute accounts for a statement that an EXECUTE will run, and lends it.
 func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement) error {
 	l, summary := s.link, s.summaryOf(st)
-	if len(summary.Commands) > 0 && !summary.Plannable {
+	if summary.Only() == classify.Prepare { // what it makes stays on the backend, like a function's
+		made := summary.Commands[0].Name
+		if existing := s.statements.Named[made]; existing != nil {
+			s.lendName(made.Bytes(), existing)
+		}
+		l.reach.Effects |= classify.MayHold
+	} else if len(summary.Commands) > 0 && !summary.Plannable {
 		l.fail(errExecutesCommand())
 		return nil
 	}
@@ -81,7 +87,7 @@ func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement
 			l.reach.Effects |= classify.Opaque
 		}
 	}
-	return s.provide(name.Bytes(), st, op{lends: true})
+	return s.provide(name.Bytes(), st)
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -157,11 +163,11 @@ func (s *session) lendAll() error {
 func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
 	l := s.link
 	if rewritten := s.isRewritten(st); st.Source == nil || rewritten {
-		return s.place(name.Bytes(), st, op{lends: true})
+		return s.place(name.Bytes(), st)
 	}
 	defer s.asBefore(st)()
 	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-	l.runAs(string(st.Source), op{hidden: true, lends: true, copies: st})
+	l.runAs(string(st.Source), op{hidden: true, copies: st})
 	s.statements.SetCopy(st, prepared.Unchecked)
 	l.noteLent(name)
 	return nil
@@ -183,7 +189,7 @@ func (s *session) needsAllLent(summary *classify.Summary, effects classify.Effec
 // lendName makes sure that the backend has a statement's name, where only the name matters.
 func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
-		s.parseAgain(name, st, nil, prepared.StandIn, op{lends: true})
+		s.parseAgain(name, st, nil, prepared.StandIn, nil)
 	}
 }
 
@@ -237,6 +243,9 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
 		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true}
+		if st.Offset = c.Start; s.dialect.UTF8 {
+			st.Offset = utf8.RuneCount(sql[:c.Start])
+		}
 		s.statements.Put(c.Name.Bytes(), st)
 		s.statements.SetCopy(st, prepared.Ready)
 		l.noteLent(c.Name)

@@ -89,7 +89,6 @@ func TestPingsAndResetsNeedNoBackend(t *testing.T) {
 			parseMessages(t, "P pdo_stmt_1 INSERT INTO t (k) VALUES ($1) | S"),
 			parseMessages(t, "B pdo_stmt_1 1 | Dp | E | S"),
 			harness.Query("DEALLOCATE pdo_stmt_1"),
-			harness.Query("SELECT LASTVAL()"),
 			parseMessages(t, "Cs absent | S"),
 			{harness.Sync()},
 		} {

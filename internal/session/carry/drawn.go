@@ -70,7 +70,7 @@ func (q *Sequences) recent() []merge.SequenceValue {
 }
 
 // Absorb takes a probe's answer, and returns how many values it held. It passes over other texts.
-func (q *Sequences) Absorb(rows [][]string, d Draws, now Judgement) (found int) {
+func (q *Sequences) Absorb(rows [][]string, d Draws) (found int) {
 	drewLast := false
 	for _, row := range rows {
 		for _, text := range row {
@@ -82,7 +82,7 @@ func (q *Sequences) Absorb(rows [][]string, d Draws, now Judgement) (found int) 
 			case !ok:
 				continue
 			case v.OID == 0:
-				if q.last, q.judged, drewLast = v, now, true; d.Unnamed { // any that was not checked may be out of date
+				if q.last, drewLast = v, true; d.Unnamed { // any that was not checked may be out of date
 					q.current = slices.Clone(q.recent())
 				}
 				continue

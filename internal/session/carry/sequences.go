@@ -8,7 +8,6 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/hint"
-	"pgcarpool/internal/upstream/backend"
 )
 
 // A backend remembers the values that it has drawn, and nothing but setval, which would change the sequence
@@ -19,28 +18,16 @@ import (
 type Sequences struct {
 	current []merge.SequenceValue
 	last    merge.SequenceValue // its OID is zero if the sequence is not known
-	judged  Judgement           // when last was found readable
-}
-
-// Judgement changes when a role's right to a sequence may have: with the role, or with DDL through this node.
-type Judgement struct {
-	Settings backend.Settings
-	DDL      hint.Moment
 }
 
 // Any reports whether there is a value to fall back on.
 func (q *Sequences) Any() bool { return len(q.current) > 0 || q.last.Readable }
 
-// Last returns lastval, if the role could read it under the same Judgement.
-func (q *Sequences) Last(now Judgement) (int64, bool) {
-	return q.last.Value, q.last.Readable && q.judged == now
-}
-
 // Drew takes the values that a merged row has drawn.
-func (q *Sequences) Drew(values []merge.SequenceValue, now Judgement) {
+func (q *Sequences) Drew(values []merge.SequenceValue) {
 	for _, v := range values {
 		q.set(v)
-		q.last, q.judged = v, now
+		q.last = v
 	}
 }
 

@@ -18,6 +18,7 @@ type Statement struct {
 	Declared []uint32
 	Parsing  backend.Settings   // the session's when it was parsed
 	Source   []byte             // the whole PREPARE, if that made it
+	Offset   int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
 	Desc     *merge.Description // what its Parse fixed; nil if that is not known
 
 	Summary    *classify.Summary // valid if Classified
@@ -58,11 +59,14 @@ func (st *Statement) Params() []uint32 {
 	return st.Declared
 }
 
-// measure returns the memory of all that the client can make large. A column's name is no longer than a Name.
+// measure returns the memory of all that the client can make large.
 func (st *Statement) measure() int {
 	size := SizeOf(max(len(st.SQL), len(st.Source)), len(st.Declared))
 	if d := st.Desc; d != nil {
-		size += SizeOf(len(d.Fields)*int(unsafe.Sizeof(wire.Field{})+unsafe.Sizeof(classify.Name{})), len(d.Params))
+		size += SizeOf(0, len(d.Params))
+		for _, f := range d.Fields {
+			size += int(unsafe.Sizeof(f)) + len(f.Name)
+		}
 	}
 	return size
 }
@@ -86,7 +90,7 @@ type Statements struct {
 	spare   *Statement // for drivers that prepare anew for each row
 }
 
-// maxSpare is the longest text whose memory is kept for reuse.
+// maxSpare is the size of the largest statement whose memory is kept for reuse.
 const maxSpare = 2048
 
 // Get returns what a name stands for, or nil.
@@ -131,7 +135,7 @@ func (all *Statements) Create(p *wire.Parse, parsing backend.Settings) *Statemen
 
 // Recycle takes a statement that nothing refers to any more.
 func (all *Statements) Recycle(st *Statement) {
-	if st != nil && cap(st.SQL) <= maxSpare {
+	if st != nil && SizeOf(cap(st.SQL), cap(st.Declared)) <= maxSpare {
 		all.spare = st
 	}
 }

@@ -1,0 +1,33 @@
+package classify
+
+import (
+	"slices"
+	"testing"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+func TestDeclarations(t *testing.T) {
+	for source, want := range map[string][]string{
+		"BEGIN RETURN a % type; END":                                            nil,
+		"DECLARE a Mood; b CONSTANT s.mood := 1; c a%TYPE; BEGIN d := e; END":   {"mood"},
+		"DECLARE r t%ROWTYPE; BEGIN <<inner>> DECLARE m mood[]; BEGIN END; END": {"t", "mood"},
+		"DECLARE c CURSOR (a mood, b kind) FOR SELECT x, y z; BEGIN END":        {"mood", "kind"},
+		"DECLARE n int; a t.amount%TYPE; BEGIN END":                             {"int", "taints"},
+		"DECLARE c CURSOR (a s.t.amount % type) IS SELECT 1; BEGIN END":         {"taints"},
+		"DECLARE c CURSOR (": nil,
+	} {
+		var f Footprint
+		var got []string
+		f.AddDeclarations([]byte(source), sqltext.Dialect{StandardStrings: true, UTF8: true})
+		for _, key := range f.Refs() {
+			got = append(got, string(key.Name()))
+		}
+		if f.Effects.Has(Taints) {
+			got = append(got, "taints")
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: got %q", source, got)
+		}
+	}
+}
