@@ -243,7 +243,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
 		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true}
-		if st.Offset = c.Start; s.dialect.UTF8 {
+		if st.Offset = c.Start; s.dialect.UTF8 && c.Start < chunk { // or counting for each would take quadratic time
 			st.Offset = utf8.RuneCount(sql[:c.Start])
 		}
 		s.statements.Put(c.Name.Bytes(), st)
