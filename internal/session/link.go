@@ -78,7 +78,8 @@ type inFlight struct {
 	synced   bool // a Sync has come during a COPY that had failed already
 	resets   bool // reset settings
 
-	named int // statements that the client has asked to prepare under a name
+	inText []int // the statements of the Query before which the PREPARE of what they execute is added
+	named  int   // statements that the client has asked to prepare under a name
 
 	parsing parsingState // how far session.parsing has kept up with them
 

@@ -109,7 +109,7 @@ func beforeSuccess(out []byte) []byte {
 	return out
 }
 
-// halfPrepared reports whether a whole request has prepared a statement, and would now fail. A server never does that and goes on,
+// halfPrepared reports whether a request has prepared a statement, and would now fail. A server never does that and goes on,
 // so a driver would take the name for free, and get 42P05 from then on.
 func (s *session) halfPrepared() bool {
 	l := s.link
@@ -119,7 +119,7 @@ func (s *session) halfPrepared() bool {
 			done--
 		}
 	}
-	return done > 0 && !l.failed && !s.midPipeline
+	return done > 0 && !l.failed && l.owesReply()
 }
 
 // surviveLoss fails a request that has certainly stored nothing, with e unless it has had its error. The session has lost nothing.

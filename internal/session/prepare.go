@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
@@ -38,11 +40,35 @@ func (s *session) forwardParse(body []byte) error {
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})
 	if s.setCopy(name, st, prepared.Ready); len(name) > 0 {
 		l.named++
+		s.noteFrozen(st)
 	} else if s.nextIs(wire.MsgBind) { // mostly used once, so not worth describing
 		return nil
 	}
 	s.learn(name, st)
 	return nil
+}
+
+// noteFrozen follows the making of a named statement.
+func (s *session) noteFrozen(st *prepared.Statement) {
+	if st.Frozen = s.summaryOf(st).Plannable && st.Summary.Strings && classify.FreezesTime(st.SQL, s.dialect); st.Frozen {
+		s.link.reach.Effects |= classify.Prepares
+	}
+}
+
+// keepFrozen pins the backend for frozen statements, if there is room. If not, their times are read again, as the server
+// itself does after ANALYZE.
+func (s *session) keepFrozen() {
+	if s.holds&carry.Frozen == 0 && !s.link.reach.Effects.Has(classify.Prepares) {
+		return
+	}
+	s.holds &^= carry.Frozen
+	atOnce, stop := context.WithCancel(s.ctx)
+	stop()
+	for _, st := range s.statements.Named {
+		if st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil; st.Frozen {
+			s.holds |= carry.Frozen
+		}
+	}
 }
 
 // learn asks for the types that a statement's Parse has just fixed.

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/hint"
@@ -13,11 +15,15 @@ const acceptDDL = "SELECT FROM pg_catalog.pg_get_object_address('schema', '{pg_c
 
 // rewrite returns the text to send for a classified statement. It is the client's own, and the second result
 // nil, unless it reads a sequence's last value, or has a RESET of application_name, a PREPARE that may
-// follow a change of settings, or a CREATE SCHEMA that may follow a wait.
+// follow a change of settings, a CREATE SCHEMA that may follow a wait, or an EXECUTE that needs its PREPARE.
 func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	calls := st.Summary.SequenceCalls
+	var inText []int
+	if st == &s.query {
+		inText = s.link.inText
+	}
 	refreshes := s.link.parsing == parsingStale && st.Summary.Strings && st.Summary.Has(classify.Prepare)
-	if len(calls) == 0 && len(st.Summary.Defaults) == 0 && !refreshes && !st.Summary.Has(classify.CreateSchema) {
+	if len(calls) == 0 && len(st.Summary.Defaults) == 0 && !refreshes && len(inText) == 0 && !st.Summary.Has(classify.CreateSchema) {
 		return st.SQL, nil
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
@@ -46,6 +52,8 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 			addBefore(c, parsingSQL())
 		} else if c.Verb == classify.CreateSchema && c.Index > 0 {
 			addBefore(c, acceptDDL)
+		} else if c.Verb == classify.Execute && slices.Contains(inText, c.Index) {
+			addBefore(c, string(s.statements.Named[c.Name].Source)+"\n")
 		}
 	}
 	editCallsBefore(len(st.SQL))

@@ -19,13 +19,15 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(text *prepared.Statement, effects classify.Effects) error {
 	l, summary := s.link, text.Summary
+	l.inText = nil
 	if len(summary.Commands) == 0 && !effects.Has(needAllLent) {
 		return nil
 	}
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	if s.needsAllLent(summary, effects) {
+	all := s.needsAllLent(summary, effects)
+	if all {
 		if err := s.lendAll(); err != nil {
 			return err
 		}
@@ -47,21 +49,40 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 		case c.Verb != classify.Execute:
 			s.lendName(name.Bytes(), st)
 		default:
-			absent := !s.has(name.Bytes(), st, prepared.Ready)
-			if err := s.lendToExecute(name, st, text); err != nil {
+			if err := s.accountForExecute(st, text); err != nil {
 				return err
 			}
-			early = early || absent && c.Index > 0
+			behind := c.Index > 0 && !s.has(name.Bytes(), st, prepared.Ready)
+			if behind && !all && s.preparesInText(summary, effects, st) {
+				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+				s.statements.SetCopy(st, prepared.Absent)
+				l.noteLent(name)
+				l.inText = append(l.inText, c.Index)
+			} else if err := s.provide(name.Bytes(), st); err != nil {
+				return err
+			} else {
+				early = early || behind
+			}
 		}
 	}
-	if early && effects.Has(classify.Creates|classify.ChangesSchema|classify.Dynamic) {
+	if early && effects.Has(makesTables) {
 		l.run("DISCARD PLANS") // so that EXECUTE finds the tables that the text has made by then
 	}
 	return nil
 }
 
-// lendToExecute accounts for a statement that an EXECUTE will run, and lends it.
-func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement) error {
+const makesTables = classify.Creates | classify.ChangesSchema | classify.Dynamic
+
+// preparesInText reports whether a statement's PREPARE should go into a Query, just ahead of its EXECUTE. What precedes
+// that may make its tables, or have to come before the transaction's snapshot, which a Parse takes.
+func (s *session) preparesInText(text *classify.Summary, effects classify.Effects, st *prepared.Statement) bool {
+	matters := effects.Has(makesTables|classify.AnyPath) || len(text.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
+	misread := s.isDated(st) || st.Summary.Strings && effects.Has(classify.Adjusts|classify.AnySetting)
+	return matters && st.Source != nil && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
+}
+
+// accountForExecute accounts for a statement that an EXECUTE will run.
+func (s *session) accountForExecute(st, text *prepared.Statement) error {
 	l, summary := s.link, s.summaryOf(st)
 	if summary.Only() == classify.Prepare { // what it makes stays on the backend, like a function's
 		made := summary.Commands[0].Name
@@ -87,7 +108,7 @@ func (s *session) lendToExecute(name classify.Name, st, text *prepared.Statement
 			l.reach.Effects |= classify.Opaque
 		}
 	}
-	return s.provide(name.Bytes(), st)
+	return nil
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -142,7 +163,7 @@ func (s *session) lendAll() error {
 		return err
 	}
 	for name, st := range s.statements.Named {
-		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || slices.Contains(l.lent, name)) {
+		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
 			continue
 		}
 		lend := func() error { return s.lendAsMade(name, st) }
@@ -205,6 +226,7 @@ func (s *session) settleStatements() error {
 			return err
 		}
 	}
+	s.keepFrozen()
 	return s.reclaimStatements()
 }
 
@@ -248,6 +270,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		}
 		s.statements.Put(c.Name.Bytes(), st)
 		s.statements.SetCopy(st, prepared.Ready)
+		s.noteFrozen(st)
 		l.noteLent(c.Name)
 		l.reach.Effects |= classify.Releases
 	case classify.Deallocate:
@@ -270,7 +293,7 @@ func (s *session) reclaimStatements() error {
 	}
 	for names := range slices.Chunk(l.lent, 256) {
 		for _, name := range names {
-			if st := s.statements.Named[name]; st != nil {
+			if st := s.statements.Named[name]; st != nil && !st.Frozen {
 				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
 				s.statements.SetCopy(st, prepared.Absent)
 			}

@@ -13,4 +13,4 @@ Parse, or under other settings, has no such text. It is given first as before, a
 **Left:** That second kind still fails with 42P01 if its table does not exist before the query, and takes the snapshot. The first kind does
 not fail with 0A000 in such a query if its result has changed. Splitting the query would change where its transaction ends.
 
-**Test:** The scripts on `EXECUTE` in test/sessions/testdata/plans.txt.
+**Test:** The scripts on `EXECUTE` in test/sessions/testdata/plans.txt, and `TestExecuteTakesNoSnapshotBeforeTheLockInItsQuery`.

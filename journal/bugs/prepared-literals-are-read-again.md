@@ -1,16 +1,23 @@
-# A prepared statement's literals are read at another time (open)
+# A prepared statement's literals were read at another time (partly open)
 
 **Found by:** an earlier test of 0.1.0 (the first two parts of `wrong-prepared-literals-are-read-at-another-time`).
 
-**How it shows:** A prepared `'now'` changes between transactions. After `SET TimeZone` and DDL on its table, a prepared time keeps the old zone.
+**How it showed:** A prepared `'now'` changed between transactions. After `SET TimeZone` and DDL on its table, a prepared time kept the old zone.
 
 **Cause:** The server reads literals at the Parse, and again whenever the statement is invalidated: by DDL, `ANALYZE`, or an overflow of its
 queue of such messages. The proxy parses in each lease, with the settings of the first Parse.
 
-**Why it is not fixed:** Only a backend that keeps the statement knows whether it has been invalidated. These were weighed, and none was built:
+**Fix:** A named statement with a clock word that its text types as a date or time pins its backend, if there is room for a pin. Few
+applications keep such a statement for long, since its time would stand still.
 
-- Writing the time into the text needs the literal's type, which the server does not tell, and would keep the old time after DDL.
-- Using the present settings mends the second part, and breaks the common case in which there was no DDL.
-- Counting any DDL as an invalidation misreads the literal after DDL on other tables, and misses `ANALYZE`.
-- Pinning the backend is exact. But drivers prepare every query for good, so one `'today'` in a query, even as plain text, would pin
-  every client, and most would then get 53300.
+**Cost:** That client's inserts do not merge until the statement is deallocated.
+
+**Left:** Without a type, or without room, the time is read again in each transaction, which the server may do too. And a literal keeps
+its old zone after DDL. Only a backend that has kept the statement knows whether it was invalidated. These were weighed and not built:
+
+- Pinning for every clock word. Drivers prepare each query for good, so one `'today'` as plain text would pin every client.
+- Writing the time into the text. It would stay after DDL, when the server reads it again.
+- Using the present zone. That breaks the common case, in which there was no DDL.
+- Counting any DDL as an invalidation. That misreads the literal after DDL on other tables, and misses `ANALYZE`.
+
+**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, and `TestLiteralScripts` in test/merging.

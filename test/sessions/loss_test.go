@@ -87,3 +87,19 @@ func TestBackendLostWhilePreparingLeavesNoNameTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestBackendLostBeforeAFlushedDescribeLeavesNoNameTaken(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		client := s.proxied.Dial(t)
+		rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+			return m.Is(faultlink.ToClient, 'T') && bytes.HasPrefix(m.Body[2:], []byte("flushed"))
+		}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut})
+		r.SetRule(rule)
+		if first := client.Do(parseMessages(t, "P p SELECT 1 AS flushed | Ds p | H | S")); len(hit) == 0 || !first.Failed() {
+			t.Fatalf("the preparing was not cut:\n%v", first)
+		}
+		if again := client.Do(parseMessages(t, "P p SELECT 1 AS flushed | S")); again.Code() != "" {
+			t.Errorf("want it prepared, or the session ended:\n%v", again)
+		}
+	})
+}

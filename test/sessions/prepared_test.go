@@ -77,6 +77,21 @@ func TestPrepareTransactionDoesNotWaitForItsOwnLocks(t *testing.T) {
 	})
 }
 
+func TestExecuteTakesNoSnapshotBeforeTheLockInItsQuery(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c, writer := s.proxied.Dial(t), s.behind.Dial(t)
+		c.MustQuery(t, "PREPARE q AS SELECT count(*) FROM keyless")
+		writer.MustQuery(t, "BEGIN; INSERT INTO keyless VALUES ('late')")
+		c.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+		harness.Must(t, c.Send(harness.Query("LOCK keyless; EXECUTE q")))
+		awaitLockWait(t, s.behind, "keyless")
+		writer.MustQuery(t, "COMMIT")
+		if got := c.Receive().Rows(); len(got) != 1 || got[0] != "1" {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
 // The server reads no more while it writes a large result.
 func TestLargeStatementIsParsedAgainBehindALargeResult(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
@@ -98,6 +113,9 @@ func TestProxyAnswersNothingThatTheServerRefuses(t *testing.T) {
 			}
 		}
 		for _, play := range []struct{ first, elsewhere, refused, code string }{
+			{"SELECT nextval('spare')", "SELECT", "DELETE FROM t WHERE id IN lastval()", "42601"},
+			{"SELECT", "SELECT", "INSERT INTO t VALUES currval('spare')", "42601"},
+			{"SELECT", "SELECT", "SELECT pg_catalog. 1", "42601"},
 			{"SELECT nextval('spare')", "REVOKE ALL ON spare FROM app, other", "SELECT lastval()", "42501"},
 			{"SELECT nextval('t_id_seq')", "DROP TABLE t CASCADE", "SELECT lastval()", undrawn},
 			{

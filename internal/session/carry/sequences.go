@@ -75,10 +75,13 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, own, past *h
 		return
 	}
 	e.CopyTo(call.Start)
-	if call.AsTable { // where only the likes of a call may stand
-		e.Add("COALESCE")
+	before, after := " ", " " // parentheses would mend bad syntax, such as IN lastval()
+	if call.AsTable {         // where only the likes of a call may stand
+		before, after = "COALESCE(", ")"
+	} else if call.InBlock {
+		before, after = "(", ")"
 	}
-	e.Add("(")
+	e.Add(before)
 	if name == "lastval" {
 		e.Add(q.lastvalCase(call.NoSubquery || own.MayDraw()))
 	} else {
@@ -86,7 +89,7 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, own, past *h
 	}
 	e.Add(" ELSE ")
 	e.CopyTo(call.End)
-	e.Add(" END)")
+	e.Add(" END" + after)
 	if call.AsTable && !call.Aliased {
 		e.Add(" AS " + name)
 	}

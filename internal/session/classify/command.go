@@ -49,12 +49,10 @@ func (sc *scanner) query(c cursor) {
 		return
 	}
 	verb := Other
-	switch c.take("pg_catalog", "."); {
-	case c.tok.Kind == sqltext.Number && string(c.lexer.Text(c.tok)) == "1":
+	switch qualified := c.take("pg_catalog", "."); {
+	case !qualified && c.tok.Kind == sqltext.Number && string(c.lexer.Text(c.tok)) == "1":
 		verb = Ping
 		c.advance()
-	case c.take("lastval", "(", ")"):
-		verb = LastVal
 	case c.take("pg_advisory_unlock_all", "(", ")"):
 		verb = UnlockAll
 	case c.take("pg_cancel_backend", "("):
@@ -195,7 +193,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 		sc.form, sc.inert = definition, !c.finds("as") || !c.finds("table") && !c.finds("materialized")
 		sc.out.Effects |= Creates // search_path may start with pg_temp
 		if c.is("schema") && sc.depth == 0 {
-			sc.addCommand(Command{Verb: CreateSchema, Head: sc.tok.Start})
+			sc.add(CreateSchema)
 		}
 		if c.take("or", "replace"); !c.takeTemporary() {
 			sc.changesSchema(c)
@@ -278,7 +276,7 @@ func (sc *scanner) addCommand(c Command) {
 		needed = s.Count == 0
 	case Commit, Rollback, Savepoint, RollbackTo, Release: // late ones matter only to an UNLISTEN before them
 		needed = len(s.Commands) < sc.room/2 || s.Has(Unlisten, UnlistenAll)
-	case Ping, LastVal, UnlockAll, CloseAll, Listen: // these matter only if the session answers them itself
+	case Ping, UnlockAll, CloseAll, Listen: // these matter only if the session answers them itself
 		needed = len(s.Commands) < sc.room/2
 	case CreateSchema: // one without acceptDDL still runs
 		needed = len(s.Commands) < sc.room/2
@@ -448,7 +446,7 @@ func (sc *scanner) prepare(c cursor) {
 	name, ok := c.name(&sc.out.name)
 	for ok && !c.atEnd() {
 		if c.take("as") && !c.atEnd() {
-			sc.addCommand(Command{Verb: Prepare, Name: name, Head: sc.tok.Start, Start: c.tok.Start})
+			sc.addCommand(Command{Verb: Prepare, Name: name, Start: c.tok.Start})
 			return
 		}
 		c.advance()
@@ -490,6 +488,7 @@ func (sc *scanner) adoptCalls(block *Summary, offset int) {
 	sc.ended = sc.ended || block.Has(Commit, Rollback)
 	for _, call := range block.SequenceCalls {
 		call.Start, call.End, call.ArgStart, call.ArgEnd = call.Start+offset, call.End+offset, call.ArgStart+offset, call.ArgEnd+offset
+		call.InBlock = true
 		call.AfterEnd = sc.ended // a loop may come back to it
 		sc.addSequenceCall(call)
 	}

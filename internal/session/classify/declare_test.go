@@ -7,6 +7,17 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 )
 
+func TestFreezesTime(t *testing.T) {
+	for expression, want := range map[string]bool{
+		"'now'::timestamptz": true, "CAST('Today' AS date)": true, "timestamp with time zone $$tomorrow$$": true, "'[,now)'::tstzrange": true,
+		"'now'::text::date": false, "date = 'today'": false, "'2020-01-01'::date": false, "'now' AS word": false,
+	} {
+		if got := FreezesTime([]byte("SELECT "+expression), sqltext.Dialect{StandardStrings: true}); got != want {
+			t.Errorf("%s: got %v", expression, got)
+		}
+	}
+}
+
 func TestDeclarations(t *testing.T) {
 	for source, want := range map[string][]string{
 		"BEGIN RETURN a % type; END":                                            nil,

@@ -136,8 +136,12 @@ func (sc *scanner) run() {
 		sc.form, sc.inert, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
 		sc.out.target = sc.out.target[:0]
 		commands := len(sc.out.Commands)
+		head := sc.tok.Start
 		sc.command()
 		end := sc.statement()
+		for i := commands; i < len(sc.out.Commands); i++ {
+			sc.out.Commands[i].Head = head
+		}
 		if commands < len(sc.out.Commands) {
 			sc.out.Commands[commands].End = end
 		}

@@ -58,7 +58,7 @@ type Command struct {
 	Index      int  // among the text's statements
 	Name       Name // of the statement, channel or savepoint
 	Start, End int  // Start only for Prepare: the text after AS
-	Head       int  // for Prepare and CreateSchema, where the whole statement starts
+	Head       int  // where the whole statement starts
 }
 
 // Verb is the kind of a Command.
@@ -69,7 +69,6 @@ const (
 	Other     Verb = iota
 	Insert         // an INSERT, perhaps inside or behind a WITH
 	Ping           // exactly SELECT 1
-	LastVal        // exactly SELECT lastval()
 	UnlockAll      // exactly SELECT pg_advisory_unlock_all()
 	Begin          // a BEGIN that cannot fail
 	Start          // the same, spelled START TRANSACTION
@@ -132,5 +131,6 @@ type SequenceCall struct {
 	NoSubquery       bool // the statement allows none here
 	AsTable          bool // it stands in a FROM clause
 	Aliased          bool // and has a name there
+	InBlock          bool // it is in PL/pgSQL, where IF ends at the first THEN outside parentheses
 	AfterEnd         bool // a transaction ends earlier in the text
 }

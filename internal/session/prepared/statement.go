@@ -25,6 +25,7 @@ type Statement struct {
 	Classified bool
 	Signal     func() // what it does when it has completed, if it stands in for pg_cancel_backend or the like
 	Bound      bool   // a backend has been given a Bind of it
+	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
 	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
 
 	copy  Copy   // valid during lease
