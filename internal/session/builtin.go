@@ -116,9 +116,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.Begin, classify.Start:
 		return only
 	case classify.UnlockAll: // every login may call it, but not every role
-		_, hasRole := s.settings.Get(roleSetting)
-		_, hasUser := s.settings.Get(userSetting)
-		return !hasRole && !hasUser
+		return !s.knows(roleSetting) && !s.knows(userSetting)
 	case classify.Deallocate:
 		return only && s.statements.Get(c.Name.Bytes()) != nil
 	case classify.ResetAll:

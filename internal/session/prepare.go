@@ -97,7 +97,7 @@ func (s *session) awaitBind() (keep bool, err error) {
 	for more := false; !more; {
 		if more, err = s.awaitMore(0, false); err != nil {
 			return false, err
-		} else if !more && (s.m.pool.Needed() || s.m.draining.Load() || s.killed.Load() || !l.conn.Alive()) {
+		} else if !more && (s.m.pool.Needed() || s.m.draining() || s.killed.Load() || !l.conn.Alive()) {
 			return false, nil
 		}
 	}

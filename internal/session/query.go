@@ -40,7 +40,7 @@ func (s *session) noteQuery(body []byte) *prepared.Statement {
 	if err != nil {
 		return nil
 	}
-	s.statements.Recycle(s.statements.Put(nil, nil))
+	s.statements.Put(nil, nil)
 	s.query.SQL, s.query.Classified, s.queryNoted = sql, s.query.Classified && s.queryNoted, true
 	return &s.query
 }

@@ -32,6 +32,15 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 			return err
 		}
 	}
+	if summary.Runs && summary.Has(classify.DeallocateAll) { // if the commit fails, only the backend's list will show it
+		for name, st := range s.statements.Named {
+			if s.lendName(name.Bytes(), st); len(l.send) > maxAhead {
+				if err := s.catchUp(); err != nil {
+					return err
+				}
+			}
+		}
+	}
 	var met map[classify.Name]bool // all lending precedes the text, so a name's first command decides
 	early := false                 // a statement is parsed ahead of others that precede its EXECUTE
 	for i := range summary.Commands {

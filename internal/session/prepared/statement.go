@@ -134,7 +134,8 @@ func (all *Statements) Create(p *wire.Parse, parsing backend.Settings) *Statemen
 	return st
 }
 
-// Recycle takes a statement that nothing refers to any more.
+// Recycle takes a statement that nothing refers to any more. While the client has a backend, a portal may refer to any
+// that was ever stored.
 func (all *Statements) Recycle(st *Statement) {
 	if st != nil && SizeOf(cap(st.SQL), cap(st.Declared)) <= maxSpare {
 		all.spare = st
