@@ -44,15 +44,16 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		e.Refreshes = append(e.Refreshes, c.Index)
 	}
 	for i := range st.Summary.Commands {
-		if c := &st.Summary.Commands[i]; s.restoresAfter(st, c) {
+		switch c := &st.Summary.Commands[i]; {
+		case s.restoresAfter(st, c):
 			editCallsBefore(c.End)
 			e.CopyTo(c.End)
 			e.Add(";" + s.namingSQL(c))
-		} else if refreshes && c.Verb == classify.Prepare && c.Index > 0 {
+		case refreshes && c.Verb == classify.Prepare && c.Index > 0:
 			addBefore(c, parsingSQL())
-		} else if c.Verb == classify.CreateSchema && c.Index > 0 {
+		case c.Verb == classify.CreateSchema && c.Index > 0:
 			addBefore(c, acceptDDL)
-		} else if c.Verb == classify.Execute && slices.Contains(inText, c.Index) {
+		case c.Verb == classify.Execute && slices.Contains(inText, c.Index):
 			addBefore(c, string(s.statements.Named[c.Name].Source)+"\n")
 		}
 	}

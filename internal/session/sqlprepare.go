@@ -33,46 +33,48 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 		}
 	}
 	if summary.Runs && summary.Has(classify.DeallocateAll) { // if the commit fails, only the backend's list will show it
-		for name, st := range s.statements.Named {
-			if s.lendName(name.Bytes(), st); len(l.send) > maxAhead {
-				if err := s.catchUp(); err != nil {
-					return err
-				}
-			}
+		if err := s.lendAllNames(); err != nil {
+			return err
 		}
 	}
+	return s.lendNamed(text, effects, all)
+}
+
+// lendNamed lends what the text's own commands name. all says that lendAll has come before.
+func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, all bool) error {
+	l, summary := s.link, text.Summary
 	var met map[classify.Name]bool // all lending precedes the text, so a name's first command decides
 	early := false                 // a statement is parsed ahead of others that precede its EXECUTE
 	for i := range summary.Commands {
 		c := &summary.Commands[i]
-		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || met[c.Name] {
+		st := s.statements.Named[c.Name]
+		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || st == nil || met[c.Name] {
 			continue
 		}
 		if met == nil {
 			met = map[classify.Name]bool{}
 		}
 		met[c.Name] = true
-		name, st := c.Name, s.statements.Named[c.Name]
-		switch {
-		case st == nil:
-		case c.Verb != classify.Execute:
-			s.lendName(name.Bytes(), st)
-		default:
-			if err := s.accountForExecute(st, text); err != nil {
-				return err
-			}
-			behind := c.Index > 0 && !s.has(name.Bytes(), st, prepared.Ready)
-			if behind && !all && s.preparesInText(summary, effects, st) {
-				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-				s.statements.SetCopy(st, prepared.Absent)
-				l.noteLent(name)
-				l.inText = append(l.inText, c.Index)
-			} else if err := s.provide(name.Bytes(), st); err != nil {
-				return err
-			} else {
-				early = early || behind
-			}
+		name := c.Name.Bytes()
+		if c.Verb != classify.Execute {
+			s.lendName(name, st)
+			continue
 		}
+		if err := s.accountForExecute(st, text); err != nil {
+			return err
+		}
+		behind := c.Index > 0 && !s.has(name, st, prepared.Ready)
+		if behind && !all && s.preparesInText(summary, effects, st) {
+			l.close(wire.KindStatement, name, op{hidden: true})
+			s.statements.SetCopy(st, prepared.Absent)
+			l.noteLent(c.Name)
+			l.inText = append(l.inText, c.Index)
+			continue
+		}
+		if err := s.provide(name, st); err != nil {
+			return err
+		}
+		early = early || behind
 	}
 	if early && effects.Has(makesTables) {
 		l.run("DISCARD PLANS") // so that EXECUTE finds the tables that the text has made by then
@@ -221,6 +223,17 @@ func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
 		s.parseAgain(name, st, nil, prepared.StandIn, nil)
 	}
+}
+
+func (s *session) lendAllNames() error {
+	for name, st := range s.statements.Named {
+		if s.lendName(name.Bytes(), st); len(s.link.send) > maxAhead {
+			if err := s.catchUp(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // settleStatements moves the backend's changes to the client's statements into the session.
