@@ -61,8 +61,9 @@ func (s *session) probeSequences() error {
 	s.m.metrics.probes.sequences.Inc()
 	d, deadline := s.link.draws(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, firstLockWait))
-	if wire.HasCode(err, wire.CodeLockTimeout) {
+	if s.link.drawsUnread = false; wire.HasCode(err, wire.CodeLockTimeout) {
 		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
+			s.link.drawsUnread = true
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ type link struct {
 
 	signs        hint.Signs
 	absent       absence
+	drawsUnread  bool // a prepared transaction keeps its sequences from being read
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
 
 	// The messages under way.
@@ -127,7 +128,6 @@ func (t *transaction) forgetTransaction() {
 func (l *link) nextTransaction(holds carry.Holds) {
 	if holds&carry.Unread != 0 { // all must be read again
 		l.transaction = transaction{footprint: l.footprint, possible: l.possible, reach: l.reach, runs: l.runs, lent: l.lent, channel: l.channel}
-		l.ended = true // and only the backend knows what it has drawn
 		return
 	}
 	if l.earlier.Add(&l.footprint); holds&carry.Temporary == 0 { // or its definitions may yet run

@@ -31,7 +31,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
 			var past *hint.Reach
-			if calls[0].AfterEnd || s.link.ended {
+			if calls[0].AfterEnd || s.link.ended || s.link.drawsUnread {
 				past = &s.link.reach
 			}
 			s.sequences.EditCall(e, calls[0], own, past)

@@ -68,7 +68,7 @@ func TestPrepareTransactionDoesNotWaitForItsOwnLocks(t *testing.T) {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "INSERT INTO child SELECT FROM generate_series(1, 5)")
 		for _, work := range []string{"LOCK keyless; PREPARE q AS SELECT count(*) FROM keyless", "TRUNCATE child RESTART IDENTITY; INSERT INTO child SELECT"} {
-			for _, sql := range []string{"BEGIN", work, "PREPARE TRANSACTION 'own'", "COMMIT PREPARED 'own'"} {
+			for _, sql := range []string{"BEGIN", work, "PREPARE TRANSACTION 'own'", "SELECT 2", "COMMIT PREPARED 'own'"} {
 				c.MustQuery(t, sql)
 			}
 		}
