@@ -10,6 +10,7 @@ import (
 	"pgcarpool/internal/front/dock"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -90,6 +91,7 @@ func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool
 	}
 	switch s.habit = outOfHabit; {
 	case s.link != nil: // for a replay
+	case r.runs() && s.isPing(st) && s.m.pool.Down(): // or its client's pool would keep a useless connection
 	case r.runs():
 		done, err = s.builtin(r, st)
 	default:
@@ -99,6 +101,11 @@ func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool
 		s.forget(st)
 	}
 	return done, err
+}
+
+func (s *session) isPing(st *prepared.Statement) bool {
+	summary := s.summaryOf(st)
+	return summary.Count == 0 || summary.Has(classify.Ping)
 }
 
 // forget undoes recognise.

@@ -47,6 +47,9 @@ func TestNothingLearntOutlivesARestore(t *testing.T) {
 			return admin.Value(t, "SELECT amount FROM payment WHERE id = "+strings.Join(id, "")), value(c, "SELECT current_setting('app.' || 'tenant', true)")
 		}
 		play(s.admin)
+		harness.Eventually(t, "the backend to come back", func() bool { // the answer does not wait for that
+			return proxy.Metrics(t).Sum("pgcarpool_backends_leased", `class="session"`) == 0
+		})
 
 		harness.Must(t, s.Shutdown())
 		harness.Must(t, backup.Restart(t.Context()))

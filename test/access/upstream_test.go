@@ -238,3 +238,20 @@ func TestHalfOpenLinkHoldsNoClient(t *testing.T) {
 		expect(t, "a statement sent into the link", c.Query("SELECT count(*) FROM t").Code(), "08006")
 	})
 }
+
+func TestPingFailsWhileNoPrimaryAnswers(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "2s")
+	c := s.app.Via(proxy.Addr).Dial(t)
+	pings := []harness.Step{harness.Query("SELECT 1"), harness.Query("-- ping"), harness.Extended("SELECT 1")}
+	harness.Must(t, s.Shutdown())
+	proxy.AwaitLog(t, "cannot reach a writable database")
+	for _, ping := range pings {
+		expect(t, "during the outage", c.Do(ping).Code(), "57P03")
+	}
+	harness.Must(t, s.Restart(t.Context()))
+	proxy.AwaitReady(t)
+	for _, ping := range pings {
+		expect(t, "failed afterwards", c.Do(ping).Failed(), false)
+	}
+}

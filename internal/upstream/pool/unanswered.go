@@ -54,7 +54,8 @@ func (p *Pool) gotNoAnswer(d *dial, err error, now time.Time) {
 
 // abandon keeps the slot of a dial until its process has ended. Its lock has then been granted, so the login may dial again.
 func (p *Pool) abandon(s *slot, late *backend.Unanswered) {
-	if s.state = closing; s.queue.class == Lookup { // which has few places, and serves all logins
+	s.state, s.resting = closing, true // it will run nothing
+	if s.queue.class == Lookup {       // which has few places, and serves all logins
 		p.refund(s)
 	}
 	ctx, cancel := context.WithTimeout(p.calm, longestAbandoned)
