@@ -7,6 +7,7 @@ import (
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -66,7 +67,8 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
 	c.request, c.waiter.noBlock = r, !mayBlock
-	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, r.StatementTimeout)
+	timeout, _ := r.timeout()
+	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, timeout)
 	t, err := c.findTemplate(r)
 	if err != nil {
 		if !errors.Is(err, sqltext.ErrNotInsert) {
@@ -76,8 +78,8 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		return
 	}
 	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
-	if c.row.deadline = batch.Never; r.StatementTimeout > 0 {
-		c.row.deadline = now + r.StatementTimeout
+	if c.row.deadline = batch.Never; timeout > 0 {
+		c.row.deadline = now + timeout
 	}
 	c.engine.metrics.parked.Add(1)
 	c.template = t
@@ -119,6 +121,9 @@ func (c *Client) Finish() *Result {
 			break
 		}
 		c.attempt()
+	}
+	if _, fatal := c.request.timeout(); fatal && c.result.Outcome == Refused && c.result.Err.Code == wire.CodeCancelled && c.engine.now() >= c.row.deadline {
+		c.result.Err = ErrTransactionTimeout
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome, c.row.ranAlone)

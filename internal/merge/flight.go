@@ -41,11 +41,18 @@ type flight struct {
 // flights keeps the buffers of past flights.
 var flights = sync.Pool{New: func() any { return new(flight) }}
 
-// fly runs the flight that the queue has reserved, given a backend or the reason for having none.
-func (q *queue) fly(l lease, err error) {
-	e, f := q.engine, flights.Get().(*flight)
-	f.backend = l
-	ok := f.run(q, err)
+// board gives the flight that the queue has reserved its backend, if there is one, and its batch.
+func (q *queue) board(l lease) *flight {
+	f := flights.Get().(*flight)
+	f.engine, f.queue, f.backend, f.hurried, f.repeats = q.engine, q, l, false, 0
+	f.takeBatch()
+	return f
+}
+
+// fly runs a flight, and ends its lease. err is the reason for having none.
+func (f *flight) fly(err error) {
+	e, l := f.engine, f.backend
+	ok := f.run(err)
 	switch {
 	case err != nil:
 	case !ok:
@@ -61,9 +68,7 @@ func (q *queue) fly(l lease, err error) {
 }
 
 // run is all of a flight. It reports false after a panic, when its backend and buffers are in no known state.
-func (f *flight) run(q *queue, noBackend error) (ok bool) {
-	f.engine, f.queue, f.hurried, f.repeats = q.engine, q, false, 0
-	f.takeBatch()
+func (f *flight) run(noBackend error) (ok bool) {
 	panicked := f.engine.flushPanics.Run(func() {
 		switch {
 		case noBackend == nil:
@@ -75,7 +80,7 @@ func (f *flight) run(q *queue, noBackend error) (ok bool) {
 		}
 	})
 	// The next flush starts before this one's clients are woken.
-	q.finish(f)
+	f.queue.finish(f)
 	if panicked == nil {
 		f.wake()
 		panicked = f.engine.flushPanics.Run(f.runSuspects)

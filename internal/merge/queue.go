@@ -64,24 +64,25 @@ func (e *Engine) queueFor(key queueKey) *queue {
 	return q
 }
 
-// ownFlightRows is the largest batch that a client flushes on its own goroutine.
-const ownFlightRows = 8
-
-// park hands r over to the queue. If that starts a small flush and a backend is
-// free, a caller that may block runs it, since waking another thread would take as long.
+// park hands r over to the queue. If that starts a flush of r alone and a backend is free, a caller that may block
+// runs it, since waking another thread would take as long. It never runs one with others' rows, whose waits would hide its cancel.
 func (q *queue) park(r *row, mayBlock bool) {
 	q.mu.Lock()
 	r.queue.Store(q)
 	q.rows.Add(r.entry())
 	start := q.reserve(q.engine.now())
-	small := q.rows.Len() <= ownFlightRows
+	alone := q.rows.Len() == 1
 	q.mu.Unlock()
 	if !start {
 		return
 	}
-	if small && mayBlock {
+	if alone && mayBlock {
 		if l, err := q.engine.server.lease(q.engine.noWait, pool.Flush, q.scope); err == nil {
-			q.fly(l, nil)
+			if f := q.board(l); len(f.rows) == 1 && f.rows[0] == r {
+				f.fly(nil)
+			} else {
+				q.engine.spawn(func() { f.fly(nil) })
+			}
 			return
 		}
 	}
@@ -188,7 +189,10 @@ func (q *queue) advance(now time.Duration) {
 }
 
 func (q *queue) launch() {
-	q.engine.spawn(func() { q.fly(q.engine.server.lease(q.engine.ctx, pool.Flush, q.scope)) })
+	q.engine.spawn(func() {
+		l, err := q.engine.server.lease(q.engine.ctx, pool.Flush, q.scope)
+		q.board(l).fly(err)
+	})
 }
 
 // reserve reports whether a flight is due, which the caller must then run, and

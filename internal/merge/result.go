@@ -22,7 +22,7 @@ type Request struct {
 	// changed since, the outcome is Replay, and the session must fail as the server would.
 	Described *Description
 	// The client's own timeouts; zero is none.
-	StatementTimeout, LockTimeout time.Duration
+	StatementTimeout, LockTimeout, TransactionTimeout time.Duration
 	// Waited is how much of the park timeout has passed before the request could be read.
 	Waited time.Duration
 }
@@ -30,6 +30,14 @@ type Request struct {
 var noParams wire.Bind
 
 func (r *Request) bind() *wire.Bind { return cmp.Or(r.Bind, &noParams) }
+
+// timeout returns how long the statement, which is its whole transaction, may take, and whether transaction_timeout sets that.
+func (r *Request) timeout() (limit time.Duration, ofTransaction bool) {
+	if r.TransactionTimeout > 0 && (r.StatementTimeout == 0 || r.TransactionTimeout <= r.StatementTimeout) {
+		return r.TransactionTimeout, true
+	}
+	return r.StatementTimeout, false
+}
 
 // Outcome is what became of a Request.
 type Outcome uint8
@@ -43,6 +51,7 @@ const (
 	// messages alone, and acknowledge only a flushed commit.
 	Replay
 	// Refused means that the row is certainly not stored. Send Err, which may be the server's.
+	// If that is ErrTransactionTimeout, end the connection too.
 	Refused
 	// Uncertain means that the row may be stored. Send Err and end the connection.
 	Uncertain
@@ -111,6 +120,9 @@ var ErrOverdue = &wire.Error{
 	Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
 	Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
 }
+
+// ErrTransactionTimeout is the server's error for a transaction that has outlasted its client's transaction_timeout.
+var ErrTransactionTimeout = wire.Fatalf("25P04", "terminating connection due to transaction timeout")
 
 // The results of a statement that stops waiting. They are shared, and never change.
 var (

@@ -25,7 +25,7 @@ type row struct {
 	bytes       int
 	arrived     time.Duration
 	pause       time.Duration // that its client usually makes between inserts
-	deadline    time.Duration // of its client's statement_timeout
+	deadline    time.Duration // of its client's statement_timeout or transaction_timeout
 	lockTimeout time.Duration
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
 	blockedAt   time.Duration // when it began to wait for a lock; zero if it has not

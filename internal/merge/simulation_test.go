@@ -137,6 +137,31 @@ func TestSlowRowTimesOutNoBatchMate(t *testing.T) {
 	}
 }
 
+// The second client's row starts the flush and turns out to be blocked, and its batch mate's commit then waits for a standby.
+func TestCancelIsNotHeldUpByAnotherRowsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDatabase(1, 4)
+		e := newNode(t, d, 8)
+		mate, blocked := newModelClient(e), newModelClient(e)
+		mate.insertNumber(1, 0)
+		free := time.Now().Add(time.Minute)
+		d.commit, d.lockedTill = time.Hour, func(n int) time.Time { return map[int]time.Time{3: free}[n] }
+		q := mate.queue
+		q.putBack(nil, afterPause)
+		var wg sync.WaitGroup
+		wg.Go(func() { mate.insertNumber(2, 0) })
+		synctest.Wait()
+		q.timer.Stop()
+		time.Sleep(maxRetryPause)
+		time.AfterFunc(time.Second, blocked.Cancel)
+		if r := blocked.insertNumber(3, 0); r.Outcome != Refused || time.Now().After(free) {
+			t.Errorf("the cancelled row has the outcome %d, %v after its lock has gone", r.Outcome, time.Since(free))
+		}
+		wg.Wait()
+		time.Sleep(time.Minute) // for the timers that are left
+	})
+}
+
 // measured is the second half of a run.
 type measured struct {
 	rate, batch float64

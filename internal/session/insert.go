@@ -8,6 +8,7 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -26,7 +27,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 	}
 	s.request = merge.Request{
 		SQL: st.SQL, Params: st.Params(), Described: st.Desc,
-		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, Waited: s.readDelay.take(),
+		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, TransactionTimeout: s.transactionTimeout(), Waited: s.readDelay.take(),
 	}
 	if r.binds {
 		s.request.Bind = &s.bind
@@ -35,6 +36,15 @@ func (s *session) offer(st *prepared.Statement) bool {
 	s.setState(Merging)
 	s.merger.Start(&s.request, !s.docked)
 	return true
+}
+
+// transactionTimeout returns the client's transaction_timeout, which older servers lack.
+func (s *session) transactionTimeout() time.Duration {
+	if value, set := s.settings.Get("transaction_timeout"); set {
+		limit, _ := backend.ParseDuration(value)
+		return limit
+	}
+	return s.watched.TransactionTimeout
 }
 
 // answerInsert waits for the merge engine, and answers the request unless it must pass through.
@@ -64,6 +74,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		}
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
+		if result.Err == merge.ErrTransactionTimeout {
+			return true, result.Err
+		}
 		return true, s.refuse(withSeverity(result.Err, "ERROR"), true)
 	case merge.Uncertain:
 		s.m.metrics.ended.uncertain.Inc()

@@ -129,3 +129,33 @@ func TestWideResultsPassThrough(t *testing.T) {
 		}, fewBackends...)
 	})
 }
+
+func TestTransactionTimeoutEndsAWaitingRow(t *testing.T) {
+	const limit = "transaction_timeout = '2s'"
+	type way struct{ before, atLogin, set, hold string }
+	eachNamed(t, map[string]way{
+		"set, behind a table":      {set: "SET " + limit, hold: "LOCK TABLE t"},
+		"at login, behind a key":   {atLogin: "2s", hold: "INSERT INTO t VALUES (0)"},
+		"default, behind a table":  {before: "DO $$ BEGIN EXECUTE format($f$ALTER DATABASE %I SET " + limit + "$f$, current_database()); END $$", hold: "LOCK TABLE t"},
+		"beside a longer deadline": {set: "SET statement_timeout = '1h'; SET " + limit, hold: "LOCK TABLE t"},
+	}, func(t *testing.T, w way) {
+		t.Parallel()
+		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+			if pg.Install.Major < 17 {
+				t.Skip("transaction_timeout came with PostgreSQL 17")
+			}
+			s := newStage(t, pg, []string{"CREATE TABLE t (k int PRIMARY KEY)"}, "--park-timeout", "1h")
+			holder, target := s.hold(w.hold), s.proxied()
+			if s.admin(w.before); w.atLogin != "" {
+				target = target.With("transaction_timeout", w.atLogin)
+			}
+			client := target.Dial(t)
+			client.MustQuery(t, w.set)
+			if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" || !strings.Contains(fmt.Sprint(replies), "FATAL") {
+				t.Errorf("want the connection to be ended, got:\n%v", replies)
+			}
+			holder.MustQuery(t, "ROLLBACK")
+			s.expectNone("rows were stored", "t")
+		})
+	})
+}

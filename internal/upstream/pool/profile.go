@@ -24,6 +24,8 @@ type Profile struct {
 	IdleInTransactionTimeout time.Duration
 	IdleSessionTimeout       time.Duration
 	SynchronousCommit        string
+	// TransactionTimeout is what RESET would give. It is zero on servers that have no such setting.
+	TransactionTimeout time.Duration
 
 	reloads *atomic.Uint64 // the pool's
 	read    uint64         // its value before the profile was read
@@ -41,6 +43,8 @@ const (
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
 		"SHOW idle_session_timeout; SHOW synchronous_commit; "
+	transactionTimeoutSQL = "; SELECT COALESCE((SELECT pg_catalog.concat(reset_val, 'ms') FROM pg_catalog.pg_show_all_settings() " +
+		"WHERE name OPERATOR(pg_catalog.=) 'transaction_timeout'), '0')"
 )
 
 type profileKey struct {
@@ -127,7 +131,7 @@ func (p *Pool) retryOptions(login backend.Login) error {
 }
 
 func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
-	rows, err := conn.Script(ctx, profileSQL+backend.RightsSQL)
+	rows, err := conn.Script(ctx, profileSQL+backend.RightsSQL+transactionTimeoutSQL)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +140,7 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		&profile.StatementTimeout, &profile.LockTimeout, &profile.IdleInTransactionTimeout, &profile.IdleSessionTimeout,
 	}
 	values := slices.Concat(rows...)
-	if len(values) != len(timeouts)+1 {
+	if len(values) != len(timeouts)+2 {
 		return nil, fmt.Errorf("got %d settings for a profile", len(values))
 	}
 	for i, timeout := range timeouts {
@@ -145,5 +149,6 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		}
 	}
 	profile.SynchronousCommit = values[len(timeouts)]
-	return profile, nil
+	profile.TransactionTimeout, err = backend.ParseDuration(values[len(timeouts)+1])
+	return profile, err
 }
