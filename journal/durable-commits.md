@@ -24,6 +24,8 @@ in between. If that backend is already in its next transaction, another runs it,
 that may write; one more commit after an insert that stored nothing, after a statement that names either setting, and once on each backend
 after its start or a reload. `off`, `local` and `remote_write` no longer make a commit faster.
 
-**What it rests on.** Whether a simple `SELECT` may write, and whether a function lowers the level, come from the hint. A function that was
-replaced a moment ago, or whose definition the role may not read, can hide that from a simple Query. PostgreSQL has no way to ask whether
+**What it rests on.** Whether a simple `SELECT` may write, and whether a function lowers the level, come from the hint. So a Query that calls a function is answered
+only after the scrub's test, and gets a barrier if that fails. Two gaps remain, for a simple Query alone: a view or function replaced a moment
+ago where no such test follows (the view called no function before, or the client leaves state), at a low level; and a function that
+lowers the level itself, if the role may not read its definition. PostgreSQL has no way to ask whether
 the last transaction wrote, and a barrier after each `SELECT` would make reads wait for the standby.

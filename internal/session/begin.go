@@ -45,7 +45,7 @@ func (s *session) failBegun() {
 }
 
 // failedSQL leaves a backend in a failed transaction.
-const failedSQL = `BEGIN; RELEASE "pgcarpool fails this transaction on purpose"`
+const failedSQL = `BEGIN; SET LOCAL exit_on_error = off; RELEASE "pgcarpool fails this transaction on purpose"`
 
 // failOnBackend moves a transaction that has failed without a backend to one, unless the server would only refuse the message.
 func (s *session) failOnBackend(n need) *wire.Error {

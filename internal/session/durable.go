@@ -7,6 +7,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -29,6 +30,7 @@ const (
 // durability is what the replies so far have shown of a backend's commits.
 type durability struct {
 	open, committed doubt // about the statements since the last commit, and about those before it
+	unraised        bool  // a statement has succeeded since the level was last raised
 	rolledBack      bool  // the last command was a ROLLBACK
 	interrupted     bool  // a commit has stopped waiting for its standby
 	muted           bool  // until the commit, the server sends warnings that the client has turned off
@@ -57,7 +59,7 @@ func (l *link) levelRaised(body []byte) error {
 	} else if wrote || l.open == mayHaveWritten {
 		l.open = noDoubt
 	}
-	l.muted = row[1] == "t"
+	l.muted, l.unraised = row[1] == "t", false
 	return nil
 }
 
@@ -76,6 +78,7 @@ func (l *link) noteResult(tag []byte, inserts bool) {
 		l.open = needsBarrier
 		return
 	}
+	l.unraised = true
 	switch string(verb) {
 	case "BEGIN", "START", "SAVEPOINT", "RELEASE", "SET", "RESET", "SHOW", "PREPARE", "DEALLOCATE", "DISCARD", "CLOSE", "LOCK",
 		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT", "VACUUM", "ANALYZE":
@@ -111,6 +114,11 @@ AND pg_catalog.textne(pg_catalog.current_setting('client_min_messages'), 'error'
 // secure ends any doubt about what has been committed, on a backend that has answered its client's whole request.
 func (s *session) secure() error {
 	l := s.link
+	// What a function does is known from the hint, and only the scrub's test shows that to be up to date.
+	if l.unraised && !l.rolledBack && s.tx == wire.TxIdle && s.lease.Phase() == lease.Scrubbing && l.reach.CallsDefined() &&
+		s.exchange() == nil && l.tripped() {
+		l.committed = needsBarrier
+	}
 	if l.committed == noDoubt || s.tx != wire.TxIdle {
 		return s.secureAside()
 	}

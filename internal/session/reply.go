@@ -64,7 +64,7 @@ func (s *session) shouldSend() bool {
 // sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush or
 // the commit, and some drivers take it for the commit.
 func (s *session) sendAskedFor() error {
-	if !s.midPipeline || s.link == nil || !s.link.completed {
+	if !s.midPipeline || len(beforeSuccess(s.out)) == len(s.out) {
 		return s.sendReplies()
 	} else if len(s.out) < chunk {
 		return nil

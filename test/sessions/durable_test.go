@@ -15,6 +15,7 @@ CREATE FUNCTION store() RETURNS int LANGUAGE sql AS $$ INSERT INTO keyless VALUE
 CREATE FUNCTION store_lazily() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN store(); END $$;
 CREATE PROCEDURE store_and_commit() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(); COMMIT; END $$;
 CREATE FUNCTION relax() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END $$;
+CREATE VIEW storing AS SELECT store();
 CREATE TABLE relaxing (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON relaxing INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION relax()`
 
 // commits are ways to have a write confirmed, by what their client does first.
@@ -38,6 +39,10 @@ var commits = []struct{ before, messages string }{
 	{"", "P - SELECT store() | B | E | S"},
 	{"", "Q SELECT store_lazily()"},
 	{"", "Q SELECT run('SELECT store()')"},
+	{"", "Q TABLE storing"},
+	{"PREPARE p AS SELECT store()", "Q EXECUTE p"},
+	{"", "Q EXPLAIN ANALYZE INSERT INTO keyless VALUES ('a')"},
+	{"SET exit_on_error = on", "Q SELECT store_lazily()"},
 	{"", "Q SELECT lo_create(0)"},
 	{"", "F 715 0"},
 	{"", "Q CALL store_and_commit()"},
@@ -76,7 +81,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 				}
 			}
 		}
-		each(func(c *harness.Client, step harness.Step, name string) {
+		expectWait := func(c *harness.Client, step harness.Step, name string) {
 			answer := make(chan harness.Transcript, 1)
 			go func() { answer <- c.Do(step) }()
 			harness.Eventually(t, "an answer", func() bool {
@@ -86,7 +91,8 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			if replies := <-answer; replies.Code() != "08007" || replies.Lines("CommandComplete") != nil || replies.Lines("FunctionCallResponse") != nil {
 				t.Errorf("%s:\n%v", name, replies)
 			}
-		})
+		}
+		each(expectWait)
 
 		// What stores nothing does not wait.
 		reader := s.proxied.Dial(t)
@@ -97,6 +103,9 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			reader.MustQuery(t, sql)
 		}
 		expectEnding(t, reader.Do(harness.Extended("UPDATE keyless SET v = v WHERE false")), "", "I")
+
+		s.behind.Exec(t, "CREATE OR REPLACE FUNCTION stateless(n int) RETURNS int LANGUAGE sql AS 'SELECT store()'")
+		expectWait(s.proxied.Dial(t), harness.Query("SELECT stateless(1)"), "a function that has just begun to write")
 
 		standby, err := pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)

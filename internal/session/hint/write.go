@@ -20,3 +20,10 @@ func (r *Reach) MayWrite() bool {
 			return kinds&(1<<classify.Write) != 0 || kinds&(1<<classify.Call) != 0 && slices.Contains(writers, string(classify.Key(o.key).Name()))
 		})
 }
+
+// CallsDefined reports whether the statements may call a function whose definition the hint has read.
+func (r *Reach) CallsDefined() bool {
+	return slices.ContainsFunc(r.objects, func(o *object) bool {
+		return r.done[o]&(1<<classify.Call) != 0 && o.effects[classify.Call] != nil
+	})
+}
