@@ -4,7 +4,7 @@
 `loss-psycopg-pipeline-succeeds-after-backend-died`, `wrong-08007-in-transaction-that-never-commits`,
 `wrong-insert-after-rollback-stored-but-reported-failed`, `wrong-failed-transaction-status-after-uncertain-commit`,
 `wrong-psycopg-never-reconnects-after-uncertain-insert`, `wrong-rollback-prepared-succeeds-without-running`,
-`wrong-link-lost-in-wide-reply-resets-client`.
+`wrong-link-lost-in-wide-reply-resets-client`, `loss-broken-link-makes-laravel-store-row-twice`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

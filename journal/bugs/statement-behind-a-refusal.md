@@ -1,7 +1,7 @@
 # A statement behind a refused SET or BEGIN ran as if that had never been sent
 
-**Found by** a model testing clients and broken links. Case: `loss-insert-behind-refused-set-lands-in-other-schema`. A `BEGIN` in one
-request with its first statement, as pgJDBC and Npgsql can send it, had the same fault.
+**Found by** a model testing clients and broken links. Case: `loss-insert-behind-refused-set-lands-in-other-schema`. A model testing
+the core found the same for a `BEGIN` that shares a request with other statements: `loss-insert-commits-behind-a-refused-begin-that-is-not-deferred`.
 
 **How it showed.** `SET search_path` got 53300, and the insert that was pipelined behind it merged into the last tenant's table.
 

@@ -1,6 +1,7 @@
 # A statement's tag reached the client before its Sync had committed
 
-**Found by** a model testing real clients. Case: `loss-extended-copy-is-confirmed-before-its-commit`.
+**Found by** a model testing real clients. Cases: `loss-extended-copy-is-confirmed-before-its-commit`,
+`loss-lock-holders-insert-is-confirmed-before-its-commit`.
 
 **How it showed.** tokio-postgres got `COPY 3`, a crash followed, and the rows were gone.
 
