@@ -4,7 +4,7 @@ Case: `wrong-flush-makes-transaction-deadlock-victim`. Found by a model testing 
 
 **How it shows.** A transaction has waited for another for nearly `deadlock_timeout`. A flush then waits for a row of the first, while it holds a key that
 the second needs. The first one's check finds the circle, and it gets 40P01. The case passes on an idle machine, where the flush gives up after 25 ms, and failed
-in about half of its runs on a very busy one, where flushes wait longer.
+in about half of its runs at a load of over 300 on 32 cores, where flushes wait longer.
 
 **Cause.** A flush holds several clients' keys while it waits, and the server aborts whoever runs the check, however soon the flush would have given up.
 
