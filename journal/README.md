@@ -30,7 +30,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 - [against-pgbouncer](against-pgbouncer.md): transactions, mixed loads and short connections beside PgBouncer 1.25, what limits each, and the race in pg-boss.
 - [own-queries](own-queries.md): what a timeout, a cancel or a lock may do to the proxy's own queries.
 - [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
-- [shared-listeners](shared-listeners.md): one backend for all of a database's listeners.
+- [shared-listeners](shared-listeners.md): one backend for all of a role's listeners.
 - [client-io](client-io.md): where the proxy's CPU goes, and how busy clients share a few goroutines.
 - [message-memory](message-memory.md): bounding the sum of large messages by waiting, and the four ways that could deadlock.
 - [logins](logins.md): letting the database decide a login without a trial login for each.

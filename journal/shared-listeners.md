@@ -1,4 +1,4 @@
-# One backend for all of a database's listeners
+# One backend for all of a role's listeners
 
 ## The problem
 
@@ -7,8 +7,13 @@ such workers would need 4,000 backends. That option was not built.
 
 ## Decisions
 
-- **One backend for each database and client encoding.** The role does not matter, since LISTEN needs no right. The
-  encoding does: the server converts payloads for each backend, and converting in the proxy would need its tables.
+- **One backend for each role and database, in the database's encoding.** The first version had one for each database and
+  client encoding, and both halves were wrong: see [roles](bugs/roles-shared-a-listening-backend.md) and
+  [encodings](bugs/notifications-in-the-wrong-encoding.md). Converting in the proxy would need the server's tables, and pinning
+  clients of other encodings would pin every JDBC listener of a LATIN1 database. So the server is asked to convert.
+- **A leased backend always listens on its client's channels.** A `LISTEN` takes effect only at a commit, so it is too late once a
+  transaction turns out to call a function that unlistens. Sending it inside the transaction fails under a savepoint, and deciding
+  by the hint fails when the hint is old. Always doing it costs four round trips a transaction, and leaves nothing to guess.
 - **Every LISTEN makes a round trip,** even if the backend already listens on the channel. Just adding the client to
   the channel's set is cheaper, but hands it notifications that were committed before its LISTEN and are still in
   flight. The server sends all committed notifications before each ReadyForQuery, so the answer marks the exact place
@@ -17,7 +22,12 @@ such workers would need 4,000 backends. That option was not built.
   on a broken connection as the sign to read the current state again.
 - **A client that falls behind is dropped,** at 32 MiB, or when it is furthest behind and the node holds 256 MiB.
   Slowing the shared backend instead would let one open transaction stall every listener.
-- **Each command is its own query.** Joining them would save little and let one client's invalid name fail others.
+- **Each client's request is its own query.** Joining them would save little and let one client's failure be another's.
+
+## Under faults
+
+test/access/listen_test.go cuts and resets the shared backend's link, ends the backend behind a link that hides it, and replaces
+a primary that keeps its sockets open. Listeners are told in each case: at once if idle or pinned, and otherwise after their commit.
 
 ## What went wrong
 

@@ -187,7 +187,10 @@ func (s *session) setUp(n need) error {
 	if err := s.lookUp(n); err != nil {
 		return err
 	}
-	return s.readAbsent()
+	if err := s.readAbsent(); err != nil {
+		return err
+	}
+	return s.lendChannels()
 }
 
 // needsTempBuffers reports whether the client has another temp_buffers than its backend, or may be about to.

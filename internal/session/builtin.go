@@ -79,14 +79,21 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 			return false, nil
 		}
 	}
-	if summary.Has(classify.Listen) {
-		if slices.ContainsFunc(summary.Commands, func(c classify.Command) bool { return c.Verb != classify.Listen }) {
-			return false, nil
-		}
-		if e := s.listenToAll(summary.Commands); e != nil {
-			s.acknowledge(r, st, desc)
-			return true, s.refuse(e, true)
-		}
+	listens := summary.Has(classify.Listen)
+	if listens && slices.ContainsFunc(summary.Commands, func(c classify.Command) bool { return c.Verb != classify.Listen }) {
+		return false, nil
+	}
+	refusal, err := s.catchUpNotifications()
+	if err != nil {
+		return true, err
+	} else if refusal == nil && listens {
+		refusal = s.listenToAll(summary.Commands)
+	}
+	if refusal != nil {
+		s.intent = intent{}
+		s.addIntent(st, nil)
+		s.acknowledge(r, st, desc)
+		return true, s.turnAway(refusal, true)
 	}
 
 	s.m.metrics.builtin.Inc()
@@ -111,7 +118,9 @@ func (s *session) bindFits(r *request, desc *merge.Description) bool {
 // canAnswer reports whether a command needs no backend. Those that can fail must be their request's only one.
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
-	case classify.Ping, classify.Listen, classify.Unlisten, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
+	case classify.Listen, classify.Unlisten:
+		return isPlainChannel(&c.Name)
+	case classify.Ping, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
 		return true
 	case classify.Begin, classify.Start:
 		return only

@@ -112,15 +112,12 @@ func (s *session) scrubAhead() int {
 func (s *session) leftNothing() bool {
 	l, r := s.link, &s.link.reach
 	effects := classify.Lasting | classify.Taints | classify.ChangesSchema
-	if s.listener != nil {
-		effects |= classify.Notifies
-	}
 	if !s.hadTemporary {
 		effects |= classify.Creates
 	}
 	unknown := func(name string) bool { return !s.knows(name) }
 	return !r.Effects.Has(effects) && len(r.Settings) == 0 && !slices.ContainsFunc(r.Locals, unknown) &&
-		len(l.lent) == 0 && !l.channel.Touched && r.Complete(s.catalog.LastChange())
+		len(l.lent) == 0 && r.Complete(s.catalog.LastChange())
 }
 
 // endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT, and its Sync.

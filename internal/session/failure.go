@@ -27,7 +27,6 @@ func (s *session) failure(o *op, body []byte) error {
 		l.answer.err = e
 	default:
 		l.failed, l.stopped, l.completed = true, true, false
-		l.channel.Failed = true
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)

@@ -39,6 +39,11 @@ func (s *session) forward(typ byte, body []byte) error {
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
 		return nil
 	}
+	if e, err := s.catchUpNotifications(); err != nil {
+		return err
+	} else if e != nil {
+		return s.turnAway(e, simple)
+	}
 	if s.lease.Phase() == lease.Pinned {
 		if e := s.rouse(); e != nil {
 			return s.turnAway(e, simple)
@@ -128,6 +133,9 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 		return s.failOnBackend(s.needOf(typ, body))
 	case lease.Pinned:
 		_ = s.lookUp(s.needOf(typ, body)) // a loss shows again at the next exchange
+		if err := s.lendChannels(); err != nil {
+			_ = s.link.lose(err)
+		}
 		if s.setRunning(s.link.conn); s.cancelled.Load() {
 			s.setRunning(nil)
 			s.lease.Rest()
@@ -248,9 +256,6 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	}
 	s.account(summary)
 	s.notePassed(st)
-	if err := s.lendChannels(summary, effects); err != nil {
-		return err
-	}
 	if err := s.refreshParsing(st); err != nil {
 		return err
 	}

@@ -2,21 +2,25 @@ package session
 
 import (
 	"context"
-	"slices"
+	"errors"
 
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 )
 
-// A session listens through the hub. A LISTEN that ran on a leased backend, in a transaction or a function,
-// is found by a probe and moved to the hub. An UNLISTEN leaves nothing to find there, so it is followed here.
+// A session listens through the hub. It answers a plain LISTEN or UNLISTEN itself, and leaves all others to a backend.
 
-func (s *session) listen(ctx context.Context, channel string) *wire.Error {
+// isPlainChannel reports whether the server would take a name as it is, with nothing to convert, fold or cut.
+func isPlainChannel(name *classify.Name) bool {
+	return sqltext.IsASCII(name.Bytes()) && len(name.Bytes()) < len(name)-1
+}
+
+func (s *session) listen(ctx context.Context, channels []string) *wire.Error {
 	if s.listener == nil {
-		s.listener = s.m.hub.Subscriber(s.client.Login, s.wake)
-		s.listener.SetEncoding(s.param("client_encoding"))
+		s.listener = s.m.hub.Subscriber(s.client.Login, s.param("server_encoding"), s.wake)
 	}
-	if err := s.listener.Listen(ctx, channel); err != nil {
+	if err := s.listener.Listen(ctx, channels...); err != nil {
 		return waitError(ctx, err)
 	}
 	return nil
@@ -24,21 +28,13 @@ func (s *session) listen(ctx context.Context, channel string) *wire.Error {
 
 // listenToAll runs LISTEN commands, all or none.
 func (s *session) listenToAll(commands []classify.Command) *wire.Error {
-	var before []string
-	if s.listener != nil && len(commands) > 1 {
-		before = s.listener.Channels()
-	}
+	channels := make([]string, len(commands))
 	for i := range commands {
-		if e := s.listen(s.waitContext(), commands[i].Name.String()); e != nil {
-			for _, c := range commands[:i] {
-				if channel := c.Name.String(); !slices.Contains(before, channel) {
-					s.listener.Unlisten(channel)
-				}
-			}
-			return e
-		}
+		channels[i] = commands[i].Name.String()
 	}
-	return nil
+	ctx, stop := s.patience(s.statementTimeout)
+	defer stop()
+	return s.listen(ctx, channels)
 }
 
 func (s *session) unlisten(c *classify.Command) {
@@ -51,7 +47,43 @@ func (s *session) unlisten(c *classify.Command) {
 	}
 }
 
-func (s *session) takeNotifications() (err error) {
-	s.out, err = s.listener.Take(s.out)
+// catchUpNotifications precedes a request. An idle backend would have sent all that has been committed, so that no
+// UNLISTEN could drop it. A refusal is for the request, which must not run, and an error ends the session.
+func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
+	if s.listener == nil || !s.between() {
+		return nil, nil
+	}
+	s.setState(Waiting)
+	ctx, stop := s.patience(s.statementTimeout)
+	defer stop()
+	if s.cancelled.Load() {
+		return errCancelled(), nil
+	}
+	if err = s.listener.Sync(ctx); err == nil {
+		err = s.deliverNotifications(ctx)
+	}
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return waitError(ctx, err), nil
+	}
+	return nil, err
+}
+
+// takeNotifications is for a client outside a transaction. What an interrupted wait leaves comes later.
+func (s *session) takeNotifications() error {
+	ctx := s.waitContext()
+	if err := s.deliverNotifications(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// deliverNotifications gives the client all that are due, or else some of those that wait.
+func (s *session) deliverNotifications(ctx context.Context) (err error) {
+	for err == nil {
+		if s.out, err = s.listener.Take(ctx, s.out, s.param("client_encoding")); err != nil || !s.listener.Due() {
+			break
+		}
+		err = s.sendReplies()
+	}
 	return err
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
@@ -152,7 +151,7 @@ func (s *session) receive() error {
 	switch typ {
 	case wire.MsgParameterStatus: // the backend has recorded it
 	case wire.MsgNotificationResponse:
-		l.channel.Received = wire.Append(l.channel.Received, typ, body)
+		l.channel.Receive(body)
 	case wire.MsgNoticeResponse:
 		s.notice(o, body)
 	case wire.MsgErrorResponse:
@@ -210,7 +209,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 	case typ != wire.MsgNoData || l.lone != loneQuery:
 		s.out = wire.Append(s.out, typ, body)
-		l.completed = slices.Contains(successes, typ)
+		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
 		if inserts := l.isLone() || o.stmt != nil && o.stmt.Summary.Has(classify.Insert); typ == wire.MsgCommandComplete {
 			l.noteResult(body, inserts)
 		} else if typ == wire.MsgPortalSuspended {
@@ -222,7 +221,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 	case wire.MsgCopyInResponse:
 		return s.copyIn(o)
 	case wire.MsgCommandComplete:
-		s.completed(o, body)
+		s.completed(o)
 	}
 	if ends && o.learns && o.stmt != nil {
 		s.learned(o)
@@ -246,7 +245,7 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 }
 
 // completed follows the commands of a statement that has succeeded.
-func (s *session) completed(o *op, tag []byte) {
+func (s *session) completed(o *op) {
 	l, index := s.link, o.done
 	o.done++
 	if o.stmt == nil {
@@ -279,7 +278,6 @@ func (s *session) completed(o *op, tag []byte) {
 		case classify.Commit, classify.Rollback:
 			l.ended = true
 		}
-		l.channel.Follow(c, bytes.HasPrefix(tag, []byte("ROLLBACK")))
 	}
 }
 

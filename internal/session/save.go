@@ -137,6 +137,10 @@ func (s *session) collect(before hint.Moment) error {
 	if l.thorough {
 		r.Defaults = append(r.Defaults, classify.Default{Name: applicationName})
 	}
+	unsettled := s.settleChannels(r.Effects) // first, so that no other failure leaves the backend listening beside the hub
+	if unsettled != nil && !isRefusal(unsettled) {
+		return unsettled
+	}
 	if err := s.restoreName(&r.State); err != nil {
 		return err
 	}
@@ -157,13 +161,9 @@ func (s *session) collect(before hint.Moment) error {
 	if s.settings != settings {
 		s.holds &^= carry.Setting // the scrub finds out anew
 	}
-	if err == nil {
-		err = s.settleChannels(r.Effects)
-	}
-	if err != nil {
+	if err = cmp.Or(err, unsettled); err != nil {
 		return err
 	}
-	l.channel = carry.Channels{} // or a repeat would deliver its notifications again
 	if r.Effects.Has(classify.Holds|classify.MayHold|classify.Creates) || s.holds != 0 && r.Effects.Has(classify.Releases) {
 		return s.probeHolds()
 	}

@@ -117,9 +117,6 @@ func (s *session) setSettings(settings backend.Settings) {
 	s.deriveParsing()
 	s.published.application.Store(&name)
 	s.merger.SetSession(s.fullLogin(), backend.AsReported(settings, s.params), s.dialect)
-	if s.listener != nil {
-		s.listener.SetEncoding(encoding)
-	}
 }
 
 // settingsByName returns queries for the name and value of each of the settings that exists. One with a FROM takes four times as long to plan.

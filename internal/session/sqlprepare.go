@@ -110,9 +110,6 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 		s.values.AddValues(text.SQL, nil, s.dialect)
 	}
 	s.account(summary)
-	if err := s.lendChannels(summary, effects); err != nil {
-		return err
-	}
 	s.noteAdjusts(summary, effects)
 	for _, p := range summary.SettingParams { // their values are expressions
 		if l.reach.Effects |= classify.AnyPath; p.Name >= 0 {

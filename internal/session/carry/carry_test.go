@@ -3,9 +3,6 @@ package carry
 import (
 	"strings"
 	"testing"
-
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/session/classify"
 )
 
 func TestPositionsMapBackToTheClientsText(t *testing.T) {
@@ -27,25 +24,5 @@ func TestPositionsMapBackToTheClientsText(t *testing.T) {
 	}
 	if got := EditPosition([]byte("C42\x00P7\x00Mm\x00\x00"), func(p int) int { return p + 5 }); string(got) != "C42\x00P12\x00Mm\x00\x00" {
 		t.Errorf("got %q", got)
-	}
-}
-
-func TestUnlistenFollowsSavepoints(t *testing.T) {
-	for sql, want := range map[string]bool{
-		"UNLISTEN c; COMMIT":                                                     true,
-		"UNLISTEN c; ROLLBACK":                                                   false,
-		"SAVEPOINT a; UNLISTEN *; ROLLBACK TO a; COMMIT":                         false,
-		"UNLISTEN c; SAVEPOINT a; ROLLBACK TO a; COMMIT":                         true,
-		"SAVEPOINT a; UNLISTEN c; SAVEPOINT a; RELEASE a; ROLLBACK TO a; COMMIT": false,
-	} {
-		var s classify.Summary
-		s.Classify([]byte(sql), sqltext.Dialect{})
-		var changes Channels
-		for _, c := range s.Commands {
-			changes.Follow(&c, c.Verb == classify.Rollback)
-		}
-		if changes.Drops("c") != want {
-			t.Errorf("%s: want %v", sql, want)
-		}
 	}
 }

@@ -28,27 +28,26 @@ func notifications(stream []byte) iter.Seq[notification] {
 	}
 }
 
-// CutAt cuts a stream around the first notification on a channel.
-func CutAt(stream []byte, channel string) (before, after []byte, found bool) {
+// Before returns a stream up to its first notification on a channel.
+func Before(stream []byte, channel string) []byte {
 	at := 0
 	for n := range notifications(stream) {
 		if n.channel() == channel {
-			return stream[:at], stream[at+len(n):], true
+			break
 		}
 		at += len(n)
 	}
-	return stream, nil, false
+	return stream[:at]
 }
 
-// OnChannels returns a stream's notifications on some channels, or on all but those. On a channel that is new to it, the hub may have one
-// from before the client's LISTEN: a backend reads the queue only once the notifier has signalled it.
-func OnChannels(stream []byte, channels map[string]bool, on bool) (some []byte) {
+// AllOn reports whether each of a stream's notifications is on one of the channels.
+func AllOn(stream []byte, channels map[string]bool) bool {
 	for n := range notifications(stream) {
-		if channels[n.channel()] == on {
-			some = append(some, n...)
+		if !channels[n.channel()] {
+			return false
 		}
 	}
-	return some
+	return true
 }
 
 // Without returns a stream less the notifications of another that ends at the same place.

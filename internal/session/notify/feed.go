@@ -14,9 +14,9 @@ import (
 // again, do not each cost a new backend.
 const linger = 2 * time.Second
 
-// feedKey names a feed. The server converts notifications to one encoding for each backend. The role does
-// not matter, since anyone who may connect may listen on any channel.
-type feedKey struct{ database, encoding string }
+// feedKey names a feed. Roles share none: whoever may end a role's sessions may end its feed, and must be able to.
+// A role is known by its OID too, since a name can pass to another.
+type feedKey struct{ database, user, identity string }
 
 // feed is a shared backend and what it listens on. Its fields are guarded by hub.mu.
 //
@@ -44,23 +44,40 @@ type channel struct {
 
 type request struct {
 	subscriber *Subscriber // set for LISTEN
-	channel    string      // set for LISTEN and UNLISTEN
+	channels   []string    // set for LISTEN
+	syncs      bool
 	done       chan struct{}
-	err        error // readable once done is closed
+
+	waiters []*Subscriber // to be woken by the answer
+	reply                 // readable once done is closed
+}
+
+type reply struct {
+	row []string
+	err *wire.Error
+}
+
+func (r *request) answered() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
 }
 
 func (r *request) wait(ctx context.Context) error {
 	select {
 	case <-r.done:
-		return r.err
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
 // feed returns the feed for a client, and starts one under the client's login if there is none.
-func (h *Hub) feed(login backend.Login, encoding string) *feed {
-	key := feedKey{login.Database, encoding}
+func (h *Hub) feed(login backend.Login) *feed {
+	key := feedKey{login.Database, login.User, login.Defaults.Identity()}
 	if f := h.feeds[key]; f != nil {
 		return f
 	}
@@ -107,17 +124,22 @@ func (f *feed) retire() {
 	f.stop()
 }
 
-// listen sends LISTEN even if the backend already listens, for the sake of the answer. Each command is a
-// query of its own, so that a name which the server refuses fails only its own client.
-func (f *feed) listen(s *Subscriber, name string) *request {
-	c := f.channels[name]
-	if c == nil {
-		c = &channel{waiting: map[*Subscriber]*request{}, active: map[*Subscriber]struct{}{}}
-		f.channels[name] = c
+// listen sends LISTEN even if the backend already listens, for the sake of the answer.
+func (f *feed) listen(s *Subscriber, names []string) *request {
+	var sql []byte
+	for _, name := range names {
+		sql = append(sql, "LISTEN "+sqltext.QuoteIdent(name)+";"...)
 	}
-	r := f.send(wire.AppendQuery(f.unsent, "LISTEN "+sqltext.QuoteIdent(name)))
-	r.subscriber, r.channel = s, name
-	c.waiting[s] = r
+	r := f.send(wire.AppendQuery(f.unsent, sql))
+	r.subscriber, r.channels = s, names
+	for _, name := range names {
+		c := f.channels[name]
+		if c == nil {
+			c = &channel{waiting: map[*Subscriber]*request{}, active: map[*Subscriber]struct{}{}}
+			f.channels[name] = c
+		}
+		c.waiting[s] = r
+	}
 	return r
 }
 
@@ -127,14 +149,14 @@ func (f *feed) unlisten(s *Subscriber, name string) {
 	delete(c.active, s)
 	if len(c.waiting)+len(c.active) == 0 {
 		delete(f.channels, name)
-		r := f.send(wire.AppendQuery(f.unsent, "UNLISTEN "+sqltext.QuoteIdent(name)))
-		r.channel = name
+		f.send(wire.AppendQuery(f.unsent, "UNLISTEN "+sqltext.QuoteIdent(name)))
 	}
 }
 
 func (f *feed) sync() *request {
 	if f.nextSync == nil {
 		f.nextSync = f.send(wire.AppendSync(f.unsent))
+		f.nextSync.syncs = true
 	}
 	return f.nextSync
 }
@@ -151,14 +173,17 @@ func (f *feed) send(unsent []byte) *request {
 }
 
 // answer completes the oldest request.
-func (f *feed) answer(err error) {
+func (f *feed) answer(got reply) {
 	r := f.requests[0]
 	f.requests[0], f.requests = nil, f.requests[1:]
-	if c := f.channels[r.channel]; err == nil && c != nil && c.waiting[r.subscriber] == r {
-		delete(c.waiting, r.subscriber)
-		c.active[r.subscriber] = struct{}{}
+	for _, name := range r.channels {
+		if c := f.channels[name]; got.err == nil && c != nil && c.waiting[r.subscriber] == r {
+			delete(c.waiting, r.subscriber)
+			c.active[r.subscriber] = struct{}{}
+		}
 	}
-	r.err = err
+	f.hub.waking = append(f.hub.waking, r.waiters...)
+	r.reply, r.waiters = got, nil
 	close(r.done)
 }
 
@@ -177,10 +202,9 @@ func (f *feed) end(cause error) {
 		}
 	}
 	if count > 0 && h.ctx.Err() == nil {
-		h.log.Warn("lost the backend for notifications", "database", f.key.database, "listeners", count, "error", cause)
+		h.log.Warn("lost the backend for notifications", "database", f.key.database, "user", f.key.user, "listeners", count, "error", cause)
 	}
-	// The remaining members have missed nothing: their first LISTEN fails. The backend's login was one client's,
-	// so a refusal of it must not end the others' connections.
+	// The remaining members have missed nothing: their first LISTEN fails.
 	failure := wire.Errorf("08006", "pgcarpool: cannot listen: the connection to the database ended")
 	if refusal, ok := errors.AsType[*wire.Error](cause); ok {
 		failure = refusal.WithSeverity("ERROR")
@@ -189,6 +213,6 @@ func (f *feed) end(cause error) {
 		s.unlistenAll()
 	}
 	for len(f.requests) > 0 {
-		f.answer(failure)
+		f.answer(reply{err: failure})
 	}
 }

@@ -1,8 +1,10 @@
-// Package notify lets all of a database's listening clients share one backend.
+// Package notify lets the listening clients of one role and database share one backend.
 //
 // A session makes a Subscriber, calls Listen and Unlisten when the client's commands commit, and calls Take
 // whenever it has been woken and the client is outside a transaction. No notification is lost silently: if the
 // backend is lost or a client falls too far behind, Take reports it, and the session ends the connection.
+//
+// Channels are named as the server has them: in the database's encoding, and cut to length.
 package notify
 
 import (
@@ -19,15 +21,15 @@ import (
 )
 
 const (
-	// A client inside a transaction takes nothing, and one transaction can send a large burst, so the limits
-	// on waiting notifications are generous.
-	maxClientBacklog = 32 << 20
+	// MaxClientBacklog bounds the bytes that wait for one client. It is generous, since a client inside a transaction
+	// takes nothing, and one transaction can send a large burst.
+	MaxClientBacklog = 32 << 20
 	maxNodeBacklog   = 256 << 20 // a notification counts once, however many clients it waits for
 	maxChannels      = 10_000    // for each client; the server searches its list for each notification
 	referenceSize    = 8         // what a waiting notification costs each further client
 )
 
-// Hub holds a node's feeds, one for each database that has listeners.
+// Hub holds a node's feeds, one for each role and database that has listeners.
 type Hub struct {
 	pool *pool.Pool
 	log  *slog.Logger
@@ -45,6 +47,7 @@ type Hub struct {
 	// mu guards what follows, and every feed and Subscriber. Release it with unlock.
 	mu      sync.Mutex
 	feeds   map[feedKey]*feed
+	count   uint64                   // of the notifications delivered
 	backlog int                      // bytes of waiting notifications
 	behind  map[*Subscriber]struct{} // those for whom any wait
 	waking  []*Subscriber            // to be woken once mu is free
@@ -54,7 +57,7 @@ type Hub struct {
 func New(p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Hub {
 	metrics := promauto.With(reg)
 	h := &Hub{
-		pool: p, log: log, clientLimit: maxClientBacklog, nodeLimit: maxNodeBacklog,
+		pool: p, log: log, clientLimit: MaxClientBacklog, nodeLimit: maxNodeBacklog,
 		feeds: map[feedKey]*feed{}, behind: map[*Subscriber]struct{}{},
 		received: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "pgcarpool_notifications_total", Help: "Notifications received on shared backends.",
@@ -74,8 +77,8 @@ func New(p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Hub {
 //
 // wake is called when Take has something new to report. It may be called from any goroutine, also within
 // Take and just after Close, and must not block.
-func (h *Hub) Subscriber(login backend.Login, wake func()) *Subscriber {
-	return &Subscriber{hub: h, login: login, wake: wake}
+func (h *Hub) Subscriber(login backend.Login, serverEncoding string, wake func()) *Subscriber {
+	return &Subscriber{hub: h, login: login, serverEncoding: serverEncoding, wake: wake}
 }
 
 // Close gives back the hub's backends. Clients that still listen are told that they were lost.
@@ -98,13 +101,17 @@ func (h *Hub) unlock() {
 
 // notification is a whole NotificationResponse, shared by the subscribers that have yet to take it.
 type notification struct {
-	message []byte
-	channel []byte // within message
-	waiting int
+	number      uint64 // its place among the hub's
+	message     []byte // in the database's encoding
+	channel     []byte // within message
+	waiting     int
+	conversions map[string]*request // by client_encoding
 }
 
 // deliver queues n for each of the subscribers.
 func (h *Hub) deliver(n *notification, subscribers map[*Subscriber]struct{}) {
+	h.count++
+	n.number = h.count
 	for s := range subscribers {
 		s.push(n)
 	}
@@ -117,6 +124,11 @@ func (h *Hub) deliver(n *notification, subscribers map[*Subscriber]struct{}) {
 		}
 		furthest.overflow()
 	}
+}
+
+// Overflow is the error of a client for whom too many notifications were waiting.
+func Overflow() *wire.Error {
+	return missed("53200", "too many were waiting for this client to read them or to end its transaction")
 }
 
 func missed(code, why string) *wire.Error {

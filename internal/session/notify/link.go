@@ -17,17 +17,18 @@ const pidLen = 4
 
 // run owns the feed's backend until that fails or ctx ends.
 func (f *feed) run(ctx context.Context, login backend.Login) error {
-	// The role's own timeouts must not end a backend that others share.
-	settings := backend.Settings{}.With("application_name", "pgcarpool listen").
-		With("idle_session_timeout", "0").With("statement_timeout", "0")
-	if f.key.encoding != "" {
-		settings = settings.With("client_encoding", f.key.encoding)
-	}
+	// The role's own settings must not end or hold up a backend that others share.
+	settings := backend.Settings{}.With("application_name", "pgcarpool listen").With("client_encoding", Unconverted).
+		With("idle_session_timeout", "0").With("statement_timeout", "0").With("exit_on_error", "off").
+		With("default_transaction_deferrable", "off")
 	lease, err := f.hub.pool.Acquire(ctx, pool.Listen, login, settings)
 	if err != nil {
 		return err
 	}
 	defer lease.Discard()
+	if lease.Conn.TransactionLimit() > 0 {
+		settings = settings.With("transaction_timeout", "0")
+	}
 	if err := lease.Conn.Configure(ctx, settings); err != nil {
 		return fmt.Errorf("configure the backend: %w", err)
 	}
@@ -60,7 +61,7 @@ func (f *feed) write(ctx context.Context, conn *backend.Conn) {
 }
 
 func (f *feed) read(conn *backend.Conn) error {
-	var refusal error // of the oldest request
+	var got reply // to the oldest request
 	for {
 		typ, body, err := conn.Next()
 		if err != nil {
@@ -69,15 +70,15 @@ func (f *feed) read(conn *backend.Conn) error {
 		switch typ {
 		case wire.MsgNotificationResponse:
 			err = f.receive(body)
+		case wire.MsgDataRow:
+			got.row, err = backend.TextRow(body)
 		case wire.MsgErrorResponse:
-			e := wire.DecodeError(body)
-			refusal = e
-			if e.Fatal() {
-				return e
+			if got.err = wire.DecodeError(body); got.err.Fatal() {
+				return got.err
 			}
 		case wire.MsgReadyForQuery:
-			err = f.ready(refusal)
-			refusal = nil
+			err = f.ready(got)
+			got = reply{}
 		}
 		if err != nil {
 			return err
@@ -87,7 +88,7 @@ func (f *feed) read(conn *backend.Conn) error {
 
 func (f *feed) receive(body []byte) error {
 	message := wire.Append(make([]byte, 0, wire.HeaderLen+len(body)), wire.MsgNotificationResponse, body)
-	name, _, ok := bytes.Cut(message[min(wire.HeaderLen+pidLen, len(message)):], []byte{0})
+	name, _, ok := bytes.Cut(message[min(textStart, len(message)):], []byte{0})
 	if !ok {
 		return wire.ErrMalformed
 	}
@@ -100,17 +101,16 @@ func (f *feed) receive(body []byte) error {
 	return nil
 }
 
-func (f *feed) ready(refusal error) error {
+func (f *feed) ready(got reply) error {
 	f.hub.mu.Lock()
 	defer f.hub.unlock()
-	// Only a channel's name can be refused. Any other error, and any answer too many, means that the server
-	// failed to send a notification, such as one that the encoding cannot hold.
+	// A Sync cannot fail. Its error, or an answer too many, means that the server failed to send a notification.
 	switch {
-	case refusal != nil && (len(f.requests) == 0 || f.requests[0].channel == ""):
-		return refusal
 	case len(f.requests) == 0:
 		return errors.New("the server answered a request that was not sent")
+	case got.err != nil && f.requests[0].syncs:
+		return got.err
 	}
-	f.answer(refusal)
+	f.answer(got)
 	return nil
 }

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,13 +51,14 @@ func (s site) backends(t *testing.T) string {
 // listener is a subscriber and the channel on which it is woken.
 type listener struct {
 	*Subscriber
-	woken chan struct{}
+	woken    chan struct{}
+	encoding string
 }
 
 func (s site) listener(t *testing.T, channels ...string) listener {
 	t.Helper()
-	l := listener{woken: make(chan struct{}, 1)}
-	l.Subscriber = s.Subscriber(backend.Login{Database: s.db.Database, User: s.db.User}, func() {
+	l := listener{woken: make(chan struct{}, 1), encoding: "UTF8"}
+	l.Subscriber = s.Subscriber(backend.Login{Database: s.db.Database, User: s.db.User}, "UTF8", func() {
 		select {
 		case l.woken <- struct{}{}:
 		default:
@@ -70,7 +72,7 @@ func (s site) listener(t *testing.T, channels ...string) listener {
 
 // take returns what one Take gives, as channel=payload.
 func (l listener) take() (got []string, err error) {
-	messages, err := l.Take(nil)
+	messages, err := l.Take(context.Background(), nil, l.encoding)
 	for _, body, rest, ok := wire.Cut(messages); ok; _, body, rest, ok = wire.Cut(rest) {
 		var n pgproto3.NotificationResponse
 		err = errors.Join(err, n.Decode(body))
@@ -224,7 +226,7 @@ func TestRefusedListenFailsAlone(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		good, bad := s.listener(t, "c"), s.listener(t)
 		expectCode(t, bad.Listen(t.Context(), "\xff"), "22021")
-		stranger := s.Subscriber(backend.Login{Database: "absent", User: s.db.User}, func() {})
+		stranger := s.Subscriber(backend.Login{Database: "absent", User: s.db.User}, "UTF8", func() {})
 		expectCode(t, stranger.Listen(t.Context(), "c"), "3D000")
 		if len(bad.Channels())+len(stranger.Channels()) > 0 {
 			t.Error("a failed Listen left a channel")
@@ -236,19 +238,19 @@ func TestRefusedListenFailsAlone(t *testing.T) {
 
 func TestEachClientGetsItsOwnEncoding(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
-		unicode, latin := s.listener(t, "é"), s.listener(t)
-		latin.SetEncoding("LATIN1")
-		harness.Must(t, latin.Listen(t.Context(), "\xe9"))
+		unicode, latin, bystander := s.listener(t, "é"), s.listener(t, "é"), s.listener(t, "other")
+		latin.encoding, bystander.encoding = "LATIN1", "LATIN1"
 		s.notifier.MustQuery(t, "NOTIFY é, 'ü'")
 		unicode.expect(t, "é=ü")
 		latin.expect(t, "\xe9=\xfc")
 
-		s.notifier.MustQuery(t, "NOTIFY é, '€'") // LATIN1 has no such character
-		_, err := latin.await(1)
-		expectCode(t, err, "08006")
-
-		unicode.SetEncoding("LATIN1")
-		_, err = unicode.await(1)
-		expectCode(t, err, "0A000")
+		s.notifier.MustQuery(t, "NOTIFY é, 'ä'; NOTIFY é, '€'; NOTIFY other, 'ü'") // LATIN1 has no euro sign
+		got, err := latin.await(2)
+		if expectCode(t, err, "22P05"); !slices.Equal(got, []string{"\xe9=\xe4"}) {
+			t.Errorf("got %q", got)
+		}
+		bystander.expect(t, "other=\xfc")
+		unicode.encoding = "WIN1252"
+		unicode.expect(t, "\xe9=\xe4", "\xe9=\x80")
 	})
 }

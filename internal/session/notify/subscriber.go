@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"unicode/utf8"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
@@ -19,74 +18,71 @@ type Subscriber struct {
 	login backend.Login
 	wake  func()
 
+	serverEncoding string
+
 	// Guarded by hub.mu.
-	encoding string
 	feed     *feed          // nil unless there are channels
 	channels map[string]int // each with its place in the order of listening
 	listens  int
 	queue    []*notification
+	due      uint64      // the number of the last notification that Take waits for
 	backlog  int         // bytes in queue
 	lost     *wire.Error // set once notifications have been missed
 }
 
-// SetEncoding records the client's client_encoding, in which its channels are named and its notifications sent.
-// Until it is called, that is the server's default.
-func (s *Subscriber) SetEncoding(name string) {
-	s.hub.mu.Lock()
-	defer s.hub.unlock()
-	s.encoding = name
-}
-
-// Listen returns once the client listens on channel: it will get every notification that is committed after
-// that, and none that was committed before the call. If Listen fails, nothing has changed.
-func (s *Subscriber) Listen(ctx context.Context, channel string) error {
-	r, err := s.startListen(channel)
+// Listen returns once the client listens on the channels: it will get every notification that is committed after
+// that, and on a new channel none that was committed before the call. If Listen fails, nothing has changed.
+func (s *Subscriber) Listen(ctx context.Context, channels ...string) error {
+	r, err := s.startListen(channels)
 	if r == nil {
 		return err
 	}
-	if err = r.wait(ctx); err != nil {
-		s.Unlisten(channel)
+	if err = r.wait(ctx); err == nil && r.err != nil {
+		err = r.err
+	}
+	if err != nil {
+		s.Unlisten(r.channels...)
 	}
 	return err
 }
 
-func (s *Subscriber) startListen(channel string) (*request, error) {
+func (s *Subscriber) startListen(channels []string) (*request, error) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
-	_, listening := s.channels[channel]
+	added := slices.DeleteFunc(slices.Clone(channels), func(name string) bool { return s.channels[name] > 0 })
 	switch {
 	case s.lost != nil:
 		return nil, s.lost
 	case s.hub.ctx.Err() != nil:
 		return nil, wire.Errorf("57P01", "pgcarpool is shutting down")
-	case s.misreads([]byte(channel)):
-		return nil, wire.Errorf("0A000", "pgcarpool: cannot listen on a non-ASCII channel after client_encoding has changed")
-	case listening:
+	case len(added) == 0:
 		return nil, nil
-	case len(s.channels) >= maxChannels:
+	case len(s.channels)+len(added) > maxChannels:
 		return nil, wire.Errorf("54000", "pgcarpool: a client cannot listen on more than %d channels", maxChannels)
 	}
 	if s.feed == nil {
-		s.feed, s.channels = s.hub.feed(s.login, s.encoding), map[string]int{}
+		s.feed, s.channels = s.hub.feed(s.login), map[string]int{}
 		s.feed.join(s)
 	}
-	s.listens++
-	s.channels[channel] = s.listens
-	return s.feed.listen(s, channel), nil
+	for _, name := range added {
+		if s.channels[name] == 0 {
+			s.listens++
+			s.channels[name] = s.listens
+		}
+	}
+	return s.feed.listen(s, added), nil
 }
 
-// misreads reports whether text means something else to the client than to its feed.
-func (s *Subscriber) misreads(text []byte) bool {
-	return s.feed != nil && s.feed.key.encoding != s.encoding &&
-		slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf })
-}
-
-// Unlisten stops listening on channel. Like the server, it drops that channel's waiting notifications.
-func (s *Subscriber) Unlisten(channel string) {
+// Unlisten stops listening on the channels. Like the server, it drops their waiting notifications.
+func (s *Subscriber) Unlisten(channels ...string) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
-	s.unlisten(channel)
-	s.drop(func(n *notification) bool { return string(n.channel) == channel })
+	for _, name := range channels {
+		s.unlisten(name)
+	}
+	if s.lost == nil {
+		s.drop(func(n *notification) bool { return s.channels[string(n.channel)] == 0 })
+	}
 }
 
 // UnlistenAll stops listening, and drops all waiting notifications.
@@ -125,44 +121,86 @@ func (s *Subscriber) Channels() []string {
 	return slices.SortedFunc(maps.Keys(s.channels), func(a, b string) int { return s.channels[a] - s.channels[b] })
 }
 
-// Sync returns once every notification that was committed before the call is waiting for Take.
+// Sync returns once every notification that was committed before the call is due, or Take has their loss to report.
+// Its error is ctx's.
 func (s *Subscriber) Sync(ctx context.Context) error {
 	s.hub.mu.Lock()
-	if s.feed == nil {
-		s.hub.unlock()
-		return nil
+	defer s.hub.unlock()
+	if s.feed != nil {
+		if err := s.await(ctx, s.feed.sync()); err != nil {
+			return err
+		}
 	}
-	r := s.feed.sync()
+	s.due = s.hub.count
+	return nil
+}
+
+// SyncTo is Sync up to the notification on the channel mark, which must have been committed. It drops that one,
+// and those before it that are not on a channel of kept.
+func (s *Subscriber) SyncTo(ctx context.Context, mark string, kept map[string]bool) error {
+	s.hub.mu.Lock()
+	defer s.hub.unlock()
+	for s.lost == nil {
+		if at := slices.IndexFunc(s.queue, func(n *notification) bool { return string(n.channel) == mark }); at >= 0 {
+			s.due = s.queue[at].number
+			s.drop(func(n *notification) bool { return n.number <= s.due && !kept[string(n.channel)] })
+			return nil
+		}
+		if err := s.await(ctx, s.feed.sync()); err != nil {
+			return err
+		}
+	}
+	return s.lost
+}
+
+// await releases the hub's lock while it waits for an answer.
+func (s *Subscriber) await(ctx context.Context, r *request) error {
 	s.hub.unlock()
+	defer s.hub.mu.Lock()
 	return r.wait(ctx)
 }
 
-// Take appends waiting NotificationResponse messages to dst, in order. After about 256 KiB it stops and wakes
-// the client again. An error is a FATAL *wire.Error that says that the notifications after these were lost.
-func (s *Subscriber) Take(dst []byte) ([]byte, error) {
+// Due reports whether a notification that a Sync has found has yet to be taken.
+func (s *Subscriber) Due() bool {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
-	limit := len(dst) + takeSize
-	for len(s.queue) > 0 {
-		n := s.queue[0]
-		if len(dst) >= limit {
+	return s.hasDue()
+}
+
+func (s *Subscriber) hasDue() bool { return len(s.queue) > 0 && s.queue[0].number <= s.due }
+
+// Take appends waiting NotificationResponse messages to dst, in order and in the client's encoding. If any are due it
+// takes only those, and may wait for their conversion. It stops after about 256 KiB, and the client is woken again for
+// what it leaves. An error is ctx's, or a FATAL *wire.Error that says that the notifications after these were lost.
+func (s *Subscriber) Take(ctx context.Context, dst []byte, encoding string) ([]byte, error) {
+	s.hub.mu.Lock()
+	defer s.hub.unlock()
+	for limit, due := len(dst)+takeSize, s.hasDue(); len(s.queue) > 0; {
+		if len(dst) >= limit || due != s.hasDue() {
 			s.hub.waking = append(s.hub.waking, s)
 			return dst, nil
 		}
-		if s.misreads(n.message[wire.HeaderLen+pidLen:]) {
-			s.lose("encoding", missed("0A000", "client_encoding changed while listening, and a notification is not ASCII"))
-			s.dropAll()
-			break
+		var awaited *request
+		if dst, awaited = s.appendNext(dst, encoding); awaited == nil {
+			continue
+		} else if !due {
+			return dst, nil
+		} else if err := s.await(ctx, awaited); err != nil {
+			return dst, err
 		}
-		dst = append(dst, n.message...)
-		s.queue[0], s.queue = nil, s.queue[1:]
-		s.release(n)
 	}
 	s.queue = nil
 	if s.lost != nil {
 		return dst, s.lost
 	}
 	return dst, nil
+}
+
+func (s *Subscriber) pop() *notification {
+	n := s.queue[0]
+	s.queue[0], s.queue = nil, s.queue[1:]
+	s.release(n)
+	return n
 }
 
 func (s *Subscriber) push(n *notification) {
@@ -215,7 +253,7 @@ func (s *Subscriber) dropAll() {
 }
 
 func (s *Subscriber) overflow() {
-	s.lose("overflow", missed("53200", "too many were waiting for this client to read them or to end its transaction"))
+	s.lose("overflow", Overflow())
 	s.dropAll()
 }
 

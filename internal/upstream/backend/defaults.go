@@ -49,6 +49,14 @@ func (d *Defaults) SameLogin(other *Defaults) bool {
 	return d.role == other.role && d.database == other.database && (d.system == other.system || d.system == "" || other.system == "")
 }
 
+// Identity is a map key that is equal only for defaults of the SameLogin.
+func (d *Defaults) Identity() string {
+	if d == nil {
+		return ""
+	}
+	return d.role + " " + d.database + " " + d.system
+}
+
 // AnyoneMaySet reports whether the settings are known to need no right.
 func (d *Defaults) AnyoneMaySet(settings Settings) bool {
 	v := cmp.Or(d.values.Load(), &values{})
