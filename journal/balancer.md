@@ -46,7 +46,6 @@ A rolling restart by SIGTERM, with `drain-delay` 3s, failed none of about 40,000
 
 ## What remains
 
-- A node that dies in the middle of a long reply can have its FIN carried by more than 100 bytes of that reply. lib/pq then
-  sees half a message and a close. This needs a `RETURNING` row that takes several packets, and was not tested.
+- The limit of 100 bytes [let a close through in the middle of a long reply](bugs/close-within-a-long-reply.md), and is gone.
 - A cancel request's own connection ends with a reset.
 - Nodes in the connection string, or a balancer that forwards packets and does not end TCP, need none of this.

@@ -31,7 +31,7 @@ func (s *session) end(cause error) {
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
 		s.out = withSeverity(e, "FATAL").Append(s.out)
 	}
-	if s.part(errors.Is(cause, errTold)) != nil {
+	if s.part(cause) != nil {
 		return
 	}
 	_ = s.socket.ResetOnClose(false)
@@ -70,10 +70,10 @@ func (s *session) letGo() {
 	}
 }
 
-// part sends the last replies. After an error that leaves the connection open in the client's eyes, it gives
-// the client time to read that error, which some drivers drop if they see the close along with it. Their next
-// statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
-func (s *session) part(linger bool) error {
+// part sends the last replies, and gives the client time to read them: some drivers drop an error if they see the close
+// along with it, and so does the firewall rule for HAProxy. After an error that leaves the connection open in the client's
+// eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
+func (s *session) part(cause error) error {
 	if s.client.Raw.SetDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
 		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
@@ -81,10 +81,10 @@ func (s *session) part(linger bool) error {
 		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err
 		}
-		if s.out = s.out[:0]; !linger {
+		if s.out = s.out[:0]; errors.Is(cause, errClientLeft) {
 			break
 		}
-		if typ, body, err := s.in.Next(); err != nil || !s.answerCleanUp(typ, body) {
+		if typ, body, err := s.in.Next(); err != nil || !errors.Is(cause, errTold) || !s.answerCleanUp(typ, body) {
 			break
 		}
 	}

@@ -154,7 +154,7 @@ func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
 func (m *Manager) Drain(ctx context.Context) error {
 	deadline, _ := ctx.Deadline()
 	m.mu.Lock()
-	m.leaveBy.Store(new(deadline.Add(-2 * parting))) // the goodbye itself takes one
+	m.leaveBy.Store(new(deadline.Add(-3 * parting))) // the goodbye itself takes two
 	for _, s := range m.sessions {
 		s.wake()
 	}

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -72,15 +73,20 @@ func startEdited(t *testing.T, edits []string, flags ...string) *balanced {
 		node.AwaitReady(t)
 	}
 	b.haproxy = startHAProxy(t, strings.NewReplacer(replace...))
-	harness.Eventually(t, "HAProxy to pass a login", func() bool {
-		conn, err := pgconn.Connect(t.Context(), b.front.URL())
-		return err == nil && conn.Close(t.Context()) == nil
-	})
+	b.awaitLogin(t)
 
 	b.db, err = sql.Open("postgres", b.front.URL())
 	harness.Must(t, err)
 	t.Cleanup(func() { b.db.Close() })
 	return b
+}
+
+func (b *balanced) awaitLogin(t *testing.T) {
+	t.Helper()
+	harness.Eventually(t, "HAProxy to pass a login", func() bool {
+		conn, err := pgconn.Connect(t.Context(), b.front.URL())
+		return err == nil && conn.Close(t.Context()) == nil
+	})
 }
 
 func startHAProxy(t *testing.T, edits *strings.Replacer) *exec.Cmd {
@@ -145,6 +151,32 @@ func TestDeathDuringACommit(t *testing.T) {
 			t.Errorf("%s rows are stored, and the client got error %v", stored, err)
 		}
 	})
+}
+
+// The link is slow, so HAProxy has not sent all of the reply when it closes, and the close travels with data.
+func TestDeathWithinALongReplyIsAReset(t *testing.T) {
+	b := startBalanced(t)
+	run(t, ".", "ip", "link", "set", "lo", "mtu", "1500")
+	run(t, ".", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "100mbit", "burst", "16k", "latency", "50ms")
+	defer run(t, ".", "ip", "link", "set", "lo", "mtu", "65536")
+	defer run(t, ".", "tc", "qdisc", "del", "dev", "lo", "root")
+	for try := range 8 {
+		b.awaitLogin(t)
+		client := b.front.Dial(t)
+		harness.Must(t, client.Send(harness.Query("SELECT repeat('x', 20000000)")))
+		_, err := io.CopyN(io.Discard, client.Conn, int64(try+1)*20_000)
+		harness.Must(t, err)
+		for _, node := range b.nodes {
+			node.Kill()
+		}
+		if _, err := io.Copy(io.Discard, client.Conn); !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("the reply ended with error %v", err)
+		}
+		for _, node := range b.nodes {
+			node.Start(t)
+			node.AwaitReady(t)
+		}
+	}
 }
 
 func TestRefusalsAndCancelsStillArrive(t *testing.T) {

@@ -57,7 +57,7 @@ func (c *connection) end() {
 func (c *connection) admit(ctx context.Context) *auth.Client {
 	client, request, err := c.handlers.Admit(ctx, c.raw)
 	if err != nil {
-		c.hangUp() // Admit has told the client and the log
+		c.sendOff() // Admit has told the client and the log
 		return nil
 	}
 	if request != nil {
@@ -99,6 +99,13 @@ func (c *connection) refuse(client *auth.Client, reason string, refusal *wire.Er
 	c.metrics.refused.WithLabelValues(reason).Inc()
 	c.raw.SetDeadline(time.Now().Add(hangUpTimeout))
 	_, _ = client.Conn.Write(refusal.Append(client.Unsent)) // the client may have gone
+	c.sendOff()
+}
+
+// sendOff lets a refused client close first. The firewall rule for HAProxy drops a message that travels with the close.
+func (c *connection) sendOff() {
+	c.raw.SetDeadline(time.Now().Add(hangUpTimeout))
+	_, _ = io.Copy(io.Discard, c.raw)
 	c.hangUp()
 }
 
