@@ -35,7 +35,9 @@ func (s *session) await() error {
 			}
 			continue
 		}
-		if err := s.wait(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := s.wait(); s.killed.Load() { // the message may have been sent after the kill
+			return errKilled()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return s.readError(err)
 		}
 		s.disarm()
@@ -140,10 +142,12 @@ func (l *link) watch(wake func()) (stop func() (spoke bool)) {
 	}
 }
 
-// peekAt waits for the message at an offset into the unread input. Wake-ups are left for await.
+// peekAt waits for the message at an offset into the unread input. Wake-ups other than a kill are left for await.
 func (s *session) peekAt(offset int) (typ byte, body []byte, err error) {
 	for {
-		typ, body, err = s.in.PeekAt(offset)
+		if typ, body, err = s.in.PeekAt(offset); s.killed.Load() {
+			return 0, nil, errKilled()
+		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			s.grown = s.grown || offset+len(body) > readBuffer/2
 			return typ, body, s.readError(err)

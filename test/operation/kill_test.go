@@ -129,3 +129,25 @@ func TestKillUnderLoadGivesNoFalseOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingSentAfterAKillRuns(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	console := s.console.Dial(t)
+	insert := harness.Extended(insertEvent)
+	for _, request := range slices.Repeat([]struct{ before, half, after harness.Step }{
+		{before: harness.Query("BEGIN; " + insertEvent), after: harness.Query("COMMIT")},
+		{before: harness.Query("SELECT 1"), after: insert},
+		{before: harness.Query("SELECT 1"), half: insert[:1], after: insert[1:]},
+	}, 100) {
+		client := s.proxied.Dial(t)
+		wantCode(t, client.Do(request.before), "")
+		harness.Must(t, client.Send(request.half))
+		console.MustQuery(t, fmt.Sprint("KILL ", client.PID))
+		if replies := client.Do(request.after); !replies.Failed() {
+			t.Fatalf("a killed client got:\n%v", replies)
+		}
+		client.Close()
+	}
+	wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "0")
+}
