@@ -146,12 +146,31 @@ func TestPauseHidesARestartOfTheDatabase(t *testing.T) {
 	})
 }
 
+// passwordClient returns a client that has logged in with a password, and inserted a row.
+func passwordClient(t *testing.T) (*harness.Postgres, site, *harness.Client) {
+	pg := harness.StartPostgres(t, localpg.Options{HBA: []string{"host all postgres 127.0.0.1/32 trust", "host all app 127.0.0.1/32 scram-sha-256"}})
+	s := siteOn(t, pg)
+	s.direct.Exec(t, "CREATE ROLE app LOGIN PASSWORD 'token'; GRANT ALL ON events TO app")
+	client := s.proxied.As("app", "token").Dial(t)
+	client.MustQuery(t, insertEvent)
+	return pg, s, client
+}
+
+func TestPauseEndsNoClientWhosePasswordHasExpired(t *testing.T) {
+	t.Parallel()
+	_, s, client := passwordClient(t)
+	s.direct.Exec(t, "ALTER ROLE app VALID UNTIL '2001-01-01'")
+	s.console.Exec(t, "PAUSE")
+	harness.Eventually(t, "the node to close what it can", func() bool {
+		return s.direct.Value(t, "SELECT count(*) <= 1 FROM pg_stat_activity WHERE usename = 'app'") == "t"
+	})
+	s.console.Exec(t, "RESUME")
+	client.MustQuery(t, insertEvent)
+}
+
 func TestPauseLetsTheDatabaseShutDownSmartly(t *testing.T) {
 	t.Parallel()
-	pg := harness.StartPostgres(t, localpg.Options{})
-	s := siteOn(t, pg)
-	client := s.proxied.Dial(t)
-	client.MustQuery(t, insertEvent)
+	pg, s, client := passwordClient(t)
 	s.console.Exec(t, "PAUSE")
 	harness.Must(t, syscall.Kill(pg.PID(), syscall.SIGTERM))
 	harness.Eventually(t, "the database to stop", func() bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // Pause holds back clients' requests and closes idle backends until Resume. It returns when
@@ -35,9 +36,9 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 	if !p.paused {
 		return false, errResumed
 	}
-	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() })
+	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
 	for _, s := range p.slots {
-		if s.kind.ServesClients() && !s.resting {
+		if s.kind.ServesClients() && !s.resting && s.state != idle {
 			return false, nil
 		}
 	}
@@ -67,12 +68,17 @@ func (p *Pool) Drain() {
 
 var errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
 
-// sweepPause keeps no backend open, not even the node's own, since a smart shutdown of the server waits for each.
+// outlastsPause reports whether a backend is the last of clients whose password may have expired, and the server is not going down.
+func (p *Pool) outlastsPause(s *slot) bool {
+	return s.kind != backend.Own && p.outage.cause == nil && !s.group.secret.IsZero() && s.wanted() && s.isLast()
+}
+
+// sweepPause closes even the node's own backend, since a smart shutdown of the server waits for each, and shows only to a new login.
 func (p *Pool) sweepPause() {
 	if !p.paused {
 		return
 	}
-	p.closeIdle(anySlot)
+	p.closeIdle(func(s *slot) bool { return !p.outlastsPause(s) })
 	p.refuseQueued(func(q *queue) error {
 		if p.draining && p.held(q.kind) {
 			return errDrained
