@@ -13,10 +13,6 @@ func (sc *scanner) call(function []byte) {
 	switch sc.into().Effects |= EffectsOf(function); string(function) {
 	case "set_config":
 		sc.setConfig(sc.arguments())
-	case "pg_create_logical_replication_slot", "pg_create_physical_replication_slot":
-		if args, _ := sc.arguments(); len(args) > 2 { // the third makes the slot temporary
-			sc.into().Effects |= Opaque
-		}
 	case "nextval", "setval":
 		sc.draw(sc.arguments())
 	case "lastval", "currval":
@@ -39,7 +35,9 @@ func EffectsOf(function []byte) Effects {
 	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
 		return Releases
 	case "setseed", "dblink_connect", "dblink_connect_u", "pg_replication_origin_session_setup",
-		"pg_backup_start", "pg_start_backup", "isn_weak":
+		"pg_backup_start", "pg_start_backup", "isn_weak",
+		"pg_create_logical_replication_slot", "pg_create_physical_replication_slot", // the slot may be temporary
+		"pg_copy_logical_replication_slot", "pg_copy_physical_replication_slot":
 		return Opaque
 	case "query_to_xml", "query_to_xmlschema", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite", "crosstab", "connectby",
 		"table_to_xml", "schema_to_xml", "database_to_xml":

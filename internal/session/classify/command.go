@@ -223,8 +223,9 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 		if c.take("binary"); c.finds("from") {
 			sc.writes(c, Fill)
 		}
-	case "refresh":
+	case "refresh", "comment", "security", "reindex":
 		sc.form = definition
+		sc.out.Refer(Call, nil, nil) // event triggers
 	case "call", "execute":
 		sc.form = invocation
 	case "do":

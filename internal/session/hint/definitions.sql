@@ -13,7 +13,11 @@ FROM {names}, LATERAL (
       UNION ALL
       SELECT 'hook', tableoid, oid, NULL FROM pg_cast
       WHERE oid >= 16384 AND c.reltype = CASE WHEN castsource < 16384 THEN casttarget ELSE castsource END
-      UNION ALL SELECT 'fill', tableoid, oid, adbin::text FROM pg_attrdef WHERE adrelid = c.oid
+      UNION ALL
+      SELECT (SELECT CASE attgenerated WHEN '' THEN 'fill' ELSE 'write' END FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum),
+        tableoid, oid, adbin::text FROM pg_attrdef WHERE adrelid = c.oid
+      UNION ALL
+      SELECT 'write', 'pg_class'::regclass::oid, indexrelid, NULL FROM pg_index WHERE indrelid = c.oid AND num_nonnulls(indexprs, indpred) > 0
       UNION ALL SELECT 'use', tableoid, oid, concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = c.oid
       UNION ALL
       SELECT CASE ev_type WHEN '1' THEN 'view' ELSE 'write' END, tableoid, oid, concat(ev_qual, ev_action) FROM pg_rewrite WHERE ev_class = c.oid) p

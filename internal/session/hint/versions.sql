@@ -6,6 +6,7 @@ SELECT part.* FROM {relations}, LATERAL (
   UNION ALL SELECT oid, xmin FROM pg_rewrite WHERE ev_class = c.oid
   UNION ALL SELECT oid, xmin FROM pg_policy WHERE polrelid = c.oid
   UNION ALL SELECT oid, xmin FROM pg_attrdef WHERE adrelid = c.oid
+  UNION ALL SELECT indexrelid, xmin FROM pg_index WHERE indrelid = c.oid AND num_nonnulls(indexprs, indpred) > 0
   UNION ALL SELECT oid, xmin FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c') part;
 
 SELECT oid, xmin FROM {functions};
