@@ -51,7 +51,7 @@ func (s *session) test() lease.Test {
 	l.verifying = l.reach.Doubted(&l.signs, l.testedAt)
 	return lease.Test{
 		Role: value(roleSetting, l.defaultRole), User: value(userSetting, s.client.Login.User), Path: value(searchPath, l.defaultPath),
-		Settings: s.given.Overlay(s.settings), Absent: l.absent.names,
+		Given: s.given, Made: s.settings, Absent: l.absent.names,
 		Temporary: l.hadTemporary, Reach: &l.reach, Verify: l.verifying,
 	}
 }

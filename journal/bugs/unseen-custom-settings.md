@@ -9,14 +9,14 @@ its name as `''` in place of NULL, or could use a `dblink` connection.
 **Cause.** The server cannot list custom settings, and the proxy looked only for the names in definitions that it had followed.
 
 **Fix.** The node searches all of a database's definitions for the custom settings that they make *or read*: a setting matters only where it is
-read. Each scrub first tests that none of these has appeared, and after dynamic SQL all are read back. After such SQL, an open `dblink` connection pins,
+read. Each scrub first tests that none of these has appeared, and after any DDL that no built-in setting has changed either. After dynamic SQL all are read back. After such SQL, an open `dblink` connection pins,
 and the backend is closed if the database has an extension that may keep state. So is one whose test has found something unexpected, or that has had a local setting with a computed name.
 
-**Cost.** One more statement in each scrub, if there are such names. One pass over six catalogs each minute, and after dynamic SQL that follows DDL.
+**Cost.** One more statement in each scrub, if there are such names, and a listing of the settings in a scrub that follows DDL. One pass over six catalogs each minute, and after dynamic SQL that follows DDL.
 A login for each backend that is closed.
 
 **Not fixed.** A name that is in no lasting definition, and in no literal or parameter of the transaction, cannot be learnt. Its value is lost.
 Only a pin would keep it, and a pin for all dynamic SQL or each replaced function would soon use up the backends. Closing the backend after
 all dynamic SQL was rejected too: a trigger with `EXECUTE` would cost a login for each row. Neither was built.
 
-**Test.** The last four scripts of test/sessions/testdata/unmovable.txt, the last five of vanished.txt, and `TestAnEventTriggerComesAndGoes`.
+**Test.** The scripts on computed names, dynamic SQL, triggers and `dblink` in test/sessions/testdata/unmovable.txt, the last six of vanished.txt, and `TestAnEventTriggerComesAndGoes`.

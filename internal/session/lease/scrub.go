@@ -19,7 +19,7 @@ import (
 // No other text in a scrub's answer starts with a digit.
 type Test struct {
 	Role, User, Path string           // role, session_authorization and search_path
-	Settings         backend.Settings // the custom ones among these are compared
+	Given, Made      backend.Settings // at login, and since; the custom ones are compared, and after DDL the others
 	Absent           []string         // custom settings that must not exist
 	Sequences        []uint32
 	Temporary        bool // the backend may have a temporary schema, which must then be empty
@@ -93,10 +93,17 @@ AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regc
 
 	customSQL = "SELECT " + tripSQL + " WHERE pg_catalog.texteq(pg_catalog.current_setting($1, true), $2) IS NOT TRUE"
 	absentSQL = "SELECT " + tripSQL + " FROM pg_catalog.string_to_table($1, ' ') n WHERE pg_catalog.current_setting(n, true) IS NOT NULL"
+
+	// unknownSQL is true if a built-in setting is not among those of $7. It takes half a millisecond, so it is asked only
+	// after DDL, when a definition may have come and gone. The proxy's own statements ahead of it change lock_timeout.
+	unknownSQL = `EXISTS (SELECT FROM pg_catalog.pg_show_all_settings() WHERE CASE
+WHEN pg_catalog.texteq(source, 'session') AND pg_catalog.textne(setting, reset_val)
+  AND pg_catalog.textregexne(name, '[.]|^lock_timeout|^transaction_(isolation|read_only|deferrable)')
+THEN pg_catalog.int4eq(0, pg_catalog.strpos($7, pg_catalog.format('<%s=%s>', pg_catalog.lower(name COLLATE pg_catalog."C"), pg_catalog.current_setting(name)))) END)`
 )
 
 func (t *Test) send(seed string, send func(string, ...string)) {
-	for name, value := range t.Settings.All() {
+	for name, value := range t.Given.Overlay(t.Made).All() {
 		if backend.IsCustom(name) {
 			send(customSQL, name, value)
 		}
@@ -104,8 +111,12 @@ func (t *Test) send(seed string, send func(string, ...string)) {
 	if len(t.Absent) > 0 {
 		send(absentSQL, strings.Join(t.Absent, " "))
 	}
+	var made []byte
+	for name, value := range t.Made.All() {
+		made = fmt.Appendf(made, "<%s=%s>", name, value)
+	}
 	keys, version := t.Reach.Keys(), func(scope hint.Scope) string { return strconv.FormatInt(t.Reach.Version(scope), 10) }
-	args := append(make([]string, 0, 6+MaxSequences), seed, t.Role, t.User, t.Path, keys, version(hint.All))
+	args := append(make([]string, 0, 7+MaxSequences), seed, t.Role, t.User, t.Path, keys, version(hint.All), string(made))
 	for _, oid := range t.Sequences {
 		args = append(args, strconv.FormatUint(uint64(oid), 10))
 	}
@@ -144,13 +155,14 @@ func (f testForm) texts() testTexts {
 		drawn = []byte("pg_catalog.concat('0 ', pg_catalog.lastval()), ")
 	}
 	for i := range f.sequences {
-		drawn = fmt.Appendf(drawn, "pg_catalog.concat($%d::pg_catalog.oid, ' ', pg_catalog.currval($%[1]d::pg_catalog.oid)), ", 7+i)
+		drawn = fmt.Appendf(drawn, "pg_catalog.concat($%d::pg_catalog.oid, ' ', pg_catalog.currval($%[1]d::pg_catalog.oid)), ", 8+i)
 	}
 	texts := testTexts{"SELECT " + string(drawn) + `CASE WHEN pg_catalog.textne(pg_catalog.current_setting('role'), $2)
 OR pg_catalog.textne(pg_catalog.current_setting('session_authorization'), $3)
 OR pg_catalog.textne(pg_catalog.current_setting('search_path'), $4)
 OR ` + found + ` OR EXISTS (SELECT pg_catalog.pg_listening_channels()) THEN ` + tripSQL + `
 WHEN pg_catalog.int4eq(signs, 0) THEN ''
+WHEN ` + unknownSQL + ` THEN ` + tripSQL + `
 WHEN ` + afterDDL + ` THEN ` + tripSQL + ` ELSE pg_catalog.concat('` + Signed + `', signs) END, ` + last + `
 FROM (SELECT ` + hint.SignSQL + ` OFFSET 0) s (signs)`,
 		"SELECT CASE WHEN " + hint.OutdatedSQL(f.verify, "$2", "$3") + " THEN " + tripSQL + " END, " + unlockSQL}
