@@ -1,5 +1,7 @@
 package backend
 
+import "pgcarpool/internal/pg/wire"
+
 // A transaction that is serializable, read-only and deferrable waits for all serializable writers to end. A role's
 // defaults may ask for that, but no query of the proxy's own needs it.
 
@@ -11,3 +13,14 @@ const ReadOnlyDefault = "default_transaction_read_only"
 
 // MayDefer reports whether c's next transaction may wait.
 func (c *Conn) MayDefer() bool { return c.Param(ReadOnlyDefault) == "on" }
+
+// discardAll runs DISCARD ALL, which must be alone in its transaction. So the default is turned off, until that resets it.
+func (c *Conn) discardAll() (err error) {
+	if c.MayDefer() {
+		_, err = c.insist(wire.AppendQuery(nil, "SET default_transaction_deferrable = off"))
+	}
+	if err == nil {
+		_, err = c.insist(wire.AppendQuery(nil, "DISCARD ALL"))
+	}
+	return err
+}

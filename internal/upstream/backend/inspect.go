@@ -67,7 +67,7 @@ func (c *Conn) inspect(amongSeveral, withValues, keepsState bool) error {
 	var rows [][]string
 	var err error
 	if !keepsState && c.mayHaveLoginTrigger() {
-		_, err = c.insist(wire.AppendQuery(nil, "DISCARD ALL"))
+		err = c.discardAll()
 	}
 	if err == nil {
 		rows, err = c.insist(wire.AppendQuery(nil, sql))

@@ -29,7 +29,7 @@ func (u *Upstream) Become(ctx context.Context, old *Conn, kind Kind) (*Conn, err
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
 	return c, c.within(ctx, func() error {
-		if _, err := c.script("DISCARD ALL"); err != nil {
+		if err := c.discardAll(); err != nil {
 			return err
 		}
 		return u.equip(c, kind)
