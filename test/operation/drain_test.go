@@ -161,8 +161,10 @@ func TestPauseEndsNoClientWhosePasswordHasExpired(t *testing.T) {
 	_, s, client := passwordClient(t)
 	s.direct.Exec(t, "ALTER ROLE app VALID UNTIL '2001-01-01'")
 	s.console.Exec(t, "PAUSE")
+	paused := s.direct.Value(t, "SELECT now()")
 	harness.Eventually(t, "the node to close what it can", func() bool {
-		return s.direct.Value(t, "SELECT count(*) <= 1 FROM pg_stat_activity WHERE usename = 'app'") == "t"
+		return s.direct.Value(t, `SELECT count(*) FILTER (WHERE usename = 'app') <= 1 AND count(*) FILTER (WHERE usename <> 'app') = 0
+			FROM pg_stat_activity WHERE backend_type = 'client backend' AND backend_start < '`+paused+"'") == "t"
 	})
 	s.console.Exec(t, "RESUME")
 	client.MustQuery(t, insertEvent)

@@ -163,8 +163,8 @@ func TestDeathWithinALongReplyIsAReset(t *testing.T) {
 	for try := range 8 {
 		b.awaitLogin(t)
 		client := b.front.Dial(t)
-		harness.Must(t, client.Send(harness.Query("SELECT repeat('x', 20000000)")))
-		_, err := io.CopyN(io.Discard, client.Conn, int64(try+1)*20_000)
+		harness.Must(t, client.Send(harness.Query("SELECT repeat('x', 1000), pg_sleep(n / 900 * 600) FROM generate_series(1, 900) n")))
+		_, err := io.CopyN(io.Discard, client.Conn, int64(try+1)*80_000)
 		harness.Must(t, err)
 		for _, node := range b.nodes {
 			node.Kill()
