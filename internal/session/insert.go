@@ -14,7 +14,7 @@ import (
 
 // mayMerge reports whether an insert would mean the same on another backend. A pinned client's would not: it may
 // rely on a lock, and only on that lock's backend can its commit not outlive the lock.
-func (s *session) mayMerge() bool { return s.asciiSafe && s.link == nil }
+func (s *session) mayMerge() bool { return s.asciiSafe && !s.bulky && s.link == nil }
 
 // offer gives the current request to the merge engine, if that could take it. Then answerInsert must follow.
 func (s *session) offer(st *prepared.Statement) bool {
@@ -125,6 +125,8 @@ func (s *session) notePassed(st *prepared.Statement) {
 		why = "it was prepared under other settings"
 	case !s.asciiSafe:
 		why = sqltext.ErrHiddenASCII.Error()
+	case s.bulky:
+		why = "the session's built-in settings take more than 4 KiB"
 	case s.holds != 0:
 		why = "the session holds a lock, temporary objects or other state on its backend"
 	}

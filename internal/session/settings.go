@@ -24,6 +24,9 @@ const (
 	userSetting      = "session_authorization"
 )
 
+// maxMergedSettings bounds the bytes in the values of a merging client's built-in settings.
+const maxMergedSettings = 4 << 10
+
 // environment is a client's settings, and what follows from them.
 type environment struct {
 	watched  *pool.Profile    // the latest, which goes stale when the server reloads
@@ -35,6 +38,7 @@ type environment struct {
 
 	dialect          sqltext.Dialect
 	asciiSafe        bool             // no byte of a multibyte character looks like ASCII
+	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
 	lockTimeout      time.Duration
@@ -113,6 +117,13 @@ func (s *session) setSettings(settings backend.Settings) {
 	encoding, name := s.param("client_encoding"), s.param(applicationName)
 	s.dialect = sqltext.DialectOf(s.param)
 	s.asciiSafe = !sqltext.HidesASCII(encoding)
+	size := 0
+	for name, value := range s.given.Overlay(settings).All() {
+		if !backend.IsCustom(name) {
+			size += len(value)
+		}
+	}
+	s.bulky = size > maxMergedSettings
 
 	s.deriveParsing()
 	s.published.application.Store(&name)

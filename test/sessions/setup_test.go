@@ -66,3 +66,17 @@ func TestPinAfterAFailedReplayShowsNobodyElsesValue(t *testing.T) {
 		}
 	})
 }
+
+// The merge engine would keep the settings for as long as it keeps the insert's form.
+func TestInsertsUnderBulkySettingsPassThrough(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c, before := s.proxied.Dial(t), s.proxy.Metrics(t)
+		c.MustQuery(t, "SELECT FROM set_config('search_path', 'public,' || repeat('s', 5000), false)")
+		c.MustQuery(t, "INSERT INTO keyless VALUES ('passed')")
+		if n := s.proxy.Metrics(t).Since(before).Inserts("passed"); n != 1 {
+			t.Errorf("%d inserts passed through", n)
+		}
+		c.MustQuery(t, "RESET search_path")
+		expectMerged(t, s, c)
+	})
+}
