@@ -162,25 +162,6 @@ func (s *session) receive() error {
 	return nil
 }
 
-// stream relays a large message without holding it, unless the client would have to be told of a loss in its middle:
-// some drivers answer a reset by sending their statement again.
-func (s *session) stream(length int) error {
-	l := s.link
-	if err := s.sendReplies(); err != nil {
-		return err
-	}
-	if l.completed = false; (l.ends || l.commits) && length <= s.m.cfg.maxMessage() && l.reach.MayWrite() {
-		if _, _, err := l.conn.R.Peek(); err != nil {
-			return l.lose(err)
-		}
-	}
-	if err := s.link.conn.R.Stream(s); err != nil {
-		s.link.broken = err
-		return errReset // the client has part of a message, so it can be told nothing more
-	}
-	return nil
-}
-
 func (s *session) reply(o *op, typ byte, body []byte) error {
 	l := s.link
 	ends, err := l.ops.Reply(typ)

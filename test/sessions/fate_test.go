@@ -52,8 +52,10 @@ func TestLostRequestIsToldWhatItMayHaveDone(t *testing.T) {
 
 func TestLossInsideAWideRowIsTold(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		cutReplies(r, "doomed", 'D', faultlink.Half)
-		expectEnding(t, s.proxied.Dial(t).Query("INSERT INTO keyless SELECT repeat('doomed', 100000) RETURNING v"), "08007", "I")
+		for _, width := range []string{"100000", "1000000"} {
+			cutReplies(r, "doomed", 'D', faultlink.Half)
+			expectEnding(t, s.proxied.Dial(t).Query("INSERT INTO keyless SELECT repeat('doomed', "+width+") RETURNING v, 1, 2"), "08007", "I")
+		}
 	})
 }
 
