@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,13 +139,31 @@ func (m *Manager) noteDrained() {
 	}
 }
 
+// fewCatalogs is how many databases are remembered without clients. Any of them may have been dropped.
+const fewCatalogs = 8
+
 func (m *Manager) catalog(name string) *database {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.catalogs[name] == nil {
+		m.forgetUnusedCatalogs()
 		m.catalogs[name] = new(database)
 	}
 	return m.catalogs[name]
+}
+
+// forgetUnusedCatalogs needs m.mu.
+func (m *Manager) forgetUnusedCatalogs() {
+	if len(m.catalogs) < fewCatalogs {
+		return
+	}
+	used := map[string]bool{}
+	for _, s := range m.sessions {
+		used[s.client.Login.Database] = true
+	}
+	if len(m.catalogs) >= len(used)+fewCatalogs {
+		maps.DeleteFunc(m.catalogs, func(name string, _ *database) bool { return !used[name] })
+	}
 }
 
 func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
