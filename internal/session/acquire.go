@@ -56,7 +56,20 @@ func (s *session) needOf(typ byte, body []byte) need {
 	case typ == wire.MsgBind && s.bind.Decode(body) == nil:
 		n.first, n.params = s.statements.Get(s.bind.Statement), s.bind.Params
 	}
+	if n.first != nil && s.between() && finishesPrepared(s.summaryOf(n.first)) {
+		n.table = twoPhase
+	}
 	return n
+}
+
+// twoPhase gives COMMIT PREPARED and ROLLBACK PREPARED a queue of their own in the pool, and so a spare place: all
+// other backends may be waiting for their transaction's locks.
+const twoPhase pool.Table = 1
+
+// finishesPrepared reports whether a text that runs outside a transaction is one of those two.
+func finishesPrepared(summary *classify.Summary) bool {
+	verb := summary.Only()
+	return (verb == classify.Commit || verb == classify.Rollback) && !summary.Commands[0].Bare
 }
 
 // acquire leases a backend that has the client's settings, and queues any BEGIN that is owed to it. An error is for
