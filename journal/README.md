@@ -25,6 +25,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 
 - [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client. Its part on cleaning a backend is replaced by scrub.
 - [scrub](scrub.md): why every lease ends in a confirmed reset, and what that costs beside PgBouncer.
+- [sequence-values](sequence-values.md): why no backend can be given a `currval()`, and how a rewritten call tells that there was no draw.
 - [startup-options](startup-options.md): why backends log in with their client's parameters, and who still shares one.
 - [plans-end-with-the-lease](plans-end-with-the-lease.md): why no backend keeps a statement or a plan, and what that costs.
 - [against-pgbouncer](against-pgbouncer.md): transactions, mixed loads and short connections beside PgBouncer 1.25, what limits each, and the race in pg-boss.

@@ -18,8 +18,11 @@ const (
 )
 
 func (l *link) draws() carry.Draws {
-	unnamed := l.reach.Effects.Has(classify.Draws)
-	return carry.Draws{Named: l.reach.Sequences, Unnamed: unnamed, Sets: l.footprint.Calls("setval")}
+	r := &l.reach
+	inserts := r.Effects.Has(classify.Creates|classify.ChangesSchema) && l.footprint.Does(classify.Fill)
+	functionCreates := r.Effects.Has(classify.Creates) && !l.footprint.Effects.Has(classify.Creates)
+	drops := r.MayDraw() && (inserts || functionCreates)
+	return carry.Draws{Named: r.Sequences, Unnamed: r.Effects.Has(classify.Draws), Drops: drops}
 }
 
 // streak tells kinds of transaction apart by the statements that may draw. Kinds that collide only choose the other probe.
@@ -27,12 +30,13 @@ func (s *session) streak() *carry.Streak {
 	return s.catalog.streaks.Of(s.link.kind + uint64(len(s.link.reach.Sequences)))
 }
 
-// queueSequenceProbe reads the drawn values ahead of a scrub, or has its test read them.
+// queueSequenceProbe reads the drawn values ahead of a scrub, or has its test read them. That cannot tell which of
+// two sequences lastval is from.
 func (s *session) queueSequenceProbe(test *lease.Test) {
 	l := s.link
 	s.m.metrics.probes.sequences.Inc()
 	l.undefer()
-	if d := l.draws(); d.Unnamed || len(d.Named) > lease.MaxSequences || l.failed || !l.replaySince.IsZero() || !s.streak().Sure() {
+	if d := l.draws(); d.Unnamed || len(d.Named) > 1 || l.failed || !l.replaySince.IsZero() || !s.streak().Sure() {
 		l.execute(s.sequences.ProbeSQL(d, firstLockWait), op{hidden: true, asked: true})
 	} else {
 		test.Sequences = d.Named
@@ -43,9 +47,9 @@ func (s *session) queueSequenceProbe(test *lease.Test) {
 func (s *session) finishSequenceProbe() {
 	l := s.link
 	if l.probing {
-		found := s.sequences.Absorb(l.answer.rows, l.draws())
+		drewAll := s.sequences.Absorb(l.answer.rows, l.draws())
 		if !l.failed || l.answer.err != nil {
-			s.streak().Note(found > len(l.reach.Sequences))
+			s.streak().Note(drewAll)
 		}
 	}
 	l.probing, l.answer = false, answer{}
@@ -61,9 +65,8 @@ func (s *session) probeSequences() error {
 	s.m.metrics.probes.sequences.Inc()
 	d, deadline := s.link.draws(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, firstLockWait))
-	if s.link.drawsUnread = false; wire.HasCode(err, wire.CodeLockTimeout) {
+	if wire.HasCode(err, wire.CodeLockTimeout) {
 		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
-			s.link.drawsUnread = true
 			return err
 		}
 	}

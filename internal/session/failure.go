@@ -26,13 +26,16 @@ func (s *session) failure(o *op, body []byte) error {
 	case o.asked:
 		l.answer.err = e
 	default:
-		l.failed, l.stopped, l.completed = true, true, false
+		l.noteFailed()
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)
 	s.skipping = l.ops.State() == pipeline.Skipping
 	return nil
 }
+
+// noteFailed records that the client is being given an error.
+func (l *link) noteFailed() { l.failed, l.stopped, l.completed = true, true, false }
 
 // isStatementsOwn reports whether an error is FATAL only because of exit_on_error.
 func isStatementsOwn(e *wire.Error) bool {

@@ -254,6 +254,9 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 			return nil
 		}
 	}
+	if err := s.surveySequences(st); err != nil {
+		return err
+	}
 	s.account(summary)
 	s.notePassed(st)
 	if err := s.refreshParsing(st); err != nil {

@@ -22,7 +22,6 @@ type link struct {
 
 	signs        hint.Signs
 	absent       absence
-	drawsUnread  bool // a prepared transaction keeps its sequences from being read
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
 
 	// The messages under way.
@@ -45,7 +44,8 @@ type transaction struct {
 	footprint classify.Footprint
 	possible  classify.Footprint // what they define, and their values where those may be SQL
 	reach     hint.Reach
-	kind      uint64 // a hash of those that may draw from sequences
+	kind      uint64       // a hash of those that may draw from sequences
+	survey    carry.Survey // for the text last admitted
 	inFlight
 	durability
 	ending

@@ -49,6 +49,9 @@ func (s *session) account(summary *classify.Summary) {
 	if s.reached.Unread {
 		l.reach.Effects |= classify.Unknown
 	}
+	if l.reach.Effects.Has(classify.Creates) && (summary.Runs || summary.Has(classify.Copy)) { // the hint may never see the new table
+		l.reach.Effects |= classify.Draws
+	}
 	if s.reached.MayDraw() {
 		l.kind += summary.Hash()
 	}
@@ -93,9 +96,6 @@ func (s *session) lookUp(n need) error {
 		return nil
 	}
 	summary, r, since := s.summaryOf(n.first), s.resolve(n.first, n.params), s.catalog.LastChange()
-	if summary.Effects.Has(classify.ReadsSequences) && summary.Does(classify.Fill) { // its rewriting depends on what it draws
-		since = hint.Now()
-	}
 	if r.Complete(since) {
 		return nil
 	}

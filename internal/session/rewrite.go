@@ -5,7 +5,6 @@ import (
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -27,14 +26,10 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		return st.SQL, nil
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
-	own := s.reachOf(st.Summary)
+	site := s.siteOf(st)
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
-			var past *hint.Reach
-			if calls[0].AfterEnd || s.link.ended || s.link.drawsUnread {
-				past = &s.link.reach
-			}
-			s.sequences.EditCall(e, calls[0], own, past)
+			s.sequences.EditCall(e, calls[0], site)
 		}
 	}
 	addBefore := func(c *classify.Command, query string) {

@@ -120,7 +120,7 @@ func (s *session) collect(before hint.Moment) error {
 	}
 	if temporary := s.holds&carry.Temporary != 0; temporary && r.Effects.Has(classify.Releases) {
 		r.Effects |= classify.Unknown // the hint has no temporary definitions, so what they have left is looked for as they go
-	} else if temporary && l.footprint.Does(classify.Fill) {
+	} else if temporary {
 		r.Effects |= classify.Draws
 	}
 	l.thorough = r.Effects&classify.Unknown == classify.Unknown

@@ -126,11 +126,12 @@ func errExecutesCommand() *wire.Error {
 	return e
 }
 
-// recoverFirst handles a Query that ends a failed transaction and goes on to use statements. None can be lent
-// until the first statement has run, so that is sent alone. It reports whether the rest may run.
+// recoverFirst handles a Query that ends a failed transaction and goes on to use statements or sequences' values.
+// Neither can be lent until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() || !summary.Has(classify.Execute) && !s.needsAllLent(summary, s.reachOf(summary).Effects) {
+	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() ||
+		!summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.reachOf(summary).Effects) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.

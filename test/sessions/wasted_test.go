@@ -43,3 +43,16 @@ func withoutIDs(replies harness.Transcript) harness.Transcript {
 	}
 	return append(replies.Rows(), replies.Code())
 }
+
+// The planner leaves out a draw that is combined with a NULL.
+func TestLastvalAfterADrawThatIsLeftOut(t *testing.T) {
+	eachBusyStage(t, func(t *testing.T, s *stage) {
+		c := s.connect(t, asIs)
+		for _, step := range []harness.Step{
+			harness.Extended("INSERT INTO t (v) VALUES ($1 || nextval('spare')::text)", nil),
+			harness.Query("SELECT lastval()"),
+		} {
+			s.same(t, step, c.direct.Do(step), c.proxied.Do(step))
+		}
+	})
+}

@@ -122,7 +122,7 @@ func (b *builder) foldsTimed(e *catalog.Expression) bool {
 	return planned && slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed && slices.Contains(askedBy(e), f.Asked) })
 }
 
-// vetStored checks an expression of the table, which may draw once from each of so many sequences.
+// vetStored checks an expression of the table, which depends on so many sequences. It may draw once.
 func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 	effect, name := b.effect(askedBy(e)...)
 	switch draws := b.calls(e, "nextval"); {
@@ -136,7 +136,7 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 		return refuse("A subquery would not see the batch's earlier rows. Remove it.", "%s has a subquery", e.Place)
 	case b.calls(e, "current_setting") != len(customSetting.FindAllString(e.Text, -1)):
 		return refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
-	case draws != sequences || draws > 0 && e.Lazy:
+	case draws != sequences || draws > 1 || draws > 0 && e.Lazy:
 		return refuse("Call nextval once, on a constant, in the column's own default.", "%s calls nextval in a way that cannot be followed", e.Place)
 	case effect == catalog.Transaction:
 		return b.shows("%s calls function %s, whose result the rows of a transaction share", e.Place, name)
@@ -174,7 +174,8 @@ func (b *builder) vetStatement() {
 	}
 	draws := 0
 	for _, e := range b.Insert.Values {
-		if draws += len(e.Sequences); e.Lazy && len(e.Sequences) > 0 || b.Insert.Select && draws > 1 {
+		// The planner drops a call that is combined with a NULL.
+		if draws += len(e.Sequences); len(e.Sequences) > 0 && (e.Lazy || e.Nextval == "") || b.Insert.Select && draws > 1 {
 			b.note(refuse("Draw one value, by itself.", "nextval is called where it may be left out or reordered"))
 		}
 	}

@@ -16,21 +16,25 @@ import (
 // without the value if it cannot be read. The scrub's test gives the same, and fails unless all were drawn.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
-// its lock timeout in milliseconds, what to do if nothing was drawn, and its loops. The condition for that, 55000, also
-// catches the rest of its class, which includes a lock timeout.
+// its lock timeout in milliseconds, and its loops. The condition for that error, 55000, also catches the rest of its
+// class, which includes a lock timeout.
 const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_catalog.set_config('lock_timeout', '%d', true)); BEGIN
 BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN RAISE;
-WHEN object_not_in_prerequisite_state THEN %s; END;
+WHEN object_not_in_prerequisite_state THEN s := NULL; END;
 %s END$$`
 
 // currvalLoop takes an array of sequences, and what to do about one that DDL has locked.
 const currvalLoop = `FOREACH s IN ARRAY %s LOOP
   BEGIN RAISE INFO '%% %%', s, pg_catalog.currval(s);
-  EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '%%', s;
-  WHEN lock_not_available OR deadlock_detected THEN %s;
-  WHEN OTHERS THEN NULL; END;
+  EXCEPTION WHEN lock_not_available OR deadlock_detected THEN %s;
+  WHEN object_not_in_prerequisite_state THEN NULL; WHEN OTHERS THEN RAISE INFO '%%', s; END;
 END LOOP;`
+
+// lastSQL lists the sequence of lastval, which is the only one that the probe has locked so far. It is read first, since
+// another may have the same value.
+const lastSQL = `ARRAY(SELECT relation FROM pg_catalog.pg_lock_status() WHERE s IS NOT NULL AND relation IS NOT NULL
+AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mode, 'RowExclusiveLock'))`
 
 // unnamedSQL lists where else a draw is looked for: in all sequences of a small database, and in temporary ones.
 // Each costs a lock, so a large database has only its first few looked at.
@@ -42,22 +46,27 @@ AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNI
 type Draws struct {
 	Named   []uint32
 	Unnamed bool // and anywhere else
-	Sets    bool // it calls setval, which sets currval only
+	Drops   bool // and the sequence may be gone, which leaves no sign of the draw
 }
 
 // ProbeSQL returns the probe that works whatever was drawn. It waits so long for each lock.
 func (q *Sequences) ProbeSQL(d Draws, lockWait time.Duration) string {
-	ifUndefined, loops := "NULL", fmt.Sprintf(currvalLoop, oidArray(d.Named), "RAISE lock_not_available")
-	if d.Unnamed {
-		var known []uint32
-		for _, v := range q.recent() {
-			known = append(known, v.OID)
-		}
-		if loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, oidArray(known)), "RAISE INFO '%', s"); !d.Sets {
-			ifUndefined = "RETURN"
-		}
+	named := oidArray(d.Named)
+	if d.Unnamed || len(d.Named) > 1 {
+		named = "pg_catalog.array_cat(" + lastSQL + ", " + named + ")"
 	}
-	return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), ifUndefined, loops)
+	loops := fmt.Sprintf(currvalLoop, named, "RAISE lock_not_available")
+	if d.Unnamed {
+		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, oidArray(oidsOf(q.recent()))), "RAISE INFO '%', s")
+	}
+	return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), loops)
+}
+
+func oidsOf(values []merge.SequenceValue) (oids []uint32) {
+	for _, v := range values {
+		oids = append(oids, v.OID)
+	}
+	return oids
 }
 
 func oidArray(oids []uint32) string {
@@ -69,34 +78,41 @@ func (q *Sequences) recent() []merge.SequenceValue {
 	return q.current[max(0, len(q.current)-hint.MaxSequences):]
 }
 
-// Absorb takes a probe's answer, and returns how many values it held. It passes over other texts.
-func (q *Sequences) Absorb(rows [][]string, d Draws) (found int) {
-	drewLast := false
-	for _, row := range rows {
-		for _, text := range row {
-			v, ok := parseValue(text)
-			if v.Readable {
-				found++
-			}
-			switch {
-			case !ok:
-				continue
-			case v.OID == 0:
-				if q.last, drewLast = v, true; d.Unnamed { // any that was not checked may be out of date
-					q.current = slices.Clone(q.recent())
-				}
-				continue
-			case v.Readable:
-				q.set(v)
-			case drewLast || d.Sets:
-				q.forget(v.OID)
-			}
-			if drewLast && q.last.OID == 0 && q.last.Readable == v.Readable && q.last.Value == v.Value {
-				q.last = v
-			}
+// Absorb takes a probe's answer, and forgets each value that it leaves in doubt. It passes over other texts, and
+// reports whether lastval and all the named sequences were read.
+func (q *Sequences) Absorb(rows [][]string, d Draws) (drewAll bool) {
+	if d.Unnamed { // any that was not checked may be out of date
+		for _, oid := range oidsOf(q.current[:len(q.current)-len(q.recent())]) {
+			q.forget(oid)
 		}
 	}
-	return found
+	read, drewLast := map[uint32]bool{}, false
+	for _, text := range slices.Concat(rows...) {
+		v, ok := parseValue(text)
+		if !ok {
+			continue
+		}
+		switch read[v.OID] = v.Readable; {
+		case v.OID == 0:
+			q.last, drewLast = v, true
+			continue
+		case v.Readable:
+			q.set(v)
+		default:
+			q.forget(v.OID)
+		}
+		switch {
+		case q.last.OID != 0:
+		case !drewLast: // setval may have changed it
+			q.last.Readable = false
+		case q.last.Readable == v.Readable && q.last.Value == v.Value:
+			q.last = v
+		}
+	}
+	if d.Drops && !drewLast {
+		q.last = merge.SequenceValue{}
+	}
+	return read[0] && !slices.ContainsFunc(d.Named, func(oid uint32) bool { return !read[oid] })
 }
 
 func parseValue(text string) (v merge.SequenceValue, ok bool) {

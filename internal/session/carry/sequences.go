@@ -3,25 +3,24 @@ package carry
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
 )
 
-// A backend remembers the values that it has drawn, and nothing but setval, which would change the sequence
-// for everyone, can plant one. So the session keeps its client's values, backends forget theirs between
-// leases, and each call of lastval or currval is rewritten to fall back on the session's.
+// A backend remembers the values that it has drawn, and whatever could plant one would change or lock the sequence
+// for everyone (journal/sequence-values.md). So the session keeps its client's values, backends forget theirs
+// between leases, and each call of lastval or currval is rewritten to fall back on the session's.
 
 // Sequences is what currval and lastval return to one client.
 type Sequences struct {
-	current []merge.SequenceValue
-	last    merge.SequenceValue // its OID is zero if the sequence is not known
+	current []merge.SequenceValue // the latest last
+	last    merge.SequenceValue   // its OID is zero if the sequence is not known
 }
 
 // Any reports whether there is a value to fall back on.
-func (q *Sequences) Any() bool { return len(q.current) > 0 || q.last.Readable }
+func (q *Sequences) Any() bool { return len(q.current) > 0 || q.last != merge.SequenceValue{} }
 
 // Drew takes the values that a merged row has drawn.
 func (q *Sequences) Drew(values []merge.SequenceValue) {
@@ -34,44 +33,27 @@ func (q *Sequences) Drew(values []merge.SequenceValue) {
 // forget drops a value that may be out of date, so that asking for it fails.
 func (q *Sequences) forget(oid uint32) {
 	q.current = slices.DeleteFunc(q.current, func(v merge.SequenceValue) bool { return v.OID == oid })
+	q.last.Readable = q.last.Readable && q.last.OID != oid
 }
 
 func (q *Sequences) set(v merge.SequenceValue) {
-	if q.last.OID == v.OID {
+	if q.forget(v.OID); q.last.OID == v.OID {
 		q.last = v
-	}
-	for i := range q.current {
-		if q.current[i].OID == v.OID {
-			q.current[i] = v
-			return
-		}
 	}
 	q.current = append(q.current, v)
 }
 
-// ownLocks lists the relations that the transaction has written. Drawing from a sequence counts.
-const ownLocks = `SELECT relation FROM pg_catalog.pg_lock_status()
-WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'`
-
-// EditCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the
-// transaction has drawn a newer one or the role may not read it, and keeps the column's name.
-// own is the reach of the call's statement. past is that of the lease if a transaction has ended in it, or else nil.
-func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, own, past *hint.Reach) {
-	values, name := slices.Clone(q.current), "currval"
+// EditCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the backend has its
+// own or the role may not read it, and keeps the column's name.
+func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
+	site.Lasting = site.Lasting || call.InCursor
+	name, whens := "lastval", ""
 	if call.ArgEnd == call.ArgStart {
-		values, name = []merge.SequenceValue{q.last}, "lastval"
+		whens = q.lastvalWhen(call, &site)
+	} else if name = "currval"; call.Qualified || !site.Shadowed {
+		whens = q.currvalWhens(&site)
 	}
-	// The locks of a transaction that has ended are gone. If it may have drawn, only the backend can answer.
-	if past == nil {
-		past = new(hint.Reach)
-	}
-	values = slices.DeleteFunc(values, func(v merge.SequenceValue) bool {
-		if name == "lastval" {
-			return past.MayDraw() || !v.Readable && v.OID == 0
-		}
-		return !v.Readable || past.Effects.Has(classify.Draws) || slices.Contains(past.Sequences, v.OID)
-	})
-	if len(values) == 0 {
+	if whens == "" {
 		return
 	}
 	e.CopyTo(call.Start)
@@ -81,70 +63,58 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, own, past *h
 	} else if call.InBlock {
 		before, after = "(", ")"
 	}
-	e.Add(before)
-	if name == "lastval" {
-		e.Add(q.lastvalCase(call.NoSubquery || own.MayDraw()))
-	} else {
-		addCurrvalCase(e, call, values, own)
-	}
-	e.Add(" ELSE ")
-	e.CopyTo(call.End)
-	e.Add(" END" + after)
-	if call.AsTable && !call.Aliased {
-		e.Add(" AS " + name)
-	}
-}
-
-func mayRead(oid uint32) string {
-	return fmt.Sprintf("pg_catalog.has_sequence_privilege(%d::pg_catalog.oid, 'USAGE, SELECT')", oid)
-}
-
-// undrawn returns a test that the transaction has drawn from no sequence whose OID meets a condition. The
-// server runs a subquery once, so a statement that itself draws needs a function to ask for each row.
-func undrawn(condition string, eachRow bool) string {
-	query := "SELECT FROM (" + ownLocks + ") l WHERE relation " + condition
-	if eachRow {
-		return "pg_catalog.query_to_xml(" + sqltext.QuoteLiteral(query) + ", false, true, '')::pg_catalog.text = ''"
-	}
-	return "NOT EXISTS (" + query + ")"
-}
-
-func (q *Sequences) lastvalCase(eachRow bool) string {
-	when := undrawn("IN (SELECT seqrelid FROM pg_catalog.pg_sequence)", eachRow)
-	value := fmt.Sprintf("'%d'::pg_catalog.int8", q.last.Value)
-	if q.last.OID == 0 {
-		return "CASE WHEN " + when + " THEN " + value
-	}
-	// Without the right, currval gives the error that lastval would.
-	sql := fmt.Sprintf("CASE WHEN %s AND NOT %s THEN pg_catalog.currval(%d)", when, mayRead(q.last.OID), q.last.OID)
-	if q.last.Readable {
-		sql += fmt.Sprintf(" WHEN %s AND %s THEN %s", when, mayRead(q.last.OID), value)
-	}
-	return sql
-}
-
-func addCurrvalCase(e *Edited, call classify.SequenceCall, values []merge.SequenceValue, own *hint.Reach) {
-	addOID := func() {
-		e.Add("(")
+	if e.Add(before + "CASE"); name == "currval" {
+		e.Add(" (")
 		e.repeat(call.ArgStart, call.ArgEnd)
 		e.Add(")::pg_catalog.regclass::pg_catalog.oid")
 	}
-	e.Add("CASE (CASE WHEN pg_catalog.has_sequence_privilege(")
-	addOID()
-	e.Add(", 'USAGE, SELECT')")
-	if !call.NoSubquery {
-		e.Add(" AND ")
-		addOID()
-		e.Add(" NOT IN (" + ownLocks + ")")
+	e.Add(whens + " ELSE ")
+	e.CopyTo(call.End)
+	if e.Add(" END" + after); call.AliasAt > 0 {
+		e.CopyTo(call.AliasAt)
+		e.Add(" AS " + name + " ")
 	}
-	e.Add(" THEN ")
-	addOID()
-	e.Add(" END)")
-	for _, v := range values {
-		value := fmt.Sprintf("'%d'::pg_catalog.int8", v.Value)
-		if call.NoSubquery || own.Effects.Has(classify.Draws) || slices.Contains(own.Sequences, v.OID) {
-			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE pg_catalog.currval(%d) END", undrawn(fmt.Sprint("= ", v.OID), true), value, v.OID)
+}
+
+func oidSQL(oid uint32) string { return fmt.Sprintf("%d::pg_catalog.oid", oid) }
+
+func valueSQL(v merge.SequenceValue) string { return fmt.Sprintf("(%d)::pg_catalog.int8", v.Value) }
+
+// mayRead is NULL for a sequence that has been dropped.
+func mayRead(oid uint32) string {
+	return "pg_catalog.has_sequence_privilege(" + oidSQL(oid) + ", " + literal("USAGE, SELECT") + ")"
+}
+
+// currvalSQL returns currval of a sequence, and whether that may be the session's value.
+func currvalSQL(v merge.SequenceValue, site *Site) (sql string, ours bool) {
+	sql = "pg_catalog.currval(" + oidSQL(v.OID) + ")"
+	test, ok := site.lacks(v.OID)
+	if !ok || !v.Readable {
+		return sql, false
+	}
+	return fmt.Sprintf("CASE WHEN %s AND %s THEN %s ELSE %s END", test, mayRead(v.OID), valueSQL(v), sql), true
+}
+
+func (q *Sequences) currvalWhens(site *Site) string {
+	var whens strings.Builder
+	for _, v := range q.current {
+		if sql, ours := currvalSQL(v, site); ours {
+			fmt.Fprintf(&whens, " WHEN %s THEN %s", oidSQL(v.OID), sql)
 		}
-		e.Add(fmt.Sprintf(" WHEN '%d' THEN %s", v.OID, value))
 	}
+	return whens.String()
+}
+
+// lastvalWhen gives currval of the sequence last drawn from, which follows a setval and fails without the right.
+func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
+	test, ok := site.lacksLast(call)
+	held := func(v merge.SequenceValue) bool { _, lacks := site.lacks(v.OID); return !lacks }
+	switch {
+	case !ok, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
+		return ""
+	case q.last.OID == 0:
+		return " WHEN " + test + " THEN " + valueSQL(q.last)
+	}
+	sql, _ := currvalSQL(q.last, site)
+	return " WHEN " + mayRead(q.last.OID) + " IS NOT NULL AND " + test + " THEN " + sql
 }

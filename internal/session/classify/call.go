@@ -1,7 +1,6 @@
 package classify
 
 import (
-	"slices"
 	"strconv"
 
 	"pgcarpool/internal/pg/sqltext"
@@ -187,42 +186,4 @@ func (sc *scanner) draw(args []argument, _ int) {
 		}
 	}
 	sc.into().Effects |= Draws | Dynamic
-}
-
-func (sc *scanner) readSequence(args []argument, end int) {
-	sc.out.Effects |= ReadsSequences
-	calls := sc.out.SequenceCalls
-	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
-	if sc.form == definition || sc.form == utility && sc.depth == 0 || sc.discarded || nested || end == 0 || len(args) > 1 {
-		return
-	}
-	call := SequenceCall{Start: sc.nameStart, End: end, NoSubquery: sc.form == invocation, AfterEnd: sc.ended}
-	if call.AsTable = sc.afterFrom; call.AsTable {
-		call.Aliased = sc.aliasAt(end)
-	}
-	if len(args) == 1 {
-		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
-	}
-	sc.addSequenceCall(call)
-}
-
-// maxSequenceCalls bounds the calls that are rewritten, each to some hundred bytes.
-const maxSequenceCalls = 4096
-
-func (sc *scanner) addSequenceCall(call SequenceCall) {
-	if len(sc.out.SequenceCalls) < maxSequenceCalls {
-		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
-	}
-}
-
-// aliasAt reports whether an alias follows the table that ends at the given offset.
-func (sc *scanner) aliasAt(end int) bool {
-	c := sc.cursor
-	for c.tok.Start < end && c.tok.Kind != sqltext.EOF {
-		c.advance()
-	}
-	return c.atIdent() && !slices.ContainsFunc([]string{
-		"where", "join", "cross", "left", "right", "full", "inner", "natural", "on", "using", "group", "having",
-		"order", "limit", "offset", "fetch", "for", "union", "intersect", "except", "returning", "window",
-	}, c.is)
 }

@@ -174,7 +174,7 @@ func TestSequenceCalls(t *testing.T) {
 			if c.AsTable {
 				got += " table"
 			}
-			if c.Aliased {
+			if c.AsTable && c.AliasAt == 0 {
 				got += " alias"
 			}
 		}

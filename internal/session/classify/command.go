@@ -131,7 +131,6 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 }
 
 func (sc *scanner) ends(verb Verb, c cursor) {
-	sc.ended = true
 	sc.out.Opens = c.finds("and", "chain")
 	_ = c.take("work") || c.take("transaction")
 	sc.addCommand(Command{Verb: verb, Bare: c.atEnd()})
@@ -478,19 +477,6 @@ func (sc *scanner) do(c cursor) {
 		if inner.Defines != nil {
 			sc.out.AddPossible(inner.Defines)
 		}
-		if text := c.lexer.Text(c.tok); text[0] == '$' && !sc.discarded { // the block is there as it is
-			sc.adoptCalls(inner, c.tok.Start+(len(text)-len(source))/2)
-		}
-	}
-}
-
-// adoptCalls takes over the sequence calls of a block that starts at the given offset.
-func (sc *scanner) adoptCalls(block *Summary, offset int) {
-	sc.ended = sc.ended || block.Has(Commit, Rollback)
-	for _, call := range block.SequenceCalls {
-		call.Start, call.End, call.ArgStart, call.ArgEnd = call.Start+offset, call.End+offset, call.ArgStart+offset, call.ArgEnd+offset
-		call.InBlock = true
-		call.AfterEnd = sc.ended // a loop may come back to it
-		sc.addSequenceCall(call)
+		sc.adoptCalls(inner, source, c)
 	}
 }

@@ -16,29 +16,28 @@ type Effects uint32
 
 // The effects.
 const (
-	AnySetting     Effects = 1 << iota // changes settings beyond those it names
-	Resets                             // returns settings to their defaults
-	Holds                              // is meant to create state that cannot leave its backend
-	MayHold                            // could create such state
-	Releases                           // could end such state
-	Opaque                             // leaves state that can be neither read nor cleared
-	Listens                            // changes the channels that the backend listens on
-	Notifies                           // sends a notification
-	Draws                              // draws from sequences that it does not name
-	ChangesSchema                      // is DDL on objects that others can see
-	ListsChannels                      // reads the session's channels
-	ListsPrepared                      // reads the session's prepared statements
-	Deallocates                        // may deallocate statements where the session cannot follow
-	Adjusts                            // changes one of ParsingSettings, if only for the transaction
-	ReadsSequences                     // calls lastval or currval
-	ResetsLocally                      // returns settings to their defaults until the transaction ends
-	Creates                            // makes objects, which may be temporary
-	Dynamic                            // takes SQL or names from values
-	AnyPath                            // sets search_path to a value that is not known
-	Prepares                           // makes or drops prepared statements where the session follows
-	Taints                             // may leave what no scrub clears, though its client is unlikely to need it
-	Relaxes                            // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
-	Precise                            // gives a setting a number with more digits than the server prints
+	AnySetting    Effects = 1 << iota // changes settings beyond those it names
+	Resets                            // returns settings to their defaults
+	Holds                             // is meant to create state that cannot leave its backend
+	MayHold                           // could create such state
+	Releases                          // could end such state
+	Opaque                            // leaves state that can be neither read nor cleared
+	Listens                           // changes the channels that the backend listens on
+	Notifies                          // sends a notification
+	Draws                             // draws from sequences that it does not name
+	ChangesSchema                     // is DDL on objects that others can see
+	ListsChannels                     // reads the session's channels
+	ListsPrepared                     // reads the session's prepared statements
+	Deallocates                       // may deallocate statements where the session cannot follow
+	Adjusts                           // changes one of ParsingSettings, if only for the transaction
+	ResetsLocally                     // returns settings to their defaults until the transaction ends
+	Creates                           // makes objects, which may be temporary
+	Dynamic                           // takes SQL or names from values
+	AnyPath                           // sets search_path to a value that is not known
+	Prepares                          // makes or drops prepared statements where the session follows
+	Taints                            // may leave what no scrub clears, though its client is unlikely to need it
+	Relaxes                           // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
+	Precise                           // gives a setting a number with more digits than the server prints
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.

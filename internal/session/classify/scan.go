@@ -99,7 +99,10 @@ type scanner struct {
 	room    int // for commands
 
 	// Of the current statement.
+	head       cursor
 	form       form
+	reads      reading
+	relationAt int    // where a keyword has called for the name of a relation
 	nameStart  int    // where the current qualified name began
 	qualified  bool   // the last token was a dot
 	afterFrom  bool   // the current name stands for a table
@@ -111,7 +114,6 @@ type scanner struct {
 	inert      bool   // it is DDL that runs none of the functions that it names
 	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
 
-	ended     bool // a transaction has ended
 	discarded bool // the values of sequences have been discarded
 	dynamic   bool // a body runs SQL from a string
 }
@@ -134,6 +136,7 @@ func (sc *scanner) run() {
 			continue
 		}
 		sc.form, sc.inert, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
+		sc.head, sc.reads, sc.relationAt = sc.cursor, undecided, -1
 		sc.out.target = sc.out.target[:0]
 		commands := len(sc.out.Commands)
 		head := sc.tok.Start
@@ -146,6 +149,7 @@ func (sc *scanner) run() {
 			sc.out.Commands[commands].End = end
 		}
 		sc.out.Runs = sc.out.Runs || sc.form == query || sc.form == invocation
+		sc.out.Early = sc.out.Early || sc.head.precedesSnapshot()
 		sc.out.Count++
 	}
 }
@@ -266,11 +270,15 @@ func isASCII(text []byte) bool {
 // keyword notes what a keyword means wherever it stands. The cursor is just past it.
 func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 	switch string(word) {
+	case "as", "with", "recursive", "table", "copy":
+		sc.relationAt = sc.tok.Start
+	}
+	switch string(word) {
 	case "insert", "merge":
 		if ahead := sc.cursor; ahead.take("into") {
 			sc.writes(ahead, Fill)
 			sc.advance()
-			if sc.with && string(word) == "insert" {
+			if sc.relationAt = sc.tok.Start; sc.with && string(word) == "insert" {
 				sc.add(Insert)
 				sc.with = false
 			}

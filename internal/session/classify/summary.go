@@ -24,6 +24,7 @@ type Summary struct {
 	Strings       bool // it has string literals, whose meaning can depend on settings
 	Params        bool // it has a parameter such as $1
 	Runs          bool // it has a query, a write, a call or a block of its own
+	Early         bool // it has a statement that belongs ahead of its transaction's snapshot
 	Overflows     bool // it has more commands than can be followed
 	Signal        Signal
 
@@ -130,7 +131,8 @@ type SequenceCall struct {
 	ArgStart, ArgEnd int  // equal for lastval
 	NoSubquery       bool // the statement allows none here
 	AsTable          bool // it stands in a FROM clause
-	Aliased          bool // and has a name there
+	AliasAt          int  // and where its name belongs, if it has none
+	Qualified        bool // by pg_catalog
 	InBlock          bool // it is in PL/pgSQL, where IF ends at the first THEN outside parentheses
-	AfterEnd         bool // a transaction ends earlier in the text
+	InCursor         bool // it is made when a row is fetched
 }

@@ -1,0 +1,120 @@
+package carry
+
+import (
+	"fmt"
+	"slices"
+
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/hint"
+)
+
+// A call may have the session's value only while the backend has none of its own. An expression cannot catch the
+// error that would show that. So a survey asks ahead of the statement, and the statement tests that the sequence's page
+// has not been read since: a first draw reads it, and so does setval. The server counts those reads in each backend,
+// and starts again only when it is idle outside a transaction.
+
+// Survey says which of the session's values a backend lacks.
+type Survey struct {
+	Commits  bool // the text may end a transaction ahead of a call
+	Shadowed bool // a user's function may take the calls of currval that name no schema
+
+	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
+	// no lastval. If the server cannot tell, it is nil, and only the hint can rule out a draw.
+	reads map[uint32]int64
+}
+
+// SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
+const SurveyableSQL = `SELECT pg_catalog.current_setting('track_counts')::pg_catalog.bool
+AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_blocks_fetched(pg_catalog.oid)', 'EXECUTE')
+AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_returned(pg_catalog.oid)', 'EXECUTE')
+AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_force_next_flush()', 'EXECUTE')
+AND CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL
+  THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END,
+COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
+
+// surveySQL takes the session's sequences, those to try in any case, the count of one, and their sum. Trying locks a
+// sequence until the transaction ends. The closing error takes back the lock timeout.
+const surveySQL = `DO $$DECLARE s pg_catalog.oid; BEGIN
+PERFORM pg_catalog.set_config('lock_timeout', '1', true);
+FOREACH s IN ARRAY %s LOOP
+  BEGIN
+    IF pg_catalog.array_position(%s, s) IS NOT NULL OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0)
+    THEN PERFORM pg_catalog.currval(s); ELSE RAISE INFO '%% 0', s; END IF;
+  EXCEPTION WHEN lock_not_available THEN NULL; WHEN object_not_in_prerequisite_state THEN RAISE INFO '%% %%', s, %s;
+  WHEN OTHERS THEN NULL; END;
+END LOOP;
+BEGIN PERFORM pg_catalog.lastval();
+EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN NULL;
+WHEN object_not_in_prerequisite_state THEN RAISE INFO '0 %%', %s; END;
+RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END$$`
+
+// readsSQL counts the reads of a sequence's page, less those of a SELECT from it.
+func readsSQL(oid string) string {
+	return "pg_catalog.int8mi(pg_catalog.pg_stat_get_xact_blocks_fetched(" + oid + "), pg_catalog.pg_stat_get_xact_tuples_returned(" + oid + "))"
+}
+
+// sumSQL adds up the counts of all sequences that may be drawn from. Within one transaction those are locked.
+func (s *Survey) sumSQL() string {
+	from := "pg_catalog.pg_sequence"
+	if !s.Commits {
+		from = `(SELECT (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid OPERATOR(pg_catalog.=) relation) FROM pg_catalog.pg_lock_status()
+WHERE pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mode, ` + literal("RowExclusiveLock") + ")) locked"
+	}
+	return "(SELECT COALESCE(pg_catalog.sum(" + readsSQL("seqrelid") + "), 0)::pg_catalog.int8 FROM " + from + ")"
+}
+
+// SurveySQL returns a survey of a backend that may have drawn as d says. If it is a transaction by itself, the counts
+// may start again behind it, so it sees that they do.
+func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
+	all, tried := oidsOf(q.current), d.Named
+	if d.Unnamed {
+		tried = oidsOf(q.recent())
+	}
+	if byItself {
+		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0") + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+	}
+	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL())
+}
+
+// Take takes the answer to SurveySQL.
+func (s *Survey) Take(rows [][]string, d Draws) {
+	s.reads = map[uint32]int64{}
+	for _, text := range slices.Concat(rows...) {
+		if v, ok := parseValue(text); ok && (v.OID != 0 || !d.Drops) {
+			s.reads[v.OID] = v.Value
+		}
+	}
+}
+
+// Site is what is known where a statement's calls will run.
+type Site struct {
+	Survey
+	Reach   *hint.Reach // of the lease, with the statement
+	Draws   bool        // the statement may draw between two of its calls
+	Lasting bool        // other statements may run between them
+}
+
+// lacks returns a test that the backend has no currval, or false if it may have one already.
+func (s *Site) lacks(oid uint32) (test string, ok bool) {
+	if s.reads == nil {
+		return "true", !s.Lasting && !s.Reach.Effects.Has(classify.Draws) && !slices.Contains(s.Reach.Sequences, oid)
+	}
+	n, ok := s.reads[oid]
+	return fmt.Sprintf("pg_catalog.int8eq(%s, %d)", readsSQL(oidSQL(oid)), n), ok
+}
+
+// lacksLast is lacks for lastval. The server runs a subquery once, so it takes a function to ask at each call.
+func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
+	if s.reads == nil {
+		return "true", !s.Lasting && !s.Reach.MayDraw()
+	}
+	n, ok := s.reads[0]
+	if test = fmt.Sprintf("pg_catalog.int8eq(%s, %d)", s.sumSQL(), n); s.Draws || s.Lasting || call.NoSubquery || call.InBlock {
+		test = fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
+			"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal("x"))
+	}
+	return test, ok
+}
+
+// literal quotes a text of the proxy's own, so that it may also stand in a block that is in quotes.
+func literal(text string) string { return "$pgcarpool$" + text + "$pgcarpool$" }

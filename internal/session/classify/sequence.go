@@ -1,0 +1,151 @@
+package classify
+
+import (
+	"bytes"
+	"slices"
+)
+
+// reading is when a statement calls the functions in its text.
+type reading uint8
+
+const (
+	undecided    reading = iota
+	stored               // never, or as part of a definition
+	atOnce               // while it runs
+	inArgument           // the same, in places that may allow no subquery
+	whenFetching         // it declares a cursor
+)
+
+// reading looks ahead once for each statement.
+func (sc *scanner) reading() reading {
+	if sc.reads != undecided {
+		return sc.reads
+	}
+	switch c := sc.head; {
+	case sc.form == invocation, c.is("copy"):
+		sc.reads = inArgument
+	case c.is("explain") && (c.finds("analyze") || c.finds("analyse")) && !c.finds("materialized", "view"):
+		sc.reads = inArgument
+	case c.is("declare") && sc.depth == 0:
+		sc.reads = whenFetching
+	case sc.form == query, sc.form == utility && sc.depth > 0, c.createsTableAs():
+		sc.reads = atOnce
+	default:
+		sc.reads = stored
+	}
+	return sc.reads
+}
+
+func (c cursor) createsTableAs() bool {
+	if !c.take("create") {
+		return false
+	}
+	if _ = c.takeTemporary() || c.take("unlogged"); !c.take("table") {
+		return false
+	}
+	for depth := 0; !c.atBoundary(); c.advance() {
+		switch {
+		case c.punct() == '(':
+			depth++
+		case c.punct() == ')':
+			depth--
+		case depth == 0 && c.is("as"):
+			return true
+		}
+	}
+	return false
+}
+
+// precedesSnapshot reports whether a statement fails, or loses its point, after its transaction's first query.
+func (c cursor) precedesSnapshot() bool {
+	if !c.is("set") && !c.is("begin") && !c.is("start") {
+		return c.is("lock")
+	}
+	return c.finds("isolation") || c.finds("write") || c.finds("deferrable") || c.finds("snapshot") ||
+		c.finds("transaction_isolation") || c.finds("transaction_read_only") || c.finds("transaction_deferrable")
+}
+
+func (sc *scanner) readSequence(args []argument, end int) {
+	calls := sc.out.SequenceCalls
+	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
+	namesake := sc.schema != nil && string(sc.schema) != "pg_catalog" || sc.nameStart == sc.relationAt
+	if namesake || sc.reading() == stored || sc.discarded || nested || end == 0 || len(args) > 1 {
+		return
+	}
+	call := SequenceCall{
+		Start: sc.nameStart, End: end, Qualified: sc.schema != nil, NoSubquery: sc.reads == inArgument, InCursor: sc.reads == whenFetching,
+	}
+	if call.AsTable = sc.afterFrom; call.AsTable {
+		call.AliasAt = sc.lacksAlias(end)
+	}
+	if len(args) == 1 {
+		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
+	}
+	sc.addSequenceCall(call)
+}
+
+// maxSequenceCalls bounds the calls that are rewritten, each to some hundred bytes.
+const maxSequenceCalls = 4096
+
+func (sc *scanner) addSequenceCall(call SequenceCall) {
+	if len(sc.out.SequenceCalls) < maxSequenceCalls {
+		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
+	}
+}
+
+// lacksAlias returns where an alias would go for the function in FROM that ends at the given offset, or zero if it has one.
+func (sc *scanner) lacksAlias(end int) int {
+	c := sc.cursor
+	for c.tok.Start < end && !c.atEnd() {
+		c.advance()
+	}
+	if c.take("with") && c.is("ordinality") {
+		end = c.tok.End
+		c.advance()
+	}
+	if c.atIdent() && !slices.ContainsFunc([]string{
+		"where", "join", "cross", "left", "right", "full", "inner", "natural", "on", "using", "group", "having",
+		"order", "limit", "offset", "fetch", "for", "union", "intersect", "except", "returning", "window",
+	}, c.is) {
+		return 0
+	}
+	return end
+}
+
+// adoptCalls takes over the sequence calls of a block, whose source is in the literal at the cursor.
+func (sc *scanner) adoptCalls(block *Summary, source []byte, c cursor) {
+	text := c.lexer.Text(c.tok)
+	if sc.discarded || len(block.SequenceCalls) == 0 {
+		return
+	}
+	start, doubles := c.tok.Start+(len(text)-len(source))/2, text[0] != '$'
+	if doubles {
+		if start = c.tok.Start + 1; !bytes.Equal(text[1:len(text)-1], bytes.ReplaceAll(source, []byte("'"), []byte("''"))) {
+			return
+		}
+	}
+	passed := 0
+	for _, call := range block.SequenceCalls {
+		for _, offset := range []*int{&call.Start, &call.ArgStart, &call.ArgEnd, &call.End, &call.AliasAt} {
+			if *offset == 0 && offset != &call.Start {
+				continue
+			}
+			if doubles && *offset > passed {
+				start, passed = start+bytes.Count(source[passed:*offset], []byte("'")), *offset
+			}
+			*offset += start
+		}
+		call.InBlock = true
+		sc.addSequenceCall(call)
+	}
+}
+
+// OnlyCalls reports whether a text is one query that reads no relation, and calls nothing but a function of this name.
+func (s *Summary) OnlyCalls(function string) bool {
+	for kind, key := range s.Refs() {
+		if kind != Use && (kind != Call || string(key.Name()) != function) {
+			return false
+		}
+	}
+	return s.Count == 1 && s.Plannable
+}

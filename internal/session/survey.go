@@ -1,0 +1,114 @@
+package session
+
+import (
+	"slices"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/prepared"
+)
+
+// surveySequences finds out what a text's calls of lastval and currval may be given. It must come before the text is
+// accounted for. The caller must check s.skipping.
+func (s *session) surveySequences(st *prepared.Statement) error {
+	l, summary := s.link, st.Summary
+	if l.survey = (carry.Survey{}); !s.sequences.Any() {
+		return nil
+	}
+	// A failed transaction runs no query, and the first query of another takes its snapshot.
+	if s.tx == wire.TxFailed && summary.Recovers() || s.tx == wire.TxOpen && summary.Early && (!l.runs || l.ended) {
+		return nil
+	}
+	reads, err := s.readsSequences(st)
+	if err != nil {
+		return err
+	}
+	fresh := !l.bound && s.holds == 0 && !s.reached.Unread && !s.reached.MayDraw()
+	if !reads || fresh && !s.lasts(st) && summary.OnlyCalls("lastval") { // nothing can have drawn
+		return nil
+	}
+
+	byItself := s.tx == wire.TxIdle && (!l.bound || !s.midPipeline && !l.mixed)
+	rows, err := s.askAhead(carry.SurveyableSQL, byItself)
+	if len(rows) == 0 {
+		return err
+	}
+	if l.survey.Shadowed = rows[0][1] == "t"; rows[0][0] != "t" {
+		return nil
+	}
+	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
+	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
+	d := l.draws()
+	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
+	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Effects.Has(classify.ChangesSchema))
+	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, byItself), byItself); rows != nil {
+		l.survey.Take(rows, d)
+	}
+	return err
+}
+
+// readsSequences reports whether a text, or a statement that it executes, has calls to rewrite.
+func (s *session) readsSequences(text *prepared.Statement) (reads bool, err error) {
+	for _, c := range text.Summary.Commands {
+		if st := s.statements.Named[c.Name]; c.Verb == classify.Execute && st != nil && s.isRewritten(st) {
+			if reads = true; st.Native && err == nil {
+				err = s.takeOver(c.Name.Bytes(), st)
+			}
+		}
+	}
+	return reads || s.isRewritten(text), err
+}
+
+// askAhead runs a query ahead of the client's statement, which fails if the query does. Then there are no rows.
+func (s *session) askAhead(sql string, byItself bool) ([][]string, error) {
+	l := s.link
+	if err := s.catchUp(); err != nil || s.skipping {
+		return nil, err
+	}
+	if byItself {
+		rows, err := s.ask("SET LOCAL statement_timeout = 0;" + sql)
+		switch {
+		case isRefusal(err):
+			l.fail(asServerError(err))
+		case err != nil:
+			return nil, err
+		case s.cancelled.Load():
+			l.fail(errCancelled())
+		default:
+			return append([][]string{}, rows...), nil
+		}
+		return nil, nil
+	}
+	l.answer = answer{rows: [][]string{}}
+	l.runAs(sql, op{hidden: true, asked: true})
+	err := s.catchUp()
+	a := l.answer
+	if l.answer = (answer{}); a.err != nil {
+		l.noteFailed()
+		s.out = a.err.Append(s.out)
+	}
+	if err != nil || s.skipping {
+		return nil, err
+	}
+	return a.rows, nil
+}
+
+// takeOver learns the types of a statement that PREPARE has made in this transaction, so that it can be parsed again.
+func (s *session) takeOver(name []byte, st *prepared.Statement) error {
+	s.learn(name, st)
+	err := s.catchUp()
+	if st.Desc != nil {
+		st.Native, st.Declared = false, st.Desc.Params
+	}
+	return err
+}
+
+// lasts reports whether a statement may be bound to a portal that outlasts the next one.
+func (s *session) lasts(st *prepared.Statement) bool { return st != &s.query && len(s.bind.Portal) > 0 }
+
+// siteOf returns what is known where a statement's calls will run.
+func (s *session) siteOf(st *prepared.Statement) carry.Site {
+	draws := s.reachOf(st.Summary).MayDraw() || st.Summary.Does(classify.Fill) || s.holds&carry.Temporary != 0
+	return carry.Site{Survey: s.link.survey, Reach: &s.link.reach, Draws: draws, Lasting: s.lasts(st)}
+}

@@ -1,0 +1,47 @@
+# Giving a client its own `currval()` on another backend
+
+A backend keeps each sequence's last value, and which sequence it drew from last, in private memory (`sequence.c`). A client's
+merged row draws on one backend, and its next statement runs on another.
+
+## Can the server hold the value?
+
+Only `nextval` and `setval` write that memory, and only `nextval` sets what `lastval()` reads. Both work on the shared page.
+So a value can be planted only by moving the sequence, or a private copy of it. The first two rows were tried on PostgreSQL 15.
+
+| Option | Result |
+|---|---|
+| `setval`, then roll back | The rollback does not undo it. After planting 7 in a sequence at 1,000, another session drew 8 |
+| `ALTER SEQUENCE .. RESTART WITH v`, `nextval`, then roll back | Plants both values in 0.6 ms, and leaves the sequence at 1,000. But a role with only `USAGE` gets 42501. It waits for every open transaction that has drawn, and all other draws wait behind it: a bystander got 55P03. It is also DDL, for event triggers and audit logs |
+| A temporary sequence | Serves `lastval()` only, and is DDL for each transaction |
+| A function of ours ahead of `pg_catalog` | Defaults, views and `BEGIN ATOMIC` bodies call the built-in one by OID. It would also change `search_path` |
+| Keep the client on the backend where it drew | Exact, but it must be decided at the draw, before anyone knows that stored code will ask. Every client that inserts would hold a backend for life and never merge. Limited to databases with such code, it would still refuse most of their clients, though the usual trigger reads a draw of its own transaction and works today |
+
+So the session keeps the values, and calls in the client's own text are rewritten. Stored code gets 55000 for an earlier transaction's draw.
+
+## When may a rewritten call use the session's value?
+
+Only while the backend has none. An expression cannot catch the error that shows this, so there must be another sign of a draw.
+
+| Sign | Trouble |
+|---|---|
+| The sequence's lock, as before | A commit releases it, which gave old values. `pg_sequences`, `setval` and a failed `currval` take it, which gave 55000 |
+| A block with an exception handler, ahead of the statement | Exact for the past, blind to the statement itself, and it takes the lock |
+| The backend's count of reads of the sequence's page | It outlasts commits within a request, `currval` leaves it alone, and it needs no subquery. But it starts from what earlier leases have left |
+
+The last two are used together. The block, called the survey, says which values the backend lacks and what their counts are. The
+statement then compares the count at each call. For `lastval()` it compares a sum, once unless the statement may draw. The sum
+is over the sequences that the transaction has locked, or over all if the text may commit. Always taking all read 37,946 rows for six calls in a large catalog.
+A backend whose first draw has yet to come has no cached values, so that draw always reads the page.
+
+The server starts the counts again when it reports them, which it does only while idle outside a transaction. A survey that is a
+transaction by itself therefore asks for that report, and expects zero. Without `track_counts`, PL/pgSQL or the rights, there is no survey,
+and the session's value is used only where the hint shows no draw at all.
+
+A wrong guess: that only draws and `setval` read the page. `SELECT last_value FROM s` does too, which made 55000 in an existing test.
+Each such read returns one row, and the server counts those as well, so they are subtracted. `pg_sequences` returns none. It and `setval`
+still hide the value from later calls in the same query.
+
+## Cost
+
+A statement with such a call takes two more round trips to the server, except for a bare `SELECT lastval()` that begins a lease. Inside a transaction
+the survey locks those of the client's sequences that may have been drawn from, as a draw would. Not timed.
