@@ -143,6 +143,7 @@ func (c *Client) Finish() *Result {
 }
 
 const (
+	reasonBulky     = "it may read the session's custom settings, which take more than 8 KiB"
 	reasonChanging  = "its table keeps changing"
 	reasonResting   = "most of its rows have lately failed or waited in their batches"
 	reasonUnstudied = "its form has not been studied yet"
@@ -175,6 +176,8 @@ func (c *Client) attempt() {
 		c.pass(v.refusal.Reason)
 	case e.switches.off(v.plan.Table):
 		c.pass(reasonOff)
+	case v.plan.ReadsSettings && c.scopes.customBytes > maxCustomBytes:
+		c.pass(reasonBulky)
 	case v.shape.isResting(c.row.arrived):
 		c.pass(reasonResting)
 	default:

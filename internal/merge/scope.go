@@ -30,7 +30,11 @@ type scopes struct {
 	plain, custom        unique.Handle[scope]
 	zone, planMode, path string
 	schemas              []string // see parsePath
+	customBytes          int
 }
+
+// Queues keep their scopes alive, and are bounded only in number. So an insert that may read more custom settings than this passes through.
+const maxCustomBytes = 8 << 10
 
 // inertSettings do not change what an insert stores or returns.
 var inertSettings = []string{
@@ -66,8 +70,9 @@ func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.D
 	}
 	settings = settings.WithAll(flushSettings...)
 	s.custom = unique.Make(scope{login: login, settings: settings, dialect: dialect})
-	for name := range settings.All() {
+	for name, value := range settings.All() {
 		if backend.IsCustom(name) {
+			s.customBytes += len(name) + len(value)
 			settings = settings.Without(name)
 		}
 	}

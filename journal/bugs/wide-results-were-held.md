@@ -6,8 +6,7 @@ Case: `hang-merged-returning-is-held-in-memory`. Found by a model testing client
 
 **Cause.** A flush keeps its results until it has committed, and a batch was bounded only by the size of its parameters.
 
-**Fix.** An item of `RETURNING` that has no fixed size, and is not just what the client sent, fails its statement if it is over 64 KB. That row passes through. While sessions
-streamed every row, the node then grew by 5 MB. They now [read a writing statement's row whole](lost-request-told-wrongly.md), one for each backend, and it grows by about 700 MB.
+**Fix.** An item of `RETURNING` that has no fixed size, and is not just what the client sent, fails its statement if it is over 64 KB. That row passes through. The node then grows by 5 MB.
 
 **Cost.** The server computes such an item twice, and prints it once more unless it is a string. Not measured. A wide row that has first waited for a lock, or was
 wrongly suspected, runs as its client's own text and is still held whole.

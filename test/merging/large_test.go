@@ -162,3 +162,16 @@ func TestIdleBackendKeepsNoLargeReply(t *testing.T) {
 		harness.Eventually(t, "the reply to be freed", func() bool { return s.proxy.LiveHeap(t)-before < size/2 })
 	}, "--pprof")
 }
+
+func TestLargeCustomSettingsThatATableReadsAreNotKept(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int, v text DEFAULT left(current_setting('app.note'), 1))"}, func(t *testing.T, s *stage) {
+		const rows, size = 200, 500_000
+		client, before := s.proxied().Dial(t), s.proxy.LiveHeap(t)
+		for k := range rows {
+			client.MustQuery(t, fmt.Sprintf("SELECT FROM set_config('app.note', '%d' || repeat('x', %d), false)", k, size))
+			client.MustQuery(t, fmt.Sprintf("INSERT INTO t (k) VALUES (%d)", k))
+		}
+		client.Close()
+		harness.Eventually(t, "the settings to be freed", func() bool { return s.proxy.LiveHeap(t)-before < rows*size/4 })
+	}, "--pprof")
+}
