@@ -39,7 +39,7 @@ func errKilled() *wire.Error {
 }
 
 func errTooManyCommands() *wire.Error {
-	e := wire.Errorf("54000", "this query has more commands such as PREPARE, DEALLOCATE, RESET and UNLISTEN than pgcarpool can follow")
+	e := wire.Errorf("54000", "this query has more commands such as PREPARE, DEALLOCATE and RESET than pgcarpool can follow")
 	e.Hint = "Send them a thousand at a time."
 	return e
 }

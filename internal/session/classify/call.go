@@ -43,10 +43,6 @@ func EffectsOf(function []byte) Effects {
 		return Unknown
 	case "set_limit": // of pg_trgm
 		return AnySetting
-	case "pg_notify":
-		return Notifies
-	case "pg_listening_channels":
-		return ListsChannels
 	}
 	return 0
 }

@@ -168,11 +168,6 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		sc.oneOrAll(Listen, Other, "*", c)
 	case "unlisten":
 		sc.oneOrAll(Unlisten, UnlistenAll, "*", c)
-		if sc.depth > 0 {
-			sc.out.Effects |= ListsChannels
-		}
-	case "notify":
-		sc.out.Effects |= Notifies
 	case "declare":
 		sc.declare(c)
 	case "close":
@@ -274,9 +269,9 @@ func (sc *scanner) addCommand(c Command) {
 	switch last := len(s.Commands) - 1; c.Verb {
 	case Insert, Copy, Begin, Start:
 		needed = s.Count == 0
-	case Commit, Rollback, Savepoint, RollbackTo, Release: // late ones matter only to an UNLISTEN before them
-		needed = len(s.Commands) < sc.room/2 || s.Has(Unlisten, UnlistenAll)
-	case Ping, UnlockAll, CloseAll, Listen: // these matter only if the session answers them itself
+	case Commit, Rollback, Savepoint, RollbackTo, Release: // the server's status tells what late ones have done
+		needed = len(s.Commands) < sc.room/2
+	case Ping, UnlockAll, CloseAll, Listen, Unlisten, UnlistenAll: // these matter only if the session answers them itself
 		needed = len(s.Commands) < sc.room/2
 	case CreateSchema: // one without acceptDDL still runs
 		needed = len(s.Commands) < sc.room/2

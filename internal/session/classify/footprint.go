@@ -23,10 +23,8 @@ const (
 	Releases                          // could end such state
 	Opaque                            // leaves state that can be neither read nor cleared
 	Listens                           // changes the channels that the backend listens on
-	Notifies                          // sends a notification
 	Draws                             // draws from sequences that it does not name
 	ChangesSchema                     // is DDL on objects that others can see
-	ListsChannels                     // reads the session's channels
 	ListsPrepared                     // reads the session's prepared statements
 	Deallocates                       // may deallocate statements where the session cannot follow
 	Adjusts                           // changes one of ParsingSettings, if only for the transaction
@@ -41,7 +39,7 @@ const (
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.
-const Unknown = AnySetting | MayHold | Releases | Listens | Notifies | Draws | Dynamic
+const Unknown = AnySetting | MayHold | Releases | Listens | Draws | Dynamic
 
 // Lasting is the effects that can leave something that the client would miss, sequences aside.
 const Lasting = AnySetting | Resets | Holds | MayHold | Opaque | Listens | Deallocates | Prepares

@@ -1,9 +1,6 @@
 package classify
 
 import (
-	"slices"
-	"unicode/utf8"
-
 	"pgcarpool/internal/pg/sqltext"
 )
 
@@ -256,15 +253,11 @@ func (sc *scanner) into() *Footprint {
 }
 
 func (sc *scanner) refer(kind Kind, schema, name []byte) {
-	if !sc.dialect.UTF8 && (!isASCII(schema) || !isASCII(name)) { // the catalog is read in UTF-8
+	if !sc.dialect.UTF8 && (!sqltext.IsASCII(schema) || !sqltext.IsASCII(name)) { // the catalog is read in UTF-8
 		sc.into().Effects |= Unknown
 	} else if string(schema) != "pg_catalog" && string(schema) != "pg_temp" || kind == Call {
 		sc.into().Refer(kind, schema, name)
 	}
-}
-
-func isASCII(text []byte) bool {
-	return !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf })
 }
 
 // keyword notes what a keyword means wherever it stands. The cursor is just past it.

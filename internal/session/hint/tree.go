@@ -33,8 +33,6 @@ func callsIn(tree string) string {
 			call = "pg_advisory_unlock(x)"
 		case 2924, 2926, 2928:
 			call = "query_to_xml(x)"
-		case 3036:
-			call = "pg_notify(x)"
 		}
 		calls = append(calls, call)
 	}
