@@ -24,7 +24,6 @@ func (s *session) deferBegin(st *prepared.Statement) {
 // are not far off. The client is not read meanwhile, so if no backend comes at once, the next message or pause tries again.
 func (s *session) sendBegin() {
 	begin := s.begin
-	defer func() { s.cancelKept = s.cancelled.Load() && s.socket.Readable() }()
 	if s.cancelled.Store(false); s.acquire(need{class: pool.Session, limit: pause}) == nil {
 		s.link.sync(op{hidden: true})
 		if s.exchange() == nil && !s.cancelled.Load() {

@@ -19,7 +19,7 @@ func (s *session) mayMerge() bool { return s.asciiSafe && !s.bulky && s.link == 
 // offer gives the current request to the merge engine, if that could take it. Then answerInsert must follow.
 func (s *session) offer(st *prepared.Statement) bool {
 	r := &s.current
-	if !r.runs() || !s.mayMerge() || !r.simple && s.isDated(st) {
+	if !r.runs() || !s.mayMerge() || s.cancelled.Load() || !r.simple && s.isDated(st) {
 		return false
 	}
 	if s.watched.Stale() && (s.docked || !s.followReload()) {

@@ -97,7 +97,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	defer s.memory.Close()
 	defer s.letGo() // also after a panic, which the caller contains
 
-	key, releaseKey := m.keys.Register(client.Minor, s.cancel)
+	key, releaseKey := m.keys.Register(client.Minor, s.cancelRequest)
 	defer releaseKey()
 	s.pid = key.PID
 	m.add(s)

@@ -51,7 +51,6 @@ type session struct {
 	tx          byte // the last ReadyForQuery's status
 	midPipeline bool // extended messages have gone to the backend since then
 	skipping    bool // after an error, messages are dropped until Sync
-	cancelKept  bool // a cancel has come behind a request that had not been read
 	intent      intent
 
 	// State that follows the client from one backend to the next.
@@ -76,6 +75,7 @@ type session struct {
 	killed    atomic.Bool
 	woken     atomic.Bool
 	cancelled atomic.Bool // a cancel has come since the request began
+	unread    unread
 
 	mu         sync.Mutex    // held for as long as a cancel is on its way to the server
 	running    *backend.Conn // where a cancel goes
@@ -200,9 +200,9 @@ func (s *session) serveNext() error {
 func (s *session) beginRequest() {
 	s.offered, s.idleSince = false, time.Time{}
 	if s.cancelled.Load() {
-		s.cancelled.Store(s.cancelKept)
+		s.cancelled.Store(s.unread.cancelled.Swap(false))
 	}
-	s.cancelKept = false
+	s.unread.buffered.Store(false)
 }
 
 // ready ends a request.
@@ -217,6 +217,7 @@ func (s *session) ready() error {
 	if s.tx == wire.TxIdle {
 		s.statements.Trim()
 	}
+	s.noteAnswered()
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return s.sendReplies()
 }

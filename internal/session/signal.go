@@ -43,7 +43,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if e != nil {
 		return nil, e
 	}
-	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.cancel
+	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.cancelRequest
 	if signal.Function == "pg_terminate_backend" {
 		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.kill
 	}

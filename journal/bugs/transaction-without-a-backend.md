@@ -10,8 +10,11 @@ got 25P02 for ever. And a third of the cancels of such a statement were lost.
 **Cause.** The proxy played the failed transaction itself, and knew only a bare `ROLLBACK`. It also did not read the client while it sought a
 backend for the `BEGIN`, and took a cancel that came meanwhile for one that was older than the statement.
 
-**Fix.** A message that the server might accept gets a backend, on which a transaction is failed first. A cancel is kept if input was waiting.
+**Fix.** A message that the server might accept gets a backend, on which a transaction is failed first. A cancel is kept if input was
+waiting when it came. That also covers the wait for a scrub, where a model that checked why cases pass found the same loss
+(`hang-cancel-lost-behind-a-slow-scrub`).
 
 **Cost.** Such a `ROLLBACK` waits for a backend, and puts one error in the server's log.
 
-**Tests.** `TestTransactionThatGotNoBackendEndsLikeAnyFailedOne` and `TestCancelBehindAnUnreadStatementIsKept` in `test/sessions`.
+**Tests.** `TestTransactionThatGotNoBackendEndsLikeAnyFailedOne`, `TestCancelBehindAnUnreadStatementIsKept` and
+`TestCancelDuringAScrubIsForAStatementThatHasArrived` in `test/sessions`.

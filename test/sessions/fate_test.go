@@ -266,3 +266,29 @@ func TestSessionDoesNotOutliveASettingThatNoHintKnew(t *testing.T) {
 		}
 	})
 }
+
+// Nor is it read until its last backend is scrubbed. A cancel that comes before the statement is not for that.
+func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c, insert := s.proxied.Dial(t), harness.Query("INSERT INTO keyless VALUES ('a')")
+		for _, code := range []string{"", canceled} {
+			c.MustQuery(t, "SELECT 2")
+			c.MustQuery(t, ";") // answered once the backend is back
+			rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+				return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
+			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
+			r.SetRule(rule)
+			c.MustQuery(t, "SELECT 2")
+			harness.Eventually(t, "the scrub to be held", func() bool { return len(hit) > 0 })
+			if code == "" {
+				harness.Must(t, c.Cancel(s.proxy.Addr))
+			}
+			harness.Must(t, c.Send(insert))
+			if code != "" {
+				harness.Must(t, c.Cancel(s.proxy.Addr))
+			}
+			(<-hit).Resume()
+			expectEnding(t, c.Receive(), code, "I")
+		}
+	})
+}
