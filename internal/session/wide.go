@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"pgcarpool/internal/pg/wire"
 )
@@ -52,7 +53,7 @@ type wideRow struct {
 func (w *wideRow) Write(p []byte) (int, error) {
 	data := p
 	if len(w.held) > 0 {
-		data = append(w.held, p...)
+		data = slices.Concat(w.held, p)
 	}
 	rest := data
 	for n := w.pass(rest); n > 0; n = w.pass(rest) {
