@@ -25,6 +25,8 @@ func (s *session) failure(o *op, body []byte) error {
 		return l.lose(beginError{e})
 	case o.asked:
 		l.answer.err = e
+	case s.stoppedByKill(e):
+		return errKilled()
 	default:
 		l.noteFailed()
 		s.relayError(o, e, body)

@@ -28,7 +28,7 @@ func (m *Manager) sweep() {
 	m.mu.Unlock()
 
 	for _, s := range slow {
-		if s.killed.Load() || s.socket.Gone() {
+		if s.socket.Gone() {
 			s.abort()
 		}
 	}

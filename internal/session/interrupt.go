@@ -2,7 +2,9 @@ package session
 
 import (
 	"context"
+	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -34,16 +36,18 @@ func (s *session) abort() {
 	})
 }
 
-// kill ends the session as pg_terminate_backend would. A busy client gets a reset, since its statement may yet commit.
+// kill ends the session as pg_terminate_backend would. A busy client is told once its statement has stopped, since that
+// may yet commit. If it does not stop soon, the client gets a reset.
 func (s *session) kill() {
 	s.killed.Store(true)
-	if state := s.state(); state == Idle || state == IdleInTransaction {
-		s.wake() // if it has just become busy, the sweep comes back
-		return
-	}
-	s.client.Raw.Close() // before the cancel's error can reach it
+	time.AfterFunc(choreTimeout, s.abort)
+	s.wake()
 	s.cancel()
-	s.abort()
+}
+
+// stoppedByKill reports whether an error comes from the cancel that kill sends.
+func (s *session) stoppedByKill(e *wire.Error) bool {
+	return e != nil && e.Code == wire.CodeCancelled && s.killed.Load()
 }
 
 // interrupt ends whatever the session waits for. If that is a backend, stop must make it return.

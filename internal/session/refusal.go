@@ -53,6 +53,9 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 
 // refuse fails a request that has certainly stored nothing. If its end has yet to come, the rest is skipped.
 func (s *session) refuse(e *wire.Error, whole bool) error {
+	if s.stoppedByKill(e) {
+		return errKilled()
+	}
 	if s.queryNoted = false; e != nil && e.Fatal() {
 		s.midPipeline = !whole
 		return s.tellLoss(e.WithSeverity("ERROR"), s.tx != wire.TxIdle)

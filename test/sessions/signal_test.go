@@ -53,6 +53,24 @@ func TestCancelByProcessIDReachesItsClient(t *testing.T) {
 	})
 }
 
+func TestTerminatedClientIsToldInPlaceOfItsResult(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
+		locker := s.behind.Dial(t)
+		locker.MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
+		for _, sql := range []string{"INSERT INTO t (k) VALUES (1)", "BEGIN; INSERT INTO t (k) VALUES (1); COMMIT"} {
+			target := s.proxied.Dial(t)
+			harness.Must(t, target.Send(harness.Query(sql)))
+			awaitRunning(t, s.behind, sql, 1)
+			expectSignalled(t, s.proxied.Dial(t).Query(fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID)))
+			if replies := target.Receive(); replies.Code() != "57P01" || !replies.Broken() {
+				t.Errorf("%s:\n%v", sql, replies)
+			}
+		}
+		locker.MustQuery(t, "ROLLBACK")
+		expectValues(t, locker, "SELECT k FROM t")
+	})
+}
+
 func TestTerminateByProcessIDFollowsTheServersRules(t *testing.T) {
 	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
 		pg.Admin().Exec(t, "CREATE ROLE stranger LOGIN", "CREATE ROLE signaller LOGIN IN ROLE pg_signal_backend")
