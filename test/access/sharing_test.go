@@ -242,3 +242,24 @@ func TestBackendCountsUntilItsProcessHasEnded(t *testing.T) {
 		expect(t, "afterwards", value(app.Dial(t), "SELECT count(*) FROM t"), strconv.Itoa(lingering))
 	})
 }
+
+func TestPausedNodesKeepTheirShares(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, sized(40))
+	proxies := []*harness.Proxy{harness.StartProxy(t, s.URL), harness.StartProxy(t, s.URL)}
+	const nodes = "SELECT count(DISTINCT split_part(application_name, ' ', 4)) FROM pg_stat_activity WHERE application_name LIKE 'pgcarpool node %'"
+	harness.Eventually(t, "both nodes to show", func() bool { return s.admin.Value(t, nodes) == "2" })
+	for _, proxy := range proxies {
+		console := s.admin.Via(proxy.Addr)
+		console.Database = "pgcarpool"
+		console.Exec(t, "PAUSE")
+	}
+	watcher, checks := s.admin.Dial(t), map[string]bool{}
+	harness.Eventually(t, "several health checks", func() bool {
+		expect(t, "nodes that others can count", watcher.MustQuery(t, nodes)[0], "2")
+		for _, pid := range watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'pgcarpool node %'") {
+			checks[pid] = true
+		}
+		return len(checks) > 8 || t.Failed()
+	})
+}

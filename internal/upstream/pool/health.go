@@ -144,9 +144,9 @@ func (p *Pool) scoutLoop() {
 // check asks the primary whether it still is one, and takes a census if one is due.
 func (p *Pool) check(censusDue *time.Time) error {
 	p.mu.Lock()
-	recovering := p.outage.cause != nil
+	afresh := p.outage.cause != nil || p.paused // a smart shutdown shows only to a new login
 	p.unlock()
-	lease, err := p.acquireOwn(p.ctx, recovering)
+	lease, err := p.acquireOwn(p.ctx, afresh)
 	if err != nil {
 		return p.unchecked(err)
 	}

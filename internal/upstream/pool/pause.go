@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -68,12 +69,20 @@ func (p *Pool) Drain() {
 
 var errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
 
-// outlastsPause reports whether a backend is the last of clients whose password may have expired, and the server is not going down.
+// outlastsPause reports whether a backend stays open while paused: the last of clients whose password may have expired,
+// and the newest of the node's own, by which other nodes count it. None does once the server is going down, since a smart
+// shutdown waits for each.
 func (p *Pool) outlastsPause(s *slot) bool {
-	return s.kind != backend.Own && p.outage.cause == nil && !s.group.secret.IsZero() && s.wanted() && s.isLast()
+	switch {
+	case p.outage.cause != nil:
+		return false
+	case s.kind == backend.Own:
+		newer := p.slots[slices.Index(p.slots, s)+1:]
+		return !slices.ContainsFunc(newer, func(other *slot) bool { return other.kind == backend.Own && other.state == idle })
+	}
+	return !s.group.secret.IsZero() && s.wanted() && s.isLast()
 }
 
-// sweepPause closes even the node's own backend, since a smart shutdown of the server waits for each, and shows only to a new login.
 func (p *Pool) sweepPause() {
 	if !p.paused {
 		return
