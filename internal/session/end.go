@@ -28,6 +28,7 @@ func (s *session) end(cause error) {
 	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
 		return
 	}
+	owed := len(s.out) > 0 || s.socket.Undelivered() > 0 // a goodbye alone is not worth waiting for
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
 		s.out = withSeverity(e, "FATAL").Append(s.out)
 	}
@@ -37,18 +38,18 @@ func (s *session) end(cause error) {
 	_ = s.socket.ResetOnClose(false)
 	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
 		if half.CloseWrite() == nil {
-			s.awaitDelivery()
+			s.awaitDelivery(owed)
 		}
 	}
 }
 
 // awaitDelivery discards the client's input until it closes, or has received all of its replies. Input for a closed
 // socket is answered by a reset, which discards what is still on its way.
-func (s *session) awaitDelivery() {
+func (s *session) awaitDelivery(owed bool) {
 	for left, since := 0, time.Now(); time.Since(since) < s.m.cfg.ClientStallTimeout; {
 		_, err := io.Copy(io.Discard, s.client.Raw)
 		unsent := s.socket.Undelivered()
-		if !errors.Is(err, os.ErrDeadlineExceeded) || unsent == 0 || s.killed.Load() {
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !owed || unsent == 0 || s.killed.Load() {
 			return
 		}
 		if unsent != left {
@@ -109,6 +110,11 @@ func (s *session) answerCleanUp(typ byte, body []byte) bool {
 		return false
 	}
 	for i, c := range summary.Commands {
+		if s.link != nil && (c.Verb == classify.UnlockAll || c.Verb == classify.DiscardAll) { // it is pinned, and being seen off
+			if _, err := s.ask("SELECT pg_catalog.pg_advisory_unlock_all()"); err != nil {
+				s.discard()
+			}
+		}
 		if c.Verb == classify.Rollback {
 			s.out = wire.AppendCommandComplete(s.out, "ROLLBACK")
 		} else {

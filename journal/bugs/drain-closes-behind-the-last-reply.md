@@ -20,6 +20,10 @@ client keeps its locks until it is told. And every orderly end of a session, not
 The kernel's count alone would not do: behind a balancer it says only that the balancer has the bytes. A client behind one that reads slower than
 128 KiB a second, or for longer than `drain-timeout`, can still be cut off.
 
+A model testing this change found two faults in it. One idle client whose machine had gone held the drain to its timeout, for an acknowledgement of the goodbye
+itself; only replies are waited for now (`TestDrainDoesNotWaitForAnIdleClientThatIsGone`). And a pinned client's `pg_advisory_unlock_all()` was answered while its
+lock stayed; it now runs.
+
 **Cost:** a drain takes up to a second longer, and longer still if an idle client has lately had wide replies.
 
 **Tests:** `TestDrainAnswersTheNextRequestInsteadOfClosing` and `TestEndOfASessionDiscardsNoReply`.

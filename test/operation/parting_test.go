@@ -2,8 +2,10 @@ package operation
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
 
@@ -14,11 +16,12 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, "--drain-timeout", "1h")
 			idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
-			client.MustQuery(t, "SELECT repeat('x', 8000000)")
+			client.MustQuery(t, "SELECT repeat('x', 8000000), pg_advisory_lock(1)")
 			s.terminate(t)
 			wantMentions(t, idle.Next(), "57P01")
 
 			client.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL") // as a pool does
+			wantRows(t, s.direct.Rows(t, "SELECT pg_try_advisory_lock(1)"), "t")
 			replies := client.Do(next)
 			if len(replies) != 2 || replies.Code() != "57P01" || !strings.HasPrefix(replies[1], "ReadyForQuery") {
 				t.Errorf("want 57P01 and ReadyForQuery, got:\n%v", replies)
@@ -54,4 +57,17 @@ func TestEndOfASessionDiscardsNoReply(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDrainDoesNotWaitForAnIdleClientThatIsGone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "--drain-timeout", "1h")
+	relay, err := faultlink.Start(s.Addr)
+	harness.Must(t, err)
+	defer relay.Close()
+	s.proxied.Via(relay.Addr()).Dial(t)
+	s.direct.Exec(t, "SELECT pg_sleep(0.5)") // longer than the kernel delays an acknowledgement
+	harness.Must(t, relay.Links()[0].Blackhole())
+	s.Signal(t, syscall.SIGTERM)
+	s.wantExit(t, 0)
 }
