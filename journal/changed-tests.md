@@ -214,3 +214,22 @@ Reviewed up to `7498c77` by a model that wrote none of them.
 | The test of the server's log allows no error after an `ANALYZE` | Stricter |
 | `TestThousandsOfPartitions`, `TestHowATransactionEnded`, and the tests of guards, settings and drivers' patterns | They only gain cases or versions |
 | The remote login's stub, a renamed function, and `TestMain` of `internal/merge` | No demand changed. The check for leaked goroutines stays |
+
+## Changed after `b0ac51d`
+
+Checked by a model that wrote none of them. The reasons given are in [tests-that-failed-by-chance](bugs/tests-that-failed-by-chance.md).
+
+| Change | Verdict |
+|---|---|
+| `TestMixedFlushCutAtEveryBoundary` reads from the relay which rows the broken flush had | The old test was wrong: a node may send two parked rows in two flushes, and the second is then rightly acknowledged. As strict: every boundary is repeated until a flush with both rows meets the old demands, and there must still be ten. A build that parks uncertain rows again failed all seven kinds of cut, on 15 |
+| `TestClientsQueueForPins` unlocks in a Query of its own | The old test was wrong: within one Query the unlock comes before the commit, so the next holder could read the old count. As strict: the count must be exact, and 0.1.0 still fails it with 53300 |
+| The drivers' `TestInserts` locks the table until its four rows are parked | By reading. The old test was wrong, since nothing made the rows meet. Each client must still share a commit. **A little weaker:** no test with real drivers now shows that rows share one while no lock is held |
+| The audit allows for a wall clock that is set during the run | By reading. The old audit was wrong for such a run, though the failure was not reproduced. As strict while the clock is left alone. **Weaker otherwise:** the allowance has no limit and is not reported, so after a step of seconds no row counts as early or late. A client's times must still rise |
+
+The weak tests of 0.1.0 were looked at again:
+
+- `TestParkedRowsOutliveTheirBackends` no longer sleeps. It waits until the node has taken each row, and repeats until one was parked.
+- The simulation drives the real flights and waiting room. It fails at its first seed if a flush's uncertain rows are parked again, or a lone row's.
+- **Three tests in test/merging/mixed_test.go can still pass without reaching their branch.** A build that flushes one row at a time passes
+  `TestMixedRowsAreNotEachOthersParents`, `TestMixedBatchMakesNoDeadlockAcrossTables` and the cases of `TestCasesInPairs` that were tried. One that
+  merges no row passes the last two. `TestMixedTablesShareACommit` fails both builds.

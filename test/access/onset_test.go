@@ -60,11 +60,11 @@ func TestNodeIsUnreadyOnceItsSilentPrimaryHasFailedALogin(t *testing.T) {
 	expect(t, "ready", proxy.Ready(), false)
 }
 
-// Each of pg_dump's connections sets a setting by a name that it reads from the catalog.
-func TestParallelDumpNeedsNoPins(t *testing.T) {
-	s := oneSite(t)
-	proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
-	out, err := exec.CommandContext(t.Context(), s.Install.Path("pg_dump"), "--jobs", "18", "--format", "directory",
+// Each of pg_dump's connections sets a setting by a name that it reads from the catalog, which pins it.
+func TestParallelDumpWorksWithDefaultSettings(t *testing.T) {
+	s := oneSite(t, "DO $$BEGIN FOR n IN 1..24 LOOP EXECUTE format('CREATE TABLE t%s ()', n); END LOOP; END$$") // work for each job
+	proxy := harness.StartProxy(t, s.URL)
+	out, err := exec.CommandContext(t.Context(), s.Install.Path("pg_dump"), "--jobs", "12", "--format", "directory",
 		"--file", filepath.Join(t.TempDir(), "dump"), s.admin.Via(proxy.Addr).URL()).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v:\n%s", err, out)

@@ -1,0 +1,17 @@
+# Rows showed that they shared a transaction
+
+Cases: `loss-outbox-read-by-transaction-id-misses-messages`, `loss-optimistic-lock-lets-stale-update-through`. Found by a model in an earlier test of
+0.1.0.
+
+**How it showed.** A reader that followed an outbox by `pg_current_xact_id()` never saw some messages. Two upserts of a row returned the same `xmin`
+as its version.
+
+**Cause.** The transaction's ID was treated like the time, as something that a batch may share.
+
+**Fix.** An insert that stores or returns the ID passes through, unless `share-transaction` names its table.
+
+**Cost.** Those inserts no longer merge.
+
+**Test.** `TestTransactionThatWouldShowIsNotShared` and `TestTableMayBeNamedToShareItsTransaction` in test/merging.
+
+**Left.** A later `SELECT xmin` still shows one ID for a batch, so two upserts of a key in one batch give it one version.
