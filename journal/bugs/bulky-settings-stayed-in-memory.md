@@ -1,6 +1,6 @@
 # Long search paths stayed in memory after their client had left
 
-Case: `hang-large-search-paths-stay-in-memory`. Found by a model that checked why cases pass.
+Cases: `hang-large-setting-values-stay-in-memory`, `hang-large-search-paths-stay-in-memory`. Found by a model testing settings, and again by one that checked why cases pass.
 
 **How it showed.** A new path of 500 KB before each of 1,200 inserts left the node with 1,330 MB.
 

@@ -13,4 +13,4 @@ Case: `wrong-blocked-rows-timeout-has-no-context`. Found by a model in an earlie
 **Test.** `TestShortTimeoutOfABlockedUpsertHasTheServersContext` in test/merging.
 
 **Left.** The flush's wait does not follow its rows' timeouts. One that ends before the row has had a turn still has no context: 15 ms showed that in
-one run of two.
+two runs of three.
