@@ -2,7 +2,7 @@
 
 **Found by** two models testing the core and real clients. Cases: `hang-rollback-refused-after-begin-got-no-backend`,
 `wrong-rollback-is-refused-after-a-begin-that-got-no-backend`, `hang-cancel-is-lost-while-a-deferred-begin-waits`,
-`wrong-cancel-lost-while-paused-begin-waits`.
+`wrong-cancel-lost-while-paused-begin-waits`. One testing cancels found `hang-cancel-lost-behind-probe-of-last-statement`.
 
 **How it showed.** After a transaction's first statement got no backend, `ROLLBACK AND CHAIN`, `ROLLBACK; RESET ALL` and pg8000's rollback
 got 25P02 for ever. And a third of the cancels of such a statement were lost.
