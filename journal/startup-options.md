@@ -20,7 +20,8 @@ The first two were judged on paper.
 - **Flushes** reset nothing, so they still get the parameters by `set_config`, and tenants still merge. A parameter that would act otherwise
   that way (one that only a login takes, one that a login ignores, a value that is not ASCII) stays in the flush's login.
 - **A login's profile** is read on a backend with the parameters, less the custom ones, which may differ for each client. So the server
-  judges the options, and the client has a backend that can serve it after its password has changed.
+  judges the options, and the client has a backend that can serve it after its password has changed. For the custom ones
+  [a second backend is opened](bugs/tenant-ended-after-password-change.md), while there is room.
 - **`application_name`** often differs for each client, so no backend logs in with it. A `SET` follows each command that resets it. After
   a reset inside a query the setting's source tells exactly whether it is needed, but only once that query has ended.
 

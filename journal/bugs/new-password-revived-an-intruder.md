@@ -7,11 +7,11 @@ connection worked again. Where the database trusts the proxy, it never stopped w
 
 **Cause.** The newest secret of a role served all of its clients, in every database.
 
-**Fix.** Each client is known by the secret that it proved. It may use backends that a newer secret opens until the server ends one of its
-login's backends; then it is disconnected. So is one whose login had no backend when the newer secret came. If the database asks for no
+**Fix.** Each client is known by the secret that it proved. It may use backends that a newer secret opens until the server ends its
+login's backends ([how that is told](one-ended-backend-reset-a-role.md)); then it is disconnected. So is one whose login had no backend when the newer secret came. If the database asks for no
 password, such a loss has the node look the stored one up again. A secret no longer passes between databases, or from the proxy's own login.
 
-**Cost.** After a restart of the server or a terminated backend, clients with an older password or token must connect again, as direct ones must.
+**Cost.** After a restart of the server or the termination of a role's backends, clients with an older password or token must connect again, as direct ones must.
 
 **Test.** `TestOldPasswordLastsUntilTheRolesBackendsAreEnded`, `TestChangedPasswordEndsItsClientsThoughTheDatabaseTrustsTheProxy` and `TestRotatedPassword` in test/access.
 

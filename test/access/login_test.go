@@ -26,13 +26,15 @@ func unprivileged(t testing.TB, s site) string {
 
 func TestLoginsEndAsTheyWouldDirectly(t *testing.T) {
 	t.Parallel()
-	for _, mode := range []string{"trust", "lookup", "no lookup"} {
+	for _, mode := range []string{"trust", "trust by default", "lookup", "no lookup"} {
 		t.Run(mode, func(t *testing.T) {
 			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 				options := localpg.Options{Install: install, HBA: passwordRules}
 				var flags []string
 				if mode == "trust" {
 					flags = []string{"--hba-file", writeFile(t, "hba", "host all all all trust")}
+				}
+				if strings.HasPrefix(mode, "trust") {
 					options.HBA = []string{"host all banned all reject", "host all all all trust"}
 				}
 				long := strings.Repeat("n", 63)
@@ -45,6 +47,9 @@ func TestLoginsEndAsTheyWouldDirectly(t *testing.T) {
 					CREATE ROLE "o'; --" LOGIN PASSWORD 'pw';
 					CREATE ROLE `+long+` LOGIN PASSWORD 'pw'`,
 					"CREATE DATABASE private", "REVOKE CONNECT ON DATABASE private FROM PUBLIC")
+				if mode == "trust by default" { // which holds for roles without a password
+					s.exec(t, "UPDATE pg_authid SET rolpassword = NULL")
+				}
 				upstream := s.URL
 				if mode == "no lookup" {
 					upstream = unprivileged(t, s)
@@ -150,7 +155,19 @@ func startRelay(t testing.TB, s site) (*faultlink.Relay, string) {
 }
 
 func TestSteadyLoginsCostTheDatabaseOneCheapQueryEach(t *testing.T) {
-	s := oneSite(t)
+	t.Parallel()
+	// Where the server checks passwords, a new tenant may get a backend at once.
+	t.Run("with a password", func(t *testing.T) {
+		steadyLogins(t, oneSite(t), func(int) string { return "" })
+	})
+	t.Run("tenants that are trusted", func(t *testing.T) {
+		t.Parallel()
+		steadyLogins(t, newSite(t, localpg.Options{}, "ALTER ROLE app PASSWORD NULL"), func(i int) string { return fmt.Sprint("-c app.tenant=", i) })
+	})
+}
+
+func steadyLogins(t *testing.T, s site, options func(int) string) {
+	t.Helper()
 	link, upstream := startRelay(t, s)
 	proxy := harness.StartProxy(t, upstream, "--login-cache", "1h")
 	app := s.app.Via(proxy.Addr)
@@ -169,7 +186,7 @@ func TestSteadyLoginsCostTheDatabaseOneCheapQueryEach(t *testing.T) {
 	})
 	for i := range 100 {
 		name := fmt.Sprint("worker ", i)
-		c := app.With("application_name", name).With("options", fmt.Sprint("-c app.tenant=", i)).Dial(t)
+		c := app.With("application_name", name).With("options", options(i)).Dial(t)
 		expect(t, "application_name", c.Params["application_name"], name)
 	}
 	expect(t, "messages to the role's backend", messages.Load(), 0)

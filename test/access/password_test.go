@@ -22,6 +22,11 @@ func TestLoopbackClientProvesThePasswordOfARoleThatHasOne(t *testing.T) {
 	expectLogin(t, "the right one, for an absent database", inDatabase(app, "absent"), "3D000")
 	expectLogin(t, "none, after it has expired", app.As("expired", ""), "28P01")
 
+	const pgbouncers = "SELECT rolname, CASE WHEN rolvaliduntil < now() THEN NULL ELSE rolpassword END FROM pg_authid WHERE rolname=$1 AND rolcanlogin"
+	bouncer := s.app.Via(harness.StartProxy(t, s.URL, "--auth-query", pgbouncers).Addr)
+	expectLogin(t, "PgBouncer's query, a role without one", bouncer.As("open", ""), "ok")
+	expectLogin(t, "PgBouncer's query, none after it has expired", bouncer.As("expired", ""), "28P01")
+
 	trusting := harness.StartProxy(t, s.URL, "--hba-file", writeFile(t, "hba", "host all all 127.0.0.1/32 trust"))
 	expectLogin(t, "none, under a rule that trusts", app.As("app", "").Via(trusting.Addr), "ok")
 }

@@ -66,8 +66,9 @@ func TestRotatedPassword(t *testing.T) {
 		expectLogin(t, "old password", app, "28P01")
 		fresh := dialMany(t, app.As("app", "second"), 20)
 		for _, c := range old[1:] {
-			expect(t, "a client with the old password is cut off", c.Query("SELECT current_user").Broken(), true)
+			expect(t, "a client with the old password is cut off", c.Query("INSERT INTO t (n) VALUES (-1)").Broken(), true)
 		}
+		expect(t, "their rows", s.admin.Value(t, "SELECT count(*) FROM t WHERE n = -1"), "0")
 		s.exec(t, killBackends)
 		startCrowd(t, fresh, work(t, asApp)).advance(t, 3)
 	})
@@ -92,8 +93,17 @@ func TestRotatedPasswordWithAnotherClientsCustomSetting(t *testing.T) {
 
 func TestRotatedPasswordWithStartupParameters(t *testing.T) {
 	s := oneSite(t)
-	c := s.app.With("TimeZone", "Asia/Tokyo").Via(harness.StartProxy(t, s.URL).Addr).Dial(t)
+	app := s.app.Via(harness.StartProxy(t, s.URL, "--max-backends", "24").Addr)
+	c := app.With("TimeZone", "Asia/Tokyo").Dial(t)
+	tenants := map[string]*harness.Client{}
+	for _, name := range []string{"acme", "bolt", "cogs"} {
+		tenants[name] = app.With("options", "-c app.tenant="+name).Dial(t)
+	}
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	for name, tenant := range tenants {
+		expect(t, "a tenant's first query", value(tenant, "SELECT set_config('app.tenant', NULL, false)"), name)
+		expect(t, "its first insert", value(tenant, insert), "app")
+	}
 	expect(t, "first query", value(c, "SHOW TimeZone"), "Asia/Tokyo")
 	expect(t, "first insert", value(c, insert), "app")
 }

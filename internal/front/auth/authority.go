@@ -49,7 +49,10 @@ const (
 	storedSQL = "SELECT CASE WHEN rolpassword IS NULL THEN '" + noPassword + "' WHEN rolvaliduntil < pg_catalog.now() THEN 'expired' " +
 		"ELSE rolpassword END FROM pg_catalog.pg_authid WHERE rolname = $1"
 
-	noPassword = "none" // a look-up's answer for a role that may log in, and has no stored password
+	unexpiredSQL = "SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE"
+
+	noPassword = "none"   // a look-up's answer for a role that may log in, and has no stored password
+	unsaid     = "unsaid" // stands for the NULL that PgBouncer's query gives both for no password and for an expired one
 )
 
 // liveAuthority asks the database, once for all clients that want the same
@@ -153,6 +156,12 @@ func (l *liveAuthority) loadStored(user stamped[string]) (entry, error) {
 		query = storedSQL
 	}
 	stored, err := l.lastColumn(query, user.key)
+	if stored == unsaid {
+		// If that cannot be read either, the role may have a password.
+		if rows, _ := l.db.QueryOwn(context.Background(), unexpiredSQL, user.key); len(rows) > 0 {
+			stored = noPassword
+		}
+	}
 	return entry{password.ParseVerifier(stored), stored != "" && stored != noPassword, stored == "" && l.query != ""}, err
 }
 
@@ -173,7 +182,7 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 	}
 	row := rows[0]
 	if len(row) > 1 && row[0] != "" { // as PgBouncer's query gives a role's name, and its password or NULL
-		return cmp.Or(row[len(row)-1], noPassword), nil
+		return cmp.Or(row[len(row)-1], unsaid), nil
 	}
 	return row[len(row)-1], nil
 }

@@ -3,8 +3,10 @@ package backend
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -97,8 +99,20 @@ func (c *Conn) Next() (typ byte, body []byte, err error) {
 	return typ, body, err
 }
 
-// Terminated reports whether Next has read that an administrator ended the backend.
+// Terminated reports whether c has read that an administrator or a crash ended the backend.
 func (c *Conn) Terminated() bool { return c.terminated.Load() }
+
+// ReadFarewell reads why an idle backend has ended, if it has. Neither its own idle timeout nor a cut link is a termination.
+func (c *Conn) ReadFarewell() {
+	const restOfMessage = 50 * time.Millisecond
+	if c.Alive() || c.SetDeadline(time.Now().Add(restOfMessage)) != nil {
+		return
+	}
+	_, body, err := c.R.Next()
+	if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && !bytes.Contains(body, []byte("\x00C57P05\x00")) {
+		c.terminated.Store(true)
+	}
+}
 
 func (c *Conn) record(body []byte) {
 	name, value, err := wire.DecodeParameterStatus(body)

@@ -94,6 +94,20 @@ func (d *Defaults) Learn(c *Conn) {
 	}
 }
 
+// FencedBy reports whether a login that started with d has been made read-only since. An operator does that, and ends
+// its sessions, to stop all writes before a switchover. So no new backend may start with d.
+func (d *Defaults) FencedBy(current *Defaults) bool {
+	return d != nil && current != nil && d.set != current.set && current.readOnly() && !d.readOnly()
+}
+
+func (d *Defaults) readOnly() bool {
+	value, _ := d.set.Get(settingReadOnly)
+	value = strings.ToLower(value)
+	return value == "on" || value != "" && strings.ContainsAny(value[:1], "ty1") // the server has checked it, and takes any prefix
+}
+
+const settingReadOnly = "default_transaction_read_only"
+
 // Restoring returns the startup parameters that make a login start with d, though its defaults are now current.
 // RESET then returns to d too. A setting that only a superuser may make cannot be restored.
 func (d *Defaults) Restoring(current *Defaults) (params Settings) {

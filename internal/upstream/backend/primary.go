@@ -263,7 +263,7 @@ const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()
 func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	_, overridden := c.Defaults.set.Get("default_transaction_read_only")
+	_, overridden := c.Defaults.set.Get(settingReadOnly)
 	u.blind.Store(overridden)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
 	switch {

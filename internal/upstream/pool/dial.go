@@ -34,7 +34,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	p.outage.trying = true
 	g.dials++
 	d := &dial{
-		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
+		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
 	}
@@ -80,7 +80,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
 	p.metrics.dials.WithLabelValues("opened").Inc()
 	p.endOutage()
-	s.conn, g.unanswered = conn, backoff{}
+	s.conn, s.opened, g.unanswered = conn, now, backoff{}
 	if conn.Generation > p.generation {
 		p.generation, p.loaded = conn.Generation, 0
 		p.reloads.Add(1)
@@ -104,6 +104,12 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.discharge(s)
 		p.closeSlot(s)
 		p.retry(r)
+		return
+	}
+	if r.queue.defaults.FencedBy(conn.Defaults) {
+		p.discharge(s)
+		p.closeSlot(s)
+		p.reply(r, nil, errFenced)
 		return
 	}
 	s.defaults = cmp.Or(r.queue.defaults, g.defaults)

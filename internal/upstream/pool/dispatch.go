@@ -67,6 +67,13 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	case g.holdsBack(now):
 		m, _ := p.planRefused(r)
 		return m
+	case r.queue.defaults.FencedBy(g.defaults) && !r.fresh:
+		if m, settled := p.planRefused(r); settled {
+			return m
+		}
+		if g.refusing(now) {
+			return move{action: refuse, refusal: g.refusal}
+		}
 	case g.refusing(now) && !r.fresh:
 		if m, settled := p.planRefused(r); settled {
 			return m
@@ -104,7 +111,9 @@ func (p *Pool) planRefused(r *request) (m move, settled bool) {
 		r.want = s.conn.Fitting(r.want)
 		return p.plan(r, time.Now()), true
 	}
-	return move{action: stay}, q.group.has(func(s *slot) bool { return s.kind != backend.Own && s.returns() || s.state == converting })
+	return move{action: stay}, q.group.has(func(s *slot) bool {
+		return (s.kind != backend.Own && s.returns() || s.state == converting) && (q.starts(s) || q.group.limited())
+	})
 }
 
 // planLimited is plan under a role's or database's connection limit, where one
@@ -121,17 +130,18 @@ func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
 		return move{action: refuse, refusal: g.refusal}, true
 	}
 	// First its own backends, then those that another login can spare, and only then another's last.
-	own := func(s *slot) bool { return s.group == g }
+	shares := func(s *slot) bool { return g.limits(s) && (!r.gentle || !s.wanted() || !s.isLast()) }
+	own := func(s *slot) bool { return s.group == g && shares(s) }
 	spare := func(s *slot) bool { return g.limits(s) && (s.group.members.Len() == 0 || !s.isLast()) }
 	back := func(s *slot) bool { return s.returns() || s.state == converting }
 	victim := cmp.Or(p.cheapest(own), p.cheapest(spare))
 	if victim == nil && !g.has(back) {
-		victim = p.cheapest(g.limits)
+		victim = p.cheapest(shares)
 	}
 	if victim != nil {
 		return replace(victim), true
 	}
-	if slices.ContainsFunc(p.slots, func(s *slot) bool { return g.limits(s) && back(s) }) {
+	if slices.ContainsFunc(p.slots, func(s *slot) bool { return shares(s) && back(s) }) {
 		return move{action: stay}, true
 	}
 	return move{action: refuse, refusal: g.refusal}, true

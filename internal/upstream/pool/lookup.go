@@ -21,7 +21,10 @@ type Admission struct {
 // Verify opens a new backend with exactly this login, whose role had the stamp before.
 // The error is a *backend.Refusal if the server said no.
 func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (Admission, error) {
-	lease, err := p.acquireFresh(ctx, login, backend.Internal, before)
+	lease, err := p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.role, gentle: true})
+	if wire.HasCode(err, codeTooMany) && p.mayMakeRoom(ctx, login) {
+		lease, err = p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.role})
+	}
 	if err != nil {
 		return Admission{}, err
 	}
@@ -29,9 +32,25 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (A
 	return Admission{lease.Conn.Method, lease.slot.defaults}, nil
 }
 
-// acquireFresh leases a new backend. Logins that have clients go first, so that
-// a flood of wrong names or passwords does not hold them up.
-func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, before Stamp) (*Lease, error) {
+const shutSQL = `SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolconnlimit = 0
+UNION ALL SELECT 1 FROM pg_catalog.pg_database WHERE datname = $2 AND datconnlimit = 0`
+
+// mayMakeRoom reports whether a login is at a connection limit under which a new backend could take an old one's place.
+func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
+	p.mu.Lock()
+	g := p.groups[keyOf(login, backend.Internal)]
+	limited := g != nil && g.limited()
+	p.unlock()
+	if !limited {
+		return false
+	}
+	shut, _ := p.QueryOwn(ctx, shutSQL, login.User, login.Database) // if the catalogs are withheld, only a trial tells
+	return len(shut) == 0
+}
+
+// acquireFresh leases a new backend, for a request of which r has the particulars. Logins that
+// have clients go first, so that a flood of wrong names or passwords does not hold them up.
+func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, r request) (*Lease, error) {
 	p.mu.Lock()
 	g := p.groups[keyOf(login, kind)]
 	urgent := kind == backend.Own || g != nil && g.members.Len() > 0 && (login.Secret.IsZero() || login.Secret == g.secret)
@@ -40,7 +59,8 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backe
 		return nil, errBusy
 	}
 	q := p.groupFor(backend.Login{Database: login.Database, User: login.User}, kind).queue(use{class: Lookup, kind: kind})
-	return p.wait(ctx, &request{queue: q, fresh: true, secret: login.Secret, roleHash: before.role, urgent: urgent, arrived: time.Now()})
+	r.queue, r.fresh, r.secret, r.urgent, r.arrived = q, true, login.Secret, urgent, time.Now()
+	return p.wait(ctx, &r)
 }
 
 // acquireOwn leases a backend of the proxy's own login. If the secret in use
@@ -52,14 +72,14 @@ func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 		inUse := own
 		inUse.Secret = p.groupFor(own, backend.Own).secret
 		p.unlock()
-		lease, err := p.acquireFresh(ctx, inUse, backend.Own, Stamp{})
+		lease, err := p.acquireFresh(ctx, inUse, backend.Own, request{})
 		if !isRefusal(err) || inUse == own {
 			return lease, err
 		}
 	} else if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, own, backend.Settings{}); !isRefusal(err) {
 		return lease, err
 	}
-	return p.acquireFresh(ctx, own, backend.Own, Stamp{})
+	return p.acquireFresh(ctx, own, backend.Own, request{})
 }
 
 // isRefusal reports whether a request failed because the server does not admit its login.

@@ -77,6 +77,9 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 	p.unlock()
 
 	profile, err := p.profiles.Get(ctx, key)
+	if err == nil && startup != login.Startup {
+		p.reserve(ctx, login)
+	}
 	if err != nil || rename == nil {
 		return profile, err
 	}
@@ -88,6 +91,23 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 		}
 	}
 	return &renamed, nil
+}
+
+// reserve opens a backend with all of a client's parameters while its password still works, unless half the budget is taken.
+func (p *Pool) reserve(ctx context.Context, login backend.Login) {
+	p.mu.Lock()
+	g := p.group(login)
+	if !g.checked || g.refusal != nil || 2*(len(p.slots)+p.waiting(Lookup)) >= p.budget.size ||
+		g.has(func(s *slot) bool {
+			return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
+		}) {
+		p.unlock()
+		return
+	}
+	q := g.queue(use{class: Lookup, kind: backend.Internal, defaults: login.Defaults, startup: login.Startup})
+	if lease, err := p.wait(ctx, &request{queue: q, fresh: true, gentle: true, secret: g.secret, arrived: time.Now()}); err == nil {
+		lease.Release()
+	}
 }
 
 // reportedAsIs reports whether the server neither cuts nor escapes an application_name.

@@ -15,6 +15,7 @@ type request struct {
 	fresh    bool           // it wants a new login, with secret
 	secret   backend.Secret // if fresh
 	roleHash string         // if it is a trial: the role's, from before it arrived
+	gentle   bool           // under a connection limit, it takes the place of no client's last backend
 	urgent   bool           // it goes before all that are not
 	arrived  time.Time
 	place    *list.Element // nil while it is not queued

@@ -25,6 +25,9 @@ type slot struct {
 	conn     *backend.Conn     // nil while dialing
 	defaults *backend.Defaults // that the backend started with; nil while dialing
 	startup  backend.Startup
+	secret   backend.Secret // that the server has checked, if any
+	dialled  time.Time      // when its login began
+	opened   time.Time      // and ended
 
 	state   slotState
 	since   time.Time // when it entered the state
@@ -152,15 +155,17 @@ func (p *Pool) discardSlot(s *slot) {
 }
 
 func (p *Pool) hangUp(s *slot, hangup func() (ended bool)) {
-	if s.conn.Terminated() || s.state == idle && !s.conn.Alive() {
-		p.noteLoss(s.group)
-	}
 	if p.closed {
 		s.conn.Close()
 		p.removeSlot(s)
 		return
 	}
-	s.state = closing
+	if s.state == idle {
+		s.conn.ReadFarewell()
+	}
+	if s.state = closing; s.conn.Terminated() {
+		p.noteLoss(s)
+	}
 	p.workers.Go(func() {
 		ended := hangup()
 		p.mu.Lock()

@@ -2,6 +2,9 @@ package pool
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strconv"
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
@@ -10,14 +13,26 @@ import (
 // standing decides whether a login's clients may use a newer secret than they have proved.
 //
 // Directly, a session outlasts a change of password until the server ends it. Here a client has no backend of its own,
-// so it goes on with those that a newer secret opens, until the server ends any of its login's. From then on only
-// clients with the newest secret remain: the others could not log in again.
+// so it goes on with those that a newer secret opens, until a purge: the server ends all that its login had. From then
+// on only clients with the newest secret remain: the others could not log in again.
+//
+// A busy login opens new backends during a purge. So any loss counts as one, unless a backend survives that it would have hit.
 type standing struct {
-	checked bool      // the server has asked for the group's secret
-	lost    time.Time // when it last ended one of the group's backends
-	shaken  bool      // it has not accepted the secret since
-	asking  bool      // the Judge is at work
+	checked   bool                    // the server has asked for the group's secret
+	lost      time.Time               // when it last ended one of the group's backends
+	listed    time.Time               // a purge would have listed every backend that was open by then
+	shaken    bool                    // it has not accepted the secret since the loss
+	outdated  map[backend.Secret]bool // their clients stay only if the loss was no purge
+	reviews   int                     // how many were asked for
+	reviewing bool
 }
+
+const (
+	longestPurge = time.Minute // from the listing of backends to the end of the last
+	purgeGap     = time.Second // between the ends of two
+
+	processesSQL = "SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"
+)
 
 // Judge tells which secrets of a login are still valid, where the server asks for none and only the proxy checks them.
 type Judge func(ctx context.Context, login backend.Login) (valid func(backend.Secret) bool, err error)
@@ -29,35 +44,18 @@ func (p *Pool) SetJudge(judge Judge) {
 	p.judge = judge
 }
 
-// noteLoss notes that the server has ended a backend of g.
-func (p *Pool) noteLoss(g *group) {
-	g.lost, g.shaken = time.Now(), true
-	p.evictOutdated(g)
-	if judge := p.judge; judge != nil && !g.checked && !g.secret.IsZero() && !g.asking && !p.closed {
-		g.asking = true
-		p.workers.Go(func() { p.askJudge(judge, g) })
-	}
-}
-
-// askJudge evicts the clients whose secrets are not valid after g's latest loss.
-func (p *Pool) askJudge(judge Judge, g *group) {
-	for again := true; again; {
-		began := time.Now()
-		valid, err := judge(p.ctx, backend.Login{Database: g.key.database, User: g.key.user})
-		if err != nil {
-			time.Sleep(recoveryInterval)
-		}
-		p.mu.Lock()
-		p.evict(g, func(m member) bool { return err == nil && !m.secret.IsZero() && !valid(m.secret) })
-		again = (err != nil || g.lost.After(began)) && g.members.Len() > 0 && !p.closed
-		g.asking = again
-		p.unlock()
-	}
+// noteLoss notes that the server has ended a backend, which is closing.
+func (p *Pool) noteLoss(s *slot) {
+	g, now := s.group, time.Now()
+	g.lost, g.shaken = now, true
+	g.listed = slices.MaxFunc([]time.Time{g.listed, s.dialled, now.Add(-longestPurge)}, time.Time.Compare)
+	p.doubtOlderSecrets(g)
 }
 
 // learnSecret takes a dial whose secret the server has accepted.
 func (p *Pool) learnSecret(d *dial) {
 	g := d.slot.group
+	d.slot.secret = d.login.Secret
 	if d.request.fresh && d.request.queue.defaults == nil && g.secret != d.login.Secret {
 		g.shaken = g.shaken || d.first // there was no backend to end
 		if g.secret = d.login.Secret; !g.limited() {
@@ -65,11 +63,85 @@ func (p *Pool) learnSecret(d *dial) {
 		}
 	}
 	if g.checked = true; g.shaken && g.secret == d.login.Secret {
-		p.evictOutdated(g)
-		g.shaken = d.slot.since.Before(g.lost)
+		p.doubtOlderSecrets(g)
+		g.shaken = d.slot.dialled.Before(g.lost)
 	}
 }
 
-func (p *Pool) evictOutdated(g *group) {
-	p.evict(g, func(m member) bool { return g.checked && m.secret != g.secret })
+func (p *Pool) doubtOlderSecrets(g *group) {
+	p.doubt(g, func(secret backend.Secret) bool { return g.checked && secret != g.secret })
+	if len(g.outdated) == 0 && !p.needsJudge(g) || p.closed {
+		return
+	}
+	if g.reviews++; !g.reviewing {
+		g.reviewing = true
+		p.workers.Go(func() {
+			for p.review(g) {
+			}
+		})
+	}
+}
+
+func (p *Pool) needsJudge(g *group) bool { return p.judge != nil && !g.checked && !g.secret.IsZero() }
+
+// doubt marks clients' secrets as outdated, and evicts at once those for which no backend seems to have survived.
+func (p *Pool) doubt(g *group, outdated func(backend.Secret) bool) {
+	for e := g.members.Front(); e != nil; e = e.Next() {
+		if secret := e.Value.(member).secret; outdated(secret) {
+			if g.outdated == nil {
+				g.outdated = map[backend.Secret]bool{}
+			}
+			g.outdated[secret] = true
+		}
+	}
+	p.evictPurged(g, func(s *slot) bool { return s.state != idle || s.conn.Alive() })
+}
+
+// evictPurged evicts the clients with outdated secrets, unless a live backend shows that there was no purge.
+// One that a client's own secret has opened is older than the change of password, and so than any purge after it.
+func (p *Pool) evictPurged(g *group, lives func(*slot) bool) {
+	if len(g.outdated) == 0 {
+		return
+	}
+	purged := maps.Clone(g.outdated)
+	for _, s := range g.slots {
+		switch {
+		case s.conn == nil || s.state == closing || s.state == lingering || !lives(s):
+		case s.opened.Before(g.listed):
+			return
+		case !s.secret.IsZero():
+			delete(purged, s.secret)
+		}
+	}
+	p.evict(g, func(m member) bool { return purged[m.secret] })
+}
+
+// review settles g's latest loss. It asks the server which backends have survived,
+// since the end of one goes unseen while its client reads nothing.
+func (p *Pool) review(g *group) (again bool) {
+	p.mu.Lock()
+	reviews, judge, judged := g.reviews, p.judge, p.needsJudge(g)
+	p.unlock()
+	var err error
+	if judged {
+		var valid func(backend.Secret) bool
+		valid, err = judge(p.ctx, backend.Login{Database: g.key.database, User: g.key.user})
+		p.mu.Lock()
+		p.doubt(g, func(secret backend.Secret) bool { return err == nil && !secret.IsZero() && !valid(secret) })
+		p.unlock()
+	}
+	select {
+	case <-p.ctx.Done():
+	case <-time.After(purgeGap):
+	}
+	rows, _ := p.QueryOwn(p.ctx, processesSQL) // without an answer, none is known to have survived
+	pids := slices.Concat(rows...)
+
+	p.mu.Lock()
+	defer p.unlock()
+	p.evictPurged(g, func(s *slot) bool { return slices.Contains(pids, strconv.FormatUint(uint64(s.conn.PID), 10)) })
+	if g.reviewing = (err != nil || g.reviews != reviews) && g.members.Len() > 0 && !p.closed; !g.reviewing {
+		g.outdated = nil
+	}
+	return g.reviewing
 }

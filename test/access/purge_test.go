@@ -1,0 +1,125 @@
+package access
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+func (s site) terminate(t *testing.T, pid string) {
+	t.Helper()
+	expect(t, "terminated", s.admin.Value(t, "SELECT pg_terminate_backend("+pid+", 60000)"), "t")
+}
+
+// loginAfterChange waits until the node knows the password "second".
+func loginAfterChange(t *testing.T, app harness.Target) *harness.Client {
+	t.Helper()
+	harness.Eventually(t, "the new password to work", func() bool { return try(app.As("app", "second")) == "ok" })
+	return app.As("app", "second").Dial(t)
+}
+
+func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
+	t.Parallel()
+	for name, rules := range map[string][]string{"passwords": passwordRules, "trust": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, localpg.Options{HBA: rules})
+			link, upstream := startRelay(t, s)
+			rule, reviewed := faultlink.Once(func(m faultlink.Message) bool {
+				return bytes.Contains(m.Body, []byte("SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"))
+			}, faultlink.Action{})
+			link.SetRule(rule)
+			app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+			busy, idle := app.Dial(t), app.Dial(t)
+			busy.MustQuery(t, "BEGIN; "+insert)
+			s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+			stuck := loginAfterChange(t, app)
+			s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0])
+			expect(t, "the terminated client failed", stuck.Query("SELECT 1").Failed(), true)
+
+			harness.Eventually(t, "the node to ask which backends are left", func() bool { return len(reviewed) > 0 })
+			expect(t, "an idle client", value(idle, insert), "app")
+			busy.MustQuery(t, "COMMIT")
+			expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")
+		})
+	}
+}
+
+func TestBackendWhoseEndGoesUnseenHidesNoPurge(t *testing.T) {
+	s := oneSite(t)
+	link, upstream := startRelay(t, s)
+	app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+	holder, intruder := app.Dial(t), app.Dial(t)
+	pid := holder.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	fresh := loginAfterChange(t, app)
+	fresh.MustQuery(t, insert)
+	links := link.Links()
+	links[slices.IndexFunc(links, func(l *faultlink.Link) bool { return fmt.Sprint(l.PID()) == pid })].Freeze()
+	s.exec(t, killApp)
+	harness.Eventually(t, "the intruder to be cut off", func() bool { return intruder.Query("SELECT current_user").Broken() })
+	expect(t, "the client with the new password", value(fresh, "SELECT current_user"), "app")
+}
+
+func TestBackendsThatTimeOutEndNoClient(t *testing.T) {
+	s := oneSite(t, "ALTER ROLE app SET idle_session_timeout = '2s'")
+	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+	old := app.With("options", "-c idle_session_timeout=0").Dial(t)
+	held := old.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	harness.Eventually(t, "the new password to work", func() bool { return try(app.As("app", "second")) == "ok" })
+	harness.Eventually(t, "the idle backends to go", func() bool {
+		return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app' AND pid <> "+held) == "0"
+	})
+	harness.Eventually(t, "a later login", func() bool { return try(app.As("app", "second")) == "ok" })
+	old.MustQuery(t, "COMMIT")
+	expect(t, "the client with the old password", value(old, insert), "app")
+}
+
+func TestReadOnlyDefaultFencesClientsOnceTheirBackendsHaveEnded(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+		admin := s.admin.Dial(t)
+		for whose, on := range map[string]string{"DATABASE postgres": "on", "ROLE app": "TRUE"} {
+			admin.MustQuery(t, "TRUNCATE t")
+			clients, bystander := dialMany(t, app, 8), app.Dial(t)
+			work(t, asApp)(0, clients[0])
+			admin.MustQuery(t, "ALTER "+whose+" SET default_transaction_read_only = "+on)
+			expect(t, "a new client", app.Dial(t).Query(insert).Code(), "25006")
+			writers := startCrowd(t, clients, work(t, asApp)) // as they could directly
+			writers.advance(t, 3)
+			writers.stop()
+
+			admin.MustQuery(t, killApp+"; TRUNCATE t")
+			for i, c := range clients {
+				expect(t, "a write behind the fence", c.Query([]string{insert, "BEGIN; " + insert + "; COMMIT"}[i%2]).Code(), "57P01")
+			}
+			expect(t, "rows behind the fence", value(admin, "SELECT count(*) FROM t"), "0")
+			admin.MustQuery(t, "ALTER "+whose+" RESET default_transaction_read_only")
+			expect(t, "once it is lifted", value(bystander, insert), "app")
+		}
+	})
+}
+
+func TestLoginRefusedByALimitOfZeroCostsNoClientItsBackend(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "CREATE ROLE other LOGIN PASSWORD 'pw'")
+		s.exec(t, "CREATE DATABASE shop")
+		app := inDatabase(s.app, "shop").Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+		clients := map[string]*harness.Client{"app": app.Dial(t), "other": app.As("other", "pw").Dial(t)}
+		for _, whose := range []string{"ROLE app", "DATABASE shop"} {
+			s.exec(t, "ALTER "+whose+" CONNECTION LIMIT 0")
+			outwaitCache()
+			expectLogin(t, "under the limit of "+whose, app, "53300")
+			for user, c := range clients {
+				expect(t, "a connected client", value(c, "SELECT current_user"), user)
+			}
+			s.exec(t, "ALTER "+whose+" CONNECTION LIMIT -1")
+		}
+	})
+}
