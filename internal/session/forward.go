@@ -42,11 +42,11 @@ func (s *session) forward(typ byte, body []byte) error {
 	if e, err := s.catchUpNotifications(); err != nil {
 		return err
 	} else if e != nil {
-		return s.turnAway(e, simple)
+		return s.turnAwayMessage(e, typ, body)
 	}
 	if s.lease.Phase() == lease.Pinned {
 		if e := s.rouse(); e != nil {
-			return s.turnAway(e, simple)
+			return s.turnAwayMessage(e, typ, body)
 		}
 		for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); { // it may have ended, before anything could commit
 			if err := s.receive(); err != nil {
@@ -55,7 +55,7 @@ func (s *session) forward(typ byte, body []byte) error {
 		}
 	}
 	if e := s.reachBackend(typ, body); e != nil {
-		return s.turnAway(e, simple)
+		return s.turnAwayMessage(e, typ, body)
 	}
 	s.link.asked = true
 	err := s.forwardLeased(typ, body, simple)

@@ -126,11 +126,10 @@ func (s *session) halfPrepared() bool {
 func (s *session) surviveLoss(e *wire.Error) error {
 	l := s.link
 	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
-	ops := l.ops.Pending()
+	ops, stopped, owed := l.ops.Pending(), l.stopped, l.owesReply()
 	for i := range slices.Backward(ops) {
-		s.undo(&ops[i], false)
+		s.undo(&ops[i], owed && !stopped) // a later Bind must not find the unnamed statement that a Parse was to replace
 	}
-	stopped, owed := l.stopped, l.owesReply()
 	if s.discard(); s.tx != wire.TxIdle {
 		s.failBegun()
 	}

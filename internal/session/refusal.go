@@ -15,6 +15,8 @@ type intent struct {
 	opens    bool // it leaves a transaction open
 	sets     bool // it changes a setting or the role
 	prepares bool // it may leave something else that they rely on, such as a lock or a temporary table
+
+	unnamed *prepared.Statement // what a refused or skipped Parse would have made the unnamed statement
 }
 
 // noteIntent takes each message for as long as the proxy could refuse its request, or has.
@@ -29,20 +31,54 @@ func (s *session) noteIntent(typ byte, body []byte) {
 	if s.skipping {
 		s.queryNoted = false
 	}
+	if typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.intent.unnamed != nil {
+		n.first = s.intent.unnamed
+	}
 	if n.first != nil {
 		s.addIntent(n.first, n.params)
 	}
+	if s.skipping {
+		s.noteUnparsed(typ, body)
+	}
+}
+
+// noteUnparsed takes a message that the server will not get, and reports whether it is a Parse of the unnamed statement.
+func (s *session) noteUnparsed(typ byte, body []byte) bool {
+	if typ != wire.MsgParse || s.parse.Decode(body) != nil || len(s.parse.Name) > 0 {
+		return false
+	}
+	s.intent.unnamed = s.statements.Create(&s.parse, s.parsing)
+	return true
 }
 
 func (s *session) addIntent(st *prepared.Statement, params [][]byte) {
 	i, summary := &s.intent, s.summaryOf(st)
 	i.opens = summary.Opens || i.opens && !summary.Has(classify.Commit, classify.Rollback)
+	s.addLeavings(st, params)
+	for k := range summary.Commands {
+		if c := &summary.Commands[k]; c.Verb == classify.Execute && s.statements.Named[c.Name] != nil {
+			s.addLeavings(s.statements.Named[c.Name], nil)
+		}
+	}
+}
+
+// addLeavings adds what a statement would leave in the session.
+func (s *session) addLeavings(st *prepared.Statement, params [][]byte) {
+	i, summary := &s.intent, s.summaryOf(st)
 	i.sets = i.sets || len(summary.Settings) > 0 || summary.Effects.Has(classify.AnySetting)
 	for _, p := range summary.SettingParams {
 		i.sets = i.sets || !p.Local
 	}
 	r := s.resolve(st, params)
 	i.prepares = i.prepares || r.Unread || len(r.Settings) > 0 || r.Effects.Has(classify.Lasting|classify.Creates)
+}
+
+// turnAwayMessage refuses a request at one of its messages. As on a server, a Parse that fails leaves no unnamed statement.
+func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
+	if s.noteUnparsed(typ, body) {
+		s.statements.Put(nil, nil)
+	}
+	return s.turnAway(e, typ == wire.MsgQuery || typ == wire.MsgFunctionCall)
 }
 
 // turnAway refuses a request that has not reached the server.

@@ -1,0 +1,72 @@
+package sessions
+
+import (
+	"cmp"
+	"testing"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/test/harness"
+)
+
+// Each client has run something as the unnamed statement, and then has a request refused.
+func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
+		const (
+			commit = "P - COMMIT | B | E | S"
+			set    = "P - SET TimeZone = 'Etc/GMT+1' | B | E | S"
+			read   = "P - TABLE keyless | B | E"
+			tenant = "Q PREPARE tenant(text) AS SELECT set_config('search_path', $1, false)"
+			ended  = ""
+		)
+		cases := []struct{ before, refused, status, bindAfter string }{
+			{commit, "P - BEGIN | B | E | " + read + " | S", "E", ""},
+			{commit, read + " | P - BEGIN | B | E | S", "E", ""},
+			{"P r TABLE keyless | " + commit, "Ds r | P - BEGIN | B | E | S", "E", ""},
+			{set, read + " | S", "I", "26000"},
+			{"P r TABLE keyless | " + set, "Ds r | " + read + " | S", "I", ""}, // a skipped Parse replaces nothing
+			{"P - DELETE FROM keyless | B | E | S", "P - TABLE keyless | S", "I", "26000"},
+			{tenant, "Q EXECUTE tenant('extra')", ended, ""},
+			{tenant, "P - EXECUTE tenant('extra') | B | E | S", ended, ""},
+			{"Q PREPARE r AS TABLE keyless", "Q EXECUTE r", "I", "26000"},
+		}
+		clients := make([]*harness.Client, len(cases))
+		for i, c := range cases {
+			clients[i] = s.proxied.Dial(t)
+			harness.Must(t, clients[i].Send(parseMessages(t, c.before)))
+			expectEnding(t, clients[i].Receive(), "", "I")
+		}
+		holders := fillPool(t, s)
+		for i, c := range cases {
+			harness.Must(t, clients[i].Send(parseMessages(t, c.refused)))
+		}
+		for i, c := range cases {
+			expectEnding(t, clients[i].Receive(), "53300", cmp.Or(c.status, "I"))
+		}
+		for _, holder := range holders {
+			holder.MustQuery(t, "COMMIT")
+		}
+		for i, c := range cases {
+			switch c.status {
+			case ended:
+				if replies := clients[i].Query("TABLE keyless"); !replies.Broken() {
+					t.Errorf("%s did not end the session:\n%v", c.refused, replies)
+				}
+			case "I":
+				harness.Must(t, clients[i].Send(parseMessages(t, "B | E | S")))
+				expectEnding(t, clients[i].Receive(), c.bindAfter, "I")
+			}
+		}
+	})
+}
+
+func TestLostParseLeavesNoUnnamedStatement(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		expectEnding(t, c.Do(parseMessages(t, "P - DELETE FROM keyless | B | E | S")), "", "I")
+		cutReplies(r, "doomed", '1', faultlink.Nothing)
+		if replies := c.Do(parseMessages(t, "P - SELECT 'doomed' FROM keyless | S")); replies.Code() == "" {
+			t.Fatalf("got:\n%v", replies)
+		}
+		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
+	})
+}
