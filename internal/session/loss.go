@@ -179,6 +179,17 @@ func (s *session) tellLoss(e *wire.Error, inBlock bool) error {
 	return errTold
 }
 
+// tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client
+// in place of that answer, and leave it in doubt about a statement that never ran.
+func (s *session) tellDoom() error {
+	typ, _, err := s.in.Next()
+	if err != nil || typ == wire.MsgTerminate {
+		return errClientLeft
+	}
+	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall && typ != wire.MsgSync
+	return s.tellLoss(asServerError(s.doom).WithSeverity("ERROR"), false)
+}
+
 // skipToSync reads the rest of a failed pipeline. A client that does not end it gets a reset.
 func (s *session) skipToSync() error {
 	s.client.Raw.SetDeadline(time.Now().Add(lastWords))

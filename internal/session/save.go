@@ -18,7 +18,7 @@ import (
 func (s *session) save() error {
 	l := s.link
 	var before hint.Moment
-	tripped, unseen := false, false
+	tripped, unseen, expected := false, false, s.leftState()
 	if s.lease.Phase() == lease.Scrubbing {
 		_ = s.exchange() // a loss shows below
 
@@ -58,6 +58,9 @@ func (s *session) save() error {
 	case l.broken != nil && s.holds == 0 && !s.leftState():
 		s.forgetDraws()
 		s.discard()
+		return nil
+	case l.broken != nil && s.holds == 0 && !expected && s.listener == nil: // the loss is only a doubt, which can wait
+		s.doom, s.habit = s.loseState(l.broken), outOfHabit
 		return nil
 	case l.broken != nil:
 		return s.loseState(l.broken)

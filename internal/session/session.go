@@ -48,9 +48,10 @@ type session struct {
 	readDelay    readDelay
 
 	// Where the client is in the protocol.
-	tx          byte // the last ReadyForQuery's status
-	midPipeline bool // extended messages have gone to the backend since then
-	skipping    bool // after an error, messages are dropped until Sync
+	tx          byte  // the last ReadyForQuery's status
+	midPipeline bool  // extended messages have gone to the backend since then
+	skipping    bool  // after an error, messages are dropped until Sync
+	doom        error // its state is lost, so its next request gets this and ends it
 	intent      intent
 
 	// State that follows the client from one backend to the next.
@@ -183,6 +184,9 @@ func (s *session) run() error {
 func (s *session) serveNext() error {
 	if err := s.await(); err != nil {
 		return err
+	}
+	if s.doom != nil {
+		return s.tellDoom()
 	}
 	if s.midPipeline || s.skipping {
 		return s.passMessage()

@@ -12,4 +12,8 @@ date, and that had not answered.
 
 **Cost.** A client whose backend is lost between its reply and the scrub now loses its session if the database is down too.
 
+**What that broke.** `TestShortCampaign` failed once after a crash of the primary. Such a session was ended by an unasked FATAL 08006, which its client read as
+the answer to its next insert, and so had to count as uncertain. Unless it was known to leave state, or listens, the session now waits for that request, and refuses it with an
+ERROR and ReadyForQuery. The campaign is unchanged, and the test below demands the same.
+
 **Test.** `TestSessionDoesNotOutliveASettingThatNoHintKnew` in `test/sessions`.

@@ -11,6 +11,8 @@
 | `TestHotKeysMergeAgainAfterALock` | Rows ran alone long after the lock had gone | Upserts of one key ran alone side by side, met each other's lock, and marked the key as blocked again | [Only one has a turn](../one-flush.md#rows-that-wait-for-a-lock) |
 | `TestUpsertsOnKeysOfUnknownEqualityDoNotDeadlock` | Too many rollbacks | Flushes that had failed on keys such as `lower(k)` recovered side by side, in no common order | [They go to one stripe](../one-flush.md#rows-that-wait-for-a-lock) |
 | `TestInserts`, with six real drivers, at a load average of 400 | No shared commit within 60 s | Four processes were told to insert in turn, and on so busy a machine each row had left before the next came | The test was wrong. It locks the table until all four rows are parked, and still demands that each client share a commit |
+| `TestShortCampaign`, once | An unsent insert was uncertain, with 08006 | A fault in the system | [Fixed](state-lost-with-an-untested-backend.md) |
+| `TestLockedKeysTimeOutNoOtherUpsert`, once, at a load average over 200 | 153 of 2,796 upserts on free keys outlasted 250 ms | Inferred: a free row that shares a flush with a newly blocked one is sent again, and that run got through a sixth of the usual rows. The test's lone direct control sees only longer stalls. On two cores, four runs had none in 62,896 | None. The test is unchanged |
 | Every test of `bench/audit`, once | A third to two thirds of the rows of direct connections had a time after their reply | Inferred, not reproduced: the machine's wall clock was being set, since the kernel logged a snapshot of the virtual machine in that minute. Rows are dated by the wall clock, and attempts by the monotonic one | The audit allows for the difference that the two clocks gained during the run, which is otherwise under a microsecond |
 
 ## Was a row sent again after its link broke?
