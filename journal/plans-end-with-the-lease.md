@@ -21,8 +21,8 @@ own name. That removed the cache, its keys, the second set of names, and the car
 
 Two things outlast those commands, and cost a backend:
 
-- PL/pgSQL looks up a variable's type once. A backend is closed after a function that declares `table.column%TYPE`, or a type whose
-  unqualified name several schemas have. A check for DDL at the start of each lease would be cheaper, but misses a transaction that
+- PL/pgSQL looks up a variable's type once. A backend is closed after a function that declares `table.column%TYPE`, a type that is
+  neither built in nor a row, or one whose unqualified name several schemas have; and after dynamic SQL if the database has such a function. A check for DDL at the start of each lease would be cheaper, but misses a transaction that
   alters the table or sets `search_path`, and then calls the function.
 - A session's first temporary object makes the server plan anew, because it adds a schema to the path. On a backend that has that schema
   already, nothing does. Such a backend serves only clients that have had a temporary object themselves.

@@ -140,6 +140,16 @@ func (s *session) refresh(ask hint.Ask, f *classify.Footprint, schemas []string,
 	return err == nil
 }
 
+// mayKeepTypes reports whether code that the hint could not follow may have left a variable's type in the backend.
+func (s *session) mayKeepTypes() bool {
+	if s.forbidden.IsZero() {
+		if keeps, err := s.catalog.KeepsTypes(s.askCatalog, s.path); err == nil {
+			return keeps
+		}
+	}
+	return s.link.broken != nil || hint.HasProcedural(s.askCatalog)
+}
+
 // askCatalog is a hint.Ask.
 func (s *session) askCatalog(sql string, args ...string) ([][]string, error) {
 	l, own := s.link, op{hidden: true, asked: true}

@@ -134,6 +134,7 @@ func (s *session) collect(before hint.Moment) error {
 		}
 	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
+	l.unfit = l.unfit || l.thorough && s.mayKeepTypes()
 	if r.Effects.Has(classify.Opaque) {
 		s.holds |= carry.Opaque
 	}

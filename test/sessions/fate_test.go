@@ -3,6 +3,7 @@ package sessions
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -156,6 +157,26 @@ func TestPooledBackendOutlastsItsIdleTimeout(t *testing.T) {
 		})
 		expectValues(t, watcher, "SELECT state FROM pg_stat_activity WHERE pid = "+pid, "idle")
 		expectValues(t, c, "SHOW idle_session_timeout", "8s")
+	})
+}
+
+// No scrub has lifted the timeout of a backend that only a login has used. It ends while a statement is on its way there.
+func TestUnscrubbedBackendTimesOutUnnoticed(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		watcher := s.behind.Dial(t)
+		s.behind.As("postgres", "").Exec(t, "ALTER ROLE app IN DATABASE "+s.behind.Database+" SET idle_session_timeout = '8s'")
+		c := s.proxied.Dial(t)
+		var pid atomic.Uint32
+		const pooled = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = 'app' AND pid <> pg_backend_pid()"
+		pids := watcher.MustQuery(t, pooled)
+		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+			return m.Dir == faultlink.ToServer && slices.Contains(pids, fmt.Sprint(m.Link.PID())) && pid.CompareAndSwap(0, m.Link.PID())
+		})
+		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid()")))
+		harness.Eventually(t, "a message to a pooled backend", held)
+		harness.Eventually(t, "the backend's end", func() bool { return !slices.Contains(watcher.MustQuery(t, pooled), fmt.Sprint(pid.Load())) })
+		release()
+		expectEnding(t, c.Receive(), "", "I")
 	})
 }
 

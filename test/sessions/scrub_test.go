@@ -30,25 +30,40 @@ func breakBinds(r *faultlink.Relay, n int64, andLater bool) (broken func() bool)
 // Each statement of a scrub fails in turn, once or for good. The owner keeps its values and the next client finds none.
 func TestFailedScrubShowsNobodyElsesValue(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		owner, next := s.proxied.With("app.mine", "mine").With("role", "other").Dial(t), s.proxied.With("app.mine", "").Dial(t)
-		const draw = "SELECT nextval('spare')"
+		// Clients share backends only if they log in alike. The twin, with the owner's settings too, is given the owner's.
+		owner, twin, next := s.proxied.Dial(t), s.proxied.Dial(t), s.proxied.Dial(t)
+		owner.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
+		twin.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
+		next.MustQuery(t, "SET app.mine = ''")
+		const draw = "SELECT nextval('spare'), pg_backend_pid()"
+		shared := 0
 		for _, andLater := range []bool{false, true} {
 			for n, broken := int64(1), true; broken; n++ {
 				owner.MustQuery(t, draw)
 				owner.MustQuery(t, ";") // answered once the backend is back
 				wasBroken := breakBinds(r, n, andLater)
-				drawn := owner.MustQuery(t, draw)
+				drawn, pid, _ := strings.Cut(owner.MustQuery(t, draw)[0], "|")
 				owner.MustQuery(t, ";")
 				if broken = wasBroken(); n == 1 && !broken {
 					t.Fatal("no scrub was seen")
 				}
 				r.SetRule(nil)
-				expectValues(t, next, "SELECT current_user, current_setting('app.mine')", "app|")
-				if replies := next.Query(readLastval); replies.Code() != undrawn {
-					t.Fatalf("after statement %d has failed:\n%v", n, replies)
+				for _, c := range []*harness.Client{twin, next} {
+					if c.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0] == pid {
+						shared++
+					}
+					if replies := c.Query(readLastval); replies.Code() != undrawn {
+						t.Fatalf("after statement %d has failed:\n%v", n, replies)
+					}
+					c.MustQuery(t, "ROLLBACK")
+					c.MustQuery(t, ";")
 				}
-				expectValues(t, owner, "SELECT current_user, current_setting('app.mine'), currval('spare')", "other|mine|"+drawn[0])
+				expectValues(t, next, "SELECT current_user, current_setting('app.mine')", "app|")
+				expectValues(t, owner, "SELECT current_user, current_setting('app.mine'), currval('spare')", "other|mine|"+drawn)
 			}
+		}
+		if shared == 0 {
+			t.Error("the clients have shared no backend")
 		}
 	})
 }

@@ -3,8 +3,8 @@ package classify
 import "pgcarpool/internal/pg/sqltext"
 
 // AddDeclarations widens f by the variables of a PL/pgSQL function. A backend looks their types up when it first runs the
-// function, and no reset makes it look again. So a type is wrong for a later client if it is a column's, which DDL can
-// change, or if its name means another under that client's search_path.
+// function, and no reset makes it look again. So a type is wrong for a later client if it is a column's or the user's own,
+// which DDL can replace, or if its name means another under that client's search_path.
 func (f *Footprint) AddDeclarations(source []byte, d sqltext.Dialect) {
 	declaring := false
 	for c := newCursor(source, d); c.tok.Kind != sqltext.EOF; {
@@ -59,16 +59,18 @@ func (f *Footprint) addVariable(c *cursor) {
 	if c.take("constant"); !c.atIdent() || c.is("cursor") {
 		return
 	}
-	var room Name
-	name, qualified := c.ident(&room), false
-	for c.advance(); c.take("."); c.advance() {
-		qualified = true
+	var schema []byte
+	name := c.ident(new(Name))
+	for c.advance(); c.take(".") && c.atIdent(); c.advance() {
+		schema, name = name, c.ident(new(Name))
 	}
-	if c.take("%", "type") {
-		if qualified { // or it is another variable's
-			f.Effects |= Taints
+	switch {
+	case !c.take("%", "type"):
+		if c.take("%", "rowtype"); c.is("[") || c.is("array") {
+			name = append([]byte("_"), name...) // the server's name for the array type
 		}
-	} else if !qualified {
-		f.Refer(Declare, nil, name)
+		f.Refer(Declare, schema, name)
+	case schema != nil, c.is("["), c.is("array"): // or it is just another variable's
+		f.Effects |= Taints
 	}
 }

@@ -21,11 +21,12 @@ func TestFreezesTime(t *testing.T) {
 func TestDeclarations(t *testing.T) {
 	for source, want := range map[string][]string{
 		"BEGIN RETURN a % type; END":                                            nil,
-		"DECLARE a Mood; b CONSTANT s.mood := 1; c a%TYPE; BEGIN d := e; END":   {"mood"},
-		"DECLARE r t%ROWTYPE; BEGIN <<inner>> DECLARE m mood[]; BEGIN END; END": {"t", "mood"},
+		"DECLARE a Mood; b CONSTANT s.mood := 1; c a%TYPE; BEGIN d := e; END":   {"mood", "mood"},
+		"DECLARE r t%ROWTYPE; BEGIN <<inner>> DECLARE m mood[]; BEGIN END; END": {"t", "_mood"},
 		"DECLARE c CURSOR (a mood, b kind) FOR SELECT x, y z; BEGIN END":        {"mood", "kind"},
 		"DECLARE n int; a t.amount%TYPE; BEGIN END":                             {"int", "taints"},
 		"DECLARE c CURSOR (a s.t.amount % type) IS SELECT 1; BEGIN END":         {"taints"},
+		"DECLARE a t ARRAY; b u%ROWTYPE[]; c d%TYPE[]; BEGIN END":               {"_t", "_u", "taints"},
 		"DECLARE c CURSOR (": nil,
 	} {
 		var f Footprint

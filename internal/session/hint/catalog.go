@@ -36,6 +36,7 @@ type Catalog struct {
 	changed atomic.Int64 // the Moment of the last DDL through this node
 
 	surveyed atomic.Pointer[survey] // the latest
+	declared atomic.Pointer[declarations]
 
 	mu      sync.RWMutex
 	objects map[string]*object // by classify.Key

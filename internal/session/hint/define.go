@@ -50,7 +50,7 @@ func (o *object) add(route, what string, a, b []byte) {
 	switch {
 	case what == "many":
 		o.many = true
-	case what == "namesakes":
+	case what == "unstable": // as a variable's type; PL/pgSQL looks up only a row type again after DDL
 		o.effect(classify.Declare).Effects |= classify.Taints
 	case what == "parent":
 		o.parent = true

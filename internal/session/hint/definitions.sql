@@ -41,7 +41,7 @@ FROM {names}, LATERAL (
     UNION ALL SELECT 'call', tableoid, oid, NULL FROM pg_event_trigger WHERE k.name = '' AND oid >= 16384)
 
   SELECT '', 'many', '', '' WHERE k.most IN ((SELECT count(*) FROM relations), (SELECT count(*) FROM functions), (SELECT count(*) FROM types))
-  UNION ALL SELECT '', 'namesakes', '', '' WHERE (SELECT count(*) FROM relations) + (SELECT count(*) FROM types) > 1
+  UNION ALL SELECT '', 'unstable', '', '' WHERE (SELECT count(*) FROM relations) > 1 OR EXISTS (TABLE types)
   UNION ALL SELECT '', 'parent', '', '' FROM relations WHERE relhassubclass
   UNION ALL SELECT '', 'domain', '', '' FROM types WHERE typtype = 'd'
   UNION ALL SELECT 'fill', 'sequence', oid::text, '' FROM relations WHERE relkind = 'S'
