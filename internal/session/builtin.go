@@ -67,6 +67,11 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 	if len(summary.Commands) != summary.Count || summary.Opens && len(st.SQL) > maxBegin || !s.isSurelyValid(st.SQL) {
 		return false, nil
 	}
+	// A client that prepares ahead may block its thread in the Parse that follows, while its other connections hold
+	// all backends. So it waits for its own at the BEGIN.
+	if summary.Opens && r.binds && !r.parses {
+		return false, nil
+	}
 	for i := range summary.Commands {
 		if !s.canAnswer(&summary.Commands[i], summary.Count == 1) {
 			return false, nil

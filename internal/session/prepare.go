@@ -55,17 +55,19 @@ func (s *session) noteFrozen(st *prepared.Statement) {
 	}
 }
 
-// keepFrozen pins the backend for frozen statements, if there is room. If not, their times are read again, as the server
-// itself does after ANALYZE.
+// keepFrozen pins the backend for frozen statements, if pins are plenty: drivers keep statements for good, and others cannot
+// do without a pin. If not, their times are read again, as the server itself does after ANALYZE.
 func (s *session) keepFrozen() {
 	if s.holds&carry.Frozen == 0 && !s.link.reach.Effects.Has(classify.Prepares) {
 		return
 	}
+	had := s.holds&carry.Frozen != 0
 	s.holds &^= carry.Frozen
 	atOnce, stop := context.WithCancel(s.ctx)
 	stop()
 	for _, st := range s.statements.Named {
-		if st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil; st.Frozen {
+		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil && (had || s.m.pool.FewPins())
+		if st.Frozen {
 			s.holds |= carry.Frozen
 		}
 	}
@@ -73,7 +75,7 @@ func (s *session) keepFrozen() {
 
 // learn asks for the types that a statement's Parse has just fixed.
 func (s *session) learn(name []byte, st *prepared.Statement) {
-	if s.summaryOf(st).Plannable {
+	if s.summaryOf(st).Analysed {
 		s.link.describe(wire.KindStatement, name, op{hidden: true, learns: true, stmt: st})
 	}
 }
@@ -239,7 +241,7 @@ func (s *session) checkResult(name []byte, st *prepared.Statement) error {
 	if st.Desc == nil {
 		s.learn(name, st)
 		return nil
-	} else if len(st.Desc.Fields) == 0 || !st.Summary.Plannable {
+	} else if len(st.Desc.Fields) == 0 || !st.Summary.Analysed {
 		return nil
 	}
 	l.describe(wire.KindStatement, name, op{hidden: true, learns: true, copies: st})

@@ -177,9 +177,12 @@ func (s *session) lendAll() error {
 		}
 		lend := func() error { return s.lendAsMade(name, st) }
 		var err error
-		if s.tx == wire.TxIdle && !l.bound { // leave out a statement whose tables are gone
+		switch { // leave out a statement whose tables are gone
+		case s.tx == wire.TxIdle && !l.bound:
 			err = s.apart(lend)
-		} else {
+		case s.tx == wire.TxOpen && !l.closes:
+			err = s.underSavepoint(lend)
+		default:
 			err = lend()
 		}
 		if err != nil {
@@ -187,6 +190,24 @@ func (s *session) lendAll() error {
 		}
 	}
 	return nil
+}
+
+// underSavepoint is apart for an open transaction block.
+func (s *session) underSavepoint(queue func() error) error {
+	l, name := s.link, `"`+string(ownName)+`"`
+	if err := s.catchUp(); err != nil || s.skipping {
+		return err
+	}
+	l.run("SAVEPOINT " + name)
+	if err := s.apart(queue); err != nil || s.skipping {
+		return err
+	}
+	if s.tx == wire.TxFailed {
+		l.run("ROLLBACK TO " + name)
+		s.tx = wire.TxOpen
+	}
+	l.run("RELEASE " + name)
+	return s.catchUp()
 }
 
 // lendAsMade lends a statement so that pg_prepared_statements shows how it was made.

@@ -7,8 +7,9 @@
 **Cause:** The server reads literals at the Parse, and again whenever the statement is invalidated: by DDL, `ANALYZE`, or an overflow of its
 queue of such messages. The proxy parses in each lease, with the settings of the first Parse.
 
-**Fix:** A named statement with a clock word that its text types as a date or time pins its backend, if there is room for a pin. Few
-applications keep such a statement for long, since its time would stand still.
+**Fix:** A named statement with a clock word that its text types as a date or time pins its backend, while under a quarter of the pins are taken.
+At first it took any free pin. A model testing sessions showed that sixty idle asyncpg connections with `'today'::date` then kept all of
+them, so that nobody got an advisory lock (`wrong-queries-for-today-use-up-all-pins`).
 
 **Cost:** That client's inserts do not merge until the statement is deallocated.
 
@@ -20,4 +21,4 @@ its old zone after DDL. Only a backend that has kept the statement knows whether
 - Using the present zone. That breaks the common case, in which there was no DDL.
 - Counting any DDL as an invalidation. That misreads the literal after DDL on other tables, and misses `ANALYZE`.
 
-**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, and `TestLiteralScripts` in test/merging.
+**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins`, and `TestLiteralScripts` in test/merging.

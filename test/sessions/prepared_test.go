@@ -130,3 +130,25 @@ func TestProxyAnswersNothingThatTheServerRefuses(t *testing.T) {
 		}
 	})
 }
+
+// pgbench runs statements without blocking, but blocks a thread, and all of its connections, to prepare one.
+func TestParseBehindAPreparedBeginWaitsForNoBackend(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		holders, c := fillPool(t, s), s.proxied.Dial(t)
+		expectEnding(t, c.Do(parseMessages(t, "P begin BEGIN | S")), "", "I")
+		expectEnding(t, c.Do(parseMessages(t, "B begin | E | S")), "53300", "E")
+		c.MustQuery(t, "ROLLBACK")
+		holders[0].MustQuery(t, "COMMIT")
+		expectEnding(t, c.Do(parseMessages(t, "B begin | E | S")), "", "T")
+		expectEnding(t, c.Do(parseMessages(t, "P s TABLE keyless | S")), "", "T")
+	})
+}
+
+func TestPreparedTimesLeaveRoomForOtherPins(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		for range sessionBackends + 1 {
+			expectEnding(t, s.proxied.Dial(t).Do(parseMessages(t, "P s SELECT 'today'::date | S")), "", "I")
+		}
+		s.proxied.Dial(t).MustQuery(t, "SELECT pg_advisory_lock(1)")
+	})
+}

@@ -11,6 +11,9 @@ import (
 // command classifies the statement that starts at the cursor by its first words. It consumes nothing.
 func (sc *scanner) command() {
 	c := sc.cursor
+	if sc.out.Count == 0 {
+		sc.out.Analysed = sc.out.Analysed || c.startsQuery() || c.is("call") || c.is("explain") || c.is("declare") || c.is("create")
+	}
 	if c.startsQuery() {
 		sc.form = query
 		sc.out.Plannable = sc.out.Plannable || sc.out.Count == 0

@@ -20,6 +20,7 @@ type Summary struct {
 	SettingParams []SettingParam // settings whose names arrive with Bind
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
+	Analysed      bool // it is one of those, or another whose types the server may fix at its Parse
 	Opens         bool // it may leave a transaction open that it has begun
 	Strings       bool // it has string literals, whose meaning can depend on settings
 	Params        bool // it has a parameter such as $1

@@ -62,6 +62,14 @@ func (l *Lease) Unpin() {
 	}
 }
 
+// FewPins reports whether at most a quarter of the room for pins is taken, or one place if that leaves another.
+func (p *Pool) FewPins() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	room := p.budget.maxHeld()
+	return p.budget.pinned+p.budget.leased[Listen] <= max(room/4, min(1, room-1))
+}
+
 // tryPin reports whether the lease needs no further pin.
 func (l *Lease) tryPin() bool {
 	s := l.slot
