@@ -122,11 +122,13 @@ func (s *session) attach(n need) *wire.Error {
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
 		// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
-		if s.link.hadTemporary && (!s.hadTemporary || s.needsTempBuffers(n.first)) {
+		l := s.link
+		s.lease.Borrowed = l.hadTemporary && !s.hadTemporary
+		if l.hadTemporary && s.needsTempBuffers(n.first) || s.lease.Borrowed && !held.Irreplaceable(ctx) {
 			s.discard()
 			continue
 		}
-		used := s.link.defaultRole != ""
+		used := l.defaultRole != ""
 		if err = s.setUp(n); err == nil {
 			return nil
 		}
@@ -147,6 +149,17 @@ func (s *session) attach(n need) *wire.Error {
 			return errUnsent()
 		}
 	}
+}
+
+// refusesCreating fails a statement that may make a client's first temporary object on a backend that has had another's.
+func (s *session) refusesCreating(effects classify.Effects) bool {
+	if !s.lease.Borrowed || !effects.Has(classify.Creates|classify.Dynamic) {
+		return false
+	}
+	e := wire.Errorf("28000", "pgcarpool needs a new backend for this statement, and the server no longer accepts this session's login")
+	e.Hint = "Connect again."
+	s.link.fail(e)
+	return true
 }
 
 // pinning is the effects for which a statement gets its pin before it runs, when a refusal loses nothing.
@@ -250,6 +263,7 @@ func (s *session) discard() {
 
 func (s *session) detach() (l *link) {
 	l, s.link, s.holds = s.link, nil, 0
+	s.hadTemporary = s.hadTemporary && !s.lease.Borrowed
 	s.statements.Leave()
 	s.published.backend.Store(0)
 	s.published.pin.Store(nil)

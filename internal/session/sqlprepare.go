@@ -19,7 +19,9 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(text *prepared.Statement, effects classify.Effects) error {
 	l, summary := s.link, text.Summary
-	l.inText = nil
+	if l.inText = nil; s.refusesCreating(effects) {
+		return nil
+	}
 	if len(summary.Commands) == 0 && !effects.Has(needAllLent) {
 		return nil
 	}
@@ -106,6 +108,9 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 		return nil
 	}
 	effects := s.resolve(st, nil).Effects
+	if s.refusesCreating(effects) {
+		return nil
+	}
 	if effects.Has(classify.Dynamic) {
 		s.values.AddValues(text.SQL, nil, s.dialect)
 	}

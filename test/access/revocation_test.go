@@ -91,6 +91,19 @@ func TestRotatedPasswordWithAnotherClientsCustomSetting(t *testing.T) {
 	expect(t, "its own", value(clients[0], "SHOW app.tenant"), "acme")
 }
 
+func TestRotatedPasswordWithAnotherClientsTemporaryTable(t *testing.T) {
+	s := oneSite(t)
+	clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 2)
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	const create = "CREATE TEMP TABLE staging (n int) ON COMMIT DROP"
+	for range 5 {
+		clients[0].MustQuery(t, create)
+		expect(t, "the other's query", value(clients[1], "SELECT current_user"), "app")
+	}
+	expect(t, "the other's first temporary table", clients[1].Query(create).Code(), "28000")
+	expect(t, "its next query", value(clients[1], "SELECT current_user"), "app")
+}
+
 func TestRotatedPasswordWithStartupParameters(t *testing.T) {
 	s := oneSite(t)
 	app := s.app.Via(harness.StartProxy(t, s.URL, "--max-backends", "24").Addr)

@@ -29,6 +29,8 @@ var _ Backend = (*pool.Lease)(nil)
 
 // Lease is one client's use of backends, one after another. Its zero value is in phase None.
 type Lease struct {
+	Borrowed bool // the backend has a temporary schema and the client has had none, so it must make no temporary object
+
 	phase   Phase
 	backend Backend
 	counted bool // against the pool's cap on pins

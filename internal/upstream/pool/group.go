@@ -34,6 +34,9 @@ type group struct {
 	contested bool             // under a connection limit, another client took the place of an evicted backend
 	dials     uint64           // how many have begun
 
+	lapsed   backend.Secret // the last that Irreplaceable has found refused
+	lapsedAt time.Time
+
 	unanswered backoff
 	standing
 }

@@ -1,0 +1,37 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Irreplaceable reports whether a backend is the last of a login whose password the server no longer accepts.
+// It finds out by logging in.
+func (l *Lease) Irreplaceable(ctx context.Context) bool {
+	p := l.pool
+	p.mu.Lock()
+	g := l.slot.group
+	login := backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret}
+	last := !login.Secret.IsZero() && l.slot.isLast()
+	known := g.lapsed == login.Secret && time.Since(g.lapsedAt) < lastBackoff
+	p.unlock()
+	if !last || known {
+		return last
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
+	defer cancel()
+	other, err := p.acquireFresh(ctx, login, backend.Internal, request{gentle: true})
+	if err == nil {
+		other.Release()
+	}
+	if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusal.Err.Class() != "28" {
+		return false
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	g.lapsed, g.lapsedAt = login.Secret, time.Now()
+	return true
+}
