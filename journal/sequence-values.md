@@ -29,7 +29,7 @@ Only while the backend has none. An expression cannot catch the error that shows
 | The backend's count of reads of the sequence's page | It outlasts commits within a request, `currval` leaves it alone, and it needs no subquery. But it starts from what earlier leases have left |
 
 The last two are used together. The block, called the survey, says which values the backend lacks and what their counts are. The
-statement then compares the count at each call. For `lastval()` it compares a sum, once unless the statement may draw. The sum
+statement then compares the count at each call. For `lastval()` it compares a sum, once unless the statement may draw from sequences that the hint does not name. The sum
 is over the sequences that the transaction has locked, or over all if the text may commit. Always taking all read 37,946 rows for six calls in a large catalog.
 A backend whose first draw has yet to come has no cached values, so that draw always reads the page.
 

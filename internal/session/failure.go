@@ -37,7 +37,9 @@ func (s *session) failure(o *op, body []byte) error {
 }
 
 // noteFailed records that the client is being given an error.
-func (l *link) noteFailed() { l.failed, l.stopped, l.completed = true, true, false }
+func (l *link) noteFailed() {
+	l.failed, l.stopped, l.completed, l.channel.Answered = true, true, false, true
+}
 
 // isStatementsOwn reports whether an error is FATAL only because of exit_on_error.
 func isStatementsOwn(e *wire.Error) bool {

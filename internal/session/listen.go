@@ -49,13 +49,13 @@ func (s *session) unlisten(c *classify.Command) {
 
 // catchUpNotifications precedes a request. An idle backend would have sent all that has been committed, so that no
 // UNLISTEN could drop it. A refusal is for the request, which must not run, and an error ends the session.
+// The server's statement_timeout does not count that time either.
 func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 	if s.listener == nil || !s.between() {
 		return nil, nil
 	}
 	s.setState(Waiting)
-	ctx, stop := s.patience(s.statementTimeout)
-	defer stop()
+	ctx := s.waitContext()
 	if s.cancelled.Load() {
 		return errCancelled(), nil
 	}

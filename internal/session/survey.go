@@ -39,6 +39,9 @@ func (s *session) surveySequences(st *prepared.Statement) error {
 	}
 	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
+	if s.needsBound(st) {
+		l.survey.Bound = &s.reached
+	}
 	d := l.draws()
 	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Effects.Has(classify.ChangesSchema))
@@ -46,6 +49,17 @@ func (s *session) surveySequences(st *prepared.Statement) error {
 		l.survey.Take(rows, d)
 	}
 	return err
+}
+
+// needsBound reports whether the text that has just been resolved may draw between its calls of lastval, and by the
+// hint only from sequences that it names.
+func (s *session) needsBound(st *prepared.Statement) bool {
+	const defines = classify.Creates | classify.ChangesSchema
+	r, summary := &s.reached, st.Summary
+	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
+	unnamed := r.Unread || r.Effects.Has(defines|classify.Draws|classify.Dynamic) || s.link.reach.Effects.Has(defines) ||
+		s.holds&carry.Temporary != 0 || summary.Has(classify.Execute)
+	return !unnamed && (r.MayDraw() || summary.Does(classify.Fill)) && slices.ContainsFunc(summary.SequenceCalls, lastval)
 }
 
 // readsSequences reports whether a text, or a statement that it executes, has calls to rewrite.

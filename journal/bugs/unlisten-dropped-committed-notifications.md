@@ -9,7 +9,7 @@ still on its way through the shared backend. `DISCARD ALL` and an `UNLISTEN` in 
 a poll with `SELECT 1` could come back without them.
 
 **Fix.** Before a listening client's request outside a transaction, the session waits for an answer of the shared backend, and
-delivers all that came before it. A cancel or `statement_timeout` ends that wait, and nothing has run. Merged inserts do not wait,
+delivers all that came before it. A cancel ends that wait, and nothing has run. Merged inserts do not wait,
 since they cannot end a channel.
 
 **Cost.** One round trip, which clients share, for each such request.

@@ -160,3 +160,23 @@ func TestListenerIsToldWhenItsOwnBackendSendsTooMany(t *testing.T) {
 		}
 	})
 }
+
+// The shared backend is held up until another client has seen twice the listener's timeout pass.
+func TestStatementTimeoutSparesTheWaitForNotifications(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "LISTEN news")
+		c.MustQuery(t, "SET statement_timeout = '1s'")
+		rule, stalled := faultlink.Once(func(m faultlink.Message) bool {
+			return m.Dir == faultlink.ToServer && m.Link.Application() == "pgcarpool listen"
+		}, faultlink.Action{Then: faultlink.Freeze})
+		r.SetRule(rule)
+		harness.Must(t, c.Send(harness.Query("UNLISTEN news")))
+		link := <-stalled
+		s.behind.Exec(t, "SELECT pg_sleep(2)")
+		link.Resume()
+		if replies := c.Receive(); replies.Failed() {
+			t.Fatalf("got:\n%v", replies)
+		}
+	})
+}

@@ -8,7 +8,7 @@ import (
 // Channels is how a leased backend listens.
 type Channels struct {
 	Lent     []string // the session's channels, on which it listened before the client's first statement
-	Answered bool     // a statement has had a reply
+	Answered bool     // a statement has had a reply or an error
 	Received []byte   // its notifications, until they overflow
 }
 

@@ -19,6 +19,7 @@ import (
 // its lock timeout in milliseconds, and its loops. The condition for that error, 55000, also catches the rest of its
 // class, which includes a lock timeout.
 const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_catalog.set_config('lock_timeout', '%d', true)); BEGIN
+PERFORM ` + survivesErrors + `;
 BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN RAISE;
 WHEN object_not_in_prerequisite_state THEN s := NULL; END;

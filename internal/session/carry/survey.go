@@ -3,7 +3,9 @@ package carry
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/hint"
 )
@@ -21,6 +23,11 @@ type Survey struct {
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
 	// no lastval. If the server cannot tell, it is nil, and only the hint can rule out a draw.
 	reads map[uint32]int64
+
+	// Bound, if not nil, is a hint that names all the sequences that the text may draw from. It is used only until Take.
+	Bound *hint.Reach
+	// boundReads adds up their counts, if the server has confirmed the hint.
+	boundReads string
 }
 
 // SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
@@ -32,10 +39,10 @@ AND CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_c
   THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
 
-// surveySQL takes the session's sequences, those to try in any case, the count of one, and their sum. Trying locks a
-// sequence until the transaction ends. The closing error takes back the lock timeout.
+// surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, and a further block.
+// Trying locks a sequence until the transaction ends. The closing error takes back the settings.
 const surveySQL = `DO $$DECLARE s pg_catalog.oid; BEGIN
-PERFORM pg_catalog.set_config('lock_timeout', '1', true);
+PERFORM pg_catalog.set_config('lock_timeout', '1', true), ` + survivesErrors + `;
 FOREACH s IN ARRAY %s LOOP
   BEGIN
     IF pg_catalog.array_position(%s, s) IS NOT NULL OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0)
@@ -46,7 +53,21 @@ END LOOP;
 BEGIN PERFORM pg_catalog.lastval();
 EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN NULL;
 WHEN object_not_in_prerequisite_state THEN RAISE INFO '0 %%', %s; END;
-RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END$$`
+%s RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END$$`
+
+// survivesErrors lets a block catch its errors, which exit_on_error would make FATAL.
+const survivesErrors = "pg_catalog.set_config('exit_on_error', 'off', true)"
+
+const confirmed = "confirmed"
+
+// confirmSQL is a block that says so if the Bound is up to date.
+func (s *Survey) confirmSQL() string {
+	if s.Bound == nil {
+		return ""
+	}
+	outdated := hint.LateSQL(sqltext.QuoteLiteral(s.Bound.Keys()), strconv.FormatInt(s.Bound.Version(hint.All), 10))
+	return "BEGIN IF NOT " + outdated + " THEN RAISE INFO '" + confirmed + "'; END IF; EXCEPTION WHEN OTHERS THEN NULL; END;"
+}
 
 // readsSQL counts the reads of a sequence's page, less those of a SELECT from it.
 func readsSQL(oid string) string {
@@ -71,15 +92,21 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 		tried = oidsOf(q.recent())
 	}
 	if byItself {
-		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0") + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL()) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
 	}
-	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL())
+	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL())
 }
 
 // Take takes the answer to SurveySQL.
 func (s *Survey) Take(rows [][]string, d Draws) {
 	s.reads = map[uint32]int64{}
 	for _, text := range slices.Concat(rows...) {
+		if text == confirmed && s.Bound != nil {
+			s.boundReads = "0::pg_catalog.int8"
+			for _, oid := range s.Bound.Sequences {
+				s.boundReads = "pg_catalog.int8pl(" + s.boundReads + ", " + readsSQL(oidSQL(oid)) + ")"
+			}
+		}
 		if v, ok := parseValue(text); ok && (v.OID != 0 || !d.Drops) {
 			s.reads[v.OID] = v.Value
 		}
@@ -103,18 +130,25 @@ func (s *Site) lacks(oid uint32) (test string, ok bool) {
 	return fmt.Sprintf("pg_catalog.int8eq(%s, %d)", readsSQL(oidSQL(oid)), n), ok
 }
 
-// lacksLast is lacks for lastval. The server runs a subquery once, so it takes a function to ask at each call.
+// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call looks at the
+// sequences that the text is bound to, or else has a function run the whole test, which is slow.
 func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
 		return "true", !s.Lasting && !s.Reach.MayDraw()
 	}
 	n, ok := s.reads[0]
-	if test = fmt.Sprintf("pg_catalog.int8eq(%s, %d)", s.sumSQL(), n); s.Draws || s.Lasting || call.NoSubquery || call.InBlock {
-		test = fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
-			"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal("x"))
+	test = fmt.Sprintf("pg_catalog.int8eq(%s, %d)", s.sumSQL(), n)
+	switch {
+	case s.Lasting || call.NoSubquery:
+	case s.boundReads != "":
+		return fmt.Sprintf("pg_catalog.int8eq(%s, (SELECT %[1]s WHERE %s))", s.boundReads, test), ok
+	case !s.Draws && !call.InBlock:
+		return test, ok
 	}
-	return test, ok
+	return fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
+		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" ")), ok
 }
 
 // literal quotes a text of the proxy's own, so that it may also stand in a block that is in quotes.
+// A short word could be that block's tag.
 func literal(text string) string { return "$pgcarpool$" + text + "$pgcarpool$" }

@@ -122,11 +122,7 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 			break
 		}
 		sc.ends(Rollback, c)
-	case "savepoint":
-		sc.named(Savepoint, c)
-	case "release":
-		c.takeBeforeName("savepoint")
-		sc.named(Release, c)
+	case "savepoint", "release":
 	default:
 		return false
 	}
@@ -272,7 +268,7 @@ func (sc *scanner) addCommand(c Command) {
 	switch last := len(s.Commands) - 1; c.Verb {
 	case Insert, Copy, Begin, Start:
 		needed = s.Count == 0
-	case Commit, Rollback, Savepoint, RollbackTo, Release: // the server's status tells what late ones have done
+	case Commit, Rollback, RollbackTo: // the server's status tells what late ones have done
 		needed = len(s.Commands) < sc.room/2
 	case Ping, UnlockAll, CloseAll, Listen, Unlisten, UnlistenAll: // these matter only if the session answers them itself
 		needed = len(s.Commands) < sc.room/2

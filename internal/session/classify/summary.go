@@ -76,9 +76,7 @@ const (
 	Start          // the same, spelled START TRANSACTION
 	Commit         // or PREPARE TRANSACTION
 	Rollback
-	Savepoint
 	RollbackTo
-	Release
 	CloseAll
 	ResetName // RESET of application_name, or SET to its default
 	ResetAll
