@@ -1,6 +1,7 @@
 package session
 
 import (
+	"regexp"
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
@@ -51,6 +52,9 @@ func (s *session) surveySequences(st *prepared.Statement) error {
 	return err
 }
 
+// repeats finds what may run a call many times. For a few calls, confirming a bound costs more than it saves.
+var repeats = regexp.MustCompile(`(?i)\b(select|from|using|loop)\b`)
+
 // needsBound reports whether the text that has just been resolved may draw between its calls of lastval, and by the
 // hint only from sequences that it names.
 func (s *session) needsBound(st *prepared.Statement) bool {
@@ -59,7 +63,8 @@ func (s *session) needsBound(st *prepared.Statement) bool {
 	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
 	unnamed := r.Unread || r.Effects.Has(defines|classify.Draws|classify.Dynamic) || s.link.reach.Effects.Has(defines) ||
 		s.holds&carry.Temporary != 0 || summary.Has(classify.Execute)
-	return !unnamed && (r.MayDraw() || summary.Does(classify.Fill)) && slices.ContainsFunc(summary.SequenceCalls, lastval)
+	return !unnamed && (r.MayDraw() || summary.Does(classify.Fill)) &&
+		slices.ContainsFunc(summary.SequenceCalls, lastval) && repeats.Match(st.SQL)
 }
 
 // readsSequences reports whether a text, or a statement that it executes, has calls to rewrite.
