@@ -21,8 +21,9 @@ it rolls back, so no decoder sees it and no catalog grows. It runs on the client
 in between. If that backend is already in its next transaction, another runs it, and checks that the first still exists.
 
 **Costs,** counted and not timed: one more statement to parse and run in each transaction, without a round trip; one more round trip for a simple Query
-that may write; one more commit after an insert that stored nothing, after a statement that names either setting, and once on each backend
-after its start or a reload. `off`, `local` and `remote_write` no longer make a commit faster.
+that may write; one more commit after a transaction with an insert that stored nothing or a call of a function that holds `DO NOTHING`, after
+a statement that names either setting, and after a reload that a backend has not noticed in time. So that it does, the question also comes
+ahead of a simple Query, at most once a second on each backend. `off`, `local` and `remote_write` no longer make a commit faster.
 
 **What it rests on.** Whether a simple `SELECT` may write, and whether a function lowers the level, come from the hint. So a Query that calls a function is answered
 only after the scrub's test, and gets a barrier if that fails. Two gaps remain, for a simple Query alone: a view or function replaced a moment

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
@@ -53,10 +54,11 @@ func (l *link) levelRaised(body []byte) error {
 	if err != nil || len(row) != 3 {
 		return l.lose(wire.ErrMalformed)
 	}
-	// A deferred trigger runs later still, and may lower the level again.
+	// A deferred trigger runs later still, and may lower the level again. The commit settles no doubt about an earlier
+	// one: even with an ID it waits for nothing, unless it has written to the log.
 	if wrote := row[0] == "t"; wrote && l.reach.Effects.Has(classify.Relaxes) {
 		l.open = needsBarrier
-	} else if wrote || l.open == mayHaveWritten {
+	} else if l.open == mayHaveWritten {
 		l.open = noDoubt
 	}
 	l.muted, l.unraised = row[1] == "t", false
@@ -85,10 +87,14 @@ func (l *link) noteResult(tag []byte, inserts bool) {
 	case "INSERT", "UPDATE", "DELETE", "MERGE":
 		l.open = max(l.open, mayHaveWritten)
 	case "SELECT", "FETCH", "MOVE", "DECLARE", "EXPLAIN", "COPY":
-		if inserts && string(verb) == "SELECT" {
+		if inserts && string(verb) == "SELECT" || l.reach.CallsSkipping() {
 			l.open = needsBarrier
 		} else if l.open == noDoubt && l.reach.MayWrite() {
 			l.open = mayHaveWritten
+		}
+	case "CALL", "DO":
+		if l.open = max(l.open, mayHaveSplit); l.reach.Effects.Has(classify.Skips) {
+			l.open = needsBarrier
 		}
 	default:
 		l.open = max(l.open, mayHaveSplit)
@@ -111,13 +117,59 @@ func (d *durability) noteIdle() {
 const levelSQL = `SELECT pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{on,remote_apply}')
 AND pg_catalog.textne(pg_catalog.current_setting('client_min_messages'), 'error'), pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time())`
 
+// neverReloadedSQL returns a row if the backend has the configuration that it started with.
+const neverReloadedSQL = `SELECT 1 FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
+WHERE backend_start OPERATOR(pg_catalog.>) pg_catalog.pg_conf_load_time()`
+
+// askLevel reports whether the level is high enough now, and notes when the backend has last read its configuration.
+func (s *session) askLevel() bool {
+	rows, _ := s.ask(levelSQL)
+	if len(rows) != 1 || len(rows[0]) != 2 {
+		return false
+	}
+	s.link.configLoaded, s.link.levelAsked = rows[0][1], time.Now()
+	return rows[0][0] == "t"
+}
+
+// levelWasHigh reports whether the commits since the last askLevel have waited for all they should.
+func (s *session) levelWasHigh() bool {
+	loaded := s.link.configLoaded
+	if high := s.askLevel(); !high || loaded == s.link.configLoaded {
+		return high
+	}
+	rows, _ := s.ask(neverReloadedSQL)
+	return len(rows) == 1
+}
+
+// levelAge is how old the last askLevel may be when a Query begins that may commit a write.
+const levelAge = time.Second
+
+// askLevelAhead lets an idle backend catch up on a reload before such a Query. One that is found only afterwards
+// costs a barrier, which waits for the standby even if nothing was written. It reports whether the Query is to run.
+func (s *session) askLevelAhead(summary *classify.Summary) bool {
+	l := s.link
+	if s.tx != wire.TxIdle || l.ops.Head() != nil || summary.Opens || time.Since(l.levelAsked) < levelAge {
+		return true
+	}
+	if s.widen(); summary.Plannable && !l.reach.MayWrite() {
+		return true
+	}
+	if s.askLevel(); s.cancelled.Load() {
+		l.fail(errCancelled())
+		return false
+	}
+	return true
+}
+
 // secure ends any doubt about what has been committed, on a backend that has answered its client's whole request.
 func (s *session) secure() error {
 	l := s.link
 	// What a function does is known from the hint, and only the scrub's test shows that to be up to date.
-	if l.unraised && !l.rolledBack && s.tx == wire.TxIdle && s.lease.Phase() == lease.Scrubbing && l.reach.CallsDefined() &&
+	if l.unraised && !l.rolledBack && s.tx == wire.TxIdle && s.lease.Phase() == lease.Scrubbing && l.reach.Calls() &&
 		s.exchange() == nil && l.tripped() {
-		l.committed = needsBarrier
+		if l.committed = max(l.committed, mayHaveWritten); l.reach.CallsDefined() {
+			l.committed = needsBarrier
+		}
 	}
 	if l.committed == noDoubt || s.tx != wire.TxIdle {
 		return s.secureAside()
@@ -126,14 +178,9 @@ func (s *session) secure() error {
 		return err
 	}
 	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
-	if l.committed != needsBarrier && !l.reach.Effects.Has(classify.Relaxes|classify.Resets) {
-		if rows, _ := s.ask(levelSQL); len(rows) == 1 && len(rows[0]) == 2 {
-			loaded := l.configLoaded
-			if l.configLoaded = rows[0][1]; rows[0][0] == "t" && loaded == l.configLoaded {
-				l.committed = noDoubt
-				return nil
-			}
-		}
+	if l.committed != needsBarrier && !l.reach.Effects.Has(classify.Relaxes|classify.Resets) && s.levelWasHigh() {
+		l.committed = noDoubt
+		return nil
 	}
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
 	for !l.interrupted || s.cancelled.Load() {

@@ -33,7 +33,8 @@ type link struct {
 	unfit  bool   // it works, but must not serve another lease
 	asked  bool   // a message of the client's is being forwarded
 
-	configLoaded string // when it had last read its configuration, as of the last levelSQL
+	configLoaded string // when it had last read its configuration, as of levelAsked
+	levelAsked   time.Time
 
 	earlier classify.Footprint // of the transactions since it was pinned
 	transaction

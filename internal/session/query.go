@@ -58,7 +58,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	}
 	if runs, err := s.leadUpToQuery(implicit); err != nil {
 		return err
-	} else if !runs {
+	} else if !runs || first && !s.askLevelAhead(s.query.Summary) {
 		return s.conclude()
 	}
 	sql, edits := s.rewrite(st)

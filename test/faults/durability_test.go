@@ -153,3 +153,35 @@ func startStandby(t *testing.T, primary *harness.Postgres, settings map[string]s
 	})
 	return &harness.Postgres{Server: server}
 }
+
+// A commit that has stored only unlogged rows waits for nothing, so it says nothing of the row that a skipped one met.
+func TestUnloggedBatchMateDoesNotVouchForASkippedRow(t *testing.T) {
+	eachOwnServer(t, waitsForStandby, func(r *rig) {
+		r.db.Exec(r, "CREATE UNLOGGED TABLE staging (k int); CREATE TABLE met (k int PRIMARY KEY); INSERT INTO met VALUES (1)")
+		skip, store := harness.Extended("INSERT INTO met VALUES ($1) ON CONFLICT DO NOTHING", "1"), harness.Extended("INSERT INTO staging VALUES ($1)", "1")
+		start := func(step harness.Step) chan harness.Transcript {
+			answer, c := make(chan harness.Transcript, 1), r.dial()
+			go func() { answer <- c.Do(step) }()
+			return answer
+		}
+		await := func(answer chan harness.Transcript) harness.Transcript {
+			harness.Eventually(r, "an answer", func() bool {
+				r.db.Exec(r, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+				return len(answer) > 0
+			})
+			return <-answer
+		}
+		for range 3 { // each round begins with the tables known
+			await(start(skip))
+			await(start(store))
+			r.console().Exec(r, "PAUSE")
+			skipped, stored := start(skip), start(store)
+			harness.Eventually(r, "the rows to wait", func() bool { return r.proxy.Metrics(r).Parked() == 2 })
+			r.console().Exec(r, "RESUME")
+			if replies := await(skipped); replies.Code() != "08007" {
+				r.Errorf("with the standby away, the skipped row got:\n%v", replies)
+			}
+			await(stored)
+		}
+	}, oneFlight...)
+}

@@ -15,6 +15,12 @@ CREATE FUNCTION store() RETURNS int LANGUAGE sql AS $$ INSERT INTO keyless VALUE
 CREATE FUNCTION store_lazily() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN store(); END $$;
 CREATE PROCEDURE store_and_commit() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(); COMMIT; END $$;
 CREATE FUNCTION relax() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END $$;
+CREATE UNLOGGED TABLE staging (k int);
+CREATE PROCEDURE store_and_note() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(); COMMIT; INSERT INTO staging VALUES (1); END $$;
+CREATE FUNCTION skip() RETURNS void LANGUAGE sql AS $$ INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING $$;
+CREATE FUNCTION skip_parsed() RETURNS void BEGIN ATOMIC INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING; END;
+CREATE FUNCTION store_large() RETURNS oid RETURN lo_from_bytea(0, 'a');
+CREATE FUNCTION remark() RETURNS void LANGUAGE plpgsql AS $$ BEGIN COMMENT ON TABLE staging IS 'a'; END $$;
 CREATE VIEW storing AS SELECT store();
 CREATE TABLE relaxing (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON relaxing INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION relax()`
 
@@ -44,6 +50,9 @@ var commits = []struct{ before, messages string }{
 	{"", "Q EXPLAIN ANALYZE INSERT INTO keyless VALUES ('a')"},
 	{"SET exit_on_error = on", "Q SELECT store_lazily()"},
 	{"", "Q SELECT lo_create(0)"},
+	{"", "Q SELECT store_large()"},
+	{"", "Q SELECT remark()"},
+	{"", "P - CALL store_and_note() | B | E | S"},
 	{"", "F 715 0"},
 	{"", "Q CALL store_and_commit()"},
 	{"", "P - CALL store_and_commit() | B | E | S"},
@@ -56,6 +65,11 @@ var commits = []struct{ before, messages string }{
 	{"", "Q INSERT INTO t (k) SELECT 1 ON CONFLICT DO NOTHING"},
 	{"", "Q WITH w AS (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING RETURNING k) TABLE w"},
 	{"BEGIN; INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
+	{"BEGIN; INSERT INTO staging VALUES (1); INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
+	{"", "P - SELECT skip() | B | E | S"},
+	{"", "Q SELECT skip()"},
+	{"", "Q SELECT skip_parsed()"},
+	{"", "Q DO $$ BEGIN PERFORM skip(); END $$"},
 }
 
 // While the standby is away, an answer waits exactly if it is durable, and a cancelled wait is no success.
@@ -107,6 +121,10 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 		s.behind.Exec(t, "CREATE OR REPLACE FUNCTION stateless(n int) RETURNS int LANGUAGE sql AS 'SELECT store()'")
 		expectWait(s.proxied.Dial(t), harness.Query("SELECT stateless(1)"), "a function that has just begun to write")
 
+		expectEnding(t, reader.Do(harness.Query("SELECT newcomer()")), "42883", "I")
+		s.behind.Exec(t, "CREATE FUNCTION newcomer() RETURNS int LANGUAGE sql AS 'SELECT store()'")
+		expectWait(s.proxied.Dial(t), harness.Query("SELECT newcomer()"), "a function that has just been created")
+
 		standby, err := pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
 		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
@@ -117,6 +135,29 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			}
 		})
 		expectValues(t, reader, "SHOW synchronous_commit", "off")
+	})
+}
+
+func TestWhatWritesNothingDoesNotWaitForTheStandby(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		db := pg.NewDatabase(t, "CREATE TABLE t (v text)")
+		proxied := func() harness.Target { return db.Via(harness.StartProxy(t, db.URL()).Addr) }
+		early, admin := proxied().Dial(t), db.Dial(t)
+		early.MustQuery(t, "TABLE t")
+		admin.MustQuery(t, "ALTER SYSTEM SET synchronous_standby_names = 'away'")
+		admin.MustQuery(t, "SELECT pg_reload_conf()")
+		defer func() { // or the database could not be dropped
+			admin.MustQuery(t, "ALTER SYSTEM RESET synchronous_standby_names")
+			admin.MustQuery(t, "SELECT pg_reload_conf()")
+		}()
+		harness.Eventually(t, "the reload", func() bool { return admin.MustQuery(t, "SHOW synchronous_standby_names")[0] == "away" })
+		expectEnding(t, early.Do(harness.Query("UPDATE t SET v = v")), "", "I")
+		for _, sql := range []string{"EXPLAIN UPDATE t SET v = v", "DO 'BEGIN PERFORM FROM t; END'"} {
+			expectEnding(t, proxied().Dial(t).Do(harness.Query(sql)), "", "I")
+			expectEnding(t, proxied().Dial(t).Do(harness.Extended(sql)), "", "I")
+		}
 	})
 }
 

@@ -11,10 +11,11 @@ import (
 func (e ending) committed() bool { return e.failure == nil && e.uncertain == nil }
 
 // vouch follows a commit. A skipped row's success says that another row is stored, whose own commit may not have waited
-// for the disk or the standby. If no row was stored with it, this commit has waited for nothing either.
+// for the disk or the standby. If no row was logged with it, this commit has waited for nothing either.
 func (b *Backend) vouch(rows ...*Row) error {
-	has := func(fate Fate) bool { return slices.ContainsFunc(rows, func(r *Row) bool { return r.Fate == fate }) }
-	if has(Stored) || !has(Skipped) {
+	logged := func(r *Row) bool { return r.Fate == Stored && !r.table().facts.Unlogged }
+	skipped := func(r *Row) bool { return r.Fate == Skipped }
+	if slices.ContainsFunc(rows, logged) || !slices.ContainsFunc(rows, skipped) {
 		return nil
 	}
 	err := backend.Barrier(func(sql string) error {

@@ -36,6 +36,7 @@ const (
 	Taints                            // may leave what no scrub clears, though its client is unlikely to need it
 	Relaxes                           // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
 	Precise                           // gives a setting a number with more digits than the server prints
+	Skips                             // may do nothing because a row is there already
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.

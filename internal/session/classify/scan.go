@@ -267,6 +267,8 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		sc.relationAt = sc.tok.Start
 	}
 	switch string(word) {
+	case "nothing":
+		sc.into().Effects |= Skips
 	case "insert", "merge":
 		if ahead := sc.cursor; ahead.take("into") {
 			sc.writes(ahead, Fill)

@@ -23,6 +23,8 @@ func callsIn(tree string) string {
 			if args := arguments(tree[match[1]:]); len(args) == 0 || constant(args[0]) == nil {
 				call = "nextval(x)"
 			}
+		case 715, 764, 767, 955, 957, 964, 1004, 3172, 3445, 3457, 3460, 3577, 3578, 6003, 6004: // the writers
+			call = "lo_create(x)"
 		case 1599:
 			call = "setseed(x)"
 		case 2078:
@@ -35,6 +37,9 @@ func callsIn(tree string) string {
 			call = "query_to_xml(x)"
 		}
 		calls = append(calls, call)
+	}
+	if strings.Contains(tree, "{ONCONFLICTEXPR :action 1 ") {
+		calls = append(calls, "DO NOTHING")
 	}
 	return "SELECT " + strings.Join(calls, ", ")
 }
