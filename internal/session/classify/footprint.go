@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -162,16 +161,6 @@ func (s *State) addValue(setting string, value []byte) {
 
 // PrintedDigits is how many significant digits the server prints of a setting that is a real number.
 const PrintedDigits = 6
-
-var decimal = regexp.MustCompile(`^\s*[-+]?(\d*)\.?(\d*)(?:[eE][-+]?\d+)?\s*[a-z]{0,3}$`)
-
-// Digits returns the significant digits of a number, which may have a unit. It is zero for any other text.
-func Digits(text []byte) int {
-	if match := decimal.FindSubmatch(text); match != nil {
-		return len(bytes.Trim(slices.Concat(match[1], match[2]), "0"))
-	}
-	return 0
-}
 
 // AddPathOf records the schemas that a setting's value may put on the search path.
 func (s *State) AddPathOf(setting, value string) {
