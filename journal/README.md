@@ -42,6 +42,7 @@ wrong. Its figures are those of the time; [docs/](../README.md#documentation) de
 
 ## Failures and operation
 
+- [durable-commits](durable-commits.md): making every commit wait for the disk and the standby.
 - [stuck-flushes](stuck-flushes.md): which server settings free the locks of a stuck flush.
 - [drivers](drivers.md): testing real drivers, and ending a session so that none resends.
 - [balancer](balancer.md): keeping a node's death a reset behind HAProxy.

@@ -233,3 +233,20 @@ The weak tests of 0.1.0 were looked at again:
 - **Three tests in test/merging/mixed_test.go can still pass without reaching their branch.** A build that flushes one row at a time passes
   `TestMixedRowsAreNotEachOthersParents`, `TestMixedBatchMakesNoDeadlockAcrossTables` and the cases of `TestCasesInPairs` that were tried. One that
   merges no row passes the last two. `TestMixedTablesShareACommit` fails both builds.
+
+## Changed with the fixes to sessions, logins and merging
+
+Each was checked by a model that wrote none of them, by reading unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| `TestRotatedPassword`, `TestFullPoolRefusesSessionsAndStillInserts`, `TestEachClientGetsItsOwnEncoding`, `handover.txt`, `TestEveryLoneInsertCommitsDurably`, `TestStartupSettings`, and the tests of cached sequences and own parents in `plan` | The old ones demanded a bug. The new ones are as strict or stricter |
+| `TestLoginsEndAsTheyWouldDirectly` | Two rows demanded a bug. Its first replacement lost the default rules, which have a mode again |
+| `TestStuckFlushReleasesItsLocks` no longer resumes the node | Stricter, and fails with its fix taken out. **Lost:** what a node that resumes in time tells its client |
+| `TestIdleBackendKeepsNoLargeReply` sends its 8 MB | As strict, and fails with its fix taken out |
+| `TestSessionEndsRatherThanLoseALoginSetting`, `TestTheLeastRecentlyUsedStatementIsClosed`, `TestUnlistenFollowsSavepoints`, `TestClockLiterals` are gone | So are their mechanisms. Scripts demand the direct answer for their cases |
+| The scripts of `vanished.txt` and the event trigger's test | They ask for the owner's custom setting again |
+| `TestCommonWorkCostsNoErrorAndNoBackend`, `TestPingsAndResetsNeedNoBackend` | **Weaker,** as the product now spends backends on temporary functions and `lastval()` |
+| `TestCasesInPairs` skips the pair with a temporary table | A pause now holds that client. `TestCases` still plays the case |
+| `TestBusyListenersLoseNothing` | As strict, though two of its workloads now run only with conversion |
+| `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` | **Not checked by another. Weaker** by its author's account: its hundred tenants log in under trust, since a new tenant with a password may open a backend |

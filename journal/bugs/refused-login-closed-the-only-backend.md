@@ -1,6 +1,6 @@
 # A refused login closed its role's only backend
 
-Case: `wrong-refused-login-closes-the-only-backend`. Found by a model that checked why cases pass.
+Cases: `wrong-refused-login-costs-connected-clients-their-backends`, found by a model testing logins, and `wrong-refused-login-closes-the-only-backend`, by one that checked why that had come to pass.
 
 **How it showed.** Under `CONNECTION LIMIT 0`, one refused login left a connected client with error 53300.
 
