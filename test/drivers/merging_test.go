@@ -27,11 +27,14 @@ func TestInserts(t *testing.T) {
 				clients[i] = startClient(t, s, site.proxied)
 			}
 
+			// A form's first row runs alone if its study is slow, so another client goes through the driver's forms first.
+			site.warmUp(t, startClient(t, s, site.proxied))
+			before := site.proxy.Metrics(t)
 			site.warmUp(t, clients...)
 			if s.inTransaction {
-				site.requireMerged(t, 0)
+				site.requireMerged(t, before, 0)
 			} else {
-				site.requireMerged(t, len(site.owned))
+				site.requireMerged(t, before, len(clients)*steadyAfter)
 				site.requireSharedCommit(t, clients)
 			}
 
@@ -44,9 +47,9 @@ func TestInserts(t *testing.T) {
 	})
 }
 
-func (s *site) requireMerged(t *testing.T, want int) {
+func (s *site) requireMerged(t *testing.T, since harness.Metrics, want int) {
 	t.Helper()
-	if metrics := s.proxy.Metrics(t); metrics.Inserts("merged") != want {
+	if metrics := s.proxy.Metrics(t).Since(since); metrics.Inserts("merged") != want {
 		t.Fatalf("%d inserts merged, want %d; %d were replayed and %d passed through",
 			metrics.Inserts("merged"), want, metrics.Inserts("replayed"), metrics.Inserts("passed"))
 	}

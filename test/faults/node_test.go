@@ -97,6 +97,11 @@ func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 		returning = strings.Repeat("big,", 799) + "big"
 	}
 	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 62 << 10))")
+	client := r.dial()
+	harness.Eventually(r, "the form to be studied", func() bool { // a row that waits too long for that is in no flush
+		r.expect(r.send(client, upsert+returning, 4), acknowledged)
+		return r.proxy.Metrics(r).Inserts("merged") > 0
+	})
 	var flush atomic.Pointer[faultlink.Link]
 	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if len(tokensIn(m)) > 0 && m.Link.IsFlush() {
@@ -111,7 +116,7 @@ func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 		}
 		return rule(m)
 	})
-	a := r.send(r.dial(), upsert+returning, 1)
+	a := r.send(client, upsert+returning, 1)
 	r.awaitLink(hit)
 	r.pause()
 	r.awaitBackends(1, "backend_xid IS NOT NULL AND wait_event_type = 'Client'")
