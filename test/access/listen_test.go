@@ -141,6 +141,7 @@ func TestCancelEndsTheWaitForAStalledSharedBackend(t *testing.T) {
 	relay.SetRule(rule)
 	harness.Must(t, c.Send(harness.Query("UNLISTEN news")))
 	link := <-stalled
+	harness.Eventually(t, "the link to be held", link.Frozen)
 	harness.Must(t, c.Cancel(proxy.Addr))
 	expect(t, "the error", c.Receive().Code(), "57014")
 	link.Resume()

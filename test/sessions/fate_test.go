@@ -303,7 +303,7 @@ func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
 			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 			r.SetRule(rule)
 			c.MustQuery(t, "SELECT 2")
-			harness.Eventually(t, "the scrub to be held", func() bool { return len(hit) > 0 })
+			harness.Eventually(t, "the scrub to be held", func() bool { return slices.ContainsFunc(r.Links(), (*faultlink.Link).Frozen) })
 			if code == "" {
 				harness.Must(t, c.Cancel(s.proxy.Addr))
 			}

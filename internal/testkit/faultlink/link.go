@@ -88,6 +88,9 @@ func (l *Link) Blackhole() error {
 	return l.SetLoss(1)
 }
 
+// Frozen reports whether Freeze has taken effect. A rule is asked before that.
+func (l *Link) Frozen() bool { return l.frozen.Load() != nil }
+
 // Resume undoes Freeze. To undo Blackhole, call SetLoss(0) as well.
 func (l *Link) Resume() {
 	if resumed := l.frozen.Swap(nil); resumed != nil {
