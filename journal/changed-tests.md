@@ -249,4 +249,6 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | `TestCommonWorkCostsNoErrorAndNoBackend`, `TestPingsAndResetsNeedNoBackend` | **Weaker,** as the product now spends backends on temporary functions and `lastval()` |
 | `TestCasesInPairs` skips the pair with a temporary table | A pause now holds that client. `TestCases` still plays the case |
 | `TestBusyListenersLoseNothing` | As strict, though two of its workloads now run only with conversion |
+| `TestFailedScrubShowsNobodyElsesValue` | Unchanged, it had stopped testing anything, since its two clients no longer shared a backend. They do again, and a scrub without `DISCARD SEQUENCES` fails it |
+| `TestBackendNearItsIdleTimeoutIsRousedFirst`, now two tests | **Weaker:** neither fails if the Sync for a backend that was never scrubbed is removed |
 | `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` | **Not checked by another. Weaker** by its author's account: its hundred tenants log in under trust, since a new tenant with a password may open a backend |
