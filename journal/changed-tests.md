@@ -251,4 +251,6 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | `TestBusyListenersLoseNothing` | As strict, though two of its workloads now run only with conversion |
 | `TestFailedScrubShowsNobodyElsesValue` | Unchanged, it had stopped testing anything, since its two clients no longer shared a backend. They do again, and a scrub without `DISCARD SEQUENCES` fails it |
 | `TestBackendNearItsIdleTimeoutIsRousedFirst`, now two tests | **Weaker:** neither fails if the Sync for a backend that was never scrubbed is removed |
-| `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` | **Not checked by another. Weaker** by its author's account: its hundred tenants log in under trust, since a new tenant with a password may open a backend |
+| `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` | The old one was not wrong. **Weaker:** a new tenant with a password may now open a backend, and no test bounds that |
+| `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts` have their forms studied first | The old ones were wrong. The first is as strict. The second is **a little weaker:** it does not count a driver's first rows on a cold node |
+| Two tests wait until a link is frozen | The old ones were wrong. As strict |

@@ -30,6 +30,7 @@ const (
 
 // durability is what the replies so far have shown of a backend's commits.
 type durability struct {
+	split           bool  // a statement may have committed by itself, which no later rollback undoes
 	open, committed doubt // about the statements since the last commit, and about those before it
 	unraised        bool  // a statement has succeeded since the level was last raised
 	rolledBack      bool  // the last command was a ROLLBACK
@@ -93,11 +94,11 @@ func (l *link) noteResult(tag []byte, inserts bool) {
 			l.open = mayHaveWritten
 		}
 	case "CALL", "DO":
-		if l.open = max(l.open, mayHaveSplit); l.reach.Effects.Has(classify.Skips) {
+		if l.open, l.split = max(l.open, mayHaveSplit), true; l.reach.Effects.Has(classify.Skips) {
 			l.open = needsBarrier
 		}
 	default:
-		l.open = max(l.open, mayHaveSplit)
+		l.open, l.split = max(l.open, mayHaveSplit), true
 	}
 }
 
@@ -107,9 +108,10 @@ func (d *durability) noteCommit() {
 
 // noteIdle takes the end of a request that has left no transaction open.
 func (d *durability) noteIdle() {
-	if d.rolledBack && d.open != mayHaveSplit {
+	if d.rolledBack && !d.split {
 		d.open = noDoubt
 	}
+	d.split = false
 	d.noteCommit()
 }
 

@@ -187,7 +187,9 @@ func (s *session) tellDoom() error {
 		return errClientLeft
 	}
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall && typ != wire.MsgSync
-	return s.tellLoss(asServerError(s.doom).WithSeverity("ERROR"), false)
+	e := asServerError(s.doom).WithSeverity("ERROR")
+	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
+	return s.tellLoss(e, false)
 }
 
 // skipToSync reads the rest of a failed pipeline. A client that does not end it gets a reset.

@@ -6,6 +6,10 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 |---|---|
 | `loss-crash-after-commit-on-replication-connection`, `loss-pause-lets-replication-connection-write` | A replication connection's bytes are copied unread, so its SQL meets neither the durable commit nor the pause |
 | `loss-crash-after-deferred-trigger-lowers-commit-level` | The trigger runs after the proxy has raised the level, and the hint cannot read SQL that comes from a table |
+| `loss-crash-after-call-and-begin-in-one-pipeline` | The call's success leaves while the next transaction is open, before any barrier |
+| `loss-crash-after-do-nothing-inside-another-statement` | These statements' tags do not show the skip, so no barrier follows |
+| `leak-intruder-writes-for-a-second-after-the-purge` | Caused by [a fix](one-ended-backend-reset-a-role.md), which stays since the old bug took only one terminated backend. A leased backend whose end has not been read counts as a survivor for a second |
+| `wrong-enum-variable-ends-clients-after-password-change` | Caused by [a fix](function-kept-an-old-type.md), which stays since the old bug stored wrong values. The backend is closed even if its login can open no other |
 | `loss-custom-setting-with-computed-name` | The server cannot list custom settings, so only a name that the proxy has seen somewhere is read back |
 | `loss-reloaded-time-zone-is-not-reported` | A node learns of a reload at its next health check |
 | `leak-variable-conflict-decides-for-the-next-client` | A function stays compiled on its backend, under the setting of the client that first called it |

@@ -151,7 +151,7 @@ func TestStalledDatabase(t *testing.T) {
 // A node answers a query, and then waits for its own probes before it reads the client's next row.
 func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	t.Parallel()
-	const query, parkTimeout = "SELECT count(*) AS marker FROM plain", 10 * time.Second
+	const query, parkTimeout = "SELECT id AS marker FROM plain", 10 * time.Second // a query with a call would wait for them
 	r := newRig(t, harness.Newest(t), "--park-timeout", parkTimeout.String())
 	client := r.dial()
 	r.insertMerged(client)

@@ -19,6 +19,7 @@ CREATE UNLOGGED TABLE staging (k int);
 CREATE PROCEDURE store_and_note() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(); COMMIT; INSERT INTO staging VALUES (1); END $$;
 CREATE FUNCTION skip() RETURNS void LANGUAGE sql AS $$ INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING $$;
 CREATE FUNCTION skip_parsed() RETURNS void BEGIN ATOMIC INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING; END;
+CREATE PROCEDURE skip_and_commit() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(), skip(); COMMIT; END $$;
 CREATE FUNCTION store_large() RETURNS oid RETURN lo_from_bytea(0, 'a');
 CREATE FUNCTION remark() RETURNS void LANGUAGE plpgsql AS $$ BEGIN COMMENT ON TABLE staging IS 'a'; END $$;
 CREATE VIEW storing AS SELECT store();
@@ -56,6 +57,7 @@ var commits = []struct{ before, messages string }{
 	{"", "F 715 0"},
 	{"", "Q CALL store_and_commit()"},
 	{"", "P - CALL store_and_commit() | B | E | S"},
+	{"", "P - CALL skip_and_commit() | B | E | P - BEGIN | B | E | P - ROLLBACK | B | E | S"},
 	{"", "Q DO $$ BEGIN PERFORM store(); END $$"},
 	{"", "Q COPY keyless FROM STDIN | d a\\n | c"},
 	{"", "Q CREATE INDEX ON keyless (v)"},

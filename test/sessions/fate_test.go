@@ -284,7 +284,7 @@ func TestSessionDoesNotOutliveASettingThatNoHintKnew(t *testing.T) {
 			replies := c.Query("SHOW search_path")
 			if !replies.Failed() && replies.Rows()[0] != "extra" {
 				t.Errorf("%s, with %d cuts:\n%v", sql, len(hit), replies)
-			} else if !strings.HasPrefix(sql, "SET") && (replies.Broken() || replies.Failed() && !c.Query("SELECT 1").Broken()) {
+			} else if !strings.HasPrefix(sql, "SET") && (replies.Broken() || strings.Contains(replies.String(), "has completed") || replies.Failed() && !c.Query("SELECT 1").Broken()) {
 				t.Errorf("want an answer to the statement that did not run, and then the end:\n%v", replies)
 			}
 		}
