@@ -253,4 +253,5 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | `TestBackendNearItsIdleTimeoutIsRousedFirst`, now two tests | **Weaker:** neither fails if the Sync for a backend that was never scrubbed is removed |
 | `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` | The old one was not wrong. **Weaker:** a new tenant with a password may now open a backend, and no test bounds that |
 | `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts` have their forms studied first | The old ones were wrong. The first is as strict. The second is **a little weaker:** it does not count a driver's first rows on a cold node |
+| `TestRowBehindStalledProbesIsRefusedInTime` has a query without a call | The old one could no longer reach its demand. As strict: it fails if the time for which a client was not read stops counting |
 | Two tests wait until a link is frozen | The old ones were wrong. As strict |
