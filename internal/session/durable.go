@@ -67,7 +67,7 @@ func (l *link) levelRaised(body []byte) error {
 }
 
 // noteResult takes the tag of a client's statement that has succeeded. inserts says that it may have held an INSERT.
-func (l *link) noteResult(tag []byte, inserts bool) {
+func (l *link) noteResult(o *op, tag []byte, inserts bool) {
 	tag = bytes.TrimSuffix(tag, []byte{0})
 	verb, _, _ := bytes.Cut(tag, []byte{' '})
 	l.rolledBack = string(tag) == "ROLLBACK"
@@ -94,11 +94,11 @@ func (l *link) noteResult(tag []byte, inserts bool) {
 			l.open = mayHaveWritten
 		}
 	case "CALL", "DO":
-		if l.open, l.split = max(l.open, mayHaveSplit), true; l.reach.Effects.Has(classify.Skips) {
+		if l.open, l.split = max(l.open, mayHaveSplit), l.split || o.splits; l.reach.Effects.Has(classify.Skips) {
 			l.open = needsBarrier
 		}
 	default:
-		l.open, l.split = max(l.open, mayHaveSplit), true
+		l.open, l.split = max(l.open, mayHaveSplit), l.split || o.splits
 	}
 }
 

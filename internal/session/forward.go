@@ -272,7 +272,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) error {
 	l := s.link
 	var execute wire.Execute
-	o := op{typ: wire.MsgExecute}
+	o := op{typ: wire.MsgExecute, splits: !s.inBlock()}
 	if execute.Decode(body) == nil {
 		o.stmt = l.statementOf(execute.Portal)
 	}

@@ -56,6 +56,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	if first && s.inserts(st) && !st.Summary.Params {
 		return s.forwardLoneQuery()
 	}
+	inBlock := s.inBlock()
 	if runs, err := s.leadUpToQuery(implicit); err != nil {
 		return err
 	} else if !runs || first && !s.askLevelAhead(s.query.Summary) {
@@ -68,7 +69,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.executeUnnamed(st)
 		return s.forwardSync()
 	}
-	l.query(sql, op{stmt: st, edited: edits})
+	l.query(sql, op{stmt: st, edited: edits, splits: !inBlock && st.Summary.Count == 1})
 	l.bound = true
 	return s.conclude()
 }

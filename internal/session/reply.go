@@ -192,9 +192,9 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		s.out = wire.Append(s.out, typ, body)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
 		if inserts := l.isLone() || o.stmt != nil && o.stmt.Summary.Has(classify.Insert); typ == wire.MsgCommandComplete {
-			l.noteResult(body, inserts)
+			l.noteResult(o, body, inserts)
 		} else if typ == wire.MsgPortalSuspended {
-			l.noteResult([]byte("SELECT"), inserts)
+			l.noteResult(o, []byte("SELECT"), inserts)
 		}
 	}
 

@@ -62,6 +62,7 @@ type op struct {
 	begins    bool // the BEGIN that the client has been answered for
 	learns    bool // a Describe that fills in its statement's description
 	raises    bool // it raises the level of the commit that follows
+	splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
 	refreshes bool // its row is for session.parsing
 
 	stmt     *prepared.Statement

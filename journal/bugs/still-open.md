@@ -11,7 +11,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `leak-intruder-writes-for-a-second-after-the-purge` | Caused by [a fix](one-ended-backend-reset-a-role.md), which stays since the old bug took only one terminated backend. A leased backend whose end has not been read counts as a survivor for a second |
 | `wrong-enum-variable-ends-clients-after-password-change` | Caused by [a fix](function-kept-an-old-type.md), which stays since the old bug stored wrong values. The backend is closed even if its login can open no other |
 | `loss-crash-after-replaced-procedure-lowers-commit-level` | By reading: the old hint does not say that the procedure lowers the level, and the level is high again when it is read |
-| `hang-rollback-waits-for-an-absent-standby` | Caused by [a fix](rollback-forgot-a-procedures-commit.md), which stays since the old bug lost rows. Its flag is set inside a transaction block too, where nothing can commit by itself |
 | `loss-custom-setting-with-computed-name` | The server cannot list custom settings, so only a name that the proxy has seen somewhere is read back |
 | `loss-reloaded-time-zone-is-not-reported` | A node learns of a reload at its next health check |
 | `leak-variable-conflict-decides-for-the-next-client` | A function stays compiled on its backend, under the setting of the client that first called it |

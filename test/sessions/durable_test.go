@@ -115,6 +115,8 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 		for _, sql := range []string{
 			"TABLE keyless", "SELECT stateless(1)", "SET work_mem = 5000", "BEGIN", "TABLE t", "COMMIT",
 			"BEGIN", "INSERT INTO keyless VALUES ('a')", "ROLLBACK",
+			"BEGIN", "DO 'BEGIN END'", "COMMENT ON TABLE t IS 'b'", "INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "ROLLBACK",
+			"BEGIN; DO 'BEGIN PERFORM skip(); END'; ROLLBACK",
 		} {
 			reader.MustQuery(t, sql)
 		}
