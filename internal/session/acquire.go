@@ -121,15 +121,14 @@ func (s *session) attach(n need) *wire.Error {
 		s.lease.Attach(held, pins)
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
-		// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
-		l := s.link
-		s.lease.Borrowed = l.hadTemporary && !s.hadTemporary
-		if l.hadTemporary && s.needsTempBuffers(n.first) || s.lease.Borrowed && !held.Irreplaceable(ctx) {
+		used := s.link.defaultRole != "" || held.Conn.Converted
+		if err = s.meet(); err == nil && !s.fits(ctx, held, n) {
 			s.discard()
 			continue
+		} else if err == nil {
+			err = s.setUp(n)
 		}
-		used := l.defaultRole != ""
-		if err = s.setUp(n); err == nil {
+		if err == nil {
 			return nil
 		}
 		s.discard()
@@ -149,6 +148,14 @@ func (s *session) attach(n need) *wire.Error {
 			return errUnsent()
 		}
 	}
+}
+
+// fits reports whether a backend's temporary schema, if it has one, lets it serve the client.
+func (s *session) fits(ctx context.Context, held *pool.Lease, n need) bool {
+	// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
+	l := s.link
+	s.lease.Borrowed = l.hadTemporary && !s.hadTemporary
+	return (!l.hadTemporary || !s.needsTempBuffers(n.first)) && (!s.lease.Borrowed || held.Irreplaceable(ctx))
 }
 
 // refusesCreating fails a statement that may make a client's first temporary object on a backend that has had another's.
@@ -183,15 +190,25 @@ func (s *session) patience(timeout time.Duration) (context.Context, context.Canc
 	return s.waitContext(), func() {}
 }
 
+// meet reads what must be known of a backend that no session has had since it took its kind.
+func (s *session) meet() error {
+	l := s.link
+	if l.defaultRole != "" {
+		return nil
+	}
+	if l.conn.Converted {
+		rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT WHERE pg_catalog.oidne(pg_catalog.pg_my_temp_schema(), 0::pg_catalog.oid)")
+		if l.hadTemporary = len(rows) > 0; err != nil {
+			return err
+		}
+	}
+	return s.readDefaults()
+}
+
 // setUp prepares a newly leased backend. It waits for each answer, since the client's statement must not run with the
 // wrong role or settings. Mostly there is nothing to do.
 func (s *session) setUp(n need) error {
 	l := s.link
-	if l.defaultRole == "" {
-		if err := s.readDefaults(); err != nil {
-			return err
-		}
-	}
 	if l.conn.Settings() != s.settings {
 		ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
 		defer cancel()

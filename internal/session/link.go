@@ -142,6 +142,7 @@ func linkOf(conn *backend.Conn) *link {
 	if !ok {
 		l = &link{conn: conn}
 		conn.Local = l
+		l.signs.Note(hint.All) // if it has been converted, what it showed before is lost
 	}
 	return l
 }

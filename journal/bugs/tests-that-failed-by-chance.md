@@ -16,6 +16,7 @@
 | `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts`, once each, at a load average of 350 | The flush to be stuck never came; 39 of 40 rows merged | Inferred: a form's first row waits a second for its study, and then runs alone in its session | Both have the form studied first. Their demands are unchanged |
 | `TestCancelDuringAScrubIsForAStatementThatHasArrived`, once | No reply | The relay tells of a freeze before it applies it, so the test could resume the link first | It waits until the link is frozen |
 | `TestRowBehindStalledProbesIsRefusedInTime`, every time | Its set-up never got an answer ahead of the scrub | A simple Query with a call, here `count`, [now waits for the scrub's test](select-that-writes-was-taken-for-a-read.md) | Its query has no call. The stall, the limit and the demands are unchanged |
+| `TestScripts`, "dynamic SQL reaches a view that nothing names", once | The client lost its custom setting | A fault in the system | [Fixed](converted-backend-taken-for-new.md) |
 | Every test of `bench/audit`, once | A third to two thirds of the rows of direct connections had a time after their reply | Inferred, not reproduced: the machine's wall clock was being set, since the kernel logged a snapshot of the virtual machine in that minute. Rows are dated by the wall clock, and attempts by the monotonic one | The audit allows for the difference that the two clocks gained during the run, which is otherwise under a microsecond |
 
 ## Was a row sent again after its link broke?

@@ -20,6 +20,9 @@ import (
 type Conn struct {
 	R     *wire.Reader
 	Local any // the user's own state
+
+	Converted bool // it has been of another kind, and may have what DISCARD ALL leaves
+
 	Process
 	channel
 
