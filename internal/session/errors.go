@@ -71,12 +71,7 @@ func errUnsent() *wire.Error {
 	return wire.Errorf("08001", "the backend went away before the statement was sent; nothing has run")
 }
 
-// errUncertain has a fixed text: some drivers resend a statement whose error mentions a network failure.
-func errUncertain() *wire.Error {
-	e := wire.Errorf("08007", "the outcome of the statement is unknown")
-	e.Detail = "The database did not confirm it. It may have been committed, and pgcarpool will not send it again."
-	return e
-}
+func errUncertain() *wire.Error { return wire.Uncertain() }
 
 // asServerError returns err in a form fit for a client.
 func asServerError(err error) *wire.Error {

@@ -11,8 +11,8 @@ primary. A planned switchover lost those acknowledged rows.
 does. `PAUSE` waits for every lease that does not rest. The test that the backend still lives comes after that wait, so a client
 whose server was stopped meanwhile gets the server's error, and not 08007.
 
-**Cost.** Two turns of the pool's lock for each transaction of a pinned client. `PAUSE` now also waits for a statement that is
-blocked by a held client's advisory lock.
+**Cost.** Two turns of the pool's lock for each transaction of a pinned client. It caused
+[a deadlock](pause-held-the-unlock-it-waited-for.md) with advisory locks.
 
 **Tests.** `TestPauseHoldsPinnedClients`, `TestPauseWaitsForAPinnedClientsTransaction` and
 `TestPinnedClientHeldDuringARestartIsNotToldThatItsOutcomeIsUnknown` in test/access.

@@ -4,7 +4,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 
 | Test | Cause |
 |---|---|
-| `loss-crash-after-commit-on-replication-connection`, `loss-pause-lets-replication-connection-write` | A replication connection's bytes are copied unread, so its SQL meets neither the durable commit nor the pause |
 | `loss-crash-after-deferred-trigger-lowers-commit-level` | The trigger runs after the proxy has raised the level, and the hint cannot read SQL that comes from a table |
 | `loss-crash-after-call-and-begin-in-one-pipeline` | The call's success leaves while the next transaction is open, before any barrier |
 | `loss-crash-after-do-nothing-inside-another-statement` | These statements' tags do not show the skip, so no barrier follows |

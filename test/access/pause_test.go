@@ -84,3 +84,28 @@ func TestPinnedClientHeldDuringARestartIsNotToldThatItsOutcomeIsUnknown(t *testi
 		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 	})
 }
+
+func TestPauseLetsAPinnedClientReleaseTheLockThatOthersWaitFor(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, "--admin-users", "postgres", "--backend-wait", "10m")
+		clients, console := dialMany(t, s.app.Via(proxy.Addr), 3), s.console(proxy).Dial(t)
+		clients[0].MustQuery(t, "SELECT pg_advisory_lock(1)")
+		for i, c := range clients[1:] {
+			harness.Must(t, c.Send(harness.Query("SELECT pg_advisory_lock(1)")))
+			harness.Eventually(t, "it to wait for the lock", func() bool {
+				return len(s.admin.Rows(t, "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")) == i+1
+			})
+		}
+		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
+		for i, c := range clients[1:] {
+			clients[i].MustQuery(t, "SELECT pg_advisory_unlock(1)")
+			expect(t, "the next in line failed", c.Receive().Failed(), false)
+		}
+		expect(t, "PAUSE failed", console.Receive().Failed(), false)
+
+		harness.Must(t, clients[2].Send(harness.Query(insert))) // nobody waits for its lock
+		s.awaitHeld(t, proxy)
+		expect(t, "rows during the pause", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+	})
+}

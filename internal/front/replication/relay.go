@@ -1,5 +1,5 @@
 // Package replication joins a client that has asked for replication to a WAL
-// sender of its own, and copies their bytes both ways unread.
+// sender of its own. The bytes of physical replication are copied unread.
 package replication
 
 import (
@@ -53,7 +53,12 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	r.open.Inc()
 	defer r.open.Dec()
 
+	cancelled := make(chan struct{}, 1)
 	key, release := r.keys.Register(client.Minor, func() {
+		select {
+		case cancelled <- struct{}{}:
+		default:
+		}
 		if err := conn.Cancel(ctx); err != nil {
 			r.log.Warn("cannot pass a cancel request on to a WAL sender", "error", err)
 		}
@@ -67,18 +72,22 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	if _, err := client.Conn.Write(greeting); err != nil {
 		return false
 	}
-	return r.copyBothWays(client, conn)
-}
-
-func (r *Relay) copyBothWays(client *auth.Client, conn *backend.Conn) (complete bool) {
+	ctx, stop := context.WithCancel(ctx)
+	listen := func(context.Context) { _, _ = io.Copy(sender{conn}, client.Conn) }
+	serve := func(context.Context) error { _, err := conn.R.WriteTo(client.Conn); return err }
+	if client.Replication == backend.Logical {
+		l := newLogical(r.pool, conn, client, cancelled)
+		listen, serve = l.listen, l.serve
+	}
 	var up sync.WaitGroup
 	up.Go(func() {
-		_ = r.place.Run(func() { _, _ = io.Copy(sender{conn}, client.Conn) })
-		conn.CloseWrite() // the server then ends, and so does the other copy
+		_ = r.place.Run(func() { listen(ctx) })
+		conn.CloseWrite() // the server then ends, and so does serve
 	})
 	defer up.Wait()
+	defer stop()
 	defer client.Raw.SetReadDeadline(time.Unix(1, 0))
-	if _, err := conn.R.WriteTo(client.Conn); err != nil {
+	if serve(ctx) != nil {
 		conn.Close()
 		return false
 	}

@@ -29,6 +29,13 @@ func Fatalf(code, format string, args ...any) *Error {
 	return Errorf(code, format, args...).WithSeverity("FATAL")
 }
 
+// Uncertain has a fixed text: some drivers resend a statement whose error mentions a network failure.
+func Uncertain() *Error {
+	e := Errorf("08007", "the outcome of the statement is unknown")
+	e.Detail = "The database did not confirm it. It may have been committed, and pgcarpool will not send it again."
+	return e
+}
+
 // DecodeError reads an ErrorResponse or a NoticeResponse, and copies it.
 func DecodeError(body []byte) *Error {
 	e := &Error{body: append([]byte(nil), body...)}

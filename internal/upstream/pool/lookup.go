@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -116,6 +117,18 @@ func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (r
 		return err
 	})
 	return rows, err
+}
+
+// BarrierFor makes the commits of a server process durable, from another of its login. That counts only if the server
+// still has the first, and so has not lost them in a crash.
+func (p *Pool) BarrierFor(ctx context.Context, login backend.Login, pid uint32) error {
+	return backend.Barrier(func(sql string) error {
+		rows, err := p.ScriptAs(ctx, login, fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, pid))
+		if err == nil && len(rows[len(rows)-1]) != 2 {
+			return errors.New("the backend is lost")
+		}
+		return err
+	})
 }
 
 // whenLimited looks each second, until ctx ends, whether a login is at its connection limit, and if so calls do.

@@ -1,8 +1,10 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -27,6 +29,7 @@ func (p *Pool) Pause(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-poll.C:
+			p.excuseBlockers(ctx)
 		}
 	}
 }
@@ -38,12 +41,50 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 		return false, errResumed
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
+	return p.quiet(), nil
+}
+
+func (p *Pool) quiet() bool {
+	return p.writers == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
+		return s.kind.ServesClients() && !s.resting && s.state != idle
+	})
+}
+
+// blockersSQL lists the processes for whose locks those of $1 wait, directly or through others.
+const blockersSQL = `WITH RECURSIVE blockers (pid) AS (
+SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.unnest($1::pg_catalog.int4[]) pid
+UNION SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM blockers) TABLE blockers`
+
+// excuseBlockers lets each resting lease start one more transaction, if work that the pause waits for needs its locks.
+func (p *Pool) excuseBlockers(ctx context.Context) {
+	var working []string
+	p.mu.Lock()
 	for _, s := range p.slots {
-		if s.kind.ServesClients() && !s.resting && s.state != idle {
-			return false, nil
+		if s.state == leased && s.kind.ServesClients() && !s.resting {
+			working = append(working, s.pid())
 		}
 	}
-	return true, nil
+	held := slices.ContainsFunc(p.slots, func(s *slot) bool { return s.rousing && !s.excused })
+	p.unlock()
+	if !held || len(working) == 0 {
+		return
+	}
+	rows, _ := p.QueryOwn(ctx, blockersSQL, "{"+strings.Join(working, ",")+"}") // without an answer, none is excused
+	blockers := slices.Concat(rows...)
+	p.mu.Lock()
+	defer p.unlock()
+	for _, s := range p.slots {
+		s.excused = s.rousing && slices.Contains(blockers, s.pid())
+	}
+	p.wakeHeld()
+}
+
+// wakeHeld has those who wait for the end of a pause look again.
+func (p *Pool) wakeHeld() {
+	if p.paused {
+		close(p.resumed)
+		p.resumed = make(chan struct{})
+	}
 }
 
 // Resume ends a pause.
@@ -61,10 +102,8 @@ func (p *Pool) Resume() {
 func (p *Pool) Drain() {
 	p.mu.Lock()
 	defer p.unlock()
-	if p.draining = true; p.paused {
-		close(p.resumed) // for those in Rouse to look again
-		p.resumed = make(chan struct{})
-	}
+	p.draining = true
+	p.wakeHeld()
 }
 
 var errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
@@ -111,7 +150,31 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	p := l.pool
 	p.mu.Lock()
 	defer p.unlock()
-	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed; {
+	s := cmp.Or(l.slot, &slot{})
+	s.rousing = true
+	err := p.awaitResume(ctx, func() bool { return s.excused && !p.quiet() })
+	s.resting, s.rousing, s.excused = s.resting && err != nil, false, false
+	return err
+}
+
+// BeginWrite is Rouse for a connection that has no lease. A pause waits until end is called.
+func (p *Pool) BeginWrite(ctx context.Context) (end func(), err error) {
+	p.mu.Lock()
+	defer p.unlock()
+	if err := p.awaitResume(ctx, func() bool { return false }); err != nil {
+		return nil, err
+	}
+	p.writers++
+	return func() {
+		p.mu.Lock()
+		defer p.unlock()
+		p.writers--
+	}, nil
+}
+
+// awaitResume releases p.mu while it waits.
+func (p *Pool) awaitResume(ctx context.Context, excused func() bool) error {
+	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed && !excused(); {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -130,9 +193,6 @@ func (l *Lease) Rouse(ctx context.Context) error {
 		case <-time.After(time.Until(deadline)):
 		}
 		p.mu.Lock()
-	}
-	if l.slot != nil {
-		l.slot.resting = false
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ type Pool struct {
 	budget   budget
 	claim    claim
 	senders  int // replication connections, which have no slots
+	writers  int // those of them that a pause waits for
 	demand   demand
 	slots    []*slot
 	groups   map[groupKey]*group

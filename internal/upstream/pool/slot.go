@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
@@ -36,6 +37,8 @@ type slot struct {
 	pinned  bool
 	spent   bool      // its defaults are in doubt, so it serves one lease
 	resting bool      // see Lease.Rest
+	rousing bool      // its holder waits for the end of a pause
+	excused bool      // and may go on; see excuseBlockers
 	missed  time.Time // when a census first missed its process
 }
 
@@ -85,6 +88,8 @@ func without[T comparable](list []T, element T) []T {
 	i := slices.Index(list, element)
 	return slices.Delete(list, i, i+1)
 }
+
+func (s *slot) pid() string { return strconv.FormatUint(uint64(s.conn.PID), 10) }
 
 func anySlot(*slot) bool { return true }
 

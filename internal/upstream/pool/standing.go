@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
@@ -139,7 +138,7 @@ func (p *Pool) review(g *group) (again bool) {
 
 	p.mu.Lock()
 	defer p.unlock()
-	p.evictPurged(g, func(s *slot) bool { return slices.Contains(pids, strconv.FormatUint(uint64(s.conn.PID), 10)) })
+	p.evictPurged(g, func(s *slot) bool { return slices.Contains(pids, s.pid()) })
 	if g.reviewing = (err != nil || g.reviews != reviews) && g.members.Len() > 0 && !p.closed; !g.reviewing {
 		g.outdated = nil
 	}

@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"pgcarpool/internal/front/auth"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// logical serves a connection with replication=database, which takes SQL as well as replication commands.
+//
+// A write there waits out a pause, and gets its success only after a barrier. Nothing else may wait for either: the
+// client may be the very standby that the barrier needs, or that must catch up during the pause. So a read runs inside a
+// transaction, and counts as a write only if the server has given that an ID.
+//
+// Requests go to the server one at a time, so that the proxy's own fit in between. COPY data flows both ways meanwhile.
+type logical struct {
+	pool   *pool.Pool
+	conn   *backend.Conn
+	client *auth.Client
+
+	in       *wire.Reader  // listen's, but serve's from a receive on requests until a send on taken
+	requests chan struct{} // a request is next in the input
+	taken    chan struct{}
+	sending  sync.Mutex // held for each whole message to the server
+
+	cancelled chan struct{} // has room for one cancel request
+
+	// The rest is serve's.
+	out      *bufio.Writer
+	spoke    chan struct{} // closed when the server has, since it was last idle; nil if nobody is waiting for that
+	tx       byte
+	skipping bool   // the server has refused a message of the extended protocol, and waits for a Sync
+	endWrite func() // set from a transaction's first write to its end
+	held     []byte // the latest CommandComplete, and what must follow it
+}
+
+const (
+	buffer     = 32 << 10
+	maxQuery   = 1 << 20 // a longer one is passed on unread, as a write
+	goneChecks = time.Second
+)
+
+// errTold ends a connection whose client has been given the reason.
+var errTold = errors.New("the connection cannot go on")
+
+func newLogical(p *pool.Pool, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
+	return &logical{
+		pool: p, conn: conn, client: client, cancelled: cancelled, tx: wire.TxIdle,
+		in: wire.NewReader(client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(client.Conn, buffer),
+		requests: make(chan struct{}), taken: make(chan struct{}, 1),
+	}
+}
+
+// listen reads the client until it leaves or ctx ends.
+func (l *logical) listen(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch typ, _, err := l.in.Header(); {
+		case err != nil:
+			return
+		case bytes.IndexByte(unanswered, typ) >= 0:
+			if l.forward() != nil {
+				return
+			}
+		case !l.handOver(ctx):
+			return
+		}
+	}
+}
+
+var unanswered = []byte{wire.MsgCopyData, wire.MsgCopyDone, wire.MsgCopyFail, wire.MsgFlush, wire.MsgTerminate}
+
+// handOver waits until serve has taken the next message out of the input. It gives up if the client leaves first.
+func (l *logical) handOver(ctx context.Context) bool {
+	socket, _ := l.client.Raw.(interface{ Gone() bool })
+	for requests, tick := l.requests, time.Tick(goneChecks); ; {
+		select {
+		case requests <- struct{}{}:
+			requests = nil
+		case <-l.taken:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-tick:
+			if socket != nil && socket.Gone() {
+				return false
+			}
+		}
+	}
+}
+
+// forward passes the client's next message on.
+func (l *logical) forward() error {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	return l.in.Stream(sender{l.conn})
+}
+
+// take consumes the request that was handed over, and passes it on if it is to run.
+func (l *logical) take(runs bool) error {
+	defer func() { l.taken <- struct{}{} }()
+	if runs {
+		return l.forward()
+	}
+	return l.in.Stream(io.Discard)
+}
+
+// serve answers the client until the server ends. It returns nil if the client has been sent all that there was to say.
+func (l *logical) serve(ctx context.Context) (err error) {
+	defer l.finishWrite()
+	for err == nil {
+		if l.spoke == nil {
+			spoke := make(chan struct{})
+			l.spoke = spoke
+			go func() {
+				defer close(spoke)
+				_, _, _ = l.conn.R.Header() // the next read meets the same error
+			}()
+		}
+		select {
+		case <-l.spoke:
+			if _, err = l.next(); err == nil {
+				err = l.conn.R.Stream(l.out)
+			}
+		case <-l.requests:
+			err = l.answer(ctx)
+		}
+		err = errors.Join(err, l.out.Flush())
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, errTold) {
+		return l.out.Flush()
+	}
+	return err
+}
+
+// next waits for the server's next message, and leaves it unread.
+func (l *logical) next() (typ byte, err error) {
+	if l.spoke != nil {
+		<-l.spoke
+		l.spoke = nil
+	}
+	if !l.conn.R.Ready() {
+		if err := l.out.Flush(); err != nil {
+			return 0, err
+		}
+	}
+	typ, _, err = l.conn.R.Header()
+	return typ, err
+}

@@ -1,0 +1,246 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+const (
+	wroteSQL  = "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+	refuseSQL = "SELECT pg_catalog.current_setting('pgcarpool has refused a statement')"
+)
+
+// answer runs the request that was handed over.
+func (l *logical) answer(ctx context.Context) error {
+	select {
+	case <-l.cancelled: // it was for an earlier one
+	default:
+	}
+	typ, body, err := l.in.Peek()
+	k := writes
+	switch {
+	case err != nil && !errors.Is(err, wire.ErrTooLarge):
+		return err
+	case typ == wire.MsgSync:
+		k, l.skipping = inert, false
+	case l.skipping || typ != wire.MsgQuery && typ != wire.MsgFunctionCall: // a WAL sender has no extended protocol
+		l.skipping = true
+		return l.take(true)
+	case typ == wire.MsgFunctionCall: // nor this
+		k = inert
+	case err == nil:
+		k = kindOf(body)
+	}
+	succeeded, err := l.run(ctx, k)
+	if err != nil {
+		return err
+	}
+	if l.endWrite != nil && succeeded && l.tx == wire.TxIdle && l.tag() != "ROLLBACK" {
+		err = l.secure(backend.Barrier(func(sql string) error { _, err := l.ask(sql); return err }))
+	} else {
+		err = l.secureAside(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if l.tx == wire.TxIdle {
+		l.finishWrite()
+	}
+	return l.release(wire.AppendReadyForQuery(nil, l.tx))
+}
+
+// run takes a request up to its end, but for what it holds back.
+func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
+	watched := k == reads && l.endWrite == nil
+	wrapped := watched && l.tx == wire.TxIdle
+	if wrapped {
+		_, err = l.ask("BEGIN")
+	} else if k == writes {
+		err = l.beginWrite(ctx)
+	}
+	if failure := l.take(err == nil); failure != nil {
+		return false, failure
+	}
+	if err == nil {
+		succeeded, err = l.relayReplies(ctx, watched || l.endWrite != nil)
+	}
+	if watched && succeeded {
+		var wrote bool
+		if wrote, err = l.ask(wroteSQL); wrote && err == nil {
+			err = l.beginWrite(ctx)
+		}
+	}
+	if wrapped && succeeded && err == nil {
+		_, err = l.ask("COMMIT")
+	}
+	if err != nil {
+		succeeded, err = false, l.fail(err)
+	}
+	for wrapped && l.tx != wire.TxIdle && err == nil {
+		if _, err = l.ask("ROLLBACK"); wire.HasCode(err, wire.CodeCancelled) {
+			err = nil
+		}
+	}
+	return succeeded, err
+}
+
+// relayReplies passes a request's replies on, but for its ReadyForQuery. It holds the last success back if asked to.
+func (l *logical) relayReplies(ctx context.Context, holds bool) (succeeded bool, err error) {
+	for succeeded = true; ; {
+		typ, err := l.next()
+		trails := typ == wire.MsgParameterStatus || typ == wire.MsgNotificationResponse
+		if err == nil && len(l.held) > 0 && !trails && typ != wire.MsgNoticeResponse && typ != wire.MsgReadyForQuery {
+			if err = l.secureAside(ctx); err == nil { // another statement follows
+				err = l.release(nil)
+			}
+		}
+		switch {
+		case err != nil:
+		case typ == wire.MsgReadyForQuery:
+			err = l.readStatus()
+			return succeeded && err == nil, err
+		case typ == wire.MsgCommandComplete && holds, trails && len(l.held) > 0:
+			err = l.hold()
+		default:
+			succeeded = succeeded && typ != wire.MsgErrorResponse
+			err = l.conn.R.Stream(l.out)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+func (l *logical) readStatus() error {
+	_, body, err := l.conn.R.Next()
+	if err == nil && len(body) != 1 {
+		return wire.ErrMalformed
+	} else if err == nil {
+		l.tx = body[0]
+	}
+	return err
+}
+
+func (l *logical) hold() error {
+	typ, body, err := l.conn.R.Next()
+	l.held = wire.Append(l.held, typ, body)
+	return err
+}
+
+// tag returns that of the success which is held back, or "".
+func (l *logical) tag() string {
+	_, body, _, _ := wire.Cut(l.held)
+	return string(bytes.TrimSuffix(body, []byte{0}))
+}
+
+// release sends what is held back, and then more.
+func (l *logical) release(more []byte) error {
+	_, err := l.out.Write(append(l.held, more...))
+	l.held = l.held[:0]
+	return err
+}
+
+// ask runs a Query of the proxy's own, and reports whether it gave a row. What the server says unasked reaches the client.
+func (l *logical) ask(sql string) (row bool, failure error) {
+	l.sending.Lock()
+	err := l.conn.Write(wire.AppendQuery(nil, sql))
+	l.sending.Unlock()
+	for err == nil {
+		var typ byte
+		if typ, err = l.next(); err != nil {
+			break
+		} else if typ == wire.MsgReadyForQuery {
+			if err = l.readStatus(); err != nil {
+				break
+			}
+			return row, failure
+		}
+		var body []byte
+		switch typ, body, err = l.conn.R.Next(); {
+		case err != nil:
+		case typ == wire.MsgErrorResponse && wire.DecodeError(body).Fatal():
+			err = wire.DecodeError(body)
+		case typ == wire.MsgErrorResponse:
+			failure = wire.DecodeError(body)
+		case typ == wire.MsgNoticeResponse && backend.UndurableNotice(wire.DecodeError(body)):
+			failure = errUnreplicated
+		case typ == wire.MsgNoticeResponse, typ == wire.MsgParameterStatus, typ == wire.MsgNotificationResponse:
+			_, err = l.out.Write(wire.Append(nil, typ, body))
+		case typ == wire.MsgDataRow:
+			row = true
+		}
+	}
+	return false, err
+}
+
+var errUnreplicated = errors.New("the commit stopped waiting for a standby")
+
+// fail ends the request with an error that the server has not sent for it. An open transaction fails too.
+func (l *logical) fail(cause error) error {
+	e, ok := errors.AsType[*wire.Error](cause)
+	if errors.Is(cause, errUnreplicated) {
+		return l.secure(cause)
+	} else if !ok {
+		return cause
+	}
+	l.held = l.held[:0]
+	if _, err := l.out.Write(e.Append(nil)); err != nil {
+		return err
+	} else if e.Fatal() {
+		return errTold
+	}
+	if l.tx == wire.TxOpen {
+		if _, err := l.ask(refuseSQL); l.tx == wire.TxOpen {
+			return errors.Join(err, errTold)
+		}
+	}
+	return nil
+}
+
+// beginWrite waits out a pause, unless the transaction has written already.
+func (l *logical) beginWrite(ctx context.Context) (err error) {
+	if l.endWrite != nil {
+		return nil
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		select {
+		case <-l.cancelled:
+			stop(wire.Errorf(wire.CodeCancelled, "canceling statement due to user request"))
+		case <-ctx.Done():
+		}
+	}()
+	if l.endWrite, err = l.pool.BeginWrite(ctx); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (l *logical) finishWrite() {
+	if l.endWrite != nil {
+		l.endWrite()
+		l.endWrite = nil
+	}
+}
+
+// secureAside makes the commit that is held back durable, if there is one, while the connection has gone on to other work.
+func (l *logical) secureAside(ctx context.Context) error {
+	if tag := l.tag(); l.endWrite == nil || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
+		return nil
+	}
+	return l.secure(l.pool.BarrierFor(ctx, l.client.Login, l.conn.PID))
+}
+
+// secure takes the outcome of a barrier. Without one, the client cannot be told of its success.
+func (l *logical) secure(failure error) error {
+	if failure == nil {
+		return nil
+	}
+	l.held = wire.Uncertain().Append(l.held[:0])
+	return errors.Join(errTold, l.release(wire.AppendReadyForQuery(nil, wire.TxIdle)))
+}
