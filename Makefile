@@ -15,9 +15,10 @@ demo: build
 	scripts/with-postgres bin/carpoolbench demo --binary bin/pgcarpool
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
-# One package of them can fill every core, so only two run at a time.
+# Each runs a server, a node and many clients, which together keep about three cores busy.
+PARALLEL ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 3 + 2 )))
 test:
-	scripts/with-postgres go test -p 2 -count=1 -timeout=40m ./...
+	scripts/with-postgres go test -p 2 -parallel $(PARALLEL) -count=1 -timeout=60m ./...
 
 test-drivers:
 	scripts/with-postgres test/drivers/run

@@ -151,8 +151,12 @@ func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
 	if limit := c.row.lockTimeout; limit > 0 {
 		defer c.waiter.shorten(c.waiter.began+limit, stopToRunAlone)()
 	}
-	return c.waiter.wait(s.done, func() bool {
+	stop = c.waiter.wait(s.done, func() bool {
 		asked := s.asked.load()
 		return asked != 0 && c.engine.now() >= asked+patience
 	})
+	if stop == stopTimedOut && s.asked.load() != 0 { // the time went to the study, which a direct client is spared
+		return stopToRunAlone
+	}
+	return stop
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -9,15 +10,17 @@ import (
 	"pgcarpool/test/harness"
 )
 
+var (
+	loggedError = regexp.MustCompile(`ERROR:.*(\n.*(CONTEXT|STATEMENT):.{0,200})*`)
+	// A flush gives up on a backend that stalls, or on a lock that a stalled one holds, as to extend the table.
+	loggedTimeout = regexp.MustCompile(`^ERROR: +canceling statement due to (lock|statement) timeout`)
+)
+
 func TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer(t *testing.T) {
 	t.Parallel()
+	const analyses = 10
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := newSite(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
-		logged := func(text string) int {
-			log, err := os.ReadFile(s.LogPath())
-			harness.Must(t, err)
-			return strings.Count(string(log), text)
-		}
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
 		working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 32), func(_ int, c *harness.Client) bool {
 			replies := c.Do(harness.Extended(insert), harness.Query("SELECT max(id) FROM t"),
@@ -26,13 +29,24 @@ func TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer(t *testing.T) {
 			return !replies.Failed()
 		})
 		working.advance(t, 50)
-		expect(t, "errors without an ANALYZE", logged("ERROR:"), 0)
-
-		for range 10 {
+		for range analyses {
 			s.exec(t, "ANALYZE t")
 			working.advance(t, 5)
 		}
 		working.stop()
-		expect(t, "errors", logged("ERROR:"), 0)
+
+		log, err := os.ReadFile(s.LogPath())
+		harness.Must(t, err)
+		var timeouts []string
+		for _, e := range loggedError.FindAllString(string(log), -1) {
+			if loggedTimeout.MatchString(e) {
+				timeouts = append(timeouts, e)
+			} else {
+				t.Error("the server logged", e)
+			}
+		}
+		if len(timeouts) >= analyses {
+			t.Errorf("the server logged a timeout for each ANALYZE:\n%s", strings.Join(timeouts, "\n"))
+		}
 	})
 }

@@ -251,6 +251,19 @@ func TestNoRowWaitsForAStudy(t *testing.T) {
 	})
 }
 
+// The study does not end until the row has been answered, and the client's timeout passes before the row's patience.
+func TestSlowStudyTimesOutNoRow(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
+		reads, held := s.watchCatalogReads(), make(chan struct{})
+		reads.held.Store(&held)
+		client := s.proxied().With("options", "-c statement_timeout=900ms").Dial(t)
+		if replies := client.Do(harness.Query("INSERT INTO t VALUES (1)")); replies.Failed() {
+			t.Errorf("the row got:\n%v", replies)
+		}
+		close(held)
+	})
+}
+
 func TestDDLKeepsNoMemory(t *testing.T) {
 	t.Parallel()
 	const changes = 60

@@ -13,12 +13,14 @@ import (
 )
 
 // hardenedStage is a quiet stage on whose twins a superuser has run sql.
-func hardenedStage(t *testing.T, pg *harness.Postgres, sql string) *stage {
-	s := quietStage(t, pg)
-	for _, db := range []harness.Target{s.direct, s.behind} {
-		db.As(pg.Admin().User, "").Exec(t, sql)
+func hardenedStage(sql string) stageMaker {
+	return func(t *testing.T, pg *harness.Postgres, args ...string) *stage {
+		s := quietStage(t, pg, args...)
+		for _, db := range []harness.Target{s.direct, s.behind} {
+			db.As(pg.Admin().User, "").Exec(t, sql)
+		}
+		return s
 	}
-	return s
 }
 
 func TestHardenedCatalog(t *testing.T) {
@@ -47,7 +49,7 @@ func TestHardenedCatalog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-				play(t, hardenedStage(t, pg, c.sql), slices.Concat(ordinary, c.more), true)
+				playMerged(t, hardenedStage(c.sql), pg, slices.Concat(ordinary, c.more), true)
 			})
 		})
 	}

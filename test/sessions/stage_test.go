@@ -40,6 +40,9 @@ type stage struct {
 	lastOID int            // of the objects that the twins share
 }
 
+// stageMaker sets up a stage whose proxy has these arguments.
+type stageMaker func(t *testing.T, pg *harness.Postgres, args ...string) *stage
+
 // quietStage starts a proxy that has no other clients.
 func quietStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
 	createRoles(t, pg)
