@@ -255,3 +255,9 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts` have their forms studied first | The old ones were wrong. The first is as strict. The second is **a little weaker:** it does not count a driver's first rows on a cold node |
 | `TestRowBehindStalledProbesIsRefusedInTime` has a query without a call | The old one could no longer reach its demand. As strict: it fails if the time for which a client was not read stops counting |
 | Two tests wait until a link is frozen | The old ones were wrong. As strict |
+
+## Changed with the fixes to waiting rows
+
+| Change | Reason |
+|---|---|
+| `TestLockedKeysTimeOutNoOtherUpsert` runs under a fake clock, in internal/merge | The old one checked speed: it wanted answers within 250 ms, where a starved machine took 110 ms at the median. The new one has the same clients, keys and timeout, also a slower server and a timeout of 50 ms, and allows no timeout where the old allowed 200. `TestReturningWaitersStopNoOtherUpsert` keeps the load on a real server, with no timeout for the free rows |

@@ -230,7 +230,7 @@ func (c *Client) collect() {
 			}
 		}
 		if row.outcome != Committed && row.outcome != Uncertain && row.outcome != Refused {
-			c.result, row.ranAlone = *stop, false
+			c.result, row.ranAlone = row.stopped(stop), false
 			c.result.Description = v.description
 			return
 		}
@@ -245,7 +245,7 @@ func (c *Client) collect() {
 		c.result.Err = errUncertain
 	case Replay:
 		if stop := c.waiter.interrupted(); stop != nil {
-			c.result, row.ranAlone = *stop, false
+			c.result, row.ranAlone = row.stopped(stop), false
 		}
 	}
 }
@@ -253,6 +253,10 @@ func (c *Client) collect() {
 // extend gives more time to a row that is not stored, if alone it would not have run out, and reports whether it did.
 func (c *Client) extend(stop *Result) bool {
 	w, row := &c.waiter, &c.row
+	// The flush ahead of it may be waiting for another row's lock, which shows only when that ends.
+	if q := row.queue.Load(); stop == stopTimedOut && row.lost == 0 && row.blockedAt == 0 && !row.reprieved && q != nil {
+		row.lost, row.reprieved = max(0, q.waitsTill.load()-c.engine.now()), true
+	}
 	switch {
 	case stop == stopOverdue && row.stalled: // it was sent in time, and alone it would have outlasted the stall
 		w.limit(c.engine.now() + c.engine.config.ParkTimeout)

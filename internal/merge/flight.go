@@ -25,6 +25,7 @@ type flight struct {
 	careful   bool          // its queue asks for a statement for each row
 	serial    bool          // its queue's rows share hot keys
 	hurried   bool          // it has met a blocked row, and others are likely
+	faulted   bool          // a row has rolled back one of its flushes
 	repeats   int           // of the most frequent key
 	report    batch.Report
 
@@ -44,7 +45,7 @@ var flights = sync.Pool{New: func() any { return new(flight) }}
 // board gives the flight that the queue has reserved its backend, if there is one, and its batch.
 func (q *queue) board(l lease) *flight {
 	f := flights.Get().(*flight)
-	f.engine, f.queue, f.backend, f.hurried, f.repeats = q.engine, q, l, false, 0
+	f.engine, f.queue, f.backend, f.hurried, f.faulted, f.repeats = q.engine, q, l, false, false, 0
 	f.takeBatch()
 	return f
 }
@@ -186,6 +187,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
 
+	f.queue.waitsTill.store(began + 2*job.LockWait)
 	f.inFlight = group.Rows
 	result := f.backend.Flush(job)
 	f.inFlight = nil
@@ -195,21 +197,26 @@ func (f *flight) flush(group batch.Group[*row]) {
 	left := group.Rows[result.Sent:]
 	group.Rows = group.Rows[:result.Sent]
 	f.measure(group.Rows, &result, e.now()-began)
-	f.excuse(group.Rows, &result, e.now()-began)
+	f.excuse(group.Rows, &result, began)
 	f.recover(batch.Recover(group, result.Outcome), &result)
 	f.settle(left)
 }
 
-// excuse notes the time that the flight's rows have lost to a flush which one of them has rolled back, unless it is known to be that one.
-func (f *flight) excuse(sent []*row, result *flush.Result, took time.Duration) {
-	if result.End != batch.RolledBack || !result.NoTurn && !slices.Contains([]batch.Cause{batch.TooLong, batch.BadRow, batch.BlockedRow}, result.Cause) {
+// excuse notes the time that rows have lost to a flush which one of them has rolled back, or which makes up for that.
+// Those are the flight's own, but for one that is known to be at fault, and those that are parked behind it.
+func (f *flight) excuse(sent []*row, result *flush.Result, began time.Duration) {
+	f.faulted = f.faulted || result.End == batch.RolledBack &&
+		(result.NoTurn || slices.Contains([]batch.Cause{batch.TooLong, batch.BadRow, batch.BlockedRow}, result.Cause))
+	if !f.faulted {
 		return
 	}
+	now := f.engine.now()
 	for _, r := range f.rows {
 		if r.flight.Load() == f && (!result.Named || r != sent[result.First]) {
-			r.lost += took
+			r.lose(began, now)
 		}
 	}
+	f.queue.excuse(began, now)
 }
 
 // recover does what the recovery of a flush says.
@@ -239,6 +246,9 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 	f.suspects = append(f.suspects, next.Alone...)
 	f.hurried = f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
 	for _, r := range next.Blocked {
+		if result.Named {
+			r.noteContext(result.Err)
+		}
 		if now := f.engine.now(); !f.serial || r.shape.table.isBlocked(now) { // a hot key is likely another flush's
 			r.shape.table.noteKey(r, true, now)
 		}

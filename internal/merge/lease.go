@@ -23,6 +23,7 @@ type lease interface {
 	Flush(*flush.Job) flush.Result
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
 	AwaitLock(s *flush.Shape, wait, now time.Duration) error
+	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() int
 	Rest()
 	Lost() bool

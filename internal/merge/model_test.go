@@ -30,6 +30,7 @@ type database struct {
 	cores           chan struct{}
 	fixed, perRow   time.Duration // of a core
 	commit, perRead time.Duration // spent waiting
+	upserts         bool          // a row's number is its key
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -38,6 +39,8 @@ type database struct {
 	written int64
 	flushes int
 	waits   batch.Waits
+	// searches are the times of those for stuck flushes.
+	searches []time.Time
 	// bad says whether a row fails, and lockedTill until when it must wait.
 	bad        func(row int) bool
 	lockedTill func(row int) time.Time
@@ -159,8 +162,15 @@ func (l *modelLease) cancel()    { close(l.cancelled) }
 func (l *modelLease) release()   { <-l.free }
 func (l *modelLease) discard()   { <-l.free }
 
-func (l *modelLease) Rest()                {}
-func (l *modelLease) EndStuckFlushes() int { return 0 }
+func (l *modelLease) Rest()                        {}
+func (l *modelLease) ServerEndsStuckFlushes() bool { return false }
+
+func (l *modelLease) EndStuckFlushes() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.searches = append(l.searches, time.Now())
+	return 0
+}
 
 func (l *modelLease) AwaitLock(*flush.Shape, time.Duration, time.Duration) error { return nil }
 
@@ -303,6 +313,9 @@ func newNode(t *testing.T, d *database, backends int) *Engine {
 		binding:     &plan.Binding{Sources: []plan.Source{{Codec: value.Codec{From: text.OID, To: text}}}},
 		description: new(Description),
 	}}
+	if d.upserts {
+		v.plan.Conflict, v.plan.Keys = plan.DoUpdate, [][]int{{0}}
+	}
 	e.cache.complete(e, template, v)
 	template.verdict.Store(v)
 	return e

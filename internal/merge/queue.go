@@ -15,6 +15,8 @@ type queue struct {
 	engine *Engine
 	key    queueKey
 	scope  scope
+	// waitsTill is when its latest flush will have given up a lock, should it meet one.
+	waitsTill instant
 
 	mu         sync.Mutex // guards the rest
 	rows       batch.Queue[*row]
@@ -96,6 +98,15 @@ func (q *queue) withdraw(r *row) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.rows.Withdraw(r)
+}
+
+// excuse notes that the parked rows have lost the given span to another row's fault.
+func (q *queue) excuse(from, till time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, e := range q.rows.Parked() {
+		e.Row.lose(from, till)
+	}
 }
 
 // take cuts the batch of the flight that was reserved.

@@ -29,6 +29,9 @@ type row struct {
 	lockTimeout time.Duration
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
 	blockedAt   time.Duration // when it began to wait for a lock; zero if it has not
+	blockedIn   string        // the server's context for that wait
+	lostTill    time.Duration // see lose
+	reprieved   bool          // see Client.extend
 	setbacks    int           // see maxSetbacks
 
 	attempt
@@ -55,6 +58,12 @@ type attempt struct {
 	unbound  bool
 	batch    int // how many rows left the queue with it
 	parked   time.Duration
+}
+
+// lose adds a span to the row's lost time, as far as that has not been counted.
+func (r *row) lose(from, till time.Duration) {
+	r.lost += max(0, till-max(from, r.arrived, r.lostTill))
+	r.lostTill = max(r.lostTill, till)
 }
 
 // giveBack returns the row, whose outcome is set, to its client.
@@ -136,6 +145,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks, r.blockedAt = nil, nil, nil, flush.Original{}, nil, 0, 0, 0
+	r.blockedIn, r.reprieved = "", false
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

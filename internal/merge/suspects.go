@@ -56,6 +56,7 @@ func (e *Engine) judge(r *row, v flush.Verdict) (outcome Outcome, waits bool) {
 		r.shape.table.record(v.Err, now)
 		return replan, false
 	case wire.HasCode(v.Err, wire.CodeLockTimeout) && now < r.lockDeadline():
+		r.noteContext(v.Err)
 		return 0, true
 	case wire.HasCode(v.Err, wire.CodeCancelled) && !r.abandoned.Load() && now < r.deadline: // not for its client's reasons
 		return Replay, false
@@ -72,6 +73,23 @@ func (e *Engine) judge(r *row, v flush.Verdict) (outcome Outcome, waits bool) {
 
 // noteBlocked records that the row has been waiting for a lock since the given time, if not longer.
 func (r *row) noteBlocked(since time.Duration) { r.blockedAt = cmp.Or(r.blockedAt, since) }
+
+// noteContext takes the error of a wait for a lock that a statement with only this row has given up.
+func (r *row) noteContext(err error) {
+	if e, refused := wire.Refusal(err); refused && e.Code == wire.CodeLockTimeout {
+		r.blockedIn = e.Where
+	}
+}
+
+// stopped returns the result of a row that stops waiting. A timeout or a cancel says where, as the server's would.
+func (r *row) stopped(why *Result) Result {
+	result := *why
+	if why.Err != nil && why.Err.Code == wire.CodeCancelled && r.blockedIn != "" {
+		e := *why.Err
+		e.Where, result.Err = r.blockedIn, &e
+	}
+	return result
+}
 
 // lockDeadline returns when the client's own lock_timeout passes.
 func (r *row) lockDeadline() time.Duration {

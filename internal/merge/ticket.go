@@ -105,13 +105,11 @@ func (e *Engine) standInLine(ctx context.Context, s scope, waited time.Duration,
 	if err != nil {
 		return nil, err
 	}
+	defer e.watchWait(l, s, waited)()
 	if !e.runCancellable(ctx, l, func() { err = wait(l, min(max(2*waited, time.Second), longest)) }) {
 		return nil, errors.Join(errNoRoom, ctx.Err())
 	}
 	if err != nil {
-		if l.Rest(); isLockTimeout(err) {
-			e.endStuckFlushes(l, waited)
-		}
 		l.release()
 		return nil, err
 	}

@@ -22,8 +22,7 @@ import (
 // Upserts of one key would go on waiting for each other once the lock has gone. So only one of them has a turn at a time,
 // and when that commits the others go back to their queue.
 type waitingRoom struct {
-	engine   *Engine
-	searched instant // for stuck flushes
+	engine *Engine
 
 	mu      sync.Mutex // guards the rest, and the turns of its rows
 	rows    []*row     // that have no turn just now
@@ -175,28 +174,13 @@ func (w *waitingRoom) turn(ctx context.Context, r *row, length time.Duration) fl
 	}
 	now := e.now()
 	r.Own.Retried = now+2*length < min(r.deadline, r.lockDeadline())
+	defer e.watchWait(l, r.scope.Value(), now-r.blockedAt)()
 	verdict := flush.Verdict{End: batch.Uncertain, Err: contain.ErrPanic}
 	if e.runCancellable(ctx, l, func() { verdict = l.RunAlone(&r.Row, length, now) }) {
-		if verdict.Waited {
-			e.endStuckFlushes(l, e.now()-r.blockedAt)
-		}
 		l.release()
 	}
 	r.Own.Retried = false
 	return verdict
-}
-
-// endStuckFlushes looks, now and then, for a paused node's flush behind a lock that has been waited for so long.
-func (e *Engine) endStuckFlushes(l lease, waited time.Duration) {
-	const interval = time.Second
-	now := e.now()
-	if waited < flush.StuckAfter || now < e.waitingRoom.searched.load()+interval {
-		return
-	}
-	e.waitingRoom.searched.store(now)
-	if n := l.EndStuckFlushes(); n > 0 {
-		e.log.Warn("ended flushes that a node had left half sent", "backends", n)
-	}
 }
 
 // lend sets a backend aside for one long wait that is no row's turn, if there is one to spare, and says how long that may be.

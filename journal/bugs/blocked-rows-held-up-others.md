@@ -14,4 +14,4 @@ backends. Their keys are remembered and skip the flush, and flushes of that tabl
 
 **Cost.** A row that only polls notices the end of its lock a little late.
 
-**Test.** `TestWaitersStopNoOtherRow`, `TestEachWaiterGetsItsTurn` and `TestLockedKeysTimeOutNoOtherUpsert` in test/merging.
+**Test.** `TestWaitersStopNoOtherRow`, `TestEachWaiterGetsItsTurn` and `TestReturningWaitersStopNoOtherUpsert` in test/merging, and `TestLockedKeysTimeOutNoOtherUpsert` in internal/merge.

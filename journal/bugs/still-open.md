@@ -22,6 +22,5 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-terminating-only-backend-ends-client-with-older-password` | With one backend, its end cannot be told from a purge of the role after a change of password |
 | `wrong-upserts-of-one-key-share-an-xmin` | Two upserts of one key may be separate statements of one flush |
 | `wrong-parallel-dump-still-pins` | Each job makes a setting by a computed name, which pins its backend |
-| `wrong-very-short-timeout-has-no-context` | The timeout ends while the row's flush still waits, before the row has run alone |
 | `hang-commit-prepared-stuck-when-an-insert-also-waits` | Another waiting queue takes the [spare place](commit-prepared-found-no-backend.md) first |
 | `hang-duplicate-row-waits-for-a-parent-it-does-not-need` | A waiting row asks for its parent tables' locks before it runs |

@@ -12,7 +12,8 @@
 | `TestUpsertsOnKeysOfUnknownEqualityDoNotDeadlock` | Too many rollbacks | Flushes that had failed on keys such as `lower(k)` recovered side by side, in no common order | [They go to one stripe](../one-flush.md#rows-that-wait-for-a-lock) |
 | `TestInserts`, with six real drivers, at a load average of 400 | No shared commit within 60 s | Four processes were told to insert in turn, and on so busy a machine each row had left before the next came | The test was wrong. It locks the table until all four rows are parked, and still demands that each client share a commit |
 | `TestShortCampaign`, once | An unsent insert was uncertain, with 08006 | A fault in the system | [Fixed](state-lost-with-an-untested-backend.md) |
-| `TestLockedKeysTimeOutNoOtherUpsert`, once, at a load average over 200 | 153 of 2,796 upserts on free keys outlasted 250 ms | Inferred: a free row that shares a flush with a newly blocked one is sent again, and that run got through a sixth of the usual rows. The test's lone direct control sees only longer stalls. On two cores, four runs had none in 62,896 | None. The test is unchanged |
+| `TestLockedKeysTimeOutNoOtherUpsert`, twice, at a load average over 200 | 153 of 2,796 upserts on free keys outlasted 250 ms | [A fault in the system](parked-rows-timed-out-behind-blocked-ones.md), and a test of speed | The fault is fixed, and the test runs under a fake clock |
+| `TestStuckFlushReleasesItsLocks`, once, at a load average of 290 | The key was free after 21.2 s | A fault in the system | [Fixed](stuck-flush-was-looked-for-too-seldom.md) |
 | `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts`, once each, at a load average of 350 | The flush to be stuck never came; 39 of 40 rows merged | Inferred: a form's first row waits a second for its study, and then runs alone in its session | Both have the form studied first. Their demands are unchanged |
 | `TestCancelDuringAScrubIsForAStatementThatHasArrived`, once | No reply | The relay tells of a freeze before it applies it, so the test could resume the link first | It waits until the link is frozen |
 | `TestRowBehindStalledProbesIsRefusedInTime`, every time | Its set-up never got an answer ahead of the scrub | A simple Query with a call, here `count`, [now waits for the scrub's test](select-that-writes-was-taken-for-a-read.md) | Its query has no call. The stall, the limit and the demands are unchanged |

@@ -77,6 +77,11 @@ func TestFormsOfALockedTableWaitTogether(t *testing.T) {
 
 // On a busy machine the time may be up before the row has its turn, so each try has a table that the node has never seen blocked.
 func TestShortTimeoutOfABlockedUpsertHasTheServersContext(t *testing.T) {
+	// The shorter one ends while the row's flush still waits.
+	eachNamed(t, map[string]string{"before its turn": "10", "in its turn": "90"}, testShortTimeout)
+}
+
+func testShortTimeout(t *testing.T, timeout string) {
 	eachStage(t, nil, func(t *testing.T, s *stage) {
 		holder, tries := s.direct.Dial(t), 0
 		harness.Eventually(t, "a timeout that names the row", func() bool {
@@ -90,7 +95,7 @@ func TestShortTimeoutOfABlockedUpsertHasTheServersContext(t *testing.T) {
 			holder.MustQuery(t, "BEGIN; UPDATE "+table+" SET n = 0")
 			defer holder.MustQuery(t, "ROLLBACK")
 			before := s.metrics()
-			if client.Query("SET statement_timeout = 90").Failed() {
+			if client.Query("SET statement_timeout = " + timeout).Failed() {
 				return false
 			}
 			replies := client.Query(upsert)

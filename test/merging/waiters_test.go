@@ -2,7 +2,7 @@ package merging
 
 import (
 	"fmt"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,47 +74,37 @@ func TestWaitersStopNoOtherRow(t *testing.T) {
 	})
 }
 
-// Clients of the locked keys time out and come back, so new waiters never stop arriving.
-func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
-	eachStage(t, []string{waiterSchema, "CREATE TABLE control (k int)"}, func(t *testing.T, s *stage) {
-		const locked, timeout = 20, 250 * time.Millisecond
-		impatient, control := s.proxied().With("statement_timeout", fmt.Sprint(timeout.Milliseconds())), s.crowd(s.direct, 1)
-		free, waiters := s.crowd(impatient, 100), s.crowd(impatient, 3*locked)
-		freeRow := func(n int) harness.Step { return waiterRow(waiterUpsert, 1+n%5000, 1, 0) }
-		s.crowd(s.proxied(), 1).warm(freeRow)
+// Clients of the locked keys time out and come back, so new waiters never stop arriving. How long the other
+// rows take is up to the machine, so TestLockedKeysTimeOutNoOtherUpsert in internal/merge checks that under a fake clock.
+func TestReturningWaitersStopNoOtherUpsert(t *testing.T) {
+	eachStage(t, []string{waiterSchema}, func(t *testing.T, s *stage) {
+		const locked, freeRows = 20, 5000
+		free, waiters := s.crowd(s.proxied(), 100), s.crowd(s.proxied().With("statement_timeout", "250"), 3*locked)
+		freeRow := func(n int) harness.Step { return waiterRow(waiterUpsert, n, 1, 0) }
+		free.warm(freeRow)
 		s.hold(fmt.Sprintf("SELECT FROM t WHERE k BETWEEN %d AND 0 FOR UPDATE", 1-locked))
 
-		var done atomic.Bool
-		var running sync.WaitGroup
-		var waited []exchange
-		running.Go(func() {
-			defer done.Store(true)
-			waited = waiters.send(10*len(waiters.clients), func(n int) harness.Step { return waiterRow(waiterUpsert, -(n % locked), 1, 0) })
-		})
-		// Direct inserts, which the node cannot delay, show when the machine itself is slow.
-		var stalls []exchange
-		running.Go(func() {
-			stalls = control.sendWhile(func() bool { return !done.Load() }, numbered("INSERT INTO control VALUES ($1)"))
-			stalls = slices.DeleteFunc(stalls, func(e exchange) bool { return e.answered.Sub(e.sent) < timeout/5 })
-		})
-		made := free.sendWhile(func() bool { return !done.Load() }, freeRow)
-		running.Wait()
-		expectCodes(t, waited, func(int) string { return "57014" })
-		timedOut, inStalls := 0, 0
-		for _, e := range made {
-			switch {
-			case !e.replies.Failed():
-			case e.replies.Code() != "57014":
-				t.Fatal(e.replies)
-			case slices.ContainsFunc(stalls, func(stall exchange) bool { return stall.sent.Before(e.answered) && e.sent.Before(stall.answered) }):
-				inStalls++
-			default:
-				timedOut++
+		var waits, made atomic.Int64
+		more := func(count *atomic.Int64) func() bool { // each crowd goes on until the other has done its part too
+			return func() bool {
+				count.Add(1)
+				return waits.Load() <= 10*int64(len(waiters.clients)) || made.Load() <= freeRows
 			}
 		}
-		t.Logf("%d of %d upserts on free keys timed out, and %d more while the machine was slow", timedOut, len(made), inStalls)
-		if timedOut > 2*len(free.clients) || timedOut > len(made)/20 {
-			t.Error("want next to none")
+		var running sync.WaitGroup
+		var waited []exchange
+		before := s.metrics()
+		running.Go(func() {
+			defer waits.Store(math.MaxInt32)
+			waited = waiters.sendWhile(more(&waits), func(n int) harness.Step { return waiterRow(waiterUpsert, -(n % locked), 1, 0) })
+		})
+		stored := free.sendWhile(more(&made), freeRow)
+		made.Store(math.MaxInt32)
+		running.Wait()
+		expectCodes(t, waited, func(int) string { return "57014" })
+		expectCodes(t, stored, nil)
+		if merged := s.metrics().Since(before).Inserts("merged"); merged < len(stored)*9/10 {
+			t.Errorf("only %d of %d upserts on free keys merged", merged, len(stored))
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	}
 	if limit := 2*lockWait + workTime; r.Own.Timeout > 0 && r.Own.Timeout < limit {
 		p.set("statement_timeout", milliseconds(r.Own.Timeout))
-	} else if lockWait > longestWaits {
+	} else if lockWait > longestWaits || r.Own.Retried { // after a timeout it would wait in its session, out of sight
 		p.set("statement_timeout", milliseconds(limit))
 	}
 	if r.Own.SearchPath != "" {

@@ -111,17 +111,17 @@ func (p *program) takeTurn() {
 // StuckAfter is how long a flush may wait for the rest of its messages before others end it.
 const StuckAfter = 5 * time.Second
 
-const endStuckSQL = `SELECT pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.pg_stat_get_activity(NULL)
+const endStuckSQL = `SELECT pg_catalog.count(pg_catalog.pg_terminate_backend(pid))::pg_catalog.text FROM pg_catalog.pg_stat_get_activity(NULL)
 WHERE application_name = 'pgcarpool flush' AND wait_event = 'ClientRead' AND xact_start IS NOT NULL
   AND query_start < pg_catalog.now() - $1::pg_catalog.interval AND pg_catalog.pg_has_role(usesysid, 'USAGE')
   AND datid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
 
-// EndStuckFlushes ends this role's flushes whose nodes have stopped in the middle of them, unless the server
-// does so itself. It returns how many there were. A node that resumes learns the true outcome, or that it is uncertain.
+// ServerEndsStuckFlushes reports whether there is no need for EndStuckFlushes.
+func (b *Backend) ServerEndsStuckFlushes() bool { return b.conn.TransactionLimit() > 0 }
+
+// EndStuckFlushes ends this role's flushes whose nodes have stopped in the middle of them.
+// It returns how many there were. A node that resumes learns the true outcome, or that it is uncertain.
 func (b *Backend) EndStuckFlushes() (ended int) {
-	if b.lost || b.conn.TransactionLimit() > 0 {
-		return 0
-	}
 	count, _ := b.Query(endStuckSQL, StuckAfter.String()) // without the right, rows wait on
 	ended, _ = strconv.Atoi(string(count))
 	return ended
