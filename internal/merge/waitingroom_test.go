@@ -42,11 +42,17 @@ func TestStuckFlushIsLookedForAllThroughAWait(t *testing.T) {
 // Clients of the locked keys time out and come back, so new waiters never stop arriving. The clock is the model's.
 func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
 	const locked, waiters, free, ms = 20, 60, 100, time.Millisecond
-	for _, c := range []struct{ slower, timeout time.Duration }{{1, 250 * ms}, {15, 250 * ms}, {1, 50 * ms}} {
+	for _, c := range []struct {
+		slower  float64
+		timeout time.Duration
+	}{{1, 250 * ms}, {15, 250 * ms}, {1, 50 * ms}} {
 		slower, timeout := c.slower, c.timeout
 		synctest.Test(t, func(t *testing.T) {
 			d, began := newDatabase(1, 4), time.Now()
-			d.upserts, d.fixed, d.perRow, d.commit = true, slower*d.fixed, slower*d.perRow, slower*d.commit
+			d.upserts = true
+			for _, cost := range []*time.Duration{&d.fixed, &d.perRow, &d.commit} {
+				*cost = time.Duration(slower * float64(*cost))
+			}
 			d.lockedTill = func(n int) time.Time { return map[bool]time.Time{true: began.Add(time.Hour)}[n <= locked] }
 			e := newNode(t, d, 24)
 			var (
@@ -68,7 +74,7 @@ func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
 			}
 			wg.Wait()
 			if timedOut.Load() > 0 {
-				t.Errorf("with a timeout of %v and a server %d times slower, %d of %d upserts on free keys failed", timeout, slower, timedOut.Load(), made.Load())
+				t.Errorf("with a timeout of %v and a server %v times slower, %d of %d upserts on free keys failed", timeout, slower, timedOut.Load(), made.Load())
 			}
 			time.Sleep(time.Minute) // for the timers that are left
 		})
