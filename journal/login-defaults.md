@@ -39,7 +39,7 @@ Noticing only the changes that pass through the node was rejected: migrations mo
 Sessions' backends follow a reload as direct ones do, and a client is told whatever its backend reports differently from what it last heard.
 A flush cannot work that way, since the report comes after its commit. So it is given the values that its clients were told as
 explicit settings, which a reload does not touch. The node then only has to be prompt, and no longer exact: the health check reads
-`pg_conf_load_time()` twice a second.
+`pg_conf_load_time()` twice a second, and [so does each flush](bugs/reload-was-not-reported.md).
 
 ## The decoy
 

@@ -68,6 +68,8 @@ func (s *session) workDocked() bool {
 		if st := s.inserting; st != nil {
 			if progress := s.merger.Progress(); progress != merge.Stored {
 				return progress == merge.Underway
+			} else if s.watched.Stale() { // its answer must tell of that
+				return false
 			}
 			s.inserting = nil
 			if _, err := s.answerInsert(&s.current, st); err != nil {

@@ -273,6 +273,7 @@ func (s *session) finish(r *request) error {
 		s.statements.Recycle(s.statements.Put(s.bind.Statement, nil))
 	}
 	if r.syncs {
+		s.reportReload()
 		return s.ready()
 	}
 	return s.sendReplies()

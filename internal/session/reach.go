@@ -46,6 +46,7 @@ func (s *session) reachOf(summary *classify.Summary) *hint.Reach {
 func (s *session) account(summary *classify.Summary) {
 	l := s.link
 	l.reach.Add(&s.reached)
+	s.catalog.NoteShown(summary.Shows)
 	if s.reached.Unread {
 		l.reach.Effects |= classify.Unknown
 	}

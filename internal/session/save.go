@@ -127,15 +127,15 @@ func (s *session) collect(before hint.Moment) error {
 		r.Effects |= classify.Draws
 	}
 	l.thorough = r.Effects&classify.Unknown == classify.Unknown
+	var unasked error
 	if l.thorough {
-		effects, err := hint.Extensions(s.askCatalog)
-		if r.Effects |= effects; err != nil {
-			r.Effects |= classify.Taints
-		}
+		var effects classify.Effects
+		effects, unasked = hint.Extensions(s.askCatalog)
+		r.Effects |= effects
 	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
 	l.unfit = l.unfit || l.thorough && s.mayKeepTypes()
-	if r.Effects.Has(classify.Opaque) {
+	if r.Effects.Has(classify.Opaque) || r.Effects.RunsData() && s.takeSparePin() {
 		s.holds |= carry.Opaque
 	}
 	if l.thorough {
@@ -165,13 +165,20 @@ func (s *session) collect(before hint.Moment) error {
 	if s.settings != settings {
 		s.holds &^= carry.Setting // the scrub finds out anew
 	}
-	if err = cmp.Or(err, unsettled); err != nil {
+	if err = cmp.Or(err, unsettled, unasked); err != nil {
 		return err
 	}
 	if r.Effects.Has(classify.Holds|classify.MayHold|classify.Creates) || s.holds != 0 && r.Effects.Has(classify.Releases) {
 		return s.probeHolds()
 	}
 	return nil
+}
+
+// takeSparePin is for a client that only may need one. It reports whether pins are plenty, and the backend now counts as one.
+func (s *session) takeSparePin() bool {
+	atOnce, stop := context.WithCancel(s.ctx)
+	stop()
+	return s.lease.Count(atOnce) == nil && s.m.pool.FewPins()
 }
 
 func (s *session) probeHolds() error {

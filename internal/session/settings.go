@@ -97,6 +97,14 @@ func (s *session) followReload() bool {
 	return s.parsing == parsing
 }
 
+// reportReload ends an answer that no backend of the session's own has given with the news of a reload, as a server
+// would. The client then writes its next statement for the new values.
+func (s *session) reportReload() {
+	if s.watched.Stale() && !s.docked && !s.m.pool.Down() {
+		s.followReload()
+	}
+}
+
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *pool.Profile) {
 	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
@@ -257,7 +265,7 @@ func (s *session) probeAllSettings() error {
 	if err := s.survey(func() error { return s.catalog.Resurvey(s.askCatalog, &l.signs) }); err != nil {
 		return err
 	}
-	state.Add(&classify.State{Guesses: s.catalog.Customs()})
+	state.Add(&classify.State{Guesses: slices.Concat(s.catalog.Customs(), s.catalog.Shown())})
 	l.absent = absence{}
 	if len(state.Guesses) > 0 {
 		rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(state.Guesses) + `) n

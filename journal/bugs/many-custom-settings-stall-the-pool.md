@@ -1,10 +1,14 @@
 # Thousands of custom settings stall other clients
 
-Case: `hang-many-custom-settings-stall-other-clients`. Found by a model testing settings, notifications and cancels.
+Cases: `hang-many-custom-settings-stall-other-clients`, `hang-two-clients-with-many-custom-settings-stall-others`. Found by a model testing settings, notifications and cancels.
 
 **How it showed.** One client made 10,000 custom settings, and each statement of another role then waited for about a second.
 
-**Cause.** `Conn.Suits` searches all of a client's settings for each custom name, and the pool calls it under its one lock.
+**Cause.** `Conn.Suits` searched all of a client's settings for each custom name, and the pool calls it under its one lock.
 
-**Open.** The case passes, but that search is still there, and we did not find out why one client no longer shows it. With two such clients, a tenth of
-another role's statements waited 1.4 s or more, on 15 and 18. No test covers it.
+**Fix.** A backend's names are kept sorted, and compared with a client's in one pass. With two such clients a tenth of the other role's statements
+had waited 1.4 s or more. Now the longest waited 18 ms.
+
+**Cost.** None.
+
+**Test.** `TestBackendWithManyCustomSettingsSuitsOnlyThoseWhoHaveAll` in internal/upstream/backend, which the old search would not finish.

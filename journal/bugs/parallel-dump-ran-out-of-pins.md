@@ -1,6 +1,6 @@
 # A parallel pg_dump ran out of pins
 
-Case: `wrong-pg-dump-with-ten-jobs-fails`. Found by a model testing the operator's tools.
+Cases: `wrong-pg-dump-with-ten-jobs-fails`, `wrong-parallel-dump-still-pins`. Found by a model testing the operator's tools.
 
 **How it showed.** `pg_dump --jobs 10` failed through an idle node.
 
@@ -9,8 +9,8 @@ Case: `wrong-pg-dump-with-ten-jobs-fails`. Found by a model testing the operator
 **Fix.** The budget [follows what the server has free](../shared-budget.md#sizing-from-the-server), about two thirds of it may be pinned, and a
 statement waits for a pin.
 
-**Cost.** Each job takes a pin as well as a backend.
+That left 18 jobs without pins on 24 backends. But the statement ends in `FROM pg_settings WHERE name = '..'`, so its name is now taken from there, and it pins nothing.
 
-**Test.** `TestParallelDumpWorksWithDefaultSettings` in test/access.
+**Cost.** None.
 
-**Left.** A computed name still pins. With `max-backends` at 24, 18 jobs can get 53300, although 22 backends would serve their transactions.
+**Test.** `TestParallelDumpWorksWithDefaultSettings` in test/access, and "a setting is made only if .." in test/sessions/testdata/unmovable.txt.

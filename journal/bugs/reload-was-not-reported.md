@@ -8,8 +8,12 @@ Case: `loss-reloaded-time-zone-is-not-reported`. Found by a model's earlier test
 
 **Fix.** See [login-defaults](../login-defaults.md#reloads).
 
-**Not fixed.** A node learns of a reload up to half a second late. An answer within that time lacks the news, so the client's *next* statement is the one that
-is written for the old zone and read in the new, as the first after a reload is directly. The case fails if the node learns between its two rounds.
-Running that statement under the old zone was rejected on paper: it would be wrong for a client that ignores the reports, however much later it comes.
+A node then still learnt of a reload up to half a second late, so an answer could lack the news and the *next* statement be read in another zone than it was written for.
+Now each flush also reads `pg_conf_load_time()`, and its rows' clients get the news with their answers. So do pings and a deferred `BEGIN`, which had never brought it.
 
-**Test.** `TestReloadOfTheServerReachesEveryClient` in test/sessions, and `TestServerReloadReachesEveryClientAndItsInserts` in test/access.
+**Cost.** One more column in each flush. After a reload, answers wait for a look-up of the new values, once for each flush backend that notices.
+
+**What differs.** A statement that the node answers before it knows counts as having come just before the reload, which is not synchronous on a server either.
+Failing the flush that finds a reload was rejected on paper: each backend has its own time of loading, so any reload would send all parked rows through sessions, many times over.
+
+**Test.** `TestFirstAnswerAfterAReloadTellsOfIt` and `TestReloadOfTheServerReachesEveryClient` in test/sessions, and `TestServerReloadReachesEveryClientAndItsInserts` in test/access.

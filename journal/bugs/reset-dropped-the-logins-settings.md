@@ -13,6 +13,8 @@ refused, and `-c seed` and `-c session_authorization`, which the server ignores,
 **Fix.** A client's statements run on backends that have logged in with its parameters. See [startup-options](../startup-options.md).
 
 **Cost.** Clients with different parameters share no backend for what passes through. After a change of password, a client with a custom
-setting among them needs a backend that was opened before. An `application_name` that a function resets still comes back only after the query.
+setting among them needs a backend that was opened before.
+
+**Still open.** `wrong-function-resets-application-name-to-nothing`: backends do not log in with that name, or clients that differ only in it would share none. So it comes back only after the query.
 
 **Test.** test/sessions/testdata/startup.txt; `TestClientsThatDifferInTheirNamesShareBackends` and `TestRotatedPasswordWithStartupParameters` in test/access.

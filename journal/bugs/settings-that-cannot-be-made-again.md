@@ -14,7 +14,10 @@ more digits than the server prints, pins too. A backend that refuses a prefix is
 
 **Cost.** Those pins. A flush's backend gets all of its settings again when one changes.
 
-**Not fixed.** A setting that becomes invalid while its client has no backend, as when its role is dropped, ends the session at any other statement than its reset:
-no backend can be given it. A computed real number whose first six digits end in a zero is rounded to them.
+**Still open.** `wrong-invalid-setting-ends-session-at-next-query`: a setting that becomes invalid while its client has no backend, as when its role is dropped, ends the session at any other
+statement than its reset. No backend can be given it, since `SET`, `set_config`, a startup option and a function's `SET` clause all check the value. Going on without it would
+silently use another text search configuration or role. Only a pin from the `SET` on would do, and that would stop the merging of all who make such a setting.
+
+`wrong-computed-real-setting-is-rounded`: the server prints six digits, so a computed number whose sixth is a zero looks complete. Pinning for each computed real number was rejected for the same reason.
 
 **Test.** test/sessions/testdata/unmovable.txt.

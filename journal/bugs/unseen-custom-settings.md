@@ -15,8 +15,10 @@ and the backend is closed if the database has an extension that may keep state. 
 **Cost.** One more statement in each scrub, if there are such names, and a listing of the settings in a scrub that follows DDL. One pass over six catalogs each minute, and after dynamic SQL that follows DDL.
 A login for each backend that is closed.
 
-**Not fixed.** A name that is in no lasting definition, and in no literal or parameter of the transaction, cannot be learnt. Its value is lost.
-Only a pin would keep it, and a pin for all dynamic SQL or each replaced function would soon use up the backends. Closing the backend after
-all dynamic SQL was rejected too: a trigger with `EXECUTE` would cost a login for each row. Neither was built.
+A name that is in no lasting definition, literal or parameter is [another matter](command-from-a-table-lost-its-setting.md). Closing the backend after
+all dynamic SQL was rejected: a trigger with `EXECUTE` would cost a login for each row.
+
+**Still open.** `loss-setting-made-by-a-new-cast`: a new cast or operator gives [no sign](../scrub.md#the-two-signs-kept-apart), so the hint is trusted for up to a minute. Verifying
+it in every lease would cost each 44 µs or more. A domain that changes and changes back within a transaction goes unseen too.
 
 **Test.** The scripts on computed names, dynamic SQL, triggers and `dblink` in test/sessions/testdata/unmovable.txt, the last six of vanished.txt, and `TestAnEventTriggerComesAndGoes`.

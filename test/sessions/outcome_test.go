@@ -199,11 +199,8 @@ func TestReloadOfTheServerReachesEveryClient(t *testing.T) {
 				return told(readers[i])
 			})
 			harness.Eventually(t, "a writer to be told", func() bool {
-				got, want := writers[i].MustQuery(t, insert), before
-				if told(writers[i]) {
-					want = after
-				}
-				if !slices.Equal(got, want) {
+				knew, got := told(writers[i]), writers[i].MustQuery(t, insert)
+				if right := slices.Equal(got, before) && !knew || slices.Equal(got, after) && told(writers[i]); !right {
 					t.Fatalf("a client that was told %v got %q", writers[i].Params, got)
 				}
 				return told(writers[i])

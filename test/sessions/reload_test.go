@@ -44,3 +44,32 @@ func TestOwnTimeoutsOutlastAReload(t *testing.T) {
 		}
 	})
 }
+
+// A client writes its next statement for the values that its last answer has brought.
+func TestFirstAnswerAfterAReloadTellsOfIt(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		s := quietStage(t, pg)
+		const insert = "INSERT INTO keyless VALUES ('a')"
+		writer, pinger, beginner := s.proxied.Dial(t), s.proxied.Dial(t), s.proxied.Dial(t)
+		harness.Eventually(t, "a row to merge", func() bool {
+			writer.MustQuery(t, insert)
+			return s.proxy.Metrics(t).Inserts("merged") > 0
+		})
+		for _, zone := range []string{"Asia/Tokyo", "America/Lima", "Europe/Rome", "Africa/Cairo"} {
+			pg.Admin().Exec(t, "ALTER SYSTEM SET TimeZone = '"+zone+"'", "SELECT pg_reload_conf()")
+			harness.Eventually(t, "the reload", func() bool { return s.direct.Value(t, "SHOW TimeZone") == zone })
+			tells := func(c *harness.Client, sql string) {
+				if c.MustQuery(t, sql); c.Params["TimeZone"] != zone {
+					t.Errorf("after %s the client is in %s, and the server in %s", sql, c.Params["TimeZone"], zone)
+				}
+			}
+			tells(writer, insert)
+			s.proxied.Dial(t).Close() // a login brings the node the news too, should that row have passed through
+			tells(pinger, "SELECT 1")
+			tells(beginner, "BEGIN")
+			beginner.MustQuery(t, "ROLLBACK")
+		}
+	})
+}

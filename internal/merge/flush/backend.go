@@ -57,6 +57,7 @@ type Backend struct {
 	patience Patience
 	limited  bool // the connection has a deadline
 	lost     bool
+	loaded   int64 // when it had last read the server's configuration
 	// A transaction that holds a table's lock may be open; see line.go.
 	lockedSince time.Time
 	inBlock     bool

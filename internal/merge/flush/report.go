@@ -12,7 +12,7 @@ import (
 
 // report is a transaction's last statement. It makes the commit wait for the disk, and returns what the statements over arrays have noted.
 var report = Statement{SQL: `SELECT pg_catalog.now(), pg_catalog.clock_timestamp(),
-  pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true)
+  pg_catalog.current_setting(` + plan.DrawnSetting + `, true), pg_catalog.current_setting(` + plan.RejectedSetting + `, true), ` + backend.LoadedSQL + `
 WHERE ` + backend.DurableCondition}
 
 // limitTime has the server end the transaction, where it can, if this node stops in the middle of it.
@@ -27,13 +27,29 @@ func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 	for _, t := range tables {
 		p.check(t, readStamp)
 	}
+	if onRow == nil {
+		onRow = readLoaded
+	}
 	p.query(&report, step{onRow: onRow})
 }
 
-func readReport(p *program, _ *step) error {
+// readLoaded passes on the news of a reload, which the rows' clients must get with their answers.
+func readLoaded(p *program, _ *step) error {
 	v := p.values
-	if len(v) != 4 || len(v[1]) != 8 {
+	if len(v) != 5 || len(v[1]) != 8 || len(v[4]) != 8 {
 		return errMismatch
+	}
+	if b, loaded := p.backend, int64(binary.BigEndian.Uint64(v[4])); loaded != b.loaded && b.conn.NoteLoaded != nil {
+		b.loaded = loaded
+		b.conn.NoteLoaded(loaded)
+	}
+	return nil
+}
+
+func readReport(p *program, s *step) error {
+	v := p.values
+	if err := readLoaded(p, s); err != nil {
+		return err
 	}
 	if err := p.clock.read(v[0]); err != nil {
 		return err

@@ -12,6 +12,11 @@ func (sc *scanner) call(function []byte) {
 	switch sc.into().Effects |= EffectsOf(function); string(function) {
 	case "set_config":
 		sc.setConfig(sc.arguments())
+	case "current_setting":
+		if args, _ := sc.arguments(); len(args) > 0 && sc.depth == 0 {
+			name, _ := args[0].literal()
+			guess(&sc.out.Shows, name)
+		}
 	case "nextval", "setval":
 		sc.draw(sc.arguments())
 	case "lastval", "currval":
@@ -116,12 +121,38 @@ func (a argument) literal() ([]byte, bool) {
 	return a.first.lexer.AppendString(nil, a.first.tok)
 }
 
-func (sc *scanner) setConfig(args []argument, _ int) {
+// listedName returns the name in a whole statement such as pg_dump's, which makes a setting only if the server has it:
+//
+//	SELECT set_config(name, ..) FROM pg_settings WHERE name = '..'
+func (sc *scanner) listedName(first argument, end int) ([]byte, bool) {
+	if sc.depth > 0 || !first.alone(sqltext.Word) || !first.first.is("name") || end == 0 {
+		return nil, false
+	}
+	c := sc.head
+	if !c.take("select", "set_config", "(") && !c.take("select", "pg_catalog", ".", "set_config", "(") || c.tok.Start != first.first.tok.Start {
+		return nil, false
+	}
+	for c.tok.Start < end && c.tok.Kind != sqltext.EOF {
+		c.advance()
+	}
+	from := c.take("from", "pg_settings") || c.take("from", "pg_catalog", ".", "pg_settings")
+	if !from || !c.take("where", "name", "=") || c.tok.Kind != sqltext.String {
+		return nil, false
+	}
+	name, ok := c.lexer.AppendString(nil, c.tok)
+	c.advance()
+	return name, ok && c.atEnd()
+}
+
+func (sc *scanner) setConfig(args []argument, end int) {
 	if len(args) == 0 {
 		return
 	}
 	f, local, value := sc.into(), false, -1
 	text, named := args[0].literal()
+	if !named {
+		text, named = sc.listedName(args[0], end)
+	}
 	name := backend.FoldName(string(text))
 	if len(args) == 3 {
 		flag, _ := args[2].literal()

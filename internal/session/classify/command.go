@@ -149,6 +149,8 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		if sc.reset(name, false); backend.IsCustom(name) {
 			sc.out.AddSetting(name, false)
 		}
+	case "show":
+		guess(&sc.out.Shows, []byte(c.settingName()))
 	case "discard":
 		sc.discard(c)
 	case "prepare":

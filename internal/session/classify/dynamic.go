@@ -26,6 +26,35 @@ func (sc *scanner) execute() {
 		sc.out.Effects |= Unknown // whatever is spliced in may do anything
 		sc.dynamic = true
 	}
+	if c := sc.cursor; !sc.inert && sc.depth == 1 {
+		_ = c.take("format", "(") || c.take("pg_catalog", ".", "format", "(")
+		if sc.runAt = c.tok.Start; !c.atCommand() {
+			sc.out.Effects |= Relays
+		}
+	}
+}
+
+// RunsData reports whether a command may have come from data, such as a table's, so that not even its verb is known.
+func (e Effects) RunsData() bool { return e&(Relays|Spells) == Relays }
+
+var commandStart = regexp.MustCompile(`(?i)^(?:[\s(]|--.*\n)*(select|insert|update|delete|merge|with|values|table|call|do|copy|explain|` +
+	`create|alter|drop|truncate|grant|revoke|comment|refresh|analyze|reindex|cluster|lock|notify|listen|unlisten|` +
+	`set|reset|show|prepare|execute|deallocate|declare|fetch|close|discard)\s`)
+
+// atCommand reports whether the current token is a literal that begins like a command.
+func (c *cursor) atCommand() bool {
+	if c.tok.Kind != sqltext.String {
+		return false
+	}
+	text, _ := c.lexer.AppendString(nil, c.tok)
+	return commandStart.Match(text)
+}
+
+// literal notes a body's literal that could reach an EXECUTE through a variable or an argument.
+func (sc *scanner) literal() {
+	if sc.depth == 1 && sc.tok.Start != sc.runAt && !sc.head.is("raise") && sc.atCommand() {
+		sc.out.Effects |= Spells
+	}
 }
 
 // followStrings takes every literal in a body for SQL that the body may run.
@@ -81,6 +110,9 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 		} else {
 			inner := body(value, d, 1)
 			inner.Effects &^= Unknown &^ Listens // much data does not lex
+			if commandStart.Match(value) {
+				inner.Effects |= Spells
+			}
 			f.AddPossible(&inner.Footprint)
 		}
 	}
@@ -88,8 +120,10 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 }
 
 // Guess adds to Guesses the words of a text that could name a custom setting.
-func (s *State) Guess(text []byte) {
+func (s *State) Guess(text []byte) { guess(&s.Guesses, text) }
+
+func guess(list *[]string, text []byte) {
 	for _, name := range dottedName.FindAll(text, maxSettings) {
-		include(&s.Guesses, backend.FoldName(string(name)))
+		include(list, backend.FoldName(string(name)))
 	}
 }

@@ -36,6 +36,8 @@ const (
 	Relaxes                           // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
 	Precise                           // gives a setting a number with more digits than the server prints
 	Skips                             // may do nothing because a row is there already
+	Relays                            // runs a command that does not begin with a literal where it is run
+	Spells                            // has a literal or a value that could be such a command
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.
@@ -55,7 +57,7 @@ func (e Effects) Possibly() Effects {
 	if e.Has(Opaque) {
 		e |= Unknown | Taints
 	}
-	return e &^ (Holds | Opaque)
+	return e &^ (Holds | Opaque | Relays)
 }
 
 // State is what statements may leave behind.

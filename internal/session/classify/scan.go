@@ -100,6 +100,7 @@ type scanner struct {
 	form       form
 	reads      reading
 	relationAt int    // where a keyword has called for the name of a relation
+	runAt      int    // where the operand of a body's EXECUTE begins
 	nameStart  int    // where the current qualified name began
 	qualified  bool   // the last token was a dot
 	afterFrom  bool   // the current name stands for a table
@@ -163,6 +164,7 @@ func (sc *scanner) statement() (end int) {
 			continue
 		case sqltext.String:
 			sc.out.Strings = true
+			sc.literal()
 		case sqltext.Param:
 			sc.out.Params = true
 		case sqltext.Operator:

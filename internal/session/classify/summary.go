@@ -18,6 +18,7 @@ type Summary struct {
 	Commands      []Command      // those statements whose Verb is not Other, less repeats that change nothing
 	Defines       *Footprint     // of the functions, defaults and the like that it defines; nil if there are none
 	SettingParams []SettingParam // settings whose names arrive with Bind
+	Shows         []string       // the custom settings that it reads
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
 	Analysed      bool // it is one of those, or another whose types the server may fix at its Parse

@@ -41,6 +41,9 @@ type Catalog struct {
 	mu      sync.RWMutex
 	objects map[string]*object // by classify.Key
 	customs classify.State     // its Guesses are the custom settings that any object makes or reads
+
+	showing sync.Mutex
+	shown   classify.State // its Guesses are those that clients' statements read
 }
 
 // maxObjects bounds a Catalog, which starts afresh when it is full. Most entries say that a word names nothing.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 )
 
@@ -27,6 +28,22 @@ func (c *Catalog) Customs() []string {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return slices.Clip(c.customs.Guesses)
+}
+
+// NoteShown takes custom settings that a client's statement reads. SQL that comes from data may make them.
+func (c *Catalog) NoteShown(names []string) {
+	if len(names) > 0 {
+		c.showing.Lock()
+		defer c.showing.Unlock()
+		c.shown.Add(&classify.State{Guesses: names})
+	}
+}
+
+// Shown returns what NoteShown has taken. The list only grows.
+func (c *Catalog) Shown() []string {
+	c.showing.Lock()
+	defer c.showing.Unlock()
+	return slices.Clip(c.shown.Guesses)
 }
 
 // Resurvey brings Customs up to date if the backend that ask leads to has shown DDL since the last survey.
@@ -78,14 +95,20 @@ FROM (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE refclassid = 'pg
 var statelessExtension = regexp.MustCompile(`^(plpgsql|intarray|btree_gin|btree_gist|bloom|fuzzystrmatch|earthdistance|seg)$`)
 
 // Extensions returns what any code may have left in the database's extensions: Opaque for an open dblink connection,
-// and Taints if there is any that can keep state.
+// and Taints if there is any that can keep state. After an error there may be more.
 func Extensions(ask Ask) (effects classify.Effects, err error) {
 	rows, err := ask(extensionsSQL)
+	if isLasting(err) {
+		return classify.Taints, nil
+	}
 	for _, row := range rows {
 		switch name, schema := row[0], row[1]; {
 		case name == "dblink":
 			effects |= classify.Taints
-			if open, _ := ask("SELECT WHERE " + cmp.Or(schema, "pg_catalog") + ".dblink_get_connections() IS NOT NULL"); len(open) > 0 {
+			open, err := ask("SELECT WHERE " + cmp.Or(schema, "pg_catalog") + ".dblink_get_connections() IS NOT NULL")
+			if err != nil && !isLasting(err) {
+				return effects, err
+			} else if len(open) > 0 {
 				effects |= classify.Opaque
 			}
 		case !statelessLibrary.MatchString(name) && !statelessExtension.MatchString(name):
@@ -93,4 +116,10 @@ func Extensions(ask Ask) (effects classify.Effects, err error) {
 		}
 	}
 	return effects, err
+}
+
+// isLasting reports whether a query has failed for want of a right or a library, so that another try is of no use.
+func isLasting(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && (e.Class() == "42" || e.Class() == "58")
 }

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"context"
-	"slices"
 
 	"pgcarpool/internal/pg/wire"
 )
@@ -27,10 +26,14 @@ func (c *Conn) Adopt(s Settings) {
 }
 
 func (c *Conn) noteCustom(s Settings) {
-	for name := range s.All() {
-		if IsCustom(name) && !slices.Contains(c.custom, name) && !c.startedWith(name) {
-			c.custom = append(c.custom, name)
+	var added []Param
+	for name := range s.Outside(c.custom) {
+		if IsCustom(name) && !c.startedWith(name) {
+			added = append(added, Param{Name: name})
 		}
+	}
+	if len(added) > 0 {
+		c.custom, c.customs = c.custom.WithAll(added...), c.customs+len(added)
 	}
 }
 
@@ -43,24 +46,17 @@ func (c *Conn) startedWith(name string) bool {
 // Suits reports whether c can be made to look like a new session with want. A
 // custom setting cannot be removed: once set, it reads as empty, not as NULL.
 func (c *Conn) Suits(want Settings) bool {
-	for _, name := range c.custom {
-		if _, ok := want.Get(name); !ok {
-			return false
-		}
+	for range c.custom.Outside(want) {
+		return false
 	}
 	return true
 }
 
 // Fitting returns want with the custom settings that c has had, so that c Suits it.
-func (c *Conn) Fitting(want Settings) Settings {
-	for _, name := range c.custom {
-		want = Settings{}.With(name, "").Overlay(want)
-	}
-	return want
-}
+func (c *Conn) Fitting(want Settings) Settings { return c.custom.Overlay(want) }
 
 // Customs returns how many custom settings c has ever had.
-func (c *Conn) Customs() int { return len(c.custom) }
+func (c *Conn) Customs() int { return c.customs }
 
 // Configure gives an idle backend the wanted settings, all or none. It
 // overwrites the unnamed statement, unless there is nothing to change.

@@ -28,7 +28,8 @@ type Conn struct {
 
 	params   []Param
 	settings Settings
-	custom   []string // every custom setting that it ever had
+	custom   Settings // every custom setting that it ever had, as empty
+	customs  int      // how many
 	fixed    Settings // those of its kind, which Configure leaves alone
 	prepared []string // the texts that QueryPrepared has prepared
 
@@ -46,6 +47,9 @@ type Process struct {
 	Defaults   *Defaults // the login's, as the catalog had them just after it
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
+
+	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.
+	NoteLoaded func(int64)
 
 	server    identity
 	lineage   lineage // read only from a server that is not the known primary

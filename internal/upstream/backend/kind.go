@@ -25,7 +25,7 @@ func (k Kind) ServesClients() bool { return k == General || k == Flushing }
 // Become gives an idle backend another kind, and leaves nothing of its last use. It returns a new Conn in place of old,
 // so that nothing which was remembered about old seems to hold for it. After an error that one must be closed.
 func (u *Upstream) Become(ctx context.Context, old *Conn, kind Kind) (*Conn, error) {
-	c := &Conn{R: old.R, Converted: true, Process: old.Process, channel: old.channel, params: old.Params(), custom: old.custom}
+	c := &Conn{R: old.R, Converted: true, Process: old.Process, channel: old.channel, params: old.Params(), custom: old.custom, customs: old.customs}
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
 	return c, c.within(ctx, func() error {

@@ -51,6 +51,21 @@ func (s Settings) All() iter.Seq2[string, string] {
 	}
 }
 
+// Outside yields the names in s that other lacks. It passes over each set once, since the pool calls it under its lock.
+func (s Settings) Outside(other Settings) iter.Seq[string] {
+	return func(yield func(name string) bool) {
+		found, _, rest := cutPair(other.text())
+		for name := range s.All() {
+			for found < name && rest != "" {
+				found, _, rest = cutPair(rest)
+			}
+			if found != name && !yield(name) {
+				return
+			}
+		}
+	}
+}
+
 // locate returns where a lower-case name's pair is, or would go.
 func (s Settings) locate(name string) (start, end int) {
 	for pairs := s.text(); start < len(pairs); start = end {

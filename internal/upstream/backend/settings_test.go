@@ -68,3 +68,23 @@ func TestBadURLIsNotRepeated(t *testing.T) {
 		}
 	}
 }
+
+// A search for each name would take hours here, where one pass takes milliseconds.
+func TestBackendWithManyCustomSettingsSuitsOnlyThoseWhoHaveAll(t *testing.T) {
+	params := make([]Param, 500_000)
+	for i := range params {
+		params[i] = Param{fmt.Sprintf("app.flag_%06d", i), "1"}
+	}
+	all := Settings{}.WithAll(params...)
+	c := &Conn{Process: Process{Defaults: new(Defaults)}}
+	c.Adopt(all.With("work_mem", "1MB"))
+	c.Adopt(all.Without(params[7].Name))
+	if !c.Suits(all) || !c.Suits(all.With("a.a", "").With("z.z", "")) || c.Suits(Settings{}) || c.Customs() != len(params) {
+		t.Errorf("a backend with %d of the %d settings suits the wrong clients", c.Customs(), len(params))
+	}
+	for _, p := range []Param{params[0], params[7], params[len(params)-1]} {
+		if less := all.Without(p.Name); c.Suits(less) || c.Fitting(less) != all.With(p.Name, "") {
+			t.Errorf("a client without %s is fitted wrongly", p.Name)
+		}
+	}
+}

@@ -81,6 +81,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	p.metrics.dials.WithLabelValues("opened").Inc()
 	p.endOutage()
 	s.conn, s.opened, g.unanswered = conn, now, backoff{}
+	conn.NoteLoaded = p.noteLoaded
 	if conn.Generation > p.generation {
 		p.generation, p.loaded = conn.Generation, 0
 		p.reloads.Add(1)

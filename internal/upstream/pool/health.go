@@ -159,7 +159,7 @@ func (p *Pool) check(censusDue *time.Time) error {
 		*censusDue = time.Now().Add(next)
 	}
 	if err == nil {
-		p.noteLoaded(loaded)
+		p.noteLoadedText(loaded)
 		return nil
 	}
 	lease.Discard()
@@ -176,9 +176,13 @@ func (p *Pool) check(censusDue *time.Time) error {
 	return err
 }
 
-// noteLoaded takes a value of backend.LoadedSQL, and makes all profiles stale if the server has reloaded.
-func (p *Pool) noteLoaded(text string) {
+func (p *Pool) noteLoadedText(text string) {
 	loaded, _ := strconv.ParseInt(text, 10, 64) // the server has cast it to an integer
+	p.noteLoaded(loaded)
+}
+
+// noteLoaded takes a value of backend.LoadedSQL, and makes all profiles stale if the server has reloaded.
+func (p *Pool) noteLoaded(loaded int64) {
 	p.mu.Lock()
 	defer p.unlock()
 	if loaded > p.loaded {

@@ -53,7 +53,7 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (Stamp, error) 
 		return Stamp{}, err
 	}
 	row := rows[0]
-	p.noteLoaded(row[2])
+	p.noteLoadedText(row[2])
 	stamp := Stamp{role: row[0], database: row[3], reloads: p.reloads.Load(), Triggered: row[4] == "true"}
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16
 	p.mu.Lock()

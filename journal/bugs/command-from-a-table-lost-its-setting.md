@@ -1,0 +1,22 @@
+# A command from a table lost its setting
+
+Cases: `loss-custom-setting-with-computed-name`, and the open `loss-setting-from-a-table-is-lost-when-pins-are-scarce`. Found by a model's earlier test of sessions.
+
+**How it showed.** A function ran `SET app.tenant = ..` from a table's row, and the client's next transaction read NULL.
+
+**Cause.** The server cannot list custom settings, and that name was in no definition, literal or parameter.
+
+**Fix.** Two things, since neither is enough.
+
+- A transaction may have run a command from data if some `EXECUTE` does not begin with a literal command, and no other literal or value in its reach is one.
+  Its client then keeps the backend, as long as under a quarter of the pins are taken.
+- A node remembers the custom settings that clients read by `SHOW` or `current_setting`, and looks for those too after dynamic SQL. So the first clients,
+  which are pinned, teach it the names for all later ones.
+
+**Cost.** Those pins, until `DISCARD ALL`. A migration that executes `pg_get_indexdef(..)` takes one too.
+
+**Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
+one whose definition has come and gone, and one whose role may not read definitions. A pin for each was rejected on paper: one trigger with
+a table of optional commands would take all pins, and then end sessions that have set nothing. `debug_print_parse` would show each command, but also writes it to the server's log.
+
+**Test.** The four scripts "a command .." in test/sessions/testdata/unmovable.txt.
