@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"strings"
 	"sync/atomic"
 
 	"pgcarpool/internal/contain"
@@ -42,7 +41,7 @@ func (s *session) copyIn(o *op) error {
 		return s.readError(pumpErr)
 	}
 	if err == nil && p.flushes && p.synced && !p.finished {
-		l.synced = l.failedBeforeData()
+		l.synced = l.failedBeforeData(p.started)
 	}
 	if err == nil && p.stray != 0 {
 		return s.refuseStray(p.stray)
@@ -51,14 +50,15 @@ func (s *session) copyIn(o *op) error {
 }
 
 // failedBeforeData reports whether the error that ends a COPY came before the server read from the client. It would then
-// have answered a Sync, and not ignored it. Later errors name the COPY's line.
-func (l *link) failedBeforeData() bool {
+// have answered a Sync, and not ignored it. Later errors have a context, in the server's language, that names the COPY's line.
+// So has a trigger's, but a client that has sent data goes on to another Sync, and is better off with one answer than with two.
+func (l *link) failedBeforeData(sent bool) bool {
 	typ, body, err := l.conn.R.Peek()
 	if err != nil || typ != wire.MsgErrorResponse {
 		return false
 	}
 	e := wire.DecodeError(body)
-	return !strings.Contains(e.Field(fieldContext), "COPY ") && e.Code != wire.CodeCancelled && e.Code != codeBadCopy
+	return (!sent || e.Field(fieldContext) == "") && e.Code != wire.CodeCancelled && e.Code != codeBadCopy
 }
 
 const (

@@ -35,7 +35,7 @@ func (s *session) seeOff() error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	readBy, told := s.readBy, false
+	readBy, told, begun := s.readBy, false, false
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
 		switch {
@@ -45,7 +45,7 @@ func (s *session) seeOff() error {
 			return errShutdown()
 		case err != nil, typ == wire.MsgTerminate:
 			return errClientLeft
-		case !told && s.answerCleanUp(typ, body):
+		case !told && !begun && s.answerAftermath(typ, body):
 			until = later(until, time.Now().Add(parting))
 		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall:
 			// Without ReadyForQuery, libpq reads on and reports only the close.
@@ -53,13 +53,23 @@ func (s *session) seeOff() error {
 		case typ == wire.MsgFlush:
 			s.out, told, until = errShutdown().Append(s.out), true, readBy
 		default: // the end of its request is on the way
-			until = later(until, time.Now().Add(parting))
+			until, begun = later(until, time.Now().Add(parting)), true
 		}
 		if err := s.sendReplies(); err != nil {
 			return err
 		}
 	}
 	return errSeenOff
+}
+
+// answerAftermath answers a request that runs nothing, and that a driver sends within the call that has just succeeded:
+// psycopg's last Sync of a pipeline, or a pool's reset. An error for it would be raised for a statement that has committed.
+func (s *session) answerAftermath(typ byte, body []byte) bool {
+	if typ == wire.MsgSync {
+		s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
+		return true
+	}
+	return s.answerCleanUp(typ, body)
 }
 
 // nextBy waits for the client's next message until the given time, or until the drain must end.

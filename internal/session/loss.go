@@ -182,11 +182,13 @@ func (s *session) tellLoss(e *wire.Error, inBlock bool) error {
 // tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client
 // in place of that answer, and leave it in doubt about a statement that never ran.
 func (s *session) tellDoom() error {
-	typ, _, err := s.in.Next()
+	typ, body, err := s.in.Next()
 	if err != nil || typ == wire.MsgTerminate {
 		return errClientLeft
+	} else if s.answerAftermath(typ, body) {
+		return s.sendReplies()
 	}
-	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall && typ != wire.MsgSync
+	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")
 	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
 	return s.tellLoss(e, false)

@@ -21,6 +21,7 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 			wantMentions(t, idle.Next(), "57P01")
 
 			client.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL") // as a pool does
+			wantRows(t, client.Do(harness.Step{harness.Sync()}), "ReadyForQuery I")                  // as psycopg does, to end a pipeline
 			wantRows(t, s.direct.Rows(t, "SELECT pg_try_advisory_lock(1)"), "t")
 			replies := client.Do(next)
 			if len(replies) != 2 || replies.Code() != "57P01" || !strings.HasPrefix(replies[1], "ReadyForQuery") {

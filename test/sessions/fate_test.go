@@ -180,6 +180,27 @@ func TestUnscrubbedBackendTimesOutUnnoticed(t *testing.T) {
 	})
 }
 
+// The relay stands in for a language whose word for it is not "COPY".
+func TestCopyThatFailsOnItsDataIgnoresItsFirstSync(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToClient, 'E') {
+				copy(m.Body, bytes.ReplaceAll(m.Body, []byte("COPY"), []byte("Kopi")))
+			}
+			return faultlink.Action{}
+		})
+		c := s.proxied.Dial(t)
+		harness.Must(t, c.Send(parseMessages(t, `P - COPY t (k) FROM STDIN | B | E | S | d x\n`)))
+		for replies := (harness.Transcript{}); !replies.Failed() && !replies.Broken(); {
+			replies = append(replies, c.Next())
+		}
+		harness.Must(t, c.Send(parseMessages(t, "c | S | Q SELECT 2")))
+		if got := (harness.Transcript{c.Next(), c.Next()}); !strings.HasPrefix(got[1], "RowDescription") {
+			t.Errorf("want one ReadyForQuery and then the query's result, got:\n%v", got)
+		}
+	})
+}
+
 // The server ignores a Sync only while it reads a COPY's data.
 func TestCopyThatFailsAtOnceAnswersItsFirstSync(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
@@ -281,6 +302,10 @@ func TestSessionDoesNotOutliveASettingThatNoHintKnew(t *testing.T) {
 			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Cut})
 			r.SetRule(rule)
 			c.MustQuery(t, sql)
+			if !strings.HasPrefix(sql, "SET") { // drivers send these within the call that has succeeded
+				c.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *")
+				expectEnding(t, c.Do(harness.Step{harness.Sync()}), "", "I")
+			}
 			replies := c.Query("SHOW search_path")
 			if !replies.Failed() && replies.Rows()[0] != "extra" {
 				t.Errorf("%s, with %d cuts:\n%v", sql, len(hit), replies)
