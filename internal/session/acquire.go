@@ -57,16 +57,12 @@ func (s *session) needOf(typ byte, body []byte) need {
 		n.first, n.params = s.statements.Get(s.bind.Statement), s.bind.Params
 	}
 	if n.first != nil && s.between() && finishesPrepared(s.summaryOf(n.first)) {
-		n.table = twoPhase
+		n.table = pool.TwoPhase
 	}
 	return n
 }
 
-// twoPhase gives COMMIT PREPARED and ROLLBACK PREPARED a queue of their own in the pool, and so a spare place: all
-// other backends may be waiting for their transaction's locks.
-const twoPhase pool.Table = 1
-
-// finishesPrepared reports whether a text that runs outside a transaction is one of those two.
+// finishesPrepared reports whether a text that runs outside a transaction is COMMIT PREPARED or ROLLBACK PREPARED.
 func finishesPrepared(summary *classify.Summary) bool {
 	verb := summary.Only()
 	return (verb == classify.Commit || verb == classify.Rollback) && !summary.Commands[0].Bare

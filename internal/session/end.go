@@ -25,6 +25,7 @@ func (s *session) end(cause error) {
 	}
 	s.abandon()
 	s.letGo()
+	s.client.Leave() // an evicted client holds up the rest of its login until then
 	if errors.Is(cause, errReset) || s.ctx.Err() != nil {
 		return
 	}

@@ -20,7 +20,10 @@ func (s *session) failure(o *op, body []byte) error {
 			l.stopped = true
 			s.relayError(o, e, e.WithSeverity("ERROR").Append(nil)[wire.HeaderLen:])
 		}
-		return l.lose(e)
+		if err := l.lose(e); !s.terminatedByKill(o) {
+			return err
+		}
+		return errKilled()
 	case l.owesBegin(): // the server skips all that follows
 		return l.lose(beginError{e})
 	case o.asked:

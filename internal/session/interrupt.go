@@ -17,12 +17,12 @@ func (s *session) wake() {
 }
 
 // cancel stops the client's current request, wherever it is.
-func (s *session) cancel() {
-	s.interrupt(func(running *backend.Conn) (unfit bool) {
-		ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
-		defer stop()
-		return running.Cancel(ctx) != nil
-	})
+func (s *session) cancel() { s.interrupt(s.cancelOn) }
+
+func (s *session) cancelOn(running *backend.Conn) (unfit bool) {
+	ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
+	defer stop()
+	return running.Cancel(ctx) != nil
 }
 
 // abort resets the connection and stops whatever the session waits for.
@@ -36,16 +36,33 @@ func (s *session) abort() {
 	})
 }
 
+// terminateWait is how long a kill waits for a backend from which to terminate the client's, before it makes do with a cancel.
+const terminateWait = 2 * time.Second
+
 // kill ends the session as pg_terminate_backend would. A busy client is told once its statement has stopped, since that
 // may yet commit. If it does not stop soon, the client gets a reset.
 func (s *session) kill() {
 	s.killed.Store(true)
 	time.AfterFunc(choreTimeout, s.abort)
 	s.wake()
-	s.cancel()
+	s.interrupt(func(running *backend.Conn) (unfit bool) {
+		ctx, stop := context.WithTimeout(s.ctx, terminateWait)
+		defer stop()
+		if !s.m.pool.Terminate(ctx, s.client.Login, running) {
+			s.cancelOn(running)
+		}
+		return true
+	})
 }
 
-// stoppedByKill reports whether an error comes from the cancel that kill sends.
+// terminatedByKill reports whether the server has obeyed a kill in the middle of a request, with no commit in doubt.
+func (s *session) terminatedByKill(o *op) bool {
+	l := s.link
+	unfinished := l.aborted || o.typ == wire.MsgQuery && o.stmt != nil && o.done < o.stmt.Summary.Count
+	return s.killed.Load() && wire.HasCode(l.broken, "57P01") && unfinished && l.committed == noDoubt
+}
+
+// stoppedByKill reports whether an error comes from a cancel that kill has caused.
 func (s *session) stoppedByKill(e *wire.Error) bool {
 	return e != nil && e.Code == wire.CodeCancelled && s.killed.Load()
 }

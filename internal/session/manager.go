@@ -94,6 +94,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	s := newSession(ctx, m, client)
 	defer s.client.Raw.Close()
 	defer context.AfterFunc(ctx, s.abort)()
+	client.OnEviction(s.kill)
 	defer s.memory.Close()
 	defer s.letGo() // also after a panic, which the caller contains
 

@@ -7,6 +7,12 @@ grown past its 20 waiters.
 
 **Cause:** the command queued with the very statements that waited for it.
 
-**Fix:** it and `ROLLBACK PREPARED` have a queue of their own, and the pool keeps a spare place for a queue that has no backend. A node with under six backends has none.
+**Fix:** it and `ROLLBACK PREPARED` have a queue of their own, and on a server that allows prepared transactions a place of their own in the budget.
+They may go one past `max-role-backends` and `max-database-backends`. A node with under six backends has no such place.
 
-**Test:** `TestFullPoolStillFinishesPreparedTransactions`.
+**Tried first:** the spare place that any queue without a backend may take. Waiting inserts, or another role, took it first
+(`hang-commit-prepared-stuck-when-an-insert-also-waits`, found by a model testing that fix).
+
+**Cost:** one backend less for other statements, if `max_prepared_transactions` is above 0.
+
+**Test:** `TestFullPoolStillFinishesPreparedTransactions` and `TestPreparedTransactionEndsWhoeverWaitsForIt`.

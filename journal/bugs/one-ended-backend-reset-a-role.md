@@ -13,8 +13,8 @@ survives that a statement over `pg_stat_activity` would have listed too. That is
 or which the client's own secret has opened. A second later the node asks the server whether it has really survived, since a client that reads
 nothing could hide its backend's end.
 
-**Cost.** One query after a termination, if some client has an older secret or only the proxy checks passwords. If a purged backend's end goes unseen,
-such a client works for up to a second longer.
+**Cost.** One query after a termination, if some client has an older secret or only the proxy checks passwords. That second
+[let an intruder write](intruder-wrote-after-the-purge.md).
 
 **Test.** `TestOneTerminatedBackendEndsNoOtherClient`, `TestBackendsThatTimeOutEndNoClient` and `TestBackendWhoseEndGoesUnseenHidesNoPurge` in test/access.
 

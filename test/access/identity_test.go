@@ -78,6 +78,29 @@ func TestClientsDoNotOutliveASwitchToAnotherCluster(t *testing.T) {
 	expect(t, "the old client is cut off", old.Query(where).Broken(), true)
 }
 
+func TestRowsHeldDuringASwitchToAnotherClusterAreRefusedForCertain(t *testing.T) {
+	t.Parallel()
+	first, second := newSite(t, localpg.Options{}), newSite(t, localpg.Options{})
+	link, upstream := startRelay(t, first)
+	proxy := harness.StartProxy(t, upstream, "--park-timeout", "10m")
+	clients, console := dialMany(t, first.app.Via(proxy.Addr), 20), first.console(proxy).Dial(t)
+	clients[0].MustQuery(t, insert)
+	console.MustQuery(t, "PAUSE")
+	for _, c := range clients {
+		harness.Must(t, c.Send(harness.Query(insert)))
+	}
+	link.SetTarget(second.Addr)
+	link.CutAll()
+	proxy.AwaitLog(t, "generation=2")
+	console.MustQuery(t, "RESUME")
+	for _, c := range clients {
+		if replies := c.Receive(); replies.Code() != "57P01" && replies.Code() != "28000" {
+			t.Errorf("a held insert got:\n%v", replies)
+		}
+	}
+	expect(t, "rows", second.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
 func TestRevokedMembershipEndsADefaultRoleForNewLogins(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, "CREATE ROLE finance; GRANT finance TO app; ALTER ROLE app SET role = finance")

@@ -66,6 +66,44 @@ func TestBackendWhoseEndGoesUnseenHidesNoPurge(t *testing.T) {
 	expect(t, "the client with the new password", value(fresh, "SELECT current_user"), "app")
 }
 
+// A frozen link stands for a client that reads nothing. Without other backends, the node hears of no termination at all.
+func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
+	t.Parallel()
+	for name, alone := range map[string]bool{"with idle backends": false, "alone": true} {
+		for kind, sql := range map[string]string{"merged": insert, "passed": "BEGIN; " + insert + "; COMMIT"} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t, localpg.Options{HBA: passwordRules})
+				link, upstream := startRelay(t, s)
+				app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+				holder, intruder := app.Dial(t), app.Dial(t)
+				pid := holder.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+				s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+				fresh := loginAfterChange(t, app)
+				left := func(n string) func() bool {
+					return func() bool {
+						return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == n
+					}
+				}
+				if alone {
+					harness.Eventually(t, "the idle backends to go", left("1"))
+				} else {
+					intruder.MustQuery(t, sql)
+					s.exec(t, "DELETE FROM t")
+				}
+				links := link.Links()
+				links[slices.IndexFunc(links, func(l *faultlink.Link) bool { return fmt.Sprint(l.PID()) == pid })].Freeze()
+				s.exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'")
+				harness.Eventually(t, "the purge to be over", left("0"))
+
+				expect(t, "the intruder is cut off", intruder.Do(slices.Repeat(harness.Query(sql), 5)).Broken(), true)
+				fresh.MustQuery(t, sql)
+				expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "1")
+			})
+		}
+	}
+}
+
 func TestBackendsThatTimeOutEndNoClient(t *testing.T) {
 	s := oneSite(t, "ALTER ROLE app SET idle_session_timeout = '2s'")
 	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
@@ -120,6 +158,31 @@ func TestLoginRefusedByALimitOfZeroCostsNoClientItsBackend(t *testing.T) {
 				expect(t, "a connected client", value(c, "SELECT current_user"), user)
 			}
 			s.exec(t, "ALTER "+whose+" CONNECTION LIMIT -1")
+		}
+	})
+}
+
+func TestKilledBlockCannotCatchItsEnd(t *testing.T) {
+	const block = "DO $$BEGIN BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN NULL; END; INSERT INTO t DEFAULT VALUES; END$$"
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "CREATE ROLE node LOGIN PASSWORD 'pw'")
+		for _, own := range []harness.Target{s.admin, s.admin.As("node", "pw")} { // the second may signal nobody
+			proxy := harness.StartProxy(t, own.URL())
+			console := inDatabase(own.Via(proxy.Addr), "pgcarpool").Dial(t)
+			for before, step := range map[string]harness.Step{"": harness.Query(block), "SELECT 1": harness.Extended(block), "BEGIN; SELECT 1": harness.Query(block + "; COMMIT")} {
+				c := s.app.Via(proxy.Addr).Dial(t)
+				c.MustQuery(t, before)
+				harness.Must(t, c.Send(step))
+				var pids []string
+				harness.Eventually(t, "the block to run", func() bool {
+					pids = s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+					return len(pids) == 1
+				})
+				console.MustQuery(t, fmt.Sprint("KILL ", c.PID))
+				expect(t, "the killed client's error", c.Receive().Code(), "57P01")
+				harness.Eventually(t, "its backend to end", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE pid = "+pids[0])) == 0 })
+				expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+			}
 		}
 	})
 }

@@ -127,6 +127,20 @@ func TestNodesShareTheServerAndLeaveRoomForDirectLogins(t *testing.T) {
 	})
 }
 
+func TestNodeWithMorePinsThanItsNewShareServesTheRest(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, sized(40))
+	proxy := harness.StartProxy(t, s.URL)
+	app := s.app.Via(proxy.Addr)
+	for i, c := range dialMany(t, app, 20) {
+		c.MustQuery(t, fmt.Sprintf("SELECT pg_advisory_lock(%d)", i))
+	}
+	harness.StartProxy(t, s.URL)
+	harness.Eventually(t, "the budget to shrink", func() bool { return gauge(t, proxy, "backend_budget") < 28 })
+	expect(t, "an insert", value(app.Dial(t), insert), "app")
+	expect(t, "a query", value(app.Dial(t), "SELECT count(*) FROM t"), "1")
+}
+
 func TestMaxBackendsReloads(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		file := writeFile(t, "settings.toml", "max-backends = 8")

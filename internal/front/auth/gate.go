@@ -58,7 +58,19 @@ type Client struct {
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
-	leave func()
+	leave   func()
+	evicted atomic.Pointer[func()]
+}
+
+// OnEviction has stop called, in a goroutine of its own, once the client's login no longer counts. Until then that closes the connection.
+func (c *Client) OnEviction(stop func()) { c.evicted.Store(&stop) }
+
+func (c *Client) evict() {
+	if stop := c.evicted.Load(); stop != nil {
+		go (*stop)()
+	} else {
+		c.Raw.Close()
+	}
 }
 
 // IsConsole reports whether the client has asked for the console.
@@ -66,10 +78,11 @@ func (c *Client) IsConsole() bool {
 	return c.Login.Database == ConsoleDatabase && c.Replication == backend.NoReplication
 }
 
-// Leave must be called when the connection has ended.
+// Leave must be called once the client can run nothing more. It may be repeated.
 func (c *Client) Leave() {
 	if c.leave != nil {
 		c.leave()
+		c.leave = nil
 	}
 }
 
@@ -214,7 +227,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	} else if s.database != ConsoleDatabase {
 		a.queue(&pgproto3.AuthenticationOk{})
 		login.Startup, _ = backend.ReadStartup(s.params)
-		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, func() { raw.Close() })
+		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, client.evict)
 		return client, nil, nil
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})

@@ -85,12 +85,20 @@ func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
 // held reports whether a pause holds a kind of backend back. Logins go on, or nobody could resume.
 func (p *Pool) held(kind backend.Kind) bool { return p.paused && kind.ServesClients() }
 
+// withholds reports whether a queue gets no backend for now. What a pause waits for may itself wait for a prepared transaction.
+func (p *Pool) withholds(q *queue) bool {
+	return p.held(q.kind) && (p.settled || !q.finishesPrepared()) || q.kind.ServesClients() && q.group.awaitsLeavers()
+}
+
 func (p *Pool) admits(q *queue) bool {
-	if p.held(q.kind) || (q.pins || q.class == Listen) && !p.budget.mayHold(q.group.pinned == 0) {
+	if p.withholds(q) || (q.pins || q.class == Listen) && !p.budget.mayHold(q.group.pinned == 0) {
 		return false
 	}
 	// Trials that hang must not keep the node from checking the primary.
 	own := q.kind == backend.Own && q.leases == 0
+	if q.finishesPrepared() && q.unserved() {
+		return p.budget.room(Session, 1)+p.budget.twoPhase() > 0
+	}
 	return own || p.budget.admits(q.class, !q.pins && q.unserved())
 }
 

@@ -6,9 +6,11 @@ package pool
 // that want more: a place for look-ups, as many for flushes as they have lately used, and a few spare
 // places. The spare ones go only to a queue that has no lease at all, so that a stuck login or table stops no other.
 type budget struct {
-	size    int
-	logins  int // that have clients
-	flushes int // how many have lately been wanted at once
+	size      int
+	logins    int  // that have clients
+	flushes   int  // how many have lately been wanted at once
+	prepares  bool // the server allows prepared transactions
+	stretched bool // size is more than the node's share; see stretch
 
 	leased   [classes]int // with pinned backends, and discarded ones that have not yet ended
 	evicting [classes]int // leases that are still replacing an evicted backend
@@ -21,6 +23,14 @@ func (b *budget) spare() int {
 		return 0
 	}
 	return max(1, min(b.logins-1, b.size/8))
+}
+
+// twoPhase returns how many places are kept for TwoPhase.
+func (b *budget) twoPhase() int {
+	if !b.prepares {
+		return 0
+	}
+	return min(1, b.spare())
 }
 
 // reserve returns how many places are kept for a class.
@@ -49,19 +59,30 @@ func (b *budget) limit(c Class) int {
 	case Listen:
 		return b.maxHeld()
 	}
-	return max(1, b.size-b.reserve(Lookup)-b.reserve(Flush)-b.spare())
+	return max(1, b.size-b.reserve(Lookup)-b.reserve(Flush)-b.spare()-b.twoPhase())
 }
 
 // maxHeld bounds pins and listeners together. They never end by themselves, so they leave a third to the rest.
 func (b *budget) maxHeld() int { return max(1, b.size*2/3-2) }
 
 // mayHold reports whether there is room for another pin or listener. A login's first has a little more.
-func (b *budget) mayHold(first bool) bool {
-	limit := b.maxHeld()
+func (b *budget) mayHold(first bool) bool { return !b.stretched && b.held() < b.mostHeld(first) }
+
+func (b *budget) held() int { return b.pinned + b.leased[Listen] }
+
+func (b *budget) mostHeld(first bool) int {
 	if first {
-		limit += b.size / 8
+		return b.maxHeld() + b.size/8
 	}
-	return b.pinned+b.leased[Listen] < limit
+	return b.maxHeld()
+}
+
+// stretch returns the size that leaves a few places beside the pins and listeners, which a larger share may have allowed.
+func (b *budget) stretch(share int) int {
+	if within := (budget{size: share}); b.held() <= within.mostHeld(true) {
+		return share
+	}
+	return max(share, b.held()+max(4, min(share/3, 8)))
 }
 
 // admits reports whether a queue of a class may have another lease. first says that it has none.
@@ -80,7 +101,7 @@ func (b *budget) admits(c Class, first bool) bool {
 
 // room returns how many more leases a class could have, if each other kept its reserve up to most.
 func (b *budget) room(c Class, most int) int {
-	room := max(b.size, 1) - b.leased[c]
+	room := max(b.size, 1) - b.leased[c] - b.twoPhase()
 	for other := range classes {
 		if other != c {
 			room -= max(b.leased[other], min(b.reserve(other), most))

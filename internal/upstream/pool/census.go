@@ -42,6 +42,7 @@ type Connections struct{ Allowed, InUse int }
 const (
 	nameSQL   = "SELECT pg_catalog.set_config('application_name', $1, false)"
 	censusSQL = `SELECT pg_catalog.json_build_object(` + ConnectionsSQL + `,
+'Prepares', pg_catalog.current_setting('max_prepared_transactions') <> '0',
 'Alive', pg_catalog.json_agg(pid) FILTER (WHERE pid = ANY ($1::int[])),
 'Nodes', pg_catalog.json_agg(pg_catalog.json_build_object('Name', application_name,
 	'Peer', usesysid = pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))))
@@ -51,8 +52,9 @@ FROM pg_catalog.pg_stat_get_activity(NULL)`
 
 type census struct {
 	Connections
-	Alive []uint32
-	Nodes []struct {
+	Prepares bool
+	Alive    []uint32
+	Nodes    []struct {
 		Name string
 		Peer bool // it has the same role as this node, so no stranger can have chosen the name
 	}
@@ -168,6 +170,7 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 	defer p.unlock()
 	defer p.resize()
 	now, others := time.Now(), c.others(p.instance)
+	p.budget.prepares = c.Prepares
 	for _, s := range asked {
 		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
 			p.missProcess(s, now)
@@ -201,6 +204,7 @@ func (p *Pool) missProcess(s *slot, now time.Time) {
 		s.missed = now
 	case s.state == leased && now.Sub(s.missed) > missedFor:
 		s.conn.Close()
+		p.noteLoss(s) // nobody has read why
 	}
 }
 

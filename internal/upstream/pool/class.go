@@ -22,6 +22,12 @@ func (c Class) String() string {
 // Table identifies the table that a session's replay writes, so that a locked one holds up no other.
 type Table uint64
 
+// TwoPhase stands for a table in the requests of COMMIT PREPARED and ROLLBACK PREPARED. They have a place of their own
+// in the budget, since all other backends may be waiting for their transaction's locks.
+const TwoPhase Table = 1
+
+func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
+
 // kind says which backends serve the class.
 func (c Class) kind(table Table) backend.Kind {
 	switch {

@@ -57,6 +57,9 @@ func (p *Pool) run(d *dial) {
 		d.victim.conn.Quit()
 	}
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, d.params)
+	if err == nil && d.slot.kind.ServesClients() {
+		p.callRoll(d.slot.group)
+	}
 	p.mu.Lock()
 	defer p.unlock()
 	defer p.dispatch()
@@ -134,7 +137,7 @@ func (d *dial) raced(conn *backend.Conn) bool {
 
 // deliver gives r the backend that was made ready for it, if it may still have it.
 func (p *Pool) deliver(r *request, s *slot, now time.Time) {
-	if !r.answered && p.current(s) && !p.held(s.kind) && !p.closed {
+	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.closed {
 		p.reply(r, p.lease(s, now), nil)
 		return
 	}

@@ -22,10 +22,13 @@ type group struct {
 	slots    []*slot
 	queues   map[use]*queue
 	pinned   int
-	members  list.List                 // of member
+	members  list.List                 // of *member
 	clients  map[*backend.Defaults]int // how many members have each
 	startups map[backend.Startup]int   // the same
 	active   time.Time                 // when it last had a client or a request
+
+	leaving   int // members that have been evicted
+	evictedAt time.Time
 
 	refusal   *backend.Refusal // why the last dial failed; nil if it did not
 	retry     time.Time        // when to dial again in spite of refusal
@@ -46,6 +49,7 @@ type member struct {
 	defaults *backend.Defaults
 	secret   backend.Secret // that it has proved
 	evict    func()
+	evicted  bool
 }
 
 func keyOf(login backend.Login, kind backend.Kind) groupKey {
@@ -85,7 +89,8 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.group(login)
-	place := g.members.PushBack(member{login.Defaults, login.Secret, evict})
+	m := &member{defaults: login.Defaults, secret: login.Secret, evict: evict}
+	place := g.members.PushBack(m)
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
 	return func() {
@@ -98,7 +103,10 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 		if g.startups[login.Startup]--; g.startups[login.Startup] == 0 {
 			delete(g.startups, login.Startup)
 		}
-		g.active = time.Now()
+		if g.active = time.Now(); m.evicted {
+			g.leaving--
+			p.dispatch()
+		}
 	}
 }
 
@@ -125,14 +133,21 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 		p.note(slog.LevelInfo, "a login's defaults changed; connected clients keep theirs", "database", g.key.database, "user", g.key.user)
 	}
 	g.defaults = read
-	p.evict(g, func(m member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
+	p.evict(g, func(m *member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
 }
 
 // evict disconnects the clients that match.
-func (p *Pool) evict(g *group, match func(member) bool) {
+func (p *Pool) evict(g *group, match func(*member) bool) {
 	for e := g.members.Front(); e != nil; e = e.Next() {
-		if m := e.Value.(member); match(m) {
+		if m := e.Value.(*member); !m.evicted && match(m) {
+			m.evicted, g.leaving, g.evictedAt = true, g.leaving+1, time.Now()
 			p.deferred = append(p.deferred, m.evict)
 		}
 	}
 }
+
+// leaveWithin bounds the wait for evicted clients. One whose row is on its way stays until that has its outcome.
+const leaveWithin = time.Second
+
+// awaitsLeavers reports whether g's statements get no backend for now, since some may be those of evicted clients.
+func (g *group) awaitsLeavers() bool { return g.leaving > 0 && time.Since(g.evictedAt) < leaveWithin }

@@ -22,6 +22,9 @@ const (
 func (p *Pool) planGrowth(r *request, now time.Time) move {
 	q := r.queue
 	limits := p.limitsOf(q.group, q.kind)
+	if q.finishesPrepared() && q.unserved() { // those who fill the limit may be waiting for it
+		limits.database, limits.role = 1, 1
+	}
 	free := len(p.slots) < p.budget.size && !limits.reached()
 	if free && q.kind != backend.Own && len(p.groups)*roomyShare <= p.budget.size {
 		return move{action: open}

@@ -1,8 +1,12 @@
 package pool
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"time"
 
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -20,6 +24,29 @@ func (p *Pool) lease(s *slot, now time.Time) *Lease {
 	p.served(s)
 	return &Lease{Conn: s.conn, pool: p, slot: s}
 }
+
+// Terminate has the server end a leased backend of a login, which no exception handler can prevent as it can a cancel.
+// The caller must keep the lease from ending meanwhile. It reports whether the process has been signalled.
+func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend.Conn) bool {
+	p.mu.Lock()
+	i := slices.IndexFunc(p.slots, func(s *slot) bool { return s.conn == conn && p.current(s) })
+	if i >= 0 {
+		p.slots[i].ended = true // it is no sign of a purge
+	}
+	p.unlock()
+	if i < 0 {
+		return false
+	}
+	sql := fmt.Sprintf(terminateSQL, conn.PID, sqltext.QuoteLiteral(login.User))
+	rows, _ := p.QueryOwn(ctx, sql+" AND pg_catalog.pg_has_role(usesysid, 'USAGE')")
+	if len(rows) == 0 { // the proxy's role lacks the right
+		rows, _ = p.ScriptAs(ctx, login, sql)
+	}
+	return len(rows) == 1
+}
+
+const terminateSQL = `SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_get_activity(%d)
+WHERE pg_catalog.nameeq(pg_catalog.pg_get_userbyid(usesysid), %s)`
 
 // Release returns a backend that is at ReadyForQuery outside a transaction. One
 // that is pinned, has listened, has failed or has unread input is closed.

@@ -16,7 +16,7 @@ import (
 func (p *Pool) Pause(ctx context.Context) error {
 	p.mu.Lock()
 	if !p.paused {
-		p.paused, p.resumed = true, make(chan struct{})
+		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
 	}
 	p.unlock()
 	poll := time.NewTicker(10 * time.Millisecond)
@@ -41,16 +41,15 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 		return false, errResumed
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
-	return p.quiet(), nil
-}
-
-func (p *Pool) quiet() bool {
-	return p.writers == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
+	quiet = p.writers == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
 		return s.kind.ServesClients() && !s.resting && s.state != idle
 	})
+	p.settled = p.settled || quiet
+	return quiet, nil
 }
 
-// blockersSQL lists the processes for whose locks those of $1 wait, directly or through others.
+// blockersSQL lists the processes for whose locks those of $1 wait, directly or through others. A prepared
+// transaction, which any client might end, is 0.
 const blockersSQL = `WITH RECURSIVE blockers (pid) AS (
 SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.unnest($1::pg_catalog.int4[]) pid
 UNION SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM blockers) TABLE blockers`
@@ -74,7 +73,7 @@ func (p *Pool) excuseBlockers(ctx context.Context) {
 	p.mu.Lock()
 	defer p.unlock()
 	for _, s := range p.slots {
-		s.excused = s.rousing && slices.Contains(blockers, s.pid())
+		s.excused = s.rousing && (slices.Contains(blockers, s.pid()) || slices.Contains(blockers, "0"))
 	}
 	p.wakeHeld()
 }
@@ -152,7 +151,7 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	defer p.unlock()
 	s := cmp.Or(l.slot, &slot{})
 	s.rousing = true
-	err := p.awaitResume(ctx, func() bool { return s.excused && !p.quiet() })
+	err := p.awaitResume(ctx, func() bool { return s.excused && !p.settled })
 	s.resting, s.rousing, s.excused = s.resting && err != nil, false, false
 	return err
 }

@@ -69,6 +69,7 @@ type Pool struct {
 	starved    span      // for which statements have waited and none has got a backend
 	rebalanced time.Time // see planMove
 	paused     bool
+	settled    bool          // a call of Pause has returned since the pause began
 	resumed    chan struct{} // closed when the latest pause ends
 	draining   bool          // no pause will end
 	closed     bool
@@ -137,7 +138,7 @@ func (p *Pool) ceiling() int {
 	if limit := p.config.MaxBackends; limit > 0 {
 		return limit - min(p.senders, limit/4)
 	}
-	return p.claim.granted
+	return p.budget.stretch(p.claim.granted)
 }
 
 // resize applies a new ceiling.
@@ -145,6 +146,7 @@ func (p *Pool) resize() {
 	if p.full.refusal == nil || p.ceiling() < p.budget.size {
 		p.budget.size = p.ceiling()
 	}
+	p.budget.stretched = p.config.MaxBackends == 0 && p.budget.size > p.claim.granted
 	p.dispatch()
 }
 

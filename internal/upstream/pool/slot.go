@@ -39,6 +39,7 @@ type slot struct {
 	resting bool      // see Lease.Rest
 	rousing bool      // its holder waits for the end of a pause
 	excused bool      // and may go on; see excuseBlockers
+	ended   bool      // its loss has been noted, or was the node's own doing
 	missed  time.Time // when a census first missed its process
 }
 
@@ -77,7 +78,9 @@ func (p *Pool) takeIdle(q *queue, want backend.Settings, now time.Time) *Lease {
 			p.charge(s, q)
 			return p.lease(s, now)
 		}
-		p.closeSlot(s)
+		if p.closeSlot(s); p.withholds(q) {
+			return nil
+		}
 	}
 }
 

@@ -43,8 +43,12 @@ func (p *Pool) SetJudge(judge Judge) {
 	p.judge = judge
 }
 
-// noteLoss notes that the server has ended a backend, which is closing.
+// noteLoss notes that the server has ended a backend.
 func (p *Pool) noteLoss(s *slot) {
+	if s.ended {
+		return
+	}
+	s.ended = true
 	g, now := s.group, time.Now()
 	g.lost, g.shaken = now, true
 	g.listed = slices.MaxFunc([]time.Time{g.listed, s.dialled, now.Add(-longestPurge)}, time.Time.Compare)
@@ -86,7 +90,7 @@ func (p *Pool) needsJudge(g *group) bool { return p.judge != nil && !g.checked &
 // doubt marks clients' secrets as outdated, and evicts at once those for which no backend seems to have survived.
 func (p *Pool) doubt(g *group, outdated func(backend.Secret) bool) {
 	for e := g.members.Front(); e != nil; e = e.Next() {
-		if secret := e.Value.(member).secret; outdated(secret) {
+		if secret := e.Value.(*member).secret; outdated(secret) {
 			if g.outdated == nil {
 				g.outdated = map[backend.Secret]bool{}
 			}
@@ -105,22 +109,54 @@ func (p *Pool) evictPurged(g *group, lives func(*slot) bool) {
 	purged := maps.Clone(g.outdated)
 	for _, s := range g.slots {
 		switch {
-		case s.conn == nil || s.state == closing || s.state == lingering || !lives(s):
+		case s.conn == nil || s.state == closing || s.state == lingering || s.ended || !lives(s):
 		case s.opened.Before(g.listed):
 			return
 		case !s.secret.IsZero():
 			delete(purged, s.secret)
 		}
 	}
-	p.evict(g, func(m member) bool { return purged[m.secret] })
+	p.evict(g, func(m *member) bool { return purged[m.secret] })
 }
 
-// review settles g's latest loss. It asks the server which backends have survived,
-// since the end of one goes unseen while its client reads nothing.
+// callRoll asks the server which of g's leased backends are left, if some client has an older secret than the newest.
+// The end of one goes unseen while its client reads nothing, and no new backend may serve before a purge has been noticed.
+func (p *Pool) callRoll(g *group) {
+	var called []*slot
+	p.mu.Lock()
+	if g.checked && g.hasOlderSecret() {
+		called = slices.DeleteFunc(slices.Clone(g.slots), func(s *slot) bool { return s.state != leased || s.ended || !p.current(s) })
+	}
+	p.unlock()
+	if len(called) == 0 {
+		return
+	}
+	rows, err := p.QueryOwn(p.ctx, processesSQL)
+	pids := slices.Concat(rows...)
+	p.mu.Lock()
+	defer p.unlock()
+	for _, s := range called {
+		if err == nil && s.state == leased && !slices.Contains(pids, s.pid()) {
+			p.noteLoss(s)
+		}
+	}
+}
+
+func (g *group) hasOlderSecret() bool {
+	for e := g.members.Front(); e != nil; e = e.Next() {
+		if e.Value.(*member).secret != g.secret {
+			return true
+		}
+	}
+	return false
+}
+
+// review settles g's latest loss, once a purge would be over. It asks the server which backends have survived.
 func (p *Pool) review(g *group) (again bool) {
 	p.mu.Lock()
 	reviews, judge, judged := g.reviews, p.judge, p.needsJudge(g)
 	p.unlock()
+	p.callRoll(g)
 	var err error
 	if judged {
 		var valid func(backend.Secret) bool

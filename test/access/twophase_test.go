@@ -1,0 +1,82 @@
+package access
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
+	t.Parallel()
+	const update = "UPDATE account SET n = n + 1"
+	for name, c := range map[string]struct {
+		args      []string
+		role, sql string // of those who wait besides the updates
+	}{
+		"inserts":      {role: "app", sql: "INSERT INTO account VALUES (2, 0) ON CONFLICT DO NOTHING"},
+		"another role": {role: "postgres", sql: update},
+		"a role's cap": {role: "app", args: []string{"--max-role-backends", "2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, localpg.Options{Settings: map[string]string{"max_prepared_transactions": "1"}})
+			s.exec(t, "CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0); GRANT ALL ON account TO app; CREATE ROLE probe LOGIN PASSWORD 'first'")
+			proxy := harness.StartProxy(t, s.URL, append(c.args, "--max-backends", "8", "--backend-wait", "10m", "--park-timeout", "10m")...)
+			app, other := s.app.Via(proxy.Addr), map[string]harness.Target{"app": s.app, "postgres": s.admin}[c.role].Via(proxy.Addr)
+			owner, updaters, others := app.Dial(t), dialMany(t, app, 10), dialMany(t, other, 10)
+			owner.MustQuery(t, "BEGIN; "+update+"; INSERT INTO account VALUES (2, 0); PREPARE TRANSACTION 'one'")
+
+			// Once a role's statement times out, those who wait have taken all that it could get.
+			probes := map[string]*harness.Client{}
+			for _, role := range []string{"app", "probe"} {
+				probes[role] = s.app.As(role, "first").Via(proxy.Addr).Dial(t)
+				probes[role].MustQuery(t, "SET statement_timeout = '1s'")
+			}
+			wait := func(clients []*harness.Client, sql, role string) {
+				for _, client := range clients {
+					harness.Must(t, client.Send(harness.Query(sql)))
+				}
+				harness.Eventually(t, "no backend to be left for "+role, func() bool { return probes[role].Query("SELECT count(*) FROM t").Code() == "57014" })
+			}
+			wait(updaters, update, "app")
+			if c.sql != "" {
+				wait(others, c.sql, "probe")
+			} else {
+				others = nil
+			}
+			owner.MustQuery(t, "COMMIT PREPARED 'one'")
+			for i, client := range slices.Concat(updaters, others) {
+				expect(t, fmt.Sprint("client ", i, " failed"), client.Receive().Failed(), false)
+			}
+		})
+	}
+}
+
+func TestPauseLetsThePreparedTransactionEndThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localpg.Options{Settings: map[string]string{"max_prepared_transactions": "2"}})
+	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "10m")
+	app, console := s.app.Via(proxy.Addr), s.console(proxy).Dial(t)
+	for _, first := range []string{"SELECT 1", "SELECT pg_advisory_lock(2)"} { // which pins it
+		owner, waiter := app.Dial(t), app.Dial(t)
+		owner.MustQuery(t, first)
+		owner.MustQuery(t, "BEGIN; SELECT pg_advisory_xact_lock(1); PREPARE TRANSACTION 'needed'")
+		owner.MustQuery(t, "BEGIN; "+insert+"; PREPARE TRANSACTION 'late'")
+		harness.Must(t, waiter.Send(harness.Query("SELECT pg_advisory_xact_lock(1)")))
+		harness.Eventually(t, "it to wait", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_locks WHERE NOT granted")) == 1 })
+		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
+		owner.MustQuery(t, "COMMIT PREPARED 'needed'")
+		expect(t, "PAUSE failed", console.Receive().Failed(), false)
+
+		harness.Must(t, owner.Send(harness.Query("COMMIT PREPARED 'late'")))
+		s.awaitHeld(t, proxy)
+		expect(t, "rows once PAUSE has returned", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+		console.MustQuery(t, "RESUME")
+		expect(t, "the held commit failed", owner.Receive().Failed(), false)
+		s.exec(t, "TRUNCATE t")
+	}
+}
