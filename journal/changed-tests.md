@@ -261,3 +261,12 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | Change | Reason |
 |---|---|
 | `TestLockedKeysTimeOutNoOtherUpsert` runs under a fake clock, in internal/merge | The old one checked speed: it wanted answers within 250 ms, where a starved machine took 110 ms at the median. The new one has the same clients, keys and timeout, also a slower server and a timeout of 50 ms, and allows no timeout where the old allowed 200. `TestReturningWaitersStopNoOtherUpsert` keeps the load on a real server, with no timeout for the free rows |
+
+## Adapted copies of the finders' cases
+
+Checked by a model that wrote neither. Both copies show their bug on 0.1.0, and pass now on 15 and 18.
+
+| Change | Verdict |
+|---|---|
+| `wrong-failed-transaction-status-after-bad-row` goes on for up to 2,000 turns until it has cut once | As strict. It still plays the first 40 with the same demands, and cannot pass without a cut |
+| `wrong-refused-statements-are-accepted` revokes `pg_advisory_unlock_all` from a role that the client has taken, not from its login | The original can no longer log in after that play. Six plays are unchanged. **The seventh is weaker:** the original's call still succeeds, which is now [a known issue](bugs/unlock-all-needs-no-right.md) |

@@ -18,6 +18,13 @@ So a value can be planted only by moving the sequence, or a private copy of it. 
 
 So the session keeps the values, and calls in the client's own text are rewritten. Stored code gets 55000 for an earlier transaction's draw.
 
+A model that had not written this tried the two nearest options again, on 15 and 18, beside 16 clients that inserted through a node:
+
+- `ALTER SEQUENCE` succeeded in 120 of 120 tries on 18 if it could wait 100 ms for its lock, and in 49 of 138 if it could wait 1 ms. With one open transaction that
+  had drawn, none of 27 succeeded, and the inserts fell from 1,900 to 300 a second. An error that shows in the first test would become one that comes and goes, and stalls others.
+- A temporary sequence does serve a function's `lastval()`, but only until it is dropped, and not in a read-only transaction. Its backend could then serve no
+  client without temporary objects. It does nothing for `currval()`.
+
 ## When may a rewritten call use the session's value?
 
 Only while the backend has none. An expression cannot catch the error that shows this, so there must be another sign of a draw.
@@ -39,7 +46,7 @@ and the session's value is used only where the hint shows no draw at all.
 
 A wrong guess: that only draws and `setval` read the page. `SELECT last_value FROM s` does too, which made 55000 in an existing test.
 Each such read returns one row, and the server counts those as well, so they are subtracted. `pg_sequences` returns none. It and `setval`
-still hide the value from later calls in the same query.
+hide the value from later calls, unless [another survey](bugs/sequence-change-was-taken-for-a-draw.md) comes between.
 
 ## Cost
 

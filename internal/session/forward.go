@@ -254,11 +254,12 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 			return nil
 		}
 	}
-	if err := s.surveySequences(st); err != nil {
+	if err := s.surveySequences(st, s.runLead(st, effects)); err != nil {
 		return err
 	}
 	s.account(summary)
 	s.notePassed(st)
+	s.noteShownPID(summary)
 	if err := s.refreshParsing(st); err != nil {
 		return err
 	}

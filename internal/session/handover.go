@@ -103,7 +103,10 @@ func (s *session) adoptChannels(listed []string) error {
 		return err
 	}
 	// The server delivers all that has been committed before it answers. After a cancel they only come later.
-	_ = s.listener.Sync(s.waitContext())
+	// The client's own are the last from this backend, until it is given up.
+	if pid := s.link.conn.PID; s.listener.Sync(s.waitContext()) == nil {
+		s.listener.Claim(carry.CountFrom(ch.Received, pid), pid, s.pid)
+	}
 	return nil
 }
 
@@ -134,7 +137,10 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		err = notify.Overflow()
 	} else if err == nil {
 		own := carry.Before(l.channel.Received, mark)
-		s.out = slices.Concat(s.out, carry.Without(shared, own), own)
+		earlier, had := carry.Without(shared, own), len(s.out)
+		carry.ReplaceSender(own, l.conn.PID, s.pid)
+		s.out = slices.Concat(s.out, earlier, own)
+		s.showSenders(s.out[had:])
 	}
 	return err
 }

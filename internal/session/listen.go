@@ -6,6 +6,7 @@ import (
 
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 )
 
@@ -80,10 +81,28 @@ func (s *session) takeNotifications() error {
 // deliverNotifications gives the client all that are due, or else some of those that wait.
 func (s *session) deliverNotifications(ctx context.Context) (err error) {
 	for err == nil {
-		if s.out, err = s.listener.Take(ctx, s.out, s.param("client_encoding")); err != nil || !s.listener.Due() {
+		had := len(s.out)
+		s.out, err = s.listener.Take(ctx, s.out, s.param("client_encoding"))
+		if s.showSenders(s.out[had:]); err != nil || !s.listener.Due() {
 			break
 		}
 		err = s.sendReplies()
 	}
 	return err
+}
+
+// noteShownPID follows a statement that is about to run.
+func (s *session) noteShownPID(summary *classify.Summary) {
+	if summary.ShowsPID {
+		s.shownPID = s.link.conn.PID
+	}
+}
+
+// showSenders takes notifications of which the client's own have its process ID. A client knows those by the ID that it
+// was told last, so they get that one, and no other may have it.
+func (s *session) showSenders(notifications []byte) {
+	if told := s.shownPID; told != 0 {
+		carry.ReplaceSender(notifications, told, 0)
+		carry.ReplaceSender(notifications, s.pid, told)
+	}
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"regexp"
 	"slices"
 
 	"pgcarpool/internal/session/carry"
@@ -27,16 +28,25 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
 	site := s.siteOf(st)
+	addAt := func(head, index int, query string) {
+		e.CopyTo(head)
+		e.Add(query + ";")
+		e.Refreshes = append(e.Refreshes, index)
+	}
+	renewal, renewFrom := s.renewalOf(st)
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
-			s.sequences.EditCall(e, calls[0], site)
+			call := calls[0]
+			site.Renewed = renewal != "" && call.Head > renewFrom && !call.InCursor && !slices.Contains(inText, call.Index)
+			if n := len(e.Refreshes); site.Renewed && (n == 0 || e.Refreshes[n-1] != call.Index) {
+				addAt(call.Head, call.Index, renewal)
+			}
+			s.sequences.EditCall(e, call, site)
 		}
 	}
 	addBefore := func(c *classify.Command, query string) {
 		editCallsBefore(c.Head)
-		e.CopyTo(c.Head)
-		e.Add(query + ";")
-		e.Refreshes = append(e.Refreshes, c.Index)
+		addAt(c.Head, c.Index, query)
 	}
 	for i := range st.Summary.Commands {
 		switch c := &st.Summary.Commands[i]; {
@@ -54,6 +64,19 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	}
 	editCallsBefore(len(st.SQL))
 	return e.Finish()
+}
+
+// readsPages finds what may read a sequence's page and draw nothing, which a call would take for a draw.
+var readsPages = regexp.MustCompile(`(?i)\b(alter|truncate|setval|pg_sequences|pg_sequence_last_value)\b`)
+
+// renewalOf returns the survey that a Query's statements need behind the given offset, if any do.
+func (s *session) renewalOf(st *prepared.Statement) (sql string, from int) {
+	if calls := st.Summary.SequenceCalls; st == &s.query && len(calls) > 0 {
+		if at := readsPages.FindIndex(st.SQL[:calls[len(calls)-1].Head]); at != nil {
+			return s.link.survey.RenewalSQL(), at[0]
+		}
+	}
+	return "", 0
 }
 
 // restoresAfter reports whether a command of a Query must be followed by namingSQL.

@@ -59,6 +59,7 @@ type session struct {
 	statements prepared.Statements
 	sequences  carry.Sequences
 	listener   *notify.Subscriber // nil until the first LISTEN
+	shownPID   uint32             // what its last SELECT of pg_backend_pid() gave
 	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 

@@ -158,6 +158,23 @@ func (s *session) recoverFirst() (bool, error) {
 	return true, nil
 }
 
+// runLead is for a Query that may be its transaction's first. A survey, or the lending of a statement, would take the
+// snapshot ahead of its LOCK or SET TRANSACTION, so those are run beforehand too. It reports whether the text still has to come first.
+func (s *session) runLead(text *prepared.Statement, effects classify.Effects) (early bool) {
+	l, summary := s.link, text.Summary
+	if s.tx != wire.TxOpen || !summary.Early || l.runs && !l.ended {
+		return false
+	}
+	if text != &s.query || l.closes || !summary.Has(classify.Execute) && !s.isRewritten(text) && !effects.Has(needAllLent) {
+		return true
+	}
+	lead := classify.Lead(text.SQL, s.dialect)
+	for _, sql := range lead {
+		l.run(sql)
+	}
+	return len(lead) == 0
+}
+
 // leadUpToParse does what must come before a statement is parsed. An EXECUTE takes its result from the statement
 // that it names.
 func (s *session) leadUpToParse(st *prepared.Statement) error {

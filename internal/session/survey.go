@@ -11,14 +11,13 @@ import (
 )
 
 // surveySequences finds out what a text's calls of lastval and currval may be given. It must come before the text is
-// accounted for. The caller must check s.skipping.
-func (s *session) surveySequences(st *prepared.Statement) error {
+// accounted for. early says that no query may precede it. The caller must check s.skipping.
+func (s *session) surveySequences(st *prepared.Statement, early bool) error {
 	l, summary := s.link, st.Summary
 	if l.survey = (carry.Survey{}); !s.sequences.Any() {
 		return nil
 	}
-	// A failed transaction runs no query, and the first query of another takes its snapshot.
-	if s.tx == wire.TxFailed && summary.Recovers() || s.tx == wire.TxOpen && summary.Early && (!l.runs || l.ended) {
+	if s.tx == wire.TxFailed && summary.Recovers() || early { // a failed transaction runs no query
 		return nil
 	}
 	reads, err := s.readsSequences(st)

@@ -8,7 +8,22 @@
 
 **What was fixed:** a living node no longer gives Laravel a bare close, whether in a [drain](drain-closes-behind-the-last-reply.md) or in [a wide row](lost-request-told-wrongly.md).
 
-**What is left:** a dead node can say nothing, so Laravel needs a unique key, or the connection class in docs/compatibility.md. For syslog-ng no wording of the error helps.
-A living node could ask another backend for the flush's true outcome, by `pg_xact_status`. It would need the transaction's ID and the returned rows before it sends the commit. That has not been tried.
+**Why a killed node leaves no way.** A relay cut Laravel's connection to the server just behind the commit, with no proxy, in each way that a node could arrange beforehand. On 15 and 18:
+
+| The last that Laravel got | Rows |
+|---|---|
+| A close, or a reset | 2 |
+| Half a message, a notice, or error 08007, and then a close | 2 |
+| Error 08007 and ReadyForQuery | 1 |
+
+Only a whole failed request stops it. A node cannot send that ahead of the commit, since it could not then report success. Nor can the next node drop
+the second insert: it is byte for byte what another client may send for a row of its own. A second process that keeps the sockets would die with the machine, and has no TLS keys.
+So Laravel needs a unique key, or the connection class in docs/compatibility.md.
+
+**Weighed for syslog-ng, and not built.** A living node could ask another backend for the flush's outcome, by `pg_xact_status`, and so give fewer 08007.
+
+- It needs the transaction's ID and the returned rows before it sends the commit. That is one more round trip in every flush, with its locks held.
+- It has no answer while the server is away, and after a crash or a failover the ID may be another transaction's. So 08007, and the resend, would remain.
+- The promise is that an uncertain outcome is a connection error, and the fault tests demand it at every cut. A direct syslog-ng resends after the same fault.
 
 **Test:** `loss-laravel-resends-stored-row` in test/known.

@@ -10,7 +10,8 @@ transaction, `LOCK ..; EXECUTE` took its snapshot before the lock.
 **Fix:** Where the earlier statements can matter, the statement's `PREPARE` goes into the query just ahead of its `EXECUTE`. One that came by
 Parse, or under other settings, has no such text. It is given first as before, and `DISCARD PLANS` makes the server parse it again in its turn.
 
-**Left:** That second kind still fails with 42P01 if its table does not exist before the query, and takes the snapshot. The first kind does
-not fail with 0A000 in such a query if its result has changed. Splitting the query would change where its transaction ends.
+**Still open:** That second kind still fails with 42P01 if its table does not exist before the query, and takes the snapshot unless the query
+[starts with its `LOCK` or `SET TRANSACTION`](lending-took-the-snapshot.md) (`wrong-statement-is-parsed-ahead-of-its-request`). The first kind does
+not fail with 0A000 in such a query if its result has changed (`wrong-execute-misses-a-changed-result`). Splitting the query would change where its transaction ends.
 
 **Test:** The scripts on `EXECUTE` in test/sessions/testdata/plans.txt, and `TestExecuteTakesNoSnapshotBeforeTheLockInItsQuery`.

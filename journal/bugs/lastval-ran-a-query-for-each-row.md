@@ -10,7 +10,11 @@ Case: `hang-lastval-in-a-bulk-statement-is-hundreds-of-times-slower`. Found by a
 sequences' counts. The survey has the server confirm the hint first, since a default that was added elsewhere would give an old value.
 
 **Cost.** That check of the catalog took about 10 ms on a busy machine, so a plain `INSERT .. VALUES` goes without it, and runs the query.
-The check cannot see DDL that commits after its snapshot. The query still runs for each call in a
+The query still runs for each call in a
 cursor, a named portal, `CALL`, `COPY` or `EXECUTE`, in a block that draws nothing, and beside DDL, temporary tables or draws that the hint cannot name.
+
+**Still open.** The check cannot see DDL that commits after its snapshot, so a default that is added then leaves every row with the earlier ID
+(`wrong-lastval-misses-a-default-added-meanwhile`). Running the query for each call again would be exact, and 600 times slower in plain use. The backend's own
+sign of DDL needs no snapshot, but does not say whether the DDL came after the check's, and any `ANALYZE` gives it. Neither was built.
 
 **Tests.** `TestLastvalRunsNoQueryForEachRow` in test/sessions, and "an insert draws between its calls" in its testdata/sequences.txt.

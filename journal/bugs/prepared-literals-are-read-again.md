@@ -13,12 +13,16 @@ them, so that nobody got an advisory lock (`wrong-queries-for-today-use-up-all-p
 
 **Cost:** That client's inserts do not merge until the statement is deallocated.
 
-**Left:** Without a type, or without room, the time is read again in each transaction, which the server may do too. And a literal keeps
+**Still open** (`wrong-prepared-literals-are-read-at-another-time`)**:** Without a type, or without room, the time is read again in each transaction, which the server may do too. And a literal keeps
 its old zone after DDL. Only a backend that has kept the statement knows whether it was invalidated. These were weighed and not built:
 
 - Pinning for every clock word. Drivers prepare each query for good, so one `'today'` as plain text would pin every client.
 - Writing the time into the text. It would stay after DDL, when the server reads it again.
 - Using the present zone. That breaks the common case, in which there was no DDL.
 - Counting any DDL as an invalidation. That misreads the literal after DDL on other tables, and misses `ANALYZE`.
+- Comparing versions of the statement's tables. The hint's versions leave out ordinary columns, so each use would have to ask the server. And it would still be wrong:
+  directly, 20 of 20 statements took the new zone after an `ANALYZE` that found a new row, and after the creation of an unrelated schema.
+
+Pinning for every statement with a string in it was built. With 24 backends, 3 of 20 clients then got the new zone after DDL, on 15 and 18, and those no longer merge. It was dropped.
 
 **Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins`, and `TestLiteralScripts` in test/merging.

@@ -11,9 +11,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `loss-crash-after-replaced-procedure-lowers-commit-level` | By reading: the old hint does not say that the procedure lowers the level, and the level is high again when it is read |
 | `leak-variable-conflict-decides-for-the-next-client` | A function stays compiled on its backend, under the setting of the client that first called it |
 | `wrong-commit-and-begin-gets-08007-without-a-second-backend` | With a transaction open again, the first commit is made durable on a second backend, and a role at its limit has none |
-| `wrong-lastval-fails-after-altering-a-sequence`, `wrong-lastval-in-rows-from-is-a-syntax-error` | `lastval()` is imitated by rewriting the statement; see [sequence-values](../sequence-values.md) |
-| `wrong-notification-carries-another-process-id` | The ID is that of the backend that sent it, not the one that the client got from the proxy |
-| `wrong-prepared-statement-fails-after-enum-label-rename` | The statement's text is parsed again in each lease |
 | `wrong-terminating-only-backend-ends-client-with-older-password` | With one backend, its end cannot be told from a purge of the role after a change of password |
 | `wrong-upserts-of-one-key-share-an-xmin` | Two upserts of one key may be separate statements of one flush |
 | `hang-duplicate-row-waits-for-a-parent-it-does-not-need` | A waiting row asks for its parent tables' locks before it runs |

@@ -2,6 +2,7 @@ package carry
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 
 	"pgcarpool/internal/pg/wire"
@@ -10,10 +11,15 @@ import (
 // notification is a whole NotificationResponse.
 type notification []byte
 
+const pidSize = 4
+
 func (n notification) channel() string {
-	const pidSize = 4
 	name, _, _ := bytes.Cut(n[min(wire.HeaderLen+pidSize, len(n)):], []byte{0})
 	return string(name)
+}
+
+func (n notification) isFrom(pid uint32) bool {
+	return len(n) >= wire.HeaderLen+pidSize && binary.BigEndian.Uint32(n[wire.HeaderLen:]) == pid
 }
 
 func notifications(stream []byte) iter.Seq[notification] {
@@ -24,6 +30,25 @@ func notifications(stream []byte) iter.Seq[notification] {
 				return
 			}
 			stream = rest
+		}
+	}
+}
+
+// CountFrom returns how many of a stream's notifications have a process ID.
+func CountFrom(stream []byte, pid uint32) (count int) {
+	for n := range notifications(stream) {
+		if n.isFrom(pid) {
+			count++
+		}
+	}
+	return count
+}
+
+// ReplaceSender changes one process ID to another throughout a stream.
+func ReplaceSender(stream []byte, from, to uint32) {
+	for n := range notifications(stream) {
+		if n.isFrom(from) {
+			binary.BigEndian.PutUint32(n[wire.HeaderLen:], to)
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (q *Sequences) set(v merge.SequenceValue) {
 }
 
 // EditCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the backend has its
-// own or the role may not read it, and keeps the column's name.
+// own or the role may not read it, and keeps the column's name. A CAST may stand just where a call may, as in FROM.
 func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
 	site.Lasting = site.Lasting || call.InCursor
 	name, whens := "lastval", ""
@@ -57,23 +57,14 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
 		return
 	}
 	e.CopyTo(call.Start)
-	before, after := " ", " " // parentheses would mend bad syntax, such as IN lastval()
-	if call.AsTable {         // where only the likes of a call may stand
-		before, after = "COALESCE(", ")"
-	} else if call.InBlock {
-		before, after = "(", ")"
-	}
-	if e.Add(before + "CASE"); name == "currval" {
+	if e.Add(" CAST(CASE"); name == "currval" {
 		e.Add(" (")
 		e.repeat(call.ArgStart, call.ArgEnd)
 		e.Add(")::pg_catalog.regclass::pg_catalog.oid")
 	}
 	e.Add(whens + " ELSE ")
 	e.CopyTo(call.End)
-	if e.Add(" END" + after); call.AliasAt > 0 {
-		e.CopyTo(call.AliasAt)
-		e.Add(" AS " + name + " ")
-	}
+	e.Add(" END AS pg_catalog.int8) ")
 }
 
 func oidSQL(oid uint32) string { return fmt.Sprintf("%d::pg_catalog.oid", oid) }
@@ -107,6 +98,7 @@ func (q *Sequences) currvalWhens(site *Site) string {
 
 // lastvalWhen gives currval of the sequence last drawn from, which follows a setval and fails without the right.
 func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
+	site.Renewed = site.Renewed && q.last.OID != 0 // or a setval may have changed it unseen
 	test, ok := site.lacksLast(call)
 	held := func(v merge.SequenceValue) bool { _, lacks := site.lacks(v.OID); return !lacks }
 	switch {

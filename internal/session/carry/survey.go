@@ -2,6 +2,7 @@ package carry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -39,21 +40,30 @@ AND CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_c
   THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
 
-// surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, and a further block.
-// Trying locks a sequence until the transaction ends. The closing error takes back the settings.
-const surveySQL = `DO $$DECLARE s pg_catalog.oid; BEGIN
+// surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, a further block, and
+// what to do with the result, an array of OIDs with their counts. Trying locks a sequence until the transaction ends.
+// The closing error takes back the settings.
+const surveySQL = `DO $$DECLARE s pg_catalog.oid; lacks pg_catalog.int8[] := '{}'; BEGIN BEGIN
 PERFORM pg_catalog.set_config('lock_timeout', '1', true), ` + survivesErrors + `;
 FOREACH s IN ARRAY %s LOOP
   BEGIN
     IF pg_catalog.array_position(%s, s) IS NOT NULL OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0)
-    THEN PERFORM pg_catalog.currval(s); ELSE RAISE INFO '%% 0', s; END IF;
-  EXCEPTION WHEN lock_not_available THEN NULL; WHEN object_not_in_prerequisite_state THEN RAISE INFO '%% %%', s, %s;
+    THEN PERFORM pg_catalog.currval(s); ELSE lacks := pg_catalog.array_cat(lacks, ARRAY[[s::pg_catalog.int8, 0]]); END IF;
+  EXCEPTION WHEN lock_not_available THEN NULL;
+  WHEN object_not_in_prerequisite_state THEN lacks := pg_catalog.array_cat(lacks, ARRAY[[s::pg_catalog.int8, %s]]);
   WHEN OTHERS THEN NULL; END;
 END LOOP;
 BEGIN PERFORM pg_catalog.lastval();
 EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN NULL;
-WHEN object_not_in_prerequisite_state THEN RAISE INFO '0 %%', %s; END;
-%s RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END$$`
+WHEN object_not_in_prerequisite_state THEN lacks := pg_catalog.array_cat(lacks, ARRAY[[0::pg_catalog.int8, %s]]); END;
+%s RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END; %s END$$`
+
+// A survey gives its result to the session, or leaves it in a setting for the rest of its Query.
+const (
+	tellSQL     = `FOR i IN 1..COALESCE(pg_catalog.array_length(lacks, 1), 0) LOOP RAISE INFO '% %', lacks[i][1], lacks[i][2]; END LOOP;`
+	keepSQL     = `PERFORM pg_catalog.set_config('` + keptSetting + `', pg_catalog.json_object(lacks::pg_catalog.text[])::pg_catalog.text, true);`
+	keptSetting = "pgcarpool.reads"
+)
 
 // survivesErrors lets a block catch its errors, which exit_on_error would make FATAL.
 const survivesErrors = "pg_catalog.set_config('exit_on_error', 'off', true)"
@@ -92,9 +102,19 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 		tried = oidsOf(q.recent())
 	}
 	if byItself {
-		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL()) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL(), tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
 	}
-	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL())
+	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL(), tellSQL)
+}
+
+// RenewalSQL returns a survey that goes into a Query, behind statements that may read a sequence's page and draw nothing.
+// It is empty if the backend was not found to lack any value.
+func (s *Survey) RenewalSQL() string {
+	if len(s.reads) == 0 {
+		return ""
+	}
+	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(s.reads)), func(oid uint32) bool { return oid == 0 })
+	return fmt.Sprintf(surveySQL, oidArray(lacking), oidArray(nil), readsSQL("s"), s.sumSQL(), "", keepSQL)
 }
 
 // Take takes the answer to SurveySQL.
@@ -119,6 +139,17 @@ type Site struct {
 	Reach   *hint.Reach // of the lease, with the statement
 	Draws   bool        // the statement may draw between two of its calls
 	Lasting bool        // other statements may run between them
+	Renewed bool        // RenewalSQL comes just before the statement
+}
+
+// countSQL returns the count at which the backend had no value, and whether there is one.
+func (s *Site) countSQL(oid uint32) (sql string, ok bool) {
+	n, ok := s.reads[oid]
+	if !s.Renewed {
+		return strconv.FormatInt(n, 10), ok
+	}
+	kept := "pg_catalog.current_setting(" + literal(keptSetting) + ")::pg_catalog.json"
+	return fmt.Sprintf("COALESCE(pg_catalog.json_object_field_text(%s, (%d)::pg_catalog.text)::pg_catalog.int8, -1)", kept, oid), ok
 }
 
 // lacks returns a test that the backend has no currval, or false if it may have one already.
@@ -126,8 +157,8 @@ func (s *Site) lacks(oid uint32) (test string, ok bool) {
 	if s.reads == nil {
 		return "true", !s.Lasting && !s.Reach.Effects.Has(classify.Draws) && !slices.Contains(s.Reach.Sequences, oid)
 	}
-	n, ok := s.reads[oid]
-	return fmt.Sprintf("pg_catalog.int8eq(%s, %d)", readsSQL(oidSQL(oid)), n), ok
+	n, ok := s.countSQL(oid)
+	return fmt.Sprintf("pg_catalog.int8eq(%s, %s)", readsSQL(oidSQL(oid)), n), ok
 }
 
 // lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call looks at the
@@ -136,8 +167,8 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
 		return "true", !s.Lasting && !s.Reach.MayDraw()
 	}
-	n, ok := s.reads[0]
-	test = fmt.Sprintf("pg_catalog.int8eq(%s, %d)", s.sumSQL(), n)
+	n, ok := s.countSQL(0)
+	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), n)
 	switch {
 	case s.Lasting || call.NoSubquery:
 	case s.boundReads != "":

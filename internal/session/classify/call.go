@@ -21,6 +21,8 @@ func (sc *scanner) call(function []byte) {
 		sc.draw(sc.arguments())
 	case "lastval", "currval":
 		sc.readSequence(sc.arguments())
+	case "pg_backend_pid":
+		sc.out.ShowsPID = sc.out.ShowsPID || sc.head.is("select") && sc.parens == 0 && (sc.inFrom == 0 || sc.afterFrom)
 	}
 }
 

@@ -170,19 +170,13 @@ func TestSequenceCalls(t *testing.T) {
 	for sql, want := range map[string]string{
 		"INSERT INTO t VALUES (pg_catalog.lastval(), currval(f('a', 'b')))":                          "[pg_catalog.lastval()|][currval(f('a', 'b'))|f('a', 'b')]",
 		"SELECT a IS DISTINCT FROM lastval() FROM t":                                                 "[lastval()|]",
-		"SELECT substring(a FROM lastval()) FROM t, lastval() x, currval('s') ORDER BY 1, lastval()": "[lastval()|][lastval()|] table alias[currval('s')|'s'] table[lastval()|]",
+		"SELECT substring(a FROM lastval()) FROM t, lastval() x, currval('s') ORDER BY 1, lastval()": "[lastval()|][lastval()|][currval('s')|'s'][lastval()|]",
 		"DO $x$DECLARE n int := lastval(); BEGIN PERFORM currval('s'); END$x$":                       "[lastval()|][currval('s')|'s']",
 		"CREATE VIEW v AS SELECT lastval()":                                                          "",
 	} {
 		got := ""
 		for _, c := range classified(sql).SequenceCalls {
 			got += fmt.Sprintf("[%s|%s]", sql[c.Start:c.End], sql[c.ArgStart:c.ArgEnd])
-			if c.AsTable {
-				got += " table"
-			}
-			if c.AsTable && c.AliasAt == 0 {
-				got += " alias"
-			}
 		}
 		if got != want {
 			t.Errorf("%s: got %s", sql, got)

@@ -1,9 +1,6 @@
 package classify
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
 // reading is when a statement calls the functions in its text.
 type reading uint8
@@ -56,15 +53,6 @@ func (c cursor) createsTableAs() bool {
 	return false
 }
 
-// precedesSnapshot reports whether a statement fails, or loses its point, after its transaction's first query.
-func (c cursor) precedesSnapshot() bool {
-	if !c.is("set") && !c.is("begin") && !c.is("start") {
-		return c.is("lock")
-	}
-	return c.finds("isolation") || c.finds("write") || c.finds("deferrable") || c.finds("snapshot") ||
-		c.finds("transaction_isolation") || c.finds("transaction_read_only") || c.finds("transaction_deferrable")
-}
-
 func (sc *scanner) readSequence(args []argument, end int) {
 	calls := sc.out.SequenceCalls
 	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
@@ -74,9 +62,6 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	}
 	call := SequenceCall{
 		Start: sc.nameStart, End: end, Qualified: sc.schema != nil, NoSubquery: sc.reads == inArgument, InCursor: sc.reads == whenFetching,
-	}
-	if call.AsTable = sc.afterFrom; call.AsTable {
-		call.AliasAt = sc.lacksAlias(end)
 	}
 	if len(args) == 1 {
 		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
@@ -89,27 +74,9 @@ const maxSequenceCalls = 4096
 
 func (sc *scanner) addSequenceCall(call SequenceCall) {
 	if len(sc.out.SequenceCalls) < maxSequenceCalls {
+		call.Index, call.Head = sc.out.Count, sc.head.tok.Start
 		sc.out.SequenceCalls = append(sc.out.SequenceCalls, call)
 	}
-}
-
-// lacksAlias returns where an alias would go for the function in FROM that ends at the given offset, or zero if it has one.
-func (sc *scanner) lacksAlias(end int) int {
-	c := sc.cursor
-	for c.tok.Start < end && !c.atEnd() {
-		c.advance()
-	}
-	if c.take("with") && c.is("ordinality") {
-		end = c.tok.End
-		c.advance()
-	}
-	if c.atIdent() && !slices.ContainsFunc([]string{
-		"where", "join", "cross", "left", "right", "full", "inner", "natural", "on", "using", "group", "having",
-		"order", "limit", "offset", "fetch", "for", "union", "intersect", "except", "returning", "window",
-	}, c.is) {
-		return 0
-	}
-	return end
 }
 
 // adoptCalls takes over the sequence calls of a block, whose source is in the literal at the cursor.
@@ -126,7 +93,7 @@ func (sc *scanner) adoptCalls(block *Summary, source []byte, c cursor) {
 	}
 	passed := 0
 	for _, call := range block.SequenceCalls {
-		for _, offset := range []*int{&call.Start, &call.ArgStart, &call.ArgEnd, &call.End, &call.AliasAt} {
+		for _, offset := range []*int{&call.Start, &call.ArgStart, &call.ArgEnd, &call.End} {
 			if *offset == 0 && offset != &call.Start {
 				continue
 			}

@@ -27,6 +27,7 @@ type Summary struct {
 	Params        bool // it has a parameter such as $1
 	Runs          bool // it has a query, a write, a call or a block of its own
 	Early         bool // it has a statement that belongs ahead of its transaction's snapshot
+	ShowsPID      bool // it selects pg_backend_pid()
 	Overflows     bool // it has more commands than can be followed
 	Signal        Signal
 
@@ -129,10 +130,9 @@ type Signal struct {
 type SequenceCall struct {
 	Start, End       int
 	ArgStart, ArgEnd int  // equal for lastval
+	Index, Head      int  // of its statement, as in a Command
 	NoSubquery       bool // the statement allows none here
-	AsTable          bool // it stands in a FROM clause
-	AliasAt          int  // and where its name belongs, if it has none
 	Qualified        bool // by pg_catalog
-	InBlock          bool // it is in PL/pgSQL, where IF ends at the first THEN outside parentheses
+	InBlock          bool // it is in PL/pgSQL
 	InCursor         bool // it is made when a row is fetched
 }

@@ -47,7 +47,8 @@ func (f *feed) convert(n *notification, encoding string) *request {
 func (s *Subscriber) appendNext(dst []byte, encoding string) (_ []byte, awaited *request) {
 	n := s.queue[0]
 	if !n.needsConversion(s.serverEncoding, encoding) {
-		return append(dst, s.pop().message...), nil
+		dst = s.appendPID(append(dst, n.message[:wire.HeaderLen]...), s.pop())
+		return append(dst, n.message[textStart:]...), nil
 	}
 	if s.lost != nil { // there is no feed to ask
 		s.dropAll()
@@ -70,7 +71,7 @@ func (s *Subscriber) appendNext(dst []byte, encoding string) (_ []byte, awaited 
 		return dst, nil
 	default:
 		dst, mark := wire.Begin(dst, wire.MsgNotificationResponse)
-		dst = append(dst, s.pop().message[wire.HeaderLen:textStart]...)
+		dst = s.appendPID(dst, s.pop())
 		return wire.End(wire.AppendString(wire.AppendString(dst, r.row[0]), r.row[1]), mark), nil
 	}
 }

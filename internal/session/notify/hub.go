@@ -106,6 +106,9 @@ type notification struct {
 	channel     []byte // within message
 	waiting     int
 	conversions map[string]*request // by client_encoding
+
+	sender    *Subscriber // if that has claimed it
+	senderPID uint32      // and the process ID that it is to see
 }
 
 // deliver queues n for each of the subscribers.

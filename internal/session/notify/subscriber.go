@@ -2,6 +2,7 @@ package notify
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -151,6 +152,26 @@ func (s *Subscriber) SyncTo(ctx context.Context, mark string, kept map[string]bo
 		}
 	}
 	return s.lost
+}
+
+// Claim gives another process ID, for this client alone, to the last few waiting notifications from a backend.
+func (s *Subscriber) Claim(few int, backendPID, pid uint32) {
+	s.hub.mu.Lock()
+	defer s.hub.unlock()
+	for i := len(s.queue) - 1; i >= 0 && few > 0; i-- {
+		if n := s.queue[i]; binary.BigEndian.Uint32(n.message[wire.HeaderLen:]) == backendPID {
+			n.sender, n.senderPID = s, pid
+			few--
+		}
+	}
+}
+
+// appendPID appends the process ID of a notification, as this client is to see it.
+func (s *Subscriber) appendPID(dst []byte, n *notification) []byte {
+	if n.sender == s {
+		return binary.BigEndian.AppendUint32(dst, n.senderPID)
+	}
+	return append(dst, n.message[wire.HeaderLen:textStart]...)
 }
 
 // await releases the hub's lock while it waits for an answer.

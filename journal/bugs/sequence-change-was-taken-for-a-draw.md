@@ -1,0 +1,21 @@
+# A change of a sequence was taken for a draw
+
+Case: `wrong-lastval-fails-after-altering-a-sequence`. Found by a model testing the changes to `lastval()`.
+
+**How it showed.** `ALTER SEQUENCE ..; SELECT lastval()` failed with 55000. So did a call behind `TRUNCATE .. RESTART IDENTITY`, `setval` or `pg_sequences`.
+
+**Cause.** A call knows of a draw by the count of reads of the sequence's page [since the survey](../sequence-values.md). Those statements read it too.
+
+**Fix.** Behind one of those words, the query gets another survey ahead of each statement with a call. That leaves its counts in a setting
+for the transaction, `pgcarpool.reads`, where the call finds them.
+
+**Weighed.** Leaving out the sequences that DDL has locked would miss a draw in the same query, and give an old ID.
+
+**Cost.** One block on the server for each such statement, and no round trip.
+
+**Still open.** The sign can be missing too. A sequence that is drawn from and dropped in the call's own query leaves no count, so `lastval()` gives an earlier ID
+in place of 55000 (`wrong-lastval-outlives-a-sequence-dropped-in-its-query`). Refusing after any insert and `DROP` would fail queries that work directly, to fail one that does not.
+And a page that is read without a draw in the call's own statement, by a function, or ahead of an `EXECUTE` still gives 55000, as does
+[a draw that may have been dropped](unconfirmed-sequence-values-were-kept.md) (`wrong-lastval-fails-beside-setval`). About 3,600 random queries of such statements, on each of 15 and 18, gave no wrong value.
+
+**Test.** In test/sessions/testdata/sequences.txt, "a query that changes or looks at a sequence ahead of its call" and the script after it.
