@@ -47,5 +47,5 @@ A rolling restart by SIGTERM, with `drain-delay` 3s, failed none of about 40,000
 ## What remains
 
 - The limit of 100 bytes [let a close through in the middle of a long reply](bugs/close-within-a-long-reply.md), and is gone.
-- A cancel request's own connection ends with a reset.
+- A cancel request's own connection [ended with a reset](bugs/cancel-behind-haproxy-was-reset.md), and is now exempt.
 - Nodes in the connection string, or a balancer that forwards packets and does not end TCP, need none of this.

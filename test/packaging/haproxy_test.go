@@ -18,8 +18,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	_ "github.com/lib/pq" // the driver that resends after an orderly close
 
 	"pgcarpool/internal/pg/wire"
@@ -199,13 +201,26 @@ func refuseAndCancel(t *testing.T, b *balanced) {
 		harness.Eventually(t, "the statement to run", func() bool {
 			return b.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1"
 		})
-		if err := client.Cancel(b.front.Addr); err != nil && !errors.Is(err, syscall.ECONNRESET) {
-			t.Fatal(err)
-		}
+		cancelInOrder(t, client, b.front.Addr)
 		if reply := client.Receive(); reply.Code() != "57014" {
 			t.Fatalf("a cancelled statement got:\n%s", reply)
 		}
 	}
+}
+
+// cancelInOrder demands an orderly close of the request's connection. A reset ends an application that uses postgres.js 3.
+func cancelInOrder(t *testing.T, client *harness.Client, addr string) {
+	t.Helper()
+	request, err := (&pgproto3.CancelRequest{ProcessID: client.PID, SecretKey: client.Secret}).Encode(nil)
+	harness.Must(t, err)
+	conn, err := net.DialTimeout("tcp", addr, harness.Patience)
+	harness.Must(t, err)
+	defer conn.Close()
+	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
+	_, err = conn.Write(request)
+	harness.Must(t, err)
+	_, err = io.Copy(io.Discard, conn)
+	harness.Must(t, err)
 }
 
 // restartUnderLoad stops and starts each node in turn while lib/pq inserts. It
