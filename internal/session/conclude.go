@@ -19,9 +19,7 @@ func (s *session) conclude() error {
 	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
-	if s.tx == wire.TxIdle {
-		l.noteIdle()
-	}
+	l.noteReady(s.tx)
 	if err := s.secure(); err != nil {
 		return err
 	}

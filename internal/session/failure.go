@@ -41,7 +41,7 @@ func (s *session) failure(o *op, body []byte) error {
 
 // noteFailed records that the client is being given an error.
 func (l *link) noteFailed() {
-	l.failed, l.stopped, l.completed, l.channel.Answered = true, true, false, true
+	l.failed, l.stopped, l.rolledBack, l.completed, l.channel.Answered = true, true, true, false, true
 }
 
 // isStatementsOwn reports whether an error is FATAL only because of exit_on_error.

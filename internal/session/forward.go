@@ -81,13 +81,16 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 
 	if typ == wire.MsgFunctionCall {
 		s.noteRun(nil)
-		s.link.open = max(s.link.open, mayHaveWritten)
+		s.link.open |= commanded
 	}
 	if simple {
 		return s.forwardSimple(typ, body)
 	}
 	if len(body) > wire.Unmetered {
 		defer s.dropLargeMessage()
+	}
+	if err := s.markForPipeline(typ, body); err != nil {
+		return err
 	}
 	s.midPipeline = true
 	admitted := s.link.admitted
@@ -106,6 +109,17 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 		return s.forwardDescribe(body)
 	}
 	s.forwardClose(body)
+	return nil
+}
+
+// markForPipeline is markAhead for the first message in the extended protocol, where a raise follows any query.
+func (s *session) markForPipeline(typ byte, body []byte) error {
+	if !s.between() {
+		return nil
+	}
+	if n := s.needOf(typ, body); n.first != nil && !s.summaryOf(n.first).Plannable {
+		return s.markAhead(n.first, n.params)
+	}
 	return nil
 }
 
@@ -185,7 +199,7 @@ func (s *session) forwardSync() error {
 	if l == nil || s.lease.Phase() == lease.Pinned {
 		return s.endUnsent()
 	}
-	if l.executed && !s.inBlock() && !s.skipping {
+	if l.executed && l.runs && !s.inBlock() && !s.skipping {
 		l.raiseLevel()
 	}
 	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
@@ -258,6 +272,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		return err
 	}
 	s.account(summary)
+	l.noteSkips(summary)
 	s.notePassed(st)
 	s.noteShownPID(summary)
 	if err := s.refreshParsing(st); err != nil {
@@ -333,7 +348,7 @@ func (s *session) leadUpToExecute(summary *classify.Summary) {
 	if !s.inBlock() { // a procedure and some DDL commit by themselves
 		l.commits = l.commits || summary == nil || !summary.Plannable && !summary.Opens
 	} else if summary != nil && summary.Only() == classify.Commit && s.tx != wire.TxFailed {
-		l.raiseLevel()
+		l.raiseForCommit()
 	}
 	s.noteRun(summary)
 }

@@ -59,7 +59,7 @@ func (s *session) kill() {
 func (s *session) terminatedByKill(o *op) bool {
 	l := s.link
 	unfinished := l.aborted || o.typ == wire.MsgQuery && o.stmt != nil && o.done < o.stmt.Summary.Count
-	return s.killed.Load() && wire.HasCode(l.broken, "57P01") && unfinished && l.committed == noDoubt
+	return s.killed.Load() && wire.HasCode(l.broken, "57P01") && unfinished && !l.inDoubt()
 }
 
 // stoppedByKill reports whether an error comes from a cancel that kill has caused.

@@ -33,8 +33,7 @@ type link struct {
 	unfit  bool   // it works, but must not serve another lease
 	asked  bool   // a message of the client's is being forwarded
 
-	configLoaded string // when it had last read its configuration, as of levelAsked
-	levelAsked   time.Time
+	mark mark
 
 	earlier classify.Footprint // of the transactions since it was pinned
 	transaction

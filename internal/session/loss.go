@@ -26,7 +26,7 @@ const (
 // after it is queued, and only an exchange finds a loss.
 func (l *link) fate() fate {
 	switch {
-	case l.committed != noDoubt:
+	case l.inDoubt():
 		return uncertain
 	case !l.bound:
 		return unsent

@@ -56,10 +56,15 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	if first && s.inserts(st) && !st.Summary.Params {
 		return s.forwardLoneQuery()
 	}
+	if first {
+		if err := s.markAhead(&s.query, nil); err != nil {
+			return err
+		}
+	}
 	inBlock := s.inBlock()
 	if runs, err := s.leadUpToQuery(implicit); err != nil {
 		return err
-	} else if !runs || first && !s.askLevelAhead(s.query.Summary) {
+	} else if !runs {
 		return s.conclude()
 	}
 	sql, edits := s.rewrite(st)
@@ -134,8 +139,11 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	if err := s.admit(&s.query, nil); err != nil {
 		return false, err
 	}
-	if s.tx != wire.TxOpen || s.query.Summary.Only() != classify.Commit { // forwardQuery sends that by Execute
-		s.noteRun(s.query.Summary)
+	if summary := s.query.Summary; s.tx != wire.TxOpen || summary.Only() != classify.Commit { // forwardQuery sends that by Execute
+		if s.tx == wire.TxOpen && summary.Recovers() && summary.Commands[0].Verb == classify.Commit {
+			l.raiseForCommit()
+		}
+		s.noteRun(summary)
 	}
 	l.copies = s.query.Summary.Has(classify.Copy)
 	ops := l.ops.Pending()

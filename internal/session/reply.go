@@ -57,7 +57,7 @@ func (s *session) shouldSend() bool {
 	case l.isLone():
 		return full && o.typ == wire.MsgExecute
 	}
-	return full || !l.completed && l.committed == noDoubt && len(l.conn.R.Buffered()) == 0
+	return full || !l.completed && len(l.conn.R.Buffered()) == 0 && !l.inDoubt()
 }
 
 // sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush or
@@ -191,10 +191,11 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 	case typ != wire.MsgNoData || l.lone != loneQuery:
 		s.out = wire.Append(s.out, typ, body)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
-		if inserts := l.isLone() || o.stmt != nil && o.stmt.Summary.Has(classify.Insert); typ == wire.MsgCommandComplete {
-			l.noteResult(o, body, inserts)
-		} else if typ == wire.MsgPortalSuspended {
-			l.noteResult(o, []byte("SELECT"), inserts)
+		switch typ {
+		case wire.MsgCommandComplete:
+			l.noteResult(o, body)
+		case wire.MsgPortalSuspended:
+			l.noteResult(o, []byte("SELECT"))
 		}
 	}
 
@@ -265,8 +266,8 @@ func (s *session) completed(o *op) {
 func (s *session) notice(o *op, body []byte) {
 	l := s.link
 	switch {
-	case backend.UndurableNotice(wire.DecodeError(body)) && (o == nil || !o.asked || l.committed != noDoubt):
-		l.committed, l.interrupted = needsBarrier, true
+	case backend.UndurableNotice(wire.DecodeError(body)) && (o == nil || !o.asked || l.committed != 0):
+		l.committed, l.interrupted = l.committed|vouched, true
 	case l.muted && wire.DecodeError(body).Severity == "WARNING":
 	case o != nil && o.asked:
 		if e := wire.DecodeError(body); e.Severity == "INFO" {

@@ -11,7 +11,6 @@ read if the last reading is over a second old.
 
 **Cost.** At most one more round trip a second on each backend.
 
-**Still open.** Such a statement waits at a level below `on`, within a second of a reload on a busy backend, and, for `CALL`, `DO` or `EXPLAIN` in the
-extended protocol, once on each backend after a reload. The proxy cannot then tell it from a write that did not wait.
+**Since then.** The gaps that this left led to [a new design](hint-decided-what-was-durable.md).
 
 **Test.** `TestWhatWritesNothingDoesNotWaitForTheStandby` in test/sessions.

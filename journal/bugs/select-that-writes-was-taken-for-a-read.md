@@ -10,7 +10,6 @@ Cases: `loss-new-function-is-taken-for-a-read`, `loss-select-that-writes-unnotic
 
 **Cost.** Such a Query's answer waits for the scrub that is already under way.
 
-**Still open.** The writers are still a list, so a C function that writes can be missed. We found no way to ask a backend whether its last transaction
-wrote, and a barrier after every call would make reads wait for the standby.
+**Since then.** The gaps that this left led to [a new design](hint-decided-what-was-durable.md).
 
 **Test.** `TestNoSuccessLeavesBeforeItsCommitIsDurable` in test/sessions. Only the case covers `pg_replication_origin_create`.

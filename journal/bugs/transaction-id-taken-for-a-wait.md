@@ -12,6 +12,6 @@ code that holds `DO NOTHING` gets a barrier.
 
 **Cost.** A second commit for such transactions and calls, also when they have stored rows.
 
-**Still open.** A skip that the hint cannot read, or that a function makes by catching the error, gets no barrier.
+**Since then.** The gaps that this left led to [a new design](hint-decided-what-was-durable.md).
 
 **Tests.** `TestNoSuccessLeavesBeforeItsCommitIsDurable` in test/sessions, `TestUnloggedBatchMateDoesNotVouchForASkippedRow` in test/faults.

@@ -2,6 +2,8 @@ package sessions
 
 import (
 	"bytes"
+	"fmt"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -23,7 +25,15 @@ CREATE PROCEDURE skip_and_commit() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(),
 CREATE FUNCTION store_large() RETURNS oid RETURN lo_from_bytea(0, 'a');
 CREATE FUNCTION remark() RETURNS void LANGUAGE plpgsql AS $$ BEGIN COMMENT ON TABLE staging IS 'a'; END $$;
 CREATE VIEW storing AS SELECT store();
-CREATE TABLE relaxing (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON relaxing INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION relax()`
+CREATE TABLE relaxing (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON relaxing INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION relax();
+CREATE TABLE orders AS VALUES ('relax', 'SET LOCAL synchronous_commit = off'), ('store', 'SELECT store_lazily()'), ('skip', 'SELECT skip()'), ('read', 'TABLE t');
+CREATE FUNCTION obey(what text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE (SELECT column2 FROM orders WHERE column1 = what); END $$;
+CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM obey(TG_NAME); RETURN NULL; END $$;
+CREATE TABLE obeying (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON obeying INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION obey();
+CREATE FUNCTION store_with(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, 'off', true); RETURN store(); END $$;
+CREATE FUNCTION skip_instead() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM skip(); RETURN NEW; END $$;
+CREATE VIEW skipping AS SELECT 1 k; CREATE TRIGGER skip INSTEAD OF INSERT ON skipping FOR EACH ROW EXECUTE FUNCTION skip_instead();
+CREATE RULE skip AS ON DELETE TO skipping DO INSTEAD INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING`
 
 // commits are ways to have a write confirmed, by what their client does first.
 var commits = []struct{ before, messages string }{
@@ -62,6 +72,13 @@ var commits = []struct{ before, messages string }{
 	{"", "Q COPY keyless FROM STDIN | d a\\n | c"},
 	{"", "Q CREATE INDEX ON keyless (v)"},
 	{"", "Q INSERT INTO relaxing DEFAULT VALUES"},
+	{"BEGIN; INSERT INTO obeying DEFAULT VALUES", "Q COMMIT"},
+	{"BEGIN; INSERT INTO obeying DEFAULT VALUES", "Q COMMIT AND CHAIN"},
+	{"", "P - INSERT INTO obeying DEFAULT VALUES | B | E | S"},
+	{"", "Q SELECT obey('store')"},
+	{"", "Q SELECT store_with('synchronous_' || 'commit')"},
+	{"", "P - CALL store_and_commit() | B | E | P - BEGIN | B | E | S"},
+	{"", "Q BEGIN; INSERT INTO keyless VALUES ('a'); COMMIT; BEGIN"},
 	// These store nothing, but say that a row is there.
 	{"", "P - INSERT INTO t (k) VALUES ($1) ON CONFLICT DO NOTHING | B - 1 | E | S"},
 	{"", "Q INSERT INTO t (k) SELECT 1 ON CONFLICT DO NOTHING"},
@@ -72,18 +89,51 @@ var commits = []struct{ before, messages string }{
 	{"", "Q SELECT skip()"},
 	{"", "Q SELECT skip_parsed()"},
 	{"", "Q DO $$ BEGIN PERFORM skip(); END $$"},
+	{"", "Q WITH w AS (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING RETURNING k) UPDATE staging SET k = w.k FROM w"},
+	{"", "P - WITH w AS (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING RETURNING k) DELETE FROM staging USING w | B | E | S"},
+	{"", "Q COPY (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING RETURNING k) TO STDOUT"},
+	{"", "P - EXPLAIN ANALYZE INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING | B | E | S"},
+	{"", "Q INSERT INTO skipping VALUES (1)"},
+	{"", "P - DELETE FROM skipping | B | E | S"},
+	{"", "P - SELECT obey('skip') | B | E | S"},
+}
+
+// standbyStage has a server whose level is off, and whose synchronous standby has yet to come.
+type standbyStage struct {
+	*stage
+	pg      *harness.Postgres
+	watcher *harness.Client
+}
+
+func stageWithoutStandby(t *testing.T, install localpg.Install) standbyStage {
+	pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{
+		"synchronous_standby_names": "standby", "synchronous_commit": "off", "fsync": "off", "max_prepared_transactions": "1",
+		"autovacuum": "off", // whose commits could be taken for a client's
+	}})
+	s := quietStage(t, pg)
+	s.behind.Exec(t, dropAmbient, writers)
+	return standbyStage{s, pg, s.behind.Dial(t)}
+}
+
+// expectWait checks that a step waits for the standby, and is no success once that wait is cancelled.
+func expectWait(t *testing.T, s standbyStage, c *harness.Client, step harness.Step, name string) {
+	t.Helper()
+	answer := make(chan harness.Transcript, 1)
+	go func() { answer <- c.Do(step) }()
+	harness.Eventually(t, "an answer", func() bool {
+		s.watcher.MustQuery(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		return len(answer) > 0
+	})
+	if replies := <-answer; replies.Code() != "08007" || replies.Lines("CommandComplete") != nil || replies.Lines("FunctionCallResponse") != nil {
+		t.Errorf("%s:\n%v", name, replies)
+	}
 }
 
 // While the standby is away, an answer waits exactly if it is durable, and a cancelled wait is no success.
 func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{
-			"synchronous_standby_names": "standby", "synchronous_commit": "off", "fsync": "off",
-		}})
-		s := quietStage(t, pg)
-		s.behind.Exec(t, dropAmbient, writers)
-		watcher := s.behind.Dial(t)
+		s := stageWithoutStandby(t, install)
 		each := func(test func(c *harness.Client, step harness.Step, name string)) {
 			for _, db := range []harness.Target{
 				s.proxied, s.proxied.With("synchronous_commit", "local"), s.proxied.With("synchronous_commit", "on"),
@@ -97,18 +147,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 				}
 			}
 		}
-		expectWait := func(c *harness.Client, step harness.Step, name string) {
-			answer := make(chan harness.Transcript, 1)
-			go func() { answer <- c.Do(step) }()
-			harness.Eventually(t, "an answer", func() bool {
-				watcher.MustQuery(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-				return len(answer) > 0
-			})
-			if replies := <-answer; replies.Code() != "08007" || replies.Lines("CommandComplete") != nil || replies.Lines("FunctionCallResponse") != nil {
-				t.Errorf("%s:\n%v", name, replies)
-			}
-		}
-		each(expectWait)
+		each(func(c *harness.Client, step harness.Step, name string) { expectWait(t, s, c, step, name) })
 
 		// What stores nothing does not wait.
 		reader := s.proxied.Dial(t)
@@ -117,19 +156,24 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			"BEGIN", "INSERT INTO keyless VALUES ('a')", "ROLLBACK",
 			"BEGIN", "DO 'BEGIN END'", "COMMENT ON TABLE t IS 'b'", "INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "ROLLBACK",
 			"BEGIN; DO 'BEGIN PERFORM skip(); END'; ROLLBACK",
+			"UPDATE keyless SET v = v WHERE false", "EXPLAIN DELETE FROM t", "DO 'BEGIN END'", "SELECT obey('read')", "SELECT 1 AS nothing",
+			"BEGIN; SELECT obey('read'); COMMIT", "SELECT obey('read'); COMMIT; BEGIN", "SELECT obey('read')", "COMMIT",
 		} {
 			reader.MustQuery(t, sql)
 		}
-		expectEnding(t, reader.Do(harness.Extended("UPDATE keyless SET v = v WHERE false")), "", "I")
+		for _, sql := range []string{"UPDATE keyless SET v = v WHERE false", "DO 'BEGIN END'", "SELECT obey('read')"} {
+			expectEnding(t, reader.Do(harness.Extended(sql)), "", "I")
+		}
+		expectEnding(t, reader.Do(harness.Query("SELECT skip(); SELECT 1/0")), "22012", "I")
 
 		s.behind.Exec(t, "CREATE OR REPLACE FUNCTION stateless(n int) RETURNS int LANGUAGE sql AS 'SELECT store()'")
-		expectWait(s.proxied.Dial(t), harness.Query("SELECT stateless(1)"), "a function that has just begun to write")
+		expectWait(t, s, s.proxied.Dial(t), harness.Query("SELECT stateless(1)"), "a function that has just begun to write")
 
 		expectEnding(t, reader.Do(harness.Query("SELECT newcomer()")), "42883", "I")
 		s.behind.Exec(t, "CREATE FUNCTION newcomer() RETURNS int LANGUAGE sql AS 'SELECT store()'")
-		expectWait(s.proxied.Dial(t), harness.Query("SELECT newcomer()"), "a function that has just been created")
+		expectWait(t, s, s.proxied.Dial(t), harness.Query("SELECT newcomer()"), "a function that has just been created")
 
-		standby, err := pg.Standby(t.Context(), localpg.Options{})
+		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
 		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
 		reader.MustQuery(t, "SELECT store()") // answered once the standby has caught up
@@ -139,6 +183,69 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			}
 		})
 		expectValues(t, reader, "SHOW synchronous_commit", "off")
+	})
+}
+
+// A definition changes behind the node's back, between two uses by one client.
+func TestReplacedCodeCommitsDurably(t *testing.T) {
+	t.Parallel()
+	const lazily = "LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; PERFORM store(); "
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		for i, change := range []struct{ level, from, to, messages string }{
+			{"off", "FUNCTION x() RETURNS int RETURN 1", "FUNCTION x() RETURNS int RETURN store()", "Q SELECT x()"},
+			{"off", "VIEW x AS SELECT 1 n", "VIEW x AS SELECT store() n", "Q TABLE x"},
+			{"on", "FUNCTION x() RETURNS int RETURN 1", "FUNCTION x() RETURNS int " + lazily + "RETURN 1; END $$", "Q SELECT x()"},
+			{"on", "FUNCTION x() RETURNS void LANGUAGE sql AS ''", "FUNCTION x() RETURNS void RETURN skip()", "P - SELECT x() | B | E | S"},
+			{"on", "PROCEDURE x() LANGUAGE sql AS ''", "PROCEDURE x() " + lazily + "COMMIT; END $$", "P - CALL x() | B | E | S"},
+		} {
+			for j, before := range []string{"", "SELECT pg_advisory_lock_shared(1)", "LISTEN news"} {
+				named := func(sql string) string {
+					return regexp.MustCompile(`\bx\b`).ReplaceAllString(sql, fmt.Sprint("x", i, "_", j))
+				}
+				s.behind.Exec(t, named("CREATE "+change.from))
+				c, step := s.proxied.With("synchronous_commit", change.level).Dial(t), parseMessages(t, named(change.messages))
+				c.MustQuery(t, before)
+				expectEnding(t, c.Do(step), "", "I")
+				c.MustQuery(t, ";") // answered once its backend has been checked
+				s.behind.Exec(t, named("CREATE OR REPLACE "+change.to))
+				expectWait(t, s, c, step, before+" / "+change.to)
+				c.Close()
+			}
+		}
+	})
+}
+
+// The ID of a prepared transaction is no new commit, neither when it is prepared nor when it ends.
+func TestTwoPhaseCommitIsDurable(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		for _, sql := range []string{"BEGIN; SELECT store(); PREPARE TRANSACTION 'p'", "COMMIT PREPARED 'p'"} {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, "DO 'BEGIN END'")
+			expectWait(t, s, c, harness.Query(sql), sql)
+		}
+	})
+}
+
+func TestCommitAndBeginNeedNoSecondBackend(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		db := harness.StartPostgres(t, localpg.Options{Install: install}).NewDatabase(t,
+			"CREATE ROLE single LOGIN CONNECTION LIMIT 1; CREATE TABLE keyless (v text); GRANT ALL ON keyless TO single",
+			"CREATE PROCEDURE store_and_commit() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO keyless VALUES ('a'); COMMIT; END $$")
+		c := db.Via(harness.StartProxy(t, db.URL()).Addr).As("single", "").Dial(t)
+		for _, commit := range []struct{ before, messages string }{
+			{"BEGIN; INSERT INTO keyless VALUES ('a')", "Q COMMIT; BEGIN"},
+			{"BEGIN", "Q INSERT INTO keyless VALUES ('a'); COMMIT AND CHAIN"},
+			{"", "P - CALL store_and_commit() | B | E | P - BEGIN | B | E | S"},
+		} {
+			c.MustQuery(t, commit.before)
+			expectEnding(t, c.Do(parseMessages(t, commit.messages)), "", "T")
+			c.MustQuery(t, "ROLLBACK")
+		}
+		expectValues(t, c, "SELECT count(*) FROM keyless", "3")
 	})
 }
 

@@ -51,6 +51,37 @@ func TestLostRequestIsToldWhatItMayHaveDone(t *testing.T) {
 	})
 }
 
+func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		for _, messages := range []string{"Q UPDATE keyless SET v = v", "P - DO 'BEGIN END' | B | E | S"} {
+			cutReplies(r, "{on,remote_apply}", 'C', faultlink.Nothing)
+			expectEnding(t, c.Do(parseMessages(t, messages)), "08001", "I")
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
+		}
+	})
+}
+
+func TestCancelAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		for _, messages := range []string{"Q UPDATE keyless SET v = v", "Q RESET ALL; TABLE keyless", "P - DO 'BEGIN END' | B | E | S"} {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, "LISTEN news")
+			held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+				return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("{on,remote_apply}"))
+			})
+			harness.Must(t, c.Send(parseMessages(t, messages)))
+			harness.Eventually(t, "the proxy's question", held)
+			harness.Must(t, c.Cancel(s.proxy.Addr))
+			release()
+			expectEnding(t, c.Receive(), canceled, "I")
+			expectListening(t, s, c)
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
+			c.Close()
+		}
+	})
+}
+
 func TestLossInsideAWideRowIsTold(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		for _, width := range []string{"100000", "1000000"} {

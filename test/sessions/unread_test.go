@@ -114,7 +114,7 @@ func TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead(t *testing.T) {
 		pid := c.MustQuery(t, "BEGIN; SELECT pg_backend_pid() FROM run('SELECT pg_advisory_' || 'lock(99)')")[0]
 		c.MustQuery(t, "INSERT INTO keyless VALUES ('committed')")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
-			return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("is_holdable"))
+			return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("is_holdable")) && bytes.Contains(m.Body, []byte("advisory"))
 		})
 		harness.Must(t, c.Send(harness.Query("COMMIT")))
 		harness.Eventually(t, "the locks to be asked for", held)

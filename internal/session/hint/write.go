@@ -22,19 +22,27 @@ func (r *Reach) MayWrite() bool {
 		})
 }
 
-// Calls reports whether the statements may call a function.
-func (r *Reach) Calls() bool { return r.calls(func(*effect) bool { return true }) }
-
-// CallsDefined reports whether they may call one whose definition the hint has read.
-func (r *Reach) CallsDefined() bool { return r.calls(func(e *effect) bool { return e != nil }) }
-
-// CallsSkipping reports whether they may call one that holds a DO NOTHING.
-func (r *Reach) CallsSkipping() bool {
-	return r.Effects.Has(classify.Skips) && r.calls(func(e *effect) bool { return e != nil && e.Effects.Has(classify.Skips) })
+// Unreadable reports whether they may run code, or name a setting, that the hint cannot read.
+func (r *Reach) Unreadable() bool {
+	const computedSetting = classify.AnyPath | classify.Adjusts | classify.Taints
+	return r.Unread || r.Effects.Has(classify.Opaque) || r.Effects&classify.Unknown == classify.Unknown || r.Effects&computedSetting == computedSetting
 }
 
-func (r *Reach) calls(such func(*effect) bool) bool {
+// CallsDefined reports whether they may call a function whose definition the hint has read.
+func (r *Reach) CallsDefined() bool {
 	return slices.ContainsFunc(r.objects, func(o *object) bool {
-		return r.done[o]&(1<<classify.Call) != 0 && such(o.effects[classify.Call])
+		return r.done[o]&(1<<classify.Call) != 0 && o.effects[classify.Call] != nil
+	})
+}
+
+// SkipsWithin reports whether a function, a trigger or a rule that they reach may run a DO NOTHING.
+func (r *Reach) SkipsWithin() bool {
+	return r.Effects.Has(classify.Skips) && slices.ContainsFunc(r.objects, func(o *object) bool {
+		for kind, e := range o.effects {
+			if e != nil && r.done[o]&(1<<kind) != 0 && e.Effects.Has(classify.Skips|classify.Dynamic) {
+				return true
+			}
+		}
+		return false
 	})
 }
