@@ -110,8 +110,10 @@ func (s *session) lookUp(n need) error {
 const asideTimeout = 2 * time.Second
 
 // aside returns a hint.Ask for when the client's own backend is in a transaction, or lost.
-func (s *session) aside() hint.Ask {
-	deadline := time.Now().Add(asideTimeout)
+func (s *session) aside() hint.Ask { return s.asideFor(asideTimeout) }
+
+func (s *session) asideFor(patience time.Duration) hint.Ask {
+	deadline := time.Now().Add(patience)
 	return func(sql string, args ...string) ([][]string, error) {
 		ctx, cancel := context.WithDeadline(s.waitContext(), deadline)
 		defer cancel()

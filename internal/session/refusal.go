@@ -1,32 +1,48 @@
 package session
 
 import (
+	"cmp"
+
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // A server never refuses a valid BEGIN or SET, so clients send further statements without waiting for the answer. When the
 // proxy refuses one, for want of a backend, those must not run as if it had never been asked.
 
-// intent is what a request that came outside a transaction would do to the statements that follow it.
+// intent is what a request that has yet to run anything would do to the statements that follow it.
 type intent struct {
-	refused  bool
+	refused  bool // outside a transaction
 	opens    bool // it leaves a transaction open
 	sets     bool // it changes a setting or the role
 	prepares bool // it may leave something else that they rely on, such as a lock or a temporary table
+	stays    bool // it, or an earlier one of a transaction that has failed without a backend, is known to leave one of those
 
+	unread  *classify.Footprint // of its statements that name what has not been looked up
 	unnamed *prepared.Statement // what a refused or skipped Parse would have made the unnamed statement
 }
 
 // noteIntent takes each message for as long as the proxy could refuse its request, or has.
 func (s *session) noteIntent(typ byte, body []byte) {
-	if s.between() {
-		s.intent = intent{}
-	}
-	if s.tx != wire.TxIdle || !s.intent.refused && (s.skipping || s.link != nil && s.link.bound) {
+	if s.lease.Phase() == lease.Failed {
+		if s.skipping { // or it may end the transaction; if not, it is noted as it is turned away
+			s.addMessage(typ, body)
+		}
 		return
 	}
+	if !s.midPipeline && !s.skipping {
+		s.intent = intent{}
+	}
+	if s.intent.refused || !s.skipping && (s.link == nil || !s.link.bound) {
+		s.addMessage(typ, body)
+	}
+}
+
+func (s *session) addMessage(typ byte, body []byte) {
 	n := s.needOf(typ, body)
 	if s.skipping {
 		s.queryNoted = false
@@ -70,11 +86,55 @@ func (s *session) addLeavings(st *prepared.Statement, params [][]byte) {
 		i.sets = i.sets || !p.Local
 	}
 	r := s.resolve(st, params)
-	i.prepares = i.prepares || r.Unread || len(r.Settings) > 0 || r.Effects.Has(classify.Lasting|classify.Creates)
+	if i.addReach(r); r.Unread {
+		i.unread = cmp.Or(i.unread, new(classify.Footprint))
+		i.unread.Add(&summary.Footprint)
+	}
+}
+
+func (i *intent) addReach(r *hint.Reach) {
+	i.stays = i.stays || i.sets || len(r.Settings) > 0 || r.Effects.Has(classify.Holds)
+	i.prepares = i.prepares || len(r.Settings) > 0 || r.Effects.Has(classify.Lasting|classify.Creates)
+}
+
+// lookUpIntent reads what a refused request names, on a backend that no client can take. What stays unread may leave anything.
+func (s *session) lookUpIntent(i *intent) {
+	if i.unread == nil {
+		return
+	}
+	var r hint.Reach
+	if !s.m.pool.Down() {
+		s.refresh(s.asideFor(s.m.pool.Patience(pool.Session)), i.unread, nil, s.catalog.LastChange())
+	}
+	s.catalog.Widen(i.unread, s.path, &r)
+	i.addReach(&r)
+	i.prepares = i.prepares || r.Unread
+}
+
+// relies reports whether a client goes on from a transaction that has failed without a backend as if that had left something.
+func (s *session) relies(next *prepared.Statement) bool {
+	if s.lease.Phase() != lease.Failed {
+		return false
+	}
+	if next != nil && s.summaryOf(next).Recovers() && next.Summary.Commands[0].Verb == classify.Rollback {
+		return false
+	}
+	s.lookUpIntent(&s.intent)
+	return s.intent.stays
+}
+
+// errMissed ends a session whose client takes a failed transaction's SET for done, since it does not roll back.
+func errMissed() *wire.Error {
+	e := wire.Fatalf("25P02", "this transaction got no backend, and later statements could rely on a setting or a lock that it has not made")
+	e.Hint = "Connect again. End a transaction with ROLLBACK once it has failed."
+	return e
 }
 
 // turnAwayMessage refuses a request at one of its messages. As on a server, a Parse that fails leaves no unnamed statement.
 func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
+	if s.lease.Phase() == lease.Failed {
+		s.addMessage(typ, body)
+	}
 	if s.noteUnparsed(typ, body) {
 		s.statements.Put(nil, nil)
 	}
@@ -109,14 +169,21 @@ func (s *session) refuse(e *wire.Error, whole bool) error {
 // has failed. What else it would have left cannot be made up for, so the session ends.
 func (s *session) endUnsent() error {
 	i := s.intent
-	if s.intent = (intent{}); !i.refused {
+	fails := s.lease.Phase() == lease.Failed || i.refused && i.opens
+	if s.intent = (intent{}); fails {
+		s.intent = intent{stays: i.stays, unread: i.unread}
+	}
+	if !i.refused {
 		return s.ready()
 	}
 	ends := i.sets || i.opens && s.link != nil
-	if !ends && i.prepares && !i.opens { // a client that waits for the answer may try again
-		var err error
-		if ends, err = s.awaitMore(0, false); err != nil {
+	if !ends && (i.prepares || i.unread != nil) && !i.opens { // a client that waits for the answer may try again
+		more, err := s.awaitMore(0, false)
+		if err != nil {
 			return err
+		} else if more {
+			s.lookUpIntent(&i)
+			ends = i.prepares
 		}
 	}
 	if ends {

@@ -1,0 +1,50 @@
+package sessions
+
+import (
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// A transaction that only makes a setting cannot fail on a server, so clients send what follows it without waiting.
+func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		cases := []struct {
+			before, refused, behind string
+			ends                    bool
+		}{
+			{"BEGIN", "Q SET search_path = extra", "Q COMMIT", true},
+			{"BEGIN", "P - TABLE keyless | B | E | P - SET ROLE other | B | E | S", "P - COMMIT | B | E | S", true},
+			{"BEGIN", "Q SELECT 2", "Q RESET ALL | Q COMMIT; SELECT 2", true},
+			{"BEGIN", "Q SELECT become_other()", "Q COMMIT", true},
+			{"", "Q BEGIN; SELECT pg_advisory_lock(1)", "Q COMMIT", true},
+			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK", false},
+			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK; SELECT 2", false},
+			{"BEGIN", "Q SET LOCAL search_path = extra", "Q COMMIT", false},
+			{"BEGIN", "Q SELECT count(*) FROM stamped", "Q COMMIT", false},
+			{"", "Q SELECT stateless(1)", "Q SELECT 1", false}, // which the node has not looked up
+		}
+		clients := make([]*harness.Client, len(cases))
+		for i := range clients {
+			clients[i] = s.proxied.Dial(t)
+		}
+		holders := fillPool(t, s)
+		for i, c := range cases {
+			clients[i].MustQuery(t, c.before)
+			harness.Must(t, clients[i].Send(parseMessages(t, c.refused+" | "+c.behind)))
+			harness.Eventually(t, "the wait", func() bool { return s.gauge(t, "pgcarpool_backend_waiters", `class="session"`) == 1 })
+			harness.Must(t, clients[i].Cancel(s.proxy.Addr))
+			for _, holder := range holders {
+				holder.MustQuery(t, "COMMIT")
+			}
+			if replies := clients[i].Receive(); !strings.Contains(replies.String(), canceled) {
+				t.Fatalf("%v:\n%v", c, replies)
+			}
+			if replies := clients[i].Query("INSERT INTO keyless VALUES ('behind')"); replies.Broken() != c.ends {
+				t.Errorf("%v:\n%v", c, replies)
+			}
+			holders = fillPool(t, s)
+		}
+	})
+}
