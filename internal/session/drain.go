@@ -35,6 +35,7 @@ func (s *session) seeOff() error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
+	s.setState(Idle)
 	readBy, told, begun := s.readBy, false, false
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)

@@ -15,6 +15,9 @@ import (
 const (
 	parting   = time.Second
 	lastWords = 30 * time.Second // where it must learn of an outcome
+	// asyncpg loses a pool's slot for good if it uses a connection between an unasked goodbye and the close. This is
+	// just long enough for a balancer to pass the goodbye on by itself.
+	unaskedParting = 10 * time.Millisecond
 )
 
 // end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
@@ -30,10 +33,14 @@ func (s *session) end(cause error) {
 		return
 	}
 	owed := len(s.out) > 0 || s.socket.Undelivered() > 0 // a goodbye alone is not worth waiting for
+	stay := parting
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
+		if state := s.state(); !owed && (state == Idle || state == IdleInTransaction) && time.Since(s.readBy) > unaskedParting {
+			stay = unaskedParting
+		}
 		s.out = withSeverity(e, "FATAL").Append(s.out)
 	}
-	if s.part(cause) != nil {
+	if s.part(cause, stay) != nil {
 		return
 	}
 	_ = s.socket.ResetOnClose(false)
@@ -75,10 +82,11 @@ func (s *session) letGo() {
 // part sends the last replies, and gives the client time to read them: some drivers drop an error if they see the close
 // along with it, and so does the firewall rule for HAProxy. After an error that leaves the connection open in the client's
 // eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
-func (s *session) part(cause error) error {
-	if s.client.Raw.SetDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
+func (s *session) part(cause error, stay time.Duration) error {
+	if s.client.Raw.SetWriteDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
 		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
+	s.client.Raw.SetReadDeadline(time.Now().Add(stay))
 	for {
 		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err

@@ -174,7 +174,7 @@ func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
 func (m *Manager) Drain(ctx context.Context) error {
 	deadline, _ := ctx.Deadline()
 	m.mu.Lock()
-	m.leaveBy.Store(new(deadline.Add(-3 * parting))) // the goodbye itself takes two
+	m.leaveBy.Store(new(deadline.Add(-min(3*parting, time.Until(deadline)/2)))) // the goodbye itself takes up to two
 	for _, s := range m.sessions {
 		s.wake()
 	}

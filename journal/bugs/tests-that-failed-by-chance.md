@@ -21,6 +21,7 @@
 | Every test of `bench/audit`, once | A third to two thirds of the rows of direct connections had a time after their reply | Inferred, not reproduced: the machine's wall clock was being set, since the kernel logged a snapshot of the virtual machine in that minute. Rows are dated by the wall clock, and attempts by the monotonic one | The audit allows for the difference that the two clocks gained during the run, which is otherwise under a microsecond |
 | `TestScripts`, ten plays in one CI run, all on 15 | A form's first row was "not merged" | Inferred: its study outlasted the second that a row waits. With 32 plays at once, which want 70 cores, studies took up to 764 ms on 15 and 289 ms on 18; alone they take 10 to 50 | The test was wrong, since no first row is sure to merge. Such a play still has its replies compared, and is followed by another, which must merge. `make test` runs a third as many tests at once |
 | `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer`, in the same run, on 15 | One error in the server's log, which the test did not print | Inferred: a flush met its own statement timeout. Stopping backends for 900 ms gave that error in two runs of five. 67 runs on few cores, with stops of 40 ms or beside disk writes gave none | The test was wrong, since it checked speed. It allows fewer timeouts than it runs `ANALYZE`, allows no other error, and prints what it finds |
+| `TestDrainCutShortLeavesASentRowUncertain`, once | 57P03 where 08007 was wanted | A row waits for a lock in turns, and the drain ended between two. The row was not sent then, so 57P03 was true | The test was wrong. A relay keeps the end of the turn from the node. The demand is unchanged |
 
 ## Was a row sent again after its link broke?
 

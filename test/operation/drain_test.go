@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
@@ -86,13 +88,29 @@ func TestDrainCutShortLeavesASentRowUncertain(t *testing.T) {
 	t.Parallel()
 	for timeout, signals := range map[string]int{"1h": 2, "1ms": 1} {
 		t.Run(fmt.Sprint(signals, " signals"), func(t *testing.T) {
-			s := newSite(t, "--drain-timeout", timeout)
+			pg := harness.Newest(t)
+			relay, err := faultlink.Start(pg.Addr)
+			harness.Must(t, err)
+			defer relay.Close()
+			// The row waits in turns, and between them it is not sent. So the node never hears that a turn has ended.
+			var carriers sync.Map
+			var held atomic.Bool
+			relay.SetRule(func(m faultlink.Message) faultlink.Action {
+				if m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte("VALUES (2, 1)")) {
+					carriers.Store(m.Link, true)
+				} else if _, carries := carriers.Load(m.Link); carries && m.Is(faultlink.ToClient, 'E') {
+					held.Store(true)
+					return faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze}
+				}
+				return faultlink.Action{}
+			})
+			s := siteOf(t, pg, harness.StartProxy(t, pg.Admin().Via(relay.Addr()).URL(), "--drain-timeout", timeout))
 			client := s.proxied.Dial(t)
 			client.MustQuery(t, "INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (1, 1)")
 			s.direct.Dial(t).MustQuery(t, "BEGIN; INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (2, 1)")
 			harness.Must(t, client.Send(harness.Query("INSERT INTO events OVERRIDING SYSTEM VALUE VALUES (2, 1)")))
 			harness.Eventually(t, "the row to wait alone for the lock", func() bool {
-				return s.direct.Value(t, `SELECT count(*) FROM pg_stat_activity
+				return held.Load() || s.direct.Value(t, `SELECT count(*) FROM pg_stat_activity
 					WHERE datname = current_database() AND wait_event_type = 'Lock' AND query LIKE '%VALUES (2, 1)'`) == "1"
 			})
 

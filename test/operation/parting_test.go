@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
@@ -58,6 +59,32 @@ func TestEndOfASessionDiscardsNoReply(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A driver takes the connection for open until it is closed. One prompt close is enough, since a busy machine only delays it.
+func TestUnaskedGoodbyeIsFollowedByTheClose(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	harness.Eventually(t, "a close right behind the goodbye", func() bool {
+		client := s.proxied.With("idle_session_timeout", "200ms").Dial(t)
+		wantMentions(t, client.Next(), "57P05")
+		told := time.Now()
+		return harness.Transcript{client.Next()}.Broken() && time.Since(told) < 500*time.Millisecond
+	})
+}
+
+// The wide reply would earn its client a minute. A pool's reset follows it well within the half of the time that is left.
+func TestShortDrainStillAnswersAReset(t *testing.T) {
+	t.Parallel()
+	harness.Eventually(t, "a reset to be answered in a short drain", func() bool {
+		s := newSite(t, "--drain-timeout", "3s")
+		client := s.proxied.Dial(t)
+		client.MustQuery(t, "SELECT repeat('x', 8000000)")
+		s.terminate(t)
+		s.direct.Exec(t, "SELECT pg_sleep(0.3)") // the client's own pause
+		replies := client.Query("RESET ALL")
+		return !replies.Failed() && !replies.Broken()
+	})
 }
 
 func TestDrainDoesNotWaitForAnIdleClientThatIsGone(t *testing.T) {
