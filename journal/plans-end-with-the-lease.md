@@ -19,7 +19,7 @@ connection could find too, and a stale one need not.
 **Design.** Each scrub has `DEALLOCATE ALL` and `DISCARD PLANS`. A statement is parsed when a lease first needs it, under the client's
 own name. That removed the cache, its keys, the second set of names, and the care for names that an earlier client may have left.
 
-Two things outlast those commands, and cost a backend:
+[Two settings of the compiler](bugs/compiled-function-served-other-settings.md) and two other things outlast those commands, and cost a backend:
 
 - PL/pgSQL looks up a variable's type once. A backend is closed after a function that declares `table.column%TYPE`, a type that is
   neither built in nor a row, or one whose unqualified name several schemas have; and after dynamic SQL if the database has such a function. A check for DDL at the start of each lease would be cheaper, but misses a transaction that

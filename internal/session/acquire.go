@@ -118,7 +118,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
 		used := s.link.defaultRole != "" || held.Conn.Converted
-		if err = s.meet(); err == nil && !s.fits(ctx, held, n) {
+		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(ctx, held, n)) {
 			s.discard()
 			continue
 		} else if err == nil {
@@ -254,7 +254,7 @@ func waitError(ctx context.Context, err error) *wire.Error {
 
 // release returns a scrubbed backend to the pool.
 func (s *session) release(proof lease.Proof) {
-	if s.setRunning(nil); s.link.unfit {
+	if s.setRunning(nil); s.link.unfit || !s.mayKeepCompiled() {
 		s.discard()
 		return
 	}

@@ -134,7 +134,7 @@ func (s *session) collect(before hint.Moment) error {
 		r.Effects |= effects
 	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
-	l.unfit = l.unfit || l.thorough && s.mayKeepTypes()
+	s.lease.KeptTypes = s.lease.KeptTypes || r.Effects.Has(classify.KeepsTypes) || !l.unfit && l.thorough && s.mayKeepTypes()
 	if r.Effects.Has(classify.Opaque) || r.Effects.RunsData() && s.takeSparePin() {
 		s.holds |= carry.Opaque
 	}

@@ -11,5 +11,3 @@ Case: `leak-scram-challenge-shows-which-roles-exist`. Found by a model in an ear
 **Cost.** None.
 
 **Test.** `TestAbsentRoleLooksLikeARealOneOnEveryNode` in test/access.
-
-**Left.** A password that was stored under an older `scram_iterations` shows its own count, as it does directly.

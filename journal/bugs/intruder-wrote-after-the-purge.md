@@ -10,6 +10,7 @@ for another second. If the unread backend was the role's only one, it was never 
 **Fix.** While some client has an older secret, each new backend serves only after the server has said which leased ones are left. So does a review begin.
 A backend that the census has missed counts as lost. An evicted client is ended as by `KILL`, and its login gets no backend until it has gone, for at most a second.
 
-**Cost.** One query for each new backend of such a login. Where only the proxy checks passwords, an end that nobody reads is noticed by the census alone, in about three seconds.
+**Cost.** One query for each new backend of such a login. Where only the proxy checks passwords, that is every login with one, and after a loss its statements
+wait until the stored password has been read again.
 
 **Test.** `TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen` in test/access.

@@ -7,7 +7,9 @@ Cases: `wrong-block-that-catches-cancel-commits-after-kill` and `wrong-killed-cl
 **Cause.** `KILL` sent a cancel request, and later closed the socket. A handler can catch the first, and a server that is blocked sending heeds neither.
 
 **Fix.** It calls `pg_terminate_backend`, as the proxy's own role if that may, and else as the client's. That end is not taken for a purge of the role.
-It still cancels if the proxy's role lacks the right and the client's gets no second backend within two seconds.
+
+**Open.** `wrong-kill-only-cancels-without-a-second-backend`: if the proxy's role lacks the right and the client's gets no second backend, only a cancel is
+possible. Granting the proxy's role the client's avoids that.
 
 **Cost.** One or two queries for each `KILL` of a client that has a backend.
 

@@ -8,10 +8,8 @@ Case: `wrong-login-refused-too-late-for-next-host`. Found by a model testing cli
 comes first.
 
 **Fix.** Each login begins with [a query on the database](../login-defaults.md#fresh-logins), which fails during an outage. AuthenticationOk is held
-back for the packet that ends the login.
+back for the packet that ends the login, and is left out if a drain has overtaken that login.
 
 **Cost.** That query.
 
-**Test.** `TestLoginDuringAnOutageGoesOnToTheNextHost` in test/access.
-
-**Left.** By reading, a login that is under way when a drain closes the listener still gets its 57P03 after AuthenticationOk.
+**Test.** `TestLoginDuringAnOutageGoesOnToTheNextHost` and `TestLoginThatADrainOvertakesIsRefusedBeforeAuthenticationOk` in test/access.

@@ -9,8 +9,6 @@ Case: `loss-node-returns-to-old-primary`. Found by a model in an earlier test of
 **Fix.** The node remembers the cluster and the highest timeline that it has seen, and refuses a lower one. Among several writable hosts it takes the
 highest. [client-role-skipped-the-timeline](client-role-skipped-the-timeline.md) closed a gap in that.
 
-**Cost.** Going back on purpose takes a restart of the node.
+**Cost.** Going back on purpose takes a restart of the node. One that starts while only the old primary answers uses it, as a direct client would.
 
 **Test.** `TestOldPrimaryThatReturnsGetsNoRows` in test/access.
-
-**Left.** A node keeps nothing on disk, so one that starts while only the old primary answers uses it.

@@ -18,5 +18,4 @@ nothing could hide its backend's end.
 
 **Test.** `TestOneTerminatedBackendEndsNoOtherClient`, `TestBackendsThatTimeOutEndNoClient` and `TestBackendWhoseEndGoesUnseenHidesNoPurge` in test/access.
 
-**Not covered.** Terminating a login's only backend is the same event as terminating all of them. SCRAM keys of one password with two salts cannot be
-compared. A newer secret that finds its login with no backend at all still ends the earlier clients, as nothing shows what has happened.
+**Not covered.** Terminating a login's only backend is the same event as terminating all of them: see [what is still open](no-backend-for-an-old-password.md).

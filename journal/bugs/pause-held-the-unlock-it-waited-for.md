@@ -15,4 +15,6 @@ The same happened to `COMMIT PREPARED` while a statement waited for that transac
 
 **Cost.** A query every 10 ms during that wait.
 
+**Open.** `hang-pause-waits-for-a-lock-held-on-another-paused-node`: a node whose `PAUSE` has returned has promised that nothing more runs, whoever waits elsewhere.
+
 **Test.** `TestPauseLetsAPinnedClientReleaseTheLockThatOthersWaitFor` and `TestPauseLetsThePreparedTransactionEndThatItWaitsFor` in test/access.

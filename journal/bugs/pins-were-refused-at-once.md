@@ -10,8 +10,6 @@ nothing.
 
 **Fix.** It queues for a pin as for any backend, and holds none meanwhile. The cap is higher, and grows with the budget.
 
-**Cost.** None.
+**Cost.** None. The wait ends after `backend-wait`, as any other for a backend does.
 
 **Test.** `TestClientsQueueForPins` in test/sessions, with six times as many clients as pins.
-
-**Left.** Those who wait for a lock still fill the pins. If it is held for longer than `backend-wait`, the clients beyond the cap get 53300.

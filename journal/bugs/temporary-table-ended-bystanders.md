@@ -9,8 +9,8 @@
 **Fix:** Before it closes a password login's last backend, the pool opens another. If the server refuses the login, the client uses the old
 one. There its first temporary object would not make the server plan anew, so a statement that may create anything gets ERROR 28000.
 
-**Cost:** One more login when such a last backend is replaced.
+**Cost:** One more login when such a last backend is replaced, and that error, which the manual lists.
 
-**Left:** That error. And a function that declares `table.column%TYPE` still costs its backend, even the last: its next client could store wrong values.
+A function's variable [did the same](enum-variable-ended-a-role.md).
 
 **Test:** `TestRotatedPasswordWithAnotherClientsTemporaryTable`.

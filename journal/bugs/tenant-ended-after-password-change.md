@@ -12,5 +12,5 @@ Case: `wrong-tenant-option-client-ended-after-password-change`. Found by a model
 
 **Test.** `TestRotatedPasswordWithStartupParameters` in test/access. `TestSteadyLoginsCostTheDatabaseOneCheapQueryEach` now has its hundred tenants log in under `trust`.
 
-**Not covered.** With more tenants than that, one without a backend is still ended, unless someone has logged in with the new password.
+**Not covered.** With more tenants than that, one without a backend is [still ended](no-backend-for-an-old-password.md), unless someone has logged in with the new password.
 Lending it another backend and setting the tenant there was judged on paper: a `RESET` inside a function would then store rows under no tenant, which is worse.

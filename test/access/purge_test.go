@@ -69,11 +69,14 @@ func TestBackendWhoseEndGoesUnseenHidesNoPurge(t *testing.T) {
 // A frozen link stands for a client that reads nothing. Without other backends, the node hears of no termination at all.
 func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 	t.Parallel()
-	for name, alone := range map[string]bool{"with idle backends": false, "alone": true} {
+	for name, c := range map[string]struct {
+		alone bool
+		rules []string
+	}{"with idle backends": {false, passwordRules}, "alone": {true, passwordRules}, "trusted": {false, nil}, "trusted and alone": {true, nil}} {
 		for kind, sql := range map[string]string{"merged": insert, "passed": "BEGIN; " + insert + "; COMMIT"} {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
-				s := newSite(t, localpg.Options{HBA: passwordRules})
+				s := newSite(t, localpg.Options{HBA: c.rules})
 				link, upstream := startRelay(t, s)
 				app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
 				holder, intruder := app.Dial(t), app.Dial(t)
@@ -85,7 +88,7 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 						return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == n
 					}
 				}
-				if alone {
+				if c.alone {
 					harness.Eventually(t, "the idle backends to go", left("1"))
 				} else {
 					intruder.MustQuery(t, sql)

@@ -2,6 +2,7 @@ package access
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -102,6 +103,30 @@ func TestRotatedPasswordWithAnotherClientsTemporaryTable(t *testing.T) {
 	}
 	expect(t, "the other's first temporary table", clients[1].Query(create).Code(), "28000")
 	expect(t, "its next query", value(clients[1], "SELECT current_user"), "app")
+}
+
+func TestRotatedPasswordWithAVariableOfADomain(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, `CREATE DOMAIN amount AS numeric(9, 1);
+			CREATE FUNCTION rounded(n numeric) RETURNS numeric LANGUAGE plpgsql AS 'DECLARE a amount := n; BEGIN RETURN a; END'`)
+		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 8)
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		const call = "SELECT rounded(1.234)"
+		calls := startCrowd(t, clients, func(_ int, c *harness.Client) bool {
+			got := value(c, call) + " " + value(c, insert)
+			expect(t, "a call and an insert", got, "1.2 app")
+			return got == "1.2 app"
+		})
+		calls.advance(t, 3)
+		s.exec(t, "CREATE TABLE other (n int); CREATE TYPE mood AS ENUM ()")
+		calls.advance(t, 3)
+		calls.stop()
+
+		s.exec(t, "ALTER DOMAIN amount RENAME TO old_amount; CREATE DOMAIN amount AS numeric(9, 2)")
+		if replies := clients[0].Query(call); replies.Code() != "28P01" && !slices.Equal(replies.Rows(), []string{"1.23"}) {
+			t.Errorf("a call after the type is replaced:\n%v", replies)
+		}
+	})
 }
 
 func TestRotatedPasswordWithStartupParameters(t *testing.T) {

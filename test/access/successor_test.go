@@ -30,10 +30,18 @@ func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 }
 
 func TestSwitchoverIsFollowedThoughTheProxysRoleIsReadOnly(t *testing.T) {
+	followsSwitchover(t, "ALTER ROLE carpool SET default_transaction_read_only = on", "")
+}
+
+func TestSwitchoverIsFollowedThoughTheUpstreamURLTurnsReadOnlyOff(t *testing.T) {
+	followsSwitchover(t, "", "&default_transaction_read_only=off")
+}
+
+func followsSwitchover(t *testing.T, setup, params string) {
 	eachSite(t, func(t *testing.T, s site) {
-		s.exec(t, "CREATE ROLE carpool LOGIN PASSWORD 'pw'; ALTER ROLE carpool SET default_transaction_read_only = on")
+		s.exec(t, "CREATE ROLE carpool LOGIN PASSWORD 'pw'; "+setup)
 		standby := startStandby(t, s)
-		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, standby.Addr), "postgres@", "carpool:pw@", 1))
+		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, standby.Addr), "postgres@", "carpool:pw@", 1)+params)
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
 
@@ -69,4 +77,38 @@ func TestRoleThatMayNotReadTheTimelineLeadsNoNodeBackToAnOldPrimary(t *testing.T
 	link.SetTarget(standby.Addr)
 	expect(t, "the insert failed", c.Receive().Failed(), false)
 	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
+func TestClientThatTurnsReadOnlyOffLeadsNoNodeToAReadOnlyHost(t *testing.T) {
+	s := oneSite(t)
+	copied := newSite(t, localpg.Options{HBA: passwordRules})
+	copied.exec(t, "ALTER ROLE app PASSWORD "+s.admin.Value(t, "SELECT quote_literal(rolpassword) FROM pg_authid WHERE rolname = 'app'"))
+	copied.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+	harness.Eventually(t, "the reload", func() bool { return copied.admin.Value(t, "SHOW default_transaction_read_only") == "on" })
+	link, _ := startRelay(t, s)
+	proxy := harness.StartProxy(t, hostsURL(link.Addr(), copied.Addr), "--backend-wait", "10m")
+	app := s.app.Via(proxy.Addr).With("default_transaction_read_only", "off")
+	holder, c := app.Dial(t), app.Dial(t)
+	holder.MustQuery(t, "BEGIN; SELECT 1")
+
+	// The node's own backend lives on, so the client's dial is the first to meet the other host.
+	link.SetTarget(harness.FreeAddr(t))
+	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'app' AND state = 'idle'")
+	tried := dials(t, proxy, "unreachable")
+	harness.Must(t, c.Send(harness.Query(where)))
+	harness.Eventually(t, "the node to dial", func() bool { return dials(t, proxy, "unreachable") > tried || generation(t, proxy) > 1 })
+	link.SetTarget(s.Addr)
+	expect(t, "the host in use", strings.Join(c.Receive().Rows(), ""), s.Addr)
+	expect(t, "generation", generation(t, proxy), 1)
+}
+
+func TestFullPrimaryIsNotTakenForAFencedOne(t *testing.T) {
+	t.Parallel()
+	const setup = "CREATE ROLE carpool LOGIN; REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC"
+	s, other := newSite(t, localpg.Options{}, setup), newSite(t, localpg.Options{}, setup)
+	proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, other.Addr), "postgres@", "carpool@", 1))
+	s.exec(t, "ALTER ROLE carpool CONNECTION LIMIT 0")
+	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'carpool'")
+	harness.Eventually(t, "the node to dial", func() bool { return dials(t, proxy, "refused") > 0 || generation(t, proxy) > 1 })
+	expect(t, "generation", generation(t, proxy), 1)
 }

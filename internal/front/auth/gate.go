@@ -73,6 +73,12 @@ func (c *Client) evict() {
 	}
 }
 
+// UnsentBeforeOk returns Unsent without its AuthenticationOk.
+func (c *Client) UnsentBeforeOk() []byte {
+	const okLen = wire.HeaderLen + 4
+	return c.Unsent[:max(0, len(c.Unsent)-okLen)]
+}
+
 // IsConsole reports whether the client has asked for the console.
 func (c *Client) IsConsole() bool {
 	return c.Login.Database == ConsoleDatabase && c.Replication == backend.NoReplication

@@ -73,6 +73,7 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		c.handlers.Console(ctx, client)
 		c.hangUp()
 	case c.closed.Load():
+		client.Unsent = client.UnsentBeforeOk() // libpq tries its next host only after a 57P03 that comes first
 		c.refuse(client, "draining", wire.Fatalf("57P03", "pgcarpool is shutting down"))
 	case !c.clients.take():
 		c.refuse(client, "max_clients", c.tooMany())

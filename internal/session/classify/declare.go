@@ -31,7 +31,7 @@ func (sc *scanner) compile() {
 	var declared Footprint
 	source, _ := sc.lexer.AppendString(nil, sc.tok)
 	if declared.AddDeclarations(source, sc.dialect); !declared.Empty() {
-		sc.out.Effects |= Taints
+		sc.out.Effects |= KeepsTypes
 	}
 }
 
@@ -71,6 +71,6 @@ func (f *Footprint) addVariable(c *cursor) {
 		}
 		f.Refer(Declare, schema, name)
 	case schema != nil, c.is("["), c.is("array"): // or it is just another variable's
-		f.Effects |= Taints
+		f.Effects |= KeepsTypes
 	}
 }

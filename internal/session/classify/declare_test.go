@@ -35,7 +35,7 @@ func TestDeclarations(t *testing.T) {
 		for _, key := range f.Refs() {
 			got = append(got, string(key.Name()))
 		}
-		if f.Effects.Has(Taints) {
+		if f.Effects.Has(KeepsTypes) {
 			got = append(got, "taints")
 		}
 		if !slices.Equal(got, want) {

@@ -33,6 +33,7 @@ const (
 	AnyPath                           // sets search_path to a value that is not known
 	Prepares                          // makes or drops prepared statements where the session follows
 	Taints                            // may leave what no scrub clears, though its client is unlikely to need it
+	KeepsTypes                        // has a variable whose type the backend will not look up again, though it may come to differ
 	Relaxes                           // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
 	Precise                           // gives a setting a number with more digits than the server prints
 	Skips                             // may do nothing because a row is there already

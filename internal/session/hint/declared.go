@@ -28,7 +28,7 @@ func (c *Catalog) KeepsTypes(ask Ask, path Path) (bool, error) {
 	d, err := c.declarations(ask)
 	if err != nil {
 		return false, err
-	} else if d.Effects.Has(classify.Taints) {
+	} else if d.Effects.Has(classify.KeepsTypes) {
 		return true, nil
 	}
 	if err := c.Refresh(ask, &d.Footprint, path, Now()); err != nil {
@@ -36,7 +36,7 @@ func (c *Catalog) KeepsTypes(ask Ask, path Path) (bool, error) {
 	}
 	var r Reach
 	c.Widen(&d.Footprint, path, &r)
-	return r.Effects.Has(classify.Taints) || r.Size() == maxReached || !r.Complete(0), nil
+	return r.Effects.Has(classify.KeepsTypes) || r.Size() == maxReached || !r.Complete(0), nil
 }
 
 func (c *Catalog) declarations(ask Ask) (*declarations, error) {

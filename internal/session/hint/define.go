@@ -51,7 +51,7 @@ func (o *object) add(route, what string, a, b []byte) {
 	case what == "many":
 		o.many = true
 	case what == "unstable": // as a variable's type; PL/pgSQL looks up only a row type again after DDL
-		o.effect(classify.Declare).Effects |= classify.Taints
+		o.effect(classify.Declare).Effects |= classify.KeepsTypes
 	case what == "parent":
 		o.parent = true
 	case what == "domain":

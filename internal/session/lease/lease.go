@@ -20,6 +20,7 @@ type Backend interface {
 	Release()
 	Discard()
 	PinWait(ctx context.Context) error
+	Lapsed(ctx context.Context) bool
 	Unpin()
 	Rest()
 	Rouse(ctx context.Context) error
@@ -29,7 +30,8 @@ var _ Backend = (*pool.Lease)(nil)
 
 // Lease is one client's use of backends, one after another. Its zero value is in phase None.
 type Lease struct {
-	Borrowed bool // the backend has a temporary schema and the client has had none, so it must make no temporary object
+	Borrowed  bool // the backend has a temporary schema and the client has had none, so it must make no temporary object
+	KeptTypes bool // the backend may have looked up a variable's type that will not hold for every client
 
 	phase   Phase
 	backend Backend
@@ -68,7 +70,7 @@ func (l *Lease) End() { l.phase.fire(end) }
 // Attach takes over a backend, which the pool may already count as pinned.
 func (l *Lease) Attach(b Backend, counted bool) {
 	l.phase.fire(attach)
-	l.backend, l.counted = b, counted
+	l.backend, l.counted, l.KeptTypes = b, counted, false
 }
 
 // Run must precede each message of the client's.
@@ -95,6 +97,9 @@ func (l *Lease) Counted() bool { return l.counted }
 
 // Keep pins a backend that is Counted.
 func (l *Lease) Keep() { l.phase.fire(keep) }
+
+// Lapsed reports whether the server no longer accepts the backend's login. If it does, the backend must be closed.
+func (l *Lease) Lapsed(ctx context.Context) bool { return l.backend.Lapsed(ctx) }
 
 // Rest tells the pool that the client is between transactions, so that a pause does not wait for it.
 func (l *Lease) Rest() { l.backend.Rest() }

@@ -47,13 +47,21 @@ type Process struct {
 	Defaults   *Defaults // the login's, as the catalog had them just after it
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
+	Compiled   Compiled
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.
 	NoteLoaded func(int64)
 
 	server    identity
 	lineage   lineage // read only from a server that is not the known primary
+	blind     bool    // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte
+}
+
+// Compiled is what the functions that a backend has run may have assumed. Sessions keep it up to date.
+type Compiled struct {
+	Settings    string // those that the compiler reads; empty until a session has had the backend
+	Types, Path string // if some variable's type could come to differ: the version of all types, and where names were looked for
 }
 
 // channel is the way to a backend.

@@ -79,7 +79,7 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 			return nil, err
 		case err == nil && c.server == primary:
 			return u.enrol(c, i, generation)
-		case err == nil && fenced != nil && !u.succeeds(c):
+		case err == nil && fenced != nil && !u.succeeds(c) && (c.lineage.system != "" || wire.HasCode(fenced, "53300")): // a full server is not fenced
 			c.Quit()
 		case err == nil && best == nil:
 			best, bestHost = c, i
@@ -111,11 +111,11 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 	return nil, failures
 }
 
-// succeeds reports whether c's server has been promoted since the known primary, or does not tell.
+// succeeds reports whether c's server has been promoted since the known primary.
 func (u *Upstream) succeeds(c *Conn) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return c.lineage.system == "" || u.lineage.before(c.lineage)
+	return c.lineage.system != "" && u.lineage.before(c.lineage)
 }
 
 // Scout looks for a successor among the other hosts, if Check cannot see that the primary has been made read-only.
@@ -129,7 +129,7 @@ func (u *Upstream) Scout(ctx context.Context) {
 			continue
 		}
 		if c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{}); err == nil {
-			if c.lineage.system != "" && u.succeeds(c) {
+			if u.succeeds(c) {
 				_, _ = u.enrol(c, i, generation) // it fails only if another dial has found a new primary
 			}
 			c.Quit()
@@ -164,11 +164,16 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 		err = c.within(ctx, func() error {
 			c.SetDeadline(deadline)
 			defer c.SetDeadline(time.Time{})
-			if err := c.logIn(t, login, startupParams(t, login, params, u.config.SessionSilence)); err != nil {
+			startup := startupParams(t, login, params, u.config.SessionSilence)
+			if err := c.logIn(t, login, startup); err != nil {
 				return err
 			}
 			if err := c.inspect(len(t.hosts) > 1, kind == Internal, login.KeepsState); err != nil {
 				return err
+			}
+			_, c.blind = c.Defaults.set.Overlay(startupOf(startup).Settings()).Get(settingReadOnly)
+			if c.blind && kind != Own && len(t.hosts) > 1 && !u.knows(c) {
+				return errors.New("the login cannot see whether it is read-only, and the proxy's own login has yet to")
 			}
 			if err := u.checkLineage(c, login.Database == t.own.Database && login.User == t.own.User); err != nil {
 				return err
@@ -189,6 +194,12 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 		err = fmt.Errorf("no answer within connect-timeout (%s): %w", u.config.ConnectTimeout, err)
 	}
 	return nil, err
+}
+
+func (u *Upstream) knows(c *Conn) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return c.server == u.primary
 }
 
 // checkLineage refuses an old primary that has come back. Rows stored there would be lost with it.
@@ -263,8 +274,7 @@ const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()
 func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	_, overridden := c.Defaults.set.Get(settingReadOnly)
-	u.blind.Store(overridden)
+	u.blind.Store(c.blind)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
 	switch {
 	case err == nil && c.Generation != u.Generation():

@@ -28,7 +28,7 @@ type group struct {
 	active   time.Time                 // when it last had a client or a request
 
 	leaving   int // members that have been evicted
-	evictedAt time.Time
+	heldSince time.Time
 
 	refusal   *backend.Refusal // why the last dial failed; nil if it did not
 	retry     time.Time        // when to dial again in spite of refusal
@@ -140,7 +140,7 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 func (p *Pool) evict(g *group, match func(*member) bool) {
 	for e := g.members.Front(); e != nil; e = e.Next() {
 		if m := e.Value.(*member); !m.evicted && match(m) {
-			m.evicted, g.leaving, g.evictedAt = true, g.leaving+1, time.Now()
+			m.evicted, g.leaving, g.heldSince = true, g.leaving+1, time.Now()
 			p.deferred = append(p.deferred, m.evict)
 		}
 	}
@@ -149,5 +149,7 @@ func (p *Pool) evict(g *group, match func(*member) bool) {
 // leaveWithin bounds the wait for evicted clients. One whose row is on its way stays until that has its outcome.
 const leaveWithin = time.Second
 
-// awaitsLeavers reports whether g's statements get no backend for now, since some may be those of evicted clients.
-func (g *group) awaitsLeavers() bool { return g.leaving > 0 && time.Since(g.evictedAt) < leaveWithin }
+// awaitsLeavers reports whether g's statements get no backend for now, since some may be those of clients who must go.
+func (g *group) awaitsLeavers() bool {
+	return (g.leaving > 0 || g.judging) && time.Since(g.heldSince) < leaveWithin
+}

@@ -8,8 +8,17 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
+// Lapsed is Irreplaceable, but is also true of the login's other backends once a dial has been refused for its password.
+func (l *Lease) Lapsed(ctx context.Context) bool {
+	l.pool.mu.Lock()
+	g := l.slot.group
+	refused := !g.secret.IsZero() && g.refusal != nil && g.refusal.Err.Class() == "28"
+	l.pool.unlock()
+	return refused || l.Irreplaceable(ctx)
+}
+
 // Irreplaceable reports whether a backend is the last of a login whose password the server no longer accepts.
-// It finds out by logging in.
+// It finds out by logging in. Any other is not used again, so that two cannot each count on the other.
 func (l *Lease) Irreplaceable(ctx context.Context) bool {
 	p := l.pool
 	p.mu.Lock()
@@ -17,6 +26,7 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool {
 	login := backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret}
 	last := !login.Secret.IsZero() && l.slot.isLast()
 	known := g.lapsed == login.Secret && time.Since(g.lapsedAt) < lastBackoff
+	l.slot.spent = l.slot.spent || !last
 	p.unlock()
 	if !last || known {
 		return last

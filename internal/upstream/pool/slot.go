@@ -35,7 +35,7 @@ type slot struct {
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
 	pinned  bool
-	spent   bool      // its defaults are in doubt, so it serves one lease
+	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
 	rousing bool      // its holder waits for the end of a pause
 	excused bool      // and may go on; see excuseBlockers

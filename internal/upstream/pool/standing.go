@@ -24,6 +24,7 @@ type standing struct {
 	outdated  map[backend.Secret]bool // their clients stay only if the loss was no purge
 	reviews   int                     // how many were asked for
 	reviewing bool
+	judging   bool // the judge has yet to be asked about the latest loss
 }
 
 const (
@@ -76,6 +77,9 @@ func (p *Pool) doubtOlderSecrets(g *group) {
 	if len(g.outdated) == 0 && !p.needsJudge(g) || p.closed {
 		return
 	}
+	if p.needsJudge(g) {
+		g.judging, g.heldSince = true, time.Now()
+	}
 	if g.reviews++; !g.reviewing {
 		g.reviewing = true
 		p.workers.Go(func() {
@@ -119,12 +123,12 @@ func (p *Pool) evictPurged(g *group, lives func(*slot) bool) {
 	p.evict(g, func(m *member) bool { return purged[m.secret] })
 }
 
-// callRoll asks the server which of g's leased backends are left, if some client has an older secret than the newest.
+// callRoll asks the server which of g's leased backends are left, if some client may have an outdated secret.
 // The end of one goes unseen while its client reads nothing, and no new backend may serve before a purge has been noticed.
 func (p *Pool) callRoll(g *group) {
 	var called []*slot
 	p.mu.Lock()
-	if g.checked && g.hasOlderSecret() {
+	if g.checked && g.hasOlderSecret() || p.needsJudge(g) {
 		called = slices.DeleteFunc(slices.Clone(g.slots), func(s *slot) bool { return s.state != leased || s.ended || !p.current(s) })
 	}
 	p.unlock()
@@ -153,16 +157,18 @@ func (g *group) hasOlderSecret() bool {
 
 // review settles g's latest loss, once a purge would be over. It asks the server which backends have survived.
 func (p *Pool) review(g *group) (again bool) {
+	p.callRoll(g)
 	p.mu.Lock()
 	reviews, judge, judged := g.reviews, p.judge, p.needsJudge(g)
 	p.unlock()
-	p.callRoll(g)
 	var err error
 	if judged {
 		var valid func(backend.Secret) bool
 		valid, err = judge(p.ctx, backend.Login{Database: g.key.database, User: g.key.user})
 		p.mu.Lock()
 		p.doubt(g, func(secret backend.Secret) bool { return err == nil && !secret.IsZero() && !valid(secret) })
+		g.judging = g.judging && g.reviews != reviews
+		p.dispatch()
 		p.unlock()
 	}
 	select {
@@ -176,7 +182,7 @@ func (p *Pool) review(g *group) (again bool) {
 	defer p.unlock()
 	p.evictPurged(g, func(s *slot) bool { return slices.Contains(pids, s.pid()) })
 	if g.reviewing = (err != nil || g.reviews != reviews) && g.members.Len() > 0 && !p.closed; !g.reviewing {
-		g.outdated = nil
+		g.outdated, g.judging = nil, false
 	}
 	return g.reviewing
 }

@@ -50,7 +50,9 @@ func (s *slot) cost() int {
 }
 
 // works reports whether a backend can serve its login again.
-func (s *slot) works() bool { return s.state != closing && s.state != lingering && !s.pinned }
+func (s *slot) works() bool {
+	return s.state != closing && s.state != lingering && !s.pinned && !s.spent
+}
 
 func (s *slot) startsLike(other *slot) bool {
 	return s.defaults.Same(other.defaults) && s.startup == other.startup
