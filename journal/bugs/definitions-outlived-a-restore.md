@@ -15,6 +15,6 @@ before it relies on them, so no cache needed a way to be emptied.
 
 **Test.** `TestNothingLearntOutlivesARestore` in test/access.
 
-**Not covered.** A server that recovers from one backend's crash keeps its start time. It repeats an ID only if DDL that was committed with
+**Still open.** `loss-definition-outlives-a-crash-that-undoes-it`. A server that recovers from one backend's crash keeps its start time. It repeats an ID only if DDL that was committed with
 `synchronous_commit` off was lost, and it matters only if other DDL on the same object then gets that very ID. `pg_last_wal_replay_lsn()` and the
 statistics' reset time would show such a recovery, but a role may lack the right to either, and every flush would then fail.
