@@ -19,6 +19,9 @@ func (s *session) conclude() error {
 	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
+	if err := s.endThwarted(); err != nil {
+		return err
+	}
 	l.noteReady(s.tx)
 	if err := s.secure(); err != nil {
 		return err

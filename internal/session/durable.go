@@ -111,9 +111,9 @@ func (l *link) noteResult(o *op, tag []byte) {
 		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT", "VACUUM", "ANALYZE":
 	case "INSERT":
 		l.open |= commanded
-	case "UPDATE", "DELETE", "MERGE":
+	case "UPDATE", "DELETE", "MERGE", "EXPLAIN":
 		l.open |= commanded | l.innerInsert(o, verb)
-	case "SELECT", "FETCH", "MOVE", "DECLARE", "EXPLAIN", "COPY":
+	case "SELECT", "FETCH", "MOVE", "DECLARE", "COPY":
 		l.open |= queried | l.innerInsert(o, verb)
 	default: // CALL, DO and DDL
 		if l.open |= commanded; o.splits {

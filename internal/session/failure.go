@@ -32,6 +32,7 @@ func (s *session) failure(o *op, body []byte) error {
 		return errKilled()
 	default:
 		l.noteFailed()
+		l.thwarted = o.raises || o.notices && e.Code == wire.CodeCancelled
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)
@@ -42,6 +43,22 @@ func (s *session) failure(o *op, body []byte) error {
 // noteFailed records that the client is being given an error.
 func (l *link) noteFailed() {
 	l.failed, l.stopped, l.rolledBack, l.completed, l.channel.Answered = true, true, true, false, true
+}
+
+// endThwarted rolls back a transaction whose COMMIT the server has skipped. Drivers count on a COMMIT that fails to do that.
+func (s *session) endThwarted() error {
+	l := s.link
+	for i := 0; l.thwarted && s.tx == wire.TxFailed && i < askAttempts; i++ {
+		if err := s.exchange(); err != nil { // of a scrub
+			return err
+		}
+		ofScrub := l.answer
+		if _, err := s.ask("ROLLBACK"); l.broken != nil {
+			return err
+		}
+		l.answer = ofScrub
+	}
+	return nil
 }
 
 // isStatementsOwn reports whether an error is FATAL only because of exit_on_error.

@@ -223,6 +223,11 @@ func (s *session) forwardFlush() error {
 		if err := s.catchUp(); err != nil {
 			return err
 		}
+		if l.inDoubt() && s.nextIs(wire.MsgSync) { // the backend is about to be idle, and can then end the doubt itself
+			return nil
+		} else if err := s.secureMidPipeline(); err != nil {
+			return err
+		}
 	}
 	return s.sendReplies()
 }

@@ -78,6 +78,7 @@ type inFlight struct {
 	copies   bool // ask for COPY data
 	synced   bool // a Sync has come during a COPY that had failed already
 	resets   bool // reset settings
+	thwarted bool // a message of the proxy's own has failed just ahead of a COMMIT
 
 	inText []int // the statements of the Query before which the PREPARE of what they execute is added
 	named  int   // statements that the client has asked to prepare under a name

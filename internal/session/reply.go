@@ -60,10 +60,10 @@ func (s *session) shouldSend() bool {
 	return full || !l.completed && len(l.conn.R.Buffered()) == 0 && !l.inDoubt()
 }
 
-// sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush or
-// the commit, and some drivers take it for the commit.
+// sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush,
+// an error or the commit, and some drivers take it for the commit.
 func (s *session) sendAskedFor() error {
-	if !s.midPipeline || len(beforeSuccess(s.out)) == len(s.out) {
+	if !s.midPipeline || s.skipping || len(beforeSuccess(s.out)) == len(s.out) {
 		return s.sendReplies()
 	} else if len(s.out) < chunk {
 		return nil
@@ -196,6 +196,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 			l.noteResult(o, body)
 		case wire.MsgPortalSuspended:
 			l.noteResult(o, []byte("SELECT"))
+			l.open |= commanded // it may be an EXPLAIN
 		}
 	}
 

@@ -212,7 +212,8 @@ func (s *session) markAhead(first *prepared.Statement, params [][]byte) error {
 	if summary.Opens && !summary.Has(classify.Commit) || l.ops.Head() != nil {
 		return nil
 	}
-	if r := s.resolve(first, params); !r.MayWrite() && !r.CallsDefined() && (!summary.Runs || summary.Count == 1 && summary.Plannable) {
+	commands := (summary.Runs || summary.Analysed) && (summary.Count > 1 || !summary.Plannable)
+	if r := s.resolve(first, params); !commands && !r.MayWrite() && !r.CallsDefined() {
 		return nil
 	}
 	if s.takeMark(s.ask); l.broken != nil {
@@ -221,6 +222,19 @@ func (s *session) markAhead(first *prepared.Statement, params [][]byte) error {
 		l.fail(errCancelled())
 	}
 	return nil
+}
+
+// secureMidPipeline is secure for a pipeline whose last message has ended a transaction. A Sync then changes nothing.
+func (s *session) secureMidPipeline() error {
+	l := s.link
+	if !l.inDoubt() || !l.completed || l.executed || s.inBlock() || s.skipping {
+		return nil
+	}
+	l.sync(op{hidden: true})
+	if err := s.exchange(); err != nil {
+		return err
+	}
+	return s.secure()
 }
 
 // secureOpen is secure for a backend that is in its next transaction.

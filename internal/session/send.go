@@ -19,7 +19,7 @@ func newName() string { return "pgcarpool_" + rand.Text() }
 func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
 
 func (l *link) runAs(sql string, o op) {
-	closing := op{hidden: true, begins: o.begins}
+	closing := op{hidden: true, begins: o.begins, raises: o.raises}
 	l.close(wire.KindStatement, ownName, closing) // which a failure may have left
 	l.parseAs(ownName, []byte(sql), nil, o)
 	l.bindAndExecute(ownName, ownName, o, nil)

@@ -31,7 +31,7 @@ func TestCancelsAroundCommit(t *testing.T) {
 			}
 		}
 		var stored []string
-		for n := range 300 {
+		for n := 0; n < 300 || len(stored) == 0; n++ { // on a busy machine few transactions get past the cancels
 			if c.Do(harness.Query(fmt.Sprintf("BEGIN; INSERT INTO t (k) VALUES (%d)", n))).Failed() {
 				rollBack()
 				continue
@@ -47,7 +47,7 @@ func TestCancelsAroundCommit(t *testing.T) {
 		}
 		done.Store(true)
 		harness.Must(t, <-stopped)
-		if got := s.behind.Rows(t, "SELECT k FROM t ORDER BY k"); len(got) == 0 || !slices.Equal(got, stored) {
+		if got := s.behind.Rows(t, "SELECT k FROM t ORDER BY k"); !slices.Equal(got, stored) {
 			t.Errorf("%d rows were acknowledged and %d are stored", len(stored), len(got))
 		}
 	})

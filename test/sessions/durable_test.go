@@ -59,6 +59,8 @@ var commits = []struct{ before, messages string }{
 	{"", "Q TABLE storing"},
 	{"PREPARE p AS SELECT store()", "Q EXECUTE p"},
 	{"", "Q EXPLAIN ANALYZE INSERT INTO keyless VALUES ('a')"},
+	{"", "Q EXPLAIN ANALYZE CREATE TEMP TABLE explained AS SELECT 1"},
+	{"", "P - EXPLAIN ANALYZE CREATE TEMP TABLE explained AS SELECT 1 | B | E - 1 | S"},
 	{"SET exit_on_error = on", "Q SELECT store_lazily()"},
 	{"", "Q SELECT lo_create(0)"},
 	{"", "Q SELECT store_large()"},
@@ -229,7 +231,7 @@ func TestTwoPhaseCommitIsDurable(t *testing.T) {
 	})
 }
 
-func TestCommitAndBeginNeedNoSecondBackend(t *testing.T) {
+func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		db := harness.StartPostgres(t, localpg.Options{Install: install}).NewDatabase(t,
@@ -246,6 +248,41 @@ func TestCommitAndBeginNeedNoSecondBackend(t *testing.T) {
 			c.MustQuery(t, "ROLLBACK")
 		}
 		expectValues(t, c, "SELECT count(*) FROM keyless", "3")
+
+		for _, messages := range []string{"P - COMMIT | B | E | H | S", "P - COMMIT | B | E | H"} {
+			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a barrier
+			if replies := c.Do(parseMessages(t, messages)); replies.Failed() || replies.Lines("CommandComplete") == nil {
+				t.Fatalf("%s:\n%v", messages, replies)
+			}
+		}
+		expectEnding(t, c.Do(parseMessages(t, "P - INSERT INTO keyless VALUES ('a') | B | E | S")), "", "I")
+		expectValues(t, c, "SELECT count(*) FROM keyless", "4")
+	})
+}
+
+func TestBarrierThatIsGivenUpLeavesNoProcess(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		expectEnding(t, s.proxied.Dial(t).Query("BEGIN; SELECT store(); COMMIT; BEGIN"), "08007", "E")
+		harness.Eventually(t, "the end of all waits", func() bool {
+			return s.watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == nil
+		})
+	})
+}
+
+// A cancel can make the statement ahead of a COMMIT fail. A missing right does so each time.
+func TestCommitThatFailsEndsItsTransaction(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		createRoles(t, pg)
+		db := pg.NewDatabase(t, "CREATE TABLE t (n int); GRANT ALL ON t TO app", "REVOKE ALL ON FUNCTION pg_current_xact_id_if_assigned FROM PUBLIC")
+		c := db.Via(harness.StartProxy(t, db.URL()).Addr).As("app", "").Dial(t)
+		for _, messages := range []string{"Q COMMIT", "P - COMMIT | B | E | S", "Q COMMIT AND CHAIN", "Q COMMIT; BEGIN"} {
+			c.MustQuery(t, "BEGIN; INSERT INTO t VALUES (1)")
+			expectEnding(t, c.Do(parseMessages(t, messages)), "42501", "I")
+			expectValues(t, c, "TABLE t")
+		}
 	})
 }
 
@@ -269,6 +306,20 @@ func TestWhatWritesNothingDoesNotWaitForTheStandby(t *testing.T) {
 			expectEnding(t, proxied().Dial(t).Do(harness.Query(sql)), "", "I")
 			expectEnding(t, proxied().Dial(t).Do(harness.Extended(sql)), "", "I")
 		}
+	})
+}
+
+func TestSuccessLeavesWithTheErrorBehindIt(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.connect(t, asIs)
+		play := func(c *harness.Client) (replies harness.Transcript) {
+			harness.Must(t, c.Send(parseMessages(t, "P - INSERT INTO keyless SELECT 'a' | B | E | P - SELECT 1/0 | B | E")))
+			for len(replies) == 0 || !replies.Broken() && !replies.Failed() {
+				replies = append(replies, c.Next())
+			}
+			return replies
+		}
+		s.same(t, "a pipeline with no Sync", play(c.direct), play(c.proxied))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 var writers = []string{
 	"lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lo_truncate", "lo_truncate64", "lo_unlink", "lowrite",
 	"pg_logical_emit_message", "pg_import_system_collations", "pg_replication_origin_create", "pg_replication_origin_drop",
+	"pg_restore_relation_stats", "pg_restore_attribute_stats", "pg_clear_relation_stats", "pg_clear_attribute_stats",
 	"", // the event triggers, which any DDL calls
 }
 

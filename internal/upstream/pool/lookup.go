@@ -113,10 +113,19 @@ func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (r
 	go p.whenLimited(ctx, login, giveUp)
 	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
 	err = p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
-		rows, err = conn.Script(ctx, sql)
+		if rows, err = conn.Script(ctx, sql); ctx.Err() != nil {
+			go p.stopAbandoned(conn)
+		}
 		return err
 	})
 	return rows, err
+}
+
+// stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.
+func (p *Pool) stopAbandoned(conn *backend.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), p.upstream.Config().ConnectTimeout)
+	defer cancel()
+	_ = conn.Cancel(ctx) // the server may be gone
 }
 
 // BarrierFor makes the commits of a server process durable, from another of its login. That counts only if the server

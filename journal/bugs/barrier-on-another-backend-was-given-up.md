@@ -1,0 +1,15 @@
+# A barrier on another backend was given up
+
+Cases: `hang-barriers-pile-up-while-standby-is-away`, `wrong-commit-and-flush-gets-08007-while-standby-is-away`. Found by a model testing faults.
+
+**How it showed.** While the standby was away, a `COMMIT` with a Flush behind it got 08007. Each such request left two server processes, until `max_connections` was full.
+
+**Cause.** A [barrier](../durable-commits.md) that is needed before a request's end ran on a look-up's backend, which is closed after `connect-timeout`.
+A process that waits for a standby does not notice that.
+
+**Fix.** Behind a Flush, the client's own backend runs the barrier, for as long as it takes. A look-up that is given up is cancelled.
+
+**Tests.** `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend` and `TestBarrierThatIsGivenUpLeavesNoProcess` in test/sessions.
+
+**Left.** `wrong-commit-and-begin-gets-08007-while-standby-is-away`: if the client's backend has gone on to other work, the wait is still bounded.
+Without a bound, two such clients would take the backends that check logins and the primary.
