@@ -32,7 +32,7 @@ func (s *session) conclude() error {
 	scrubbing, resets := s.lease.Phase() == lease.Scrubbing, l.resets
 	switch {
 	case s.tx == wire.TxIdle:
-		return s.endLease(s.ready)
+		return s.endLease(true)
 	case scrubbing && s.tx == wire.TxOpen:
 		return l.lose(errMisplacedScrub)
 	case scrubbing: // the request has failed, and so does the scrub
@@ -53,8 +53,8 @@ func (s *session) conclude() error {
 }
 
 // endLease answers a request that has left no transaction open, and gives up the backend unless it is pinned.
-// Neither the client nor the pool waits for the other.
-func (s *session) endLease(answer func() error) error {
+// Neither the client nor the pool waits for the other. synced says that the client is owed a ReadyForQuery.
+func (s *session) endLease(synced bool) error {
 	s.link.inFlight, s.link.asked = inFlight{}, false
 	s.setRunning(nil)
 	var err error
@@ -68,8 +68,14 @@ func (s *session) endLease(answer func() error) error {
 		s.reportParams()
 	}
 	if err != nil { // the request's outcome is known, so it is delivered before the session ends
-		s.out = wire.AppendReadyForQuery(s.out, s.tx)
+		if synced {
+			s.out = wire.AppendReadyForQuery(s.out, s.tx)
+		}
 		return err
+	}
+	answer := s.sendReplies
+	if synced {
+		answer = s.ready
 	}
 	if err := answer(); err != nil || s.link == nil {
 		return err

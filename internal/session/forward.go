@@ -241,7 +241,7 @@ func (s *session) endPreparing() error {
 	}
 	failed := l.failed
 	s.midPipeline = false
-	err := s.endLease(s.sendReplies)
+	err := s.endLease(false)
 	s.skipping = failed // only now, since the server no longer skips
 	return err
 }
