@@ -265,17 +265,17 @@ func (s *session) probeAllSettings() error {
 	if err := s.survey(func() error { return s.catalog.Resurvey(s.askCatalog, &l.signs) }); err != nil {
 		return err
 	}
-	state.Add(&classify.State{Guesses: slices.Concat(s.catalog.Customs(), s.catalog.Shown())})
+	state.Add(&classify.State{Guesses: s.catalog.Customs()})
 	l.absent = absence{}
-	if len(state.Guesses) > 0 {
-		rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(state.Guesses) + `) n
-WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
-  THEN pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true) END`)
-		if err != nil {
-			return err
-		}
-		state.Settings = append(state.Settings, slices.Concat(rows...)...)
+	shown := s.catalog.Shown()
+	made, err := s.madeAmong(slices.Concat(state.Guesses, shown))
+	if isRefusal(err) && len(shown) > 0 && (asServerError(err).Class() == "42" || wire.HasCode(err, codeUnchangeable)) {
+		made, err = s.madeAmong(state.Guesses) // any client may have named a library's hidden setting
 	}
+	if err != nil {
+		return err
+	}
+	state.Settings = append(state.Settings, made...)
 	if err := s.probeSettings(&state); err != nil {
 		return err
 	}
@@ -286,6 +286,19 @@ WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
 		_ = s.readDefaults() // the old ones stand
 	}
 	return nil
+}
+
+const codeUnchangeable = "55P02"
+
+// madeAmong returns those of some custom settings that the server does not list, and that the session has made.
+func (s *session) madeAmong(names []string) ([]string, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n
+WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
+  THEN pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true) END`)
+	return slices.Concat(rows...), err
 }
 
 // onlyRespelled reports whether the settings are the old ones as the server prints them, such as 5s for 5000.

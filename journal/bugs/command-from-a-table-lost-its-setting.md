@@ -11,7 +11,7 @@ Cases: `loss-custom-setting-with-computed-name`, and the open `loss-setting-from
 - A transaction may have run a command from data if some `EXECUTE` does not begin with a literal command, and no other literal or value in its reach is one.
   Its client then keeps the backend, as long as under a quarter of the pins are taken.
 - A node remembers the custom settings that clients read by `SHOW` or `current_setting`, and looks for those too after dynamic SQL. So the first clients,
-  which are pinned, teach it the names for all later ones.
+  which are pinned, teach it the names for all later ones. If the server refuses that look, as for a library's hidden setting, it is repeated without those names.
 
 **Cost.** Those pins, until `DISCARD ALL`. A migration that executes `pg_get_indexdef(..)` takes one too.
 
@@ -19,4 +19,4 @@ Cases: `loss-custom-setting-with-computed-name`, and the open `loss-setting-from
 one whose definition has come and gone, and one whose role may not read definitions. A pin for each was rejected on paper: one trigger with
 a table of optional commands would take all pins, and then end sessions that have set nothing. `debug_print_parse` would show each command, but also writes it to the server's log.
 
-**Test.** The four scripts "a command .." in test/sessions/testdata/unmovable.txt.
+**Test.** The four scripts "a command .." in test/sessions/testdata/unmovable.txt, and `TestSettingThatCannotBeLookedForPinsNobody`.
