@@ -109,3 +109,20 @@ func TestPauseLetsAPinnedClientReleaseTheLockThatOthersWaitFor(t *testing.T) {
 		expect(t, "rows during the pause", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 	})
 }
+
+func TestPauseReturnsWhileThePrimaryIsDown(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL)
+	clients, console := dialMany(t, s.app.Via(proxy.Addr), 4), s.console(proxy).Dial(t)
+	for _, c := range clients {
+		harness.Must(t, c.Send(harness.Query("SELECT pg_sleep(600)")))
+	}
+	harness.Eventually(t, "the statements to run", func() bool {
+		return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")) == len(clients)
+	})
+	harness.Must(t, s.Crash())
+	for _, c := range clients {
+		expect(t, "the statement failed", c.Receive().Failed(), true)
+	}
+	console.MustQuery(t, "PAUSE")
+}

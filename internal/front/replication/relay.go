@@ -72,7 +72,7 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	if _, err := client.Conn.Write(greeting); err != nil {
 		return false
 	}
-	ctx, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(ctx)
 	listen := func(context.Context) { _, _ = io.Copy(sender{conn}, client.Conn) }
 	serve := func(context.Context) error { _, err := conn.R.WriteTo(client.Conn); return err }
 	if client.Replication == backend.Logical {
@@ -81,13 +81,13 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	}
 	var up sync.WaitGroup
 	up.Go(func() {
-		_ = r.place.Run(func() { listen(ctx) })
+		_ = r.place.Run(func() { listen(serving) })
 		conn.CloseWrite() // the server then ends, and so does serve
 	})
 	defer up.Wait()
 	defer stop()
 	defer client.Raw.SetReadDeadline(time.Unix(1, 0))
-	if serve(ctx) != nil {
+	if serve(serving) != nil {
 		conn.Close()
 		return false
 	}

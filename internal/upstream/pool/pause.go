@@ -42,7 +42,8 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
 	quiet = p.writers == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
-		return s.kind.ServesClients() && !s.resting && s.state != idle
+		gone := s.state == lingering && p.outage.cause != nil // no census can tell, and its client has had its error
+		return s.kind.ServesClients() && !s.resting && s.state != idle && !gone
 	})
 	p.settled = p.settled || quiet
 	return quiet, nil
