@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -206,7 +207,7 @@ func (u *Upstream) knows(c *Conn) bool {
 // Only the proxy's own login may accept a server that does not tell, since a client's role may just lack the right.
 func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	u.mu.Lock()
-	primary, newest := u.primary, u.lineage
+	primary, newest, left := u.primary, u.lineage, u.left
 	u.mu.Unlock()
 	if c.server == primary {
 		return nil
@@ -220,6 +221,9 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if c.lineage.before(newest) {
 		return fmt.Errorf("%w: it is on timeline %d, and this node has seen timeline %d; if it is the primary after all, restart the node",
 			ErrNotPrimary, c.lineage.timeline, newest.timeline)
+	}
+	if slices.Contains(left, c.lineage.system) {
+		return fmt.Errorf("%w: this node has left its cluster for another; if it is the primary after all, restart the node", ErrNotPrimary)
 	}
 	return nil
 }
@@ -236,6 +240,9 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 	if isNew {
 		u.primary, u.first = c.server, hostIndex
 		if c.lineage.system != "" {
+			if u.lineage.system != "" && u.lineage.system != c.lineage.system {
+				u.left = append(u.left, u.lineage.system)
+			}
 			u.lineage = c.lineage
 		}
 		u.generation.Add(1)

@@ -56,6 +56,7 @@ type Upstream struct {
 	mu      sync.Mutex
 	primary identity // of the current generation
 	lineage lineage  // of the last primary that told it
+	left    []string // the clusters of earlier primaries; only appended to
 	first   int      // the host to try first
 }
 
