@@ -87,6 +87,13 @@ func TestCheck(t *testing.T) {
 		wantRun(t, check(admin.As("plain", "wrong")), 1, "password authentication failed")
 		wantRun(t, check(admin.As("plain", "")), 1, "none is set; give it in the upstream URL or in upstream-password-file")
 		wantRun(t, check(admin.As("plain", ""), "--upstream-password-file", tempFile(t, "right\r\n")), 0, "may not read pg_authid")
+		for text, cause := range map[string]string{
+			"right \n": "white space", "\uFEFFwrong": "byte order mark", "right\n# old": "more than one line", "\xff\xfer\x00i\x00g\x00h\x00t\x00": "UTF-16",
+		} {
+			wantRun(t, check(admin.As("plain", ""), "--upstream-password-file", tempFile(t, text)), 1, "upstream-password-file", cause)
+		}
+		admin.Exec(t, "ALTER ROLE plain PASSWORD 'right '")
+		wantRun(t, check(admin.As("plain", ""), "--upstream-password-file", tempFile(t, "right \n")), 0, "may not read pg_authid")
 		wantRun(t, check(admin.Via(harness.FreeAddr(t))), 1, "connection refused")
 
 		admin.Exec(t, "ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()")

@@ -56,6 +56,9 @@ func (c *Conn) logIn(t *target, login Login, params map[string]string) error {
 	}
 	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us.
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() != "57" && e.Class() != "08" {
+		if e.Code == "28P01" && login == t.own && t.oddity != "" {
+			e = wire.Fatalf(e.Code, "%s; note that upstream-password-file %s", e.Message, t.oddity)
+		}
 		return &Refusal{Err: e, Method: c.Method, Late: authenticated}
 	}
 	return err

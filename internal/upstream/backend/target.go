@@ -40,6 +40,7 @@ type host struct {
 type target struct {
 	hosts          []host
 	own            Login
+	oddity         string // of the password file, to be named if the server refuses the password
 	params         map[string]string
 	directTLS      bool
 	channelBinding string
@@ -59,12 +60,12 @@ func (c Config) resolve() (*target, error) {
 	if err != nil {
 		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
 	}
+	var oddity string
 	if c.PasswordFile != "" {
-		text, err := os.ReadFile(c.PasswordFile)
-		if err != nil {
+		if parsed.Password, err = readPassword(c.PasswordFile); err != nil {
 			return nil, fmt.Errorf("upstream-password-file: %w", err)
 		}
-		parsed.Password = strings.TrimRight(string(text), "\r\n")
+		oddity = oddityOf(parsed.Password)
 	}
 	if parsed.RequireAuth != "" || parsed.SSLCertMode == "require" {
 		return nil, errors.New("upstream: require_auth and sslcertmode=require are not supported; use sslmode=verify-full or channel_binding=require")
@@ -76,6 +77,7 @@ func (c Config) resolve() (*target, error) {
 	return &target{
 		hosts:          hostsOf(parsed, certificates),
 		own:            Login{Database: cmp.Or(parsed.Database, parsed.User), User: parsed.User, Secret: password.FromText(parsed.Password)},
+		oddity:         oddity,
 		params:         writtenIn(c.URL, parsed.RuntimeParams),
 		directTLS:      parsed.SSLNegotiation == "direct",
 		channelBinding: parsed.ChannelBinding,
