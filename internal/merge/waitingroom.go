@@ -37,8 +37,18 @@ type turns struct {
 	long     int // that it has had
 	lastLong time.Duration
 	nextPoll time.Duration
-	cancel   func() // ends the turn that is under way
-	running  bool   // that has got its backend
+	runAfter time.Duration // see mustRun
+	cancel   func()        // ends the turn that is under way
+	running  bool          // that has got its backend
+}
+
+// mustRun reports whether a turn that ends when its row has waited for so long should run it whatever the locks on its parent
+// tables. That may waste an ID, but only the row itself can tell whether it needs them. It is due each time that the wait has doubled.
+func (t *turns) mustRun(waited time.Duration) (due bool) {
+	for t.runAfter = max(t.runAfter, maxPollGap); t.runAfter <= waited; due = true {
+		t.runAfter += min(t.runAfter, maxTurn)
+	}
+	return due
 }
 
 const (
@@ -175,11 +185,12 @@ func (w *waitingRoom) turn(ctx context.Context, r *row, length time.Duration) fl
 	now := e.now()
 	r.Own.Retried = now+2*length < min(r.deadline, r.lockDeadline())
 	defer e.watchWait(l, r.scope.Value(), now-r.blockedAt)()
+	r.Own.AwaitsParents = r.Own.Retried && !r.turns.mustRun(now+length-r.blockedAt)
 	verdict := flush.Verdict{End: batch.Uncertain, Err: contain.ErrPanic}
 	if e.runCancellable(ctx, l, func() { verdict = l.RunAlone(&r.Row, length, now) }) {
 		l.release()
 	}
-	r.Own.Retried = false
+	r.Own.Retried, r.Own.AwaitsParents = false, false
 	return verdict
 }
 

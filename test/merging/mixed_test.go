@@ -2,6 +2,8 @@ package merging
 
 import (
 	"fmt"
+	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +25,13 @@ func TestCasesInPairs(t *testing.T) {
 			if strings.Contains(fmt.Sprint(pair), "CREATE TEMP") {
 				continue // a pinned client's row is in no flush; TestCases covers it
 			}
-			r := s.compareAbreast(pair)
+			alike := len(pair) == 2 && pair[0].role == pair[1].role && reflect.DeepEqual(pair[0].before, pair[1].before)
+			r := s.compareAbreastUntil(pair, "the pair to merge, in one flush if it can", func(r *round) bool {
+				if c.how != merges && c.how != flushes {
+					return true
+				}
+				return r.counted.Inserts("merged") >= r.mustMerge() && (!alike || r.mustMerge() < 2 || r.counted.Flushes("committed") == 1)
+			})
 			if own := int(r.counted.Sum("pgcarpool_flushed_rows_total", `encoding="own"`)); own < r.counted.Inserts("merged") {
 				t.Errorf("only %d rows were statements of their own: %s", own, r.summary())
 			}
@@ -62,6 +70,23 @@ func (s *stage) compareAbreast(inserts []insert) *round {
 	return r
 }
 
+// compareAbreastUntil repeats compareAbreast until a round is as wanted, since a slow flush makes a node cut its next batches smaller.
+func (s *stage) compareAbreastUntil(inserts []insert, what string, wanted func(*round) bool) (r *round) {
+	s.t.Helper()
+	harness.Eventually(s.t, what, func() bool {
+		r = s.compareAbreast(inserts)
+		return wanted(r)
+	})
+	return r
+}
+
+var debugLog = []string{"--log-level", "debug"}
+
+// hasRolledBack reports whether a flush of so many rows has failed with a SQLSTATE. The node must have debugLog.
+func (s *stage) hasRolledBack(rows int, code string) bool {
+	return regexp.MustCompile(fmt.Sprintf(`msg="a flush rolled back" rows=%d cause=%s `, rows, code)).MatchString(s.proxy.Log(s.t))
+}
+
 // ask is a literal insert by a role, and what its client asks next.
 func ask(role, sql string, then ...string) insert {
 	in := insert{role: role, step: harness.Query(sql)}
@@ -94,13 +119,14 @@ func TestMixedRowsAreNotEachOthersParents(t *testing.T) {
 	schema := []string{`CREATE TABLE a (k int PRIMARY KEY, p int); CREATE TABLE b (k int PRIMARY KEY, p int REFERENCES a DEFERRABLE INITIALLY DEFERRED);
 		ALTER TABLE a ADD FOREIGN KEY (p) REFERENCES b DEFERRABLE INITIALLY DEFERRED`}
 	eachStage(t, schema, func(t *testing.T, s *stage) {
-		r := s.compareAbreast([]insert{
-			ask("", "INSERT INTO a VALUES (1, 2)"), ask("", "INSERT INTO b VALUES (2, 1)"), ask("", "INSERT INTO b VALUES (3, NULL)"),
+		inserts := []insert{ask("", "INSERT INTO a VALUES (1, 2)"), ask("", "INSERT INTO b VALUES (2, 1)"), ask("", "INSERT INTO b VALUES (3, NULL)")}
+		s.compareAbreastUntil(inserts, "a flush of all three rows to fail", func(r *round) bool {
+			if r.stores() != 1 || r.counted.Inserts("merged") != 1 {
+				t.Fatalf("want one row merged, got %s", r.summary())
+			}
+			return s.hasRolledBack(len(inserts), "23503")
 		})
-		if r.stores() != 1 || r.counted.Inserts("merged") != 1 {
-			t.Errorf("want one row merged, got %s", r.summary())
-		}
-	})
+	}, debugLog...)
 }
 
 // Each role in turn is the first to use the form, and so the one for which it is studied.
@@ -190,19 +216,23 @@ func TestMixedRowsOfLockedTablesStayParked(t *testing.T) {
 func TestMixedBatchMakesNoDeadlockAcrossTables(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE a (k int PRIMARY KEY); CREATE TABLE b (k int PRIMARY KEY)"}, func(t *testing.T, s *stage) {
 		inserts := []insert{ask("", "INSERT INTO a VALUES (1)"), ask("", "INSERT INTO b VALUES (1)")}
-		s.compare(inserts, false)
 		application, console := s.direct.Dial(t), s.console()
-		application.MustQuery(t, "BEGIN; INSERT INTO b VALUES (1)")
 		first, second := s.proxied().Dial(t), s.proxied().Dial(t)
-		console.Exec(t, "PAUSE")
-		harness.Must(t, first.Send(inserts[0].step))
-		harness.Must(t, second.Send(inserts[1].step))
-		harness.Eventually(t, "the rows to be parked", func() bool { return s.metrics().Parked() == 2 })
-		console.Exec(t, "RESUME")
-		expect(t, first, "")
-		application.MustQuery(t, "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK")
-		expect(t, second, "")
-	})
+		harness.Eventually(t, "a flush of both rows to wait for the application", func() bool {
+			s.compare(inserts, false)
+			application.MustQuery(t, "BEGIN; INSERT INTO b VALUES (1)")
+			console.Exec(t, "PAUSE")
+			harness.Must(t, first.Send(inserts[0].step))
+			harness.Must(t, second.Send(inserts[1].step))
+			harness.Eventually(t, "the rows to be parked", func() bool { return s.metrics().Parked() == 2 })
+			console.Exec(t, "RESUME")
+			expect(t, first, "")
+			application.MustQuery(t, "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK")
+			expect(t, second, "")
+			s.tables.restore(t)
+			return s.hasRolledBack(2, "55P03")
+		})
+	}, debugLog...)
 }
 
 // A form that is new to the node cannot be studied while its table is locked.

@@ -125,6 +125,26 @@ func TestRowsBehindALockedParentTableWasteNothing(t *testing.T) {
 	})
 }
 
+// The rows wait for a rival's keys, and fail before they would need the parent table, which stays locked.
+func TestDuplicatesWaitForNoParent(t *testing.T) {
+	eachNamed(t, map[string]int{"one row": 1, "more rows than backends": 20}, func(t *testing.T, rows int) {
+		eachStage(t, []string{waiterSchema}, func(t *testing.T, s *stage) {
+			s.crowd(s.proxied(), 1).warm(func(n int) harness.Step { return waiterRow(waiterInsert, 100+n, 1, 0) })
+			rival := s.hold(fmt.Sprintf("INSERT INTO t (k) SELECT generate_series(1, %d)", rows))
+			s.hold("LOCK TABLE parent")
+			var clients []*harness.Client
+			for k := range rows {
+				clients = append(clients, s.send(s.proxied(), waiterRow(waiterInsert, k+1, 1, 0)))
+			}
+			harness.Eventually(t, "the rows to wait", func() bool { return s.metrics().Parked() == rows && s.waiters() > 0 })
+			rival.MustQuery(t, "COMMIT")
+			for _, client := range clients {
+				expect(t, client, "23505")
+			}
+		}, "--max-backends", "12")
+	})
+}
+
 // A foreign key's check locks only the partition that has the row's parent.
 func TestLockedPartitionOfAParentStopsNoOtherRow(t *testing.T) {
 	schema := []string{`CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id);

@@ -32,7 +32,7 @@ const workTime = 2 * time.Second
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
 func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	p := &b.program
-	if r.Own.Retried {
+	if r.Own.AwaitsParents {
 		if err := b.awaitParents(r.Form.Shape, lockWait); wire.HasCode(err, wire.CodeLockTimeout) || wire.HasCode(err, wire.CodeCancelled) || b.lost {
 			return Verdict{End: batch.RolledBack, Err: err, Waited: !b.lost}
 		}

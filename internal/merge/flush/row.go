@@ -49,6 +49,8 @@ type Original struct {
 	Timeout time.Duration
 	// Retried says that the row will run again if it waits for a lock in vain.
 	Retried bool
+	// AwaitsParents says that it should not draw an ID while a parent table is locked.
+	AwaitsParents bool
 }
 
 // NeutralPath is the search_path of flushes whose clients have different ones.
