@@ -261,6 +261,7 @@ Each was checked by a model that wrote none of them, by reading unless a run is 
 | Change | Reason |
 |---|---|
 | `TestLockedKeysTimeOutNoOtherUpsert` runs under a fake clock, in internal/merge | The old one checked speed: it wanted answers within 250 ms, where a starved machine took 110 ms at the median. The new one has the same clients, keys and timeout, also a slower server and a timeout of 50 ms, and allows no timeout where the old allowed 200. `TestReturningWaitersStopNoOtherUpsert` keeps the load on a real server, with no timeout for the free rows |
+| `TestCasesInPairs`, `TestMixedRowsAreNotEachOthersParents` and `TestMixedBatchMakesNoDeadlockAcrossTables` repeat until their rows have shared a flush | The old ones could pass without that. Each round has the old demands. A build that flushes one row at a time fails all three, and so does one that merges none. One that parks uncertain rows again fails `TestMixedFlushCutAtEveryBoundary` and the simulation |
 
 ## Adapted copies of the finders' cases
 

@@ -97,5 +97,4 @@ then queued in the pool, whose dispatch became quadratic: 1,300 rows/s. Passing 
 ## Left
 
 - On a table with over 200 partitions an `ANALYZE` still looks like DDL, and costs each node a flush.
-- `ALTER SEQUENCE .. RESTART WITH` a value near the end is not seen at once.
 - Attaching a partition to a table with 5,000 gave a p99 of 1.4 s.

@@ -42,10 +42,11 @@ type database struct {
 	// searches are the times of those for stuck flushes.
 	searches []time.Time
 	// bad says whether a row fails, and lockedTill until when it must wait.
-	bad        func(row int) bool
-	lockedTill func(row int) time.Time
-	slow       int            // a row that outlasts any statement
-	reached    map[string]int // the branches that were taken
+	bad         func(row int) bool
+	lockedTill  func(row int) time.Time
+	tableLocked func(row int) bool // may be nil
+	slow        int                // a row that outlasts any statement
+	reached     map[string]int     // the branches that were taken
 }
 
 func newDatabase(seed uint64, cores int) *database {
@@ -184,6 +185,11 @@ func (l *modelLease) Flush(job *flush.Job) flush.Result {
 		return flush.Result{Outcome: batch.Outcome{End: batch.RolledBack, Failure: failure}, Sent: len(job.Rows), Err: err}
 	}
 	all := batch.Failure{End: len(job.Rows)}
+	if l.tableLocked != nil && l.tableLocked(numberOf(job.Rows[0])) {
+		time.Sleep(job.LockWait)
+		all.Cause = batch.TableLocked
+		return rolledBack(wire.Errorf(wire.CodeLockTimeout, ""), all)
+	}
 	switch kind := l.fault("lost before", "lost after", "lost unstored", "panic", "too long", "table locked", "analyzed", "guarded", "contested"); kind {
 	case "lost before":
 		l.lost = true
@@ -302,7 +308,12 @@ func newNode(t *testing.T, d *database, backends int) *Engine {
 	e.connect(m)
 	t.Cleanup(e.Close)
 
-	c := newModelClient(e)
+	d.plan(t, newModelClient(e))
+	return e
+}
+
+// plan gives modelSQL a verdict for the client's settings.
+func (d *database) plan(t *testing.T, c *Client) {
 	template, err := c.findTemplate(&Request{SQL: []byte(modelSQL), Bind: &wire.Bind{Params: [][]byte{nil}}})
 	if err != nil {
 		t.Fatal(err)
@@ -316,9 +327,8 @@ func newNode(t *testing.T, d *database, backends int) *Engine {
 	if d.upserts {
 		v.plan.Conflict, v.plan.Keys = plan.DoUpdate, [][]int{{0}}
 	}
-	e.cache.complete(e, template, v)
+	c.engine.cache.complete(c.engine, template, v)
 	template.verdict.Store(v)
-	return e
 }
 
 type modelSession struct{}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -101,4 +103,37 @@ func TestRowParkedBehindBlockedOnesDoesNotTimeOut(t *testing.T) {
 			time.Sleep(time.Minute) // for the timers that are left
 		})
 	}
+}
+
+// Each set of settings has a queue of its own, which polls its locked table by itself.
+func TestManySettingsOnALockedTableLeaveBackendsFree(t *testing.T) {
+	const settings = 240
+	synctest.Test(t, func(t *testing.T) {
+		d, free := newDatabase(1, 4), time.Now().Add(10*time.Second)
+		d.tableLocked = func(n int) bool { return n <= settings && time.Now().Before(free) }
+		e := newNode(t, d, 24)
+		var wg sync.WaitGroup
+		for n := 1; n <= settings; n++ {
+			c := newModelClient(e)
+			in := c.scopes.plain.Value()
+			c.SetSession(in.login, backend.Settings{}.With("work_mem", strconv.Itoa(1000+n)), in.dialect)
+			d.plan(t, c)
+			wg.Go(func() {
+				if r := c.insertNumber(n, 0); r.Outcome != Committed || time.Since(free) > ticketLapses {
+					t.Errorf("row %d has the outcome %d, %v after the lock has gone", n, r.Outcome, time.Since(free))
+				}
+			})
+		}
+		time.Sleep(2 * time.Second) // until each has met the lock
+		for c, n := newModelClient(e), settings+1; time.Now().Before(free); n++ {
+			began := time.Now()
+			if r := c.insertNumber(n, 0); r.Outcome != Committed || time.Since(began) > 2*flush.LockWait {
+				t.Errorf("another table's row has the outcome %d after %v", r.Outcome, time.Since(began))
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		wg.Wait()
+		time.Sleep(time.Minute) // for the timers that are left
+	})
 }

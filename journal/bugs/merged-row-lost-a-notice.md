@@ -12,4 +12,4 @@ Case: `wrong-merged-insert-loses-text-search-notice`. Found by a model in an ear
 
 **Test.** "a word that is made too long to index draws a notice" in test/merging/testdata/cases/refusals.txt.
 
-**Left.** The functions that may give a notice are known by name. A notice from a statement of several rows has no owner.
+The notices of extensions have [a fix of their own](extensions-notice-was-lost.md).

@@ -14,4 +14,6 @@ as its version.
 
 **Test.** `TestTransactionThatWouldShowIsNotShared` and `TestTableMayBeNamedToShareItsTransaction` in test/merging.
 
-**Left.** A later `SELECT xmin` still shows one ID for a batch, so two upserts of a key in one batch give it one version.
+**No bug: upserts of one key in one batch.** A case, `wrong-upserts-of-one-key-share-an-xmin`, said that they break `xmin` as a version. But they commit together, so no snapshot sees the
+versions between, and a later `SELECT xmin` shows what it would directly if the last upsert had come just before it. The case only counted transaction IDs, which any merging saves.
+`TestXminIsStillAVersionOfAMergedUpsertsRow` checks that each `xmin` goes with one content, and that a stale update fails. It passed before and after.

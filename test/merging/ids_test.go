@@ -20,6 +20,7 @@ func TestLastValuesOfASequenceAreNotWasted(t *testing.T) {
 		"a smallint identity":   {"smallint GENERATED ALWAYS AS IDENTITY", 32767 - 50, 50},
 		"a serial":              {"serial", 2147483647 - 50, 50},
 		"a bigint with a limit": {"bigint GENERATED ALWAYS AS IDENTITY (MAXVALUE 9000000)", 9000000 - 50, 50},
+		"a bigserial":           {"bigserial", 1<<63 - 1 - 50, 50},
 		"a falling identity":    {"smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -1)", -32768 + 50, 50},
 		"steps of a thousand":   {"int GENERATED ALWAYS AS IDENTITY (INCREMENT 1000)", 2147483647 - 50_000, 50},
 		"reached under load":    {"smallint GENERATED ALWAYS AS IDENTITY", 32767 - 9000, 9000},

@@ -47,9 +47,9 @@ func (p *program) runHarmless() *failure {
 }
 
 // pause sends what has been queued and reads its replies. The transaction stays open unless that fails.
-func (p *program) pause() *failure {
+func (p *program) pause(patience time.Duration) *failure {
 	p.out = wire.AppendEmpty(p.out, wire.MsgFlush)
-	if _, err := p.exchange(p.patience()); err != nil {
+	if _, err := p.exchange(patience); err != nil {
 		return &failure{err: p.backend.lose(err)}
 	}
 	if p.current.failure != nil {

@@ -14,6 +14,7 @@
 package flush
 
 import (
+	"slices"
 	"time"
 
 	"pgcarpool/internal/merge/batch"
@@ -81,6 +82,11 @@ func (b *Backend) Flush(job *Job) Result {
 	for i := range p.pieces {
 		p.encode(&p.pieces[i])
 	}
+	if slices.ContainsFunc(p.shapes, func(s shaped) bool { return s.Plan.Noisy }) {
+		if failure := p.awaitNotices(); failure != nil {
+			return p.rolledBack(failure)
+		}
+	}
 	p.conclude(p.tables, readReport)
 	p.sync()
 	end := p.run()[0]
@@ -121,13 +127,17 @@ func (p *program) setUp() {
 	if needs(func(p *plan.Plan) bool { return p.Table.Deferred }) {
 		p.call(&checkAtOnce)
 	}
+	for i := range p.shapes {
+		if s := &p.shapes[i]; len(s.Plan.Table.PolicyRoles) > 0 { // the tests below list the role's groups; see dueBeforeRows
+			p.lock(s)
+		}
+	}
 	for _, t := range p.tables {
-		due := t.dueBeforeRows(p.job.Now)
-		if due {
+		if t.dueBeforeRows(p.job.Now) {
 			p.check(t, nil)
 		}
 		for _, s := range p.shapes {
-			if s.Table == t && s.ample.SQL != "" && (due || s.short) {
+			if s.Table == t && s.ample.SQL != "" {
 				p.query(&s.ample, step{role: forCheck, table: t, testsSequences: true})
 			}
 		}

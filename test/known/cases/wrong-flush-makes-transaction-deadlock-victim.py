@@ -27,10 +27,10 @@ def case(site):
         first.send(Query("UPDATE shop SET n = 1; COMMIT"))  # waits for the second, and looks for a deadlock after 1 s
         if not until(lambda: server.sql("SELECT FROM pg_locks WHERE NOT granted")):
             raise RuntimeError("the first transaction does not wait")
-        time.sleep(max(began + 0.93 - time.monotonic(), 0))
+        time.sleep(max(began + 0.98 - time.monotonic(), 0))
         for sku, client in enumerate(clients, 1):
             client.send(Query(UPSERT.format(sku)))
-        time.sleep(0.03)
+        time.sleep(0.005)
         second.send(Query(f"UPDATE stock SET n = 0 WHERE sku < {LAST}; COMMIT"))  # needs no key of the first
         replies = [session.read() for session in (first, second, *clients)]
         failed = [reply for reply in replies if not reply.ok]
