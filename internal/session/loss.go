@@ -66,6 +66,10 @@ func (s *session) reportLoss() error {
 		s.m.metrics.ended.backendLost.Inc()
 	}
 	if fate != uncertain && l.stopped { // the client has its error
+		if intact && !s.inBlock() && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
+			s.doom, s.habit = cause, outOfHabit
+			return s.surviveLoss(nil)
+		}
 		return s.endLost(nil)
 	}
 	// No success that is still here leaves, since a driver may take it for the commit.

@@ -82,6 +82,19 @@ func TestCancelAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	})
 }
 
+func TestLossBehindAnErrorIsToldToTheNextRequest(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		const failing = "SELECT 'doomed', 1/0"
+		for _, step := range []harness.Step{harness.Query(failing), harness.Extended(failing)} {
+			c := s.proxied.Dial(t)
+			cutReplies(r, "doomed", 'Z', faultlink.Nothing)
+			expectEnding(t, c.Do(step), "22012", "I")
+			expectEnding(t, c.Query("INSERT INTO keyless VALUES ('a')"), "08006", "I")
+		}
+		expectValues(t, s.proxied.Dial(t), "TABLE keyless")
+	})
+}
+
 func TestLossInsideAWideRowIsTold(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		for _, width := range []string{"100000", "1000000"} {
