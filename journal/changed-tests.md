@@ -271,3 +271,10 @@ Checked by a model that wrote neither. Both copies show their bug on 0.1.0, and 
 |---|---|
 | `wrong-failed-transaction-status-after-bad-row` goes on for up to 2,000 turns until it has cut once | As strict. It still plays the first 40 with the same demands, and cannot pass without a cut |
 | `wrong-refused-statements-are-accepted` revokes `pg_advisory_unlock_all` from a role that the client has taken, not from its login | The original can no longer log in after that play. Six plays are unchanged. **The seventh is weaker:** the original's call still succeeds, which is now [a known issue](bugs/unlock-all-needs-no-right.md) |
+
+## Changed with the fixes to durable commits
+
+| Change | Reason |
+|---|---|
+| `TestCancelsAroundCommit` goes on past 300 transactions until one has committed | On a busy machine the cancels could stop all 300, also before these fixes. It still needs a commit, and compares all of them |
+| `TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead` holds the query that also names advisory locks | An earlier query now has the word by which it knew that one. It holds the same query as before |

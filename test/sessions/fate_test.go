@@ -64,21 +64,26 @@ func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 
 func TestCancelAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		for _, messages := range []string{"Q UPDATE keyless SET v = v", "Q RESET ALL; TABLE keyless", "P - DO 'BEGIN END' | B | E | S"} {
-			c := s.proxied.Dial(t)
-			c.MustQuery(t, "LISTEN news")
-			held, release := holdMessage(t, r, func(m faultlink.Message) bool {
-				return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("{on,remote_apply}"))
-			})
-			harness.Must(t, c.Send(parseMessages(t, messages)))
-			harness.Eventually(t, "the proxy's question", held)
-			harness.Must(t, c.Cancel(s.proxy.Addr))
-			release()
-			expectEnding(t, c.Receive(), canceled, "I")
-			expectListening(t, s, c)
-			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
-			c.Close()
+		for _, before := range []string{"LISTEN news", "SELECT pg_advisory_lock_shared(1)"} {
+			for _, messages := range []string{"Q UPDATE keyless SET v = v", "Q RESET ALL; TABLE keyless", "P - DO 'BEGIN END' | B | E | S"} {
+				c := s.proxied.Dial(t)
+				c.MustQuery(t, before)
+				held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+					return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("{on,remote_apply}"))
+				})
+				harness.Must(t, c.Send(parseMessages(t, messages)))
+				harness.Eventually(t, "the proxy's question", held)
+				harness.Must(t, c.Cancel(s.proxy.Addr))
+				release()
+				expectEnding(t, c.Receive(), canceled, "I")
+				if strings.HasPrefix(before, "LISTEN") {
+					expectListening(t, s, c)
+				}
+				expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
+				c.Close()
+			}
 		}
+		expectValues(t, s.proxied.Dial(t), "SELECT count(*) FROM keyless", "6")
 	})
 }
 
