@@ -87,7 +87,9 @@ func (s *session) tell(params []backend.Param) {
 // followReload tells a client without a backend what a reload of the server's configuration has changed, and reports
 // whether its statement would be read as before.
 func (s *session) followReload() bool {
-	profile, err := s.m.pool.Profile(s.waitContext(), s.fullLogin(), s.settings)
+	ctx, stop := s.patience(s.statementTimeout)
+	defer stop()
+	profile, err := s.m.pool.ProfileUnlessHeld(ctx, s.fullLogin(), s.settings)
 	if err != nil {
 		return true // its rows run under the values that it was told
 	}

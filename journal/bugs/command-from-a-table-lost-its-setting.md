@@ -13,7 +13,8 @@ Cases: `loss-custom-setting-with-computed-name`, and the open `loss-setting-from
 - A node remembers the custom settings that clients read by `SHOW` or `current_setting`, and looks for those too after dynamic SQL. So the first clients,
   which are pinned, teach it the names for all later ones. If the server refuses that look, as for a library's hidden setting, it is repeated without those names.
 
-**Cost.** Those pins, until `DISCARD ALL`. A migration that executes `pg_get_indexdef(..)` takes one too.
+**Cost.** Those pins, until `DISCARD ALL`. A migration that executes `pg_get_indexdef(..)` takes one too. At first so did `'SELECT' || ..` and a leading comment, as a model
+testing the fix found (`wrong-plain-dynamic-sql-pins-for-good`).
 
 **Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
 one whose definition has come and gone, and one whose role may not read definitions. A pin for each was rejected on paper: one trigger with

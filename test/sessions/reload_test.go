@@ -73,3 +73,27 @@ func TestFirstAnswerAfterAReloadTellsOfIt(t *testing.T) {
 		}
 	})
 }
+
+// The new values must be looked up as the client's role, whose only backend may be in a transaction for good.
+func TestReloadHoldsUpNoAnswerOfARoleAtItsLimit(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		s := quietStage(t, pg, "--backend-wait", "10m", "--connect-timeout", "10m")
+		pg.Admin().Exec(t, "ALTER ROLE app CONNECTION LIMIT 1")
+		c, holder := s.proxied.Dial(t), s.proxied.Dial(t)
+		holder.MustQuery(t, "BEGIN; SELECT 2")
+		pg.Admin().Exec(t, "ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'", "SELECT pg_reload_conf()")
+		harness.Eventually(t, "the node to know", func() bool {
+			return s.proxied.As("postgres", "").Dial(t).Params["TimeZone"] == "Asia/Tokyo"
+		})
+		for _, sql := range []string{"SELECT 1", "BEGIN", "ROLLBACK"} {
+			c.MustQuery(t, sql)
+		}
+		holder.MustQuery(t, "COMMIT")
+		harness.Eventually(t, "the client to be told", func() bool {
+			c.MustQuery(t, "SELECT 1")
+			return c.Params["TimeZone"] == "Asia/Tokyo"
+		})
+	})
+}

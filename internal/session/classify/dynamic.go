@@ -28,7 +28,7 @@ func (sc *scanner) execute() {
 	}
 	if c := sc.cursor; !sc.inert && sc.depth == 1 {
 		_ = c.take("format", "(") || c.take("pg_catalog", ".", "format", "(")
-		if sc.runAt = c.tok.Start; !c.atCommand() {
+		if sc.runAt = c.tok.Start; !commandStart.Match(c.text()) {
 			sc.out.Effects |= Relays
 		}
 	}
@@ -37,22 +37,26 @@ func (sc *scanner) execute() {
 // RunsData reports whether a command may have come from data, such as a table's, so that not even its verb is known.
 func (e Effects) RunsData() bool { return e&(Relays|Spells) == Relays }
 
-var commandStart = regexp.MustCompile(`(?i)^(?:[\s(]|--.*\n)*(select|insert|update|delete|merge|with|values|table|call|do|copy|explain|` +
+var commandStart = regexp.MustCompile(`(?is)^(?:[\s(]|--[^\n]*\n|/\*.*?\*/)*(select|insert|update|delete|merge|with|values|table|call|do|copy|explain|` +
 	`create|alter|drop|truncate|grant|revoke|comment|refresh|analyze|reindex|cluster|lock|notify|listen|unlisten|` +
-	`set|reset|show|prepare|execute|deallocate|declare|fetch|close|discard)\s`)
+	`set|reset|show|prepare|execute|deallocate|declare|fetch|close|discard)\b`)
 
-// atCommand reports whether the current token is a literal that begins like a command.
-func (c *cursor) atCommand() bool {
-	if c.tok.Kind != sqltext.String {
-		return false
+// spells reports whether a text may begin a command. A value of TG_OP is taken not to.
+func spells(text []byte) bool {
+	return commandStart.Match(text) && !slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE"}, string(text))
+}
+
+// text returns the value of the current token, if that is a literal.
+func (c *cursor) text() (text []byte) {
+	if c.tok.Kind == sqltext.String {
+		text, _ = c.lexer.AppendString(nil, c.tok)
 	}
-	text, _ := c.lexer.AppendString(nil, c.tok)
-	return commandStart.Match(text)
+	return text
 }
 
 // literal notes a body's literal that could reach an EXECUTE through a variable or an argument.
 func (sc *scanner) literal() {
-	if sc.depth == 1 && sc.tok.Start != sc.runAt && !sc.head.is("raise") && sc.atCommand() {
+	if sc.depth == 1 && sc.tok.Start != sc.runAt && !sc.head.is("raise") && spells(sc.text()) {
 		sc.out.Effects |= Spells
 	}
 }
@@ -101,7 +105,9 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 			continue
 		}
 		joined = append(joined, value...)
-		f.Guess(value)
+		if f.Guess(value); spells(value) {
+			f.Effects |= Spells
+		}
 		if match := objectName.FindSubmatch(value); match != nil {
 			for _, kind := range []Kind{Call, Write, Fill} {
 				f.Refer(kind, match[1], match[2])
@@ -110,9 +116,6 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 		} else {
 			inner := body(value, d, 1)
 			inner.Effects &^= Unknown &^ Listens // much data does not lex
-			if commandStart.Match(value) {
-				inner.Effects |= Spells
-			}
 			f.AddPossible(&inner.Footprint)
 		}
 	}
