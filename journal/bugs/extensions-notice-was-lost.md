@@ -13,4 +13,6 @@ the row is found and runs alone, like a bad one. `citext` reads its values with 
 
 **Test.** `TestExtensionsNoticesReachTheirOwnClients` in test/merging. A run of 14,632 such rows, with links cut and backends ended three times a second, lost and doubled none.
 
+At first a server's timeout in that round trip looked like a lost backend, so that after a long stall the row got 53000. `TestRowWaitsForAServerThatStallsBeforeItsNotices` in test/faults shows it.
+
 **Tried.** On paper, a statement for each row. A notice from a parameter's input would then have the context of the flush's parameter, and not of the client's literal.

@@ -100,12 +100,20 @@ func (r *rig) stall(length time.Duration, meanwhile func()) {
 }
 
 // The server stops with a merged row stored, and the Sync that commits it still unread.
-func TestRowWaitsForAServerThatStallsBeforeItsCommit(t *testing.T) { stallBeforeCommit(t, briefStall) }
+func TestRowWaitsForAServerThatStallsBeforeItsCommit(t *testing.T) {
+	stallBeforeCommit(t, briefStall, 'S')
+}
 
-func TestRowWaitsForAServerThatStallsForLong(t *testing.T) { stallBeforeCommit(t, longAbsence) }
+func TestRowWaitsForAServerThatStallsForLong(t *testing.T) { stallBeforeCommit(t, longAbsence, 'S') }
 
-func stallBeforeCommit(t *testing.T, length time.Duration) {
+// A flush with an extension's type reads its rows' replies before it sends the Sync. The server stops before it has run the row.
+func TestRowWaitsForAServerThatStallsBeforeItsNotices(t *testing.T) {
+	stallBeforeCommit(t, longAbsence, 'E', "CREATE EXTENSION cube; ALTER TABLE plain ADD c cube")
+}
+
+func stallBeforeCommit(t *testing.T, length time.Duration, unread byte, schema ...string) {
 	eachOwnServer(t, nil, func(r *rig) {
+		r.db.Exec(r, schema...)
 		client := r.dial()
 		r.awaitMerging(client)
 		var flush atomic.Pointer[faultlink.Link]
@@ -113,12 +121,13 @@ func stallBeforeCommit(t *testing.T, length time.Duration) {
 			if len(tokensIn(m)) > 0 {
 				flush.Store(m.Link)
 			}
-			return m.Link == flush.Load() && m.Is(faultlink.ToServer, 'S')
+			return m.Link == flush.Load() && m.Is(faultlink.ToServer, unread)
 		}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 		r.setRule(rule)
 		a := r.send(client, insertPlain)
 		link := r.awaitLink(hit)
-		r.awaitBackends(1, "backend_xid IS NOT NULL AND wait_event = 'ClientRead'")
+		reached := map[byte]string{'S': "backend_xid IS NOT NULL", 'E': "xact_start IS NOT NULL AND starts_with(query, 'INSERT')"}[unread]
+		r.awaitBackends(1, reached+" AND wait_event = 'ClientRead'")
 		r.stall(length, link.Resume)
 		r.expect(a, acknowledged)
 		r.audit()

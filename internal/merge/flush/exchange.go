@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"cmp"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -50,7 +51,7 @@ func (p *program) runHarmless() *failure {
 func (p *program) pause(patience time.Duration) *failure {
 	p.out = wire.AppendEmpty(p.out, wire.MsgFlush)
 	if _, err := p.exchange(patience); err != nil {
-		return &failure{err: p.backend.lose(err)}
+		return cmp.Or(p.current.failure, &failure{err: p.backend.lose(err)}) // the server's own word, as on a timeout, comes first
 	}
 	if p.current.failure != nil {
 		return p.runHarmless()
