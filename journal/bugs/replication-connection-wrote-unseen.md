@@ -8,8 +8,8 @@ acknowledged rows.
 
 **Cause.** Such a connection takes SQL too, and its bytes were copied unread.
 
-**Fix.** Its requests go to the server one at a time. Replication commands, and single statements such as `BEGIN` and `SET`, pass at once. A single
-`SELECT` or `COPY` runs in a transaction, and is a write if the server has given that an ID. Anything else is a write. A write waits out a pause, a pause
+**Fix.** Its requests go to the server one at a time. Replication commands, and statements such as `BEGIN` and `SET`, pass at once. A query of
+reads such as `SELECT` and `COPY` runs in a transaction, and is a write if the server has given that an ID. Anything else is a write. A write waits out a pause, a pause
 waits for its transaction, and its commit's success is held until a [barrier](../durable-commits.md) has followed.
 
 **Judged on paper.** Treating all SQL as a write is simpler. But every subscriber starts with a `SELECT`, so it could not connect during a pause, and
@@ -19,4 +19,10 @@ the heartbeats of change-capture tools.
 **Cost.** Three more round trips for a read outside a transaction, and one more commit for a write. A write that changes nothing also waits for
 a synchronous standby. The stream itself is split into messages, but not read.
 
-**Tests.** In test/operation/replication_sql_test.go. `TestSubscriberCatchesUpThroughAPausedNode` and `TestReplicationConnectionAnswersAsADirectOne` hold what must not change.
+**What that broke.** A model testing the fix found `hang-read-on-replication-connection-waits-for-the-standby`: at first any semicolon, `WITH` or `FETCH` made
+a write. Each statement is now judged by itself. And `wrong-replication-client-is-told-a-local-time-zone`: what the proxy's `COMMIT` reported overtook
+a value that was held back, and now queues behind it.
+
+**Open.** `hang-read-in-its-own-transaction-on-a-replication-connection`: where one query reads and also begins or ends a transaction, nothing fits in before the commit.
+
+**Tests.** `TestKindOf`, and those in test/operation/replication_sql_test.go. `TestSubscriberCatchesUpThroughAPausedNode` and `TestReplicationConnectionAnswersAsADirectOne` hold what must not change.

@@ -179,3 +179,12 @@ func TestClientsThatDifferInTheirNamesShareBackends(t *testing.T) {
 	}
 	expect(t, "backends", len(pids), 1)
 }
+
+func TestIdleLookUpBackendMakesWayUnderAConnectionLimit(t *testing.T) {
+	s := oneSite(t, "ALTER ROLE app CONNECTION LIMIT 3")
+	app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+	app.With("statement_timeout", "1h").Dial(t)
+	for _, c := range dialMany(t, app, 3) {
+		c.MustQuery(t, "BEGIN; SELECT 2")
+	}
+}

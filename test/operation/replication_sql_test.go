@@ -17,6 +17,7 @@ const createAdd = "CREATE FUNCTION add() RETURNS bigint LANGUAGE sql AS '" + ins
 var eachWrite = [][]string{
 	{insertEvent},
 	{"SELECT add()"},
+	{"SET application_name = x; SELECT add(); SELECT 1"},
 	{"show port; " + insertEvent},
 	{"WITH added AS (" + insertEvent + ") TABLE added"},
 	{"DO 'BEGIN PERFORM add(); COMMIT; END'"},
@@ -164,8 +165,11 @@ func TestReplicationConnectionAnswersAsADirectOne(t *testing.T) {
 			query("COPY events (n) FROM STDIN"), data("5\n"), query("COPY events (n) FROM STDIN"), data("-1\n"),
 			join(query("COPY events (n) FROM STDIN"), data("6\n"), query("COPY events TO STDOUT")),
 			query("SELECT length('" + strings.Repeat("x", 2<<20) + "')"), query("TABLE events"),
+			query("SELECT 1; DO 'BEGIN RAISE NOTICE ''next''; END'"), query("SET application_name = z; SELECT add(); WITH one AS (SELECT 1) TABLE one"),
 		} {
 			harness.Compare(t, direct, proxied, step)
 		}
+		proxied.MustQuery(t, "SELECT set_config('TimeZone', 'Asia/Tokyo', true)")
+		wantRows(t, proxied.MustQuery(t, "SHOW TimeZone"), proxied.Params["TimeZone"])
 	})
 }

@@ -22,24 +22,46 @@ var (
 		"identify_system", "base_backup", "start_replication", "timeline_history", "upload_manifest",
 		"create_replication_slot", "alter_replication_slot", "read_replication_slot", "drop_replication_slot",
 	}
-	inertVerbs = []string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "set", "reset", "show"}
-	readVerbs  = []string{"select", "values", "table", "copy"}
+	controlVerbs = []string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "declare"}
+	inertVerbs   = []string{"set", "reset", "show", "close"}
+	readVerbs    = []string{"select", "values", "table", "copy", "with", "fetch", "move"}
+
+	// A skipped insert gets no transaction ID, and a held cursor runs at the commit.
+	writingWords = []string{"insert", "prepared", "hold"}
 )
 
-// kindOf takes the body of a Query. Any semicolon may end a statement, so that no setting changes the answer.
+// kindOf takes the body of a Query. Reads count as such only if a transaction can be put around them.
 func kindOf(body []byte) kind {
 	sql := bytes.TrimRight(body, "; \t\r\n\x00")
-	lexer := sqltext.NewLexer(sql, sqltext.Dialect{})
-	first, second := lexer.Next(), lexer.Next()
-	starts := func(word string) bool { return lexer.Is(first, word) }
-	switch {
-	case slices.ContainsFunc(commands, starts):
-		return inert
-	case bytes.ContainsRune(sql, ';'):
-	case first.Kind == sqltext.EOF, slices.ContainsFunc(inertVerbs, starts) && !lexer.Is(second, "prepared"):
-		return inert
-	case slices.ContainsFunc(readVerbs, starts):
-		return reads
+	lexer := sqltext.NewLexer(sql, sqltext.Dialect{StandardStrings: true})
+	token := lexer.Next()
+	among := func(words []string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })
 	}
-	return writes
+	if among(commands) {
+		return inert
+	}
+	if bytes.ContainsRune(sql, ';') && bytes.ContainsRune(sql, '\\') { // settings decide where its statements end
+		return writes
+	}
+	k, controls := inert, false
+	for starts := true; token.Kind != sqltext.EOF; token = lexer.Next() {
+		ends := lexer.Is(token, ";")
+		switch {
+		case among(writingWords), token.Kind == sqltext.Invalid:
+			return writes
+		case !starts || ends || among(inertVerbs):
+		case among(controlVerbs):
+			controls = true
+		case among(readVerbs):
+			k = reads
+		default:
+			return writes
+		}
+		starts = ends
+	}
+	if controls && k == reads {
+		return writes
+	}
+	return k
 }

@@ -93,7 +93,7 @@ func (l *logical) relayReplies(ctx context.Context, holds bool) (succeeded bool,
 	for succeeded = true; ; {
 		typ, err := l.next()
 		trails := typ == wire.MsgParameterStatus || typ == wire.MsgNotificationResponse
-		if err == nil && len(l.held) > 0 && !trails && typ != wire.MsgNoticeResponse && typ != wire.MsgReadyForQuery {
+		if err == nil && len(l.held) > 0 && !trails && typ != wire.MsgReadyForQuery && (typ != wire.MsgNoticeResponse || l.isStatementsNotice()) {
 			if err = l.secureAside(ctx); err == nil { // another statement follows
 				err = l.release(nil)
 			}
@@ -113,6 +113,13 @@ func (l *logical) relayReplies(ctx context.Context, holds bool) (succeeded bool,
 			return false, err
 		}
 	}
+}
+
+// isStatementsNotice reports whether the notice that comes next is of a level that the server never sends behind a Query's last success.
+func (l *logical) isStatementsNotice() bool {
+	_, body, _ := l.conn.R.Peek() // the next read meets the same error
+	severity := wire.DecodeError(body).Severity
+	return severity == "NOTICE" || severity == "INFO"
 }
 
 func (l *logical) readStatus() error {
@@ -168,6 +175,8 @@ func (l *logical) ask(sql string) (row bool, failure error) {
 			failure = wire.DecodeError(body)
 		case typ == wire.MsgNoticeResponse && backend.UndurableNotice(wire.DecodeError(body)):
 			failure = errUnreplicated
+		case typ == wire.MsgParameterStatus && len(l.held) > 0: // it must not overtake an earlier value
+			l.held = wire.Append(l.held, typ, body)
 		case typ == wire.MsgNoticeResponse, typ == wire.MsgParameterStatus, typ == wire.MsgNotificationResponse:
 			_, err = l.out.Write(wire.Append(nil, typ, body))
 		case typ == wire.MsgDataRow:
@@ -187,9 +196,9 @@ func (l *logical) fail(cause error) error {
 	} else if !ok {
 		return cause
 	}
-	l.held = l.held[:0]
-	if _, err := l.out.Write(e.Append(nil)); err != nil {
-		return err
+	_, _, trailing, _ := wire.Cut(l.held) // all but the success
+	if l.held = append(e.Append(nil), trailing...); l.release(nil) != nil {
+		return errTold
 	} else if e.Fatal() {
 		return errTold
 	}

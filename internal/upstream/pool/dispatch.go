@@ -111,6 +111,9 @@ func (p *Pool) planRefused(r *request) (m move, settled bool) {
 		r.want = s.conn.Fitting(r.want)
 		return p.plan(r, time.Now()), true
 	}
+	if q.group.limited() && q.group.has(func(s *slot) bool { return s.state == idle && s.kind == backend.Internal }) {
+		return move{}, false // that one can make way
+	}
 	return move{action: stay}, q.group.has(func(s *slot) bool {
 		return (s.kind != backend.Own && s.returns() || s.state == converting) && (q.starts(s) || q.group.limited())
 	})

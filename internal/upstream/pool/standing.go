@@ -24,7 +24,8 @@ type standing struct {
 	outdated  map[backend.Secret]bool // their clients stay only if the loss was no purge
 	reviews   int                     // how many were asked for
 	reviewing bool
-	judging   bool // the judge has yet to be asked about the latest loss
+	judging   bool // judgeLosses runs
+	unjudged  bool // and has yet to ask about the latest loss
 }
 
 const (
@@ -78,7 +79,10 @@ func (p *Pool) doubtOlderSecrets(g *group) {
 		return
 	}
 	if p.needsJudge(g) {
-		g.judging, g.heldSince = true, time.Now()
+		if g.unjudged, g.heldSince = true, time.Now(); !g.judging {
+			g.judging = true
+			p.workers.Go(func() { p.judgeLosses(g) })
+		}
 	}
 	if g.reviews++; !g.reviewing {
 		g.reviewing = true
@@ -87,6 +91,35 @@ func (p *Pool) doubtOlderSecrets(g *group) {
 			}
 		})
 	}
+}
+
+// judgeLosses asks the judge at once, and again after each further loss, since g's statements wait meanwhile.
+func (p *Pool) judgeLosses(g *group) {
+	p.callRoll(g)
+	p.mu.Lock()
+	defer p.unlock()
+	for g.unjudged {
+		g.unjudged = false
+		p.unlock()
+		_ = p.askJudge(g) // the review asks again
+		p.mu.Lock()
+	}
+	g.judging = false
+	p.dispatch()
+}
+
+func (p *Pool) askJudge(g *group) error {
+	p.mu.Lock()
+	judge, needed := p.judge, p.needsJudge(g)
+	p.unlock()
+	if !needed {
+		return nil
+	}
+	valid, err := judge(p.ctx, backend.Login{Database: g.key.database, User: g.key.user})
+	p.mu.Lock()
+	defer p.unlock()
+	p.doubt(g, func(secret backend.Secret) bool { return err == nil && !secret.IsZero() && !valid(secret) })
+	return err
 }
 
 func (p *Pool) needsJudge(g *group) bool { return p.judge != nil && !g.checked && !g.secret.IsZero() }
@@ -159,22 +192,13 @@ func (g *group) hasOlderSecret() bool {
 func (p *Pool) review(g *group) (again bool) {
 	p.callRoll(g)
 	p.mu.Lock()
-	reviews, judge, judged := g.reviews, p.judge, p.needsJudge(g)
+	reviews := g.reviews
 	p.unlock()
-	var err error
-	if judged {
-		var valid func(backend.Secret) bool
-		valid, err = judge(p.ctx, backend.Login{Database: g.key.database, User: g.key.user})
-		p.mu.Lock()
-		p.doubt(g, func(secret backend.Secret) bool { return err == nil && !secret.IsZero() && !valid(secret) })
-		g.judging = g.judging && g.reviews != reviews
-		p.dispatch()
-		p.unlock()
-	}
 	select {
 	case <-p.ctx.Done():
 	case <-time.After(purgeGap):
 	}
+	err := p.askJudge(g)
 	rows, _ := p.QueryOwn(p.ctx, processesSQL) // without an answer, none is known to have survived
 	pids := slices.Concat(rows...)
 
@@ -182,7 +206,7 @@ func (p *Pool) review(g *group) (again bool) {
 	defer p.unlock()
 	p.evictPurged(g, func(s *slot) bool { return slices.Contains(pids, s.pid()) })
 	if g.reviewing = (err != nil || g.reviews != reviews) && g.members.Len() > 0 && !p.closed; !g.reviewing {
-		g.outdated, g.judging = nil, false
+		g.outdated = nil
 	}
 	return g.reviewing
 }

@@ -1,0 +1,20 @@
+package replication
+
+import "testing"
+
+func TestKindOf(t *testing.T) {
+	for want, texts := range map[kind][]string{
+		inert: {"", "START_REPLICATION SLOT s LOGICAL 0/0 (a 'b;\\')", "SET a = 1;; SET b = 2;", "BEGIN READ ONLY; SET a = 1", "DECLARE c CURSOR FOR SELECT 1"},
+		reads: {"SELECT 'a;b'", "SET a = 1; SELECT 1", "/* ; */ WITH s AS (SELECT 1) TABLE s", "FETCH c", `SELECT E'\n';`},
+		writes: {
+			"SELECT 1; DELETE FROM t", "SELECT f(); COMMIT", "COMMIT PREPARED 'a'", "DECLARE c CURSOR WITH HOLD FOR SELECT f()",
+			"WITH s AS (INSERT INTO t DEFAULT VALUES ON CONFLICT DO NOTHING) SELECT", `SELECT 'a\''; DELETE FROM t; --'`, "DO ''",
+		},
+	} {
+		for _, text := range texts {
+			if got := kindOf([]byte(text + "\x00")); got != want {
+				t.Errorf("%s: got kind %d, want %d", text, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package pool_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+	"pgcarpool/test/harness"
+)
+
+// A login's statements wait for the judge, so no loss may wait for the review of an earlier one.
+func TestLossIsJudgedWhileAnEarlierOneIsUnderReview(t *testing.T) {
+	p, login, db := start(t, 8)
+	var calls atomic.Int32
+	p.SetJudge(func(ctx context.Context, _ backend.Login) (func(backend.Secret) bool, error) {
+		if calls.Add(1) == 2 { // the review of the first loss
+			<-ctx.Done()
+		}
+		return func(backend.Secret) bool { return true }, nil
+	})
+	login.Secret = password.FromText("unchecked")
+	t.Cleanup(p.Join(login, func() { t.Error("a client was evicted") }))
+	for _, want := range []int32{2, 3} {
+		lease := acquire(t, p, pool.Session, login, none)
+		pid := lease.Conn.PID
+		lease.Release()
+		db.Exec(t, fmt.Sprintf("SELECT pg_terminate_backend(%d)", pid))
+		harness.Eventually(t, "the judge to be asked", func() bool { return calls.Load() >= want })
+	}
+	acquire(t, p, pool.Session, login, none).Release()
+}
