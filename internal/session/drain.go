@@ -63,16 +63,6 @@ func (s *session) seeOff() error {
 	return errSeenOff
 }
 
-// answerAftermath answers a request that runs nothing, and that a driver sends within the call that has just succeeded:
-// psycopg's last Sync of a pipeline, or a pool's reset. An error for it would be raised for a statement that has committed.
-func (s *session) answerAftermath(typ byte, body []byte) bool {
-	if typ == wire.MsgSync {
-		s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
-		return true
-	}
-	return s.answerCleanUp(typ, body)
-}
-
 // nextBy waits for the client's next message until the given time, or until the drain must end.
 func (s *session) nextBy(until time.Time) (typ byte, body []byte, err error) {
 	for {

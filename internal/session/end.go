@@ -4,11 +4,9 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
 )
 
 // These bound each wait for a client whose session is ending.
@@ -94,47 +92,10 @@ func (s *session) part(cause error, stay time.Duration) error {
 		if s.out = s.out[:0]; errors.Is(cause, errClientLeft) {
 			break
 		}
-		if typ, body, err := s.in.Next(); err != nil || !errors.Is(cause, errTold) || !s.answerCleanUp(typ, body) {
+		if typ, body, err := s.in.Next(); err != nil || !errors.Is(cause, errTold) || !s.answerAftermath(typ, body) {
 			break
 		}
 	}
 	s.client.Raw.SetDeadline(time.Now().Add(parting))
 	return nil
-}
-
-// answerCleanUp answers a request if it only rolls back and resets, which the session's end does anyway.
-// If that request failed, SQLAlchemy and asyncpg would raise its error in place of the one that matters.
-func (s *session) answerCleanUp(typ byte, body []byte) bool {
-	if typ != wire.MsgQuery {
-		return false
-	}
-	var err error
-	s.query.SQL, err = wire.DecodeString(body)
-	s.query.Classified = false
-	summary := s.summaryOf(&s.query)
-	keeps := func(c classify.Command) bool {
-		return !slices.Contains(cleanUps, c.Verb) || c.Verb == classify.Rollback && !c.Bare
-	}
-	if err != nil || summary.Count == 0 || summary.Count != len(summary.Commands) || slices.ContainsFunc(summary.Commands, keeps) {
-		return false
-	}
-	for i, c := range summary.Commands {
-		if s.link != nil && (c.Verb == classify.UnlockAll || c.Verb == classify.DiscardAll) { // it is pinned, and being seen off
-			if _, err := s.ask("SELECT pg_catalog.pg_advisory_unlock_all()"); err != nil {
-				s.discard()
-			}
-		}
-		if c.Verb == classify.Rollback {
-			s.out = wire.AppendCommandComplete(s.out, "ROLLBACK")
-		} else {
-			s.runBuiltin(&request{simple: true}, &summary.Commands[i])
-		}
-	}
-	s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
-	return true
-}
-
-var cleanUps = []classify.Verb{
-	classify.Rollback, classify.UnlockAll, classify.CloseAll, classify.UnlistenAll, classify.ResetAll,
-	classify.DeallocateAll, classify.DiscardAll,
 }

@@ -48,10 +48,11 @@ type session struct {
 	readDelay    readDelay
 
 	// Where the client is in the protocol.
-	tx          byte  // the last ReadyForQuery's status
-	midPipeline bool  // extended messages have gone to the backend since then
-	skipping    bool  // after an error, messages are dropped until Sync
-	doom        error // its state is lost, so its next request gets this and ends it
+	tx          byte              // the last ReadyForQuery's status
+	midPipeline bool              // extended messages have gone to the backend since then
+	skipping    bool              // after an error, messages are dropped until Sync
+	tidying     *classify.Command // the unnamed statement, if a session that is about to end has accepted it
+	doom        error             // its state is lost, so its next request gets this and ends it
 	intent      intent
 
 	// State that follows the client from one backend to the next.

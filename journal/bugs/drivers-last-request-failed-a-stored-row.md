@@ -10,4 +10,7 @@ answered resets, and nothing answered the Sync.
 
 **Fix.** Both kinds of ending answer both requests, and keep their error for the next one that would run something. It costs nothing.
 
+A model testing that fix found a third such request (`wrong-drain-fails-psycopg-insert-that-evicts-a-statement`): psycopg drops its oldest prepared statement
+within an `execute`. It does so by a Query, by the extended protocol or by Close, depending on its version and libpq's. All three are answered now.
+
 **Tests.** `TestDrainAnswersTheNextRequestInsteadOfClosing` in `test/operation`, and `TestSessionDoesNotOutliveASettingThatNoHintKnew` in `test/sessions`. Each gained these requests.

@@ -151,7 +151,7 @@ func TestStalledDatabase(t *testing.T) {
 // A node answers a query, and then waits for its own probes before it reads the client's next row.
 func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	t.Parallel()
-	const query, parkTimeout = "SELECT id AS marker FROM plain", 10 * time.Second // a query with a call would wait for them
+	const query, parkTimeout = "SELECT id AS marker FROM plain", 10 * time.Second // a simple Query, or one with a call, would wait for them
 	r := newRig(t, harness.Newest(t), "--park-timeout", parkTimeout.String())
 	client := r.dial()
 	r.insertMerged(client)
@@ -166,7 +166,7 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 			return m.Link == queried.Load() && m.Is(faultlink.ToClient, 'Z')
 		}, faultlink.Action{Then: faultlink.Freeze})
 		r.setRule(rule)
-		a := r.sendStep(client, func(string) harness.Step { return harness.Query(query) })
+		a := r.sendStep(client, func(string) harness.Step { return harness.Extended(query) })
 		probing = r.awaitLink(hit)
 		select {
 		case <-a.done:

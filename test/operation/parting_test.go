@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
@@ -17,6 +19,10 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, "--drain-timeout", "1h")
 			idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
+			direct := s.direct.Dial(t)
+			for _, c := range []*harness.Client{direct, client} {
+				c.Do(harness.Step{harness.Parse("first", ""), harness.Parse("second", ""), harness.Parse("third", ""), harness.Sync()})
+			}
 			client.MustQuery(t, "SELECT repeat('x', 8000000), pg_advisory_lock(1)")
 			s.terminate(t)
 			wantMentions(t, idle.Next(), "57P01")
@@ -24,6 +30,10 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 			client.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL") // as a pool does
 			wantRows(t, client.Do(harness.Step{harness.Sync()}), "ReadyForQuery I")                  // as psycopg does, to end a pipeline
 			wantRows(t, s.direct.Rows(t, "SELECT pg_try_advisory_lock(1)"), "t")
+			client.MustQuery(t, "DEALLOCATE first") // and in one of three ways, to evict a statement
+			for _, step := range []harness.Step{harness.Extended("DEALLOCATE second"), {&pgproto3.Close{ObjectType: 'S', Name: "third"}, harness.Sync()}} {
+				wantRows(t, client.Do(step), direct.Do(step)...)
+			}
 			replies := client.Do(next)
 			if len(replies) != 2 || replies.Code() != "57P01" || !strings.HasPrefix(replies[1], "ReadyForQuery") {
 				t.Errorf("want 57P01 and ReadyForQuery, got:\n%v", replies)
