@@ -28,8 +28,8 @@ whether that has an ID. All else leaves a doubt, and replies are held until one 
 A commit that waits for a standby counts as in progress. So while the standby is away, a server at the default level commits next to
 nothing, and a statement that wrote nothing passes. We had thought that this could not be told, since we looked only for a backend's own writes.
 
-The hint only says which doubts there are. Code that it cannot read raises all but the last, and that too if the raise finds a table locked for
-writing but no ID. Before any success that rests on it, the hint is compared with the server's definitions: by the scrub's test, or else by a look-up.
+The hint only says which doubts there are. Code that it cannot read raises all but the last, and that too if the raise finds no ID, but a table
+locked for writing that no `UPDATE` or `DELETE` accounts for. The same test clears a function or trigger that holds `DO NOTHING`. Before any success that rests on it, the hint is compared with the server's definitions: by the scrub's test, or else by a look-up.
 
 A doubt that remains costs a *barrier*: a durable commit that changes nothing. A commit waits only if its transaction has an ID and has
 written to the log. The barrier emits a logical message in a subtransaction that
@@ -37,10 +37,11 @@ it rolls back, so no decoder sees it and no catalog grows. It runs on the client
 in between. If that backend is already in its next transaction, another runs it, and checks that the first still exists. If there is no other,
 the questions are asked inside the client's transaction.
 
-**Costs,** counted and not timed:
+**Costs,** counted, and timed only where a figure is given:
 
 - One more statement in each transaction, without a round trip.
-- A write, and any simple Query, is answered only after the scrub behind it. Where none follows, as for a pinned client, it costs a look-up in the catalog.
+- A write, and any simple Query, is answered only after the scrub behind it. Where none follows, as for a pinned client, it costs a look-up in the catalog:
+  on a busy machine, the median of a pinned client's simple `SELECT` went from 0.1 to 4.2 ms, and of its insert from 0.5 to 5.2 ms.
 - Two more round trips for a simple Query that may write, a `CALL`, a `DO` or DDL. One for a simple Query that calls a user's function.
 - One more commit after an insert that stored nothing, or a `DO NOTHING` whose outcome no tag shows, as in a trigger or a Query of several statements.
 - On a busy server, one more commit after a simple Query that runs unreadable code or names either setting.

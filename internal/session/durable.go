@@ -18,11 +18,13 @@ type deeds uint8
 const (
 	queried     deeds = 1 << iota // run a query, and no raise has followed
 	commanded                     // run a command that writes if it finds work, and no raise has followed
+	changed                       // the same, for an UPDATE or a DELETE
 	raisedRead                    // by the raise's word, stored nothing
+	raisedClean                   // and tried no insert either
 	raisedWrite                   // by the raise's word, stored something
 	vouched                       // said that a row is there, and not waited for it
 
-	unraised = queried | commanded
+	unraised = queried | commanded | changed
 )
 
 // durability is what the replies so far have shown of a backend's commits.
@@ -42,16 +44,17 @@ const (
 	raiseSQL = `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
 pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition
 
-	// meantToWriteSQL is true after an insert, even one that has skipped its rows.
-	meantToWriteSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status()
-WHERE pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()))`
+	// targetsSQL counts the tables that the transaction has meant to write, as an insert does even if it skips its rows.
+	targetsSQL = `(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE CASE
+WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
+THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END)`
 )
 
 // raiseLevel queues the last statement of a transaction that is about to commit.
 func (l *link) raiseLevel() {
 	sql := raiseSQL
-	if l.reach.Unreadable() {
-		sql += ", " + meantToWriteSQL
+	if l.reach.Unreadable() || l.reach.SkipsWithin() {
+		sql += ", " + targetsSQL
 	}
 	l.runAs(sql, op{hidden: true, raises: true})
 }
@@ -69,13 +72,16 @@ func (l *link) levelRaised(body []byte) error {
 	if err != nil || len(row) < 3 {
 		return l.lose(wire.ErrMalformed)
 	}
+	onlyChanged := l.open&unraised == changed
 	switch l.open &^= unraised; {
 	case row[0] == "t":
 		l.open |= raisedWrite
-	case len(row) > 3 && row[3] == "t":
-		l.open |= vouched
-	default:
+	case len(row) == 3:
 		l.open |= raisedRead
+	case row[3] == "0", row[3] == "1" && onlyChanged:
+		l.open |= raisedClean
+	default:
+		l.open |= vouched
 	}
 	l.muted = row[1] == "t"
 	return nil
@@ -111,7 +117,9 @@ func (l *link) noteResult(o *op, tag []byte) {
 		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT", "VACUUM", "ANALYZE":
 	case "INSERT":
 		l.open |= commanded
-	case "UPDATE", "DELETE", "MERGE", "EXPLAIN":
+	case "UPDATE", "DELETE":
+		l.open |= changed | l.innerInsert(o, verb)
+	case "MERGE", "EXPLAIN":
 		l.open |= commanded | l.innerInsert(o, verb)
 	case "SELECT", "FETCH", "MOVE", "DECLARE", "COPY":
 		l.open |= queried | l.innerInsert(o, verb)

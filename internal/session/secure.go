@@ -39,11 +39,11 @@ func (l *link) doubts(r *hint.Reach) (d doubts) {
 	if c == 0 {
 		return 0
 	}
-	if c&vouched != 0 || l.hidesSkips || r.SkipsWithin() {
+	if c&vouched != 0 || l.hidesSkips || c != raisedClean && r.SkipsWithin() {
 		d |= notWaited
 	}
 	lowers := r.Unreadable() || r.Effects.Has(classify.Relaxes)
-	if c&commanded != 0 || c&queried != 0 && r.MayWrite() {
+	if c&(commanded|changed) != 0 || c&queried != 0 && r.MayWrite() {
 		if d |= lowLevel; lowers || r.Effects.Has(classify.Resets) {
 			d |= loweredSoon
 		}
@@ -62,20 +62,24 @@ func (l *link) inDoubt() bool { return l.doubts(&l.reach) != 0 }
 func (s *session) lateDoubts() (d doubts) {
 	l := s.link
 	calls, scrubbing := l.reach.CallsDefined(), s.lease.Phase() == lease.Scrubbing
-	if l.committed == raisedRead && !calls || l.reach.Size() == 0 || scrubbing && s.exchange() == nil && s.lease.Progress() == lease.Confirmed {
+	if l.committed == raisedClean || l.committed == raisedRead && !calls || l.reach.Size() == 0 || scrubbing && s.exchange() == nil && s.lease.Progress() == lease.Confirmed {
 		return 0
 	}
 	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
 	tripped := scrubbing && l.tripped()         // it may have run a definition that neither hint has
 	rests := l.committed&unraised != 0 && calls // on what a function is known to do
-	refresh := func(ask hint.Ask) bool { return s.refresh(ask, &l.footprint, l.reach.Schemas, hint.Now()) }
+	var all classify.Footprint
+	if all.Add(&l.footprint); l.runs { // what temporary definitions name
+		all.AddPossible(&l.possible)
+	}
+	refresh := func(ask hint.Ask) bool { return s.refresh(ask, &all, l.reach.Schemas, hint.Now()) }
 	known := l.broken == nil && refresh(s.askCatalog)
 	for i := 0; i < askAttempts && !known && rests && l.broken != nil; i++ {
 		known = refresh(s.aside())
 	}
 	if known {
 		now := hint.Reach{State: classify.State{Schemas: slices.Clone(l.reach.Schemas)}}
-		s.catalog.Widen(&l.footprint, s.path, &now)
+		s.catalog.Widen(&all, s.path, &now)
 		d = l.doubts(&now)
 	}
 	if tripped && l.committed&raisedWrite != 0 {

@@ -8,6 +8,7 @@ Cases, all found by models testing crashes and an absent standby:
 | `loss-crash-after-deferred-trigger-lowers-commit-level`, `loss-crash-after-helper-lowers-commit-level` | Code that the hint could not read was taken to leave the level alone |
 | `loss-crash-after-do-nothing-inside-another-statement` | A skip was looked for only behind the tags `INSERT` and `SELECT`, and in no trigger or rule |
 | `loss-crash-after-explain-analyze-create-table` | `EXPLAIN` was taken for a read unless its text named a write. It now counts as one |
+| `loss-crash-after-temporary-view-calls-a-writer` | What a temporary definition names was never looked up |
 | `loss-crash-after-call-and-begin-in-one-pipeline` | A procedure's commit was looked at only once no transaction was open |
 | `hang-read-only-select-waits-for-an-absent-standby` | Any doubt cost a barrier, though nothing had been written |
 | `wrong-commit-and-begin-gets-08007-without-a-second-backend` | `COMMIT; BEGIN` got no raise, and only a second backend could end the doubt |
@@ -25,4 +26,7 @@ options that we dropped.
 - `loss-failover-after-skip-by-sql-from-a-table`. After a simple Query, a skip by unreadable code looks exactly like a read. A barrier for
   both would make reads wait for the standby.
 - `loss-crash-after-new-deferred-trigger-in-a-chain`. With the next transaction open, the hint could be checked only on a second backend, at each commit.
-- `hang-no-op-waits-for-an-absent-standby`. If somebody commits meanwhile, the server cannot say that it was not this client. And an insert of no rows may be a skip.
+- `hang-no-op-waits-for-an-absent-standby`. If somebody commits meanwhile, the server cannot say that it was not this client. And an insert of no rows may be a skip, as may
+  a simple Query that reaches a `DO NOTHING` in a trigger or function.
+- `loss-crash-after-update-that-skips-in-its-own-table`. The skip takes no lock that the `UPDATE` has not. We first gave all such updates a barrier, and a model's
+  test, `hang-no-op-update-of-a-table-with-a-skipping-trigger`, showed that an ordinary poll for jobs then waited for the standby.

@@ -33,6 +33,7 @@ CREATE TABLE obeying (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON obeying
 CREATE FUNCTION store_with(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, 'off', true); RETURN store(); END $$;
 CREATE FUNCTION skip_instead() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM skip(); RETURN NEW; END $$;
 CREATE VIEW skipping AS SELECT 1 k; CREATE TRIGGER skip INSTEAD OF INSERT ON skipping FOR EACH ROW EXECUTE FUNCTION skip_instead();
+CREATE TABLE jobs (n int); CREATE TRIGGER skip AFTER UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION skip_instead(); CREATE INDEX ON jobs (n);
 CREATE RULE skip AS ON DELETE TO skipping DO INSTEAD INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING`
 
 // commits are ways to have a write confirmed, by what their client does first.
@@ -163,7 +164,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 		} {
 			reader.MustQuery(t, sql)
 		}
-		for _, sql := range []string{"UPDATE keyless SET v = v WHERE false", "DO 'BEGIN END'", "SELECT obey('read')"} {
+		for _, sql := range []string{"UPDATE keyless SET v = v WHERE false", "UPDATE jobs SET n = 1", "DO 'BEGIN END'", "SELECT obey('read')"} {
 			expectEnding(t, reader.Do(harness.Extended(sql)), "", "I")
 		}
 		expectEnding(t, reader.Do(harness.Query("SELECT skip(); SELECT 1/0")), "22012", "I")
@@ -215,6 +216,16 @@ func TestReplacedCodeCommitsDurably(t *testing.T) {
 				c.Close()
 			}
 		}
+
+		c := s.proxied.Dial(t)
+		created := make(chan harness.Transcript, 1)
+		go func() { created <- c.Query("CREATE TEMP VIEW own AS TABLE storing") }()
+		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
+		harness.Must(t, err)
+		replies := <-created
+		harness.Must(t, standby.Stop())
+		expectEnding(t, replies, "", "I")
+		expectWait(t, s, c, harness.Query("TABLE own"), "a temporary view")
 	})
 }
 

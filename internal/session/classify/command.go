@@ -192,7 +192,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 		}
 		if c.take("or", "replace"); !c.takeTemporary() {
 			sc.changesSchema(c)
-		} else if !c.finds("on", "commit", "drop") {
+		} else if sc.inert = sc.inert || c.is("view"); !c.finds("on", "commit", "drop") { // even AS TABLE
 			sc.out.Effects |= Holds
 		}
 	case "alter", "drop", "grant", "revoke", "reassign", "import":
