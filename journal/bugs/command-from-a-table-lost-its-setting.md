@@ -16,8 +16,12 @@ Cases: `loss-custom-setting-with-computed-name`, and the open `loss-setting-from
 **Cost.** Those pins, until `DISCARD ALL`. A migration that executes `pg_get_indexdef(..)` takes one too. At first so did `'SELECT' || ..` and a leading comment, as a model
 testing the fix found (`wrong-plain-dynamic-sql-pins-for-good`).
 
+**What mending that made worse.** Any literal or value that began with a verb then counted as a command, so `run_hook('create')` took no pin and lost its setting
+(`loss-setting-from-a-table-is-lost-if-its-key-is-a-verb`, found by the same model). Now a bare verb counts only right behind `EXECUTE`. Elsewhere a blank or a parenthesis must
+follow, if only in the next literal. So `run('ANALYZE')` takes a spare pin.
+
 **Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
 one whose definition has come and gone, and one whose role may not read definitions. A pin for each was rejected on paper: one trigger with
 a table of optional commands would take all pins, and then end sessions that have set nothing. `debug_print_parse` would show each command, but also writes it to the server's log.
 
-**Test.** The four scripts "a command .." in test/sessions/testdata/unmovable.txt, and `TestSettingThatCannotBeLookedForPinsNobody`.
+**Test.** The scripts "a command .." in test/sessions/testdata/unmovable.txt, and `TestSettingThatCannotBeLookedForPinsNobody`.

@@ -65,6 +65,8 @@ func TestFootprint(t *testing.T) {
 		{sql: "DO $$BEGIN EXECUTE 'TABLE t'; EXECUTE (TABLE steps); RAISE 'update failed'; END$$", effects: Unknown | Relays},
 		{sql: "DO $$BEGIN EXECUTE 'SELECT' || a; EXECUTE 'ANALYZE'; EXECUTE '/*+ hint */ SELECT(' || b; END$$", effects: Unknown},
 		{sql: "DO $$BEGIN EXECUTE concat_ws(' ', 'SELECT', a); END$$", effects: Unknown | Relays | Spells},
+		{sql: "DO $$BEGIN q := 'SELECT' || ' a FROM ' || t; EXECUTE q; END$$", effects: Unknown | Relays | Spells},
+		{sql: "DO $$BEGIN EXECUTE hooks[e] USING 'table', 'select-all', 'select' || '_', concat_ws(':', 'show', a); END$$", effects: Unknown | Relays},
 		{sql: "DO $$BEGIN IF TG_OP = 'INSERT' THEN EXECUTE NEW.hook; END IF; END$$", effects: Unknown | Relays},
 		{sql: "DO $$BEGIN q := 'DELETE FROM ' || t; EXECUTE q; END$$", effects: Unknown | Relays | Spells},
 		{sql: "DO $$BEGIN EXECUTE format('/**/ %s', given); END$$", effects: Unknown | Relays},

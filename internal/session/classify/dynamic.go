@@ -37,14 +37,16 @@ func (sc *scanner) execute() {
 // RunsData reports whether a command may have come from data, such as a table's, so that not even its verb is known.
 func (e Effects) RunsData() bool { return e&(Relays|Spells) == Relays }
 
-var commandStart = regexp.MustCompile(`(?is)^(?:[\s(]|--[^\n]*\n|/\*.*?\*/)*(select|insert|update|delete|merge|with|values|table|call|do|copy|explain|` +
+const verbPattern = `(?is)^(?:[\s(]|--[^\n]*\n|/\*.*?\*/)*(select|insert|update|delete|merge|with|values|table|call|do|copy|explain|` +
 	`create|alter|drop|truncate|grant|revoke|comment|refresh|analyze|reindex|cluster|lock|notify|listen|unlisten|` +
-	`set|reset|show|prepare|execute|deallocate|declare|fetch|close|discard)\b`)
+	`set|reset|show|prepare|execute|deallocate|declare|fetch|close|discard)`
 
-// spells reports whether a text may begin a command. A value of TG_OP is taken not to.
-func spells(text []byte) bool {
-	return commandStart.Match(text) && !slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE"}, string(text))
-}
+var (
+	commandStart = regexp.MustCompile(verbPattern + `\b`) // for a text that is known to be run
+
+	// spelt is for a text that may be data, where a verb by itself is more likely a key, such as the name of an event.
+	spelt = regexp.MustCompile(verbPattern + `[\s(]`)
+)
 
 // text returns the value of the current token, if that is a literal.
 func (c *cursor) text() (text []byte) {
@@ -56,9 +58,21 @@ func (c *cursor) text() (text []byte) {
 
 // literal notes a body's literal that could reach an EXECUTE through a variable or an argument.
 func (sc *scanner) literal() {
-	if sc.depth == 1 && sc.tok.Start != sc.runAt && !sc.head.is("raise") && spells(sc.text()) {
+	if sc.depth == 1 && sc.tok.Start != sc.runAt && !sc.head.is("raise") && spelt.Match(sc.opening()) {
 		sc.out.Effects |= Spells
 	}
+}
+
+// opening returns the current literal, joined with the next by || or as concat_ws would if it is a blank.
+func (sc *scanner) opening() []byte {
+	c, text := sc.cursor, sc.text()
+	switch c.advance(); {
+	case c.take("||"):
+		return append(text, c.text()...)
+	case string(text) == " " && c.take(","):
+		return append(c.text(), text...)
+	}
+	return text
 }
 
 // followStrings takes every literal in a body for SQL that the body may run.
@@ -105,7 +119,7 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 			continue
 		}
 		joined = append(joined, value...)
-		if f.Guess(value); spells(value) {
+		if f.Guess(value); spelt.Match(value) {
 			f.Effects |= Spells
 		}
 		if match := objectName.FindSubmatch(value); match != nil {
