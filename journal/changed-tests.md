@@ -278,3 +278,27 @@ Checked by a model that wrote neither. Both copies show their bug on 0.1.0, and 
 |---|---|
 | `TestCancelsAroundCommit` goes on past 300 transactions until one has committed | On a busy machine the cancels could stop all 300, also before these fixes. It still needs a commit, and compares all of them |
 | `TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead` holds the query that also names advisory locks | An earlier query now has the word by which it knew that one. It holds the same query as before |
+
+## Changed after `4eb5ecb`
+
+Checked up to `bfafd30` by a model that wrote none of them, by reading unless a run is named. This covers the changes under "waiting rows" and "durable commits" above.
+
+| Change | Verdict |
+|---|---|
+| `TestReloadOfTheServerReachesEveryClient` and `TestServerReloadReachesEveryClientAndItsInserts` accept a row that ran under the old settings, in an answer that reports the new ones | **The old ones were right, and the new ones hide a bug.** No server answers a simple Query so, and psycopg reads the result by the style that is reported. It is now [a known issue](bugs/still-open.md), `wrong-returned-date-is-in-the-style-before-a-reload` |
+| `TestLockedKeysTimeOutNoOtherUpsert` has a fake clock | The old one checked speed. The new one had become **weaker:** it passed a build with lock waits of 200 ms, since the node now gives rows such lost time back. So at the model's usual speed each free row must again be answered within 250 ms. That build and one with 25 ms for 2 ms then have 100 or more late rows; in 62 runs of the real one no row took 100 ms. A build that notes no blocked key still passes. On a real server, no test now gives the free rows a timeout |
+| `playMerged` plays a script up to three times | The old test was wrong, since no first row is sure to merge. As strict for replies, which are compared in every play, and for a line that never merges. **Weaker** for one that fails to merge only now and then, be it a first row or not |
+| `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer` allows nine timeouts | The old one checked speed. As strict for every other error. **Weaker:** it passes a node that logs a timeout for some `ANALYZE`s but not for each. The log cannot tell those from a stall's |
+| `TestDrainCutShortLeavesASentRowUncertain` keeps the end of a turn from the node | The old one was wrong: between turns the row is not sent. As strict, and it passed 8 runs with backends stopped for 900 ms |
+| `TestRowBehindStalledProbesIsRefusedInTime` uses the extended protocol | The old one could no longer reach its demand. As strict: it fails a build that does not count the time for which the client was not read |
+| `TestCasesInPairs` and two more tests of mixed_test.go repeat until their rows share a flush | Stricter. Each round's answers are still compared. The count of rows that were statements of their own is checked only in the last round |
+| `TestSequenceCalls` no longer marks calls in `FROM` | Those fields are gone. The calls' positions are still exact, and the script "a call as a table" compares such queries with a server. As strict |
+| The script "a lock is taken by SQL that comes from a table" runs `DISCARD ALL` before `pins 0` | It follows the product, which now keeps such a client pinned. **Weaker:** the unlock alone need no longer end the pin. A new line checks that the lock is free |
+| `TestFootprint`, `TestDeclarations` | They follow new effects, and are still exact |
+| `TestCancelsAroundCommit` | The old one was wrong. As strict, but if no transaction can ever commit it now hangs until the package's time limit |
+| `TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead` | As strict |
+| A cancel request behind HAProxy must end without a reset | Stricter |
+| `make test` runs a third as many tests at once, with 60 minutes for 40 | No test or demand is lost. Races that only a starved machine shows are less likely to be met |
+| The known issue `wrong-upserts-of-one-key-share-an-xmin` is gone | Rightly. Its case only counted the transaction IDs that were used, and the brief asks for shared commits. Each `xmin` that a client can see has one content, and an insert that returns or stores the ID passes through |
+| The known issue `wrong-flush-makes-transaction-deadlock-victim` aims at a shorter moment | Its demand is the same |
+| All others | They only gain cases or lines, or pass on a new argument |

@@ -47,7 +47,8 @@ func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
 	for _, c := range []struct {
 		slower  float64
 		timeout time.Duration
-	}{{1, 250 * ms}, {15, 250 * ms}, {1, 50 * ms}} {
+		prompt  bool // no row needs more time than that
+	}{{1, 250 * ms, true}, {15, 250 * ms, false}, {1, 50 * ms, false}} {
 		slower, timeout := c.slower, c.timeout
 		synctest.Test(t, func(t *testing.T) {
 			d, began := newDatabase(1, 4), time.Now()
@@ -58,15 +59,17 @@ func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
 			d.lockedTill = func(n int) time.Time { return map[bool]time.Time{true: began.Add(time.Hour)}[n <= locked] }
 			e := newNode(t, d, 24)
 			var (
-				wg             sync.WaitGroup
-				made, timedOut atomic.Int64
+				wg                   sync.WaitGroup
+				made, timedOut, late atomic.Int64
 			)
 			for i := range waiters + free {
 				wg.Go(func() {
 					for c := newModelClient(e); time.Since(began) < 10*timeout; time.Sleep(time.Millisecond) {
 						if i >= waiters {
-							if c.insertNumber(locked+1+int(made.Add(1))%5000, timeout).Outcome != Committed {
+							if sent := time.Now(); c.insertNumber(locked+1+int(made.Add(1))%5000, timeout).Outcome != Committed {
 								timedOut.Add(1)
+							} else if time.Since(sent) > timeout { // the node does not count time that was lost to another's lock
+								late.Add(1)
 							}
 						} else if r := c.insertNumber(1+i%locked, timeout); r.Outcome == Committed {
 							t.Error("a row on a locked key was stored")
@@ -77,6 +80,9 @@ func TestLockedKeysTimeOutNoOtherUpsert(t *testing.T) {
 			wg.Wait()
 			if timedOut.Load() > 0 {
 				t.Errorf("with a timeout of %v and a server %v times slower, %d of %d upserts on free keys failed", timeout, slower, timedOut.Load(), made.Load())
+			}
+			if c.prompt && late.Load() > 0 {
+				t.Errorf("%d of %d upserts on free keys took longer than %v", late.Load(), made.Load(), timeout)
 			}
 			time.Sleep(time.Minute) // for the timers that are left
 		})

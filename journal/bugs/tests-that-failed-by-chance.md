@@ -22,6 +22,7 @@
 | `TestScripts`, ten plays in one CI run, all on 15 | A form's first row was "not merged" | Inferred: its study outlasted the second that a row waits. With 32 plays at once, which want 70 cores, studies took up to 764 ms on 15 and 289 ms on 18; alone they take 10 to 50 | The test was wrong, since no first row is sure to merge. Such a play still has its replies compared, and is followed by another, which must merge. `make test` runs a third as many tests at once |
 | `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer`, in the same run, on 15 | One error in the server's log, which the test did not print | Inferred: a flush met its own statement timeout. Stopping backends for 900 ms gave that error in two runs of five. 67 runs on few cores, with stops of 40 ms or beside disk writes gave none | The test was wrong, since it checked speed. It allows fewer timeouts than it runs `ANALYZE`, allows no other error, and prints what it finds |
 | `TestDrainCutShortLeavesASentRowUncertain`, once | 57P03 where 08007 was wanted | A row waits for a lock in turns, and the drain ended between two. The row was not sent then, so 57P03 was true | The test was wrong. A relay keeps the end of the turn from the node. The demand is unchanged |
+| `TestSlowStudyTimesOutNoRow`, in 4 of its first 12 runs with backends stopped for 900 ms | 57014 | The row's own timeout of 900 ms passed, as it would directly | The test was wrong. It tries again on a new node, and now also demands that the study was held. It still fails with its fix taken out, on 15 and 18 |
 
 ## Was a row sent again after its link broke?
 
