@@ -22,7 +22,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 	if !r.runs() || !s.mayMerge() || s.cancelled.Load() || !r.simple && s.isDated(st) {
 		return false
 	}
-	if s.watched.Stale() && (s.docked || !s.followReload()) {
+	if s.watched.Stale() && (s.docked || !s.followReload(false)) {
 		return false
 	}
 	s.request = merge.Request{
@@ -65,6 +65,7 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
 		s.appendResult(r, result.Description, result.Row, tag)
+		r.returned = len(result.Row) > 0
 		return true, s.finish(r)
 	case merge.Replay:
 		return s.replay(r, st, result)

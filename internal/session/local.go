@@ -31,6 +31,7 @@ type request struct {
 	closes            int  // how many Closes follow the Execute
 	closesStatement   bool // one is of its statement
 	syncs             bool
+	returned          bool // its answer has a merged row's values
 }
 
 func (r *request) runs() bool { return r.simple || r.binds }
@@ -273,7 +274,7 @@ func (s *session) finish(r *request) error {
 		s.statements.Recycle(s.statements.Put(s.bind.Statement, nil))
 	}
 	if r.syncs {
-		s.reportReload()
+		s.reportReload(r.returned)
 		return s.ready()
 	}
 	return s.sendReplies()

@@ -85,12 +85,14 @@ func (s *session) tell(params []backend.Param) {
 }
 
 // followReload tells a client without a backend what a reload of the server's configuration has changed, and reports
-// whether its statement would be read as before.
-func (s *session) followReload() bool {
+// whether its statement would be read as before. A driver reads a row by the styles that its answer reports, so behind one
+// that is written already, news of those waits for the next statement.
+func (s *session) followReload(behindRow bool) bool {
 	ctx, stop := s.patience(s.statementTimeout)
 	defer stop()
 	profile, err := s.m.pool.ProfileUnlessHeld(ctx, s.fullLogin(), s.settings)
-	if err != nil {
+	differs := func(name string) bool { return backend.FindParam(profile.Params, name) != s.param(name) }
+	if err != nil || behindRow && slices.ContainsFunc([]string{"DateStyle", "IntervalStyle", "client_encoding"}, differs) {
 		return true // its rows run under the values that it was told
 	}
 	parsing := s.parsing
@@ -101,9 +103,9 @@ func (s *session) followReload() bool {
 
 // reportReload ends an answer that no backend of the session's own has given with the news of a reload, as a server
 // would. The client then writes its next statement for the new values.
-func (s *session) reportReload() {
+func (s *session) reportReload(behindRow bool) {
 	if s.watched.Stale() && !s.docked && !s.m.pool.Down() {
-		s.followReload()
+		s.followReload(behindRow)
 	}
 }
 

@@ -16,6 +16,10 @@ Now each flush also reads `pg_conf_load_time()`, and its rows' clients get the n
 **What that made worse.** The look-up needs a backend of the client's role. With all of a `CONNECTION LIMIT` in transactions, each ping waited for `backend-wait`, and then
 twice (`hang-reload-stalls-answers-that-need-no-backend`, found by a model testing the fix). Now such a client is answered at once and told later, and any wait ends with `statement_timeout`.
 
+It also let an answer report a new `DateStyle` behind a `RETURNING` date in the old one, so that psycopg swapped day and month
+(`wrong-returned-date-is-in-the-style-before-a-reload`, found by a model checking changed tests). Behind a row, news of a style or an encoding now waits for the
+next statement. `TestReturnedRowIsInTheStyleThatItsAnswerReports` shows that.
+
 **What differs.** A statement that the node answers before it knows counts as having come just before the reload, which is not synchronous on a server either.
 Failing the flush that finds a reload was rejected on paper: each backend has its own time of loading, so any reload would send all parked rows through sessions, many times over.
 

@@ -97,3 +97,25 @@ func TestReloadHoldsUpNoAnswerOfARoleAtItsLimit(t *testing.T) {
 		})
 	})
 }
+
+func TestReturnedRowIsInTheStyleThatItsAnswerReports(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
+		s := quietStage(t, pg)
+		written := map[string]string{"ISO, MDY": "2030-01-02", "SQL, DMY": "02/01/2030", "SQL, MDY": "01/02/2030"}
+		c := s.proxied.Dial(t)
+		insert := func() {
+			if day := c.MustQuery(t, "INSERT INTO stamped (day) VALUES ('2030-01-02') RETURNING day")[0]; day != written[c.Params["DateStyle"]] {
+				t.Fatalf("got %s under %s", day, c.Params["DateStyle"])
+			}
+		}
+		for _, style := range []string{"SQL, DMY", "SQL, MDY", "SQL, DMY", "ISO, MDY"} {
+			merged := s.proxy.Metrics(t).Inserts("merged")
+			harness.Eventually(t, "a row to merge", func() bool { insert(); return s.proxy.Metrics(t).Inserts("merged") > merged })
+			pg.Admin().Exec(t, "ALTER SYSTEM SET DateStyle = '"+style+"'", "SELECT pg_reload_conf()")
+			harness.Eventually(t, "the reload", func() bool { return s.direct.Value(t, "SHOW DateStyle") == style })
+			harness.Eventually(t, "the client to be told", func() bool { insert(); return c.Params["DateStyle"] == style })
+		}
+	})
+}
