@@ -285,7 +285,7 @@ Checked up to `bfafd30` by a model that wrote none of them, by reading unless a 
 
 | Change | Verdict |
 |---|---|
-| `TestReloadOfTheServerReachesEveryClient` and `TestServerReloadReachesEveryClientAndItsInserts` accept a row that ran under the old settings, in an answer that reports the new ones | **The old ones were right, and the new ones hide a bug.** No server answers a simple Query so, and psycopg reads the result by the style that is reported. It is now [a known issue](bugs/still-open.md), `wrong-returned-date-is-in-the-style-before-a-reload` |
+| `TestReloadOfTheServerReachesEveryClient` and `TestServerReloadReachesEveryClientAndItsInserts` accept a row that ran under the old settings, in an answer that reports the new ones | **The old ones were right, and the new ones hid a bug.** No server answers a simple Query so, and psycopg reads the result by the style that is reported. After a reload from `SQL, MDY` to `SQL, DMY` it swapped the day and month of a `RETURNING` date; see [reload-was-not-reported](bugs/reload-was-not-reported.md) |
 | `TestLockedKeysTimeOutNoOtherUpsert` has a fake clock | The old one checked speed. The new one had become **weaker:** it passed a build with lock waits of 200 ms, since the node now gives rows such lost time back. So at the model's usual speed each free row must again be answered within 250 ms. That build and one with 25 ms for 2 ms then have 100 or more late rows; in 62 runs of the real one no row took 100 ms. A build that notes no blocked key still passes. On a real server, no test now gives the free rows a timeout |
 | `playMerged` plays a script up to three times | The old test was wrong, since no first row is sure to merge. As strict for replies, which are compared in every play, and for a line that never merges. **Weaker** for one that fails to merge only now and then, be it a first row or not |
 | `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer` allows nine timeouts | The old one checked speed. As strict for every other error. **Weaker:** it passes a node that logs a timeout for some `ANALYZE`s but not for each. The log cannot tell those from a stall's |

@@ -6,4 +6,3 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 |---|---|
 | `hang-node-without-max-backends-starves-one-that-has-it` | A node that shows no claim counts as direct clients, for whom no place is given up. Set `max-backends` on all nodes or on none |
 | `wrong-idle-backend-of-a-peer-refuses-console-login` | A node keeps the backend that checked a login for a few seconds, and gives it up only for its own clients. With a limit of 4, 5 or 6, none of eight logins was refused |
-| `wrong-returned-date-is-in-the-style-before-a-reload` | A flush runs under the values that its clients were told, and since [the fix for reloads](reload-was-not-reported.md) its answers report the new ones. The case passes before that fix |
