@@ -34,6 +34,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		e.Refreshes = append(e.Refreshes, index)
 	}
 	renewal, renewFrom := s.renewalOf(st)
+	droppedAt := s.droppedAt(st)
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
 			call := calls[0]
@@ -41,6 +42,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 			if n := len(e.Refreshes); site.Renewed && (n == 0 || e.Refreshes[n-1] != call.Index) {
 				addAt(call.Head, call.Index, renewal)
 			}
+			site.Dropped = site.Dropped || call.Start >= droppedAt
 			s.sequences.EditCall(e, call, site)
 		}
 	}
@@ -77,6 +79,19 @@ func (s *session) renewalOf(st *prepared.Statement) (sql string, from int) {
 		}
 	}
 	return "", 0
+}
+
+// dropsDrawn finds what may draw, and then what may drop the sequence or undo its making.
+var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*(drop|rollback|abort|alter\b[^;]*\bdrop)\b`)
+
+// droppedAt returns the offset behind which a text may have lost all sign of its own draw, or else the text's length.
+func (s *session) droppedAt(text *prepared.Statement) int {
+	if r := &s.link.reach; s.sequences.Any() && r.MayDraw() && r.Effects.Has(classify.Creates|classify.ChangesSchema) {
+		if at := dropsDrawn.FindIndex(text.SQL); at != nil {
+			return at[1]
+		}
+	}
+	return len(text.SQL)
 }
 
 // restoresAfter reports whether a command of a Query must be followed by namingSQL.

@@ -73,7 +73,7 @@ func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, 
 			l.inText = append(l.inText, c.Index)
 			continue
 		}
-		if err := s.provide(name, st); err != nil {
+		if err := s.provideFor(text, c.Name, st); err != nil {
 			return err
 		}
 		early = early || behind
@@ -82,6 +82,20 @@ func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, 
 		l.run("DISCARD PLANS") // so that EXECUTE finds the tables that the text has made by then
 	}
 	return nil
+}
+
+// provideFor provides a statement that a text executes. It gets no value that the text may have ended by its last EXECUTE.
+func (s *session) provideFor(text *prepared.Statement, name classify.Name, st *prepared.Statement) error {
+	if l := s.link; s.isRewritten(st) {
+		defer func() { l.survey.Dropped, l.survey.Discarded = false, false }()
+		droppedAt, discarded := s.droppedAt(text), false
+		for _, c := range text.Summary.Commands {
+			if discarded = discarded || c.Verb == classify.DiscardSequences; c.Verb == classify.Execute && c.Name == name {
+				l.survey.Dropped, l.survey.Discarded = c.Head >= droppedAt, discarded
+			}
+		}
+	}
+	return s.provide(name.Bytes(), st)
 }
 
 const makesTables = classify.Creates | classify.ChangesSchema | classify.Dynamic

@@ -14,4 +14,7 @@ Parse, or under other settings, has no such text. It is given first as before, a
 [starts with its `LOCK` or `SET TRANSACTION`](lending-took-the-snapshot.md) (`wrong-statement-is-parsed-ahead-of-its-request`). The first kind does
 not fail with 0A000 in such a query if its result has changed (`wrong-execute-misses-a-changed-result`). Splitting the query would change where its transaction ends.
 
+**Tried:** Giving a statement that returns rows to the backend first brings the 0A000. But `CREATE TABLE ..; EXECUTE` of a dropped table's
+`SELECT` then fails with 42P01, which trades a missing error for a needless one. Not kept.
+
 **Test:** The scripts on `EXECUTE` in test/sessions/testdata/plans.txt, and `TestExecuteTakesNoSnapshotBeforeTheLockInItsQuery`.

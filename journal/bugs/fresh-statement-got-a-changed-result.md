@@ -15,5 +15,8 @@ began after its Parse came.
 **Still open** (`wrong-migration-comes-between-an-inserts-parse-and-bind`)**:** DDL can still come between a flushed Parse and its Bind if the backend was given up, or the statement is an insert. Holding a
 backend for those would keep other clients out, or end merging. The statement then fails before it runs.
 
+**Tried:** Passing an insert's flushed Parse through, and keeping its backend for the Bind, passes that case. But no insert that is sent this way
+could merge then, and the backend is still given up when another client needs it. Not kept.
+
 **Test:** `TestNoMigrationComesBetweenAFlushedParseAndItsBind`, and "a statement is parsed right after a migration from elsewhere" in
 test/sessions/testdata/plans.txt.

@@ -17,4 +17,8 @@ cursor, a named portal, `CALL`, `COPY` or `EXECUTE`, in a block that draws nothi
 (`wrong-lastval-misses-a-default-added-meanwhile`). Running the query for each call again would be exact, and 600 times slower in plain use. The backend's own
 sign of DDL needs no snapshot, but does not say whether the DDL came after the check's, and any `ANALYZE` gives it. Neither was built.
 
+**Tried.** Confirming the hint only under READ COMMITTED passes that case, but 5,000 rows under REPEATABLE READ took 1.07 s in place of 17 ms (one run, on a busy machine).
+And the bug stayed, at any level, for an insert that waits for the migration's lock, since the check comes before that wait. The check cannot move into
+the statement as it is, because it changes `search_path` for the transaction. Not kept.
+
 **Tests.** `TestLastvalRunsNoQueryForEachRow` in test/sessions, and "an insert draws between its calls" in its testdata/sequences.txt.

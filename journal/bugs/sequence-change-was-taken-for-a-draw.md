@@ -13,9 +13,8 @@ for the transaction, `pgcarpool.reads`, where the call finds them.
 
 **Cost.** One block on the server for each such statement, and no round trip.
 
-**Still open.** The sign can be missing too. A sequence that is drawn from and dropped in the call's own query leaves no count, so `lastval()` gives an earlier ID
-in place of 55000 (`wrong-lastval-outlives-a-sequence-dropped-in-its-query`). Refusing after any insert and `DROP` would fail queries that work directly, to fail one that does not.
-And a page that is read without a draw in the call's own statement, by a function, or ahead of an `EXECUTE` still gives 55000, as does
+**Still open.** The sign can be [missing too](lastval-outlived-its-end-in-a-query.md).
+A page that is read without a draw in the call's own statement, by a function, or ahead of an `EXECUTE` still gives 55000, as does
 [a draw that may have been dropped](unconfirmed-sequence-values-were-kept.md) (`wrong-lastval-fails-beside-setval`). About 3,600 random queries of such statements, on each of 15 and 18, gave no wrong value.
 
 **Test.** In test/sessions/testdata/sequences.txt, "a query that changes or looks at a sequence ahead of its call" and the script after it.

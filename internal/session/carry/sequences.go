@@ -53,7 +53,7 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
 	} else if name = "currval"; call.Qualified || !site.Shadowed {
 		whens = q.currvalWhens(&site)
 	}
-	if whens == "" {
+	if whens == "" || site.Discarded {
 		return
 	}
 	e.CopyTo(call.Start)
@@ -102,7 +102,7 @@ func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
 	test, ok := site.lacksLast(call)
 	held := func(v merge.SequenceValue) bool { _, lacks := site.lacks(v.OID); return !lacks }
 	switch {
-	case !ok, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
+	case !ok, site.Dropped, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
 		return ""
 	case q.last.OID == 0:
 		return " WHEN " + test + " THEN " + valueSQL(q.last)

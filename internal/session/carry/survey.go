@@ -18,8 +18,10 @@ import (
 
 // Survey says which of the session's values a backend lacks.
 type Survey struct {
-	Commits  bool // the text may end a transaction ahead of a call
-	Shadowed bool // a user's function may take the calls of currval that name no schema
+	Commits   bool // the text may end a transaction ahead of a call
+	Shadowed  bool // a user's function may take the calls of currval that name no schema
+	Dropped   bool // the text may drop a sequence that it has drawn from ahead of a call, which leaves no count
+	Discarded bool // DISCARD SEQUENCES comes ahead of the statement's EXECUTE
 
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
 	// no lastval. If the server cannot tell, it is nil, and only the hint can rule out a draw.

@@ -1,4 +1,4 @@
-"""`lastval()` fails with 55000 for an earlier transaction's ID behind a `setval` in the same statement or in a function, in an `EXECUTE` behind `ALTER SEQUENCE`, and after a transaction with DDL and an insert that drew nothing.
+"""`lastval()` fails with 55000 for an earlier transaction's ID behind a `setval` in the same statement or in a function, in an `EXECUTE` behind `ALTER SEQUENCE`, and behind DDL and an insert that drew nothing.
 
 Control: nothing comes between the draw and the call.
 """
@@ -9,6 +9,7 @@ PLAYS = (
     "SELECT setval('other', 5), lastval()",
     "SELECT skip(); SELECT lastval()",
     "ALTER SEQUENCE other RESTART; EXECUTE own",
+    "DROP TABLE IF EXISTS brief; CREATE TABLE brief (n int); INSERT INTO brief VALUES (1); DROP TABLE brief; SELECT lastval()",
     "CREATE TABLE IF NOT EXISTS note (n int); INSERT INTO note VALUES (1)",
 )
 

@@ -1,4 +1,4 @@
-"""One query draws from a sequence, drops it and calls `lastval()`, and gets an earlier ID where a direct client gets 55000.
+"""A function, or `ON COMMIT DROP`, drops a sequence that its query has drawn from; `lastval()` in that query gets an earlier ID where a direct client gets 55000.
 
 Control: `lastval()` is sent as a query of its own.
 """
@@ -8,10 +8,11 @@ from rig import CONTROL, main, same
 
 def case(site):
     server = site.postgres()
+    server.sql("CREATE PROCEDURE work() LANGUAGE plpgsql AS 'BEGIN CREATE TABLE brief (id serial); INSERT INTO brief DEFAULT VALUES; DROP TABLE brief; END'")
 
     def play(endpoint, name):
         server.sql(f"CREATE SEQUENCE {name} START 50")
-        client, work = endpoint.wire(), "CREATE TABLE brief (id serial); INSERT INTO brief DEFAULT VALUES; DROP TABLE brief;"
+        client, work = endpoint.wire(), "CALL work();"
         client.must(f"SELECT nextval('{name}')")
         if CONTROL:
             client.must(work)
