@@ -10,6 +10,6 @@
 
 **Cost:** Three round trips for each statement, once in such a transaction.
 
-**Still open** (`wrong-statement-is-parsed-ahead-of-its-request`)**:** The failure still shows in a pipeline that has run something without a `BEGIN` of an earlier request, where no savepoint is sure to be allowed.
+**Still open** (`wrong-statement-is-parsed-ahead-of-its-request`)**:** The failure still shows in a pipeline that has run something without a `BEGIN` of an earlier request, where no savepoint is sure to be allowed. One was tried there, and the pipeline failed with 25P01.
 
 **Test:** "a statement whose table is gone fails no transaction that lists the statements" in test/sessions/testdata/plans.txt.

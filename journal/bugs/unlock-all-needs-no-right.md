@@ -6,4 +6,4 @@ Case: `wrong-unlock-all-succeeds-after-its-right-is-revoked`. Found by a model t
 
 **Cause.** The proxy answers the call itself, since every login is checked for that right. Nothing checks it again.
 
-**Weighed, not built.** Passing the call through. asyncpg's pool sends it at each release of a connection, so each merged insert would also take a backend.
+**Tried, not kept.** Passing the call through passes the case. But asyncpg's pool sends it at each release of a connection, so each merged insert would also take a backend.
