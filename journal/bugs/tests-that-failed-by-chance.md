@@ -23,6 +23,7 @@
 | `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer`, in the same run, on 15 | One error in the server's log, which the test did not print | Inferred: a flush met its own statement timeout. Stopping backends for 900 ms gave that error in two runs of five. 67 runs on few cores, with stops of 40 ms or beside disk writes gave none | The test was wrong, since it checked speed. It allows fewer timeouts than it runs `ANALYZE`, allows no other error, and prints what it finds |
 | `TestDrainCutShortLeavesASentRowUncertain`, once | 57P03 where 08007 was wanted | A row waits for a lock in turns, and the drain ended between two. The row was not sent then, so 57P03 was true | The test was wrong. A relay keeps the end of the turn from the node. The demand is unchanged |
 | `TestSlowStudyTimesOutNoRow`, in 4 of its first 12 runs with backends stopped for 900 ms | 57014 | The row's own timeout of 900 ms passed, as it would directly | The test was wrong. It tries again on a new node, and now also demands that the study was held. It still fails with its fix taken out, on 15 and 18 |
+| `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
 
 ## Was a row sent again after its link broke?
 

@@ -3,6 +3,7 @@ package merging
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -27,24 +28,40 @@ const (
 
 func (e expectation) check(t *testing.T, r *round, gathered bool) {
 	t.Helper()
+	if !e.isMet(r, gathered) {
+		t.Errorf("want %q (gathered: %v), got %s", e, gathered, r.summary())
+	}
+}
+
+func (e expectation) isMet(r *round, gathered bool) bool {
 	merged, replayed, passed := r.counted.Inserts("merged"), r.counted.Inserts("replayed"), r.counted.Inserts("passed")
-	var met bool
 	switch e {
 	case merges:
-		met = merged >= r.mustMerge() && (!gathered || r.biggest > 1)
+		return merged >= r.mustMerge() && (!gathered || r.biggest > 1)
 	case flushes:
-		met = merged >= r.mustMerge() && merged > 0
+		return merged >= r.mustMerge() && merged > 0
 	case replays:
-		met = merged+replayed >= r.stores() && merged+replayed > 0
+		return merged+replayed >= r.stores() && merged+replayed > 0
 	case partly:
-		met = merged > 0 && replayed+passed > 0
+		return merged > 0 && replayed+passed > 0
 	case passes:
-		met = merged == 0
-	case exact:
-		met = true
+		return merged == 0
+	default:
+		return e == exact
 	}
-	if !met {
-		t.Errorf("want %q (gathered: %v), got %s", e, gathered, r.summary())
+}
+
+// compareUnstalled is compare for rows that must run as e says. They rightly run alone if the server stalls in their study
+// or their flush, so a round that is slow and falls short is followed by another. The answers are checked each time.
+func (s *stage) compareUnstalled(e expectation, inserts []insert, together bool) *round {
+	s.t.Helper()
+	const slow, tries = 500 * time.Millisecond, 5
+	for try := 1; ; try++ {
+		r := s.compare(inserts, together)
+		if e == passes || e.isMet(r, false) || r.took < slow || try == tries {
+			return r
+		}
+		s.t.Logf("a round took %v: %s", r.took, r.summary())
 	}
 }
 
@@ -86,13 +103,13 @@ const gatherings = 3
 
 func (s *stage) run(c testCase) {
 	s.t.Helper()
-	c.how.check(s.t, s.compare(c.inserts, true), false) // these waited for a plan, and may leave one at a time
-	r := s.compare(c.inserts, false)
+	c.how.check(s.t, s.compareUnstalled(c.how, c.inserts, true), false) // these waited for a plan, and may leave one at a time
+	r := s.compareUnstalled(c.how, c.inserts, false)
 	c.checkCodes(s.t, r)
 	c.how.check(s.t, r, false)
-	r = s.compare(c.inserts, true)
+	r = s.compareUnstalled(c.how, c.inserts, true)
 	for try := 1; try < gatherings && c.how == merges && r.biggest < 2; try++ {
-		r = s.compare(c.inserts, true)
+		r = s.compareUnstalled(c.how, c.inserts, true)
 	}
 	c.how.check(s.t, r, true)
 }

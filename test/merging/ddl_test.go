@@ -24,7 +24,7 @@ func TestDDL(t *testing.T) {
 				t.Run(when+" at "+isolation, func(t *testing.T) {
 					t.Parallel()
 					s := c.stage(t, pg)
-					flushes.check(t, s.compare(inserts, false), false)
+					flushes.check(t, s.compareUnstalled(flushes, inserts, false), false)
 					r := s.meetChange(inserts, c.change, during)
 					c.checkCodes(t, r)
 					c.how.check(t, r, false)

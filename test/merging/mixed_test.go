@@ -46,7 +46,7 @@ func TestDDLInPairs(t *testing.T) {
 			t.Run(when, func(t *testing.T) {
 				t.Parallel()
 				s, pair := c.stage(t, pg), c.inserts[:min(len(c.inserts), 2)]
-				flushes.check(t, s.compare(pair, false), false)
+				flushes.check(t, s.compareUnstalled(flushes, pair, false), false)
 				s.meetChange(pair, c.change, during)
 			})
 		}

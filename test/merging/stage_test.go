@@ -106,6 +106,7 @@ type round struct {
 	clients []*harness.Client
 	counted harness.Metrics // what the proxy counted meanwhile
 	biggest int             // the most rows that one transaction stored
+	took    time.Duration
 }
 
 // connect gives each insert a connection and sends what comes before the insert itself.
@@ -123,7 +124,9 @@ func (s *stage) connect(target harness.Target, inserts []insert) *round {
 func (s *stage) play(r *round, send func(*round)) {
 	s.t.Helper()
 	before, firstXID := s.metrics(), s.watcher.MustQuery(s.t, "SELECT pg_current_xact_id()")[0]
+	began := time.Now()
 	send(r)
+	r.took = time.Since(began)
 	r.counted = s.metrics().Since(before)
 	for i, client := range r.clients {
 		r.replies[i] = r.inserts[i].finish(client, r.replies[i])
