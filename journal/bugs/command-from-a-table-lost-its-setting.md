@@ -21,7 +21,7 @@ testing the fix found (`wrong-plain-dynamic-sql-pins-for-good`).
 follow, if only in the next literal. So `run('ANALYZE')` takes a spare pin.
 
 **Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
-one whose definition has come and gone, and one whose role may not read definitions. A pin for each was rejected on paper: one trigger with
-a table of optional commands would take all pins, and then end sessions that have set nothing. `debug_print_parse` would show each command, but also writes it to the server's log.
+one whose definition has come and gone, and one whose role may not read definitions. Taking any free pin was built, and the case passed. But with `max-backends` 10, twelve
+clients that ran `SELECT 1` from a table took all four pins, and another's `pg_advisory_lock` got 53300, so it was taken out. It would also only move the loss to the fifth client. `debug_print_parse` would show each command, but also writes it to the server's log.
 
 **Test.** The scripts "a command .." in test/sessions/testdata/unmovable.txt, and `TestSettingThatCannotBeLookedForPinsNobody`.

@@ -18,6 +18,8 @@ more digits than the server prints, pins too. A backend that refuses a prefix is
 statement than its reset. No backend can be given it, since `SET`, `set_config`, a startup option and a function's `SET` clause all check the value. Going on without it would
 silently use another text search configuration or role. Only a pin from the `SET` on would do, and that would stop the merging of all who make such a setting.
 
-`wrong-computed-real-setting-is-rounded`: the server prints six digits, so a computed number whose sixth is a zero looks complete. Pinning for each computed real number was rejected for the same reason.
+`wrong-computed-real-setting-is-rounded`: the server prints six digits, so a computed number whose sixth is a zero looks complete. `SHOW`, `pg_settings` and `set_config` all print alike, so only a pin keeps the rest.
+A pin for each computed real number was built, and the case passed. But `set_config('random_page_cost', (1 + 0.1)::text, false)` then pinned too, which stops that client's merging and waits when
+no pin is free. Each function that sets a tenant from its argument also paid for a listing of all settings. So it was taken out.
 
 **Test.** test/sessions/testdata/unmovable.txt.

@@ -12,7 +12,7 @@ import (
 // functions costs only the verifying of their like.
 type Scope uint8
 
-// The kinds. DDL on the first two leaves a sign.
+// The kinds. DDL on the first two leaves a sign, and so does that on operators.
 const (
 	Relations Scope = 1 << iota // with their triggers, rules, policies, defaults and checks
 	Functions
@@ -33,7 +33,7 @@ type Signs struct {
 // Note takes the value of SignSQL, or All if a test has been stopped and its value lost.
 func (s *Signs) Note(signs Scope) {
 	first := signs &^ s.last
-	if s.last = signs; first&Functions != 0 { // casts, operators and domains mostly come with a new function
+	if s.last = signs; first&Functions != 0 { // casts and domains mostly come with a new function
 		signs |= Others
 	}
 	for i := range scopes {
@@ -45,16 +45,18 @@ func (s *Signs) Note(signs Scope) {
 
 // SignSQL is an expression for the Scope in which there may have been DDL since the backend last evaluated it.
 //
-// All DDL tells each backend to drop cache entries, and two kinds of entry go whatever the object: that no relation has
-// some file number, and the list of the functions of some name. If looking one up takes a scan, the entry has gone.
+// All DDL tells each backend to drop cache entries, and three kinds of entry go whatever the object: that no relation has
+// some file number, and the lists of the functions and of the operators of some name. If looking one up takes a scan, the entry has gone.
 // Each count is compared within one statement, so it does not matter when the server zeroes them.
-const SignSQL = `CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'off') THEN 3 ELSE pg_catalog.int4or(
+const SignSQL = `CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'off') THEN 3 ELSE pg_catalog.int4or(pg_catalog.int4or(
 CASE WHEN pg_catalog.int8ne(` + relationScans + `, CASE WHEN pg_catalog.pg_filenode_relation(0, 1) IS NULL THEN ` + relationScans + ` END) THEN 1 ELSE 0 END,
-CASE WHEN pg_catalog.int8ne(` + functionScans + `, CASE WHEN pg_catalog.to_regproc('pg_catalog.pgcarpool_absent') IS NULL THEN ` + functionScans + ` END) THEN 2 ELSE 0 END) END`
+CASE WHEN pg_catalog.int8ne(` + functionScans + `, CASE WHEN pg_catalog.to_regproc('pg_catalog.pgcarpool_absent') IS NULL THEN ` + functionScans + ` END) THEN 2 ELSE 0 END),
+CASE WHEN pg_catalog.int8ne(` + operatorScans + `, CASE WHEN pg_catalog.to_regoper('pg_catalog.pgcarpool_absent') IS NULL THEN ` + operatorScans + ` END) THEN 4 ELSE 0 END) END`
 
 const (
 	relationScans = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_class_tblspc_relfilenode_index'::pg_catalog.regclass)`
 	functionScans = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_proc_proname_args_nsp_index'::pg_catalog.regclass)`
+	operatorScans = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_operator_oprname_l_r_n_index'::pg_catalog.regclass)`
 )
 
 var (

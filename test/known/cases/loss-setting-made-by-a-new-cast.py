@@ -1,4 +1,4 @@
-"""Within a minute of `CREATE CAST` or `CREATE OPERATOR` on another connection, a built-in setting that its function makes is gone from the client's next transaction.
+"""Within a minute of `CREATE CAST` on another connection, a built-in setting that its function makes is gone from the client's next transaction.
 
 Control: the cast is there before the node starts.
 """
