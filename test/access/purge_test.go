@@ -107,6 +107,27 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 	}
 }
 
+// The node cannot pass all of the result on, and so does not come to the error behind it.
+func TestTimeoutBehindAnUnreadResultEndsNoOtherClient(t *testing.T) {
+	s := oneSite(t)
+	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+	bystander := app.Dial(t)
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	slow, other := loginAfterChange(t, app), loginAfterChange(t, app)
+	pid := slow.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+	harness.Must(t, slow.Send(harness.Query("SET LOCAL idle_in_transaction_session_timeout = 1; SELECT repeat('x', 1000) FROM generate_series(1, 30000)")))
+	for admin := s.admin.Dial(t); admin.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE pid = "+pid) != nil; {
+		for range 50 {
+			slow.Next()
+		}
+	}
+	harness.Eventually(t, "the idle backends to go", func() bool {
+		return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "0"
+	})
+	other.MustQuery(t, "SELECT 2")
+	expect(t, "the client with the old password", value(bystander, insert), "app")
+}
+
 func TestBackendsThatTimeOutEndNoClient(t *testing.T) {
 	s := oneSite(t, "ALTER ROLE app SET idle_session_timeout = '2s'")
 	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)

@@ -68,6 +68,7 @@ type Compiled struct {
 type channel struct {
 	stream    net.Conn // raw, or TLS over it
 	raw       quick
+	tail      *tail
 	probe     *probe
 	host      host
 	directTLS bool

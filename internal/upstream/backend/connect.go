@@ -41,7 +41,8 @@ func connect(ctx context.Context, h host, directTLS bool, silence time.Duration)
 		c.Close()
 		return nil, err
 	}
-	c.R = wire.NewReader(c.stream, readBuffer, maxMessage)
+	c.tail = &tail{stream: c.stream}
+	c.R = wire.NewReader(c.tail, readBuffer, maxMessage)
 	return c, nil
 }
 

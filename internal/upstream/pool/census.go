@@ -203,8 +203,11 @@ func (p *Pool) missProcess(s *slot, now time.Time) {
 	case s.missed.IsZero():
 		s.missed = now
 	case s.state == leased && now.Sub(s.missed) > missedFor:
-		s.conn.Close()
-		p.noteLoss(s) // nobody has read why
+		conn := s.conn
+		p.workers.Go(func() {
+			p.noteUnreadEnds(map[*slot]*backend.Conn{s: conn})
+			conn.Close()
+		})
 	}
 }
 

@@ -39,7 +39,7 @@ type slot struct {
 	resting bool      // see Lease.Rest
 	rousing bool      // its holder waits for the end of a pause
 	excused bool      // and may go on; see excuseBlockers
-	ended   bool      // its loss has been noted, or was the node's own doing
+	ended   bool      // its loss has been noted, or was no termination by others
 	missed  time.Time // when a census first missed its process
 }
 

@@ -31,6 +31,7 @@ type standing struct {
 const (
 	longestPurge = time.Minute // from the listing of backends to the end of the last
 	purgeGap     = time.Second // between the ends of two
+	lastWords    = time.Second // for the arrival of what an ended process has sent
 
 	processesSQL = "SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"
 )
@@ -55,6 +56,27 @@ func (p *Pool) noteLoss(s *slot) {
 	g.lost, g.shaken = now, true
 	g.listed = slices.MaxFunc([]time.Time{g.listed, s.dialled, now.Add(-longestPurge)}, time.Time.Compare)
 	p.doubtOlderSecrets(g)
+}
+
+// noteUnreadEnds takes leased backends whose processes are gone. Each is a loss, unless the server has given another reason.
+func (p *Pool) noteUnreadEnds(gone map[*slot]*backend.Conn) {
+	ctx, cancel := context.WithTimeout(p.ctx, lastWords)
+	defer cancel()
+	for _, conn := range gone {
+		conn.ReadToEnd()
+	}
+	for s, conn := range gone {
+		select {
+		case <-conn.ReadToEnd():
+		case <-ctx.Done():
+		}
+		p.mu.Lock()
+		if !conn.Expired() {
+			p.noteLoss(s)
+		}
+		s.ended = true
+		p.unlock()
+	}
 }
 
 // learnSecret takes a dial whose secret the server has accepted.
@@ -170,13 +192,15 @@ func (p *Pool) callRoll(g *group) {
 	}
 	rows, err := p.QueryOwn(p.ctx, processesSQL)
 	pids := slices.Concat(rows...)
+	gone := map[*slot]*backend.Conn{}
 	p.mu.Lock()
-	defer p.unlock()
 	for _, s := range called {
 		if err == nil && s.state == leased && !slices.Contains(pids, s.pid()) {
-			p.noteLoss(s)
+			gone[s] = s.conn
 		}
 	}
+	p.unlock()
+	p.noteUnreadEnds(gone)
 }
 
 func (g *group) hasOlderSecret() bool {

@@ -1,0 +1,85 @@
+package backend
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// tail passes the server's messages on, and notes whether one says that the session is ending by no administrator's act.
+// It follows their bounds, so that no data can pass for such a message.
+type tail struct {
+	mu     sync.Mutex
+	stream io.Reader
+	ahead  []byte // read from the stream, and not yet by the user
+	head   []byte // the header of the current message, and for an error its first fields
+	rest   int    // of its body
+
+	drain   sync.Once
+	drained chan struct{}
+	expired atomic.Bool
+}
+
+const (
+	headerSize = 5
+	errorHead  = 128 // holds the severity in any language, and the code
+)
+
+func (t *tail) Read(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.ahead) > 0 {
+		n := copy(p, t.ahead)
+		t.ahead = t.ahead[n:]
+		return n, nil
+	}
+	n, err := t.stream.Read(p)
+	t.scan(p[:n])
+	return n, err
+}
+
+func (t *tail) scan(p []byte) {
+	for len(p) > 0 {
+		if missing := headerSize - len(t.head); missing > 0 {
+			n := min(missing, len(p))
+			if t.head, p = append(t.head, p[:n]...), p[n:]; n < missing {
+				return
+			}
+			t.rest = max(int(binary.BigEndian.Uint32(t.head[1:]))-4, 0)
+		}
+		n := min(t.rest, len(p))
+		if t.head[0] == wire.MsgErrorResponse {
+			t.head = append(t.head, p[:min(n, errorHead-len(t.head))]...)
+			_, code, fatal := bytes.Cut(t.head, []byte("\x00VFATAL\x00C"))
+			t.expired.Store(fatal && len(code) >= 5 && !bytes.HasPrefix(code, []byte("57P01")))
+		}
+		if p, t.rest = p[n:], t.rest-n; t.rest == 0 {
+			t.head = t.head[:0]
+		}
+	}
+}
+
+// ReadToEnd starts to read, ahead of c's user, all that a process which has ended had sent. The channel is closed when that is done.
+func (c *Conn) ReadToEnd() <-chan struct{} {
+	t := c.tail
+	t.drain.Do(func() {
+		c.broken.Store(true)
+		t.drained = make(chan struct{})
+		go func() {
+			defer close(t.drained)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.ahead, _ = io.ReadAll(io.LimitReader(t.stream, 2*mostAhead)) // the user's read fails too
+			t.scan(t.ahead)
+		}()
+	})
+	return t.drained
+}
+
+// Expired reports whether the server has given a reason for the backend's end, such as a timeout, that is no termination.
+// Any goroutine may call it.
+func (c *Conn) Expired() bool { return c.tail.expired.Load() }
