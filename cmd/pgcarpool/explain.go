@@ -86,7 +86,7 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 		return merge.Explanation{}, err
 	}
 	// The pool would wait for a database that is down.
-	probe, err := upstream.Dial(ctx, upstream.Own(), backend.Internal)
+	probe, err := upstream.Dial(ctx, upstream.Own(), backend.Own)
 	if err != nil {
 		return merge.Explanation{}, fmt.Errorf("log in to the database: %w", err)
 	}
