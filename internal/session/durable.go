@@ -37,6 +37,7 @@ type durability struct {
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
 	interrupted bool // a commit has stopped waiting for its standby
 	muted       bool // until the commit, the server sends warnings that the client has turned off
+	chained     bool // nothing but a BEGIN has followed the last COMMIT
 	completed   bool // the last reply for the client has ended a statement
 }
 
@@ -99,6 +100,7 @@ func (l *link) noteResult(o *op, tag []byte) {
 	tag = bytes.TrimSuffix(tag, []byte{0})
 	verb, _, _ := bytes.Cut(tag, []byte{' '})
 	l.rolledBack = string(tag) == "ROLLBACK"
+	l.chained = string(tag) == "COMMIT" || l.chained && (string(verb) == "BEGIN" || string(verb) == "START")
 	if bytes.HasSuffix(tag, []byte(" PREPARED")) || string(tag) == "PREPARE TRANSACTION" {
 		l.mark.xmax = 0 // no new commit shows for these
 	}

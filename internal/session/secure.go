@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -258,10 +259,40 @@ func (s *session) secureOpen() error {
 	}
 	// A query in the client's transaction takes its snapshot, after which SET TRANSACTION fails. So that comes last.
 	if err := s.barrierAside(d); err != nil && (!s.readsCommitted() || s.dispel(d, l.mark, s.askWithin) != 0 || s.tx != wire.TxOpen) {
-		return l.lose(err)
+		if !l.chained || !l.completed || s.tx != wire.TxOpen || !s.lacksAside(err) {
+			return l.lose(err)
+		} else if err := s.settleBetween(d); err != nil {
+			return l.lose(err)
+		}
 	}
 	l.committed, l.interrupted = 0, false
 	return nil
+}
+
+// lacksAside reports whether barrierAside has failed for a connection limit or a missing right.
+func (s *session) lacksAside(err error) bool {
+	return errors.Is(err, context.Canceled) && s.ctx.Err() == nil || wire.HasCode(err, "53300") || wire.HasCode(err, "42501")
+}
+
+// settleBetween is settle for a backend whose transaction has done nothing yet. It ends that, and afterwards begins one like it.
+func (s *session) settleBetween(d doubts) error {
+	begin := []byte("BEGIN")
+	for _, name := range []string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"} {
+		rows, err := s.askWithin("SHOW " + name) // which takes no snapshot
+		if err != nil || len(rows) != 1 {
+			return cmp.Or(err, wire.ErrMalformed)
+		}
+		begin = fmt.Appendf(begin, "; SET LOCAL %s = '%s'", name, rows[0][0])
+	}
+	if _, err := s.askWithin("COMMIT"); err != nil {
+		return err
+	}
+	if err := s.settle(d, s.link.mark); err != nil {
+		return err
+	}
+	s.link.query(begin, op{hidden: true, asked: true})
+	_, err := s.takeAnswer()
+	return err
 }
 
 // readsCommitted reports whether the client's transaction is sound, and gives each statement a snapshot of its own.

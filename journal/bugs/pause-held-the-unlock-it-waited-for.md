@@ -16,5 +16,6 @@ The same happened to `COMMIT PREPARED` while a statement waited for that transac
 **Cost.** A query every 10 ms during that wait.
 
 **Open.** `hang-pause-waits-for-a-lock-held-on-another-paused-node`: a node whose `PAUSE` has returned has promised that nothing more runs, whoever waits elsewhere.
+`hang-pause-waits-for-a-prepared-transaction-of-another-paused-node`, found by a model that tested pauses, has the same cause. No fix was tried.
 
 **Test.** `TestPauseLetsAPinnedClientReleaseTheLockThatOthersWaitFor` and `TestPauseLetsThePreparedTransactionEndThatItWaitsFor` in test/access.

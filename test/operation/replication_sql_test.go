@@ -116,6 +116,50 @@ func TestPauseRefusesAWriteOnAReplicationConnectionInTheEnd(t *testing.T) {
 	wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "0")
 }
 
+func TestPauseEndsAlthoughASelectOnAReplicationConnectionHasTakenALock(t *testing.T) {
+	t.Parallel()
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "10m")
+	client, open, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
+	open.MustQuery(t, "BEGIN; SELECT 2")
+	harness.Must(t, console.Send(harness.Query("PAUSE")))
+	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
+	harness.Must(t, client.Send(harness.Query("SELECT add()")))
+	harness.Eventually(t, "the select to have run", func() bool { return s.direct.Value(t, "SELECT count(*) FROM events") == "1" })
+	open.MustQuery(t, "LOCK events; COMMIT")
+	wantCode(t, console.Receive(), "")
+	wantCode(t, client.Receive(), "")
+}
+
+func TestPauseLetsThroughWhatAReplicationConnectionWaitsFor(t *testing.T) {
+	t.Parallel()
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "10m")
+	client, holder, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
+	holder.MustQuery(t, "SELECT pg_advisory_lock(1)")
+	client.MustQuery(t, "BEGIN; "+insertEvent)
+	harness.Must(t, client.Send(harness.Query("SELECT pg_advisory_xact_lock(1); COMMIT")))
+	harness.Must(t, console.Send(harness.Query("PAUSE")))
+	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
+	holder.MustQuery(t, "SELECT pg_advisory_unlock(1)")
+	wantCode(t, client.Receive(), "")
+	wantCode(t, console.Receive(), "")
+}
+
+func TestPauseWaitsForNoReplicationClientThatHasLeft(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s, _, logical := logicalSite(t, install, map[string]string{})
+		client, holder := logical.Dial(t), s.direct.Dial(t)
+		holder.MustQuery(t, "BEGIN; LOCK events")
+		harness.Must(t, client.Send(harness.Query(insertEvent)))
+		harness.Eventually(t, "the insert to wait", func() bool {
+			return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event_type = 'Lock'") == "1"
+		})
+		client.Close()
+		s.console.Exec(t, "PAUSE")
+		holder.MustQuery(t, "ROLLBACK")
+	})
+}
+
 // The subscriber is the synchronous standby, so any barrier of its own would wait for ever.
 func TestSubscriberCatchesUpThroughAPausedNode(t *testing.T) {
 	t.Parallel()
@@ -164,6 +208,7 @@ func TestReplicationConnectionAnswersAsADirectOne(t *testing.T) {
 			harness.Extended("SELECT 1"), {&pgproto3.FunctionCall{Function: 2026}},
 			query("COPY events (n) FROM STDIN"), data("5\n"), query("COPY events (n) FROM STDIN"), data("-1\n"),
 			join(query("COPY events (n) FROM STDIN"), data("6\n"), query("COPY events TO STDOUT")),
+			join(query("COPY events (n) FROM STDIN"), harness.Step{harness.Sync()}, data("8\n"), harness.Step{harness.Sync()}),
 			query("SELECT length('" + strings.Repeat("x", 2<<20) + "')"), query("TABLE events"),
 			query("SELECT 1; DO 'BEGIN RAISE NOTICE ''next''; END'"), query("SET application_name = z; SELECT add(); WITH one AS (SELECT 1) TABLE one"),
 		} {

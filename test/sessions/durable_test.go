@@ -271,6 +271,39 @@ func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 	})
 }
 
+func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s"}})
+		for role, setup := range map[string]string{
+			"single": "ALTER ROLE single CONNECTION LIMIT 1", "blind": "REVOKE ALL ON FUNCTION pg_stat_get_activity FROM PUBLIC",
+		} {
+			db := pg.NewDatabase(t, "CREATE ROLE "+role+" LOGIN", setup,
+				"CREATE TABLE t (k int PRIMARY KEY, at pg_lsn DEFAULT pg_current_wal_insert_lsn()); GRANT ALL ON t TO PUBLIC")
+			c := db.Via(harness.StartProxy(t, db.URL()).Addr).As(role, "").Dial(t)
+			for k, commit := range []struct {
+				messages string
+				modes    []string
+			}{
+				{"Q COMMIT AND CHAIN", []string{"repeatable read", "off", "off"}},
+				{"P - COMMIT AND CHAIN | B | E | S", []string{"repeatable read", "off", "off"}},
+				{"Q COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE", []string{"serializable", "on", "on"}},
+			} {
+				insert := fmt.Sprintf("INSERT INTO t VALUES (%d) ON CONFLICT DO NOTHING", k)
+				db.Exec(t, insert)
+				c.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ; "+insert)
+				expectEnding(t, c.Do(parseMessages(t, commit.messages)), "", "T")
+				if late := db.Rows(t, "SELECT k FROM t WHERE at >= pg_current_wal_flush_lsn()"); len(late) > 0 {
+					t.Errorf("%s: rows %v are not durable", commit.messages, late)
+				}
+				expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only; SHOW transaction_deferrable", commit.modes...)
+				c.MustQuery(t, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED") // it has no snapshot yet
+				c.MustQuery(t, "ROLLBACK")
+			}
+		}
+	})
+}
+
 func TestBarrierThatIsGivenUpLeavesNoProcess(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pgcarpool/internal/front/auth"
@@ -30,7 +31,8 @@ type logical struct {
 	in       *wire.Reader  // listen's, but serve's from a receive on requests until a send on taken
 	requests chan struct{} // a request is next in the input
 	taken    chan struct{}
-	sending  sync.Mutex // held for each whole message to the server
+	sending  sync.Mutex   // held for each whole message to the server
+	copies   atomic.Int32 // how many more of the request's COPY FROM STDIN the server has begun than the client has ended
 
 	cancelled chan struct{} // has room for one cancel request
 
@@ -67,10 +69,13 @@ func (l *logical) listen(ctx context.Context) {
 		case err != nil:
 			return
 		case bytes.IndexByte(unanswered, typ) >= 0:
+			if typ == wire.MsgCopyDone || typ == wire.MsgCopyFail {
+				l.copies.Add(-1)
+			}
 			if l.forward() != nil {
 				return
 			}
-		case !l.handOver(ctx):
+		case !l.handOver(ctx, typ):
 			return
 		}
 	}
@@ -79,9 +84,12 @@ func (l *logical) listen(ctx context.Context) {
 var unanswered = []byte{wire.MsgCopyData, wire.MsgCopyDone, wire.MsgCopyFail, wire.MsgFlush, wire.MsgTerminate}
 
 // handOver waits until serve has taken the next message out of the input. It gives up if the client leaves first.
-func (l *logical) handOver(ctx context.Context) bool {
+func (l *logical) handOver(ctx context.Context, typ byte) bool {
 	socket, _ := l.client.Raw.(interface{ Gone() bool })
 	for requests, tick := l.requests, time.Tick(goneChecks); ; {
+		if typ == wire.MsgSync && requests != nil && l.copies.Load() > 0 { // the server would ignore it
+			return l.in.Stream(io.Discard) == nil
+		}
 		select {
 		case requests <- struct{}{}:
 			requests = nil
@@ -107,7 +115,7 @@ func (l *logical) forward() error {
 // take consumes the request that was handed over, and passes it on if it is to run.
 func (l *logical) take(runs bool) error {
 	defer func() { l.taken <- struct{}{} }()
-	if runs {
+	if l.copies.Store(0); runs {
 		return l.forward()
 	}
 	return l.in.Stream(io.Discard)

@@ -60,7 +60,7 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 	if wrapped {
 		_, err = l.ask("BEGIN")
 	} else if k == writes {
-		err = l.beginWrite(ctx)
+		err = l.beginWrite(ctx, false)
 	}
 	if failure := l.take(err == nil); failure != nil {
 		return false, failure
@@ -71,7 +71,7 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 	if watched && succeeded {
 		var wrote bool
 		if wrote, err = l.ask(wroteSQL); wrote && err == nil {
-			err = l.beginWrite(ctx)
+			err = l.beginWrite(ctx, true)
 		}
 	}
 	if wrapped && succeeded && err == nil {
@@ -101,10 +101,14 @@ func (l *logical) relayReplies(ctx context.Context, holds bool) (succeeded bool,
 		switch {
 		case err != nil:
 		case typ == wire.MsgReadyForQuery:
+			l.copies.Store(0)
 			err = l.readStatus()
 			return succeeded && err == nil, err
 		case typ == wire.MsgCommandComplete && holds, trails && len(l.held) > 0:
 			err = l.hold()
+		case typ == wire.MsgCopyInResponse:
+			l.copies.Add(1)
+			err = l.conn.R.Stream(l.out)
 		default:
 			succeeded = succeeded && typ != wire.MsgErrorResponse
 			err = l.conn.R.Stream(l.out)
@@ -211,7 +215,7 @@ func (l *logical) fail(cause error) error {
 }
 
 // beginWrite waits out a pause, unless the transaction has written already.
-func (l *logical) beginWrite(ctx context.Context) (err error) {
+func (l *logical) beginWrite(ctx context.Context, hasRun bool) (err error) {
 	if l.endWrite != nil {
 		return nil
 	}
@@ -224,7 +228,7 @@ func (l *logical) beginWrite(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	if l.endWrite, err = l.pool.BeginWrite(ctx); err != nil && ctx.Err() != nil {
+	if l.endWrite, err = l.pool.BeginWrite(ctx, l.conn, hasRun); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

@@ -15,12 +15,14 @@ import (
 	"pgcarpool/internal/pg/wire"
 )
 
+// A backend that is running or waiting for a lock looks at its socket only by this timer.
+var socketCheck = map[string]string{"client_connection_check_interval": "1s"}
+
 // startupParams returns those of any backend. They are what RESET returns to, so no client undoes them by accident.
 func startupParams(t *target, login Login, further Settings, silence time.Duration) map[string]string {
 	params := maps.Collect(further.All())
 	maps.Copy(params, silenceParams(silence))
-	// A backend that is running or waiting for a lock looks at its socket only by this timer.
-	params["client_connection_check_interval"] = "1s"
+	maps.Copy(params, socketCheck)
 	for name, value := range t.params {
 		delete(params, FoldName(name))
 		params[name] = value

@@ -31,6 +31,9 @@ func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replic
 		return nil, err
 	}
 	params := map[string]string{}
+	if kind == Logical {
+		maps.Copy(params, socketCheck)
+	}
 	maps.Copy(params, startup)
 	params["user"], params["database"], params["replication"] = login.User, login.Database, string(kind)
 	if err := c.within(ctx, func() error { return c.logIn(t, login, params) }); err != nil {

@@ -3,6 +3,7 @@ package pool
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +42,7 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 		return false, errResumed
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
-	quiet = p.writers == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
+	quiet = len(p.writers) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
 		gone := s.state == lingering && p.outage.cause != nil // no census can tell, and its client has had its error
 		return s.kind.ServesClients() && !s.resting && s.state != idle && !gone
 	})
@@ -63,6 +64,9 @@ func (p *Pool) excuseBlockers(ctx context.Context) {
 		if s.state == leased && s.kind.ServesClients() && !s.resting {
 			working = append(working, s.pid())
 		}
+	}
+	for _, conn := range p.writers {
+		working = append(working, fmt.Sprint(conn.PID))
 	}
 	held := slices.ContainsFunc(p.slots, func(s *slot) bool { return s.rousing && !s.excused })
 	p.unlock()
@@ -158,17 +162,18 @@ func (l *Lease) Rouse(ctx context.Context) error {
 }
 
 // BeginWrite is Rouse for a connection that has no lease. A pause waits until end is called.
-func (p *Pool) BeginWrite(ctx context.Context) (end func(), err error) {
+// A write that has run already holds locks, which other work may need to end. So it is held only once the pause has taken hold.
+func (p *Pool) BeginWrite(ctx context.Context, conn *backend.Conn, hasRun bool) (end func(), err error) {
 	p.mu.Lock()
 	defer p.unlock()
-	if err := p.awaitResume(ctx, func() bool { return false }); err != nil {
+	if err := p.awaitResume(ctx, func() bool { return hasRun && !p.settled }); err != nil {
 		return nil, err
 	}
-	p.writers++
+	p.writers = append(p.writers, conn)
 	return func() {
 		p.mu.Lock()
 		defer p.unlock()
-		p.writers--
+		p.writers = without(p.writers, conn)
 	}, nil
 }
 

@@ -1,0 +1,19 @@
+"""A role at its CONNECTION LIMIT commits a transaction that may have skipped a row, and the same query goes on to work in the next; it gets 08007.
+
+Control: there is no limit.
+"""
+
+from rig import CONTROL, expect, main
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT ALL ON t TO PUBLIC")
+    server.sql(f"CREATE ROLE app LOGIN CONNECTION LIMIT {-1 if CONTROL else 1}")
+    client = site.proxy(server).wire(user="app")
+    client.must("BEGIN; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING")
+    reply = client.query("COMMIT; BEGIN; TABLE t")
+    expect(reply.ok, f"the commit gave {reply!r}")
+
+
+main(case)
