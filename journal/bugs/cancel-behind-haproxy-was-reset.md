@@ -11,4 +11,7 @@ other's old version behaves as before. A firewall mark would need a privilege th
 
 **Cost.** HAProxy picks a node only once a client has sent eight bytes. It cannot see a cancel request inside TLS, where the reset still follows TLS's own close; that was not run.
 
+**Open.** `crash-cancel-after-ssl-request-is-reset-behind-haproxy`, found by a model that tested this fix: behind an SSLRequest, the first eight bytes are those of any client.
+Marking all such connections would let lib/pq store a row twice again. No fix was tried.
+
 **Test.** `TestRefusalsAndCancelsStillArrive` in test/packaging, which had accepted the reset.
