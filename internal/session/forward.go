@@ -35,6 +35,7 @@ func (s *session) passMessage() error {
 
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
+	s.followRefused(typ, body)
 	s.noteIntent(typ, body)
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
 		return nil

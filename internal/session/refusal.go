@@ -49,6 +49,8 @@ func (s *session) addMessage(typ byte, body []byte) {
 	}
 	if typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.intent.unnamed != nil {
 		n.first = s.intent.unnamed
+	} else if typ == wire.MsgBind && n.first == nil {
+		n.first = s.statements.Refused(classify.NameOf(s.bind.Statement))
 	}
 	if n.first != nil {
 		s.addIntent(n.first, n.params)
@@ -137,8 +139,46 @@ func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
 	}
 	if s.noteUnparsed(typ, body) {
 		s.statements.Put(nil, nil)
+	} else if typ == wire.MsgParse && s.tx == wire.TxIdle {
+		s.setAside(body)
 	}
 	return s.turnAway(e, typ == wire.MsgQuery || typ == wire.MsgFunctionCall)
+}
+
+// setAside takes a Parse of a request that was refused outside a transaction.
+func (s *session) setAside(body []byte) {
+	if p := &s.parse; p.Decode(body) == nil && len(p.Name) > 0 {
+		s.statements.SetAside(classify.NameOf(p.Name), s.statements.Create(p, s.parsing))
+	}
+}
+
+// followRefused lets a client either use a statement whose Parse was refused, or prepare its name again.
+func (s *session) followRefused(typ byte, body []byte) {
+	all := &s.statements
+	switch {
+	case typ == wire.MsgParse && s.skipping && s.intent.refused:
+		s.setAside(body)
+	case typ == wire.MsgParse && s.parse.Decode(body) == nil && len(s.parse.Name) > 0:
+		all.ForgetRefused(classify.NameOf(s.parse.Name))
+		if st := all.Get(s.parse.Name); st != nil && st.Refused && !s.skipping && all.Copy(st) == prepared.Absent {
+			all.Put(s.parse.Name, nil)
+		}
+	case s.skipping || !all.AnyRefused():
+	case typ == wire.MsgBind && s.bind.Decode(body) == nil:
+		s.takeUp(s.bind.Statement)
+	case typ == wire.MsgParse || typ == wire.MsgQuery:
+		if st := s.needOf(typ, body).first; st != nil && s.summaryOf(st).Only() == classify.Deallocate {
+			s.takeUp(st.Summary.Commands[0].Name.Bytes())
+		}
+	}
+}
+
+// takeUp gives a name the statement that is set aside under it.
+func (s *session) takeUp(name []byte) {
+	st := s.statements.Refused(classify.NameOf(name))
+	if st != nil && s.roomFor(prepared.SizeOf(len(st.SQL), len(st.Declared))) == nil {
+		s.statements.Put(name, st)
+	}
 }
 
 // turnAway refuses a request that has not reached the server.

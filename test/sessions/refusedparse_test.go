@@ -70,3 +70,47 @@ func TestLostParseLeavesNoUnnamedStatement(t *testing.T) {
 		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
 	})
 }
+
+// Some drivers count a statement as prepared once they have sent its Parse, and others prepare it again.
+func TestRefusedStatementCanBeUsedOrPreparedAgain(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
+		const refused = "P a SELECT 1 / count(*) FROM pg_am WHERE false | B a | E | P b TABLE keyless | B b | E | " +
+			"P i INSERT INTO keyless DEFAULT VALUES | P z selec | S"
+		type step struct{ messages, code string }
+		cases := [][]step{
+			{{"B a | E | S", "22012"}, {"B b | E | S", ""}, {"B b | E | B b | E | S", ""}, {"B i | E | S", ""}, {"B i | E | S", ""}},
+			{{"B z | E | S", "42601"}, {"B b | E | S", ""}},
+			{{"P a TABLE keyless | B a | E | S", ""}, {"B a | E | S", ""}, {"P a TABLE keyless | S", "42P05"}},
+			{{"B a | E | S", "22012"}, {"P a TABLE keyless | B a | E | S", ""}},
+			{{"P b TABLE missing | S", "42P01"}, {"B b | E | S", "26000"}},
+			{{"P - TABLE missing | P b SELECT 2 | S", "42P01"}, {"B b | E | S", "26000"}},
+			{{"Q PREPARE a AS SELECT 2", ""}, {"B a | E | S", ""}},
+			{{"Q DEALLOCATE b", ""}, {"B b | E | S", "26000"}},
+			{{"P - DEALLOCATE b | B | E | S", ""}, {"B b | E | S", "26000"}},
+			{{"Q DEALLOCATE ALL", ""}, {"B b | E | S", "26000"}},
+			{{"Q TABLE keyless; DEALLOCATE ALL", ""}, {"B b | E | S", "26000"}},
+			{{"Q DISCARD ALL", ""}, {"B b | E | S", "26000"}},
+		}
+		clients := make([]*harness.Client, len(cases))
+		for i := range clients {
+			clients[i] = s.proxied.Dial(t)
+		}
+		holders := fillPool(t, s)
+		for _, c := range clients {
+			harness.Must(t, c.Send(parseMessages(t, refused)))
+		}
+		for _, c := range clients {
+			expectEnding(t, c.Receive(), "53300", "I")
+		}
+		for _, holder := range holders {
+			holder.MustQuery(t, "COMMIT")
+		}
+		for i, steps := range cases {
+			for _, step := range steps {
+				if replies := clients[i].Do(parseMessages(t, step.messages)); replies.Code() != step.code || replies.Broken() {
+					t.Errorf("case %d, %s: want %q, got:\n%v", i, step.messages, step.code, replies)
+				}
+			}
+		}
+	})
+}
