@@ -6,6 +6,7 @@ Control: a plain statement is refused in its place.
 import contextlib
 
 import psycopg
+
 from rig import CONTROL, expect, main
 
 
