@@ -12,3 +12,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
 | `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |
+| `wrong-login-trigger-commits-after-pause` | Not traced. The trigger likely fires in the look-up backend that checks the login, which a pause does not hold |
