@@ -54,7 +54,7 @@ func (s *session) answerCleanUp(sql []byte) bool {
 	for i := range commands {
 		s.cleanUp(&commands[i])
 	}
-	s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
+	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return true
 }
 

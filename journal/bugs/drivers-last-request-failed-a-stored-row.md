@@ -12,5 +12,6 @@ answered resets, and nothing answered the Sync.
 
 A model testing that fix found a third such request (`wrong-drain-fails-psycopg-insert-that-evicts-a-statement`): psycopg drops its oldest prepared statement
 within an `execute`. It does so by a Query, by the extended protocol or by Close, depending on its version and libpq's. All three are answered now.
+Another saw that such an answer called a lost transaction idle. It stays failed until its `ROLLBACK` (`TestLostTransactionStaysFailedUntilItsRollback`).
 
 **Tests.** `TestDrainAnswersTheNextRequestInsteadOfClosing` in `test/operation`, and `TestSessionDoesNotOutliveASettingThatNoHintKnew` in `test/sessions`. Each gained these requests.

@@ -51,6 +51,19 @@ func TestLostRequestIsToldWhatItMayHaveDone(t *testing.T) {
 	})
 }
 
+// A driver that took the transaction for ended would report its commit without sending one.
+func TestLostTransactionStaysFailedUntilItsRollback(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "BEGIN; TABLE t")
+		cutReplies(r, "doomed", 'C', faultlink.Nothing)
+		harness.Must(t, c.Send(parseMessages(t, "Q INSERT INTO keyless SELECT 'doomed' | Q DEALLOCATE ALL | Q ROLLBACK")))
+		if replies := c.Receive(); !slices.Equal(replies.Lines("ReadyForQuery"), []string{"E", "E", "I"}) {
+			t.Errorf("got:\n%v", replies)
+		}
+	})
+}
+
 func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
