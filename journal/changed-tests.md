@@ -302,3 +302,9 @@ Checked up to `bfafd30` by a model that wrote none of them, by reading unless a 
 | The known issue `wrong-upserts-of-one-key-share-an-xmin` is gone | Rightly. Its case only counted the transaction IDs that were used, and the brief asks for shared commits. Each `xmin` that a client can see has one content, and an insert that returns or stores the ID passes through |
 | The known issue `wrong-flush-makes-transaction-deadlock-victim` aims at a shorter moment | Its demand is the same |
 | All others | They only gain cases or lines, or pass on a new argument |
+
+## Changed when the spacing of polls was undone
+
+| Change | Reason |
+|---|---|
+| `TestManySettingsOnALockedTableLeaveBackendsFree` is gone | Its fix [timed valid rows out](bugs/spaced-polls-timed-rows-out.md) and was undone. Its demand is now the known issue `hang-many-settings-on-a-locked-table-slow-other-tables`. Nobody else has checked this change |

@@ -116,7 +116,7 @@ func (c *Client) Finish() *Result {
 		return &c.result
 	}
 	for c.collect(); c.result.Outcome == replan; c.collect() {
-		if c.row.setBack() {
+		if !c.row.excused && c.row.setBack() {
 			c.runAlone(reasonChanging)
 			break
 		}
@@ -250,6 +250,9 @@ func (c *Client) collect() {
 	}
 }
 
+// A row behind blocked ones may need the same lock, which shows only when it is tried. So such rows cannot excuse each other for longer than this.
+const maxLockExcuse = 500 * time.Millisecond
+
 // extend gives more time to a row that is not stored, if alone it would not have run out, and reports whether it did.
 func (c *Client) extend(stop *Result) bool {
 	w, row := &c.waiter, &c.row
@@ -257,11 +260,18 @@ func (c *Client) extend(stop *Result) bool {
 	if q := row.queue.Load(); stop == stopTimedOut && row.lost == 0 && row.blockedAt == 0 && !row.reprieved && q != nil {
 		row.lost, row.reprieved = max(0, q.waitsTill.load()-c.engine.now()), true
 	}
+	if row.behindLock {
+		row.lost = min(row.lost, maxLockExcuse-row.extended)
+		if row.blockedAt != 0 && c.engine.now() >= row.blockedAt+row.heldFor { // alone it would have waited too
+			row.lost = 0
+		}
+	}
 	switch {
 	case stop == stopOverdue && row.stalled: // it was sent in time, and alone it would have outlasted the stall
 		w.limit(c.engine.now() + c.engine.config.ParkTimeout)
 	case stop == stopTimedOut && row.lost > 0:
 		w.timeout, row.deadline = w.timeout+row.lost, row.deadline+row.lost
+		row.extended, row.excused = row.extended+row.lost, row.behindLock
 		w.limit(w.limitAt)
 	default:
 		return false

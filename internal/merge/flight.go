@@ -210,13 +210,13 @@ func (f *flight) excuse(sent []*row, result *flush.Result, began time.Duration) 
 	if !f.faulted {
 		return
 	}
-	now := f.engine.now()
+	now, toLock := f.engine.now(), f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
 	for _, r := range f.rows {
 		if r.flight.Load() == f && (!result.Named || r != sent[result.First]) {
-			r.lose(began, now)
+			r.lose(began, now, toLock)
 		}
 	}
-	f.queue.excuse(began, now)
+	f.queue.excuse(began, now, toLock)
 }
 
 // recover does what the recovery of a flush says.

@@ -7,7 +7,6 @@ import (
 	"unique"
 
 	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -43,9 +42,8 @@ const (
 
 // queues holds a bounded number of queues. Those that it drops keep working for the clients that hold them.
 type queues struct {
-	mu       sync.Mutex
-	byKey    map[queueKey]*queue
-	lockPoll time.Duration // the latest that is planned
+	mu    sync.Mutex
+	byKey map[queueKey]*queue
 }
 
 func (e *Engine) queueFor(key queueKey) *queue {
@@ -103,11 +101,11 @@ func (q *queue) withdraw(r *row) bool {
 }
 
 // excuse notes that the parked rows have lost the given span to another row's fault.
-func (q *queue) excuse(from, till time.Duration) {
+func (q *queue) excuse(from, till time.Duration, toLock bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, e := range q.rows.Parked() {
-		e.Row.lose(from, till)
+		e.Row.lose(from, till, toLock)
 	}
 }
 
@@ -188,22 +186,10 @@ func (q *queue) putBack(rows []*row, how again) (abandoned []*row) {
 		q.rows.Return(entries, now+maxRetryPause)
 	case afterLock:
 		q.locked = true
-		q.rows.Return(entries, q.engine.nextLockPoll(now))
+		q.rows.Return(entries, now+retryPause)
 	}
 	q.advance(now)
 	return abandoned
-}
-
-// nextLockPoll returns when a queue should try its locked table again. Each role and each set of settings has
-// a queue, so their polls are spaced to leave half of the backends to other tables.
-func (e *Engine) nextLockPoll(now time.Duration) time.Duration {
-	const longest = ticketLapses * 9 / 10
-	spacing := 2 * flush.LockWait / time.Duration(e.load.maxFlights())
-	all := &e.queues
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.lockPoll = min(max(all.lockPoll+spacing, now+retryPause), now+longest)
-	return all.lockPoll
 }
 
 // advance starts a flight if one is due. The caller holds q.mu.

@@ -32,6 +32,8 @@ type row struct {
 	blockedIn   string        // the server's context for that wait
 	lostTill    time.Duration // see lose
 	reprieved   bool          // see Client.extend
+	behindLock  bool          // it has lost time to a blocked row
+	extended    time.Duration // what has been added to its client's timeout
 	setbacks    int           // see maxSetbacks
 
 	attempt
@@ -48,6 +50,7 @@ type attempt struct {
 	screened bool
 	stalled  bool          // its client's time ran out in a flush that a stalled server has then rolled back
 	lost     time.Duration // to other rows' faults, which does not count towards its client's timeout
+	excused  bool          // it ended only for its timeout to be extended, which is no setback
 	accuser  plan.Guards   // that has turned it away
 	contests int
 	turns    turns
@@ -61,7 +64,8 @@ type attempt struct {
 }
 
 // lose adds a span to the row's lost time, as far as that has not been counted.
-func (r *row) lose(from, till time.Duration) {
+func (r *row) lose(from, till time.Duration, toLock bool) {
+	r.behindLock = r.behindLock || toLock
 	r.lost += max(0, till-max(from, r.arrived, r.lostTill))
 	r.lostTill = max(r.lostTill, till)
 }
@@ -145,7 +149,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks, r.blockedAt = nil, nil, nil, flush.Original{}, nil, 0, 0, 0
-	r.blockedIn, r.reprieved = "", false
+	r.blockedIn, r.reprieved, r.behindLock, r.extended = "", false, false, 0
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

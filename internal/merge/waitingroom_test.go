@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
@@ -111,35 +112,63 @@ func TestRowParkedBehindBlockedOnesDoesNotTimeOut(t *testing.T) {
 	}
 }
 
-// Each set of settings has a queue of its own, which polls its locked table by itself.
-func TestManySettingsOnALockedTableLeaveBackendsFree(t *testing.T) {
-	const settings = 240
+// All rows need one lock, so none has lost anything to the others. The clock is the model's.
+func TestRowsBehindOneLockKeepTheirTimeouts(t *testing.T) {
+	const timeout = time.Second
+	for _, c := range []struct {
+		rows int
+		late time.Duration
+	}{{20, 2 * firstTurn}, {300, 700 * time.Millisecond}, {2000, 700 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := newDatabase(1, 4), time.Now()
+			d.lockedTill = func(int) time.Time { return began.Add(2 * timeout) }
+			d.fixed *= 10
+			e := newNode(t, d, 24)
+			var (
+				wg    sync.WaitGroup
+				wrong atomic.Int64
+			)
+			for n := 1; n <= c.rows; n++ {
+				wg.Go(func() {
+					r := newModelClient(e).insertNumber(n, timeout)
+					if took := time.Since(began); r.Outcome != Refused || r.Err.Code != wire.CodeCancelled || took < timeout || took > timeout+c.late {
+						if wrong.Add(1) == 1 {
+							t.Errorf("one of %d rows has the outcome %d after %v: %v", c.rows, r.Outcome, took, r.Err)
+						}
+					}
+				})
+			}
+			wg.Wait()
+			time.Sleep(time.Minute) // for the timers that are left
+		})
+	}
+}
+
+// Each set of settings has a queue of its own, which polls its locked table by itself. The clock is the model's.
+func TestManySettingsGetInSoonAfterTheirTableIsFree(t *testing.T) {
+	const settings, timeout = 200, 2 * time.Second
 	synctest.Test(t, func(t *testing.T) {
-		d, free := newDatabase(1, 4), time.Now().Add(10*time.Second)
-		d.tableLocked = func(n int) bool { return n <= settings && time.Now().Before(free) }
+		d, free := newDatabase(1, 4), time.Now().Add(timeout*3/4)
+		d.tableLocked = func(int) bool { return time.Now().Before(free) }
 		e := newNode(t, d, 24)
-		var wg sync.WaitGroup
+		var (
+			wg     sync.WaitGroup
+			failed atomic.Int64
+		)
 		for n := 1; n <= settings; n++ {
 			c := newModelClient(e)
 			in := c.scopes.plain.Value()
 			c.SetSession(in.login, backend.Settings{}.With("work_mem", strconv.Itoa(1000+n)), in.dialect)
 			d.plan(t, c)
 			wg.Go(func() {
-				if r := c.insertNumber(n, 0); r.Outcome != Committed || time.Since(free) > ticketLapses {
-					t.Errorf("row %d has the outcome %d, %v after the lock has gone", n, r.Outcome, time.Since(free))
+				if c.insertNumber(n, timeout).Outcome != Committed {
+					failed.Add(1)
 				}
 			})
 		}
-		time.Sleep(2 * time.Second) // until each has met the lock
-		for c, n := newModelClient(e), settings+1; time.Now().Before(free); n++ {
-			began := time.Now()
-			if r := c.insertNumber(n, 0); r.Outcome != Committed || time.Since(began) > 2*flush.LockWait {
-				t.Errorf("another table's row has the outcome %d after %v", r.Outcome, time.Since(began))
-				break
-			}
-			time.Sleep(10 * time.Millisecond)
+		if wg.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of %d rows failed, although the lock ended well within their timeout", failed.Load(), settings)
 		}
-		wg.Wait()
 		time.Sleep(time.Minute) // for the timers that are left
 	})
 }

@@ -12,6 +12,5 @@ Case: `hang-locked-table-with-many-forms-starves-others`. Found by a model testi
 
 **Test.** `TestFormsOfALockedTableWaitTogether` in test/merging.
 
-**Each role and each set of settings** still had a poll of its own: with 240 of them, an insert into another table took 400 ms. A node now spaces all such polls so that they
-take half of its flush backends at most, and that insert takes 1 ms. So many queues notice the lock's end up to 0.9 s late. `TestManySettingsOnALockedTableLeaveBackendsFree` in
-internal/merge shows it. A version of it with a real server passed without the fix on a busy machine.
+**Left.** Each role, and each set of settings, still polls for itself: with 240 of them and 24 backends, an insert into another table takes 400 ms
+(`hang-many-settings-on-a-locked-table-slow-other-tables`). Spacing the polls [did more harm](spaced-polls-timed-rows-out.md).
