@@ -1,18 +1,16 @@
-# A merged row lost a notice from an extension
+# A merged row loses a notice from an extension
 
-Found by a model that read the manual's limits.
+Open. Case: `wrong-merged-row-loses-an-extensions-notice`. Found by a model that read the manual's limits.
 
-**How it showed.** 20 clients inserted `POINT(200 100)` as a `geography`. Directly each was told that its coordinates had been coerced. Merged, none was.
+**How it shows.** 20 clients insert `POINT(200 100)` as a `geography`. Directly each is told that its coordinates have been coerced. Those whose rows merge are not.
 
-**Cause.** A notice has no owner in a statement of several rows, and the functions that may send one were [known by name](merged-row-lost-a-notice.md).
+**Cause.** A notice has no owner in a statement of several rows, and the functions that may send one are [known by name](merged-row-lost-a-notice.md).
 
-**Fix.** A flush that may run an extension's C code, in a function or a type's input, reads its rows' replies before it commits. A notice rolls it back, and
-the row is found and runs alone, like a bad one. `citext` reads its values with the server's own code, and does not count.
+**Tried, and undone.** In `239eae5`, a flush that might run an extension's C code, in a function or a type's input, read its rows' replies before it committed.
+A notice rolled it back, and the row was found and ran alone. That relayed the notices, at 0.72 and 0.77 of the old rate in two pairs of runs with 100 clients.
 
-**Cost.** A round trip for each such flush, during which it holds its keys. On a busy machine, two pairs of runs with 100 clients gave 0.72 and 0.77 of the old rate.
+But the flush held its keys while it waited for its node, also for types that send no notice. A model testing merging paused a loaded node 60 times, with an `hstore` or `ltree`
+column. 32 pauses caught a flush that held keys, against none before. On PostgreSQL 15, direct clients then waited for those keys until the node resumed.
+A lost notice is the milder bug. `TestFlushWithAnExtensionsTypeCommitsWithoutItsNode` in test/faults fails with that round trip. The test of the notices went with it, and the case takes its place.
 
-**Test.** `TestExtensionsNoticesReachTheirOwnClients` in test/merging. A run of 14,632 such rows, with links cut and backends ended three times a second, lost and doubled none.
-
-At first a server's timeout in that round trip looked like a lost backend, so that after a long stall the row got 53000. `TestRowWaitsForAServerThatStallsBeforeItsNotices` in test/faults shows it.
-
-**Tried.** On paper, a statement for each row. A notice from a parameter's input would then have the context of the flush's parameter, and not of the client's literal.
+**Tried on paper.** A statement for each row. A notice from a parameter's input would then have the context of the flush's parameter, and not of the client's literal.

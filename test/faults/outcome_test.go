@@ -106,14 +106,39 @@ func TestRowWaitsForAServerThatStallsBeforeItsCommit(t *testing.T) {
 
 func TestRowWaitsForAServerThatStallsForLong(t *testing.T) { stallBeforeCommit(t, longAbsence, 'S') }
 
-// A flush with an extension's type reads its rows' replies before it sends the Sync. The server stops before it has run the row.
-func TestRowWaitsForAServerThatStallsBeforeItsNotices(t *testing.T) {
-	stallBeforeCommit(t, longAbsence, 'E', "CREATE EXTENSION cube; ALTER TABLE plain ADD c cube")
+// The server stops before it has run the row.
+func TestRowWaitsForAServerThatStallsBeforeItsInsert(t *testing.T) {
+	stallBeforeCommit(t, longAbsence, 'E')
 }
 
-func stallBeforeCommit(t *testing.T, length time.Duration, unread byte, schema ...string) {
+// A flush that asked for its rows' replies before its Sync would hold their keys for as long as its node is paused.
+func TestFlushWithAnExtensionsTypeCommitsWithoutItsNode(t *testing.T) {
 	eachOwnServer(t, nil, func(r *rig) {
-		r.db.Exec(r, schema...)
+		r.db.Exec(r, "CREATE EXTENSION cube; ALTER TABLE plain ADD c cube")
+		client := r.dial()
+		r.awaitMerging(client)
+		var flush atomic.Pointer[faultlink.Link]
+		var asked atomic.Bool
+		rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+			if len(tokensIn(m)) > 0 {
+				flush.Store(m.Link)
+			}
+			if m.Link == flush.Load() && m.Is(faultlink.ToServer, 'H') {
+				asked.Store(true)
+			}
+			return m.Link == flush.Load() && m.Is(faultlink.ToServer, 'S')
+		}, faultlink.Action{})
+		r.setRule(rule)
+		r.expect(r.send(client, insertPlain), acknowledged)
+		if r.awaitLink(hit); asked.Load() {
+			r.Errorf("the flush waited for its node between its rows and its commit")
+		}
+		r.audit()
+	})
+}
+
+func stallBeforeCommit(t *testing.T, length time.Duration, unread byte) {
+	eachOwnServer(t, nil, func(r *rig) {
 		client := r.dial()
 		r.awaitMerging(client)
 		var flush atomic.Pointer[faultlink.Link]

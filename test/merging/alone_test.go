@@ -76,3 +76,32 @@ func TestBadRowsNeedNoSession(t *testing.T) {
 		}
 	})
 }
+
+// Each of a waiting row's turns tests a short sequence. One that locked it before the table would deadlock with the migration.
+func TestWaiterLocksItsTableBeforeItsSequence(t *testing.T) {
+	const schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+		CREATE TABLE t (id serial, k int, p int REFERENCES parent)`
+	eachNamed(t, map[string]string{"a rewrite": "ALTER TABLE t ALTER id TYPE bigint", "an index": "CREATE INDEX ON t (k)"}, func(t *testing.T, change string) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			row := numbered("INSERT INTO t (k, p) VALUES ($1, 1)")
+			s.crowd(s.proxied(), 1).warm(row)
+			holder := s.hold("SELECT FROM parent FOR UPDATE")
+			client := s.send(s.proxied(), row(0))
+			harness.Eventually(t, "the row to wait alone", func() bool { return s.waiters() > 0 })
+			migration := s.hold(change)
+			var sequenceLocks []string
+			harness.Eventually(t, "a wait for the table that is longer than a batch's", func() bool {
+				sequenceLocks = s.watcher.MustQuery(t, `WITH l AS (SELECT l.* FROM pg_locks l JOIN pg_database d ON d.oid = database AND datname = current_database())
+					SELECT (SELECT count(*) FROM l WHERE pid = w.pid AND relation = 't_id_seq'::regclass) FROM l w
+					WHERE relation = 't'::regclass AND mode = 'RowExclusiveLock' AND waitstart < now() - interval '500 ms'`)
+				return len(sequenceLocks) > 0
+			})
+			if sequenceLocks[0] != "0" {
+				t.Fatal("the row holds the sequence while it waits for the table")
+			}
+			migration.MustQuery(t, "ALTER SEQUENCE t_id_seq AS bigint; COMMIT")
+			holder.MustQuery(t, "COMMIT")
+			expect(t, client, "")
+		})
+	})
+}

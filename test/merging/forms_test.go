@@ -147,29 +147,3 @@ want merges 22023`)
 	harness.Must(t, err)
 	c.stage(t, withExtension(t, "postgis")).run(c)
 }
-
-// Each of these notices comes from C code: for a parameter, for a literal, and from a function.
-func TestExtensionsNoticesReachTheirOwnClients(t *testing.T) {
-	t.Parallel()
-	const schema = "schema CREATE SCHEMA gis; CREATE EXTENSION postgis SCHEMA gis\n"
-	for name, text := range map[string]string{
-		"input": `table v gis.geography
-params*4 POINT(1 2)
-params ~POINT(200 100) ;; POINT(3 4) ;; ~POINT(300 1)
-literals 'POINT(1 #)' ;; ~'POINT(200 #)'`,
-		"a function": `table v int
-literals*4 gis.ST_SRID(gis.ST_SetSRID(gis.ST_MakePoint(1, #), 4326))
-literals ~gis.ST_SRID(gis.ST_SetSRID(gis.ST_MakePoint(1, #), -5))`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, err := parseCase(schema + text + "\nwant merges")
-			harness.Must(t, err)
-			s := c.stage(t, withExtension(t, "postgis"))
-			s.run(c)
-			if r := s.compare(c.inserts, true); !strings.Contains(fmt.Sprint(r.replies), "NoticeResponse") {
-				t.Errorf("no row drew a notice:\n%v", r.replies)
-			}
-		})
-	}
-}

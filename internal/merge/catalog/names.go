@@ -51,7 +51,6 @@ type Type struct {
 	Element      uint32
 	Usable       bool // the role may name it
 	Receives     bool // it has a binary input
-	OwnInput     bool // its input is not code of the server's, as that of citext is
 	CastFromText bool // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
 	CastFromChar bool // there is a cast from char
 	Labels       []string

@@ -49,7 +49,6 @@ SELECT pg_catalog.json_build_object(
       'element', CASE WHEN typcategory = 'A' THEN typelem::int8 END,
       'base', typbasetype::int8, 'modifier', typtypmod, 'notNull', typnotnull,
       'receives', typreceive <> 0::oid,
-      'ownInput', (SELECT lanname <> 'internal' FROM pg_catalog.pg_proc p, pg_catalog.pg_language l WHERE p.oid = typinput AND l.oid = prolang),
       'usable', pg_catalog.has_schema_privilege(typnamespace, 'USAGE'),
       'castFromText', EXISTS (
         SELECT FROM pg_catalog.pg_cast WHERE castsource IN ('pg_catalog.text'::regtype, 'pg_catalog.varchar'::regtype)

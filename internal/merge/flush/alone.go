@@ -62,9 +62,6 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if lockWait <= longestWaits {
 		p.limitTime()
 	}
-	if shape.short { // each attempt draws again
-		p.query(&shape.ample, step{role: forCheck, table: shape.Table, testsSequences: true})
-	}
 	if shape.Plan.DropsCache {
 		p.call(&dropSequences)
 	}
@@ -75,6 +72,10 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 		p.set("statement_timeout", milliseconds(r.Own.Timeout))
 	} else if lockWait > longestWaits || r.Own.Retried { // after a timeout it would wait in its session, out of sight
 		p.set("statement_timeout", milliseconds(limit))
+	}
+	if shape.short { // each attempt draws again
+		p.parseOnly(shape.lock.SQL) // the test locks the sequence, which an insert does only once it has the table
+		p.query(&shape.ample, step{role: forCheck, table: shape.Table, testsSequences: true})
 	}
 	if r.Own.SearchPath != "" {
 		p.set("search_path", []byte(r.Own.SearchPath))
@@ -138,12 +139,12 @@ func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 	}
 	v := Verdict{End: batch.RolledBack, Err: f.err}
 	e, refused := wire.Refusal(f.err)
-	if !refused || f.step.role != forRows {
+	if !refused || f.step.role != forRows && f.step.role != forLock {
 		return v
 	}
 	v.Waited = isLockWait(e) || e.Code == wire.CodeCancelled
 	switch simple := r.Own.Simple; {
-	case !checked:
+	case !checked, f.step.role == forLock:
 	case !f.bound && inClass(e, classData, classIntegrity) && (simple || f.step.parses == nil):
 		v.Refusal, v.Unbound, r.Sequences = e, true, r.Sequences[:0]
 	case !f.bound || after.failure != nil:

@@ -92,7 +92,7 @@ func (b *Backend) Rest() {
 	clear(p.values[:cap(p.values)])
 	clear(p.steps)
 	clear(p.claimed)
-	p.job, p.rows, p.tables, p.noticed = nil, nil, p.tables[:0], nil
+	p.job, p.rows, p.tables = nil, nil, p.tables[:0]
 }
 
 // lose marks the connection as lost. The result is never a *wire.Error.

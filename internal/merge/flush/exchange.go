@@ -48,9 +48,9 @@ func (p *program) runHarmless() *failure {
 }
 
 // pause sends what has been queued and reads its replies. The transaction stays open unless that fails.
-func (p *program) pause(patience time.Duration) *failure {
+func (p *program) pause() *failure {
 	p.out = wire.AppendEmpty(p.out, wire.MsgFlush)
-	if _, err := p.exchange(patience); err != nil {
+	if _, err := p.exchange(p.patience()); err != nil {
 		return cmp.Or(p.current.failure, &failure{err: p.backend.lose(err)}) // the server's own word, as on a timeout, comes first
 	}
 	if p.current.failure != nil {

@@ -14,7 +14,6 @@
 package flush
 
 import (
-	"slices"
 	"time"
 
 	"pgcarpool/internal/merge/batch"
@@ -81,11 +80,6 @@ func (b *Backend) Flush(job *Job) Result {
 	}
 	for i := range p.pieces {
 		p.encode(&p.pieces[i])
-	}
-	if slices.ContainsFunc(p.shapes, func(s shaped) bool { return s.Plan.Noisy }) {
-		if failure := p.awaitNotices(); failure != nil {
-			return p.rolledBack(failure)
-		}
 	}
 	p.conclude(p.tables, readReport)
 	p.sync()

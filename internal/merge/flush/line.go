@@ -40,7 +40,7 @@ func (b *Backend) AwaitLock(s *Shape, wait, now time.Duration) error {
 	p.call(&readCommitted)
 	p.waitLong(min(wait, b.patience.Other/2), func() { p.parseOnly(s.lock.SQL) })
 	p.limitTime()
-	if failure := p.pause(p.patience()); failure != nil {
+	if failure := p.pause(); failure != nil {
 		return failure.err
 	}
 	b.lockedSince = began
@@ -69,7 +69,8 @@ func (b *Backend) letGo() {
 	}
 	p := &b.program
 	if p.begin(); b.inBlock {
-		p.rollBack()
+		p.parseUnnamed([]byte("ROLLBACK"), nil, step{})
+		p.out = wire.AppendExecute(new(wire.Bind).Append(p.out), "", 0)
 	}
 	b.inBlock, b.lockedSince, b.lost = false, time.Time{}, p.runHarmless() != nil
 }

@@ -99,7 +99,7 @@ func (b *Backend) Describe(sql string, declared []uint32) (*Description, error) 
 		case typ == wire.MsgRowDescription:
 			d.Fields, err = wire.DecodeRowDescription(body)
 		case typ == wire.MsgErrorResponse, typ == wire.MsgNoticeResponse:
-			if e := wire.DecodeError(body); !isLog(e) {
+			if e := wire.DecodeError(body); e.Severity != "LOG" && e.Severity != "DEBUG" {
 				refusal = e
 			}
 		}

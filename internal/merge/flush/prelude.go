@@ -41,7 +41,7 @@ func (p *program) prelude() *failure {
 		}
 	}
 	began := time.Now()
-	if failure := p.pause(p.patience()); failure != nil {
+	if failure := p.pause(); failure != nil {
 		return failure
 	}
 	if p.preludeTook = time.Since(began); p.preludeTook > latePrelude {

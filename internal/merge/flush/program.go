@@ -41,7 +41,6 @@ type program struct {
 	waits       time.Duration // that the statements since the last test of its age could add up to
 	aged        time.Duration // its transaction, before it had any rows
 	preludeTook time.Duration
-	noticed     *failure // see notices.go
 	bind        wire.Bind
 	scratch     []byte
 	worked      time.Duration
@@ -96,7 +95,7 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 
 func (p *program) begin() {
 	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
-	p.waits, p.worked, p.clock.current, p.noticed = 0, 0, BaseZone, nil
+	p.waits, p.worked, p.clock.current = 0, 0, BaseZone
 	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
 }
 
@@ -129,12 +128,6 @@ func (p *program) query(statement *Statement, s step, params ...[]byte) {
 
 // call queues a statement whose result does not matter.
 func (p *program) call(statement *Statement, params ...[]byte) { p.query(statement, step{}, params...) }
-
-// rollBack queues the end of a transaction that must not commit.
-func (p *program) rollBack() {
-	p.parseUnnamed([]byte("ROLLBACK"), nil, step{})
-	p.out = wire.AppendExecute(new(wire.Bind).Append(p.out), "", 0)
-}
 
 // sync ends a transaction.
 func (p *program) sync() {
@@ -181,7 +174,7 @@ func (p *program) handle(typ byte, body []byte) (err error) {
 
 // notice gives a row the notices of its own execution. One that comes earlier may be about the statement before.
 func (p *program) notice(s *step, body []byte) {
-	switch p.hear(s, body); {
+	switch {
 	case s.role == forCommit:
 		if notice := wire.DecodeError(body); backend.UndurableNotice(notice) {
 			p.current.uncertain = fmt.Errorf("the commit is not replicated: %w", notice)

@@ -62,8 +62,6 @@ type Plan struct {
 	ZonedLater bool
 	// OwnOnly says that each row needs a statement of its own.
 	OwnOnly bool
-	// Noisy says that a row may draw a notice from an extension's C code.
-	Noisy bool
 
 	// Guards lists the guards that exist for this plan.
 	Guards Guards

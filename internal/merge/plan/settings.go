@@ -94,15 +94,9 @@ func (b *builder) temporalOID(oid uint32) bool {
 	return oid == timestamptzOID || t != nil && (b.temporal(t) || b.innermost(t).Kind == catalog.KindComposite)
 }
 
-// noteNotices finds the plans whose rows may draw a notice, which has no owner in a statement of several.
+// noteNotices finds the plans whose rows may draw a notice, which has an owner only in a statement of the row's own.
 func (b *builder) noteNotices() {
 	b.plan.OwnOnly = b.plan.OwnOnly || slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return warnsOfLongWords(f.Name) })
-	for _, f := range b.Names.Functions { // an operator or a cast of an extension's comes with its types
-		b.plan.Noisy = b.plan.Noisy || f.Asked != "" && f.Native && !f.BuiltIn && f.Effect() != catalog.Fresh
-	}
-	for _, t := range b.Names.Types {
-		b.plan.Noisy = b.plan.Noisy || t.OwnInput
-	}
 }
 
 func warnsOfLongWords(function string) bool { return strings.HasSuffix(function, "to_tsvector") }
