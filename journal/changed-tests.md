@@ -307,4 +307,22 @@ Checked up to `bfafd30` by a model that wrote none of them, by reading unless a 
 
 | Change | Reason |
 |---|---|
-| `TestManySettingsOnALockedTableLeaveBackendsFree` is gone | Its fix [timed valid rows out](bugs/spaced-polls-timed-rows-out.md) and was undone. Its demand is now the known issue `hang-many-settings-on-a-locked-table-slow-other-tables`. Nobody else has checked this change |
+| `TestManySettingsOnALockedTableLeaveBackendsFree` is gone | Its fix [timed valid rows out](bugs/spaced-polls-timed-rows-out.md) and was undone. Its demand is now the known issue `hang-many-settings-on-a-locked-table-slow-other-tables` |
+
+## Changed after `bfafd30`
+
+Checked by a model that wrote none of them, by reading unless a run is named. This covers the section above.
+
+| Change | Verdict |
+|---|---|
+| `compareUnstalled` plays a round of `TestCases`, `TestDDL` or `TestDDLInPairs` up to five times, if it took over 500 ms and merged too little | The old tests were wrong, since rows rightly run alone behind a stalled study. As strict for answers, which are compared in every round. **Weaker** for a form's first rows: the next round finds the study done, so a node whose studies always took over a second would pass |
+| `TestSlowStudyTimesOutNoRow` tries a new node after 57014 | The old test checked speed. Stricter in that the study must have been held, and any other error still fails it at once. **Weaker:** it passes a node that times such a row out only now and then |
+| `TestLockedKeysTimeOutNoOtherUpsert` wants each free row answered within 250 ms | Stricter. The clock is the model's, and it passed 30 runs |
+| `TestKeysMadeOfTheTimeDoNotCollide` repeats a round that lost one or two rows and merged none | The old test was wrong, since rows that pass through collide as direct ones do. As strict wherever a row merges. 0.1.0 still fails it, on 18, with 15 to 30 of 64 rows stored |
+| The known issue `wrong-lastval-outlives-a-sequence-dropped-in-its-query` draws and drops in a procedure | Rightly. Its old play fails before `8c6555e` and passes now, and a script demands it. The new play fails on both builds |
+| The known issue `wrong-lastval-fails-beside-setval` has one more play | No demand is lost. But **that play was right before `8c6555e`,** and now gets 55000. It is [the cost of that fix](bugs/lastval-outlived-its-end-in-a-query.md) |
+| The known issue `loss-setting-made-by-a-new-cast` no longer names operators | Only its description changed. A script demands the direct answer for a new operator |
+| The adapted copy of `wrong-haproxy-drops-cancels-and-logins-while-a-table-is-locked` puts its nodes into both backends of the example | The original could no longer fill in the example. The load and the demands are the same |
+| The adapted copy of `crash-early-cancel-of-set-panics-the-session` cancels at every write, for four texts | The original can no longer reach its moment. The copy asks for more, but was **weaker** at finding the panic: in 1 of 6 runs on `a6f031b`. A second copy is the original with its `SET` inside a `DO`. That fails 5 of 5 runs there, and passes 5 of 5 now, on 15 and on 18 |
+| `TestManySettingsOnALockedTableLeaveBackendsFree` and `TestExtensionsNoticesReachTheirOwnClients` are gone | **Both were right,** and their fixes were undone. Each demand is now a known issue, whose case fails |
+| `TestRowWaitsForAServerThatStallsBeforeItsNotices` became `TestRowWaitsForAServerThatStallsBeforeItsInsert`, with no extension's column | As strict: the stall and the demand are the same, and the round trip that the column caused is gone. `TestFlushWithAnExtensionsTypeCommitsWithoutItsNode` fails a build that has it |
