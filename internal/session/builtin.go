@@ -132,7 +132,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.UnlockAll: // every login may call it, but not every role
 		return !s.knows(roleSetting) && !s.knows(userSetting)
 	case classify.Deallocate:
-		return only && s.statements.Get(c.Name.Bytes()) != nil
+		return only && (s.statements.Get(c.Name.Bytes()) != nil || s.statements.Refused(c.Name) != nil)
 	case classify.ResetAll:
 		return s.isPristine(false)
 	case classify.DiscardAll:

@@ -123,7 +123,9 @@ func (l *link) noteResult(o *op, tag []byte) {
 		l.open |= changed | l.innerInsert(o, verb)
 	case "MERGE", "EXPLAIN":
 		l.open |= commanded | l.innerInsert(o, verb)
-	case "SELECT", "FETCH", "MOVE", "DECLARE", "COPY":
+	case "DECLARE": // a held cursor runs within the commit, so the raise cannot call the transaction clean
+		l.open |= queried | raisedRead | l.innerInsert(o, verb)
+	case "SELECT", "FETCH", "MOVE", "COPY":
 		l.open |= queried | l.innerInsert(o, verb)
 	default: // CALL, DO and DDL
 		if l.open |= commanded; o.splits {

@@ -290,7 +290,8 @@ func (s *session) settleBetween(d doubts) error {
 	if err := s.settle(d, s.link.mark); err != nil {
 		return err
 	}
-	s.link.query(begin, op{hidden: true, asked: true})
+	// An error would undo SET LOCAL, but not the modes that a chain has passed on.
+	s.link.query(append(begin, "; COMMIT AND CHAIN"...), op{hidden: true, asked: true})
 	_, err := s.takeAnswer()
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"sync/atomic"
+	"strings"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
@@ -89,6 +90,7 @@ var commits = []struct{ before, messages string }{
 	{"BEGIN; INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
 	{"BEGIN; INSERT INTO staging VALUES (1); INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
 	{"", "P - SELECT skip() | B | E | S"},
+	{"BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT skip()", "Q COMMIT"},
 	{"", "Q SELECT skip()"},
 	{"", "Q SELECT skip_parsed()"},
 	{"", "Q DO $$ BEGIN PERFORM skip(); END $$"},
@@ -298,6 +300,10 @@ func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T)
 				}
 				expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only; SHOW transaction_deferrable", commit.modes...)
 				c.MustQuery(t, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED") // it has no snapshot yet
+				if strings.Contains(commit.messages, "CHAIN") {
+					c.Query("SELECT 1 / 0")
+					expectValues(t, c, "ROLLBACK AND CHAIN; SHOW transaction_isolation", commit.modes[0])
+				}
 				c.MustQuery(t, "ROLLBACK")
 			}
 		}

@@ -102,6 +102,9 @@ func TestRefusedStatementCanBeUsedOrPreparedAgain(t *testing.T) {
 		for _, c := range clients {
 			expectEnding(t, c.Receive(), "53300", "I")
 		}
+		// psycopg evicts a statement within a call that has stored its row, so that must need no backend.
+		expectEnding(t, clients[0].Query("DEALLOCATE z"), "", "I")
+		expectEnding(t, clients[2].Do(harness.Extended("DEALLOCATE z")), "", "I")
 		for _, holder := range holders {
 			holder.MustQuery(t, "COMMIT")
 		}
