@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"sync/atomic"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
@@ -22,6 +22,7 @@ CREATE UNLOGGED TABLE staging (k int);
 CREATE PROCEDURE store_and_note() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(); COMMIT; INSERT INTO staging VALUES (1); END $$;
 CREATE FUNCTION skip() RETURNS void LANGUAGE sql AS $$ INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING $$;
 CREATE FUNCTION skip_parsed() RETURNS void BEGIN ATOMIC INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING; END;
+CREATE FUNCTION skip_later() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM skip(); END $$;
 CREATE PROCEDURE skip_and_commit() LANGUAGE plpgsql AS $$ BEGIN PERFORM store(), skip(); COMMIT; END $$;
 CREATE FUNCTION store_large() RETURNS oid RETURN lo_from_bytea(0, 'a');
 CREATE FUNCTION remark() RETURNS void LANGUAGE plpgsql AS $$ BEGIN COMMENT ON TABLE staging IS 'a'; END $$;
@@ -90,7 +91,7 @@ var commits = []struct{ before, messages string }{
 	{"BEGIN; INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
 	{"BEGIN; INSERT INTO staging VALUES (1); INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT"},
 	{"", "P - SELECT skip() | B | E | S"},
-	{"BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT skip()", "Q COMMIT"},
+	{"BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT skip_later()", "Q COMMIT"},
 	{"", "Q SELECT skip()"},
 	{"", "Q SELECT skip_parsed()"},
 	{"", "Q DO $$ BEGIN PERFORM skip(); END $$"},
