@@ -22,10 +22,13 @@ def case(site):
 
     for _ in range(8):
         threading.Thread(target=work, args=(node.wire(replication="database"),), daemon=True).start()
-    time.sleep(1)
-    before = int(server.value("TABLE beat"))
-    reply = node.wire(database="pgcarpool").send(Query("PAUSE")).read(timeout=15)
-    expect(reply.ok, f"PAUSE gave {reply!r} in 15 s, and {int(server.value('TABLE beat')) - before} more writes were committed")
+    console = node.wire(database="pgcarpool")
+    for _ in range(8):  # a pause settles if it finds a moment with no writer
+        time.sleep(1)
+        before = int(server.value("TABLE beat"))
+        reply = console.send(Query("PAUSE")).read(timeout=15)
+        expect(reply.ok, f"PAUSE gave {reply!r} in 15 s, and {int(server.value('TABLE beat')) - before} more writes were committed")
+        console.must("RESUME")
 
 
 main(case)
