@@ -31,7 +31,8 @@ var (
 // tableMaker makes up one table of a mixture, and statements for it.
 type tableMaker struct {
 	*generator
-	table string
+	table   string
+	rounded bool // the column seen keeps only milliseconds
 }
 
 var firstTableNames = regexp.MustCompile(`\bt(\b|_)`)
@@ -45,8 +46,11 @@ func (m tableMaker) rename(sql string) string {
 	return strings.Join(pieces, "'")
 }
 
-func (m tableMaker) schema() []string {
-	schema := append(m.generator.schema(), "ALTER TABLE t ADD made "+pick(m.generator, timeColumns[:2])+", ADD seen "+pick(m.generator, timeColumns))
+func (m *tableMaker) schema() []string {
+	schema := m.generator.schema()
+	made, seen := pick(m.generator, timeColumns[:2]), pick(m.generator, timeColumns)
+	m.rounded = strings.HasPrefix(seen, "timestamptz(3)")
+	schema = append(schema, "ALTER TABLE t ADD made "+made+", ADD seen "+seen)
 	for i, sql := range schema {
 		schema[i] = m.rename(sql)
 	}
@@ -61,7 +65,11 @@ func (m tableMaker) template() template {
 		tp.head, tp.moreValues = strings.TrimSuffix(tp.head, ")")+", seen)", ", "+pick(g, timeValues)
 	}
 	if g.chance(40) {
-		tp.tail = " RETURNING " + pick(g, timeResults)
+		result := pick(g, timeResults)
+		if m.rounded && result == "made = seen" { // true once in a thousand rows, on any connection
+			result = "seen = seen::timestamptz(3)"
+		}
+		tp.tail = " RETURNING " + result
 		if g.hasID && g.chance(50) {
 			tp.tail += ", id"
 		}
@@ -148,7 +156,7 @@ func TestGeneratedMixtures(t *testing.T) { eachSeed(t, runMixtures) }
 
 func runMixtures(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
 	random := rand.New(rand.NewPCG(seed, 2))
-	makers := []tableMaker{{&generator{Rand: random}, "t"}, {&generator{Rand: random}, "u"}}
+	makers := []tableMaker{{generator: &generator{Rand: random}, table: "t"}, {generator: &generator{Rand: random}, table: "u"}}
 	schema := slices.Concat(makers[0].schema(), makers[1].schema())
 	if makers[0].role != makers[1].role { // rows of two roles share nothing
 		schema = append(schema, "GRANT ALL ON u, t TO writer; GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO writer")
