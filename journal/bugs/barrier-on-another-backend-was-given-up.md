@@ -9,6 +9,8 @@ A process that waits for a standby does not notice that.
 
 **Fix.** Behind a Flush, the client's own backend runs the barrier, for as long as it takes. A look-up that is given up is cancelled.
 
+**Cost.** Such a request waits for an absent standby without a bound, as a direct commit does. A barrier that is given up costs one cancel request. Not timed.
+
 **Tests.** `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend` and `TestBarrierThatIsGivenUpLeavesNoProcess` in test/sessions.
 
 **Left.** `wrong-commit-and-begin-gets-08007-while-standby-is-away`: if the client's backend has gone on to other work, the wait is still bounded.

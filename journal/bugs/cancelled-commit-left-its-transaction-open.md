@@ -8,4 +8,6 @@ Case: `wrong-cancelled-commit-leaves-psycopg2-stuck`. Found by a model testing d
 
 **Fix.** When a message of the proxy's own fails just ahead of a `COMMIT`, the proxy rolls back before it answers.
 
+**Cost.** One round trip, and only for a `COMMIT` that has failed.
+
 **Test.** `TestCommitThatFailsEndsItsTransaction` in test/sessions.

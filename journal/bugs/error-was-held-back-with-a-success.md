@@ -8,4 +8,6 @@ Case: `hang-pipeline-error-after-a-success-is-held-back`. Found by a model runni
 
 **Fix.** An error sends all replies, as it does on the server.
 
+**Cost.** None: the same replies leave earlier.
+
 **Test.** `TestSuccessLeavesWithTheErrorBehindIt` in test/sessions.

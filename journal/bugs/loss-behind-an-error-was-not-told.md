@@ -8,4 +8,6 @@ Case: `wrong-session-ends-unannounced-after-ordinary-error`. Found by a model's 
 
 **Fix.** Outside a transaction, the next request gets the loss as its error, which says that it has not run.
 
+**Cost.** The client's connection stays open until its next request. No backend is held meanwhile.
+
 **Test.** `TestLossBehindAnErrorIsToldToTheNextRequest` in test/sessions.

@@ -8,4 +8,6 @@ Case: `hang-rollback-waits-for-an-absent-standby`. Found by a model testing [the
 
 **Fix.** Only a statement that is sent alone, outside a block, counts.
 
+**Cost.** None: fewer requests wait for a barrier.
+
 **Test.** The rolled-back transactions in `TestNoSuccessLeavesBeforeItsCommitIsDurable`.

@@ -16,7 +16,7 @@
 | `TestStuckFlushReleasesItsLocks`, once, at a load average of 290 | The key was free after 21.2 s | A fault in the system | [Fixed](stuck-flush-was-looked-for-too-seldom.md) |
 | `TestStuckFlushReleasesItsLocks` and the drivers' `TestInserts`, once each, at a load average of 350 | The flush to be stuck never came; 39 of 40 rows merged | Inferred: a form's first row waits a second for its study, and then runs alone in its session | Both have the form studied first. Their demands are unchanged |
 | `TestCancelDuringAScrubIsForAStatementThatHasArrived`, once | No reply | The relay tells of a freeze before it applies it, so the test could resume the link first | It waits until the link is frozen |
-| `TestRowBehindStalledProbesIsRefusedInTime`, every time | Its set-up never got an answer ahead of the scrub | A simple Query with a call, here `count`, [now waits for the scrub's test](select-that-writes-was-taken-for-a-read.md) | Its query has no call. The stall, the limit and the demands are unchanged |
+| `TestRowBehindStalledProbesIsRefusedInTime`, every time | Its set-up never got an answer ahead of the scrub | A simple Query with a call, here `count`, [now waits for the scrub's test](select-that-writes-was-taken-for-a-read.md) | Its query has no call. When every simple Query came to wait for that test, it failed in the same way, and now uses the extended protocol. The stall, the limit and the demands are unchanged |
 | `TestScripts`, "dynamic SQL reaches a view that nothing names", once | The client lost its custom setting | A fault in the system | [Fixed](converted-backend-taken-for-new.md) |
 | Every test of `bench/audit`, once | A third to two thirds of the rows of direct connections had a time after their reply | Inferred, not reproduced: the machine's wall clock was being set, since the kernel logged a snapshot of the virtual machine in that minute. Rows are dated by the wall clock, and attempts by the monotonic one | The audit allows for the difference that the two clocks gained during the run, which is otherwise under a microsecond |
 | `TestScripts`, ten plays in one CI run, all on 15 | A form's first row was "not merged" | Inferred: its study outlasted the second that a row waits. With 32 plays at once, which want 70 cores, studies took up to 764 ms on 15 and 289 ms on 18; alone they take 10 to 50 | The test was wrong, since no first row is sure to merge. Such a play still has its replies compared, and is followed by another, which must merge. `make test` runs a third as many tests at once |
@@ -26,6 +26,17 @@
 | `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
 | `TestGeneratedMixtures`, seed 55, once in CI | `RETURNING made = seen` was true through the node, and false directly | `made` is `now()`, and `seen` is `now()` rounded to milliseconds. They are equal for one row in a thousand, on any connection | The test was wrong. On a rounded column it asks whether the value is rounded, which is what `false` stood for. Seeds and all other statements are unchanged |
 | `TestKeysMadeOfTheTimeDoNotCollide`, once, with `DO UPDATE` | 64 of 65 rows were stored | These rows pass through, and two transactions can begin in one microsecond: with four direct clients, 808 of 64,000 shared a time. One such pair in 16 has the same key | The test was wrong. A round that is short by one or two rows, and in which no row merged, is followed by another |
+
+## Reds that were no chance
+
+A fix caused each of these, in a full run that had it but not yet its follow-up.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestLiteralScripts`, on 15 and 18 | Once plans ended with their lease, a prepared `'now'` was read anew in each | [The client keeps its backend](prepared-literals-are-read-again.md) |
+| `TestCasesInPairs`, on 15 and 18 | It parks rows with `PAUSE`, which now holds a pinned client's insert too. The client with a temporary table got 57P03 | That pair, which is in no flush, is left to `TestCases` |
+| `TestFullPoolRefusesSessionsAndStillInserts` | It expected the statement behind a refused `BEGIN` to run, which was the bug | It demands 25P02, and rolls back |
+| `TestBackendsAreOpenedAndConfiguredWithoutASafeSnapshot` | The new `DISCARD ALL` of a login's check waited for a safe snapshot | It no longer does. The test is unchanged |
 
 ## Was a row sent again after its link broke?
 
