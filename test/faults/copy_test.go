@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,9 +74,9 @@ func (r *rig) cutCopy(c cut, n int) (last bool) {
 				rowsSent.Store(true)
 			}
 		}
-		// On a busy machine the first round can be too late for the second, or a statement can time out.
-		late := m.Is(faultlink.ToServer, 'S') && !rowsSent.Load() || m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("C57014\x00"))
-		if m.Link == victim.Load() && (failsCheck(m) || late) {
+		// On a busy machine the first round can be too late for the second.
+		late := m.Is(faultlink.ToServer, 'S') && !rowsSent.Load()
+		if m.Link == victim.Load() && (givesUp(m) || late) {
 			gaveUp.Store(true)
 		}
 		return rule(m)
@@ -122,7 +121,7 @@ func TestNodePausedBetweenRoundsOfCopy(t *testing.T) {
 		r.insertMerged(r.dial())
 		rule, hit := faultlink.Once(endsFirstRound, faultlink.Action{Then: faultlink.Freeze})
 		attempts := r.sendLargeBatch(rule)
-		link := r.awaitLink(hit)
+		link := r.awaitFreeze(hit)
 		resumeNode, start := r.pause(), time.Now()
 		resume := sync.OnceFunc(func() {
 			link.Resume()

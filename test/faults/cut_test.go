@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -72,7 +73,7 @@ func TestFlushCutAtEveryBoundary(t *testing.T) {
 // cutSharedFlush breaks a flush of several rows at its nth message, or at its
 // last if it has fewer, and reports whether that was the last.
 func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
-	harness.Eventually(r, "a cut of a flush that passes its check", func() bool {
+	harness.Eventually(r, "a cut of a flush that does not give up", func() bool {
 		var stale bool
 		last, stale = r.cutNextSharedFlush(c, n)
 		return !stale
@@ -80,16 +81,18 @@ func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
 	return last
 }
 
-// failsCheck reports whether m is the error with which a flush notices an automatic ANALYZE.
-func failsCheck(m faultlink.Message) bool {
-	return m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("the table changed or was analyzed"))
+var givingUp = regexp.MustCompile("the table changed or was analyzed|\x00C(57014|55P03)\x00")
+
+// givesUp reports whether m is the error with which a flush notices an automatic ANALYZE, or times out in a stall.
+func givesUp(m faultlink.Message) bool {
+	return m.Is(faultlink.ToClient, 'E') && givingUp.Match(m.Body)
 }
 
-// cutNextSharedFlush also reports whether the server had rolled the flush back, as it does after an automatic ANALYZE.
+// cutNextSharedFlush also reports whether the flush had given up by itself.
 func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 	var victim atomic.Pointer[faultlink.Link]
 	var seen atomic.Int64
-	var wasLast, failedCheck atomic.Bool
+	var wasLast, gaveUp atomic.Bool
 	var victims atomic.Pointer[[]string]
 	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
 		if m.Link != victim.Load() || m.Dir != c.dir {
@@ -104,8 +107,8 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 			return faultlink.Action{Stall: 10 * time.Millisecond} // rows gather behind it
 		case len(tokens) > 1 && victim.CompareAndSwap(nil, m.Link):
 			victims.Store(&tokens)
-		case m.Link == victim.Load() && failsCheck(m):
-			failedCheck.Store(true)
+		case m.Link == victim.Load() && givesUp(m):
+			gaveUp.Store(true)
 		}
 		return rule(m)
 	})
@@ -115,7 +118,7 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 			a.outcome()
 			if tokens := victims.Load(); tokens == nil || !slices.Contains(*tokens, a.token) {
 				r.expect(a, acknowledged)
-			} else if failedCheck.Load() { // if the node has read that error, it knows that the row is not stored
+			} else if gaveUp.Load() { // if the node has read that error, it knows that the row is not stored
 				r.expect(a, uncertain, acknowledged)
 			} else {
 				r.expect(a, uncertain)
@@ -127,7 +130,7 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 	})
 	r.awaitEnd(victim.Load())
 	r.awaitBackends(0, fmt.Sprint("pid = ", victim.Load().PID()))
-	if c.dir == faultlink.ToClient && !failedCheck.Load() {
+	if c.dir == faultlink.ToClient && !gaveUp.Load() {
 		// Sync had arrived, so this is the case in which a retry would duplicate.
 		stored := r.stored()
 		for _, token := range *victims.Load() {
@@ -136,11 +139,12 @@ func (r *rig) cutNextSharedFlush(c cut, n int) (last, stale bool) {
 			}
 		}
 	}
-	return wasLast.Load(), failedCheck.Load()
+	return wasLast.Load(), gaveUp.Load()
 }
 
 func TestReplayCutAtEveryBoundary(t *testing.T) {
 	eachCut(t, nil, func(r *rig, c cut) {
+		r.study(insertTimed)
 		for name, send := range lonePaths {
 			doubted := 0
 			for n := 0; ; n++ {

@@ -167,7 +167,7 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 		}, faultlink.Action{Then: faultlink.Freeze})
 		r.setRule(rule)
 		a := r.sendStep(client, func(string) harness.Step { return harness.Extended(query) })
-		probing = r.awaitLink(hit)
+		probing = r.awaitFreeze(hit)
 		select {
 		case <-a.done:
 			return true

@@ -27,22 +27,16 @@ func (r *rig) renewNode() {
 	r.proxy.Kill()
 	r.proxy.Start(r)
 	r.proxy.AwaitReady(r)
-	client := r.dial()
-	defer client.Close()
-	for _, sql := range []string{insertPlain, insertKeyed} {
-		if replies := client.Do(harness.Step{harness.Parse("", sql), harness.DescribeStatement(""), harness.Sync()}); replies.Failed() {
-			r.Fatal(replies)
-		}
-	}
+	r.study(insertPlain, insertKeyed)
 }
 
 // watchedFlush is what a relay sees of the next flush.
 type watchedFlush struct {
-	mu          sync.Mutex
-	link        *faultlink.Link
-	tokens      []string
-	ended       [2]bool // in each direction
-	failedCheck bool
+	mu     sync.Mutex
+	link   *faultlink.Link
+	tokens []string
+	ended  [2]bool // in each direction
+	gaveUp bool
 }
 
 // has notes m, and reports whether it is part of the flush.
@@ -57,7 +51,7 @@ func (f *watchedFlush) has(m faultlink.Message) bool {
 		return false
 	}
 	f.ended[m.Dir] = m.Is(faultlink.ToServer, 'S') || m.Is(faultlink.ToClient, 'Z')
-	f.tokens, f.failedCheck = append(f.tokens, tokensIn(m)...), f.failedCheck || failsCheck(m)
+	f.tokens, f.gaveUp = append(f.tokens, tokensIn(m)...), f.gaveUp || givesUp(m)
 	return true
 }
 
@@ -66,7 +60,7 @@ func TestMixedFlushCutAtEveryBoundary(t *testing.T) {
 	eachCut(t, nil, func(r *rig, c cut) {
 		r.renewNode()
 		r.cutEachMessage(c, 11, func(c cut, n int) (past bool) {
-			harness.Eventually(r, "a cut of a flush that has both rows and passes its check", func() (counts bool) {
+			harness.Eventually(r, "a cut of a flush that has both rows and does not give up", func() (counts bool) {
 				if past, counts = r.cutMixedFlush(c, n); !counts {
 					r.renewNode()
 				}
@@ -96,16 +90,16 @@ func (r *rig) cutMixedFlush(c cut, n int) (past, counts bool) {
 		r.awaitEnd(<-hit)
 	}
 	flush.mu.Lock()
-	link, tokens, failedCheck := flush.link, slices.Clone(flush.tokens), flush.failedCheck
+	link, tokens, gaveUp := flush.link, slices.Clone(flush.tokens), flush.gaveUp
 	flush.mu.Unlock()
 
-	counts = !failedCheck
+	counts = !gaveUp
 	for _, a := range attempts {
 		inFlush := slices.Contains(tokens, a.token)
 		switch counts = counts && inFlush; {
 		case past || !inFlush:
 			r.expect(a, acknowledged)
-		case failedCheck: // the node may know that nothing was stored
+		case gaveUp: // the node may know that nothing was stored
 			r.expect(a, acknowledged, uncertain)
 		default:
 			r.expect(a, uncertain)

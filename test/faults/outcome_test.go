@@ -150,7 +150,7 @@ func stallBeforeCommit(t *testing.T, length time.Duration, unread byte) {
 		}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 		r.setRule(rule)
 		a := r.send(client, insertPlain)
-		link := r.awaitLink(hit)
+		link := r.awaitFreeze(hit)
 		reached := map[byte]string{'S': "backend_xid IS NOT NULL", 'E': "xact_start IS NOT NULL AND starts_with(query, 'INSERT')"}[unread]
 		r.awaitBackends(1, reached+" AND wait_event = 'ClientRead'")
 		r.stall(length, link.Resume)

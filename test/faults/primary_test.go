@@ -133,9 +133,10 @@ func silencePrimary(t *testing.T, send func(*rig, *harness.Client, faultlink.Rul
 		r := newRig(t, harness.Newest(t))
 		idle, writer := r.newIdler(), r.dial()
 		r.insertMerged(writer)
+		r.study(insertTimed)
 		rule, hit := faultlink.Once(func(faultlink.Message) bool { return true }, faultlink.Action{Then: faultlink.Freeze})
 		replayed := send(r, r.dial(), rule)
-		frozen := r.awaitLink(hit)
+		frozen := r.awaitFreeze(hit)
 		if acknowledges {
 			undo := r.stallDatabase()
 			merged := r.send(writer, insertPlain)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
@@ -26,6 +27,7 @@ const (
 	allRows      = "(SELECT token, id FROM plain UNION ALL SELECT token, id FROM keyed UNION ALL SELECT token, id FROM ending) t"
 	insertEnding = "INSERT INTO ending (token) VALUES ($1) RETURNING id"
 	insertPlain  = "INSERT INTO plain (token) VALUES ($1) RETURNING id"
+	insertTimed  = "INSERT INTO plain (token, at) VALUES ($1, $2) RETURNING id"
 	insertKeyed  = "INSERT INTO keyed (token, key) VALUES ($1, $2) RETURNING id"
 )
 
@@ -211,11 +213,28 @@ func (r *rig) expectCode(a *attempt, codes ...string) {
 // insertMerged checks that a plain insert succeeds, and does so in a flush.
 func (r *rig) insertMerged(c *harness.Client) {
 	r.Helper()
-	a := r.send(c, insertPlain)
+	sent, a := time.Now(), r.send(c, insertPlain)
 	r.expect(a, acknowledged)
-	if route := r.route(a); len(route) == 0 || !route[len(route)-1].IsFlush() {
+	switch route := r.route(a); {
+	case len(route) > 0 && route[len(route)-1].IsFlush():
+	case time.Since(sent) >= time.Second && strings.Contains(fmt.Sprint(r.console().Rows(r, "SHOW SHAPES")), "not been studied"):
+		r.awaitMerging(c) // a row waits no longer for a study that the machine has stalled
+	default:
 		r.Fatalf("%s was not sent in a flush", a.token)
 	}
+}
+
+// study has the node study forms, and sends no row. A form's first row waits only a second for that.
+func (r *rig) study(forms ...string) {
+	r.Helper()
+	client := r.dial()
+	defer client.Close()
+	for _, sql := range forms {
+		if replies := client.Do(harness.Step{harness.Parse("", sql), harness.DescribeStatement(""), harness.Sync()}); replies.Failed() {
+			r.Fatal(replies)
+		}
+	}
+	harness.Eventually(r, "the studies to end", func() bool { return r.proxy.Metrics(r).Sum("pgcarpool_backends_leased", `class="flush"`) == 0 })
 }
 
 // stored returns the IDs stored under each token.
@@ -264,6 +283,14 @@ func (r *rig) awaitLink(hit <-chan *faultlink.Link) *faultlink.Link {
 	return <-hit
 }
 
+// awaitFreeze is awaitLink for a rule that freezes its link. The relay tells of that before it does it.
+func (r *rig) awaitFreeze(hit <-chan *faultlink.Link) *faultlink.Link {
+	r.Helper()
+	link := r.awaitLink(hit)
+	harness.Eventually(r, "the link to freeze", link.Frozen)
+	return link
+}
+
 // awaitEnd waits until the relay has read all that was sent into a broken link.
 // A node can answer its clients before that.
 func (r *rig) awaitEnd(link *faultlink.Link) {
@@ -275,7 +302,7 @@ func (r *rig) awaitEnd(link *faultlink.Link) {
 // can have the word "now". The rule sees that backend's link from the row on.
 func (r *rig) sendAlone(c *harness.Client, rule faultlink.Rule) *attempt {
 	r.setRuleFrom(func(m faultlink.Message) bool { return m.Link.IsFlush() }, rule)
-	return r.send(c, "INSERT INTO plain (token, at) VALUES ($1, $2) RETURNING id", "now")
+	return r.send(c, insertTimed, "now")
 }
 
 // sendReplayed starts an insert that its session replays, because its sequence is

@@ -68,6 +68,12 @@ func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
 	return newStage(t, pg, c.schema, fewBackends...)
 }
 
+// play runs a test that demands merging on the case's stage.
+func (c testCase) play(t *testing.T, pg *harness.Postgres, test func(*stage)) {
+	t.Helper()
+	unstalled(t, func() *stage { return c.stage(t, pg) }, test)
+}
+
 // anyCPU picks one of the CPUs that this process may use.
 func anyCPU(t *testing.T) string {
 	var allowed unix.CPUSet

@@ -3,7 +3,6 @@ package merging
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -26,10 +25,14 @@ const (
 	exact expectation = "exact"
 )
 
-func (e expectation) check(t *testing.T, r *round, gathered bool) {
-	t.Helper()
+func (e expectation) check(s *stage, r *round, gathered bool) {
+	s.t.Helper()
+	report := s.lacks
+	if e == passes { // no stall makes a row merge
+		report = s.t.Errorf
+	}
 	if !e.isMet(r, gathered) {
-		t.Errorf("want %q (gathered: %v), got %s", e, gathered, r.summary())
+		report("want %q (gathered: %v), got %s", e, gathered, r.summary())
 	}
 }
 
@@ -48,20 +51,6 @@ func (e expectation) isMet(r *round, gathered bool) bool {
 		return merged == 0
 	default:
 		return e == exact
-	}
-}
-
-// compareUnstalled is compare for rows that must run as e says. They rightly run alone if the server stalls in their study
-// or their flush, so a round that is slow and falls short is followed by another. The answers are checked each time.
-func (s *stage) compareUnstalled(e expectation, inserts []insert, together bool) *round {
-	s.t.Helper()
-	const slow, tries = 500 * time.Millisecond, 5
-	for try := 1; ; try++ {
-		r := s.compare(inserts, together)
-		if e == passes || e.isMet(r, false) || r.took < slow || try == tries {
-			return r
-		}
-		s.t.Logf("a round took %v: %s", r.took, r.summary())
 	}
 }
 
@@ -93,7 +82,7 @@ func (c testCase) checkCodes(t *testing.T, r *round) {
 func TestCases(t *testing.T) {
 	t.Parallel()
 	eachCase(t, "cases", func(t *testing.T, pg *harness.Postgres, c testCase) {
-		c.stage(t, pg).run(c)
+		c.play(t, pg, func(s *stage) { s.run(c) })
 	})
 }
 
@@ -103,13 +92,13 @@ const gatherings = 3
 
 func (s *stage) run(c testCase) {
 	s.t.Helper()
-	c.how.check(s.t, s.compareUnstalled(c.how, c.inserts, true), false) // these waited for a plan, and may leave one at a time
-	r := s.compareUnstalled(c.how, c.inserts, false)
+	c.how.check(s, s.compare(c.inserts, true), false) // these waited for a plan, and may leave one at a time
+	r := s.compare(c.inserts, false)
 	c.checkCodes(s.t, r)
-	c.how.check(s.t, r, false)
-	r = s.compareUnstalled(c.how, c.inserts, true)
+	c.how.check(s, r, false)
+	r = s.compare(c.inserts, true)
 	for try := 1; try < gatherings && c.how == merges && r.biggest < 2; try++ {
-		r = s.compareUnstalled(c.how, c.inserts, true)
+		r = s.compare(c.inserts, true)
 	}
-	c.how.check(s.t, r, true)
+	c.how.check(s, r, true)
 }

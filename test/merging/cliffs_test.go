@@ -65,7 +65,7 @@ func (c *crowd) expectMerging(rows int, row rowMaker) {
 	before := c.s.metrics()
 	expectCodes(c.s.t, c.send(rows, row), nil)
 	if m := c.s.metrics().Since(before); m.Inserts("merged") < rows*95/100 || m.Flushes("committed") >= m.Inserts("merged") {
-		c.s.t.Errorf("of %d good rows, %d merged in %d flushes, %d were replayed and %d passed through",
+		c.s.lacks("of %d good rows, %d merged in %d flushes, %d were replayed and %d passed through",
 			rows, m.Inserts("merged"), m.Flushes("committed"), m.Inserts("replayed"), m.Inserts("passed"))
 	}
 }
@@ -157,7 +157,7 @@ func TestWorkingPlanOutlivesAFailedStudy(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if m := s.metrics().Since(before); m.Inserts("merged") != 8*64 {
-			t.Errorf("%d rows were replayed and %d passed through", m.Inserts("replayed"), m.Inserts("passed"))
+			s.lacks("%d rows were replayed and %d passed through", m.Inserts("replayed"), m.Inserts("passed"))
 		} else if m.Sum("pgcarpool_studies_total") == 0 {
 			t.Error("no study was tried")
 		}
@@ -323,7 +323,7 @@ func TestBatchesGrowAgainAfterBadRows(t *testing.T) {
 		before := s.metrics()
 		expectCodes(t, c.abreast(good), nil)
 		if m := s.metrics().Since(before); m.Inserts("merged") != len(c.clients) || m.Flushes("committed") > 10 {
-			t.Errorf("of 100 rows, %d merged in %d flushes", m.Inserts("merged"), m.Flushes("committed"))
+			s.lacks("of 100 rows, %d merged in %d flushes", m.Inserts("merged"), m.Flushes("committed"))
 		}
 	}, fewBackends...)
 }
@@ -363,10 +363,12 @@ func TestSkippedRowsAreNotRunTwice(t *testing.T) {
 		schema := []string{"CREATE TABLE t (id bigserial, k int UNIQUE, " + c[0] + "); INSERT INTO t (k) SELECT generate_series(1, 6000)"}
 		eachStage(t, schema, func(t *testing.T, s *stage) {
 			const rows = 5000
-			before := s.count("SELECT last_value FROM t_id_seq")
+			before, began := s.count("SELECT last_value FROM t_id_seq"), time.Now()
 			expectCodes(t, s.crowd(s.proxied(), 50).send(rows, numbered("INSERT INTO t (k) VALUES ($1) ON CONFLICT "+c[1])), nil)
-			if drawn := s.count("SELECT last_value FROM t_id_seq") - before; drawn > rows*13/10 {
-				t.Errorf("%d rows drew %d IDs", rows, drawn)
+			// After each rest, of three seconds in the end, the node tries a hundred rows, and each client may have one more.
+			rests := int(time.Since(began) / (3 * time.Second))
+			if drawn := s.count("SELECT last_value FROM t_id_seq") - before; drawn > rows*13/10+150*rests {
+				s.lacks("%d rows drew %d IDs in %v", rows, drawn, time.Since(began))
 			}
 		})
 	})

@@ -23,11 +23,12 @@ func TestDDL(t *testing.T) {
 			for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
 				t.Run(when+" at "+isolation, func(t *testing.T) {
 					t.Parallel()
-					s := c.stage(t, pg)
-					flushes.check(t, s.compareUnstalled(flushes, inserts, false), false)
-					r := s.meetChange(inserts, c.change, during)
-					c.checkCodes(t, r)
-					c.how.check(t, r, false)
+					c.play(t, pg, func(s *stage) {
+						flushes.check(s, s.compare(inserts, false), false)
+						r := s.meetChange(inserts, c.change, during)
+						c.checkCodes(t, r)
+						c.how.check(s, r, false)
+					})
 				})
 			}
 		}

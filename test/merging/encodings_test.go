@@ -50,9 +50,11 @@ func TestBadRowsOfEachKindInEachEncoding(t *testing.T) {
 					return send(batch(nil)).counted.Sum("pgcarpool_flushed_rows_total", encoding) > 0
 				})
 				for range 2 {
-					if r := send(batch(&bad)); r.stores() != 34 || r.replies[4].Code() != bad.code || r.counted.Inserts("merged") != 34 {
-						t.Errorf("want 34 rows merged and two with %s, got %v and %s", bad.code, r.codes(), r.summary())
+					r := send(batch(&bad))
+					if r.stores() != 34 || r.replies[4].Code() != bad.code {
+						t.Errorf("want 34 rows stored and two with %s, got %v and %s", bad.code, r.codes(), r.summary())
 					}
+					s.expectMerged(r.counted, 34)
 				}
 			}, fewBackends...)
 		})

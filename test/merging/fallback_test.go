@@ -24,9 +24,7 @@ func TestOrphanIsIsolatedWhenItsGuardFails(t *testing.T) {
 		for i, client := range s.gather(s.proxied(), steps...) {
 			expect(t, client, codes[i])
 		}
-		if merged := s.metrics().Inserts("merged"); merged != rows {
-			t.Errorf("%d of %d good rows were merged", merged, rows)
-		}
+		s.expectOnlyMerged(rows)
 	}, fewBackends...)
 }
 
@@ -62,11 +60,11 @@ func TestMergingStopsWhenRowSecurityStartsToApply(t *testing.T) {
 		s.admin("CREATE ROLE " + role + " LOGIN BYPASSRLS")
 		client := s.dial(s.proxied(), role)
 		client.MustQuery(t, "INSERT INTO t VALUES (1)")
+		s.expectOnlyMerged(1)
+		before := s.metrics()
 		s.admin("ALTER ROLE " + role + " NOBYPASSRLS")
 		client.MustQuery(t, "INSERT INTO t VALUES (2)")
-		if merged := s.metrics().Inserts("merged"); merged != 1 {
-			t.Errorf("%d rows were merged, want only the first", merged)
-		}
+		s.expectMerged(s.metrics().Since(before), 0)
 	})
 }
 
@@ -78,7 +76,7 @@ func TestLongLiteralMergesInEveryClause(t *testing.T) {
 		client.MustQuery(t, fmt.Sprintf(upsert, "short", long))
 		s.expectOnlyMerged(2)
 		if studies := s.studies(); studies != 1 { // a literal that stayed in the form would be kept with its plan
-			t.Errorf("the two statements cost %d studies", studies)
+			s.lacks("the two statements cost %d studies", studies)
 		}
 	})
 }

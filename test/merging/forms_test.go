@@ -18,7 +18,7 @@ func (s *stage) wantFewStudies(limit, rows int, row func(i int) (*harness.Client
 		expect(s.t, client, "")
 	}
 	if merged := s.metrics().Inserts("merged"); s.studies() > limit || merged < rows*9/10 {
-		s.t.Errorf("%d rows cost %d studies, and %d were merged", rows, s.studies(), merged)
+		s.lacks("%d rows cost %d studies, and %d were merged", rows, s.studies(), merged)
 	}
 }
 
@@ -59,7 +59,7 @@ func TestPathsThatLeadToOneTableShareAStudyAndABatch(t *testing.T) {
 		for i := range 6 {
 			inserts = append(inserts, statement{sql: sql, session: []string{path(100 + i)}}.with())
 		}
-		merges.check(t, s.compare(inserts, true), true)
+		merges.check(s, s.compare(inserts, true), true)
 	}, fewBackends...)
 }
 
@@ -145,5 +145,5 @@ literals 'SRID=4326;POINT(1 #)' ;; 'SRID=4326;POINT(1 #)'::gis.geometry
 literals*2 gis.ST_SetSRID(gis.ST_MakePoint(1.5, #), 4326) ;; gis.ST_GeomFromText('POINT(1 #)', 4326)
 want merges 22023`)
 	harness.Must(t, err)
-	c.stage(t, withExtension(t, "postgis")).run(c)
+	c.play(t, withExtension(t, "postgis"), func(s *stage) { s.run(c) })
 }

@@ -28,7 +28,10 @@ func TestLastValuesOfASequenceAreNotWasted(t *testing.T) {
 		eachStage(t, []string{"CREATE TABLE t (k int, id " + end.column + ")"}, func(t *testing.T, s *stage) {
 			c, row := s.crowd(s.proxied(), 96), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
 			c.warm(row)
-			s.admin(fmt.Sprintf("DELETE FROM t; SELECT setval('t_id_seq', %d)", end.last))
+			// The table has room, or flushes could time out on each other as they extend it, while they may still waste IDs.
+			s.admin(fmt.Sprintf("INSERT INTO t OVERRIDING SYSTEM VALUE SELECT 0, 0 FROM generate_series(1, %d); DELETE FROM t", 5*end.left))
+			s.admin("VACUUM (TRUNCATE off) t")
+			s.admin(fmt.Sprintf("SELECT setval('t_id_seq', %d)", end.last))
 			made := append(c.send(end.left-50, row), c.abreast(row)...)
 			codes := map[string]int{}
 			for _, e := range made {

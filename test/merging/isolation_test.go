@@ -70,8 +70,10 @@ func TestBadRowsAreIsolatedCheaply(t *testing.T) {
 				}
 				after := s.metrics()
 				flushes, replayed := int(after.Since(before).Sum("pgcarpool_flushes_total")), after.Inserts("replayed")
-				if refused != bad || replayed > bad+1 || flushes > 2*bad+2 {
-					t.Errorf("%d of %d bad rows were refused, at a cost of %d replays and %d flushes", refused, bad, replayed, flushes)
+				if refused != bad {
+					t.Errorf("%d of %d bad rows were refused", refused, bad)
+				} else if replayed > bad+1 || flushes > 2*bad+2 {
+					s.lacks("%d bad rows cost %d replays and %d flushes", bad, replayed, flushes)
 				}
 			}, fewBackends...)
 		})

@@ -104,11 +104,14 @@ func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
 }
 
 func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
-	for name, c := range map[string]struct{ hold, meanwhile string }{
-		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT"},
+	for name, c := range map[string]struct {
+		hold, meanwhile string
+		alone           func(*stage) int
+	}{
+		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT", (*stage).waiters},
 		// A cancel has the SQLSTATE of a statement_timeout.
 		"a slow row": {"LOCK t", "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'" +
-			" AND application_name = 'pgcarpool flush'"},
+			" AND application_name = 'pgcarpool flush'", func(s *stage) int { return s.metrics().Inserts("replayed") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
@@ -122,14 +125,14 @@ func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 				held := upsert(20_000)
 				harness.Eventually(t, "its flush to give up", func() bool {
 					s.admin(c.meanwhile)
-					return s.metrics().Inserts("replayed")+s.waiters() == 1
+					return c.alone(s) == 1
 				})
 				holder.MustQuery(t, "COMMIT")
 				expect(t, held, "")
 				expect(t, upsert(100_000), "")
 				expect(t, upsert(20_000), "")
 				if m := s.metrics(); m.Inserts("merged") != 3 || m.Inserts("replayed") != 1 {
-					t.Errorf("%d merged and %d replayed, want all but the second merged", m.Inserts("merged"), m.Inserts("replayed"))
+					s.lacks("%d merged and %d replayed, want all but the second merged", m.Inserts("merged"), m.Inserts("replayed"))
 				}
 			})
 		})

@@ -122,9 +122,7 @@ func TestWideResultsPassThrough(t *testing.T) {
 				inserts = append(inserts, statement{sql: sql}.with(k))
 			}
 			for _, together := range []bool{true, false, true} {
-				if r := s.compare(inserts, together); r.counted.Inserts("merged") != len(inserts)-1 {
-					t.Errorf("want all but the wide row to merge, got %s", r.summary())
-				}
+				s.expectMerged(s.compare(inserts, together).counted, len(inserts)-1) // all but the wide row
 			}
 		}, fewBackends...)
 	})

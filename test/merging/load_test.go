@@ -100,10 +100,33 @@ func (l *load) finish(allowed ...string) (acknowledged int) {
 // expectOnlyMerged checks that no row needed a statement of its own.
 func (s *stage) expectOnlyMerged(acknowledged int) {
 	s.t.Helper()
-	if m := s.metrics(); m.Inserts("merged") != acknowledged {
-		s.t.Errorf("of %d good rows, %d were merged, %d replayed and %d passed through",
-			acknowledged, m.Inserts("merged"), m.Inserts("replayed"), m.Inserts("passed"))
+	s.expectMerged(s.metrics(), acknowledged)
+}
+
+// expectMerged checks that just so many rows were counted as merged.
+func (s *stage) expectMerged(m harness.Metrics, rows int) {
+	s.t.Helper()
+	if merged := m.Inserts("merged"); merged > rows {
+		s.t.Errorf("%d rows were merged, want only %d", merged, rows)
+	} else if merged < rows {
+		s.lacks("of %d good rows, %d were merged, %d replayed and %d passed through", rows, merged, m.Inserts("replayed"), m.Inserts("passed"))
 	}
+}
+
+// eachLoad runs test, which returns how many rows were acknowledged, on two nodes. Flushes that run side by side wait for each
+// other to extend the table, and a row that waits 25 ms for that rightly runs alone. So all rows must merge only where they take turns.
+func eachLoad(t *testing.T, schema []string, test func(*testing.T, *stage) int) {
+	t.Parallel()
+	t.Run("many flushes", func(t *testing.T) {
+		eachStage(t, schema, func(t *testing.T, s *stage) {
+			if rows, merged := test(t, s), s.metrics().Inserts("merged"); merged < rows*9/10 {
+				s.lacks("only %d of %d rows were merged", merged, rows)
+			}
+		})
+	})
+	t.Run("one flush at a time", func(t *testing.T) {
+		eachStage(t, schema, func(t *testing.T, s *stage) { s.expectOnlyMerged(test(t, s)) }, fewBackends...)
+	})
 }
 
 func (s *stage) expectNone(what, sql string) {
@@ -114,19 +137,19 @@ func (s *stage) expectNone(what, sql string) {
 }
 
 func TestAnalyzeCausesNoReplays(t *testing.T) {
-	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
+	eachLoad(t, []string{loadTable}, func(t *testing.T, s *stage) int {
 		l := s.startLoad(32, loadInsert, s.proxied())
 		for range 20 {
 			s.admin("ANALYZE t")
 			s.admin("VACUUM t")
 			l.advance(100)
 		}
-		s.expectOnlyMerged(l.finish())
+		return l.finish()
 	})
 }
 
 func TestWaitingAlterTableCausesNoReplays(t *testing.T) {
-	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
+	eachLoad(t, []string{loadTable}, func(t *testing.T, s *stage) int {
 		const clients = 32
 		l := s.startLoad(clients, loadInsert, s.proxied())
 		reader := s.direct.Dial(t)
@@ -139,7 +162,7 @@ func TestWaitingAlterTableCausesNoReplays(t *testing.T) {
 		reader.MustQuery(t, "COMMIT")
 		expect(t, alter, "")
 		l.advance(500)
-		s.expectOnlyMerged(l.finish())
+		return l.finish()
 	})
 }
 
@@ -171,20 +194,21 @@ func TestTriggerComesAndGoesUnderLoad(t *testing.T) {
 }
 
 func TestColumnIsRetypedUnderLoad(t *testing.T) {
-	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
+	eachLoad(t, []string{loadTable}, func(t *testing.T, s *stage) int {
 		l := s.startLoad(16, loadInsert, s.proxied())
 		// Going back to int keeps a mark of whether the text had its zeros.
 		s.changeUnderLoad(l, append(slices.Repeat([]string{
 			"ALTER TABLE t ALTER v TYPE text",
 			"ALTER TABLE t ALTER v TYPE int USING CASE v WHEN '007' THEN -7 ELSE v::int END",
 		}, 5), "ALTER TABLE t ALTER v TYPE text")...)
-		s.expectOnlyMerged(l.finish())
+		acknowledged := l.finish()
 		s.expectNone("rows were read as the column's former type", "t WHERE (era % 2 = 1) <> (v IN ('007', '-7'))")
+		return acknowledged
 	})
 }
 
 func TestTableIsReplacedUnderLoad(t *testing.T) {
-	eachStage(t, []string{"CREATE TABLE t (id bigserial, token int, v int, era int DEFAULT 0)"}, func(t *testing.T, s *stage) {
+	eachLoad(t, []string{"CREATE TABLE t (id bigserial, token int, v int, era int DEFAULT 0)"}, func(t *testing.T, s *stage) int {
 		l := s.startLoad(16, loadInsert, s.proxied())
 		var changes []string
 		for i := range 8 { // the old table refuses rows from now on, and stays readable through the new one
@@ -192,20 +216,20 @@ func TestTableIsReplacedUnderLoad(t *testing.T) {
 				ALTER TABLE t%[1]d ADD CHECK (false) NO INHERIT NOT VALID, INHERIT t`, i))
 		}
 		s.changeUnderLoad(l, changes...)
-		s.expectOnlyMerged(l.finish())
+		return l.finish()
 	})
 }
 
 func TestPartitionsAreAddedUnderLoad(t *testing.T) {
 	schema := []string{loadTable + " PARTITION BY LIST (era); CREATE TABLE t0 PARTITION OF t FOR VALUES IN (0)"}
-	eachStage(t, schema, func(t *testing.T, s *stage) {
+	eachLoad(t, schema, func(t *testing.T, s *stage) int {
 		l := s.startLoad(16, loadInsert, s.proxied())
 		var changes []string
 		for i := range 10 {
 			changes = append(changes, fmt.Sprintf("CREATE TABLE t%d PARTITION OF t FOR VALUES IN (%[1]d)", i+1))
 		}
 		s.changeUnderLoad(l, changes...)
-		s.expectOnlyMerged(l.finish())
+		return l.finish()
 	})
 }
 

@@ -79,7 +79,7 @@ func (s *stage) block(sql, hold, end string, first, blocked int) {
 	s.check("beside a blocker", r, true, func(i int) harness.Transcript { return s.alone(inserts[i]) })
 	// Among blocked rows a flush waits so briefly that it may take one slow batch mate for another of them.
 	if r.counted.Inserts("merged") < len(inserts)-blocked-min(1, blocked-1) {
-		t.Errorf("the batch mates did not merge: %s", r.summary())
+		s.lacks("the batch mates did not merge: %s", r.summary())
 	}
 }
 
@@ -150,21 +150,20 @@ func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
 	for _, blocked := range []int{0, 20, rows - 1} {
 		t.Run(fmt.Sprint("row ", blocked), func(t *testing.T) {
 			eachStage(t, lockSchema, func(t *testing.T, s *stage) {
-				expect(t, s.send(s.proxied(), harness.Extended(upsert, 599, 0)), "")
+				s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return harness.Extended(upsert, 599, 0) })
 				holder := s.direct.Dial(t)
 				holder.MustQuery(t, fmt.Sprintf("BEGIN; SELECT FROM t WHERE k = %d FOR UPDATE", 500+blocked))
 				var steps []harness.Step
 				for k := range rows {
 					steps = append(steps, harness.Extended(upsert, 500+k, 0))
 				}
-				clients := s.gather(s.proxied(), steps...)
-				before := s.metrics()
+				before, clients := s.metrics(), s.sendAbreast(steps...)
 				for _, client := range slices.Concat(clients[:blocked], clients[blocked+1:]) {
 					expect(t, client, "")
 				}
-				// One flush may have met the table lock just before its release. Halving would need five.
+				// One flush meets the lock, and a second names the row. Halving would need five.
 				if lost := s.metrics().Since(before).Flushes("rolled_back"); lost > 2 {
-					t.Errorf("one blocked row cost its batch %d flushes", lost)
+					s.lacks("one blocked row cost its batch %d flushes", lost)
 				}
 				holder.MustQuery(t, "COMMIT")
 				expect(t, clients[blocked], "")

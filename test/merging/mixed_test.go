@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
@@ -45,9 +47,11 @@ func TestDDLInPairs(t *testing.T) {
 		for when, during := range map[string]bool{"before the flush": false, "during the flush": true} {
 			t.Run(when, func(t *testing.T) {
 				t.Parallel()
-				s, pair := c.stage(t, pg), c.inserts[:min(len(c.inserts), 2)]
-				flushes.check(t, s.compareUnstalled(flushes, pair, false), false)
-				s.meetChange(pair, c.change, during)
+				pair := c.inserts[:min(len(c.inserts), 2)]
+				c.play(t, pg, func(s *stage) {
+					flushes.check(s, s.compare(pair, false), false)
+					s.meetChange(pair, c.change, during)
+				})
 			})
 		}
 	})
@@ -96,21 +100,36 @@ func ask(role, sql string, then ...string) insert {
 	return in
 }
 
+// study has the node study the forms of simple queries, and sends no row. A node that has timed no flush takes all that is parked.
+func (s *stage) study(inserts []insert) {
+	s.t.Helper()
+	client := s.proxied().Dial(s.t)
+	for _, in := range inserts {
+		harness.Must(s.t, client.Send(harness.Step{harness.Parse("", in.step[0].(*pgproto3.Query).String), harness.DescribeStatement(""), harness.Sync()}))
+		expect(s.t, client, "")
+	}
+}
+
 func TestMixedTablesShareACommit(t *testing.T) {
 	schema := []string{`CREATE TABLE a (id bigserial, k int PRIMARY KEY); CREATE TABLE b (id bigserial, v text CHECK (v <> 'bad'));
 		CREATE TABLE c (k int PRIMARY KEY, n int); INSERT INTO c VALUES (1, 1)`}
 	eachStage(t, schema, func(t *testing.T, s *stage) {
-		r := s.compareAbreast([]insert{
+		inserts := []insert{
 			ask("", "INSERT INTO a (k) VALUES (1) RETURNING *", "SELECT k FROM a WHERE id = lastval()"),
 			ask("", "INSERT INTO b (v) VALUES ('x')", "SELECT v FROM b WHERE id = currval('b_id_seq')", "SELECT currval('a_id_seq')"),
 			ask("", "INSERT INTO b (v) VALUES ('bad')"),
 			ask("", "INSERT INTO a (k) VALUES (2)", "SELECT k FROM a WHERE id = lastval()"),
 			ask("", "INSERT INTO c VALUES (1, 5) ON CONFLICT DO NOTHING", "SELECT lastval()"),
 			ask("", "INSERT INTO c VALUES (2, 5) ON CONFLICT (k) DO UPDATE SET n = c.n + 1 RETURNING n"),
-		})
-		if m := r.counted; m.Inserts("merged") != 5 || m.Inserts("replayed") != 1 || m.Flushes("committed") != 1 {
-			t.Errorf("want five rows in one commit and one replay, got %s", r.summary())
 		}
+		s.study(inserts)
+		r := s.connect(s.proxied(), inserts)
+		s.play(r, s.abreast)
+		s.check("abreast", r, false, func(i int) harness.Transcript { return s.alone(inserts[i]) })
+		if m := r.counted; m.Inserts("merged") != 5 || m.Inserts("replayed") != 1 || m.Flushes("committed") != 1 {
+			s.lacks("want five rows in one commit and one replay, got %s", r.summary())
+		}
+		s.compareAbreast(inserts) // on a node that has seen the bad row
 	})
 }
 
@@ -121,8 +140,10 @@ func TestMixedRowsAreNotEachOthersParents(t *testing.T) {
 	eachStage(t, schema, func(t *testing.T, s *stage) {
 		inserts := []insert{ask("", "INSERT INTO a VALUES (1, 2)"), ask("", "INSERT INTO b VALUES (2, 1)"), ask("", "INSERT INTO b VALUES (3, NULL)")}
 		s.compareAbreastUntil(inserts, "a flush of all three rows to fail", func(r *round) bool {
-			if r.stores() != 1 || r.counted.Inserts("merged") != 1 {
-				t.Fatalf("want one row merged, got %s", r.summary())
+			if r.stores() != 1 {
+				t.Fatalf("want one row stored, got %s", r.summary())
+			} else if r.counted.Inserts("merged") != 1 {
+				s.lacks("want one row merged, got %s", r.summary())
 			}
 			return s.hasRolledBack(len(inserts), "23503")
 		})
@@ -157,9 +178,7 @@ func TestMixedRolesShareAVerdictAndNoRights(t *testing.T) {
 						sql := fmt.Sprintf("INSERT INTO t (v) VALUES (%d) RETURNING *", i)
 						inserts = append(inserts, ask(role, sql, "SELECT v FROM t WHERE id = lastval()", "SELECT coalesce(current_setting('app.seen', true), '')"))
 					}
-					if r := s.compare(inserts, false); r.counted.Inserts("merged") != c.merged[first] {
-						t.Errorf("want %d rows merged, got %s", c.merged[first], r.summary())
-					}
+					s.expectMerged(s.compare(inserts, false).counted, c.merged[first])
 				})
 			})
 		}
@@ -268,10 +287,15 @@ func TestMixedFlushesNoticeDDLAndOutliveAnalyze(t *testing.T) {
 				}
 			}
 		}
-		useFrom(0)
+		harness.Eventually(t, "every row to merge", func() bool {
+			before := s.metrics()
+			useFrom(0)
+			return s.metrics().Since(before).Inserts("merged") == 4*tables*len(clients)
+		})
+		before := s.metrics()
 		s.admin("ANALYZE t0, t1, t2, t3")
 		useFrom(0)
-		if m := s.metrics(); m.Flushes("rolled_back") > tables*len(clients) || m.Inserts("replayed")+m.Inserts("passed") > 0 {
+		if m := s.metrics().Since(before); m.Flushes("rolled_back") > tables*len(clients) || m.Inserts("replayed")+m.Inserts("passed") > 0 {
 			t.Errorf("ANALYZE cost %d flushes and %d replays", m.Flushes("rolled_back"), m.Inserts("replayed"))
 		}
 		for table := range tables {
@@ -301,9 +325,7 @@ func TestMixedRoleAtItsLimitHoldsUpNoOther(t *testing.T) {
 		for range 3 {
 			expect(t, s.send(s.proxied().As("other", ""), harness.Query("INSERT INTO b VALUES (2)")), "")
 		}
-		if merged := s.metrics().Since(before).Inserts("merged"); merged != 3 {
-			t.Errorf("%d of the other role's 3 rows merged", merged)
-		}
+		s.expectMerged(s.metrics().Since(before), 3)
 		holder.MustQuery(t, "COMMIT")
 		expect(t, first, "")
 	})

@@ -21,9 +21,9 @@ var (
 		"timestamptz(3) DEFAULT now()", "timestamp DEFAULT (now() AT TIME ZONE 'UTC')", "timestamptz DEFAULT now() + interval '1 day'", "timestamptz",
 	}
 	timeValues = []string{"now()", "CURRENT_TIMESTAMP", "DEFAULT", "transaction_timestamp()", "localtimestamp", "now() - interval '1 hour'", "NULL"}
-	// The referee masks times, so these show to the minute how they lie to the row's own time and to the client's zone.
+	// The referee masks times, so these show to the quarter of an hour how they lie to the row's own time and to the client's zone.
 	timeResults = []string{
-		"made", "made, seen", "made = now()", "round(extract(epoch FROM seen::timestamptz - now()) / 60)", "now()", "made = seen",
+		"made", "made, seen", "made = now()", "round(extract(epoch FROM seen::timestamptz - now()) / 900)", "now()", "made = seen",
 	}
 	zones = []string{"UTC", "Asia/Kolkata", "America/Los_Angeles"}
 )

@@ -84,7 +84,7 @@ func TestDriverPatterns(t *testing.T) {
 		for _, pattern := range patterns {
 			t.Run(pattern.driver, func(t *testing.T) {
 				t.Parallel()
-				s := newStage(t, pg, []string{historyTable}, fewBackends...)
+				var cases []testCase
 				values := "$1, $2, $3, $4, $5, $6"
 				if pattern.rows == literalRows {
 					values = "?"
@@ -98,8 +98,13 @@ func TestDriverPatterns(t *testing.T) {
 						"send INSERT INTO history (workflow_id, seq, kind, payload, blob, tags) VALUES (%s) %s\n"+
 						"rows %s\nwant merges 22P02 23514 %s", via, pattern.types, values, form.tail, pattern.rows, form.codes))
 					harness.Must(t, err)
-					s.run(c)
+					cases = append(cases, c)
 				}
+				testCase{schema: []string{historyTable}}.play(t, pg, func(s *stage) {
+					for _, c := range cases {
+						s.run(c)
+					}
+				})
 			})
 		}
 	})

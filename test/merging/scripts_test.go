@@ -107,15 +107,17 @@ var literalScripts = []script{
 }
 
 func (s script) play(t *testing.T, pg *h.Postgres) {
-	direct, twin := pg.NewTwins(t, scriptTable)
-	proxy := h.StartProxy(t, twin.URL())
-	alone, proxied := direct.Dial(t), twin.Via(proxy.Addr).Dial(t)
-	alone.Rewrite, proxied.Rewrite = normalise, normalise
-	h.Compare(t, alone, proxied, s.steps...)
-	h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
-	if got := proxy.Metrics(t).Inserts("merged"); got != s.merged {
-		t.Errorf("%d inserts were merged, want %d", got, s.merged)
-	}
+	var direct h.Target
+	unstalled(t, func() *stage {
+		var twin h.Target
+		direct, twin = pg.NewTwins(t, scriptTable)
+		return bareStage(t, twin)
+	}, func(twin *stage) {
+		alone, proxied := twin.dial(direct, ""), twin.dial(twin.proxied(), "")
+		h.Compare(t, alone, proxied, s.steps...)
+		h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
+		twin.expectOnlyMerged(s.merged)
+	})
 }
 
 func TestScripts(t *testing.T) {

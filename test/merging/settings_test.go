@@ -12,14 +12,15 @@ import (
 func TestSettings(t *testing.T) {
 	t.Parallel()
 	eachCase(t, "settings", func(t *testing.T, pg *harness.Postgres, c testCase) {
-		s := c.stage(t, pg)
-		s.compare(c.inserts, false)
-		r := s.compareAbreast(c.inserts)
-		c.checkCodes(t, r)
-		c.how.check(t, r, false)
-		const many = 72
-		r = s.connect(s.proxied(), slices.Repeat(c.inserts, many/len(c.inserts)))
-		s.play(r, s.abreast)
-		s.check("abreast", r, true, func(i int) harness.Transcript { return s.alone(r.inserts[i]) })
+		c.play(t, pg, func(s *stage) {
+			s.compare(c.inserts, false)
+			r := s.compareAbreast(c.inserts)
+			c.checkCodes(t, r)
+			c.how.check(s, r, false)
+			const many = 72
+			r = s.connect(s.proxied(), slices.Repeat(c.inserts, many/len(c.inserts)))
+			s.play(r, s.abreast)
+			s.check("abreast", r, true, func(i int) harness.Transcript { return s.alone(r.inserts[i]) })
+		})
 	})
 }

@@ -26,6 +26,7 @@ type stage struct {
 	oracles map[string]*harness.Client // direct connections, by role
 
 	rowsMade atomic.Int64 // by crowds
+	lacking  []string     // see lacks
 }
 
 // With so few backends a shape has one flush at a time, so its rows stay together.
@@ -52,14 +53,25 @@ func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...
 	err := pg.Exec(t.Context(), createRoles)
 	rolesMu.Unlock()
 	harness.Must(t, err)
-	s := &stage{t: t, direct: pg.NewDatabase(t), oracles: map[string]*harness.Client{}}
-	s.proxy = harness.StartProxy(t, s.direct.URL(), proxyArgs...)
+	s := bareStage(t, pg.NewDatabase(t), proxyArgs...)
 	s.tables, s.watcher = &tables{admin: s.direct.Dial(t)}, s.direct.Dial(t)
 	for _, sql := range schema {
 		s.admin(sql)
 	}
 	s.admin(fmt.Sprintf(markSequences, firstID, idsPerSequence, lastID))
 	s.tables.save(t)
+	return s
+}
+
+// bareStage only puts a proxy in front of a database.
+func bareStage(t *testing.T, db harness.Target, proxyArgs ...string) *stage {
+	t.Helper()
+	s := &stage{t: t, direct: db, proxy: harness.StartProxy(t, db.URL(), proxyArgs...), oracles: map[string]*harness.Client{}}
+	t.Cleanup(func() {
+		for _, lack := range s.lacking {
+			t.Error(lack)
+		}
+	})
 	return s
 }
 
@@ -106,7 +118,6 @@ type round struct {
 	clients []*harness.Client
 	counted harness.Metrics // what the proxy counted meanwhile
 	biggest int             // the most rows that one transaction stored
-	took    time.Duration
 }
 
 // connect gives each insert a connection and sends what comes before the insert itself.
@@ -124,9 +135,7 @@ func (s *stage) connect(target harness.Target, inserts []insert) *round {
 func (s *stage) play(r *round, send func(*round)) {
 	s.t.Helper()
 	before, firstXID := s.metrics(), s.watcher.MustQuery(s.t, "SELECT pg_current_xact_id()")[0]
-	began := time.Now()
 	send(r)
-	r.took = time.Since(began)
 	r.counted = s.metrics().Since(before)
 	for i, client := range r.clients {
 		r.replies[i] = r.inserts[i].finish(client, r.replies[i])
@@ -285,7 +294,9 @@ func (r *round) summary() string {
 // eachStage runs test in parallel with others, on a new stage for each version.
 func eachStage(t *testing.T, schema []string, test func(*testing.T, *stage), proxyArgs ...string) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) { test(t, newStage(t, pg, schema, proxyArgs...)) })
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		unstalled(t, func() *stage { return newStage(t, pg, schema, proxyArgs...) }, func(s *stage) { test(t, s) })
+	})
 }
 
 // send starts a step on a new connection, whose Receive then waits for the replies.
@@ -303,6 +314,19 @@ func (s *stage) gather(target harness.Target, steps ...harness.Step) []*harness.
 	s.tables.lock(s.t)
 	defer s.admin("COMMIT")
 	return s.park(target, steps...)
+}
+
+// sendAbreast starts the steps while the node is paused, so that they go into one batch that has met no lock. Their forms must be known.
+func (s *stage) sendAbreast(steps ...harness.Step) []*harness.Client {
+	s.t.Helper()
+	clients := s.crowd(s.proxied(), len(steps)).clients
+	s.console().Exec(s.t, "PAUSE")
+	defer s.console().Exec(s.t, "RESUME")
+	for i, client := range clients {
+		harness.Must(s.t, client.Send(steps[i]))
+		harness.Eventually(s.t, "the row to be parked", func() bool { return s.metrics().Parked() > i })
+	}
+	return clients
 }
 
 // park starts the steps through the proxy, and waits until a lock has kept them all there.

@@ -18,8 +18,10 @@ import (
 func (s *stage) expectSharedCommit(rows int) {
 	s.t.Helper()
 	stored, commits := s.tables.count(s.t, "SELECT count(*) FROM t"), s.tables.count(s.t, "SELECT count(DISTINCT xmin::text) FROM t")
-	if stored != rows || commits >= rows {
-		s.t.Errorf("got %d rows in %d commits, want %d rows in fewer", stored, commits, rows)
+	if stored != rows {
+		s.t.Errorf("%d rows are stored, want %d", stored, rows)
+	} else if commits >= rows {
+		s.lacks("%d rows took %d commits, want fewer", rows, commits)
 	}
 }
 
@@ -75,15 +77,16 @@ func TestPgbench(t *testing.T) {
 		for _, mode := range []string{"simple", "extended", "prepared"} {
 			t.Run(mode, func(t *testing.T) {
 				t.Parallel()
-				s := newStage(t, pg, []string{"CREATE TABLE t (id bigserial PRIMARY KEY, client int, v int)"})
-				cmd := exec.CommandContext(t.Context(), pg.Install.Path("pgbench"), "--no-vacuum", "--file", "-", "--protocol", mode,
-					"--client", fmt.Sprint(clients), "--jobs", fmt.Sprint(clients), "--transactions", fmt.Sprint(each), s.proxied().URL())
-				cmd.Stdin = strings.NewReader(script)
-				if out, err := cmd.CombinedOutput(); err != nil {
-					t.Fatalf("pgbench: %v\n%s", err, out)
-				}
-				s.expectOnlyMerged(clients * each)
-				s.expectSharedCommit(clients * each)
+				testCase{schema: []string{"CREATE TABLE t (id bigserial PRIMARY KEY, client int, v int)"}}.play(t, pg, func(s *stage) {
+					cmd := exec.CommandContext(t.Context(), pg.Install.Path("pgbench"), "--no-vacuum", "--file", "-", "--protocol", mode,
+						"--client", fmt.Sprint(clients), "--jobs", fmt.Sprint(clients), "--transactions", fmt.Sprint(each), s.proxied().URL())
+					cmd.Stdin = strings.NewReader(script)
+					if out, err := cmd.CombinedOutput(); err != nil {
+						t.Fatalf("pgbench: %v\n%s", err, out)
+					}
+					s.expectOnlyMerged(clients * each)
+					s.expectSharedCommit(clients * each)
+				})
 			})
 		}
 	})
@@ -109,7 +112,7 @@ func TestPgx(t *testing.T) {
 				running.Wait()
 				s.expectOnlyMerged(clients * each)
 				s.expectSharedCommit(clients * each)
-			})
+			}, fewBackends...) // or flushes could time out on each other as they extend the table
 		})
 	}
 }
