@@ -24,12 +24,14 @@ whether that has an ID. All else leaves a doubt, and replies are held until one 
 | That, or code may have lowered the level | Without a synchronous standby: the log is flushed to its end. With one: no transaction has committed since the request began |
 | A deferred trigger may have lowered it after the raise | The database has no such trigger, and the backend no held cursor |
 | An insert may have skipped a row | Never |
+| Code that cannot be read may have skipped one | There is no synchronous standby, and the log is flushed to its end |
 
 A commit that waits for a standby counts as in progress. So while the standby is away, a server at the default level commits next to
 nothing, and a statement that wrote nothing passes. We had thought that this could not be told, since we looked only for a backend's own writes.
 
-The hint only says which doubts there are. Code that it cannot read raises all but the last, and that too if the raise finds no ID, but a table
-locked for writing that no `UPDATE` or `DELETE` accounts for. The same test clears a function or trigger that holds `DO NOTHING`. Before any success that rests on it, the hint is compared with the server's definitions: by the scrub's test, or else by a look-up.
+The hint only says which doubts there are. If the raise finds no ID and no table locked for writing, there is [no skip](bugs/skip-went-unseen.md) whatever the hint says.
+Before any success that rests on it, the hint is compared with the server's definitions: by the scrub's test, or else by a look-up.
+A `COMMIT` whose request goes on is [sealed](bugs/commit-that-goes-on.md) instead.
 
 A doubt that remains costs a *barrier*: a durable commit that changes nothing. A commit waits only if its transaction has an ID and has
 written to the log. The barrier emits a logical message in a subtransaction that

@@ -13,16 +13,18 @@ import (
 // secure.go for what follows from it.
 
 // deeds is what the statements of some transactions have done.
-type deeds uint8
+type deeds uint16
 
 const (
-	queried     deeds = 1 << iota // run a query, and no raise has followed
-	commanded                     // run a command that writes if it finds work, and no raise has followed
-	changed                       // the same, for an UPDATE or a DELETE
-	raisedRead                    // by the raise's word, stored nothing
-	raisedClean                   // and tried no insert either
-	raisedWrite                   // by the raise's word, stored something
-	vouched                       // said that a row is there, and not waited for it
+	queried      deeds = 1 << iota // run a query, and no raise has followed
+	commanded                      // run a command that writes if it finds work, and no raise has followed
+	changed                        // the same, for an UPDATE or a DELETE
+	declared                       // declared a cursor, which may run within the commit
+	raisedClean                    // by the raise's word, meant to write to no table
+	raisedChange                   // by the raise's word, stored nothing, and meant to write only to the table of an UPDATE or a DELETE
+	raisedIdle                     // by the raise's word, stored nothing in the tables that it meant to write
+	raisedWrite                    // by the raise's word, stored something
+	vouched                        // said that a row is there, and not waited for it
 
 	unraised = queried | commanded | changed
 )
@@ -33,6 +35,8 @@ type durability struct {
 	split     deeds // those among them that a statement may have committed by itself, which no rollback undoes
 	committed deeds // and not yet been shown to be durable
 
+	sealed      bool // the backend has the cursor of a seal
+	waits       bool // the next commit makes itself and all earlier ones durable
 	hidesSkips  bool // a text may skip a row, and not show that in its tag
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
 	interrupted bool // a commit has stopped waiting for its standby
@@ -41,48 +45,44 @@ type durability struct {
 	completed   bool // the last reply for the client has ended a statement
 }
 
-const (
-	raiseSQL = `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
+// raiseSQL gives NULL if the transaction has written, or else how many tables it has meant to write, as an insert does even if it skips its rows.
+const raiseSQL = `SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN
+(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE CASE
+  WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
+  THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END) END,
 pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition
 
-	// targetsSQL counts the tables that the transaction has meant to write, as an insert does even if it skips its rows.
-	targetsSQL = `(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE CASE
-WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
-THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END)`
-)
-
 // raiseLevel queues the last statement of a transaction that is about to commit.
-func (l *link) raiseLevel() {
-	sql := raiseSQL
-	if l.reach.Unreadable() || l.reach.SkipsWithin() {
-		sql += ", " + targetsSQL
-	}
-	l.runAs(sql, op{hidden: true, raises: true})
-}
+func (l *link) raiseLevel() { l.runAs(raiseSQL, op{hidden: true, raises: true}) }
 
-// raiseForCommit is raiseLevel for the COMMIT of a block.
-func (l *link) raiseForCommit() {
-	if l.runs || l.reach.MayWrite() {
-		l.raiseLevel()
+// raiseForCommit is raiseLevel for a text that begins with the COMMIT of a block. last says that its request ends with it.
+func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
+	l := s.link
+	if !l.runs && !l.reach.MayWrite() {
+		return nil
 	}
+	if l.raiseLevel(); last && text.Count == 1 && !text.Opens || text.Commands[0].Prepares {
+		return nil
+	}
+	return s.seal()
 }
 
 // levelRaised takes the row of raiseLevel's statement.
 func (l *link) levelRaised(body []byte) error {
 	row, err := backend.TextRow(body)
-	if err != nil || len(row) < 3 {
+	if err != nil || len(row) != 3 {
 		return l.lose(wire.ErrMalformed)
 	}
 	onlyChanged := l.open&unraised == changed
 	switch l.open &^= unraised; {
-	case row[0] == "t":
+	case row[0] == "":
 		l.open |= raisedWrite
-	case len(row) == 3:
-		l.open |= raisedRead
-	case row[3] == "0", row[3] == "1" && onlyChanged:
+	case row[0] == "0":
 		l.open |= raisedClean
+	case row[0] == "1" && onlyChanged:
+		l.open |= raisedChange
 	default:
-		l.open |= vouched
+		l.open |= raisedIdle
 	}
 	l.muted = row[1] == "t"
 	return nil
@@ -106,7 +106,10 @@ func (l *link) noteResult(o *op, tag []byte) {
 	}
 	switch string(tag) {
 	case "COMMIT", "PREPARE TRANSACTION":
-		l.noteCommit()
+		if l.noteCommit(); l.waits && !l.interrupted {
+			l.committed = 0
+		}
+		l.waits = false
 		return
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
@@ -123,8 +126,8 @@ func (l *link) noteResult(o *op, tag []byte) {
 		l.open |= changed | l.innerInsert(o, verb)
 	case "MERGE", "EXPLAIN":
 		l.open |= commanded | l.innerInsert(o, verb)
-	case "DECLARE": // a held cursor runs within the commit, so the raise cannot call the transaction clean
-		l.open |= queried | raisedRead | l.innerInsert(o, verb)
+	case "DECLARE":
+		l.open |= queried | declared | l.innerInsert(o, verb)
 	case "SELECT", "FETCH", "MOVE", "COPY":
 		l.open |= queried | l.innerInsert(o, verb)
 	default: // CALL, DO and DDL
@@ -151,7 +154,7 @@ func (d *durability) noteCommit() {
 
 // noteReady takes the end of a request.
 func (d *durability) noteReady(tx byte) {
-	d.committed, d.split = d.committed|d.split, 0
+	d.committed, d.split, d.waits = d.committed|d.split, 0, false
 	if tx != wire.TxIdle {
 		return
 	}

@@ -78,8 +78,11 @@ func (e beginError) Error() string { return e.cause.Error() }
 
 func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	l := s.link
-	if l.lone == loneQuery { // a simple Query is not complete before its commit, and describes no rows if it has none
-		s.out = trimReplies(trimReplies(s.out, wire.MsgCommandComplete), wire.MsgRowDescription)
+	if l.converted { // a simple Query is not complete before its commit
+		s.out = trimReplies(s.out, wire.MsgCommandComplete)
+	}
+	if l.lone == loneQuery { // and describes no rows of an insert if it has none
+		s.out = trimReplies(s.out, wire.MsgRowDescription)
 	}
 	if o.reason != nil && e.Code == "26000" {
 		s.out = o.reason.Append(s.out)

@@ -309,8 +309,11 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	} else if admitted != nil && admitted.Summary.Plannable {
 		summary = admitted.Summary
 	}
-	s.leadUpToExecute(summary)
+	if err := s.leadUpToExecute(summary, s.nextIs(wire.MsgSync)); err != nil {
+		return err
+	}
 	l.pass(body, o)
+	l.unseal()
 	if lone := l.lone == nothingExecuted && s.tx == wire.TxIdle && !l.mixed && o.stmt != nil && s.inserts(o.stmt); lone {
 		l.lone, l.resumable = loneExecute, o.stmt
 	} else if o.stmt == nil || o.stmt != l.resumable {
@@ -349,14 +352,16 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 func (s *session) inBlock() bool { return s.link.opens || s.tx != wire.TxIdle && !s.link.closes }
 
 // leadUpToExecute must come just before the Execute of a client's statement, whose summary is nil if it is not known.
-func (s *session) leadUpToExecute(summary *classify.Summary) {
+// last says that a Sync follows.
+func (s *session) leadUpToExecute(summary *classify.Summary, last bool) (err error) {
 	l := s.link
 	if !s.inBlock() { // a procedure and some DDL commit by themselves
 		l.commits = l.commits || summary == nil || !summary.Plannable && !summary.Opens
 	} else if summary != nil && summary.Only() == classify.Commit && s.tx != wire.TxFailed {
-		l.raiseForCommit()
+		err = s.raiseForCommit(summary, last)
 	}
 	s.noteRun(summary)
+	return err
 }
 
 // noteRun follows the transaction through a text that is about to run. A nil summary is of one that leaves it as it is.

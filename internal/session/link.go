@@ -67,18 +67,19 @@ type transaction struct {
 type inFlight struct {
 	admitted *prepared.Statement // by the client's last message, Describes aside
 
-	executed bool // run something since the last end of a transaction among them
-	commits  bool // commit before the request's end
-	ends     bool // and that end, which may commit, has been queued
-	stopped  bool // the server has failed one of them, and the client has been given that error
-	aborted  bool // the server has ended the backend before it came to the request's end
-	closes   bool // end a transaction, one way or the other
-	opens    bool // leave a new transaction open
-	recovers bool // end the failed state of one
-	copies   bool // ask for COPY data
-	synced   bool // a Sync has come during a COPY that had failed already
-	resets   bool // reset settings
-	thwarted bool // a message of the proxy's own has failed just ahead of a COMMIT
+	executed  bool // run something since the last end of a transaction among them
+	commits   bool // commit before the request's end
+	ends      bool // and that end, which may commit, has been queued
+	stopped   bool // the server has failed one of them, and the client has been given that error
+	aborted   bool // the server has ended the backend before it came to the request's end
+	closes    bool // end a transaction, one way or the other
+	opens     bool // leave a new transaction open
+	recovers  bool // end the failed state of one
+	copies    bool // ask for COPY data
+	synced    bool // a Sync has come during a COPY that had failed already
+	resets    bool // reset settings
+	converted bool // they are a Query, sent in the extended protocol
+	thwarted  bool // a message of the proxy's own has failed just ahead of a COMMIT
 
 	inText []int // the statements of the Query before which the PREPARE of what they execute is added
 	named  int   // statements that the client has asked to prepare under a name

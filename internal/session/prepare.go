@@ -377,6 +377,9 @@ func (s *session) forwardClose(body []byte) {
 
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
+	if o.unseals { // a commit may fail once it has filled the cursor
+		s.link.sealed = true
+	}
 	l := s.link
 	if st := o.copies; st != nil {
 		left := prepared.Absent

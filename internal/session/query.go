@@ -54,11 +54,15 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		st = replacement
 	}
 	if first && s.inserts(st) && !st.Summary.Params {
-		return s.forwardLoneQuery()
+		l.lone = loneQuery
+		return s.forwardConverted()
 	}
 	if first {
 		if err := s.markAhead(&s.query, nil); err != nil {
 			return err
+		} else if st == &s.query && s.needsRaise(st) {
+			l.lone = notLone
+			return s.forwardConverted()
 		}
 	}
 	inBlock := s.inBlock()
@@ -70,8 +74,11 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	sql, edits := s.rewrite(st)
 	if s.tx == wire.TxOpen && st.Summary.Only() == classify.Commit { // so that the scrub can share its Sync
 		l.bindUnnamed(sql, edits)
-		s.leadUpToExecute(st.Summary)
+		if err := s.leadUpToExecute(st.Summary, true); err != nil {
+			return err
+		}
 		l.executeUnnamed(st)
+		l.unseal()
 		return s.forwardSync()
 	}
 	l.query(sql, op{stmt: st, edited: edits, splits: !inBlock && st.Summary.Count == 1})
@@ -79,17 +86,19 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	return s.conclude()
 }
 
-// forwardLoneQuery sends an insert in the extended protocol. Only there can the commit be made durable
+// forwardConverted sends a Query of one statement in the extended protocol. Only there can the commit be made durable
 // without changing the text, and only there does an error prove that nothing was committed.
-func (s *session) forwardLoneQuery() error {
+func (s *session) forwardConverted() error {
 	l := s.link
 	if err := s.admit(&s.query, nil); err != nil {
 		return err
 	}
-	l.lone = loneQuery
+	l.converted = true
 	l.bindUnnamed(s.rewrite(&s.query))
 	l.describe(wire.KindPortal, nil, op{})
-	s.leadUpToExecute(s.query.Summary)
+	if err := s.leadUpToExecute(s.query.Summary, true); err != nil {
+		return err
+	}
 	l.executeUnnamed(nil)
 	return s.forwardSync()
 }
@@ -141,7 +150,9 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	}
 	if summary := s.query.Summary; s.tx != wire.TxOpen || summary.Only() != classify.Commit { // forwardQuery sends that by Execute
 		if s.tx == wire.TxOpen && summary.Recovers() && summary.Commands[0].Verb == classify.Commit {
-			l.raiseForCommit()
+			if err := s.raiseForCommit(summary, true); err != nil {
+				return false, err
+			}
 		}
 		s.noteRun(summary)
 	}

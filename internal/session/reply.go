@@ -174,7 +174,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 		s.tx, s.skipping = body[0], false
 		return nil
-	case typ == wire.MsgDataRow && o.raises:
+	case typ == wire.MsgDataRow && o.raises && !o.tells:
 		return l.levelRaised(body)
 	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
 		s.takeParsing(body)
@@ -188,7 +188,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		if err := l.answer.add(o, typ, body); err != nil {
 			return l.lose(err)
 		}
-	case typ != wire.MsgNoData || l.lone != loneQuery:
+	case typ != wire.MsgNoData || !l.converted:
 		s.out = wire.Append(s.out, typ, body)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
 		switch typ {
@@ -219,7 +219,7 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 		a.params, err = wire.DecodeParameterDescription(body)
 	case o.learns && typ == wire.MsgRowDescription:
 		a.fields, err = wire.DecodeRowDescription(body)
-	case o.asked && typ == wire.MsgDataRow:
+	case (o.asked || o.tells) && typ == wire.MsgDataRow:
 		var row []string
 		row, err = backend.TextRow(body)
 		a.rows = append(a.rows, row)

@@ -14,6 +14,7 @@ import (
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // A commit's success waits for a barrier, unless the server shows that none is needed. The hint only picks the questions.
@@ -25,23 +26,28 @@ var errUnreplicated = errors.New("the commit stopped waiting for a standby")
 type doubts uint8
 
 const (
-	lowLevel    doubts = 1 << iota // the session's level may have been low for a write
-	loweredSoon                    // code may have lowered the level of a write that no raise has followed
-	loweredLate                    // a deferred trigger may have lowered it after the raise
-	notWaited                      // a success may rest on a commit that has not waited
+	lowLevel      doubts = 1 << iota // the session's level may have been low for a write
+	loweredSoon                      // code may have lowered the level of a write that no raise has followed
+	loweredLate                      // a deferred trigger may have lowered it after the raise
+	notWaited                        // a success may rest on a commit that has not waited
+	skippedUnseen                    // the same, if code that cannot be read has skipped a row
 )
 
-// ofLevel reports whether the doubts are only about writes that may not have happened.
-func (d doubts) ofLevel() bool { return d&^(lowLevel|loweredSoon) == 0 }
+// ofLog reports whether the state of the server's log may end the doubts.
+func (d doubts) ofLog() bool { return d&^(lowLevel|loweredSoon|skippedUnseen) == 0 }
 
 // doubts judges what has been committed by the reach of its statements.
-func (l *link) doubts(r *hint.Reach) (d doubts) {
-	c := l.committed
+func (l *link) doubts(r *hint.Reach) doubts { return l.doubtsOf(l.committed, r) }
+
+func (l *link) doubtsOf(c deeds, r *hint.Reach) (d doubts) {
 	if c == 0 {
 		return 0
 	}
-	if c&vouched != 0 || l.hidesSkips || c != raisedClean && r.SkipsWithin() {
+	if c&vouched != 0 || l.hidesSkips || c != raisedClean && r.SkipsWithin() && (c&^(raisedClean|raisedChange) != 0 || r.FillsWhatItChanges()) {
 		d |= notWaited
+	}
+	if r.RunsUnseen() && (c&(unraised|raisedChange|raisedIdle) != 0 || c&declared != 0 && r.Effects.Has(classify.Holds)) {
+		d |= skippedUnseen
 	}
 	lowers := r.Unreadable() || r.Effects.Has(classify.Relaxes)
 	if c&(commanded|changed) != 0 || c&queried != 0 && r.MayWrite() {
@@ -63,25 +69,18 @@ func (l *link) inDoubt() bool { return l.doubts(&l.reach) != 0 }
 func (s *session) lateDoubts() (d doubts) {
 	l := s.link
 	calls, scrubbing := l.reach.CallsDefined(), s.lease.Phase() == lease.Scrubbing
-	if l.committed == raisedClean || l.committed == raisedRead && !calls || l.reach.Size() == 0 || scrubbing && s.exchange() == nil && s.lease.Progress() == lease.Confirmed {
+	if l.committed == raisedClean || l.committed == raisedClean|declared && !calls || l.reach.Size() == 0 || scrubbing && s.exchange() == nil && s.lease.Progress() == lease.Confirmed {
 		return 0
 	}
 	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
 	tripped := scrubbing && l.tripped()         // it may have run a definition that neither hint has
 	rests := l.committed&unraised != 0 && calls // on what a function is known to do
-	var all classify.Footprint
-	if all.Add(&l.footprint); l.runs { // what temporary definitions name
-		all.AddPossible(&l.possible)
+	known := false
+	if l.broken == nil {
+		d, known = s.presentDoubts(s.askCatalog)
 	}
-	refresh := func(ask hint.Ask) bool { return s.refresh(ask, &all, l.reach.Schemas, hint.Now()) }
-	known := l.broken == nil && refresh(s.askCatalog)
 	for i := 0; i < askAttempts && !known && rests && l.broken != nil; i++ {
-		known = refresh(s.aside())
-	}
-	if known {
-		now := hint.Reach{State: classify.State{Schemas: slices.Clone(l.reach.Schemas)}}
-		s.catalog.Widen(&all, s.path, &now)
-		d = l.doubts(&now)
+		d, known = s.presentDoubts(s.aside())
 	}
 	if tripped && l.committed&raisedWrite != 0 {
 		d |= loweredLate
@@ -90,6 +89,21 @@ func (s *session) lateDoubts() (d doubts) {
 		d |= lowLevel | loweredSoon
 	}
 	return d
+}
+
+// presentDoubts judges by the definitions that the server has now, and reports whether it could read them.
+func (s *session) presentDoubts(ask hint.Ask) (d doubts, known bool) {
+	l := s.link
+	var all classify.Footprint
+	if all.Add(&l.footprint); l.runs { // what temporary definitions name
+		all.AddPossible(&l.possible)
+	}
+	if !s.refresh(ask, &all, l.reach.Schemas, hint.Now()) {
+		return 0, false
+	}
+	now := hint.Reach{State: classify.State{Schemas: slices.Clone(l.reach.Schemas)}}
+	s.catalog.Widen(&all, s.path, &now)
+	return l.doubts(&now), true
 }
 
 // secure ends any doubt about what has been committed, on a backend that has answered its client's whole request.
@@ -124,7 +138,7 @@ func (s *session) settle(d doubts, before mark) error {
 		return err
 	}
 	defer func(ofScrub answer) { l.answer = ofScrub }(l.answer)
-	if d = s.dispel(d, before, s.ask); d == 0 || d.ofLevel() && holds(s.ask, before.settledSQL()) {
+	if d = s.dispel(d, before, s.ask); d == 0 || d.ofLog() && holds(s.ask, before.settledSQL(d)) {
 		return nil
 	}
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
@@ -165,23 +179,25 @@ AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)`
 
 // mark is what a backend has said at some time before its present transactions began.
 type mark struct {
-	loaded string // when it had last read its configuration
-	xmax   uint64 // no lower ID can have been given to them; zero if there is no mark
+	loaded  string // when it had last read its configuration
+	standby bool   // whether that named a synchronous standby
+	xmax    uint64 // no lower ID can have been given to them; zero if there is no mark
 }
 
 // markSQL returns whether a commit would wait for all it should, and a mark.
 const markSQL = `SELECT pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) ANY ('{on,remote_apply}')
 AND pg_catalog.textne(pg_catalog.current_setting('client_min_messages'), 'error'),
-pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()), pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())`
+pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()), pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()),
+pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '')`
 
 // takeMark reports whether the session's level is high enough, and when the backend has last read its configuration.
 func (s *session) takeMark(ask asker) (high bool, loaded string) {
 	rows, _ := ask(markSQL)
-	if len(rows) != 1 || len(rows[0]) != 3 {
+	if len(rows) != 1 || len(rows[0]) != 4 {
 		return false, ""
 	}
 	if xmax, err := strconv.ParseUint(rows[0][2], 10, 64); err == nil && s.tx == wire.TxIdle {
-		s.link.mark = mark{rows[0][1], xmax}
+		s.link.mark = mark{rows[0][1], rows[0][3] == "t", xmax}
 	}
 	return rows[0][0] == "t", rows[0][1]
 }
@@ -199,7 +215,8 @@ func (s *session) levelWasHigh(before mark, ask asker) bool {
 // settledSQL is true if no commit since the mark needs a barrier. Without a synchronous standby, that is so once the log is
 // on the disk. With one it is so if nobody has committed, as is the rule while the standby is away: a commit that waits for it
 // counts as in progress. So a statement that has written nothing does not wait for an absent standby.
-func (m mark) settledSQL() string {
+// A skipped row may be older than the mark, though.
+func (m mark) settledSQL(d doubts) string {
 	const most = 100_000 // transactions to look at
 	return fmt.Sprintf(`CASE WHEN pg_catalog.pg_is_in_recovery() THEN true
 WHEN pg_catalog.texteq(pg_catalog.current_setting('synchronous_standby_names'), '')
@@ -207,7 +224,7 @@ THEN pg_catalog.pg_current_wal_insert_lsn() OPERATOR(pg_catalog.<=) pg_catalog.p
 ELSE (SELECT CASE WHEN %[1]t AND pg_catalog.int8lt(latest, %[3]d) THEN NOT EXISTS (SELECT FROM pg_catalog.generate_series(%[2]d::pg_catalog.int8, latest) id
   WHERE pg_catalog.textne(pg_catalog.pg_xact_status(id::pg_catalog.text::pg_catalog.xid8), 'committed') IS NOT TRUE) END
   FROM pg_catalog.int8mi(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text::pg_catalog.int8, 1) latest) END`,
-		m.xmax != 0, m.xmax, m.xmax+most)
+		m.xmax != 0 && d&skippedUnseen == 0, m.xmax, m.xmax+most)
 }
 
 // markAhead takes a mark ahead of a request whose first text may commit with no raise. An older one would do, at the price of a barrier
@@ -229,6 +246,13 @@ func (s *session) markAhead(first *prepared.Statement, params [][]byte) error {
 	return nil
 }
 
+// needsRaise reports whether a Query that has had its mark is a read which only a raise can spare the wait for a standby.
+func (s *session) needsRaise(query *prepared.Statement) bool {
+	text := query.Summary
+	return s.link.mark.standby && s.link.ops.Head() == nil && text.Count == 1 && text.Plannable && !text.Params && !text.Does(classify.Write) &&
+		s.resolve(query, nil).RunsUnseen()
+}
+
 // secureMidPipeline is secure for a pipeline whose last message has ended a transaction. A Sync then changes nothing.
 func (s *session) secureMidPipeline() error {
 	l := s.link
@@ -248,6 +272,8 @@ func (s *session) secureOpen() error {
 	d := l.doubts(&l.reach)
 	if l.committed&unraised != 0 { // the hint cannot be checked here
 		d |= lowLevel
+	} else if d == 0 && l.committed&(raisedChange|raisedIdle) != 0 { // a trigger may have begun to skip rows
+		d, _ = s.presentDoubts(s.aside())
 	}
 	if d == 0 {
 		l.committed = 0
@@ -334,18 +360,49 @@ func (s *session) barrierAside(d doubts) error {
 		return errUnreplicated
 	}
 	ask := func(sql string) ([][]string, error) {
-		rows, err := s.m.pool.ScriptAs(s.ctx, s.client.Login, fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, l.conn.PID))
+		rows, err := s.scriptAside(fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, l.conn.PID))
 		if n := len(rows) - 1; err == nil && n >= 0 && len(rows[n]) == 2 {
 			return rows[:n], nil
 		}
 		return nil, cmp.Or(err, errBackendLost)
 	}
-	if d.ofLevel() {
-		if rows, err := ask(backend.Undeferred + "; SELECT 1 WHERE " + l.mark.settledSQL()); len(rows) == 1 {
+	if d.ofLog() {
+		if rows, err := ask(backend.Undeferred + "; SELECT 1 WHERE " + l.mark.settledSQL(d)); len(rows) == 1 {
 			return nil
 		} else if err != nil && asServerError(err).Class() != "42" {
 			return err
 		}
 	}
 	return backend.Barrier(func(sql string) error { _, err := ask(sql); return err })
+}
+
+// scriptAside runs statements on another backend. If they outlast a look-up, as while the standby is away, they run again
+// on one that a client could have had, for as long as the client stays.
+func (s *session) scriptAside(sql string) ([][]string, error) {
+	rows, err := s.m.pool.ScriptAs(s.ctx, s.client.Login, sql)
+	for again := wire.HasCode(err, "57P03") && !s.m.pool.Down(); again; {
+		ctx := s.waitContext()
+		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
+			break
+		}
+		rows, err = s.scriptAsSession(ctx, sql)
+		again = err != nil && ctx.Err() != nil // a cancel has come too late for what is committed
+	}
+	return rows, err
+}
+
+func (s *session) scriptAsSession(ctx context.Context, sql string) ([][]string, error) {
+	held, err := s.m.pool.Acquire(ctx, pool.Session, s.fullLogin(), backend.Settings{})
+	if err != nil {
+		return nil, err
+	}
+	defer held.Release()
+	if err := held.Conn.Configure(ctx, backend.Settings{}); err != nil {
+		return nil, err
+	}
+	rows, err := held.Conn.Script(ctx, sql)
+	if ctx.Err() != nil { // a process that waits for a standby does not notice the close
+		_ = held.Conn.Cancel(context.WithoutCancel(ctx))
+	}
+	return rows, err
 }

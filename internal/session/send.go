@@ -62,6 +62,8 @@ type op struct {
 	begins    bool // the BEGIN that the client has been answered for
 	learns    bool // a Describe that fills in its statement's description
 	raises    bool // it raises the level of the commit that follows
+	tells     bool // its rows go to link.answer, though an error is the client's
+	unseals   bool // it closes the cursor of a seal
 	splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
 	refreshes bool // its row is for session.parsing
 

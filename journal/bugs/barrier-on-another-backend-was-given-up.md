@@ -11,7 +11,6 @@ A process that waits for a standby does not notice that.
 
 **Cost.** Such a request waits for an absent standby without a bound, as a direct commit does. A barrier that is given up costs one cancel request. Not timed.
 
-**Tests.** `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend` and `TestBarrierThatIsGivenUpLeavesNoProcess` in test/sessions.
+**Tests.** `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend` and `TestBarrierOnAnotherBackendLastsAsLongAsItsClient` in test/sessions.
 
-**Left.** `wrong-commit-and-begin-gets-08007-while-standby-is-away`: if the client's backend has gone on to other work, the wait is still bounded.
-Without a bound, two such clients would take the backends that check logins and the primary.
+**Since then.** The wait on another backend has [no bound either](commit-that-goes-on.md).

@@ -12,6 +12,6 @@ Case: `wrong-commit-and-chain-gets-08007-at-a-connection-limit`. Found by a mode
 
 **Cost.** At a limit, a second passes before the node gives up on another backend. `now()` in the new transaction is that much later.
 
-**Open.** `wrong-commit-ahead-of-more-work-gets-08007-at-a-connection-limit`: a transaction that has done work cannot be begun again.
+**Since then.** Most such commits [need no barrier](commit-that-goes-on.md).
 
 **Test.** `TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther`.

@@ -21,12 +21,7 @@ options that we dropped.
 **Tests,** in test/sessions: `TestNoSuccessLeavesBeforeItsCommitIsDurable`, `TestReplacedCodeCommitsDurably` and `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend`.
 `TestTwoPhaseCommitIsDurable` guards the new question, in which a prepared transaction does not show.
 
-**Left,** each with a test in test/known:
+**Since then.** Three more losses were mended: see [skip-went-unseen](skip-went-unseen.md) and [commit-that-goes-on](commit-that-goes-on.md).
 
-- `loss-failover-after-skip-by-sql-from-a-table`. After a simple Query, a skip by unreadable code looks exactly like a read. A barrier for
-  both would make reads wait for the standby.
-- `loss-crash-after-new-deferred-trigger-in-a-chain`. With the next transaction open, the hint could be checked only on a second backend, at each commit.
-- `hang-no-op-waits-for-an-absent-standby`. If somebody commits meanwhile, the server cannot say that it was not this client. And an insert of no rows may be a skip, as may
-  a simple Query that reaches a `DO NOTHING` in a trigger or function.
-- `loss-crash-after-update-that-skips-in-its-own-table`. The skip takes no lock that the `UPDATE` has not. We first gave all such updates a barrier, and a model's
-  test, `hang-no-op-update-of-a-table-with-a-skipping-trigger`, showed that an ordinary poll for jobs then waited for the standby.
+**Left.** `hang-no-op-waits-for-an-absent-standby`. If somebody commits meanwhile, the server cannot say that it was not this client. And an insert of no rows may be a skip, as may
+a simple Query that reaches a `DO NOTHING` in a trigger or function.

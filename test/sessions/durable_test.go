@@ -36,6 +36,10 @@ CREATE FUNCTION store_with(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN P
 CREATE FUNCTION skip_instead() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM skip(); RETURN NEW; END $$;
 CREATE VIEW skipping AS SELECT 1 k; CREATE TRIGGER skip INSTEAD OF INSERT ON skipping FOR EACH ROW EXECUTE FUNCTION skip_instead();
 CREATE TABLE jobs (n int); CREATE TRIGGER skip AFTER UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION skip_instead(); CREATE INDEX ON jobs (n);
+CREATE TABLE again (k int PRIMARY KEY); INSERT INTO again VALUES (1);
+CREATE FUNCTION skip_again() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.again VALUES (1) ON CONFLICT DO NOTHING; RETURN NULL; END $$;
+CREATE TRIGGER skip AFTER UPDATE ON again EXECUTE FUNCTION skip_again();
+INSERT INTO orders VALUES ('repeat', 'INSERT INTO again VALUES (1) ON CONFLICT DO NOTHING'); CREATE TRIGGER repeat AFTER DELETE ON again EXECUTE FUNCTION obey();
 CREATE RULE skip AS ON DELETE TO skipping DO INSTEAD INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING`
 
 // commits are ways to have a write confirmed, by what their client does first.
@@ -102,6 +106,15 @@ var commits = []struct{ before, messages string }{
 	{"", "Q INSERT INTO skipping VALUES (1)"},
 	{"", "P - DELETE FROM skipping | B | E | S"},
 	{"", "P - SELECT obey('skip') | B | E | S"},
+	{"", "Q SELECT obey('repeat')"},
+	{"", "Q SELECT 2; SELECT obey('repeat')"},
+	{"", "Q DO $$ BEGIN PERFORM obey('repeat'); END $$"},
+	{"BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT obey('repeat')", "Q COMMIT"},
+	{"", "P - UPDATE again SET k = k WHERE false | B | E | S"},
+	{"BEGIN; DELETE FROM again WHERE false", "Q COMMIT"},
+	{"BEGIN; INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT AND CHAIN"},
+	{"BEGIN; INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "Q COMMIT; BEGIN; TABLE t"},
+	{"BEGIN; SELECT obey('repeat')", "P - COMMIT | B | E | P - BEGIN | B | E | P - TABLE t | B | E | S"},
 }
 
 // standbyStage has a server whose level is off, and whose synchronous standby has yet to come.
@@ -163,7 +176,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			"BEGIN", "DO 'BEGIN END'", "COMMENT ON TABLE t IS 'b'", "INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "ROLLBACK",
 			"BEGIN; DO 'BEGIN PERFORM skip(); END'; ROLLBACK",
 			"UPDATE keyless SET v = v WHERE false", "EXPLAIN DELETE FROM t", "DO 'BEGIN END'", "SELECT obey('read')", "SELECT 1 AS nothing",
-			"BEGIN; SELECT obey('read'); COMMIT", "SELECT obey('read'); COMMIT; BEGIN", "SELECT obey('read')", "COMMIT",
+			"BEGIN; TABLE t; COMMIT", "TABLE t; COMMIT; BEGIN", "SELECT obey('read')", "COMMIT; BEGIN", "SELECT obey('read')", "COMMIT",
 		} {
 			reader.MustQuery(t, sql)
 		}
@@ -192,6 +205,23 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 	})
 }
 
+// With a synchronous standby, a Query that reads by dynamic SQL goes in the extended protocol, which its replies must not show.
+func TestDynamicReadAnswersAsAQuery(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		s.direct.Exec(t, dropAmbient, writers)
+		c := s.connect(t, asIs)
+		for _, sql := range []string{
+			"SELECT obey('read'), k FROM t", "SELECT obey('read') WHERE false", "SELECT obey('read'), 1 / (k - 1) FROM t", "SELECT obey('read'), 1 / 0",
+			"SELECT obey('read'), absent", "SELECT obey('read'), $1", "SELECT obey('read') FROM generate_series(1, 10000)",
+			"SELECT run('DO $$ BEGIN RAISE NOTICE ''a''; END $$')", "SELECT run('SET application_name = dynamic')", "SHOW application_name",
+		} {
+			s.same(t, sql, c.direct.Query(sql), c.proxied.Query(sql))
+		}
+	})
+}
+
 // A definition changes behind the node's back, between two uses by one client.
 func TestReplacedCodeCommitsDurably(t *testing.T) {
 	t.Parallel()
@@ -203,6 +233,7 @@ func TestReplacedCodeCommitsDurably(t *testing.T) {
 			{"off", "VIEW x AS SELECT 1 n", "VIEW x AS SELECT store() n", "Q TABLE x"},
 			{"on", "FUNCTION x() RETURNS int RETURN 1", "FUNCTION x() RETURNS int " + lazily + "RETURN 1; END $$", "Q SELECT x()"},
 			{"on", "FUNCTION x() RETURNS void LANGUAGE sql AS ''", "FUNCTION x() RETURNS void RETURN skip()", "P - SELECT x() | B | E | S"},
+			{"on", "VIEW x AS SELECT '' n", "VIEW x AS SELECT skip()::text n", "P - TABLE x | B | E | S"},
 			{"on", "PROCEDURE x() LANGUAGE sql AS ''", "PROCEDURE x() " + lazily + "COMMIT; END $$", "P - CALL x() | B | E | S"},
 		} {
 			for j, before := range []string{"", "SELECT pg_advisory_lock_shared(1)", "LISTEN news"} {
@@ -229,6 +260,35 @@ func TestReplacedCodeCommitsDurably(t *testing.T) {
 		harness.Must(t, standby.Stop())
 		expectEnding(t, replies, "", "I")
 		expectWait(t, s, c, harness.Query("TABLE own"), "a temporary view")
+	})
+}
+
+// A table gets a trigger behind the node's back, and the next commit leaves no idle backend on which to find that out.
+func TestNewTriggerLeavesACommitDurable(t *testing.T) {
+	t.Parallel()
+	const relax, skip = "CONSTRAINT TRIGGER new AFTER INSERT ON %s INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION relax()",
+		"TRIGGER new AFTER DELETE ON %s EXECUTE FUNCTION skip_instead()"
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		for i, change := range []struct{ trigger, write, messages string }{
+			{relax, "INSERT INTO %s DEFAULT VALUES", "Q COMMIT AND CHAIN"},
+			{relax, "INSERT INTO %s DEFAULT VALUES", "Q COMMIT; BEGIN"},
+			{relax, "INSERT INTO %s DEFAULT VALUES", "P - COMMIT | B | E | H"},
+			{relax, "INSERT INTO %s DEFAULT VALUES", "P - COMMIT | B | E | P - BEGIN | B | E | S"},
+			{skip, "DELETE FROM %s", "Q COMMIT"},
+			{skip, "DELETE FROM %s", "Q COMMIT AND CHAIN"},
+		} {
+			table, c := fmt.Sprint("x", i), s.proxied.Dial(t)
+			s.behind.Exec(t, "CREATE TABLE "+table+" ()")
+			write := "BEGIN; " + fmt.Sprintf(change.write, table)
+			for _, sql := range []string{write, "ROLLBACK", ";"} { // the last is answered once the backend has been checked
+				c.MustQuery(t, sql)
+			}
+			s.behind.Exec(t, "CREATE "+fmt.Sprintf(change.trigger, table))
+			c.MustQuery(t, write)
+			expectWait(t, s, c, parseMessages(t, change.messages), change.write+" / "+change.messages)
+			c.Close()
+		}
 	})
 }
 
@@ -263,6 +323,13 @@ func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 		}
 		expectValues(t, c, "SELECT count(*) FROM keyless", "3")
 
+		for _, messages := range []string{"Q COMMIT; BEGIN; TABLE keyless", "P - COMMIT AND CHAIN | B | E | P - TABLE keyless | B | E | S"} {
+			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a wait
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", "T")
+			expectValues(t, c, "SELECT name FROM pg_cursors")
+			c.MustQuery(t, "ROLLBACK")
+		}
+
 		for _, messages := range []string{"P - COMMIT | B | E | H | S", "P - COMMIT | B | E | H"} {
 			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a barrier
 			if replies := c.Do(parseMessages(t, messages)); replies.Failed() || replies.Lines("CommandComplete") == nil {
@@ -279,7 +346,8 @@ func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T)
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s"}})
 		for role, setup := range map[string]string{
-			"single": "ALTER ROLE single CONNECTION LIMIT 1", "blind": "REVOKE ALL ON FUNCTION pg_stat_get_activity FROM PUBLIC",
+			"single": "ALTER ROLE single CONNECTION LIMIT 1",
+			"blind":  "REVOKE ALL ON FUNCTION pg_stat_get_activity FROM PUBLIC; DO 'BEGIN EXECUTE format(''REVOKE ALL ON FUNCTION %s FROM PUBLIC'', 3577::regprocedure); END'",
 		} {
 			db := pg.NewDatabase(t, "CREATE ROLE "+role+" LOGIN", setup,
 				"CREATE TABLE t (k int PRIMARY KEY, at pg_lsn DEFAULT pg_current_wal_insert_lsn()); GRANT ALL ON t TO PUBLIC")
@@ -311,14 +379,49 @@ func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T)
 	})
 }
 
-func TestBarrierThatIsGivenUpLeavesNoProcess(t *testing.T) {
+// No statement fits in ahead of this commit, so another backend waits for it.
+func TestBarrierOnAnotherBackendLastsAsLongAsItsClient(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := stageWithoutStandby(t, install)
-		expectEnding(t, s.proxied.Dial(t).Query("BEGIN; SELECT store(); COMMIT; BEGIN"), "08007", "E")
-		harness.Eventually(t, "the end of all waits", func() bool {
-			return s.watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == nil
-		})
+		waiting := func() []string {
+			return s.watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		}
+		outlastLookUps := func() *harness.Client {
+			givenUp := func() int { return strings.Count(s.proxy.Log(t), "a look-up lost its backend") }
+			c, before := s.proxied.Dial(t), givenUp()
+			harness.Must(t, c.Send(harness.Query("BEGIN; SELECT store(); COMMIT; BEGIN; SELECT 2")))
+			harness.Eventually(t, "the end of both look-ups", func() bool { return givenUp() >= before+2 })
+			harness.Eventually(t, "a further wait", func() bool {
+				return len(waiting()) == 1 && s.gauge(t, "pgcarpool_backends_leased", `class="session"`) == 2
+			})
+			return c
+		}
+		outlastLookUps().Close()
+		harness.Eventually(t, "the end of all waits", func() bool { return waiting() == nil })
+
+		c := outlastLookUps()
+		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
+		harness.Must(t, err)
+		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+		var replies harness.Transcript
+		for !replies.Broken() && replies.Lines("ReadyForQuery") == nil {
+			replies = append(replies, c.Next())
+		}
+		expectEnding(t, replies, "", "T")
+	})
+}
+
+// The check for a serializable transaction's conflicts comes after held cursors have run, so they outlive its failure.
+func TestCommitThatFailsLateLeavesNoCursor(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c, rival := s.proxied.Dial(t), s.behind.Dial(t)
+		c.MustQuery(t, "SELECT pg_advisory_lock(1)")
+		const skew = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO keyless SELECT count(*) FROM keyless"
+		c.MustQuery(t, skew)
+		rival.MustQuery(t, skew+"; COMMIT")
+		expectEnding(t, c.Query("COMMIT AND CHAIN"), "40001", "I")
+		expectValues(t, c, "SELECT name FROM pg_cursors")
 	})
 }
 

@@ -132,7 +132,7 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 func (sc *scanner) ends(verb Verb, c cursor) {
 	sc.out.Opens = c.finds("and", "chain")
 	_ = c.take("work") || c.take("transaction")
-	sc.addCommand(Command{Verb: verb, Bare: c.atEnd()})
+	sc.addCommand(Command{Verb: verb, Bare: c.atEnd(), Prepares: sc.head.is("prepare")})
 }
 
 func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {

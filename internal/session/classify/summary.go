@@ -58,6 +58,7 @@ func (s *Summary) Recovers() bool {
 type Command struct {
 	Verb       Verb
 	Bare       bool // a Commit or Rollback with nothing behind it
+	Prepares   bool // a Commit that is PREPARE TRANSACTION
 	Local      bool // a ResetName until the transaction ends
 	Index      int  // among the text's statements
 	Name       Name // of the statement, channel or savepoint

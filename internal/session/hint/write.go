@@ -23,10 +23,13 @@ func (r *Reach) MayWrite() bool {
 		})
 }
 
+// RunsUnseen reports whether they may run code that the hint cannot read.
+func (r *Reach) RunsUnseen() bool { return r.Unread || r.Effects&classify.Unknown == classify.Unknown }
+
 // Unreadable reports whether they may run code, or name a setting, that the hint cannot read.
 func (r *Reach) Unreadable() bool {
 	const computedSetting = classify.AnyPath | classify.Adjusts | classify.Taints
-	return r.Unread || r.Effects.Has(classify.Opaque) || r.Effects&classify.Unknown == classify.Unknown || r.Effects&computedSetting == computedSetting
+	return r.RunsUnseen() || r.Effects.Has(classify.Opaque) || r.Effects&computedSetting == computedSetting
 }
 
 // CallsDefined reports whether they may call a function whose definition the hint has read.
@@ -45,5 +48,16 @@ func (r *Reach) SkipsWithin() bool {
 			}
 		}
 		return false
+	})
+}
+
+// FillsWhatItChanges reports whether they may insert into a table that they also update or delete from.
+func (r *Reach) FillsWhatItChanges() bool {
+	kinds := map[string]uint16{}
+	return slices.ContainsFunc(r.objects, func(o *object) bool {
+		const both = 1<<classify.Fill | 1<<classify.Change
+		name := string(classify.Key(o.key).Name())
+		kinds[name] |= r.done[o]
+		return kinds[name]&both == both
 	})
 }

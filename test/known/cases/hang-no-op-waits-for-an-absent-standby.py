@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, an insert of no rows waits for it, and so does a simple query whose trigger or function has a `DO NOTHING` that does not run; so can another statement that writes nothing, if the commit level is low or its SQL is dynamic, and somebody commits meanwhile.
+"""While the synchronous standby is away, an insert of no rows waits for it. So can a statement whose trigger or function has a `DO NOTHING` that does not run, or dynamic SQL in anything but a single `SELECT`; and so can another that writes nothing, if the commit level is low and somebody commits meanwhile.
 
 Control: the statement is an UPDATE of no rows, and nobody commits.
 """

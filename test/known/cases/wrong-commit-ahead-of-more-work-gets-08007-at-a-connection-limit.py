@@ -1,4 +1,4 @@
-"""A role at its CONNECTION LIMIT commits a transaction that may have skipped a row, and the same query goes on to work in the next; it gets 08007.
+"""One query skips a row with `DO NOTHING`, commits, and goes on to work in its next transaction; it gets 08007 if its role is at its `CONNECTION LIMIT` or may not call `pg_stat_get_activity`.
 
 Control: there is no limit.
 """
@@ -11,8 +11,7 @@ def case(site):
     server.sql("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT ALL ON t TO PUBLIC")
     server.sql(f"CREATE ROLE app LOGIN CONNECTION LIMIT {-1 if CONTROL else 1}")
     client = site.proxy(server).wire(user="app")
-    client.must("BEGIN; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING")
-    reply = client.query("COMMIT; BEGIN; TABLE t")
+    reply = client.query("BEGIN; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING; COMMIT; BEGIN; TABLE t")
     expect(reply.ok, f"the commit gave {reply!r}")
 
 
