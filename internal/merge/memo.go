@@ -18,6 +18,7 @@ type memo struct {
 
 type question struct {
 	scope      scope
+	recoveries uint64
 	sql, param string
 }
 
@@ -27,9 +28,9 @@ const (
 )
 
 // over returns query with its answers kept. It gives a kept one only if reuse is set.
-func (m *memo) over(query catalog.Query, s scope, now time.Duration, reuse bool) catalog.Query {
+func (m *memo) over(query catalog.Query, s scope, recoveries uint64, now time.Duration, reuse bool) catalog.Query {
 	return func(sql, param string) ([]byte, error) {
-		q := question{s, sql, param}
+		q := question{s, recoveries, sql, param}
 		m.mu.Lock()
 		if m.answers == nil || now > m.began+memoLasts || m.bytes > memoBytes {
 			m.answers, m.bytes, m.began = map[question][]byte{}, 0, now

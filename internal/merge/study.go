@@ -30,7 +30,8 @@ type planned struct {
 // study asks the database about a form, and plans it. If the form does not
 // merge the error is a *plan.Refusal. Any other error may pass. reuse allows the memo's answers.
 func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planned, err error) {
-	recent := e.studies.memo.over(b.Query, s, e.now(), reuse)
+	recoveries := b.Recoveries()
+	recent := e.studies.memo.over(b.Query, s, recoveries, e.now(), reuse)
 	if s.pathless {
 		if f, err = qualified(b, f); err != nil {
 			return nil, err
@@ -44,6 +45,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planne
 	if err != nil {
 		return nil, asRefusal(err)
 	}
+	facts.Recoveries = recoveries
 	e.passed.found(s, insert.Table, facts.Schema)
 	p, err := planOn(b, recent, plan.Input{
 		Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts,

@@ -117,6 +117,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.lease.Attach(held, pins)
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
+		s.catalog.Recovered(held.Conn.Recoveries())
 		used := s.link.defaultRole != "" || held.Conn.Converted
 		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(ctx, held, n)) {
 			s.discard()

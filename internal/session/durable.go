@@ -22,7 +22,7 @@ const (
 	declared                       // declared a cursor, which may run within the commit
 	raisedClean                    // by the raise's word, meant to write to no table
 	raisedChange                   // by the raise's word, stored nothing, and meant to write only to the table of an UPDATE or a DELETE
-	raisedIdle                     // by the raise's word, stored nothing in the tables that it meant to write
+	raisedIdle                     // by the raise's word, may have stored nothing in the logged tables that it meant to write
 	raisedWrite                    // by the raise's word, stored something
 	vouched                        // said that a row is there, and not waited for it
 
@@ -52,8 +52,20 @@ const raiseSQL = `SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() I
   THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END) END,
 pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition
 
+// mixedSQL is true if it has meant to write both to a logged table and to another. Its ID then does not show that its commit waits.
+const mixedSQL = `(SELECT pg_catalog.int8eq(pg_catalog.count(DISTINCT pg_catalog.pg_relation_is_publishable(relation)), 2) FROM pg_catalog.pg_lock_status()
+WHERE CASE WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
+  AND pg_catalog.oidge(relation, '16384') AND pg_catalog.pg_relation_filenode(relation) IS NOT NULL
+THEN pg_catalog.int4ne(pg_catalog.pg_relation_is_updatable(relation, false), 0) END)`
+
 // raiseLevel queues the last statement of a transaction that is about to commit.
-func (l *link) raiseLevel() { l.runAs(raiseSQL, op{hidden: true, raises: true}) }
+func (l *link) raiseLevel() {
+	sql := raiseSQL
+	if l.reach.Effects.Has(classify.Skips) || l.reach.RunsUnseen() {
+		sql += ", " + mixedSQL
+	}
+	l.runAs(sql, op{hidden: true, raises: true})
+}
 
 // raiseForCommit is raiseLevel for a text that begins with the COMMIT of a block. last says that its request ends with it.
 func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
@@ -70,11 +82,13 @@ func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
 // levelRaised takes the row of raiseLevel's statement.
 func (l *link) levelRaised(body []byte) error {
 	row, err := backend.TextRow(body)
-	if err != nil || len(row) != 3 {
+	if err != nil || len(row) < 3 {
 		return l.lose(wire.ErrMalformed)
 	}
 	onlyChanged := l.open&unraised == changed
 	switch l.open &^= unraised; {
+	case row[0] == "" && len(row) > 3 && row[3] == "t":
+		l.open |= raisedWrite | raisedIdle
 	case row[0] == "":
 		l.open |= raisedWrite
 	case row[0] == "0":

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/hint"
@@ -53,6 +54,7 @@ func (s *session) test() lease.Test {
 		Role: value(roleSetting, l.defaultRole), User: value(userSetting, s.client.Login.User), Path: value(searchPath, l.defaultPath),
 		Given: s.given, Made: s.settings, Absent: l.absent.names,
 		Temporary: l.hadTemporary, Reach: &l.reach, Verify: l.verifying,
+		Casts: l.signs.Casts, SeesCasts: l.reach.Size() > 0 && time.Since(s.forbidden) >= forbiddenFor,
 	}
 }
 
@@ -101,7 +103,9 @@ func (s *session) finishScrub() {
 	if !l.thorough {
 		signs := 0
 		for _, text := range slices.Concat(l.answer.rows...) {
-			if number, ok := strings.CutPrefix(text, lease.Signed); ok {
+			if shown, ok := strings.CutPrefix(text, lease.Signed); ok {
+				var number string
+				number, l.signs.Casts, _ = strings.Cut(shown, " ")
 				signs, _ = strconv.Atoi(number)
 			}
 		}

@@ -43,7 +43,8 @@ func (l *link) doubtsOf(c deeds, r *hint.Reach) (d doubts) {
 	if c == 0 {
 		return 0
 	}
-	if c&vouched != 0 || l.hidesSkips || c != raisedClean && r.SkipsWithin() && (c&^(raisedClean|raisedChange) != 0 || r.FillsWhatItChanges()) {
+	inText := c&vouched != 0 || l.hidesSkips || c&(commanded|raisedIdle) != 0 && r.Effects.Has(classify.Skips)
+	if inText || c != raisedClean && r.SkipsWithin() && (c&^(raisedClean|raisedChange) != 0 || r.FillsWhatItChanges()) {
 		d |= notWaited
 	}
 	if r.RunsUnseen() && (c&(unraised|raisedChange|raisedIdle) != 0 || c&declared != 0 && r.Effects.Has(classify.Holds)) {

@@ -1,6 +1,6 @@
 # A new operator lost its setting
 
-Found by a model's test of sessions, with `loss-setting-made-by-a-new-cast`, whose cast is [still open](unseen-custom-settings.md).
+Found by a model's test of sessions, with `loss-setting-made-by-a-new-cast`, whose cast was [fixed later](new-cast-lost-its-setting.md).
 
 **How it showed.** Within a minute of `CREATE OPERATOR` on another connection, a built-in setting that the operator's function made was gone from the client's next transaction.
 

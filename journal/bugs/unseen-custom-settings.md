@@ -18,8 +18,9 @@ A login for each backend that is closed.
 A name that is in no lasting definition, literal or parameter is [another matter](command-from-a-table-lost-its-setting.md). Closing the backend after
 all dynamic SQL was rejected: a trigger with `EXECUTE` would cost a login for each row.
 
-**Still open.** `loss-setting-made-by-a-new-cast`: a new cast gives [no sign](../scrub.md#the-two-signs-kept-apart), so the hint is trusted for up to a minute. The server drops only the cache entry for that pair
-of types, and keeps no list of casts as it does [of operators](new-operator-lost-its-setting.md). Verifying casts in every lease was built, and the case passed. But a `SELECT` of an empty table
-with its scrub took 2.4 ms in place of 0.7 (medians of 400, one run on a busy machine, with the other trials of that build in it), so it was taken out. A domain that changes and changes back within a transaction goes unseen too.
+**Since then.** A [new cast](new-cast-lost-its-setting.md) is noticed too.
+
+**Still open.** `loss-setting-made-by-a-definition-that-comes-and-goes`. No snapshot shows a definition that is made, used and dropped within its user's transaction. A custom setting that only it names
+cannot be asked for. A built-in one is looked for after any sign of DDL, but a cast or a domain's check gives none. Looking in every scrub would take half a millisecond, and still miss the custom ones.
 
 **Test.** The scripts on computed names, dynamic SQL, triggers and `dblink` in test/sessions/testdata/unmovable.txt, the last six of vanished.txt, and `TestAnEventTriggerComesAndGoes`.

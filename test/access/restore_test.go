@@ -2,7 +2,9 @@ package access
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgcarpool/internal/testkit/localpg"
@@ -59,5 +61,46 @@ func TestNothingLearntOutlivesARestore(t *testing.T) {
 		amount, tenant := play(restored)
 		expect(t, "the stored amount", amount, "1234567.89")
 		expect(t, "the setting that the new function makes", tenant, "acme")
+	})
+}
+
+// So does one that recovers from a single process's crash, if they had not reached the disk. It keeps its start time.
+func TestNothingLearntOutlivesACrash(t *testing.T) {
+	const (
+		release = `ALTER TABLE payment ALTER payer SET DEFAULT %s;
+			CREATE OR REPLACE FUNCTION sign_in(who text) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN %s; END$$`
+		pay       = "INSERT INTO payment (amount) VALUES ($1)"
+		releaseID = 1000
+	)
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := newSite(t, localpg.Options{Install: install, Settings: map[string]string{
+			"autovacuum": "off", "fsync": "off", "synchronous_commit": "off", "bgwriter_lru_maxpages": "0", "wal_buffers": "16MB",
+		}}, "CREATE TABLE payment (amount int CHECK (amount > 0), payer text)", fmt.Sprintf(release, "'first'", "who"), "CHECKPOINT")
+		proxy := harness.StartProxy(t, s.URL)
+		c := s.admin.Via(proxy.Addr).Dial(t)
+
+		const ofWriter = " FROM pg_stat_activity WHERE backend_type = 'walwriter'"
+		writer, err := strconv.Atoi(s.admin.Value(t, "SELECT pid"+ofWriter))
+		harness.Must(t, err)
+		harness.Eventually(t, "the log's writer to stop where it holds no lock", func() bool {
+			harness.Must(t, syscall.Kill(writer, syscall.SIGCONT))
+			harness.Must(t, syscall.Kill(writer, syscall.SIGSTOP))
+			return s.admin.Value(t, "SELECT wait_event IS NOT DISTINCT FROM 'WalWriterMain'"+ofWriter) == "t"
+		})
+		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "'second'", "lower(who)"))
+		expect(t, "a row whose commit would flush the log", c.Do(harness.Extended(pay, "0")).Code(), "23514")
+		c.Do(harness.Extended("SELECT sign_in('acme')"))
+		c.MustQuery(t, ";") // answered once the backend is back
+		harness.Must(t, syscall.Kill(writer, syscall.SIGKILL))
+		harness.Eventually(t, "the recovery", func() bool {
+			return s.Exec(t.Context(), "DO 'BEGIN ASSERT pg_last_wal_replay_lsn() IS NOT NULL; END'") == nil
+		})
+
+		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "set_config('app.payer', 'third', false)", "set_config('app.tenant', who, false)"))
+		c.MustQuery(t, "SELECT sign_in('acme')")
+		expect(t, "the setting that the new function makes", value(c, "SELECT current_setting('app.' || 'tenant', true)"), "acme")
+		expect(t, "the insert", c.Do(harness.Extended(pay, "1")).Code(), "")
+		expect(t, "the setting that the new default makes", value(c, "SELECT current_setting('app.' || 'payer', true)"), "third")
 	})
 }

@@ -106,6 +106,8 @@ var commits = []struct{ before, messages string }{
 	{"", "Q INSERT INTO skipping VALUES (1)"},
 	{"", "P - DELETE FROM skipping | B | E | S"},
 	{"", "P - SELECT obey('skip') | B | E | S"},
+	{"", "Q WITH w AS (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING) INSERT INTO staging VALUES (1)"},
+	{"BEGIN; INSERT INTO staging VALUES (1); SELECT obey('repeat')", "Q COMMIT"},
 	{"", "Q SELECT obey('repeat')"},
 	{"", "Q SELECT 2; SELECT obey('repeat')"},
 	{"", "Q DO $$ BEGIN PERFORM obey('repeat'); END $$"},
@@ -422,6 +424,23 @@ func TestCommitThatFailsLateLeavesNoCursor(t *testing.T) {
 		rival.MustQuery(t, skew+"; COMMIT")
 		expectEnding(t, c.Query("COMMIT AND CHAIN"), "40001", "I")
 		expectValues(t, c, "SELECT name FROM pg_cursors")
+	})
+}
+
+func TestBarrierOutwaitsItsClientsLockTimeout(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		db := script{undisturbed: true}.server(t, install).NewDatabase(t, "CREATE TABLE t (n int)")
+		c, locker := db.Via(harness.StartProxy(t, db.URL()).Addr).With("lock_timeout", "20ms").Dial(t), db.Dial(t)
+		c.MustQuery(t, "BEGIN; INSERT INTO t SELECT 1 WHERE false")
+		locker.MustQuery(t, "BEGIN; LOCK pg_language") // as VACUUM FULL does
+		answer := make(chan harness.Transcript, 1)
+		go func() { answer <- c.Query("COMMIT") }()
+		harness.Eventually(t, "a long wait", func() bool {
+			return len(answer) > 0 || locker.MustQuery(t, "SELECT FROM pg_locks WHERE waitstart < clock_timestamp() - interval '200 ms'") != nil
+		})
+		locker.MustQuery(t, "COMMIT")
+		expectEnding(t, <-answer, "", "I")
 	})
 }
 

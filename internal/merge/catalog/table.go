@@ -49,6 +49,7 @@ const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= '16384'
 type Table struct {
 	Fingerprint Fingerprint `json:"-"`
 	Version     string      // what ReadVersion gives for as long as these facts hold
+	Recoveries  uint64      `json:"-"` // of the server, when they were read; after another, the Version may stand for other facts
 
 	OID            uint32
 	Schema         string

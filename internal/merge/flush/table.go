@@ -195,7 +195,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		return failure
 	}
 	for _, f := range findings {
-		if string(f.version) != f.table.facts.Version || f.stamp == nil {
+		if string(f.version) != f.table.facts.Version || f.table.facts.Recoveries != b.Recoveries() || f.stamp == nil {
 			return &failure{err: ErrStale, step: step{role: forCheck, table: f.table}}
 		}
 		there := b.prepared[&f.table.check]
@@ -204,6 +204,9 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 	}
 	return nil
 }
+
+// Recoveries is backend.Conn.Recoveries.
+func (b *Backend) Recoveries() uint64 { return b.conn.Recoveries() }
 
 // Verify returns ErrStale unless t's facts hold now.
 func (b *Backend) Verify(t *Table, now time.Duration) error {

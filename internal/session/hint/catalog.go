@@ -35,6 +35,8 @@ type Catalog struct {
 
 	changed atomic.Int64 // the Moment of the last DDL through this node
 
+	recoveries atomic.Uint64 // of the server, when the objects were read
+
 	surveyed atomic.Pointer[survey] // the latest
 	declared atomic.Pointer[declarations]
 
@@ -89,6 +91,21 @@ type effect struct {
 // Changed notes that DDL may have committed through this node.
 func (c *Catalog) Changed() { c.changed.Store(int64(Now())) }
 
+// Recovered takes a backend's count of the server's recoveries, and forgets all that was read before the last.
+func (c *Catalog) Recovered(times uint64) {
+	if c.recoveries.Load() >= times {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.recoveries.Load() < times {
+		c.objects = nil
+		c.surveyed.Store(nil)
+		c.declared.Store(nil)
+		c.recoveries.Store(times)
+	}
+}
+
 // LastChange returns the Moment of the last call of Changed.
 func (c *Catalog) LastChange() Moment { return Moment(c.changed.Load()) }
 
@@ -132,7 +149,7 @@ var errShape = errors.New("unexpected answer to a look-up in the catalog")
 // load reads the definitions of the first few keys, and of any other whose version has changed. It reads the versions
 // first, so that DDL between the two queries leaves an object looking old.
 func (c *Catalog) load(ask Ask, keys []string, few int) error {
-	began := Now()
+	began, recoveries := Now(), c.recoveries.Load()
 	rows, err := ask(versionsSQL, encodeKeys(keys))
 	if err != nil {
 		return err
@@ -165,7 +182,7 @@ func (c *Catalog) load(ask Ask, keys []string, few int) error {
 		}
 	}
 	if err == nil {
-		c.store(fresh)
+		c.store(fresh, recoveries)
 	}
 	return err
 }
@@ -179,9 +196,12 @@ func (c *Catalog) find(key string) *object {
 	return c.objects[key]
 }
 
-func (c *Catalog) store(objects []*object) {
+func (c *Catalog) store(objects []*object, recoveries uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if recoveries != c.recoveries.Load() {
+		return
+	}
 	if c.objects == nil || len(c.objects) > maxObjects {
 		c.objects = map[string]*object{}
 	}

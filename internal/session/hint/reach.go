@@ -81,7 +81,7 @@ func (r *Reach) outdated(since Moment) []string {
 	return keys
 }
 
-// MaxAge bounds how long DDL that leaves no sign, such as that of a cast, goes unnoticed.
+// MaxAge bounds how long DDL that leaves no sign, such as that on a type, goes unnoticed.
 const MaxAge = Moment(time.Minute)
 
 // Doubted returns the Scope in which r should be verified on a backend. Where the last test has shown DDL more is

@@ -12,7 +12,7 @@ import (
 // functions costs only the verifying of their like.
 type Scope uint8
 
-// The kinds. DDL on the first two leaves a sign, and so does that on operators.
+// The kinds. DDL on the first two leaves a sign, and so does that on operators and casts.
 const (
 	Relations Scope = 1 << iota // with their triggers, rules, policies, defaults and checks
 	Functions
@@ -26,6 +26,7 @@ func (s Scope) has(i int) bool { return s&(1<<i) != 0 }
 
 // Signs is what one backend has shown of DDL.
 type Signs struct {
+	Casts  string         // the value of CastsSQL at its last test
 	last   Scope          // by its last test
 	latest [scopes]Moment // when it last showed each
 }
@@ -52,6 +53,9 @@ const SignSQL = `CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_c
 CASE WHEN pg_catalog.int8ne(` + relationScans + `, CASE WHEN pg_catalog.pg_filenode_relation(0, 1) IS NULL THEN ` + relationScans + ` END) THEN 1 ELSE 0 END,
 CASE WHEN pg_catalog.int8ne(` + functionScans + `, CASE WHEN pg_catalog.to_regproc('pg_catalog.pgcarpool_absent') IS NULL THEN ` + functionScans + ` END) THEN 2 ELSE 0 END),
 CASE WHEN pg_catalog.int8ne(` + operatorScans + `, CASE WHEN pg_catalog.to_regoper('pg_catalog.pgcarpool_absent') IS NULL THEN ` + operatorScans + ` END) THEN 4 ELSE 0 END) END`
+
+// CastsSQL is an expression that changes with each new cast, which drops no cache entry that could be looked for.
+const CastsSQL = `pg_catalog.concat((SELECT pg_catalog.sum(oid::pg_catalog.int8) FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384'))`
 
 const (
 	relationScans = `pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_class_tblspc_relfilenode_index'::pg_catalog.regclass)`

@@ -15,7 +15,7 @@ import (
 // skips the rest, and the client's state is still there to be read. That keeps a scrub from taking a lock, a temporary
 // table or a channel behind its owner's back.
 //
-// The test's one row has "0 lastval" and "OID currval" for each of Sequences, and then Signed and a hint.Scope.
+// The test's one row has "0 lastval" and "OID currval" for each of Sequences, and then Signed, a hint.Scope and the present Casts.
 // No other text in a scrub's answer starts with a digit.
 type Test struct {
 	Role, User, Path string           // role, session_authorization and search_path
@@ -25,8 +25,10 @@ type Test struct {
 	Temporary        bool // the backend may have a temporary schema, which must then be empty
 
 	// The hint by which nothing was found to save is verified if there has been DDL, and in any case for Verify.
-	Reach  *hint.Reach
-	Verify hint.Scope
+	Reach     *hint.Reach
+	Verify    hint.Scope
+	Casts     string // hint.CastsSQL at the backend's last test; another value counts as DDL
+	SeesCasts bool   // the role may evaluate that
 }
 
 // Signed is how a test begins to say what DDL there has been since the backend's last one.
@@ -116,11 +118,11 @@ func (t *Test) send(seed string, send func(string, ...string)) {
 		made = fmt.Appendf(made, "<%s=%s>", name, value)
 	}
 	keys, version := t.Reach.Keys(), func(scope hint.Scope) string { return strconv.FormatInt(t.Reach.Version(scope), 10) }
-	args := append(make([]string, 0, 7+MaxSequences), seed, t.Role, t.User, t.Path, keys, version(hint.All), string(made))
+	args := append(make([]string, 0, 8+MaxSequences), seed, t.Role, t.User, t.Path, keys, version(hint.All), string(made), t.Casts)
 	for _, oid := range t.Sequences {
 		args = append(args, strconv.FormatUint(uint64(oid), 10))
 	}
-	texts := testForm{len(t.Sequences), t.Temporary, t.Verify}.texts()
+	texts := testForm{len(t.Sequences), t.Temporary, t.SeesCasts, t.Verify}.texts()
 	if send(texts.test, args...); t.Verify != 0 {
 		send(texts.verify, seed, keys, version(t.Verify))
 	}
@@ -129,6 +131,7 @@ func (t *Test) send(seed string, send func(string, ...string)) {
 type testForm struct {
 	sequences int
 	temporary bool
+	casts     bool
 	verify    hint.Scope
 }
 
@@ -150,12 +153,16 @@ func (f testForm) texts() testTexts {
 		afterDDL = fmt.Sprintf("CASE WHEN pg_catalog.int4ne(pg_catalog.int4or(signs, %d), %[1]d) THEN %s END", f.verify, afterDDL)
 		last = "$1::pg_catalog.text IS NULL, " + hint.ShieldSQL // the seed goes once the hint has been verified
 	}
+	casts := "$8::pg_catalog.text"
+	if f.casts {
+		casts = hint.CastsSQL
+	}
 	var drawn []byte
 	if f.sequences > 0 {
 		drawn = []byte("pg_catalog.concat('0 ', pg_catalog.lastval()), ")
 	}
 	for i := range f.sequences {
-		drawn = fmt.Appendf(drawn, "pg_catalog.concat($%d::pg_catalog.oid, ' ', pg_catalog.currval($%[1]d::pg_catalog.oid)), ", 8+i)
+		drawn = fmt.Appendf(drawn, "pg_catalog.concat($%d::pg_catalog.oid, ' ', pg_catalog.currval($%[1]d::pg_catalog.oid)), ", 9+i)
 	}
 	texts := testTexts{"SELECT " + string(drawn) + `CASE WHEN pg_catalog.textne(pg_catalog.current_setting('role'), $2)
 OR pg_catalog.textne(pg_catalog.current_setting('session_authorization'), $3)
@@ -163,8 +170,9 @@ OR pg_catalog.textne(pg_catalog.current_setting('search_path'), $4)
 OR ` + found + ` OR EXISTS (SELECT pg_catalog.pg_listening_channels()) THEN ` + tripSQL + `
 WHEN pg_catalog.int4eq(signs, 0) THEN ''
 WHEN ` + unknownSQL + ` THEN ` + tripSQL + `
-WHEN ` + afterDDL + ` THEN ` + tripSQL + ` ELSE pg_catalog.concat('` + Signed + `', signs) END, ` + last + `
-FROM (SELECT ` + hint.SignSQL + ` OFFSET 0) s (signs)`,
+WHEN ` + afterDDL + ` THEN ` + tripSQL + ` ELSE pg_catalog.concat('` + Signed + `', signs, ' ', casts) END, ` + last + `
+FROM (SELECT pg_catalog.int4or(` + hint.SignSQL + `, CASE WHEN pg_catalog.texteq(casts, $8) THEN 0 ELSE ` + strconv.Itoa(int(hint.Others)) + ` END), casts
+  FROM (SELECT ` + casts + ` OFFSET 0) c (casts) OFFSET 0) s (signs, casts)`,
 		"SELECT CASE WHEN " + hint.OutdatedSQL(f.verify, "$2", "$3") + " THEN " + tripSQL + " END, " + unlockSQL}
 	knownTexts.Store(f, texts)
 	return texts

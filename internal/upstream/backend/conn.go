@@ -56,6 +56,9 @@ type Process struct {
 	lineage   lineage // read only from a server that is not the known primary
 	blind     bool    // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte
+
+	replayed   string // see recovery.go
+	recoveries *atomic.Uint64
 }
 
 // Compiled is what the functions that a backend has run may have assumed. Sessions keep it up to date.

@@ -179,6 +179,9 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 			if err := u.checkLineage(c, login.Database == t.own.Database && login.User == t.own.User); err != nil {
 				return err
 			}
+			if err := c.readReplayed(); err != nil {
+				return err
+			}
 			return u.equip(c, kind)
 		})
 		if err == nil {
@@ -247,6 +250,7 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		}
 		u.generation.Add(1)
 	}
+	u.noteReplayed(c)
 	c.Generation, c.Defaults.system = u.Generation(), u.lineage.system
 	u.mu.Unlock()
 	if isNew {

@@ -51,13 +51,15 @@ type Upstream struct {
 	log        *slog.Logger
 	target     atomic.Pointer[target]
 	generation atomic.Uint64 // written under mu
+	recoveries atomic.Uint64 // the same
 	blind      atomic.Bool   // a default of the proxy's own login hides whether the server is read-only
 
-	mu      sync.Mutex
-	primary identity // of the current generation
-	lineage lineage  // of the last primary that told it
-	left    []string // the clusters of earlier primaries; only appended to
-	first   int      // the host to try first
+	mu       sync.Mutex
+	primary  identity // of the current generation
+	lineage  lineage  // of the last primary that told it
+	left     []string // the clusters of earlier primaries; only appended to
+	replayed string   // where its last recovery ended
+	first    int      // the host to try first
 }
 
 // NewUpstream reads the URL and the files that it names. It does not connect.
