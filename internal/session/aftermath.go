@@ -12,7 +12,7 @@ import (
 // that is about to end still answers such requests, which its end would carry out anyway.
 
 var cleanUps = []classify.Verb{
-	classify.Rollback, classify.UnlockAll, classify.CloseAll, classify.UnlistenAll, classify.ResetAll,
+	classify.Rollback, classify.UnlockAll, classify.CloseAll, classify.UnlistenAll, classify.ResetAll, classify.DefaultMode,
 	classify.Deallocate, classify.DeallocateAll, classify.DiscardAll,
 }
 
@@ -31,6 +31,14 @@ func (s *session) answerAftermath(typ byte, body []byte) bool {
 		return s.answerExtendedCleanUp(typ, body)
 	}
 	return true
+}
+
+// opensBlock reports whether a message that will not run would have begun a transaction. Its refusal then reports a failed one:
+// psycopg has counted that transaction, and after the status "idle" it would never again use the socket, or see it closed.
+func (s *session) opensBlock(typ byte, body []byte) bool {
+	s.queryNoted = false
+	first := s.needOf(typ, body).first
+	return first != nil && s.summaryOf(first).Opens
 }
 
 // cleanUpsOf returns the commands of a text, if all of them tidy up.

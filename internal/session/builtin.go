@@ -33,6 +33,7 @@ var builtins = map[classify.Verb]struct {
 	classify.UnlockAll:     {oneColumn("pg_advisory_unlock_all", voidOID, 4), "SELECT 1"},
 	classify.CloseAll:      {noResult, "CLOSE CURSOR ALL"},
 	classify.ResetAll:      {noResult, "RESET"},
+	classify.DefaultMode:   {noResult, "SET"},
 	classify.DiscardAll:    {noResult, "DISCARD ALL"},
 	classify.Deallocate:    {noResult, "DEALLOCATE"},
 	classify.DeallocateAll: {noResult, "DEALLOCATE ALL"},
@@ -133,6 +134,9 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 		return !s.knows(roleSetting) && !s.knows(userSetting)
 	case classify.Deallocate:
 		return only && (s.statements.Get(c.Name.Bytes()) != nil || s.statements.Refused(c.Name) != nil)
+	case classify.DefaultMode:
+		_, set := s.settings.Get(c.Name.String())
+		return !set
 	case classify.ResetAll:
 		return s.isPristine(false)
 	case classify.DiscardAll:

@@ -36,9 +36,12 @@ func (s *session) seeOff() error {
 		return err
 	}
 	s.setState(Idle)
-	readBy, told, begun := s.readBy, false, false
+	readBy, told, begun, status := s.readBy, false, false, byte(wire.TxIdle)
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
+		if err == nil && !begun && s.opensBlock(typ, body) {
+			status = wire.TxFailed
+		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) && told:
 			return errSeenOff
@@ -50,7 +53,7 @@ func (s *session) seeOff() error {
 			until = later(until, time.Now().Add(parting))
 		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall:
 			// Without ReadyForQuery, libpq reads on and reports only the close.
-			s.out, told, until = wire.AppendReadyForQuery(errShutdown().Append(s.out), wire.TxIdle), true, readBy
+			s.out, told, until = wire.AppendReadyForQuery(errShutdown().Append(s.out), status), true, readBy
 		case typ == wire.MsgFlush:
 			s.out, told, until = errShutdown().Append(s.out), true, readBy
 		default: // the end of its request is on the way

@@ -18,7 +18,7 @@ import (
 //
 //	[Parse] [Describe statement] [Bind [Describe portal] Execute [Close] [Close] [Flush]] Sync
 //
-// Without a Bind it may end in Flush. It stays in the read buffer until it has been answered, so that it can
+// Without a Bind it may end in Flush. Inside a transaction it needs no Sync, since only one that ends that is answered. It stays in the read buffer until it has been answered, so that it can
 // still be passed to a backend as it came.
 type request struct {
 	size              int // of all its messages
@@ -165,7 +165,9 @@ func (s *session) measure() (size int, err error) {
 			return size, nil
 		}
 		at := strings.IndexByte(order, typ)
-		if at < 0 || typ == wire.MsgClose && !executed {
+		if at < 0 && executed && s.tx != wire.TxIdle {
+			return size - wire.HeaderLen - len(body), nil
+		} else if at < 0 || typ == wire.MsgClose && !executed {
 			return 0, nil
 		}
 		order, executed = order[at+1:], executed || typ == wire.MsgExecute
@@ -225,7 +227,7 @@ func (s *session) decode(r *request) bool {
 		}
 	}
 	r.maxRows = execute.MaxRows
-	return ok && r.binds == executes && (!r.binds || r.syncs)
+	return ok && r.binds == executes && (!r.binds || r.syncs || s.tx != wire.TxIdle)
 }
 
 // acknowledge takes the request out of the input, keeps its statement, and appends the replies that come before a

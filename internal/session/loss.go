@@ -66,8 +66,8 @@ func (s *session) reportLoss() error {
 		s.m.metrics.ended.backendLost.Inc()
 	}
 	if fate != uncertain && l.stopped { // the client has its error
-		if intact && !s.inBlock() && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
-			s.doom, s.habit = cause, outOfHabit
+		if s.holds == 0 && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
+			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(s.inBlock())
 			return s.surviveLoss(nil)
 		}
 		return s.endLost(nil)
@@ -159,6 +159,9 @@ func (s *session) appendOwed() {
 			s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 		case o.typ == wire.MsgBind:
 			s.out = wire.AppendEmpty(s.out, wire.MsgBindComplete)
+		case o.typ == wire.MsgSync: // a request that only prepares gets an error in place of ParseComplete, never behind it
+			s.out = trimReplies(s.out, wire.MsgParseComplete)
+			return
 		default:
 			return
 		}
@@ -176,11 +179,16 @@ func (s *session) tellLoss(e *wire.Error, inBlock bool) error {
 			return err
 		}
 	}
-	if s.tx = wire.TxIdle; inBlock {
-		s.tx = wire.TxFailed
-	}
+	s.tx = statusAfterLoss(inBlock)
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return errTold
+}
+
+func statusAfterLoss(inBlock bool) byte {
+	if inBlock {
+		return wire.TxFailed
+	}
+	return wire.TxIdle
 }
 
 // tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client
@@ -195,7 +203,7 @@ func (s *session) tellDoom() error {
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")
 	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
-	return s.tellLoss(e, false)
+	return s.tellLoss(e, s.tx != wire.TxIdle || s.opensBlock(typ, body))
 }
 
 // skipToSync reads the rest of a failed pipeline. A client that does not end it gets a reset.

@@ -54,6 +54,8 @@ func (s *session) shouldSend() bool {
 	switch {
 	case o.hidden || l.completed && pipeline.EndsInReady(o.typ):
 		return false
+	case o.typ == wire.MsgSync && !l.executed && !l.stopped: // a loss may yet take the place of its ParseComplete
+		return full
 	case l.isLone():
 		return full && o.typ == wire.MsgExecute
 	}
@@ -82,8 +84,9 @@ const askAttempts = 5
 
 // ask runs a query of the session's own. Any INFO message counts as a row of one column.
 func (s *session) ask(sql string) (rows [][]string, err error) {
-	alone := s.tx == wire.TxIdle // or a failure is that of the client's transaction
-	if alone && s.link.mayDefer() {
+	alone := s.tx == wire.TxIdle                                       // or a failure is that of the client's transaction
+	parsed := s.midPipeline && s.link.ops.State() == pipeline.Unsynced // a client's Parse may have taken the snapshot
+	if alone && !parsed && s.link.mayDefer() {
 		sql = backend.Undeferred + ";" + sql
 	}
 	for range askAttempts {

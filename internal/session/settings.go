@@ -34,6 +34,7 @@ type environment struct {
 	given    backend.Settings // by startup
 	named    backend.Settings // the application_name of its login, which its backends are given later
 	settings backend.Settings // what its backends are given, as of the last transaction's end
+	unreset  backend.Settings // a value of settings that RESET ALL is known to leave as it is
 	params   []backend.Param  // what the client has been told; shared, so copied to be changed
 
 	dialect          sqltext.Dialect
@@ -111,6 +112,7 @@ func (s *session) reportReload(behindRow bool) {
 
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *pool.Profile) {
+	e.unreset = backend.Settings{}
 	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
 }
 
@@ -207,7 +209,27 @@ func (s *session) probeSettings(f *classify.State) error {
 	if next != s.settings {
 		s.setSettings(next)
 	}
+	if slices.Contains(f.Defaults, classify.Default{}) {
+		s.noteUnreset()
+	}
 	return nil
+}
+
+// noteUnreset follows a RESET ALL. No reset removes a custom setting, but if the client has no others, and each has its
+// default, the next one needs no backend. Pools send it within the call that has just stored a row.
+func (s *session) noteUnreset() {
+	var tests []string
+	for name, value := range s.settings.All() {
+		if named, ok := s.named.Get(name); ok && named == value {
+			continue
+		} else if !backend.IsCustom(name) {
+			return
+		}
+		tests = append(tests, "pg_catalog.texteq(pg_catalog.set_config("+sqltext.QuoteLiteral(name)+", NULL, true), "+sqltext.QuoteLiteral(value)+")")
+	}
+	if len(tests) > 0 && s.settings != s.unreset && s.settings == s.named.Overlay(s.settings) && holds(s.ask, strings.Join(tests, " AND ")) {
+		s.unreset = s.settings
+	}
 }
 
 // listSettings returns the rows of all settings that can be listed, and of the custom ones that the client has or has
@@ -387,7 +409,8 @@ func (s *session) leftBy(n need) backend.Settings {
 
 // isPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (s *session) isPristine(discards bool) bool {
-	return s.settings == s.named || !discards && s.settings.Without(roleSetting).Without(userSetting) == s.named
+	unreset := s.unreset != (backend.Settings{}) && s.settings == s.unreset && !s.watched.Stale()
+	return s.settings == s.named || unreset || !discards && s.settings.Without(roleSetting).Without(userSetting) == s.named
 }
 
 // A backend has not logged in with the client's application_name, so a RESET of that one setting must be completed.

@@ -222,3 +222,32 @@ func TestFailedReloadKeepsTheUpstreamsCertificates(t *testing.T) {
 	expect(t, "the reload failed", s.console(proxy).Dial(t).Query("RELOAD").Failed(), true)
 	expectLogin(t, "afterwards", s.app.Via(proxy.Addr), "ok")
 }
+
+func TestCancelReachesABackendFromBeforeNewCertificates(t *testing.T) {
+	t.Parallel()
+	old, next := newIdentity(t, "database"), newIdentity(t, "database")
+	s := newSite(t, old.serverOptions())
+	proxy := harness.StartProxy(t, old.verifiedBy(s.admin).URL())
+	c, console, watcher := s.app.Via(proxy.Addr).Dial(t), s.console(proxy).Dial(t), old.verifiedBy(s.admin).Dial(t)
+	c.MustQuery(t, "BEGIN; SAVEPOINT before")
+	expectCancel := func(when string) {
+		answer := make(chan harness.Transcript, 1)
+		go func() { answer <- c.Query("SELECT pg_sleep(3600)") }()
+		harness.Eventually(t, "the sleep", func() bool {
+			return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'") != nil
+		})
+		harness.Must(t, c.Cancel(proxy.Addr))
+		expect(t, when, (<-answer).Code(), "57014")
+		c.MustQuery(t, "ROLLBACK TO before")
+	}
+
+	writeFile(t, old.certFile, next.cert)
+	console.MustQuery(t, "RELOAD")
+	expectCancel("once the node has the new certificate")
+
+	harness.Must(t, s.WriteFile("server.crt", []byte(next.cert)))
+	harness.Must(t, s.WriteFile("server.key", []byte(next.key)))
+	watcher.MustQuery(t, "SELECT pg_reload_conf()")
+	harness.Eventually(t, "the server's reload", func() bool { return psql(t, s, next.verifiedBy(s.admin), "SELECT 1") == "1" })
+	expectCancel("once both have it")
+}

@@ -1,7 +1,6 @@
 package operation
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +14,13 @@ import (
 // A wide reply earns its client a minute to read it, so nothing here has to be quick.
 func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 	t.Parallel()
-	for name, next := range map[string]harness.Step{"simple": harness.Query(insertEvent), "extended": harness.Extended(insertEvent)} {
+	for name, next := range map[string]struct {
+		step   harness.Step
+		status string
+	}{
+		"simple": {harness.Query(insertEvent), "I"}, "extended": {harness.Extended(insertEvent), "I"},
+		"simple begin": {harness.Query("BEGIN"), "E"}, "extended begin": {harness.Extended("BEGIN"), "E"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, "--drain-timeout", "1h")
 			idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
@@ -30,12 +35,13 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 			client.MustQuery(t, "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL") // as a pool does
 			wantRows(t, client.Do(harness.Step{harness.Sync()}), "ReadyForQuery I")                  // as psycopg does, to end a pipeline
 			wantRows(t, s.direct.Rows(t, "SELECT pg_try_advisory_lock(1)"), "t")
-			client.MustQuery(t, "DEALLOCATE first") // and in one of three ways, to evict a statement
+			client.MustQuery(t, "SET default_transaction_isolation TO DEFAULT") // as psycopg2 does, to leave autocommit
+			client.MustQuery(t, "DEALLOCATE first")                             // and in one of three ways, to evict a statement
 			for _, step := range []harness.Step{harness.Extended("DEALLOCATE second"), {&pgproto3.Close{ObjectType: 'S', Name: "third"}, harness.Sync()}} {
 				wantRows(t, client.Do(step), direct.Do(step)...)
 			}
-			replies := client.Do(next)
-			if len(replies) != 2 || replies.Code() != "57P01" || !strings.HasPrefix(replies[1], "ReadyForQuery") {
+			replies := client.Do(next.step)
+			if len(replies) != 2 || replies.Code() != "57P01" || replies[1] != "ReadyForQuery "+next.status {
 				t.Errorf("want 57P01 and ReadyForQuery, got:\n%v", replies)
 			}
 			client.Close()

@@ -32,6 +32,8 @@ func TestTransactionWithoutABackendStaysFailed(t *testing.T) {
 				t.Fatalf("got:\n%v", replies)
 			}
 		}
+		expectEnding(t, c.Query("BEGIN; TABLE t"), "53300", "E")
+		expectEnding(t, c.Do(parseMessages(t, "P - ROLLBACK | B | Dp | E | P - DEALLOCATE ALL | B | Dp | E | S")), "", "I") // as psycopg ends it
 		holders[0].MustQuery(t, "COMMIT")
 		expectValues(t, c, "TABLE keyless", "known")
 	})

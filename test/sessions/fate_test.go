@@ -108,8 +108,37 @@ func TestLossBehindAnErrorIsToldToTheNextRequest(t *testing.T) {
 			cutReplies(r, "doomed", 'Z', faultlink.Nothing)
 			expectEnding(t, c.Do(step), "22012", "I")
 			expectEnding(t, c.Query("INSERT INTO keyless VALUES ('a')"), "08006", "I")
+
+			for _, rollback := range []struct{ sql, status string }{{"ROLLBACK", "I"}, {"CLOSE ALL", "E"}} {
+				c = s.proxied.Dial(t)
+				c.MustQuery(t, "BEGIN; TABLE t")
+				cutReplies(r, "doomed", 'Z', faultlink.Nothing)
+				expectEnding(t, c.Do(step), "22012", "E")
+				expectEnding(t, c.Query(rollback.sql), "", rollback.status)
+				expectEnding(t, c.Query("INSERT INTO keyless VALUES ('a')"), "08006", rollback.status)
+			}
 		}
 		expectValues(t, s.proxied.Dial(t), "TABLE keyless")
+	})
+}
+
+// psycopg counts a transaction before it sends the BEGIN, and expects one result for a Parse.
+func TestLossIsToldAsPsycopgCanTakeIt(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		for _, begin := range []harness.Step{harness.Query("BEGIN"), harness.Extended("BEGIN")} {
+			c := s.proxied.Dial(t)
+			cutReplies(r, "doomed", 'Z', faultlink.Nothing)
+			expectEnding(t, c.Query("SELECT 'doomed', 1/0"), "22012", "I")
+			expectEnding(t, c.Do(begin), "08006", "E")
+		}
+		for _, reply := range []byte("1Z") {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, "BEGIN; TABLE t")
+			cutReplies(r, "doomed", reply, faultlink.Nothing)
+			if replies := c.Do(parseMessages(t, "P p SELECT 'doomed' | S")); len(replies) != 2 || replies.Code() != "08006" {
+				t.Errorf("want an error and ReadyForQuery, got:\n%v", replies)
+			}
+		}
 	})
 }
 
@@ -301,6 +330,7 @@ func TestTransactionThatGotNoBackendEndsLikeAnyFailedOne(t *testing.T) {
 		endings := []string{
 			"Q ROLLBACK AND CHAIN", "Q ROLLBACK; BEGIN", "Q COMMIT; TABLE keyless", "Q ROLLBACK TO absent", "Q ;",
 			"P s ROLLBACK | H | Ds s | H | S | B s | E | S", "P - ROLLBACK | B | E | P - SELECT 2 | B | E | S",
+			"P - ROLLBACK | B | E | H | S", "P - COMMIT | B | E | P - SELECT 1/0 | B | E | P - BEGIN | B | E | S",
 		}
 		clients := make([]pair, len(endings))
 		for i := range clients {

@@ -76,7 +76,12 @@ func TestWaitForABackendEndsOnCancelOrTimeout(t *testing.T) {
 // With every backend taken, these can be answered only without one.
 func TestPingsAndResetsNeedNoBackend(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		tenant := s.proxied.With("application_name", "billing").Dial(t) // whose custom setting no reset removes
+		for _, sql := range []string{"BEGIN; SET LOCAL app.tenant = '7'; COMMIT", "RESET ALL", ";"} {
+			tenant.MustQuery(t, sql)
+		}
 		fillPool(t, s)
+		tenant.MustQuery(t, "RESET ALL")
 		c := s.connect(t, asIs)
 		for _, step := range []harness.Step{
 			harness.Query("-- ping"),
@@ -86,6 +91,7 @@ func TestPingsAndResetsNeedNoBackend(t *testing.T) {
 			parseMessages(t, "P - | B | Dp | E - 1 | S"),
 			harness.Query("SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"),
 			harness.Query("DISCARD ALL"),
+			harness.Query("SET default_transaction_isolation TO DEFAULT"),
 			parseMessages(t, "P pdo_stmt_1 INSERT INTO t (k) VALUES ($1) | S"),
 			parseMessages(t, "B pdo_stmt_1 1 | Dp | E | S"),
 			harness.Query("DEALLOCATE pdo_stmt_1"),

@@ -272,7 +272,7 @@ func (sc *scanner) addCommand(c Command) {
 		needed = s.Count == 0
 	case Commit, Rollback, RollbackTo: // the server's status tells what late ones have done
 		needed = len(s.Commands) < sc.room/2
-	case Ping, UnlockAll, CloseAll, Listen, Unlisten, UnlistenAll: // these matter only if the session answers them itself
+	case Ping, UnlockAll, CloseAll, DefaultMode, Listen, Unlisten, UnlistenAll: // these matter only if the session answers them itself
 		needed = len(s.Commands) < sc.room/2
 	case CreateSchema: // one without acceptDDL still runs
 		needed = len(s.Commands) < sc.room/2
@@ -335,6 +335,9 @@ func (sc *scanner) set(c cursor) {
 	}
 	name := c.settingName()
 	assigns := c.take("to") || c.take("=")
+	if ahead := c; assigns && !local && ahead.take("default") && ahead.atEnd() && strings.HasPrefix(name, "default_") && PerTransaction(name[len("default_"):]) {
+		sc.addCommand(Command{Verb: DefaultMode, Name: NameOf([]byte(name))})
+	}
 	if movesPath(name) || name == "schema" || name == "session" && c.take("authorization") {
 		sc.path(c)
 	} else if value, ok := c.lexer.AppendString(nil, c.tok); ok {

@@ -83,6 +83,7 @@ const (
 	CloseAll
 	ResetName // RESET of application_name, or SET to its default
 	ResetAll
+	DefaultMode // exactly SET .. TO DEFAULT of a default mode for transactions, as psycopg2 sends when it leaves autocommit
 	DiscardAll
 	DiscardSequences
 	Prepare

@@ -74,6 +74,7 @@ type channel struct {
 	tail      *tail
 	probe     *probe
 	host      host
+	target    *atomic.Pointer[target] // the Upstream's, whose certificates may be newer than those of host
 	directTLS bool
 	silence   time.Duration
 }

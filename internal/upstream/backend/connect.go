@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -21,7 +22,7 @@ const (
 )
 
 // connect opens a socket to h, and encrypts it if h says so.
-func connect(ctx context.Context, h host, directTLS bool, silence time.Duration) (*Conn, error) {
+func connect(ctx context.Context, of *atomic.Pointer[target], h host, directTLS bool, silence time.Duration) (*Conn, error) {
 	var dialer net.Dialer
 	dialled, err := dialer.DialContext(ctx, h.network, h.address)
 	if err != nil {
@@ -29,7 +30,7 @@ func connect(ctx context.Context, h host, directTLS bool, silence time.Duration)
 	}
 	stream := socket.NewStream(dialled.(link))
 	raw := quick{dialled.(link), &inlet{socket: stream}, stream}
-	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, directTLS: directTLS}}
+	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, target: of, directTLS: directTLS}}
 	c.server.address = h.address
 	if c.probe, err = newProbe(c.raw); err == nil {
 		err = c.setSilence(silence)
@@ -80,7 +81,18 @@ func (c *Conn) Cancel(ctx context.Context) error {
 	if h.network != "unix" {
 		h.address = c.raw.RemoteAddr().String() // the name may have moved to another server
 	}
-	side, err := connect(ctx, h, c.directTLS, c.silence)
+	for _, present := range c.target.Load().hosts { // the server may have its new certificates, or not yet
+		if reread := h; present.address == c.host.address && h.tls != nil && present.tls != nil && present.tls != h.tls {
+			if reread.tls = present.tls; c.cancelAt(ctx, reread) == nil {
+				return nil
+			}
+		}
+	}
+	return c.cancelAt(ctx, h)
+}
+
+func (c *Conn) cancelAt(ctx context.Context, h host) error {
+	side, err := connect(ctx, c.target, h, c.directTLS, c.silence)
 	if err != nil {
 		return fmt.Errorf("connect to cancel: %w", err)
 	}

@@ -159,7 +159,7 @@ func isRejected(err error) bool {
 func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	bounded, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	c, err := connect(bounded, h, t.directTLS, u.config.SessionSilence)
+	c, err := connect(bounded, &u.target, h, t.directTLS, u.config.SessionSilence)
 	if err == nil {
 		deadline, _ := bounded.Deadline()
 		err = c.within(ctx, func() error {

@@ -26,7 +26,7 @@ func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replic
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	c, err := connect(ctx, h, t.directTLS, u.config.SessionSilence)
+	c, err := connect(ctx, &u.target, h, t.directTLS, u.config.SessionSilence)
 	if err != nil {
 		return nil, err
 	}
