@@ -21,7 +21,7 @@ test:
 	scripts/with-postgres go test -p 2 -parallel $(PARALLEL) -count=1 -timeout=60m ./...
 
 test-drivers:
-	scripts/with-postgres test/drivers/run
+	scripts/with-postgres test/drivers/run -parallel $(PARALLEL)
 
 # Needs root, haproxy, nft, ip and promtool.
 test-packaging:

@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"pgcarpool/internal/testkit/localpg"
@@ -63,15 +64,45 @@ func TestThreeDefaultNodesFitADefaultServer(t *testing.T) {
 	}
 }
 
+// takeEveryPlace opens one transaction after another until the server is full. It returns their clients, none of which waits.
+func takeEveryPlace(t *testing.T, proxy *harness.Proxy, clients []*harness.Client) []*harness.Client {
+	t.Helper()
+	for i, c := range clients {
+		answer := make(chan harness.Transcript, 1)
+		go func() { answer <- c.Query("BEGIN; SELECT 2") }()
+		harness.Eventually(t, "a backend, or a full server", func() bool { return len(answer) > 0 || dials(t, proxy, "full") > 0 })
+		full := dials(t, proxy, "full") > 0
+		harness.Eventually(t, "an answer", func() bool { return len(answer) > 0 || c.Cancel(proxy.Addr) != nil })
+		if full {
+			return clients[:i+1]
+		}
+	}
+	t.Fatal("the server was never full")
+	return nil
+}
+
 func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, sized(30))
 	others := dialMany(t, s.app, 24)
 	proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
-	working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 60), work(t, asApp))
+	clients := dialMany(t, s.app.Via(proxy.Addr), 60)
+
+	// A new login gets the place of an idle backend, as long as no other dial competes for that.
+	holders := takeEveryPlace(t, proxy, clients)
+	for _, c := range holders {
+		c.MustQuery(t, "ROLLBACK")
+		c.MustQuery(t, ";") // answered once the backend is back
+	}
+	expectLogin(t, "a new login", s.admin.Via(proxy.Addr), "ok")
+
+	before := dials(t, proxy, "full")
+	working := startCrowd(t, clients, work(t, asApp))
 	working.advance(t, 20)
-	expect(t, "the server was full", dials(t, proxy, "full") > 0, true)
-	expectLogin(t, "a new login meanwhile", s.admin.Via(proxy.Addr), "ok")
+	harness.Eventually(t, "the server to be full", func() bool { return dials(t, proxy, "full") > before })
+	if got := try(s.admin.Via(proxy.Addr).With("work_mem", "5MB")); got != "ok" && !strings.HasPrefix(got, "53300") {
+		t.Errorf("a new login meanwhile: got %s", got)
+	}
 	expect(t, "ready", proxy.Ready(), true)
 
 	for _, c := range others {

@@ -115,11 +115,10 @@ func TestEachMethodWritesRowsAsItsRole(t *testing.T) {
 					method = "CleartextPassword"
 				}
 				expect(t, what, dialRaw(t, target.Addr).startup(version30, "user", user, "database", "postgres").next(), "Authentication"+method)
-				expect(t, what, psql(t, s, target, insert), user)
+				expect(t, what+": merged", setup.proxy.Merges(t, func() { expect(t, what, psql(t, s, target, insert), user) }), true)
 				expect(t, what, psql(t, s, target, "SELECT session_user"), user)
 				expectLogin(t, what, target.As(user, "a wrong guess"), "28P01")
 			}
-			expect(t, name+": merged", setup.proxy.Metrics(t).Inserts("merged"), len(passwords))
 			for _, secret := range []string{"own secret", "a wrong guess", "SCRAM-SHA-256$", odd} {
 				expect(t, name+": the log holds "+secret, strings.Contains(setup.proxy.Log(t), secret), false)
 			}

@@ -42,6 +42,10 @@ func dock(t *testing.T, s site, first ...string) dockedCrowd {
 // park pauses the node, and has a row of each client wait.
 func (c dockedCrowd) park(t *testing.T) {
 	c.console.Exec(t, "PAUSE")
+	c.sendHeld(t)
+}
+
+func (c dockedCrowd) sendHeld(t *testing.T) {
 	c.send(t, harness.Query(insertEvent))
 	harness.Eventually(t, "the rows to park", func() bool { return c.Metrics(t).Parked() == len(c.clients) })
 }
@@ -98,13 +102,14 @@ func TestDrainAnswersDockedClientsAndEndsThem(t *testing.T) {
 	t.Parallel()
 	for _, busy := range []bool{false, true} {
 		c := dock(t, newSite(t))
-		if busy {
-			c.park(t)
+		locker := c.direct.Dial(t)
+		if busy { // a pause would not do, since a drain refuses what that holds
+			locker.MustQuery(t, "BEGIN; LOCK events IN SHARE MODE")
+			c.sendHeld(t)
 		}
-		console := c.console.Dial(t)
 		c.terminate(t)
 		if busy {
-			console.MustQuery(t, "RESUME")
+			locker.MustQuery(t, "COMMIT")
 			for _, client := range c.clients {
 				wantCode(t, client.Receive(), "")
 			}

@@ -52,9 +52,7 @@ func siteOf(t *testing.T, pg *harness.Postgres, proxy *harness.Proxy) site {
 // merges inserts a row, and reports whether a flush stored it.
 func (s site) merges(t *testing.T) bool {
 	t.Helper()
-	before := s.Metrics(t)
-	s.proxied.Exec(t, insertEvent)
-	return s.Metrics(t).Since(before).Inserts("merged") == 1
+	return s.Merges(t, func() { s.proxied.Exec(t, insertEvent) })
 }
 
 // awaitSleep waits until a client's pg_sleep runs on the server.

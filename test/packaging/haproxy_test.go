@@ -109,9 +109,28 @@ func startHAProxy(t *testing.T, edits *strings.Replacer) *exec.Cmd {
 	return cmd
 }
 
+// study has each node merge the insert once, since a form's first row may run alone.
+func (b *balanced) study(t *testing.T) {
+	t.Helper()
+	for _, node := range b.nodes {
+		db, err := sql.Open("postgres", b.direct.Via(node.Addr).URL())
+		harness.Must(t, err)
+		if !node.Merges(t, func() {
+			_, err := db.ExecContext(t.Context(), insert, 0)
+			harness.Must(t, err)
+		}) {
+			t.Fatal("the insert is not merged")
+		}
+		harness.Must(t, db.Close())
+		harness.Eventually(t, "the row to leave", func() bool { return node.Metrics(t).Parked() == 0 })
+	}
+	b.direct.Exec(t, "DELETE FROM events")
+}
+
 // insertAndKill calls kill when an insert has committed and its node does not know yet.
 func (b *balanced) insertAndKill(t *testing.T, kill func(*balanced)) (stored string, err error) {
 	t.Helper()
+	b.study(t)
 	rule, committed := faultlink.Once(func(m faultlink.Message) bool {
 		return m.Is(faultlink.ToClient, wire.MsgReadyForQuery) && m.Link.IsFlush() && m.Link.Inserted()
 	}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -17,21 +18,27 @@ func TestCancelsAroundCommit(t *testing.T) {
 		s := quietStage(t, pg, fewBackends...)
 		c := s.proxied.Dial(t)
 		var done atomic.Bool
-		stopped := make(chan error)
+		var pause atomic.Int64 // between cancels
+		stopped := make(chan error, 1)
+		defer done.Store(true)
 		go func() {
 			var err error
 			for err == nil && !done.Load() {
 				err = c.Cancel(s.proxy.Addr)
+				time.Sleep(time.Duration(pause.Load()))
 			}
 			stopped <- err
 		}()
 		rollBack := func() {
-			for c.Do(harness.Query("ROLLBACK")).Code() == canceled {
-				t.Log("a ROLLBACK was cancelled")
-			}
+			harness.Eventually(t, "a ROLLBACK to get past the cancels", func() bool { return c.Query("ROLLBACK").Code() != canceled })
 		}
 		var stored []string
-		for n := 0; n < 300 || len(stored) == 0; n++ { // on a busy machine few transactions get past the cancels
+		const transactions, most = 300, 1300
+		for n := 0; n < transactions || len(stored) == 0; n++ {
+			if n == most {
+				t.Fatal("no transaction has committed")
+			}
+			pause.Store(int64(max(0, n-transactions)) * int64(time.Millisecond)) // on a busy machine few get past the cancels
 			if c.Do(harness.Query(fmt.Sprintf("BEGIN; INSERT INTO t (k) VALUES (%d)", n))).Failed() {
 				rollBack()
 				continue

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"pgcarpool/test/harness"
 )
 
@@ -32,9 +34,7 @@ func eachQuietStage(t *testing.T, args []string, test func(t *testing.T, s *stag
 
 func expectMerged(t *testing.T, s *stage, c *harness.Client) {
 	t.Helper()
-	before := s.proxy.Metrics(t)
-	c.MustQuery(t, "INSERT INTO keyless VALUES ('merged')")
-	if s.proxy.Metrics(t).Since(before).Inserts("merged") != 1 {
+	if !s.proxy.Merges(t, func() { c.MustQuery(t, "INSERT INTO keyless VALUES ('merged')") }) {
 		t.Fatal("the insert was not merged")
 	}
 }
@@ -98,7 +98,13 @@ func TestPingsAndResetsNeedNoBackend(t *testing.T) {
 			parseMessages(t, "Cs absent | S"),
 			{harness.Sync()},
 		} {
-			s.same(t, step, c.direct.Do(step), c.proxied.Do(step))
+			var got harness.Transcript
+			harness.UnlessStalled(func() bool { // a Parse whose study is slow goes to the server
+				got = c.proxied.Do(step)
+				_, parses := step[0].(*pgproto3.Parse)
+				return !parses || got.Code() != "53300"
+			})
+			s.same(t, step, c.direct.Do(step), got)
 		}
 	})
 }

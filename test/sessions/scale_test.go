@@ -39,7 +39,10 @@ func expectRows(c *harness.Client, step harness.Step, rows ...string) error {
 
 // insertTogether has every client call a function and insert, several times, and demands that the rows were merged.
 func insertTogether(t *testing.T, s *stage, clients []*harness.Client) {
-	const rounds = 3
+	const rounds, insert = 3, "INSERT INTO t (k) VALUES ($1) RETURNING k"
+	if c := s.proxied.Dial(t); !s.proxy.Merges(t, func() { expectEnding(t, c.Do(harness.Extended(insert, nil)), "", "I") }) {
+		t.Fatal("the form's first row was not merged")
+	}
 	before := s.proxy.Metrics(t)
 	for round := range rounds {
 		eachClient(t, clients, func(i int, c *harness.Client) error {
@@ -47,7 +50,7 @@ func insertTogether(t *testing.T, s *stage, clients []*harness.Client) {
 		})
 		eachClient(t, clients, func(i int, c *harness.Client) error {
 			k := round*len(clients) + i
-			return expectRows(c, harness.Extended("INSERT INTO t (k) VALUES ($1) RETURNING k", k), fmt.Sprint(k))
+			return expectRows(c, harness.Extended(insert, k), fmt.Sprint(k))
 		})
 		eachClient(t, clients, func(i int, c *harness.Client) error {
 			return expectRows(c, harness.Query("SELECT k FROM t WHERE id = (SELECT lastval())"), fmt.Sprint(round*len(clients)+i))

@@ -77,14 +77,15 @@ func (s *stage) awaitPins(t *testing.T, n int) {
 	harness.Eventually(t, strconv.Itoa(n)+" pinned backends", func() bool { return s.gauge(t, "pgcarpool_backends_pinned") == n })
 }
 
-// awaitRunning waits until the server runs n statements that hold text, in the twin that db leads to.
+// awaitRunning waits until n statements that hold text sleep or wait for a lock, in the twin that db leads to.
+// A cancel that came any earlier could be lost between two messages, or hit an earlier command of the query.
 func awaitRunning(t *testing.T, db harness.Target, text string, n int) {
 	t.Helper()
 	watcher := db.Dial(t)
 	defer watcher.Close()
 	harness.Eventually(t, text+" to be running "+strconv.Itoa(n)+" times", func() bool {
 		return watcher.MustQuery(t, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
-			AND state = 'active' AND pid <> pg_backend_pid() AND query LIKE '%`+text+`%'`)[0] == strconv.Itoa(n)
+			AND wait_event_type IN ('Timeout', 'Lock') AND pid <> pg_backend_pid() AND query LIKE '%`+text+`%'`)[0] == strconv.Itoa(n)
 	})
 }
 
