@@ -19,14 +19,15 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 		told := func(c *harness.Client) string {
 			return fmt.Sprint(c.Params["TimeZone"], " ", c.Params["DateStyle"], " ", c.Params["standard_conforming_strings"])
 		}
-		// upsert checks that the row was read by the values that the client had been told, before it or with its answer.
+		// upsert checks that the row was read by the values that its answer reports. Without RETURNING it may also
+		// have come just before the reload, and have been read by those that its client knew.
 		upsert := func(k int, c *harness.Client) {
-			knew := told(c)
-			replies := c.Query(fmt.Sprintf(`INSERT INTO marks (k) VALUES (%d) ON CONFLICT (k) DO UPDATE SET at = '01/02/2020 00:00', note = 'a\\b'`, k))
+			knew, returning := told(c), []string{"", " RETURNING k"}[k/4]
+			replies := c.Query(fmt.Sprintf(`INSERT INTO marks (k) VALUES (%d) ON CONFLICT (k) DO UPDATE SET at = '01/02/2020 00:00', note = 'a\\b'%s`, k, returning))
 			expect(t, "the upsert's error", replies.Code(), "")
 			want := map[string]string{"UTC ISO, MDY on": "2020-01-02 00:00|4", "Asia/Tokyo ISO, DMY off": "2020-01-31 15:00|3"}
 			stored := fmt.Sprintf("SELECT to_char(at AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI'), length(note) FROM marks WHERE k = %d", k)
-			if got := s.admin.Value(t, stored); got != want[knew] {
+			if got := s.admin.Value(t, stored); got != want[knew] || returning != "" {
 				expect(t, "stored for a client that was told "+told(c), got, want[told(c)])
 			}
 		}

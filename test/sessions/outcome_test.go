@@ -199,8 +199,11 @@ func TestReloadOfTheServerReachesEveryClient(t *testing.T) {
 				return told(readers[i])
 			})
 			harness.Eventually(t, "a writer to be told", func() bool {
-				knew, got := told(writers[i]), writers[i].MustQuery(t, insert)
-				if right := slices.Equal(got, before) && !knew || slices.Equal(got, after) && told(writers[i]); !right {
+				got, want := writers[i].MustQuery(t, insert), before
+				if told(writers[i]) {
+					want = after
+				}
+				if !slices.Equal(got, want) {
 					t.Fatalf("a client that was told %v got %q", writers[i].Params, got)
 				}
 				return told(writers[i])
