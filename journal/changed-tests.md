@@ -326,3 +326,13 @@ Checked by a model that wrote none of them, by reading unless a run is named. Th
 | The adapted copy of `crash-early-cancel-of-set-panics-the-session` cancels at every write, for four texts | The original can no longer reach its moment. The copy asks for more, but was **weaker** at finding the panic: in 1 of 6 runs on `a6f031b`. A second copy is the original with its `SET` inside a `DO`. That fails 5 of 5 runs there, and passes 5 of 5 now, on 15 and on 18 |
 | `TestManySettingsOnALockedTableLeaveBackendsFree` and `TestExtensionsNoticesReachTheirOwnClients` are gone | **Both were right,** and their fixes were undone. Each demand is now a known issue, whose case fails |
 | `TestRowWaitsForAServerThatStallsBeforeItsNotices` became `TestRowWaitsForAServerThatStallsBeforeItsInsert`, with no extension's column | As strict: the stall and the demand are the same, and the round trip that the column caused is gone. `TestFlushWithAnExtensionsTypeCommitsWithoutItsNode` fails a build that has it |
+
+## Strength restored
+
+Both tests now fail a build that reports a new `DateStyle` behind a row in the old one.
+
+| Test | Now |
+|---|---|
+| `TestReloadOfTheServerReachesEveryClient` | Has its first demand again: a returned row is in the settings that its answer reports |
+| `TestServerReloadReachesEveryClientAndItsInserts` | Has two more reloads, in which its clients ask for `RETURNING` and have the first demand again. **Still weaker** without it, since such a row may count as [having come just before the reload](bugs/reload-was-not-reported.md) |
+| The script "a lock is taken by SQL that comes from a table" | Unchanged, since a whole command from a table pins until `DISCARD ALL`. A new script takes only the expression from the table, and demands that the unlock alone end the pin |

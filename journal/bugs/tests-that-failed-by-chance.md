@@ -26,6 +26,9 @@
 | `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
 | `TestGeneratedMixtures`, seed 55, once in CI | `RETURNING made = seen` was true through the node, and false directly | `made` is `now()`, and `seen` is `now()` rounded to milliseconds. They are equal for one row in a thousand, on any connection | The test was wrong. On a rounded column it asks whether the value is rounded, which is what `false` stood for. Seeds and all other statements are unchanged |
 | `TestKeysMadeOfTheTimeDoNotCollide`, once, with `DO UPDATE` | 64 of 65 rows were stored | These rows pass through, and two transactions can begin in one microsecond: with four direct clients, 808 of 64,000 shared a time. One such pair in 16 has the same key | The test was wrong. A round that is short by one or two rows, and in which no row merged, is followed by another |
+| `TestDrainAnswersDockedClientsAndEndsThem`, in 2 of 2 runs with its `RESUME` 300 ms late, and in none of 3 with 60 ms | 57P01 for the parked rows | A drain refuses what a pause holds, and the test raced to resume first | The test was wrong. A lock on the table holds the rows. The demands are unchanged |
+| `TestBudgetShrinksWhileTheServerIsFull`, in 2 of 18 runs with processes stopped for up to 165 ms | A new login got 53300 | Inferred: the node closed a backend for the login, and another of its own dials took the place. The manual allows 53300 on a full server | The test was wrong. The login that must succeed comes while no other dial does. One under load may get 53300. It then passed 30 such runs of 30 |
+| `TestPinsCannotStarveOthers`, `TestInsertsUnderBulkySettingsPassThrough` and `TestPingsAndResetsNeedNoBackend`, each in 1 of 2 runs with the server stopped for 1.3 s | A first row was not merged, or its Parse wanted a backend | Its study outlasted the second that it waits. Eight more tests made the same demand, one of them for each driver | The tests were wrong. An attempt that fails *and* takes over 500 ms is followed by another, up to five in all. The drivers' tests also run a third as many at once |
 
 ## Reds that were no chance
 

@@ -21,8 +21,8 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 		}
 		// upsert checks that the row was read by the values that its answer reports. Without RETURNING it may also
 		// have come just before the reload, and have been read by those that its client knew.
-		upsert := func(k int, c *harness.Client) {
-			knew, returning := told(c), []string{"", " RETURNING k"}[k/4]
+		upsert := func(k int, c *harness.Client, returning string) {
+			knew := told(c)
 			replies := c.Query(fmt.Sprintf(`INSERT INTO marks (k) VALUES (%d) ON CONFLICT (k) DO UPDATE SET at = '01/02/2020 00:00', note = 'a\\b'%s`, k, returning))
 			expect(t, "the upsert's error", replies.Code(), "")
 			want := map[string]string{"UTC ISO, MDY on": "2020-01-02 00:00|4", "Asia/Tokyo ISO, DMY off": "2020-01-31 15:00|3"}
@@ -36,10 +36,14 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "6")
 		clients := dialMany(t, s.app.Via(proxy.Addr), 8)
 		for k, c := range clients {
-			upsert(k, c)
+			upsert(k, c, "")
+			upsert(k, c, " RETURNING k")
 			c.MustQuery(t, "SELECT count(*) FROM marks")
 		}
-		for _, next := range [][3]string{{"Asia/Tokyo", "ISO, DMY", "off"}, {"UTC", "ISO, MDY", "on"}} {
+		for _, next := range [][4]string{
+			{"Asia/Tokyo", "ISO, DMY", "off", ""}, {"UTC", "ISO, MDY", "on", ""},
+			{"Asia/Tokyo", "ISO, DMY", "off", " RETURNING k"}, {"UTC", "ISO, MDY", "on", " RETURNING k"},
+		} {
 			reload(next[0], next[1], next[2])
 			want := next[0] + " " + next[1] + " " + next[2]
 			harness.Eventually(t, "the server to reload", func() bool { return told(s.app.Dial(t)) == want })
@@ -48,10 +52,10 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 					if k%2 == 1 {
 						c.MustQuery(t, "SELECT count(*) FROM marks")
 					}
-					upsert(k, c)
+					upsert(k, c, next[3])
 					return told(c) == want || t.Failed()
 				})
-				upsert(k, c)
+				upsert(k, c, next[3])
 			}
 			expect(t, "a new login", told(s.app.Via(proxy.Addr).Dial(t)), want)
 		}
