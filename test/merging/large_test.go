@@ -106,33 +106,33 @@ func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
 func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 	for name, c := range map[string]struct {
 		hold, meanwhile string
-		alone           func(*stage) int
+		alone           string // the metric that shows it
+		nextKey         int
 	}{
-		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT", (*stage).waiters},
-		// A cancel has the SQLSTATE of a statement_timeout.
+		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT", `pgcarpool_backends_leased{class="waiter"}`, 1},
+		// A cancel has the SQLSTATE of a statement_timeout. One that comes late finds the row waiting alone, and leaves its key marked as blocked.
 		"a slow row": {"LOCK t", "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'" +
-			" AND application_name = 'pgcarpool flush'", func(s *stage) int { return s.metrics().Inserts("replayed") }},
+			" AND application_name = 'pgcarpool flush'", `pgcarpool_inserts_total{outcome="replayed"}`, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
-				upsert := func(size int) *harness.Client {
-					const sql = "INSERT INTO t VALUES (1, $1) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
-					return s.send(s.proxied(), harness.Extended(sql, strings.Repeat("x", size)))
+				upsert := func(key, size int) harness.Step {
+					return harness.Extended("INSERT INTO t VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET v = excluded.v", key, strings.Repeat("x", size))
 				}
-				expect(t, upsert(100_000), "")
-				holder := s.direct.Dial(t)
-				holder.MustQuery(t, "BEGIN; "+c.hold)
-				held := upsert(20_000)
+				s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return upsert(1, 100_000) })
+				s.admin("INSERT INTO t VALUES (2)")
+				before, holder := s.metrics(), s.hold(c.hold)
+				held := s.send(s.proxied(), upsert(1, 20_000))
 				harness.Eventually(t, "its flush to give up", func() bool {
 					s.admin(c.meanwhile)
-					return c.alone(s) == 1
+					return s.metrics().Since(before)[c.alone] == 1
 				})
 				holder.MustQuery(t, "COMMIT")
 				expect(t, held, "")
-				expect(t, upsert(100_000), "")
-				expect(t, upsert(20_000), "")
-				if m := s.metrics(); m.Inserts("merged") != 3 || m.Inserts("replayed") != 1 {
-					s.lacks("%d merged and %d replayed, want all but the second merged", m.Inserts("merged"), m.Inserts("replayed"))
+				expect(t, s.send(s.proxied(), upsert(c.nextKey, 100_000)), "")
+				expect(t, s.send(s.proxied(), upsert(c.nextKey, 20_000)), "")
+				if m := s.metrics().Since(before); m.Inserts("merged") != 2 || m.Inserts("replayed") != 1 {
+					s.lacks("%d merged and %d replayed, want all but the held row merged", m.Inserts("merged"), m.Inserts("replayed"))
 				}
 			})
 		})
