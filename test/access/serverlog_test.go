@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
@@ -22,6 +23,24 @@ func TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer(t *testing.T) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := newSite(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
+		loggedErrors := func() []string {
+			log, err := os.ReadFile(s.LogPath())
+			harness.Must(t, err)
+			return loggedError.FindAllString(string(log), -1)
+		}
+
+		// A lone client's flush meets no other's lock, and times out only if it takes as long as its statement_timeout.
+		lone, longest := s.app.Via(proxy.Addr).Dial(t), time.Duration(0)
+		for range analyses {
+			s.exec(t, "ANALYZE t")
+			sent := time.Now()
+			expect(t, "a client's error", lone.Do(harness.Extended(insert)).Code(), "")
+			longest = max(longest, time.Since(sent))
+		}
+		if logged := loggedErrors(); logged != nil && longest < 800*time.Millisecond {
+			t.Error("the server logged", logged)
+		}
+
 		working := startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 32), func(_ int, c *harness.Client) bool {
 			replies := c.Do(harness.Extended(insert), harness.Query("SELECT max(id) FROM t"),
 				harness.Query("BEGIN"), harness.Extended(insert), harness.Query("COMMIT"))
@@ -35,10 +54,8 @@ func TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer(t *testing.T) {
 		}
 		working.stop()
 
-		log, err := os.ReadFile(s.LogPath())
-		harness.Must(t, err)
 		var timeouts []string
-		for _, e := range loggedError.FindAllString(string(log), -1) {
+		for _, e := range loggedErrors() {
 			if loggedTimeout.MatchString(e) {
 				timeouts = append(timeouts, e)
 			} else {

@@ -252,19 +252,24 @@ func TestNoRowWaitsForAStudy(t *testing.T) {
 }
 
 // The study does not end until the row has been answered, and the client's timeout passes before the row's patience.
-// A server that stalls may rightly time the row out, so that is followed by a try on a new node.
+// A machine that stalls for a whole timeout, before the study or after it, may rightly time the row out. A try on a new node follows that.
 func TestSlowStudyTimesOutNoRow(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
 		harness.Eventually(t, "a row to outlast its study", func() bool {
 			reads, held := s.watchCatalogReads(), make(chan struct{})
 			reads.held.Store(&held)
 			defer close(held)
-			client := s.proxied().With("options", "-c statement_timeout=900ms").Dial(t)
-			replies := client.Do(harness.Query("INSERT INTO t VALUES (1)"))
-			if replies.Failed() && replies.Code() != "57014" {
+			const timeout = 900 * time.Millisecond
+			client := s.proxied().With("options", fmt.Sprint("-c statement_timeout=", timeout)).Dial(t)
+			sent := time.Now()
+			harness.Must(t, client.Send(harness.Query("INSERT INTO t VALUES (1)")))
+			harness.Eventually(t, "a study", func() bool { return reads.count.Load() > 0 || time.Since(sent) >= timeout })
+			heldInTime := time.Since(sent) < timeout
+			replies := client.Receive()
+			if replies.Failed() && (replies.Code() != "57014" || heldInTime && time.Since(sent) < 2*timeout) {
 				t.Fatalf("the row got:\n%v", replies)
 			}
-			return !replies.Failed() && reads.count.Load() > 0
+			return !replies.Failed() && heldInTime
 		})
 	})
 }

@@ -122,7 +122,7 @@ func spellInteger(n int64) string {
 	if firstID <= n && n <= lastID {
 		return fmt.Sprint(n)
 	}
-	if at := time.Unix(postgresEpoch+n/1e6, 0); time.Since(at).Abs() < 24*time.Hour {
+	if at := time.Unix(postgresEpoch+n/1e6, 0); time.Since(at).Abs() < 48*time.Hour {
 		return at.UTC().Format(time.DateTime)
 	}
 	return ""

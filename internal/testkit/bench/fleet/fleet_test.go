@@ -22,7 +22,7 @@ func newPlan(t *testing.T, pg *harness.Postgres) Plan {
 		Workload: workload.Defaults(), Timing: scenario.Timing{Duration: time.Second},
 		Database: pg.NewDatabase(t).URL(), Machines: 3, Lead: 2 * time.Second, Patience: harness.Patience,
 	}
-	p.Workload.Clients, p.Workload.Bad, p.Load.Rate, p.StartAt = 7, 0.1, 300, time.Now().Unix()+6
+	p.Workload.Clients, p.Workload.Bad, p.Load.Rate, p.StartAt = 7, 0.1, 300, time.Now().Unix()+15 // the tables must be made by then
 	return p
 }
 
