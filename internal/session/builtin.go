@@ -163,8 +163,10 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 		s.statements.DropNamed()
 	case classify.DiscardAll:
 		s.statements.DropNamed()
-		s.sequences = carry.Sequences{}
+		s.sequences, s.unsure = carry.Sequences{}, unsure{}
 		s.unlisten(c)
+	case classify.ResetAll:
+		s.unsure = unsure{}
 	case classify.Unlisten, classify.UnlistenAll:
 		s.unlisten(c)
 	}

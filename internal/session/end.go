@@ -33,7 +33,8 @@ func (s *session) end(cause error) {
 	owed := len(s.out) > 0 || s.socket.Undelivered() > 0 // a goodbye alone is not worth waiting for
 	stay := parting
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
-		if state := s.state(); !owed && (state == Idle || state == IdleInTransaction) && time.Since(s.readBy) > unaskedParting {
+		// A client that is behind may drop its last reply for the close. That matters only if it has committed something.
+		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle && time.Since(s.readBy) > unaskedParting) {
 			stay = unaskedParting
 		}
 		s.out = withSeverity(e, "FATAL").Append(s.out)

@@ -277,7 +277,9 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.surveySequences(st, s.runLead(st, effects)); err != nil {
 		return err
 	}
-	s.account(summary)
+	if s.account(summary); s.refusesReading(summary) {
+		return nil
+	}
 	l.noteSkips(summary)
 	s.notePassed(st)
 	s.noteShownPID(summary)

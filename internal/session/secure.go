@@ -285,12 +285,14 @@ func (s *session) secureOpen() error {
 		return err
 	}
 	// A query in the client's transaction takes its snapshot, after which SET TRANSACTION fails. So that comes last.
-	if err := s.barrierAside(d); err != nil && (!s.readsCommitted() || s.dispel(d, l.mark, s.askWithin) != 0 || s.tx != wire.TxOpen) {
-		if !l.chained || !l.completed || s.tx != wire.TxOpen || !s.lacksAside(err) {
-			return l.lose(err)
-		} else if err := s.settleBetween(d); err != nil {
+	switch err := s.barrierAside(d); {
+	case err == nil:
+	case l.chained && l.completed && s.tx == wire.TxOpen && s.lacksAside(err):
+		if err := s.settleBetween(d | loweredSoon); err != nil { // whatever the hint says
 			return l.lose(err)
 		}
+	case !s.readsCommitted() || s.dispel(d, l.mark, s.askWithin) != 0 || s.tx != wire.TxOpen:
+		return l.lose(err)
 	}
 	l.committed, l.interrupted = 0, false
 	return nil

@@ -62,7 +62,7 @@ func (s *session) needsBound(st *prepared.Statement) bool {
 	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
 	unnamed := r.Unread || r.Effects.Has(defines|classify.Draws|classify.Dynamic) || s.link.reach.Effects.Has(defines) ||
 		s.holds&carry.Temporary != 0 || summary.Has(classify.Execute)
-	return !unnamed && (r.MayDraw() || summary.Does(classify.Fill)) &&
+	return !unnamed && r.FixedByLocks() && (r.MayDraw() || summary.Does(classify.Fill)) &&
 		slices.ContainsFunc(summary.SequenceCalls, lastval) && repeats.Match(st.SQL)
 }
 

@@ -12,6 +12,9 @@ Case: `wrong-commit-and-chain-gets-08007-at-a-connection-limit`. Found by a mode
 
 **Cost.** At a limit, a second passes before the node gives up on another backend. `now()` in the new transaction is that much later.
 
+**Later.** That came only after a question inside the new transaction, which took its snapshot, so `SET TRANSACTION` failed (`wrong-chain-refuses-an-isolation-level-at-a-connection-limit`, found by a model
+that fuzzed commits). It now comes first, at the cost of a few round trips. `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend` failed without that.
+
 **Since then.** Most such commits [need no barrier](commit-that-goes-on.md).
 
 **Test.** `TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther`.

@@ -9,6 +9,7 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-statement-commits-after-pause-when-the-link-is-down` | A node cannot tell a cut link from [a crashed primary](pause-waited-for-a-crashed-primary.md), for whose processes a pause does not wait |
 | `hang-joining-node-stops-merged-inserts-behind-lock-waiters` | The budget shrinks below the leases that are out, which leaves no room for flushes. It is stretched for pins and listeners only. Stretched for all leases, it would never shrink on a busy node |
 | `hang-joining-node-takes-the-place-for-commit-prepared` | The same, for the place that is kept for two-phase commit |
+| `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
 | `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |

@@ -168,6 +168,24 @@ func TestReadOnlyDefaultFencesClientsOnceTheirBackendsHaveEnded(t *testing.T) {
 	})
 }
 
+// A pool logs in again behind the fence, and would get 25006 for good.
+func TestLiftedFenceEndsItsClientsOnceTheirBackendsHaveEnded(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "ALTER ROLE app SET default_transaction_read_only = on")
+		app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+		c := app.Dial(t)
+		expect(t, "behind the fence", c.Query(insert).Code(), "25006")
+		c.MustQuery(t, ";") // answered once its backend is back
+		s.exec(t, "ALTER ROLE app RESET default_transaction_read_only")
+		s.exec(t, killApp)
+		harness.Eventually(t, "the session to end", func() bool {
+			replies := c.Query(insert)
+			return replies.Code() == "57P01" || replies.Broken()
+		})
+		harness.Eventually(t, "a new client to write", func() bool { return value(app.Dial(t), insert) == "app" })
+	})
+}
+
 func TestLoginRefusedByALimitOfZeroCostsNoClientItsBackend(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, "CREATE ROLE other LOGIN PASSWORD 'pw'")

@@ -207,7 +207,10 @@ func TestProxysCertificateMayComeFromTheEnvironment(t *testing.T) {
 func TestPreferredTLSIsLeftOutIfTheDatabaseRejectsIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newIdentity(t, "database").serverOptions("hostssl all app all reject", "hostnossl all app all scram-sha-256"))
-	expectLogin(t, "prefer", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "prefer").URL()).Addr), "ok")
+	s.exec(t, "ALTER ROLE app REPLICATION")
+	preferring := s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "prefer").URL()).Addr)
+	expectLogin(t, "prefer", preferring, "ok")
+	expectLogin(t, "replication", preferring.With("replication", "database"), "ok")
 	expectLogin(t, "require", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "require").URL()).Addr), "28000")
 }
 

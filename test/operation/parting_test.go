@@ -89,6 +89,20 @@ func TestUnaskedGoodbyeIsFollowedByTheClose(t *testing.T) {
 	})
 }
 
+func TestGoodbyeToAnIdleTransactionIsPromptBehindAWideReply(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	harness.Eventually(t, "a close right behind the goodbye", func() bool {
+		client := s.proxied.Dial(t)
+		pid := client.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+		client.MustQuery(t, "SELECT repeat('x', 8000000)")
+		s.direct.Exec(t, "SELECT pg_terminate_backend("+pid+")")
+		wantMentions(t, client.Next(), "57P01")
+		told := time.Now()
+		return harness.Transcript{client.Next()}.Broken() && time.Since(told) < 500*time.Millisecond
+	})
+}
+
 // The wide reply would earn its client a minute. A pool's reset follows it well within the half of the time that is left.
 func TestShortDrainStillAnswersAReset(t *testing.T) {
 	t.Parallel()

@@ -325,6 +325,9 @@ func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 		}
 		expectValues(t, c, "SELECT count(*) FROM keyless", "3")
 
+		c.MustQuery(t, "BEGIN; TABLE keyless; COMMIT AND CHAIN")
+		c.MustQuery(t, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; ROLLBACK")
+
 		for _, messages := range []string{"Q COMMIT; BEGIN; TABLE keyless", "P - COMMIT AND CHAIN | B | E | P - TABLE keyless | B | E | S"} {
 			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a wait
 			expectEnding(t, c.Do(parseMessages(t, messages)), "", "T")

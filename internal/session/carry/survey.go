@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
@@ -31,6 +32,7 @@ type Survey struct {
 	Bound *hint.Reach
 	// boundReads adds up their counts, if the server has confirmed the hint.
 	boundReads string
+	signs      string // hint.RelationSignsSQL just before that
 }
 
 // SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
@@ -70,15 +72,17 @@ const (
 // survivesErrors lets a block catch its errors, which exit_on_error would make FATAL.
 const survivesErrors = "pg_catalog.set_config('exit_on_error', 'off', true)"
 
-const confirmed = "confirmed"
+const confirmed = "confirmed "
 
-// confirmSQL is a block that says so if the Bound is up to date.
-func (s *Survey) confirmSQL() string {
+// confirmSQL is a block that says so if the Bound is up to date, and gives the signs. An older snapshot could hide DDL.
+func (s *Survey) confirmSQL(signs string) string {
 	if s.Bound == nil {
 		return ""
 	}
 	outdated := hint.LateSQL(sqltext.QuoteLiteral(s.Bound.Keys()), strconv.FormatInt(s.Bound.Version(hint.All), 10))
-	return "BEGIN IF NOT " + outdated + " THEN RAISE INFO '" + confirmed + "'; END IF; EXCEPTION WHEN OTHERS THEN NULL; END;"
+	return "DECLARE signs pg_catalog.int8; BEGIN signs := " + hint.RelationSignsSQL + "; " +
+		"IF pg_catalog.texteq(pg_catalog.current_setting('transaction_isolation'), 'read committed') AND NOT " + outdated +
+		" THEN RAISE INFO '" + confirmed + "%', " + signs + "; END IF; EXCEPTION WHEN OTHERS THEN NULL; END;"
 }
 
 // readsSQL counts the reads of a sequence's page, less those of a SELECT from it.
@@ -104,9 +108,9 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 		tried = oidsOf(q.recent())
 	}
 	if byItself {
-		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL(), tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL("0"), tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
 	}
-	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL(), tellSQL)
+	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL("signs"), tellSQL)
 }
 
 // RenewalSQL returns a survey that goes into a Query, behind statements that may read a sequence's page and draw nothing.
@@ -123,8 +127,8 @@ func (s *Survey) RenewalSQL() string {
 func (s *Survey) Take(rows [][]string, d Draws) {
 	s.reads = map[uint32]int64{}
 	for _, text := range slices.Concat(rows...) {
-		if text == confirmed && s.Bound != nil {
-			s.boundReads = "0::pg_catalog.int8"
+		if signs, ok := strings.CutPrefix(text, confirmed); ok && s.Bound != nil {
+			s.boundReads, s.signs = "0::pg_catalog.int8", signs
 			for _, oid := range s.Bound.Sequences {
 				s.boundReads = "pg_catalog.int8pl(" + s.boundReads + ", " + readsSQL(oidSQL(oid)) + ")"
 			}
@@ -171,15 +175,17 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	}
 	n, ok := s.countSQL(0)
 	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), n)
+	each := fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
+		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 	switch {
 	case s.Lasting || call.NoSubquery:
-	case s.boundReads != "":
-		return fmt.Sprintf("pg_catalog.int8eq(%s, (SELECT %[1]s WHERE %s))", s.boundReads, test), ok
+	case s.boundReads != "": // unless DDL has come before the statement had its locks
+		return fmt.Sprintf("CASE WHEN (SELECT pg_catalog.int8eq(%s, %s)) THEN pg_catalog.int8eq(%s, (SELECT %[3]s WHERE %s)) ELSE %s END",
+			hint.RelationSignsSQL, s.signs, s.boundReads, test, each), ok
 	case !s.Draws && !call.InBlock:
 		return test, ok
 	}
-	return fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
-		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" ")), ok
+	return each, ok
 }
 
 // literal quotes a text of the proxy's own, so that it may also stand in a block that is in quotes.

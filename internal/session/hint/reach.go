@@ -130,6 +130,11 @@ func (r *Reach) Keys() string {
 	return hex.EncodeToString(r.key[:max(len(r.key)-1, 0)])
 }
 
+// FixedByLocks reports whether no DDL can change what r reaches once the statements have locked the relations that they name.
+func (r *Reach) FixedByLocks() bool {
+	return !r.CallsDefined() && !slices.ContainsFunc(r.objects, func(o *object) bool { return o.unsigned || o.parent })
+}
+
 // Size returns how many objects r has met.
 func (r *Reach) Size() int { return len(r.objects) }
 

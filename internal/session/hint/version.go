@@ -54,6 +54,10 @@ CASE WHEN pg_catalog.int8ne(` + relationScans + `, CASE WHEN pg_catalog.pg_filen
 CASE WHEN pg_catalog.int8ne(` + functionScans + `, CASE WHEN pg_catalog.to_regproc('pg_catalog.pgcarpool_absent') IS NULL THEN ` + functionScans + ` END) THEN 2 ELSE 0 END),
 CASE WHEN pg_catalog.int8ne(` + operatorScans + `, CASE WHEN pg_catalog.to_regoper('pg_catalog.pgcarpool_absent') IS NULL THEN ` + operatorScans + ` END) THEN 4 ELSE 0 END) END`
 
+// RelationSignsSQL is a count that stays the same within a transaction unless the backend has heard of DDL on some relation.
+// It is like SignSQL, but leaves that its sign.
+const RelationSignsSQL = `CASE WHEN pg_catalog.pg_filenode_relation(0, 2) IS NULL THEN pg_catalog.pg_stat_get_xact_numscans(3455) END`
+
 // CastsSQL is an expression that changes with each new cast, which drops no cache entry that could be looked for.
 const CastsSQL = `pg_catalog.concat((SELECT pg_catalog.sum(oid::pg_catalog.int8) FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384'))`
 

@@ -94,10 +94,10 @@ func (d *Defaults) Learn(c *Conn) {
 	}
 }
 
-// FencedBy reports whether a login that started with d has been made read-only since. An operator does that, and ends
-// its sessions, to stop all writes before a switchover. So no new backend may start with d.
+// FencedBy reports whether a login that started with d has since been made read-only, or writable again. An operator does that, and ends
+// its sessions, to stop or resume all writes around a switchover. So no new backend may start with d.
 func (d *Defaults) FencedBy(current *Defaults) bool {
-	return d != nil && current != nil && d.set != current.set && current.readOnly() && !d.readOnly()
+	return d != nil && current != nil && d.set != current.set && current.readOnly() != d.readOnly()
 }
 
 func (d *Defaults) readOnly() bool {

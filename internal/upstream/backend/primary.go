@@ -138,12 +138,16 @@ func (u *Upstream) Scout(ctx context.Context) {
 	}
 }
 
-// dialHost logs in without TLS if pg_hba.conf rejects a login with it and sslmode allows, as libpq does.
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
-	c, err := u.dialRoute(ctx, t, h, login, kind, params)
+	return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+}
+
+// tryRoutes logs in without TLS if pg_hba.conf rejects a login with it and sslmode allows, as libpq does.
+func (h host) tryRoutes(logIn func(host) (*Conn, error)) (*Conn, error) {
+	c, err := logIn(h)
 	if h.tls != nil && h.mayBePlain && isRejected(err) {
 		h.tls = nil
-		if plain, plainErr := u.dialRoute(ctx, t, h, login, kind, params); !isRejected(plainErr) {
+		if plain, plainErr := logIn(h); !isRejected(plainErr) {
 			return plain, plainErr
 		}
 	}

@@ -26,21 +26,23 @@ func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replic
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	c, err := connect(ctx, &u.target, h, t.directTLS, u.config.SessionSilence)
-	if err != nil {
-		return nil, err
-	}
 	params := map[string]string{}
 	if kind == Logical {
 		maps.Copy(params, socketCheck)
 	}
 	maps.Copy(params, startup)
 	params["user"], params["database"], params["replication"] = login.User, login.Database, string(kind)
-	if err := c.within(ctx, func() error { return c.logIn(t, login, params) }); err != nil {
-		c.Hangup()
-		return nil, err
-	}
-	return c, nil
+	return h.tryRoutes(func(h host) (*Conn, error) {
+		c, err := connect(ctx, &u.target, h, t.directTLS, u.config.SessionSilence)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.within(ctx, func() error { return c.logIn(t, login, params) }); err != nil {
+			c.Hangup()
+			return nil, err
+		}
+		return c, nil
+	})
 }
 
 func (t *target) hostAt(address string) (host, bool) {
