@@ -19,4 +19,4 @@ password, such a loss has the node look the stored one up again. A secret no lon
 share a batch, and an ordinary rotation would end every client that lost its last backend. Waiting until *all* of a login's backends have
 gone misses a busy role, for which the node opens new ones while the old are still being terminated.
 
-**Not covered.** A purge that finds no backend of the login goes unseen: see [what is still open](no-backend-for-an-old-password.md).
+A purge that finds no backend of the login has [its own fix](purge-found-no-backend.md).

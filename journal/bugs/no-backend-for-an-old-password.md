@@ -10,5 +10,4 @@ old password, and the protocol cannot ask a client to log in again. Only a backe
 | `wrong-terminating-only-backend-ends-client-with-older-password` | The last backend has gone | A second one kept in reserve costs each role a backend, and only puts the end off by one termination |
 | `wrong-tenant-without-a-backend-is-ended-after-password-change` | A tenant needs a backend that logged in with its options | See [the fix for fewer tenants](tenant-ended-after-password-change.md) |
 | `wrong-migration-ends-clients-after-password-change` | A backend that has run a definition which the node had not read is closed | Keeping it would hand whatever that code has left to the next client |
-| `wrong-new-password-ends-clients-whose-role-has-no-backend` | With no backend to terminate, a purge cannot be seen, so one is assumed when a newer password comes | Not assuming it revives an intruder |
-| `leak-purge-finds-no-backend-of-the-intruder` | The same, but the newer password came earlier | Assuming a purge whenever a role has no backend would end clients with older tokens in ordinary use. Keeping one for each role starves the others |
+| `wrong-new-password-ends-clients-whose-role-has-no-backend` | With no backend to terminate, a purge cannot be seen, so [one is assumed](purge-found-no-backend.md) | Not assuming it revives an intruder. With more roles than backends, some role must be without one |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
@@ -23,31 +24,86 @@ func loginAfterChange(t *testing.T, app harness.Target) *harness.Client {
 	return app.As("app", "second").Dial(t)
 }
 
-func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
+const appBackends = "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"
+
+// cutApp ends the backends of app, but for the given ones, in a way that is no termination.
+func (s site) cutApp(t *testing.T, link *faultlink.Relay, proxy *harness.Proxy, spared ...string) {
+	t.Helper()
+	harness.Eventually(t, "the role's backends to go", func() bool {
+		pids := s.admin.Rows(t, appBackends)
+		for _, l := range link.Links() {
+			if pid := fmt.Sprint(l.PID()); slices.Contains(pids, pid) && !slices.Contains(spared, pid) {
+				l.Cut()
+			}
+		}
+		known := slices.DeleteFunc(s.console(proxy).Rows(t, "SHOW SERVERS"), func(row string) bool { return !strings.Contains(row, "|app|") })
+		return len(pids) == len(spared) && len(known) == len(spared)
+	})
+}
+
+func eachChecker(t *testing.T, test func(*testing.T, site)) {
 	t.Parallel()
 	for name, rules := range map[string][]string{"passwords": passwordRules, "trust": nil} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSite(t, localpg.Options{HBA: rules})
-			link, upstream := startRelay(t, s)
-			rule, reviewed := faultlink.Once(func(m faultlink.Message) bool {
-				return bytes.Contains(m.Body, []byte("SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"))
-			}, faultlink.Action{})
-			link.SetRule(rule)
-			app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
-			busy, idle := app.Dial(t), app.Dial(t)
-			busy.MustQuery(t, "BEGIN; "+insert)
-			s.exec(t, "ALTER ROLE app PASSWORD 'second'")
-			stuck := loginAfterChange(t, app)
-			s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0])
-			expect(t, "the terminated client failed", stuck.Query("SELECT 1").Failed(), true)
-
-			harness.Eventually(t, "the node to ask which backends are left", func() bool { return len(reviewed) > 0 })
-			expect(t, "an idle client", value(idle, insert), "app")
-			busy.MustQuery(t, "COMMIT")
-			expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")
+			test(t, newSite(t, localpg.Options{HBA: rules}))
 		})
 	}
+}
+
+func TestPurgeThatFindsNoBackendEndsTheIntruder(t *testing.T) {
+	eachChecker(t, func(t *testing.T, s site) {
+		link, upstream := startRelay(t, s)
+		proxy := harness.StartProxy(t, upstream, quickCache()...)
+		app := s.app.Via(proxy.Addr)
+		intruder := app.Dial(t)
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		owner := loginAfterChange(t, app)
+		s.cutApp(t, link, proxy)
+		s.exec(t, killApp)
+		expect(t, "the intruder is cut off", intruder.Do(slices.Repeat(harness.Query(insert), 5)).Broken(), true)
+		expect(t, "the owner", value(owner, insert), "app")
+		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "1")
+	})
+}
+
+func TestRoleKeepsABackendForItsClientsWithAnOlderPassword(t *testing.T) {
+	eachChecker(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--max-backends", "8", "--backend-wait", "10m")...)
+		app := s.app.Via(proxy.Addr)
+		old := app.Dial(t)
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		pinned := loginAfterChange(t, app)
+		pid := pinned.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
+		harness.Eventually(t, "spare backends to go", func() bool { return len(s.admin.Rows(t, appBackends)) <= 2 })
+		pinned.Close()
+		harness.Eventually(t, "its backend to go", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), pid) })
+		_, release := block(t, s, proxy, s.admin, 10)
+		release()
+		expect(t, "the client with the old password", value(old, insert), "app")
+	})
+}
+
+func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
+	eachChecker(t, func(t *testing.T, s site) {
+		link, upstream := startRelay(t, s)
+		rule, reviewed := faultlink.Once(func(m faultlink.Message) bool {
+			return bytes.Contains(m.Body, []byte("SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"))
+		}, faultlink.Action{})
+		link.SetRule(rule)
+		app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+		busy, idle := app.Dial(t), app.Dial(t)
+		busy.MustQuery(t, "BEGIN; "+insert)
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		stuck := loginAfterChange(t, app)
+		s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0])
+		expect(t, "the terminated client failed", stuck.Query("SELECT 1").Failed(), true)
+
+		harness.Eventually(t, "the node to ask which backends are left", func() bool { return len(reviewed) > 0 })
+		expect(t, "an idle client", value(idle, insert), "app")
+		busy.MustQuery(t, "COMMIT")
+		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")
+	})
 }
 
 func TestBackendWhoseEndGoesUnseenHidesNoPurge(t *testing.T) {
@@ -78,18 +134,14 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 				t.Parallel()
 				s := newSite(t, localpg.Options{HBA: c.rules})
 				link, upstream := startRelay(t, s)
-				app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+				proxy := harness.StartProxy(t, upstream, quickCache()...)
+				app := s.app.Via(proxy.Addr)
 				holder, intruder := app.Dial(t), app.Dial(t)
 				pid := holder.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
 				s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 				fresh := loginAfterChange(t, app)
-				left := func(n string) func() bool {
-					return func() bool {
-						return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == n
-					}
-				}
 				if c.alone {
-					harness.Eventually(t, "the idle backends to go", left("1"))
+					s.cutApp(t, link, proxy, pid)
 				} else {
 					intruder.MustQuery(t, sql)
 					s.exec(t, "DELETE FROM t")
@@ -97,7 +149,7 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 				links := link.Links()
 				links[slices.IndexFunc(links, func(l *faultlink.Link) bool { return fmt.Sprint(l.PID()) == pid })].Freeze()
 				s.exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'")
-				harness.Eventually(t, "the purge to be over", left("0"))
+				harness.Eventually(t, "the purge to be over", func() bool { return len(s.admin.Rows(t, appBackends)) == 0 })
 
 				expect(t, "the intruder is cut off", intruder.Do(slices.Repeat(harness.Query(sql), 5)).Broken(), true)
 				fresh.MustQuery(t, sql)
@@ -111,19 +163,17 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 func TestTimeoutBehindAnUnreadResultEndsNoOtherClient(t *testing.T) {
 	s := oneSite(t)
 	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
-	bystander := app.Dial(t)
-	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
-	slow, other := loginAfterChange(t, app), loginAfterChange(t, app)
+	bystander, slow := app.Dial(t), app.Dial(t)
 	pid := slow.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
+	harness.Eventually(t, "older backends to go, which would show that there was no purge", func() bool { return len(s.admin.Rows(t, appBackends)) == 1 })
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	other := loginAfterChange(t, app)
 	harness.Must(t, slow.Send(harness.Query("SET LOCAL idle_in_transaction_session_timeout = 1; SELECT repeat('x', 1000) FROM generate_series(1, 30000)")))
 	for admin := s.admin.Dial(t); admin.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE pid = "+pid) != nil; {
 		for range 50 {
 			slow.Next()
 		}
 	}
-	harness.Eventually(t, "the idle backends to go", func() bool {
-		return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "0"
-	})
 	other.MustQuery(t, "SELECT 2")
 	expect(t, "the client with the old password", value(bystander, insert), "app")
 }

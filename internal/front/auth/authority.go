@@ -189,11 +189,15 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 
 // judge is a pool.Judge.
 func (l *liveAuthority) judge(ctx context.Context, login backend.Login) (valid func(backend.Secret) bool, err error) {
-	now, err := l.since(ctx, login, time.Now())
+	asked := time.Now()
+	now, err := l.since(ctx, login, asked)
 	if err != nil {
 		return nil, err
 	}
 	stored, err := now.lookUp(ctx, login.User)
+	if err == nil && stored.available {
+		stored.entry, err = l.stored.GetSince(ctx, stamped[string]{login.User, now.stamp}, asked)
+	}
 	return func(secret backend.Secret) bool { return !stored.available || stored.verifier.Matches(secret) }, err
 }
 

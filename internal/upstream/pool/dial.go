@@ -33,6 +33,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	}
 	p.outage.trying = true
 	g.dials++
+	g.noteGap(true)
 	d := &dial{
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
@@ -59,6 +60,7 @@ func (p *Pool) run(d *dial) {
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, d.params)
 	if err == nil && d.slot.kind.ServesClients() {
 		p.callRoll(d.slot.group)
+		p.judgeGap(d.slot.group)
 	}
 	p.mu.Lock()
 	defer p.unlock()
@@ -191,6 +193,9 @@ func (p *Pool) convert(r *request, s *slot, now time.Time) {
 	p.charge(s, r.queue)
 	p.workers.Go(func() {
 		conn, err := p.upstream.Become(p.ctx, s.conn, r.queue.kind)
+		if r.queue.kind.ServesClients() {
+			p.judgeGap(s.group)
+		}
 		p.mu.Lock()
 		defer p.unlock()
 		if s.conn = conn; err == nil {

@@ -25,6 +25,7 @@ type group struct {
 	members  list.List                 // of *member
 	clients  map[*backend.Defaults]int // how many members have each
 	startups map[backend.Startup]int   // the same
+	secrets  map[backend.Secret]int    // the same
 	active   time.Time                 // when it last had a client or a request
 
 	leaving   int // members that have been evicted
@@ -63,7 +64,10 @@ func (p *Pool) groupFor(login backend.Login, kind backend.Kind) *group {
 	key := keyOf(login, kind)
 	g := p.groups[key]
 	if g == nil {
-		g = &group{key: key, active: time.Now(), queues: map[use]*queue{}, clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{}}
+		g = &group{
+			key: key, active: time.Now(), queues: map[use]*queue{},
+			clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{}, secrets: map[backend.Secret]int{},
+		}
 		p.groups[key] = g
 	}
 	if g.secret.IsZero() {
@@ -93,20 +97,25 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	place := g.members.PushBack(m)
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
+	g.secrets[login.Secret]++
+	g.proved = login.Secret
 	return func() {
 		p.mu.Lock()
 		defer p.unlock()
 		g.members.Remove(place)
-		if g.clients[login.Defaults]--; g.clients[login.Defaults] == 0 {
-			delete(g.clients, login.Defaults)
-		}
-		if g.startups[login.Startup]--; g.startups[login.Startup] == 0 {
-			delete(g.startups, login.Startup)
-		}
+		countDown(g.clients, login.Defaults)
+		countDown(g.startups, login.Startup)
+		countDown(g.secrets, login.Secret)
 		if g.active = time.Now(); m.evicted {
 			g.leaving--
 			p.dispatch()
 		}
+	}
+}
+
+func countDown[K comparable](counts map[K]int, key K) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
 }
 

@@ -54,7 +54,9 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(p.cheapest(mayTake))
 	}
-	return p.planMove(own, waited, mayTake, now)
+	// A use that has backends makes do without those that guard, while they are few.
+	few := p.count(func(s *slot) bool { return s.state == idle && s.guards() }) <= p.budget.size/4
+	return p.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || s.group == q.group || !s.guards()) }, now)
 }
 
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one

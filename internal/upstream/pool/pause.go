@@ -123,7 +123,7 @@ func (p *Pool) outlastsPause(s *slot) bool {
 		newer := p.slots[slices.Index(p.slots, s)+1:]
 		return !slices.ContainsFunc(newer, func(other *slot) bool { return other.kind == backend.Own && other.state == idle })
 	}
-	return !s.group.secret.IsZero() && s.wanted() && s.isLast()
+	return !s.group.secret.IsZero() && s.wanted() && s.isLast() || s.guards()
 }
 
 func (p *Pool) sweepPause() {

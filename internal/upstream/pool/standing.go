@@ -16,11 +16,14 @@ import (
 // on only clients with the newest secret remain: the others could not log in again.
 //
 // A busy login opens new backends during a purge. So any loss counts as one, unless a backend survives that it would have hit.
+// A purge that finds no backend leaves no trace. So a time without any counts as one too, and the pool tries to avoid such a time.
 type standing struct {
 	checked   bool                    // the server has asked for the group's secret
+	proved    backend.Secret          // by the latest client
 	lost      time.Time               // when it last ended one of the group's backends
 	listed    time.Time               // a purge would have listed every backend that was open by then
 	shaken    bool                    // it has not accepted the secret since the loss
+	unwatched bool                    // clients have been without any backend, and the judge has not been asked since
 	outdated  map[backend.Secret]bool // their clients stay only if the loss was no purge
 	reviews   int                     // how many were asked for
 	reviewing bool
@@ -58,6 +61,46 @@ func (p *Pool) noteLoss(s *slot) {
 	p.doubtOlderSecrets(g)
 }
 
+// noteGap notes if g has no backend that a purge would hit. A dial under way counts if an earlier backend has lasted until it began.
+func (g *group) noteGap(dialsCount bool) {
+	if !g.has(func(s *slot) bool {
+		return s.state != closing && s.state != lingering && !s.ended && (s.conn != nil || dialsCount)
+	}) {
+		g.shaken, g.unwatched = true, g.members.Len() > 0
+	}
+}
+
+// judgeGap is called before a backend first serves clients.
+func (p *Pool) judgeGap(g *group) {
+	p.mu.Lock()
+	unwatched := g.unwatched
+	p.unlock()
+	if unwatched && p.askJudge(g) == nil {
+		p.mu.Lock()
+		defer p.unlock()
+		if g.unwatched = false; !g.reviewing {
+			g.outdated = nil
+		}
+	}
+}
+
+func (g *group) needsWatch() bool {
+	return g.hasOlderSecret() || !g.checked && !g.proved.IsZero() && g.secrets[g.proved] < g.members.Len()
+}
+
+// guards reports whether closing s would cost clients with an older secret their sessions.
+func (s *slot) guards() bool {
+	return s.group.needsWatch() && !s.group.has(func(other *slot) bool { return other != s && other.works() })
+}
+
+// witnesses reports whether s is kept for such clients. No statement runs on it, so none can have it closed.
+func (s *slot) witnesses() bool {
+	fit := func(s *slot) bool {
+		return s.kind == backend.Internal && s.state == idle && s.startup == backend.Startup{}
+	}
+	return fit(s) && s.group.needsWatch() && !s.group.has(func(other *slot) bool { return other != s && fit(other) })
+}
+
 // noteUnreadEnds takes leased backends whose processes are gone. Each is a loss, unless the server has given another reason.
 func (p *Pool) noteUnreadEnds(gone map[*slot]*backend.Conn) {
 	ctx, cancel := context.WithTimeout(p.ctx, lastWords)
@@ -75,6 +118,7 @@ func (p *Pool) noteUnreadEnds(gone map[*slot]*backend.Conn) {
 			p.noteLoss(s)
 		}
 		s.ended = true
+		s.group.noteGap(false)
 		p.unlock()
 	}
 }
@@ -84,7 +128,6 @@ func (p *Pool) learnSecret(d *dial) {
 	g := d.slot.group
 	d.slot.secret = d.login.Secret
 	if d.request.fresh && d.request.queue.defaults == nil && g.secret != d.login.Secret {
-		g.shaken = g.shaken || d.first // there was no backend to end
 		if g.secret = d.login.Secret; !g.limited() {
 			g.refusal = nil
 		}
@@ -183,7 +226,7 @@ func (p *Pool) evictPurged(g *group, lives func(*slot) bool) {
 func (p *Pool) callRoll(g *group) {
 	var called []*slot
 	p.mu.Lock()
-	if g.checked && g.hasOlderSecret() || p.needsJudge(g) {
+	if g.hasOlderSecret() || p.needsJudge(g) {
 		called = slices.DeleteFunc(slices.Clone(g.slots), func(s *slot) bool { return s.state != leased || s.ended || !p.current(s) })
 	}
 	p.unlock()
@@ -203,14 +246,7 @@ func (p *Pool) callRoll(g *group) {
 	p.noteUnreadEnds(gone)
 }
 
-func (g *group) hasOlderSecret() bool {
-	for e := g.members.Front(); e != nil; e = e.Next() {
-		if e.Value.(*member).secret != g.secret {
-			return true
-		}
-	}
-	return false
-}
+func (g *group) hasOlderSecret() bool { return g.checked && g.secrets[g.secret] < g.members.Len() }
 
 // review settles g's latest loss, once a purge would be over. It asks the server which backends have survived.
 func (p *Pool) review(g *group) (again bool) {

@@ -80,7 +80,7 @@ func (p *Pool) expireRequests(now time.Time) {
 // each kind that serves them, and at least one of any, as their login may be unable to open another.
 func (p *Pool) spare(s *slot, now time.Time) bool {
 	switch idle := now.Sub(s.since); {
-	case idle <= min(unusedFor, p.config.IdleTimeout):
+	case idle <= min(unusedFor, p.config.IdleTimeout), s.witnesses(), s.guards():
 		return false
 	case s.kind == backend.Own:
 		return idle > unusedFor && s.hasTwin()

@@ -39,8 +39,8 @@ func (s *slot) cost() int {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
 		return 4
-	case s.group.refusal != nil:
-		return 3 // it cannot be opened again
+	case s.group.refusal != nil, s.guards():
+		return 3 // another could not take its place
 	case !s.kind.ServesClients():
 		return 0
 	case s.hasTwin():
