@@ -1,17 +1,15 @@
 # A cancel behind HAProxy ended the application
 
-Case: `crash-postgres-js-cancel-behind-haproxy`. Found by a model testing drivers.
+Cases: `crash-postgres-js-cancel-behind-haproxy`, found by a model testing drivers, and `crash-cancel-after-ssl-request-is-reset-behind-haproxy`, by one that tested the first fix.
 
 **How it showed.** Through the shipped HAProxy files, each `query.cancel()` of postgres.js 3 ended its Node process with an ECONNRESET that the application cannot catch.
 
 **Cause.** The firewall rule turns every close into a reset, also that of a cancel request's connection.
 
-**Fix.** HAProxy knows a cancel request by its first eight bytes, and gives that connection DSCP 3, whose close the rule lets through. Either new file with the
-other's old version behaves as before. A firewall mark would need a privilege that HAProxy may have dropped, and counting bytes would need connection tracking.
+**Fix.** The firewall knows a cancel request by its packet, and lets that connection's close through. It forgets the client's port after a minute, or when a new connection uses it.
 
-**Cost.** HAProxy picks a node only once a client has sent eight bytes. It cannot see a cancel request inside TLS, where the reset still follows TLS's own close; that was not run.
+**Tried first.** HAProxy marked a connection by its first eight bytes, but behind an SSLRequest those are the same as any client's.
 
-**Open.** `crash-cancel-after-ssl-request-is-reset-behind-haproxy`, found by a model that tested this fix: behind an SSLRequest, the first eight bytes are those of any client.
-Marking all such connections would let lib/pq store a row twice again. No fix was tried.
+**Cost.** Three more firewall rules for each incoming packet; this was not timed. A cancel request inside TLS cannot be seen, and the reset still follows TLS's own close; that was not run.
 
-**Test.** `TestRefusalsAndCancelsStillArrive` in test/packaging, which had accepted the reset.
+**Test.** `TestRefusalsAndCancelsStillArrive` in test/packaging, which failed with the earlier files.

@@ -214,13 +214,13 @@ func refuseAndCancel(t *testing.T, b *balanced) {
 			t.Fatalf("an unknown role got %v", err)
 		}
 	}
-	for range 6 { // enough for a request to land on each node
+	for i := range 6 { // enough for a request to land on each node
 		client := b.front.Dial(t)
 		harness.Must(t, client.Send(harness.Query("SELECT pg_sleep(600)")))
 		harness.Eventually(t, "the statement to run", func() bool {
 			return b.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1"
 		})
-		cancelInOrder(t, client, b.front.Addr)
+		cancelInOrder(t, client, b.front.Addr, i%2 == 1)
 		if reply := client.Receive(); reply.Code() != "57014" {
 			t.Fatalf("a cancelled statement got:\n%s", reply)
 		}
@@ -228,7 +228,7 @@ func refuseAndCancel(t *testing.T, b *balanced) {
 }
 
 // cancelInOrder demands an orderly close of the request's connection. A reset ends an application that uses postgres.js 3.
-func cancelInOrder(t *testing.T, client *harness.Client, addr string) {
+func cancelInOrder(t *testing.T, client *harness.Client, addr string, asksForTLS bool) {
 	t.Helper()
 	request, err := (&pgproto3.CancelRequest{ProcessID: client.PID, SecretKey: client.Secret}).Encode(nil)
 	harness.Must(t, err)
@@ -236,6 +236,13 @@ func cancelInOrder(t *testing.T, client *harness.Client, addr string) {
 	harness.Must(t, err)
 	defer conn.Close()
 	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
+	if asksForTLS {
+		ask, _ := (&pgproto3.SSLRequest{}).Encode(nil)
+		_, err = conn.Write(ask)
+		harness.Must(t, err)
+		_, err = io.ReadFull(conn, make([]byte, 1))
+		harness.Must(t, err)
+	}
 	_, err = conn.Write(request)
 	harness.Must(t, err)
 	_, err = io.Copy(io.Discard, conn)
