@@ -36,7 +36,7 @@ func (s *session) abort() {
 	})
 }
 
-// terminateWait is how long a kill waits for a backend from which to terminate the client's, before it makes do with a cancel.
+// terminateWait is how long a kill waits for a backend from which to terminate the client's, before it drops the link.
 const terminateWait = 2 * time.Second
 
 // kill ends the session as pg_terminate_backend would. A busy client is told once its statement has stopped, since that
@@ -49,7 +49,8 @@ func (s *session) kill() {
 		ctx, stop := context.WithTimeout(s.ctx, terminateWait)
 		defer stop()
 		if !s.m.pool.Terminate(ctx, s.client.Login, running) {
-			s.cancelOn(running)
+			running.Drop()
+			s.cancelOn(running) // for a server that does not look at its sockets
 		}
 		return true
 	})

@@ -22,8 +22,9 @@ type intent struct {
 	prepares bool // it may leave something else that they rely on, such as a lock or a temporary table
 	stays    bool // it, or an earlier one of a transaction that has failed without a backend, is known to leave one of those
 
-	unread  *classify.Footprint // of its statements that name what has not been looked up
-	unnamed *prepared.Statement // what a refused or skipped Parse would have made the unnamed statement
+	dropped []*prepared.Statement // by a DEALLOCATE; see addLeavings
+	unread  *classify.Footprint   // of its statements that name what has not been looked up
+	unnamed *prepared.Statement   // what a refused or skipped Parse would have made the unnamed statement
 }
 
 // noteIntent takes each message for as long as the proxy could refuse its request, or has.
@@ -83,6 +84,15 @@ func (s *session) addIntent(st *prepared.Statement, params [][]byte) {
 // addLeavings adds what a statement would leave in the session.
 func (s *session) addLeavings(st *prepared.Statement, params [][]byte) {
 	i, summary := &s.intent, s.summaryOf(st)
+	// A driver that evicts a statement relies only on its name being free for a Parse, which can be arranged.
+	if summary.Only() == classify.Deallocate && s.link == nil {
+		if old := s.statements.Get(summary.Commands[0].Name.Bytes()); old == nil {
+			return
+		} else if old.Source == nil {
+			i.dropped = append(i.dropped, old)
+			return
+		}
+	}
 	i.sets = i.sets || len(summary.Settings) > 0 || summary.Effects.Has(classify.AnySetting)
 	for _, p := range summary.SettingParams {
 		i.sets = i.sets || !p.Local
@@ -215,6 +225,9 @@ func (s *session) endUnsent() error {
 	}
 	if !i.refused {
 		return s.ready()
+	}
+	for _, st := range i.dropped {
+		st.Refused = true
 	}
 	ends := i.sets || i.opens && s.link != nil
 	if !ends && (i.prepares || i.unread != nil) && !i.opens { // a client that waits for the answer may try again

@@ -126,3 +126,44 @@ func TestPauseReturnsWhileThePrimaryIsDown(t *testing.T) {
 	}
 	console.MustQuery(t, "PAUSE")
 }
+
+// The node cannot know that the server has noticed.
+func TestPauseWaitsForAStatementWhoseLinkIsDown(t *testing.T) {
+	s := oneSite(t)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream, "--session-silence", "1h")
+	c, console := s.app.Via(proxy.Addr).Dial(t), s.console(proxy).Dial(t)
+	harness.Must(t, c.Send(harness.Query("SELECT pg_sleep(600)")))
+	harness.Eventually(t, "the statement to run", func() bool {
+		return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")) == 1
+	})
+	link.SetTarget(harness.FreeAddr(t))
+	link.CutAll()
+	expect(t, "the statement failed", c.Receive().Failed(), true)
+	awaitUnready(t, proxy)
+
+	harness.Must(t, console.Send(harness.Query("PAUSE")))
+	proxy.AwaitLog(t, "command=PAUSE")
+	answer := make(chan harness.Transcript, 1)
+	go func() { answer <- console.Receive() }()
+	harness.Eventually(t, "its answer", func() bool { return len(answer) > 0 || console.Cancel(proxy.Addr) != nil })
+	expect(t, "PAUSE was still waiting", (<-answer).Code(), "57014")
+	link.SetTarget(s.Addr)
+	console.MustQuery(t, "PAUSE")
+}
+
+func TestPauseLetsAClientReleaseThePinThatATransactionWaitsFor(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--max-backends", "6", "--backend-wait", "10m") // which allows two pins
+	clients, console := dialMany(t, s.app.Via(proxy.Addr), 3), s.console(proxy).Dial(t)
+	clients[0].MustQuery(t, "SELECT pg_advisory_lock(1)")
+	clients[1].MustQuery(t, "SELECT pg_advisory_lock(2)")
+	clients[2].MustQuery(t, "BEGIN; TABLE t")
+	harness.Must(t, clients[2].Send(harness.Query("SELECT pg_advisory_lock(3)")))
+	harness.Must(t, console.Send(harness.Query("PAUSE")))
+	harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
+	clients[0].MustQuery(t, "SELECT pg_advisory_unlock(1)")
+	expect(t, "the transaction failed", clients[2].Receive().Failed(), false)
+	clients[2].MustQuery(t, "COMMIT")
+	expect(t, "PAUSE failed", console.Receive().Failed(), false)
+}

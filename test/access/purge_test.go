@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestPurgeThatFindsNoBackendEndsTheIntruder(t *testing.T) {
 
 func TestRoleKeepsABackendForItsClientsWithAnOlderPassword(t *testing.T) {
 	eachChecker(t, func(t *testing.T, s site) {
-		proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--max-backends", "8", "--backend-wait", "10m")...)
+		proxy := harness.StartProxy(t, s.URL, quickCache()...)
 		app := s.app.Via(proxy.Addr)
 		old := app.Dial(t)
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
@@ -78,8 +79,6 @@ func TestRoleKeepsABackendForItsClientsWithAnOlderPassword(t *testing.T) {
 		harness.Eventually(t, "spare backends to go", func() bool { return len(s.admin.Rows(t, appBackends)) <= 2 })
 		pinned.Close()
 		harness.Eventually(t, "its backend to go", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), pid) })
-		_, release := block(t, s, proxy, s.admin, 10)
-		release()
 		expect(t, "the client with the old password", value(old, insert), "app")
 	})
 }
@@ -276,5 +275,45 @@ func TestKilledBlockCannotCatchItsEnd(t *testing.T) {
 				expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 			}
 		}
+	})
+}
+
+func TestKillEndsAStatementThatNoSecondBackendCanSignal(t *testing.T) {
+	const block = "DO $$BEGIN BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN NULL; END; INSERT INTO t DEFAULT VALUES; END$$"
+	t.Parallel()
+	for _, change := range []string{"ALTER ROLE app SET role = owner", "ALTER ROLE app CONNECTION LIMIT 1"} {
+		t.Run(change, func(t *testing.T) {
+			s := oneSite(t, "CREATE ROLE node LOGIN PASSWORD 'pw'; CREATE ROLE owner ROLE app", change)
+			own := s.admin.As("node", "pw")
+			proxy := harness.StartProxy(t, own.URL())
+			c := s.app.Via(proxy.Addr).Dial(t)
+			harness.Must(t, c.Send(harness.Query(block)))
+			harness.Eventually(t, "the block to run", func() bool {
+				return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")) == 1
+			})
+			inDatabase(own.Via(proxy.Addr), "pgcarpool").Exec(t, fmt.Sprint("KILL ", c.PID))
+			expect(t, "the killed client failed", c.Receive().Failed(), true)
+			expect(t, "a signal was denied", regexp.MustCompile("ERROR: .*terminate").MatchString(s.Log()), false)
+			harness.Eventually(t, "the block to end", func() bool {
+				return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app' AND state = 'active'")) == 0
+			})
+			expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+		})
+	}
+}
+
+func TestOpenConsoleEndsWithItsPassword(t *testing.T) {
+	eachChecker(t, func(t *testing.T, s site) {
+		proxy := harness.StartProxy(t, s.URL, append(quickCache(), "--admin-users", "app")...)
+		console := inDatabase(s.app, "pgcarpool").Via(proxy.Addr)
+		intruder := console.Dial(t)
+		s.exec(t, killApp)
+		intruder.MustQuery(t, "SHOW VERSION")
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		s.exec(t, killApp)
+		owner := loginAfterChange(t, console)
+		harness.Eventually(t, "the intruder to be thrown out", func() bool { return intruder.Query("SHOW VERSION").Code() == "28P01" })
+		expect(t, "its connection has ended", intruder.Query("PAUSE").Broken(), true)
+		owner.MustQuery(t, "SHOW VERSION")
 	})
 }

@@ -277,3 +277,43 @@ func TestPausedNodesKeepTheirShares(t *testing.T) {
 		return len(checks) > 8 || t.Failed()
 	})
 }
+
+func TestJoiningNodeTakesNoReserveFromOneWhoseStatementsWait(t *testing.T) {
+	t.Parallel()
+	options := sized(40)
+	options.Settings["max_prepared_transactions"] = "2"
+	s := newSite(t, options, "CREATE TABLE free (n int); GRANT ALL ON free TO PUBLIC")
+	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "10m")
+	c := s.app.Via(proxy.Addr).Dial(t)
+	c.MustQuery(t, "BEGIN; INSERT INTO free VALUES (0); PREPARE TRANSACTION 'x'")
+	harness.Eventually(t, "the whole share", func() bool { return gauge(t, proxy, "backend_budget") >= 34 })
+	_, release := block(t, s, proxy, s.app, 22)
+	harness.StartProxy(t, s.URL)
+	harness.Eventually(t, "the budget to shrink", func() bool { return gauge(t, proxy, "backend_budget") < 30 })
+	expect(t, "an insert", value(c, "INSERT INTO free VALUES (1) RETURNING n"), "1")
+	c.MustQuery(t, "COMMIT PREPARED 'x'")
+	release()
+	harness.Eventually(t, "an equal share", func() bool { return gauge(t, proxy, "backend_budget") <= 18 })
+}
+
+func TestNodeLeavesRoomForOneWithMaxBackends(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, sized(40))
+	harness.StartProxy(t, s.URL, "--max-backends", "10")
+	proxy := harness.StartProxy(t, s.URL)
+	harness.Eventually(t, "a budget of what is left", func() bool { return gauge(t, proxy, "backend_budget") == 26 })
+}
+
+func TestConsoleLoginLeavesNoBackendUnderTheLimitThatNodesShare(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE node LOGIN PASSWORD 'pw' CONNECTION LIMIT 5")
+	own := s.admin.As("node", "pw")
+	proxy := harness.StartProxy(t, own.URL())
+	console := inDatabase(own, "pgcarpool").Via(proxy.Addr).Dial(t)
+	var left []string
+	for _, row := range console.MustQuery(t, "SHOW SERVERS") {
+		if pid := strings.Split(row, "|")[1]; strings.Contains(row, "|idle|") {
+			left = append(left, s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE application_name = '' AND pid = "+pid)...)
+		}
+	}
+	expect(t, "idle backends of trial logins", len(left), 0)
+}

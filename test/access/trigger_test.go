@@ -56,3 +56,18 @@ func TestLoginTriggerSeesEachClientAndSetsUpOnlyThatOne(t *testing.T) {
 		expect(t, "rows in the trigger's schema", s.admin.Value(t, "SELECT count(*) FROM acme.t"), "12")
 	})
 }
+
+func TestNoLoginTriggerFiresDuringAPause(t *testing.T) {
+	s := oneSite(t, "CREATE DATABASE shop")
+	if harness.Installs(t)[0].Major < 17 {
+		t.Skip("login triggers came with PostgreSQL 17")
+	}
+	shop := inDatabase(s.admin, "shop")
+	shop.Exec(t, "CREATE TABLE t ()", loginTrigger)
+	proxy := harness.StartProxy(t, s.URL)
+	s.console(proxy).Exec(t, "PAUSE")
+	expectLogin(t, "during the pause", inDatabase(s.app, "shop").Via(proxy.Addr), "57P03")
+	expect(t, "audit rows", shop.Value(t, "SELECT count(*) FROM audit"), "0")
+	s.console(proxy).Exec(t, "RESUME")
+	harness.Eventually(t, "a login", func() bool { return try(inDatabase(s.app, "shop").Via(proxy.Addr)) == "ok" })
+}

@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,34 @@ func TestPrimaryThatIsMadeReadOnlyIsLeft(t *testing.T) {
 	expect(t, "the host in use", value(idle, where), standby.Addr)
 	expect(t, "a commit on the old primary fails", busy.Query("COMMIT").Failed(), true)
 	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
+func TestBackendThatWasBusyAtAFenceServesNoMore(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr), "--backend-wait", "10m")
+	c := s.app.Via(proxy.Addr).Dial(t)
+	c.MustQuery(t, "BEGIN; TABLE t")
+	pid := c.MustQuery(t, "SELECT pg_backend_pid()")[0]
+	s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+	awaitUnready(t, proxy)
+	c.MustQuery(t, "COMMIT")
+	harness.Eventually(t, "its backend to be closed", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), pid) })
+	harness.Must(t, c.Send(harness.Query("BEGIN READ WRITE; "+insert+"; COMMIT")))
+	harness.Must(t, standby.Promote(t.Context()))
+	expect(t, "the write failed", c.Receive().Failed(), false)
+	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
+func TestConsoleOpensJustAfterAFence(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	console := s.console(harness.StartProxy(t, hostsURL(s.Addr, standby.Addr)))
+	console.Exec(t, "PAUSE")
+	s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+	for range 20 {
+		expectLogin(t, "the console", console, "ok")
+	}
 }
 
 func TestRestartIsInvisibleToIdleClients(t *testing.T) {

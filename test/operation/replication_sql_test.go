@@ -218,3 +218,37 @@ func TestReplicationConnectionAnswersAsADirectOne(t *testing.T) {
 		wantRows(t, proxied.MustQuery(t, "SHOW TimeZone"), proxied.Params["TimeZone"])
 	})
 }
+
+func TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough(t *testing.T) {
+	t.Parallel()
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "2s")
+	client, open, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
+	harness.Eventually(t, "a backend", func() bool { return !open.Query("ROLLBACK; BEGIN; SELECT 2").Failed() })
+	harness.Must(t, console.Send(harness.Query("PAUSE")))
+	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
+	client.MustQuery(t, "SELECT add()")
+	wantCode(t, client.Query("SELECT add()"), "57P03")
+	open.MustQuery(t, "COMMIT")
+	wantCode(t, console.Receive(), "")
+	console.MustQuery(t, "RESUME")
+	client.MustQuery(t, "SELECT add()")
+}
+
+func TestReplicationConnectionGetsInWhileEveryBackendIsStuck(t *testing.T) {
+	t.Parallel()
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--max-backends", "8")
+	s.direct.Dial(t).MustQuery(t, "BEGIN; LOCK events")
+	clients := make([]*harness.Client, 6)
+	for i := range clients {
+		clients[i] = s.proxied.Dial(t)
+	}
+	for _, c := range clients {
+		harness.Must(t, c.Send(harness.Query("TABLE events")))
+	}
+	harness.Eventually(t, "all to wait", func() bool {
+		return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'") == "6"
+	})
+	for range 2 {
+		logical.Dial(t).MustQuery(t, "IDENTIFY_SYSTEM")
+	}
+}

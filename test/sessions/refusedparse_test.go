@@ -117,3 +117,29 @@ func TestRefusedStatementCanBeUsedOrPreparedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedPipelineThatEvictsAStatementEndsNoSession(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
+		next := map[string]string{"B a | E | S": "22012", "P a TABLE keyless | B a | E | S": "", "Q DEALLOCATE a": ""}
+		clients := map[string]*harness.Client{}
+		for messages := range next {
+			clients[messages] = s.proxied.Dial(t)
+			expectEnding(t, clients[messages].Do(parseMessages(t, "P a SELECT 1 / count(*) FROM pg_am WHERE false | S")), "", "I")
+		}
+		holders := fillPool(t, s)
+		for _, c := range clients {
+			harness.Must(t, c.Send(parseMessages(t, "P - TABLE keyless | B | E | P - DEALLOCATE a | B | E | S | S")))
+		}
+		for _, c := range clients {
+			if replies := c.Receive(); replies.Code() != "53300" || replies.Broken() {
+				t.Fatalf("got:\n%v", replies)
+			}
+		}
+		for _, holder := range holders {
+			holder.MustQuery(t, "COMMIT")
+		}
+		for messages, code := range next {
+			expectEnding(t, clients[messages].Do(parseMessages(t, messages)), code, "I")
+		}
+	})
+}

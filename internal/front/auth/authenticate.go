@@ -36,6 +36,8 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 	var judge authority = live
 	if kind := a.origin.replication; kind != backend.NoReplication {
 		judge = replicationAuthority{live, kind, a.gate.trials}
+	} else if remembered != nil {
+		judge = orRemembered{live, remembered}
 	}
 	found, err := a.examine(ctx, judge, login, allowed)
 	found.triggered = live.stamp.Triggered

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
@@ -56,6 +57,47 @@ func (o secondOpinion) try(ctx context.Context, login backend.Login) (pool.Admis
 		return admission, o.failure
 	}
 	return remembered, ctx.Err()
+}
+
+// orRemembered is a live authority for a primary that may just have been fenced, so that a trial login finds none.
+type orRemembered struct {
+	authority
+	remembered *findings
+}
+
+func (o orRemembered) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+	admission, err := o.authority.try(ctx, login)
+	if wire.HasCode(err, "57P03") && (login.Secret.IsZero() || login.Secret == o.remembered.secret) {
+		return o.remembered.try(ctx, login)
+	}
+	return admission, err
+}
+
+// recheckWait bounds the wait of a console command for the database.
+const recheckWait = 2 * time.Second
+
+// revoked reports whether the database says that a console client's secret no longer admits it.
+// Such a client has no backend, so the termination of its role's would not reach it.
+func (g *Gate) revoked(ctx context.Context, login backend.Login) bool {
+	if login.Secret.IsZero() || g.db.Down() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, recheckWait)
+	defer cancel()
+	login = backend.Login{Database: g.db.Own().Database, User: login.User, Secret: login.Secret}
+	var admission pool.Admission
+	live, err := g.live.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now())
+	if err == nil {
+		admission, err = live.try(ctx, login)
+	} else { // the proxy's own password may be the one that has changed
+		admission, err = g.db.Verify(ctx, login, pool.Stamp{})
+	}
+	if err == nil && admission.Method == backend.Trust {
+		valid, err := g.live.judge(ctx, backend.Login{Database: login.Database, User: login.User})
+		return err == nil && !valid(login.Secret)
+	}
+	refusal, ok := errors.AsType[*backend.Refusal](err)
+	return ok && refusal.Err.Class() == "28"
 }
 
 // consoleMemory holds each role's last console login.

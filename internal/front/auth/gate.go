@@ -59,6 +59,7 @@ type Client struct {
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
 	leave   func()
+	revoked func(context.Context) bool
 	evicted atomic.Pointer[func()]
 }
 
@@ -83,6 +84,9 @@ func (c *Client) UnsentBeforeOk() []byte {
 func (c *Client) IsConsole() bool {
 	return c.Login.Database == ConsoleDatabase && c.Replication == backend.NoReplication
 }
+
+// Revoked reports whether a console client could no longer log in with the password that it gave.
+func (c *Client) Revoked(ctx context.Context) bool { return c.revoked != nil && c.revoked(ctx) }
 
 // Leave must be called once the client can run nothing more. It may be repeated.
 func (c *Client) Leave() {
@@ -235,6 +239,8 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		login.Startup, _ = backend.ReadStartup(s.params)
 		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, client.evict)
 		return client, nil, nil
+	} else {
+		client.revoked = func(ctx context.Context) bool { return a.gate.revoked(ctx, login) }
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})
 }

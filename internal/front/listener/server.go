@@ -120,7 +120,7 @@ func (s *Server) Reload(cfg Config, fit int) {
 	}
 	s.cfg.Store(&cfg)
 	s.clients.limit.Store(int64(limit))
-	s.sockets.limit.Store(int64(limit + spareSockets))
+	s.sockets.limit.Store(max(int64(limit), s.clients.used.Load()) + spareSockets) // those above a lower limit stay
 }
 
 // Addrs returns the bound addresses.

@@ -149,6 +149,15 @@ func TestFullNodeStillTakesConsolesAndCancels(t *testing.T) {
 	wantEcho(t, n.dial(t, asSession))
 }
 
+func TestLoweredLimitLeavesRoomForAConsole(t *testing.T) {
+	n := start(t, Config{MaxClients: 2 * spareSockets})
+	for range spareSockets + 1 {
+		wantEcho(t, n.dial(t, asSession))
+	}
+	n.Reload(Config{MaxClients: 1}, 2)
+	wantEcho(t, n.dial(t, asConsole))
+}
+
 // closeRecorder stands for a TLS layer.
 type closeRecorder struct {
 	net.Conn

@@ -26,8 +26,8 @@ var (
 	inertVerbs   = []string{"set", "reset", "show", "close"}
 	readVerbs    = []string{"select", "values", "table", "copy", "with", "fetch", "move"}
 
-	// A skipped insert gets no transaction ID, and a held cursor runs at the commit.
-	writingWords = []string{"insert", "prepared", "hold"}
+	// A skipped insert gets no transaction ID, a held cursor runs at the commit, and no rollback undoes a sequence's change.
+	writingWords = []string{"insert", "prepared", "hold", "setval", "nextval"}
 )
 
 // kindOf takes the body of a Query. Reads count as such only if a transaction can be put around them.

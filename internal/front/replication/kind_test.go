@@ -8,7 +8,7 @@ func TestKindOf(t *testing.T) {
 		reads: {"SELECT 'a;b'", "SET a = 1; SELECT 1", "/* ; */ WITH s AS (SELECT 1) TABLE s", "FETCH c", `SELECT E'\n';`},
 		writes: {
 			"SELECT 1; DELETE FROM t", "SELECT f(); COMMIT", "COMMIT PREPARED 'a'", "DECLARE c CURSOR WITH HOLD FOR SELECT f()",
-			"WITH s AS (INSERT INTO t DEFAULT VALUES ON CONFLICT DO NOTHING) SELECT", `SELECT 'a\''; DELETE FROM t; --'`, "DO ''",
+			"WITH s AS (INSERT INTO t DEFAULT VALUES ON CONFLICT DO NOTHING) SELECT", `SELECT 'a\''; DELETE FROM t; --'`, "DO ''", "SELECT setval('s', 1)",
 		},
 	} {
 		for _, text := range texts {

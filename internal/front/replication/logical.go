@@ -42,6 +42,7 @@ type logical struct {
 	tx       byte
 	skipping bool   // the server has refused a message of the extended protocol, and waits for a Sync
 	endWrite func() // set from a transaction's first write to its end
+	slipped  bool   // one of its reads has written during this pause
 	held     []byte // the latest CommandComplete, and what must follow it
 }
 

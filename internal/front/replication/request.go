@@ -55,6 +55,9 @@ func (l *logical) answer(ctx context.Context) error {
 
 // run takes a request up to its end, but for what it holds back.
 func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
+	if l.slipped = l.slipped && l.pool.Paused(); l.slipped && k == reads { // or the pause might never take hold
+		k = writes
+	}
 	watched := k == reads && l.endWrite == nil
 	wrapped := watched && l.tx == wire.TxIdle
 	if wrapped {
@@ -72,6 +75,7 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 		var wrote bool
 		if wrote, err = l.ask(wroteSQL); wrote && err == nil {
 			err = l.beginWrite(ctx, true)
+			l.slipped = err == nil && l.pool.Paused()
 		}
 	}
 	if wrapped && succeeded && err == nil {

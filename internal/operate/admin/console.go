@@ -16,7 +16,7 @@ const maxQueryBytes = 16 << 10
 
 // Console serves one client of the console, until its connection ends.
 func (a *Admin) Console(ctx context.Context, client *auth.Client) {
-	c := &console{admin: a, user: client.Login.User, in: wire.NewReader(client.Conn, 512, maxQueryBytes)}
+	c := &console{admin: a, user: client.Login.User, revoked: client.Revoked, in: wire.NewReader(client.Conn, 512, maxQueryBytes)}
 	key, release := a.node.Cancels.Register(client.Minor, c.cancel)
 	defer release()
 	open := c.greet(key)
@@ -34,6 +34,7 @@ func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 type console struct {
 	admin    *Admin
 	user     string
+	revoked  func(context.Context) bool
 	in       *wire.Reader
 	out      []byte
 	skipping bool // an extended query has been refused, and its Sync is awaited
@@ -94,6 +95,10 @@ func (c *console) next(ctx context.Context) bool {
 		c.skipping = false
 		c.out = wire.AppendReadyForQuery(c.out, wire.TxIdle)
 	case c.skipping:
+	case typ == wire.MsgQuery && c.revoked(ctx):
+		c.admin.log.Warn("console refused", "user", c.user)
+		c.out = wire.Fatalf("28P01", "the password with which role %q opened the console is no longer valid", c.user).Append(c.out)
+		return false
 	case typ == wire.MsgQuery:
 		if err := c.query(ctx, body); err != nil {
 			c.fail(err)

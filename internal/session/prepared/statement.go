@@ -27,7 +27,7 @@ type Statement struct {
 	Bound      bool   // a backend has been given a Bind of it
 	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
 	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
-	Refused    bool   // its Parse was refused, so the client may send that again
+	Refused    bool   // its Parse or DEALLOCATE was refused, so the client may parse its name again
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pgcarpool/internal/pg/wire"
 )
@@ -16,12 +17,13 @@ type tail struct {
 	mu     sync.Mutex
 	stream io.Reader
 	ahead  []byte // read from the stream, and not yet by the user
-	head   []byte // the header of the current message, and for an error its first fields
+	head   []byte // the header of the current message, and for an error or a notice its first fields
 	rest   int    // of its body
 
 	drain   sync.Once
 	drained chan struct{}
 	expired atomic.Bool
+	parted  atomic.Bool // the latest message is one with which a process ends
 }
 
 const (
@@ -52,10 +54,15 @@ func (t *tail) scan(p []byte) {
 			t.rest = max(int(binary.BigEndian.Uint32(t.head[1:]))-4, 0)
 		}
 		n := min(t.rest, len(p))
-		if t.head[0] == wire.MsgErrorResponse {
+		if typ := t.head[0]; typ == wire.MsgErrorResponse || typ == wire.MsgNoticeResponse {
 			t.head = append(t.head, p[:min(n, errorHead-len(t.head))]...)
 			_, code, fatal := bytes.Cut(t.head, []byte("\x00VFATAL\x00C"))
-			t.expired.Store(fatal && len(code) >= 5 && !bytes.HasPrefix(code, []byte("57P01")))
+			if typ == wire.MsgErrorResponse {
+				t.expired.Store(fatal && len(code) >= 5 && !bytes.HasPrefix(code, []byte("57P01")))
+			}
+			t.parted.Store(fatal || bytes.Contains(t.head, []byte("\x00VWARNING\x00C57P0"))) // as in a crash
+		} else if t.parted.Load() {
+			t.parted.Store(false)
 		}
 		if p, t.rest = p[n:], t.rest-n; t.rest == 0 {
 			t.head = t.head[:0]
@@ -83,3 +90,17 @@ func (c *Conn) ReadToEnd() <-chan struct{} {
 // Expired reports whether the server has given a reason for the backend's end, such as a timeout, that is no termination.
 // Any goroutine may call it.
 func (c *Conn) Expired() bool { return c.tail.expired.Load() }
+
+// Afterlife returns how long c's process may work on once its link is lost: until the server has noticed that, unless it has said that it ends.
+func (c *Conn) Afterlife() time.Duration {
+	if c.tail.parted.Load() {
+		return 0
+	}
+	return c.silence + exitWait
+}
+
+// Drop closes c, and waits until a busy process has had time to notice. That ends it in a way that no handler can catch.
+func (c *Conn) Drop() {
+	c.Close()
+	time.Sleep(exitWait)
+}

@@ -15,6 +15,8 @@ type budget struct {
 	leased   [classes]int // with pinned backends, and discarded ones that have not yet ended
 	evicting [classes]int // leases that are still replacing an evicted backend
 	pinned   int
+	elders   int // leases from before the share last shrank
+	former   int // the size until then
 }
 
 // spare returns how many places are kept for queues without a lease.
@@ -83,6 +85,13 @@ func (b *budget) stretch(share int) int {
 		return share
 	}
 	return max(share, b.held()+max(4, min(share/3, 8)))
+}
+
+// withElders returns a size with room for the elders that a share has no place for.
+func (b *budget) withElders(share int) int {
+	within := *b
+	within.size, within.flushes = share, max(b.flushes, 1)
+	return max(share, min(share+b.elders-within.limit(Session), b.former))
 }
 
 // admits reports whether a queue of a class may have another lease. first says that it has none.

@@ -28,6 +28,7 @@ const (
 
 	nodePrefix = "pgcarpool node "
 	nodeFormat = nodePrefix + "%d %s holds %d claims %d"
+	maxFormat  = " max %d" // follows if the node has a max-backends
 )
 
 // ConnectionsSQL gives the members of a JSON object for Connections.
@@ -63,6 +64,7 @@ type census struct {
 // node is what another node shows. One with a given max-backends claims 0.
 type node struct {
 	id, holds, claims int
+	most              int // its max-backends, or 0
 	peer              bool
 }
 
@@ -73,8 +75,9 @@ func (c *census) others(self string) map[string]node {
 	nodes := map[string]node{}
 	for _, shown := range c.Nodes {
 		n, instance := node{peer: shown.Peer}, ""
-		if _, err := fmt.Sscanf(shown.Name, nodeFormat, &n.id, &instance, &n.holds, &n.claims); err == nil && instance != self {
+		if read, _ := fmt.Sscanf(shown.Name, nodeFormat+maxFormat, &n.id, &instance, &n.holds, &n.claims, &n.most); read >= 4 && instance != self {
 			n.holds, n.claims = max(n.holds, nodes[instance].holds), max(n.claims, nodes[instance].claims)
+			n.most = max(n.most, nodes[instance].most)
 			nodes[instance] = n
 		}
 	}
@@ -157,11 +160,11 @@ func (p *Pool) describe() (name string, asked []*slot, pids string) {
 			asked, list = append(asked, s), append(list, fmt.Sprint(s.conn.PID))
 		}
 	}
-	claims := p.claim.shown
-	if p.config.MaxBackends != 0 {
-		claims = 0
+	name = fmt.Sprintf(nodeFormat, p.nodeID, p.instance, len(asked), p.claim.shown)
+	if most := p.config.MaxBackends; most != 0 {
+		name = fmt.Sprintf(nodeFormat+maxFormat, p.nodeID, p.instance, len(asked), 0, min(most, mostAutomatic))
 	}
-	return fmt.Sprintf(nodeFormat, p.nodeID, p.instance, len(asked), claims), asked, "{" + strings.Join(list, ",") + "}"
+	return name, asked, "{" + strings.Join(list, ",") + "}"
 }
 
 // applyCensus returns when the next is due: 0 if the node has raised its claim.
@@ -184,7 +187,11 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 		return next
 	}
 	share, free := shareOf(c.Connections, len(c.Alive), others)
-	switch p.claim = p.claim.revised(min(share, free)); {
+	revised := p.claim.revised(min(share, free))
+	if revised.granted < p.claim.granted {
+		p.noteElders()
+	}
+	switch p.claim = revised; {
 	case p.claim.granted < p.claim.shown:
 		return 0
 	case free < share:

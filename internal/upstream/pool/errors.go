@@ -40,7 +40,7 @@ func (p *Pool) overdue(q *queue) error {
 	}
 	p.metrics.refusals.WithLabelValues("timeout").Inc()
 	switch {
-	case p.held(q.kind):
+	case p.held(q.kind), p.holdsDials(q.group):
 		return errPaused
 	case p.outage.cause != nil, q.group.unanswered.length > 0:
 		return unavailable()

@@ -170,6 +170,9 @@ func (p *Pool) check(censusDue *time.Time) error {
 			p.outage.stalled = true
 		} else if errors.Is(err, backend.ErrNotPrimary) { // a demoted server keeps its sockets open
 			p.closeIdle(anySlot)
+			for _, s := range p.slots {
+				s.spent = true
+			}
 		}
 		p.extendOutage(err, time.Now())
 	}

@@ -40,7 +40,7 @@ func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend
 	sql := fmt.Sprintf(terminateSQL, conn.PID, sqltext.QuoteLiteral(login.User))
 	rows, _ := p.QueryOwn(ctx, sql+" AND pg_catalog.pg_has_role(usesysid, 'USAGE')")
 	if len(rows) == 0 { // the proxy's role lacks the right
-		rows, _ = p.ScriptAs(ctx, login, sql)
+		rows, _ = p.ScriptAs(ctx, login, "SET LOCAL ROLE NONE; "+sql)
 	}
 	return len(rows) == 1
 }

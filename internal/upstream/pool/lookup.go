@@ -30,7 +30,16 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (A
 		return Admission{}, err
 	}
 	defer lease.Release()
+	if own := p.Own(); login.User == own.User && login.Database == own.Database && lease.Conn.Param("is_superuser") == "off" && p.unused(login) {
+		lease.Conn.Quit() // mostly for the console, and all nodes share this role's connection limit
+	}
 	return Admission{lease.Conn.Method, lease.slot.defaults}, nil
+}
+
+func (p *Pool) unused(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.group(login).members.Len() == 0
 }
 
 const shutSQL = `SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolconnlimit = 0

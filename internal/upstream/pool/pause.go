@@ -43,12 +43,20 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
 	quiet = len(p.writers) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
-		gone := s.state == lingering && p.outage.cause != nil // no census can tell, and its client has had its error
-		return s.kind.ServesClients() && !s.resting && s.state != idle && !gone
+		gone := s.state == lingering && p.outage.cause != nil && time.Since(s.since) >= s.conn.Afterlife() // no census can tell
+		return !s.resting && (s.kind.ServesClients() && s.state != idle && !gone || s.state == dialing && p.triggers(s.group))
 	})
 	p.settled = p.settled || quiet
 	return quiet, nil
 }
+
+// triggers reports whether a dial may write, and so must wait for a pause. In the proxy's own database the console needs dials.
+func (p *Pool) triggers(g *group) bool {
+	return p.triggered[g.key.database] && g.key.database != p.Own().Database
+}
+
+// holdsDials reports whether a pause keeps g from opening even a backend for look-ups.
+func (p *Pool) holdsDials(g *group) bool { return p.paused && p.settled && p.triggers(g) }
 
 // blockersSQL lists the processes for whose locks those of $1 wait, directly or through others. A prepared
 // transaction, which any client might end, is 0.
@@ -56,7 +64,7 @@ const blockersSQL = `WITH RECURSIVE blockers (pid) AS (
 SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.unnest($1::pg_catalog.int4[]) pid
 UNION SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM blockers) TABLE blockers`
 
-// excuseBlockers lets each resting lease start one more transaction, if work that the pause waits for needs its locks.
+// excuseBlockers lets each resting lease start one more transaction, if work that the pause waits for needs its locks or its pin.
 func (p *Pool) excuseBlockers(ctx context.Context) {
 	var working []string
 	p.mu.Lock()
@@ -78,7 +86,7 @@ func (p *Pool) excuseBlockers(ctx context.Context) {
 	p.mu.Lock()
 	defer p.unlock()
 	for _, s := range p.slots {
-		s.excused = s.rousing && (slices.Contains(blockers, s.pid()) || slices.Contains(blockers, "0"))
+		s.excused = s.rousing && (slices.Contains(blockers, s.pid()) || slices.Contains(blockers, "0") || len(p.pinning) > 0)
 	}
 	p.wakeHeld()
 }

@@ -69,9 +69,10 @@ type Pool struct {
 	starved    span      // for which statements have waited and none has got a backend
 	rebalanced time.Time // see planMove
 	paused     bool
-	settled    bool          // a call of Pause has returned since the pause began
-	resumed    chan struct{} // closed when the latest pause ends
-	draining   bool          // no pause will end
+	settled    bool            // a call of Pause has returned since the pause began
+	resumed    chan struct{}   // closed when the latest pause ends
+	triggered  map[string]bool // the databases that had a login trigger at their latest Stamp
+	draining   bool            // no pause will end
 	closed     bool
 }
 
@@ -83,6 +84,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p := &Pool{
 		config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, health: errUnchecked,
 		instance: rand.Text()[:10], recount: make(chan struct{}, 1), claim: claim{leastAutomatic, leastAutomatic},
+		triggered: map[string]bool{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
@@ -138,7 +140,7 @@ func (p *Pool) ceiling() int {
 	if limit := p.config.MaxBackends; limit > 0 {
 		return limit - min(p.senders, limit/4)
 	}
-	return p.budget.stretch(p.claim.granted)
+	return p.budget.withElders(p.budget.stretch(p.claim.granted))
 }
 
 // resize applies a new ceiling.
@@ -146,8 +148,20 @@ func (p *Pool) resize() {
 	if p.full.refusal == nil || p.ceiling() < p.budget.size {
 		p.budget.size = p.ceiling()
 	}
-	p.budget.stretched = p.config.MaxBackends == 0 && p.budget.size > p.claim.granted
+	p.budget.stretched = p.config.MaxBackends == 0 && min(p.budget.size, p.budget.stretch(p.claim.granted)) > p.claim.granted
 	p.dispatch()
+}
+
+// noteElders is called when the node's share has shrunk. The leases that are out may wait for a lock, and cannot be taken
+// back. So the budget follows the share only as they end, and keeps its reserves beside them.
+func (p *Pool) noteElders() {
+	p.budget.former = p.budget.size
+	for _, s := range p.slots {
+		if s.charged && !s.elder && s.queue.class != Flush && s.queue.class != Lookup {
+			s.elder = true
+			p.budget.elders++
+		}
+	}
 }
 
 // Limit returns how many leases of a class one login can hold at once. It changes with the budget.

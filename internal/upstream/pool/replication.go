@@ -56,7 +56,8 @@ func (p *Pool) countSenders(change int) {
 	p.resize()
 }
 
-// holdPlace takes a place out of a given max-backends, and waits until a backend has made way.
+// holdPlace takes a place out of a given max-backends, and waits until a backend has made way. If none does, all may
+// be waiting for this very standby, so it goes ahead.
 // The server has places of its own for WAL senders, so a budget that is sized from it is not touched.
 func (p *Pool) holdPlace(ctx context.Context) error {
 	p.countSenders(1)
@@ -64,10 +65,10 @@ func (p *Pool) holdPlace(ctx context.Context) error {
 		p.mu.Lock()
 		limit, senders, slots, patience := p.config.MaxBackends, p.senders, len(p.slots), p.patience(Lookup)
 		p.unlock()
-		if limit == 0 || senders <= limit/4 && senders+slots <= limit {
-			return nil
-		} else if senders > limit/4 || time.Since(began) > patience {
+		if limit > 0 && senders > limit/4 {
 			break
+		} else if limit == 0 || senders+slots <= limit || time.Since(began) > patience {
+			return nil
 		}
 	}
 	e := wire.Errorf(codeTooMany, "the proxy has no room for another replication connection")

@@ -30,13 +30,21 @@ func room(server Connections, held int) int {
 }
 
 // shareOf returns a node's equal share of the room, and how much of the room the others leave free.
+// One with a max-backends is left that many, up to an equal share, or what it holds.
 func shareOf(server Connections, holds int, others map[string]node) (share, free int) {
 	nodes, held, taken := 1, holds, 0
+	var fixed []node
 	for _, other := range others {
 		if other.peer && other.claims > 0 {
 			nodes, held, taken = nodes+1, held+other.holds, taken+max(other.holds, other.claims)
+		} else if other.peer && other.most > 0 {
+			fixed, held = append(fixed, other), held+other.holds
 		}
 	}
 	all := room(server, held)
+	equal := all / (nodes + len(fixed))
+	for _, other := range fixed {
+		all -= max(other.holds, min(other.most, equal))
+	}
 	return min(all/nodes, mostAutomatic), all - taken
 }

@@ -34,6 +34,7 @@ type slot struct {
 	since   time.Time // when it entered the state
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
+	elder   bool      // and among its elders
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
@@ -123,6 +124,11 @@ func (p *Pool) refund(s *slot) {
 	if s.charged {
 		s.charged = false
 		p.budget.leased[s.queue.class]--
+	}
+	if s.elder {
+		s.elder = false
+		p.budget.elders--
+		p.budget.size = min(p.budget.size, p.ceiling())
 	}
 }
 

@@ -58,6 +58,9 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (Stamp, error) 
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16
 	p.mu.Lock()
 	defer p.unlock()
+	if delete(p.triggered, database); stamp.Triggered {
+		p.triggered[database] = true
+	}
 	if g := p.groups[groupKey{database: database, user: user}]; g != nil {
 		stamp.lost = g.lost
 	}

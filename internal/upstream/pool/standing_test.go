@@ -3,6 +3,7 @@ package pool_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -32,4 +33,23 @@ func TestLossIsJudgedWhileAnEarlierOneIsUnderReview(t *testing.T) {
 		harness.Eventually(t, "the judge to be asked", func() bool { return calls.Load() >= want })
 	}
 	acquire(t, p, pool.Session, login, none).Release()
+}
+
+func TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast(t *testing.T) {
+	p, busy, _ := start(t, 4)
+	rotated, other := busy, busy
+	rotated.Database, other.Database = harness.Newest(t).NewDatabase(t).Database, harness.Newest(t).NewDatabase(t).Database
+	for _, text := range []string{"first", "second"} {
+		rotated.Secret = password.FromText(text)
+		t.Cleanup(p.Join(rotated, func() {}))
+	}
+	t.Cleanup(p.Join(other, func() {}))
+	acquire(t, p, pool.Session, rotated, none).Release()
+	acquire(t, p, pool.Session, other, none).Release()
+	for range 2 {
+		defer acquire(t, p, pool.Session, busy, none).Release()
+	}
+	if !slices.ContainsFunc(p.Snapshot().Backends, func(b pool.BackendInfo) bool { return b.Database == rotated.Database }) {
+		t.Error("it was evicted")
+	}
 }
