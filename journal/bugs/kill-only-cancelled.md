@@ -8,8 +8,9 @@ Cases: `wrong-block-that-catches-cancel-commits-after-kill` and `wrong-killed-cl
 
 **Fix.** It calls `pg_terminate_backend`, as the proxy's own role if that may, and else as the client's. That end is not taken for a purge of the role.
 
-**Open.** `wrong-kill-only-cancels-without-a-second-backend`: if the proxy's role lacks the right and the client's gets no second backend, only a cancel is
-possible. Granting the proxy's role the client's avoids that.
+Models that tested this found two gaps. Under a default role the client's login could not signal itself (`wrong-killed-client-with-a-default-role-commits`), so that role is now
+put aside. With no second backend only a cancel was left (`wrong-kill-only-cancels-without-a-second-backend`). Now the link is dropped first, which the server notices within a second;
+that client gets 08007. `TestKillEndsAStatementThatNoSecondBackendCanSignal` failed without these.
 
 **Cost.** One or two queries for each `KILL` of a client that has a backend.
 

@@ -7,6 +7,7 @@ Case: `hang-pause-after-primary-crashed`. Found by a model that checked clients'
 **Cause.** A lost backend keeps its place until a census misses its process, and a pause waited for that. No census runs without a primary.
 
 **Fix.** During an outage a pause does not wait for such backends. Their clients have been told that the outcome is unknown, so no success can follow.
+It does [if only the link may have broken](pause-returned-while-a-statement-ran.md).
 
 **Cost.** None.
 

@@ -15,5 +15,5 @@ older password or token [are ended](no-backend-for-an-old-password.md). Where on
 
 **Judged on paper.** Opening another backend at once leaves a gap, which an intruder could bring about again and again. Never evicting the last one starves other roles.
 
-**Tests.** `TestPurgeThatFindsNoBackendEndsTheIntruder` in test/access, which failed without the fix. `TestRoleKeepsABackendForItsClientsWithAnOlderPassword` holds
+**Tests.** `TestPurgeThatFindsNoBackendEndsTheIntruder` in test/access, which failed without the fix. `TestRoleKeepsABackendForItsClientsWithAnOlderPassword` and `TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast` hold
 what must not change. The case itself can no longer take the role's backend away.

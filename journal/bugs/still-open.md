@@ -4,18 +4,10 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 
 | Test | Cause |
 |---|---|
-| `hang-node-without-max-backends-starves-one-that-has-it` | A node that shows no claim counts as direct clients, for whom no place is given up. Set `max-backends` on all nodes or on none |
-| `wrong-idle-backend-of-a-peer-refuses-console-login` | A node keeps the backend that checked a login for a few seconds, and gives it up only for its own clients. With a limit of 4, 5 or 6, none of eight logins was refused |
-| `wrong-statement-commits-after-pause-when-the-link-is-down` | A node cannot tell a cut link from [a crashed primary](pause-waited-for-a-crashed-primary.md), for whose processes a pause does not wait |
-| `hang-joining-node-stops-merged-inserts-behind-lock-waiters` | The budget shrinks below the leases that are out, which leaves no room for flushes. It is stretched for pins and listeners only. Stretched for all leases, it would never shrink on a busy node |
-| `hang-joining-node-takes-the-place-for-commit-prepared` | The same, for the place that is kept for two-phase commit |
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
 | `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |
-| `wrong-login-trigger-commits-after-pause` | Not traced. The trigger likely fires in the look-up backend that checks the login, which a pause does not hold |
-| `crash-refused-psycopg-pipeline-with-deallocate-ends-session` | A refused `DEALLOCATE` counts as something on which the requests behind it may rely |
-| `hang-pause-never-settles-while-replication-clients-select-a-writer` | Caused by [a fix](replication-connection-hung-a-pause.md), which stays since the old deadlock took only one client. Such a `SELECT` is held only once the pause has settled |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
 | `wrong-lock-timeout-adds-up-separate-waits` | A row's `lock_timeout` counts from its first wait of any kind, where the server counts each lock by itself |
 | `wrong-short-lock-costs-rows-their-excuse` | Caused by [a fix](blocked-rows-excused-each-other.md), which stays since the old bug stored rows long after their timeout. A row still counts as blocked once its table's lock has gone |

@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -293,7 +294,9 @@ func TestKillEndsAStatementThatNoSecondBackendCanSignal(t *testing.T) {
 			})
 			inDatabase(own.Via(proxy.Addr), "pgcarpool").Exec(t, fmt.Sprint("KILL ", c.PID))
 			expect(t, "the killed client failed", c.Receive().Failed(), true)
-			expect(t, "a signal was denied", regexp.MustCompile("ERROR: .*terminate").MatchString(s.Log()), false)
+			log, err := os.ReadFile(s.LogPath())
+			harness.Must(t, err)
+			expect(t, "a signal was denied", regexp.MustCompile("ERROR: .*terminate").Match(log), false)
 			harness.Eventually(t, "the block to end", func() bool {
 				return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app' AND state = 'active'")) == 0
 			})

@@ -1,12 +1,11 @@
-"""A database has a login trigger that writes an audit row; after PAUSE has returned, a client's login commits such a row, though that login is held.
+"""The database of the upstream URL has a login trigger that writes an audit row; after PAUSE has returned, the node's own logins commit such rows.
 
-Needs PostgreSQL 17 or later. Control: nobody logs in.
+Needs PostgreSQL 17 or later. Control: the trigger is in another database.
 """
 
-import contextlib
 import time
 
-from rig import CONTROL, Refused, Skip, expect, main
+from rig import CONTROL, Skip, expect, main
 
 
 def case(site):
@@ -14,17 +13,13 @@ def case(site):
         raise Skip("no login triggers")
     server = site.postgres()
     server.sql("CREATE DATABASE shop")
-    direct = server.wire(database="shop")
+    direct = server.wire(database="shop" if CONTROL else "postgres")
     direct.must("""CREATE TABLE audit (who text);
         CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (user); END$$;
         CREATE EVENT TRIGGER note ON login EXECUTE FUNCTION note()""")
-    node = site.proxy(server)
-    node.console("PAUSE")
+    site.proxy(server).console("PAUSE")
     before = direct.must("SELECT count(*) FROM audit")
-    if not CONTROL:
-        with contextlib.suppress(Refused):
-            node.wire(database="shop", timeout=3)
-    time.sleep(1)
+    time.sleep(2)
     after = direct.must("SELECT count(*) FROM audit")
     expect(before == after, f"{before} rows when PAUSE returned, {after} later")
 
