@@ -43,6 +43,14 @@ func (s site) cutApp(t *testing.T, link *faultlink.Relay, proxy *harness.Proxy, 
 	})
 }
 
+// awaitSweep waits until a node has closed the backends that it has no use for now.
+func (s site) awaitSweep(t *testing.T, node harness.Target) {
+	t.Helper()
+	s.exec(t, "CREATE ROLE later LOGIN PASSWORD 'pw'")
+	expectLogin(t, "a later role", node.As("later", "pw"), "ok")
+	harness.Eventually(t, "its backend to go", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'later'")) == 0 })
+}
+
 func eachChecker(t *testing.T, test func(*testing.T, site)) {
 	t.Parallel()
 	for name, rules := range map[string][]string{"passwords": passwordRules, "trust": nil} {
@@ -77,7 +85,7 @@ func TestRoleKeepsABackendForItsClientsWithAnOlderPassword(t *testing.T) {
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 		pinned := loginAfterChange(t, app)
 		pid := pinned.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
-		harness.Eventually(t, "spare backends to go", func() bool { return len(s.admin.Rows(t, appBackends)) <= 2 })
+		s.awaitSweep(t, app)
 		pinned.Close()
 		harness.Eventually(t, "its backend to go", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), pid) })
 		expect(t, "the client with the old password", value(old, insert), "app")
@@ -162,10 +170,12 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 // The node cannot pass all of the result on, and so does not come to the error behind it.
 func TestTimeoutBehindAnUnreadResultEndsNoOtherClient(t *testing.T) {
 	s := oneSite(t)
-	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream, quickCache()...)
+	app := s.app.Via(proxy.Addr)
 	bystander, slow := app.Dial(t), app.Dial(t)
 	pid := slow.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
-	harness.Eventually(t, "older backends to go, which would show that there was no purge", func() bool { return len(s.admin.Rows(t, appBackends)) == 1 })
+	s.cutApp(t, link, proxy, pid) // an older backend would show that there was no purge
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	other := loginAfterChange(t, app)
 	harness.Must(t, slow.Send(harness.Query("SET LOCAL idle_in_transaction_session_timeout = 1; SELECT repeat('x', 1000) FROM generate_series(1, 30000)")))

@@ -83,6 +83,17 @@ func TestRotatedPasswordWithNoFlushBackend(t *testing.T) {
 	expect(t, "first insert", value(c, insert), "app")
 }
 
+func TestRotatedPasswordWithAnotherClientsLock(t *testing.T) {
+	s := oneSite(t)
+	app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+	clients := dialMany(t, app, 2)
+	clients[0].MustQuery(t, "SELECT current_user")
+	s.awaitSweep(t, app)
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	clients[0].MustQuery(t, "SELECT pg_advisory_lock(1)")
+	expect(t, "the other's query", value(clients[1], "SELECT current_user"), "app")
+}
+
 func TestRotatedPasswordWithAnotherClientsCustomSetting(t *testing.T) {
 	s := oneSite(t)
 	clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 2)

@@ -72,3 +72,14 @@ func (s *slot) isLast() bool {
 			(other.state == idle || other.queue.class != Listen)
 	})
 }
+
+// standsIn reports whether s is needed should the only other backend of its login be pinned or ended after its password has expired.
+func (s *slot) standsIn() bool {
+	others := 0
+	for _, other := range s.group.slots {
+		if other != s && other.works() && other.startsLike(s) {
+			others++
+		}
+	}
+	return s.group.checked && !s.group.limited() && s.startup == backend.Startup{} && others < 2
+}
