@@ -60,7 +60,9 @@ func (p *Pool) run(d *dial) {
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, d.params)
 	if err == nil && d.slot.kind.ServesClients() {
 		p.callRoll(d.slot.group)
-		p.judgeGap(d.slot.group)
+		if conn.Method == backend.Trust { // or the server has judged, and the stored password may not be what it goes by
+			p.judgeGap(d.slot.group)
+		}
 	}
 	p.mu.Lock()
 	defer p.unlock()
