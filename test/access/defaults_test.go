@@ -135,14 +135,13 @@ func TestAbsentRoleLooksLikeARealOneOnEveryNode(t *testing.T) {
 // A token has expired, and the role has only the backends that it was left with, of whichever use.
 func TestExpiredPasswordThrowsOutNoClient(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
-		proxy := harness.StartProxy(t, s.URL)
+		link, upstream := startRelay(t, s)
+		proxy := harness.StartProxy(t, upstream)
 		s.exec(t, "CREATE ROLE quiet LOGIN PASSWORD 'pw'")
 		clients := []*harness.Client{s.app.Via(proxy.Addr).Dial(t), s.app.As("quiet", "pw").Via(proxy.Addr).Dial(t)}
 		users := []string{"app", "quiet"}
 		expect(t, "before", value(clients[0], insert), "app")
-		harness.Eventually(t, "only a flush backend to be left", func() bool {
-			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "1"
-		})
+		s.cutApp(t, link, proxy, s.admin.Value(t, appBackends+" AND application_name = 'pgcarpool flush' LIMIT 1"))
 		s.exec(t, "ALTER ROLE app VALID UNTIL '2001-01-01'; ALTER ROLE quiet PASSWORD 'other'")
 		for i, c := range clients {
 			expect(t, "a first SELECT", value(c, "SELECT current_user, current_setting('application_name')"), users[i]+"|")
