@@ -48,7 +48,9 @@ func (s site) awaitSweep(t *testing.T, node harness.Target) {
 	t.Helper()
 	s.exec(t, "CREATE ROLE later LOGIN PASSWORD 'pw'")
 	expectLogin(t, "a later role", node.As("later", "pw"), "ok")
-	harness.Eventually(t, "its backend to go", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'later'")) == 0 })
+	harness.Eventually(t, "its backend to go", func() bool {
+		return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'later'")) == 0
+	})
 }
 
 func eachChecker(t *testing.T, test func(*testing.T, site)) {
