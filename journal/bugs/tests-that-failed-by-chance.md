@@ -29,6 +29,20 @@
 | `TestDrainAnswersDockedClientsAndEndsThem`, in 2 of 2 runs with its `RESUME` 300 ms late, and in none of 3 with 60 ms | 57P01 for the parked rows | A drain refuses what a pause holds, and the test raced to resume first | The test was wrong. A lock on the table holds the rows. The demands are unchanged |
 | `TestBudgetShrinksWhileTheServerIsFull`, in 2 of 18 runs with processes stopped for up to 165 ms | A new login got 53300 | Inferred: the node closed a backend for the login, and another of its own dials took the place. The manual allows 53300 on a full server | The test was wrong. The login that must succeed comes while no other dial does. One under load may get 53300. It then passed 30 such runs of 30 |
 | `TestPinsCannotStarveOthers`, `TestInsertsUnderBulkySettingsPassThrough` and `TestPingsAndResetsNeedNoBackend`, each in 1 of 2 runs with the server stopped for 1.3 s | A first row was not merged, or its Parse wanted a backend | Its study outlasted the second that it waits. Eight more tests made the same demand, one of them for each driver | The tests were wrong. An attempt that fails *and* takes over 500 ms is followed by another, up to five in all. The drivers' tests also run a third as many at once |
+| `TestBatchMatesLoseOneWaitForEachBlocker`, in a full run and in 2 of 18 subtests on a busy machine | One blocked row cost 3 flushes, where 2 are allowed | The rows gathered behind a table lock, and the last flush to give up on that was counted too. The blocked row itself always costs two | The test was wrong. The rows gather behind `PAUSE`. The limit is the same |
+| `TestColumnIsRetypedUnderLoad`, `TestPartitionsAreAddedUnderLoad` and `TestAnalyzeCausesNoReplays`, in 11 of 72 runs with backends stopped for up to 150 ms; `TestTableIsReplacedUnderLoad`, once | Up to 15 of 2,000 rows ran alone, and once 178 passed through | Inferred: flushes that run side by side wait for each other to extend the table, and a row that waits 25 ms runs alone. With one flush at a time no row did so | The tests were wrong. Each runs twice: as before, where nine rows in ten must merge, and with one flush at a time, where all must |
+| `TestLargeRowsMergeAgainAfterOneHasRunAlone`, in 1 of 4 subtests of a first repair, with all processes stopped for up to 1.5 s | Two rows ran alone, where one should | Inferred: after a late cancel the held row's key counts as blocked for a second. By reading, the test could also take a ticket for its waiting row, and end the lock too soon | The form is studied first, and the rows after a cancel have another key. It then passed 100 such subtests |
+| `TestMixedTablesShareACommit`, with backends stopped for up to 150 ms | Its five rows shared a commit only in the 13th round of a trial | A flush that takes 25 ms gives its table a queue of its own | The rows go first to a node that has studied their forms and timed no flush. The demand is unchanged |
+| `TestSkippedRowsAreNotRunTwice`, not seen to fail | Its rows drew up to 6,330 IDs, of 6,500 allowed | The node tries a hundred rows after each rest, so a slower run draws more | The test checked speed. It allows 150 more for each three seconds |
+
+## A demand that rows merge
+
+About forty tests of test/merging count the rows that merge. A stall can rightly lower any such count, and no test can prevent one. So
+these demands go through `lacks`, in stalls_test.go. A test that falls short is played again, on a new database and node, only if the node
+has timed a flush of over 32 ms or says that a row outwaited its study. There are five plays at most, and a wrong answer fails the first.
+
+A build whose rows wait for no study fails `TestCases`, and so does one whose studies take 1.5 s. The second used to pass.
+We first meant to warm each form up instead, but that drops the demand that a first row merges, and cannot follow DDL.
 
 ## Reds that were no chance
 
