@@ -127,7 +127,7 @@ func (l *link) noteResult(o *op, tag []byte) {
 		return
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
-	case "INSERT 0 0": // the commit of the row that it met may not have waited, and its own will not either
+	case "INSERT 0 0", "MERGE 0": // the commit of the row that it met may not have waited, and its own will not either
 		l.open |= vouched
 		return
 	}

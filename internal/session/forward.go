@@ -135,7 +135,15 @@ func (s *session) rouse() *wire.Error {
 	s.setState(Waiting)
 	ctx, stop := s.patience(s.statementTimeout)
 	defer stop()
+	l := s.link
+	if s.idleTimeout > 0 { // the client is not idle; any message stops the server's timer, until the next Sync
+		l.write(wire.AppendEmpty(nil, wire.MsgFlush))
+	}
 	if err := s.lease.Rouse(ctx); err != nil {
+		if s.idleTimeout > 0 {
+			l.sync(op{hidden: true, asked: true})
+			_ = s.exchange() // a loss shows again at the next one
+		}
 		return waitError(ctx, err)
 	}
 	return nil

@@ -10,6 +10,6 @@ Case: `wrong-enum-variable-ends-clients-after-password-change`. Found by a model
 columns, and its client's `search_path` and role. It serves only while those are the same and the login is still refused. New types, tables and partitions do not count.
 
 **Cost.** One more login when a password login's last backend is closed for that reason. While the login is refused, one catalog query in each lease.
-The version is read after the first such transaction, so DDL that another session commits during that one is not noticed.
+The version is read after the first such transaction, so DDL that another session commits during that one is not noticed (`wrong-kept-backend-misses-a-replaced-type`).
 
 **Test.** `TestRotatedPasswordWithAVariableOfADomain` in test/access.

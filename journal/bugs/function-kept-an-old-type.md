@@ -19,6 +19,6 @@ would be cheaper, but DDL on types that bypasses the node leaves no sign.
 **Cost:** A new backend for each such transaction, and up to three more queries after dynamic SQL. See [the design](../plans-end-with-the-lease.md).
 
 **Left:** A backend that ran the function while a row type's name was in one schema alone can serve one more lease after a second schema
-gets it.
+gets it (`wrong-function-keeps-the-row-type-of-another-schema`).
 
 **Test:** The scripts on variables, arrays and rows in test/sessions/testdata/plans.txt, and `TestDeclarations`.

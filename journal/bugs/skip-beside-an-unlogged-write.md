@@ -8,6 +8,8 @@ Case: `loss-crash-after-skip-beside-an-unlogged-write`. Found by a model that ge
 
 **Fix.** If a transaction may have skipped a row, its raise also asks whether it has locked both a logged table and another for writing. Then a barrier follows, as it does if there is no ID.
 
-**Cost.** One more look at the server's locks, about 0.1 ms, in each passed-through transaction with `DO NOTHING` or dynamic SQL. A second commit for those that write to both kinds of table.
+The same generator showed that a `MERGE` which inserts only missing rows can skip without those words. One of no rows now counts like an insert of none.
 
-**Test.** A row of `TestNoSuccessLeavesBeforeItsCommitIsDurable` in test/sessions, which failed without the fix.
+**Cost.** One more look at the server's locks, about 0.1 ms, in each passed-through transaction with `DO NOTHING` or dynamic SQL. A second commit for those that write to both kinds of table, and for a `MERGE` of no rows.
+
+**Test.** Two rows of `TestNoSuccessLeavesBeforeItsCommitIsDurable` in test/sessions, which failed without the fix.

@@ -108,6 +108,7 @@ var commits = []struct{ before, messages string }{
 	{"", "P - SELECT obey('skip') | B | E | S"},
 	{"", "Q WITH w AS (INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING) INSERT INTO staging VALUES (1)"},
 	{"BEGIN; INSERT INTO staging VALUES (1); SELECT obey('repeat')", "Q COMMIT"},
+	{"", "P - MERGE INTO t USING (VALUES (1)) new (k) ON t.k = new.k WHEN NOT MATCHED THEN INSERT (k) VALUES (new.k) | B | E | S"},
 	{"", "Q SELECT obey('repeat')"},
 	{"", "Q SELECT 2; SELECT obey('repeat')"},
 	{"", "Q DO $$ BEGIN PERFORM obey('repeat'); END $$"},

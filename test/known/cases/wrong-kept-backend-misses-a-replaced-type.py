@@ -1,0 +1,28 @@
+"""After a role's password is changed, a column is widened during the first transaction that calls a function with a variable of its `%TYPE`; that backend goes on rounding to the old type for other clients.
+
+Control: the password is not changed.
+"""
+
+import psycopg2
+
+from rig import CONTROL, expect, main
+
+
+def case(site):
+    server = site.postgres(hba="host all postgres all trust\nhost all all all scram-sha-256\n")
+    server.sql(
+        "CREATE ROLE app LOGIN PASSWORD 'first'; CREATE TABLE payment (amount numeric(9, 1))",
+        "CREATE FUNCTION rounded(n numeric) RETURNS numeric LANGUAGE plpgsql AS 'DECLARE a payment.amount%TYPE := n; BEGIN RETURN a; END'",
+    )
+    node = site.proxy(server)
+    first, second = (psycopg2.connect(node.url("app", password="first")).cursor() for _ in range(2))
+    if not CONTROL:
+        server.sql("ALTER ROLE app PASSWORD 'second'")
+    first.execute("SELECT rounded(1.234)")
+    server.sql("ALTER TABLE payment ALTER amount TYPE numeric(9, 2)")
+    first.connection.commit()
+    second.execute("SELECT rounded(1.234)::text")
+    expect(second.fetchone() == ("1.23",), "a client that had never called the function got the old rounding")
+
+
+main(case)
