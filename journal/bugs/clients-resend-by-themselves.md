@@ -18,6 +18,7 @@
 
 Only a whole failed request stops it. A node cannot send that ahead of the commit, since it could not then report success. Nor can the next node drop
 the second insert: it is byte for byte what another client may send for a row of its own. A second process that keeps the sockets would die with the machine, and has no TLS keys.
+Nor can the error wait in the kernel, to leave if the node dies: bytes that a corked socket holds cannot be taken back, and they too die with the machine (judged on paper).
 So Laravel needs a unique key, or the connection class in docs/compatibility.md.
 
 **Weighed for syslog-ng, and not built.** A living node could ask another backend for the flush's outcome, by `pg_xact_status`, and so give fewer 08007.
