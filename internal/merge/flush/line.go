@@ -122,7 +122,14 @@ func (b *Backend) ServerEndsStuckFlushes() bool { return b.conn.TransactionLimit
 // EndStuckFlushes ends this role's flushes whose nodes have stopped in the middle of them.
 // It returns how many there were. A node that resumes learns the true outcome, or that it is uncertain.
 func (b *Backend) EndStuckFlushes() (ended int) {
-	count, _ := b.Query(endStuckSQL, StuckAfter.String()) // without the right, rows wait on
+	var count []byte
+	p := &b.program
+	p.beginLookUp()
+	p.set("role", []byte("none")) // only the login may signal its backends
+	p.query(b.constant(endStuckSQL, pgtype.TextOID), keepValue(step{}, &count), []byte(StuckAfter.String()))
+	if p.runHarmless() != nil {
+		return 0 // without the right, rows wait on
+	}
 	ended, _ = strconv.Atoi(string(count))
 	return ended
 }
