@@ -250,28 +250,29 @@ func (c *Client) collect() {
 	}
 }
 
-// A row behind blocked ones may need the same lock, which shows only when it is tried. So such rows cannot excuse each other for longer than this.
+// A row behind blocked ones may need the same lock, which may show only when it is tried. So such rows cannot excuse each other for longer than this.
 const maxLockExcuse = 500 * time.Millisecond
 
 // extend gives more time to a row that is not stored, if alone it would not have run out, and reports whether it did.
 func (c *Client) extend(stop *Result) bool {
 	w, row := &c.waiter, &c.row
+	now := c.engine.now()
 	// The flush ahead of it may be waiting for another row's lock, which shows only when that ends.
-	if q := row.queue.Load(); stop == stopTimedOut && row.lost == 0 && row.blockedAt == 0 && !row.reprieved && q != nil {
-		row.lost, row.reprieved = max(0, q.waitsTill.load()-c.engine.now()), true
-	}
-	if row.behindLock {
-		row.lost = min(row.lost, maxLockExcuse-row.extended)
-		if row.blockedAt != 0 && c.engine.now() >= row.blockedAt+row.heldFor { // alone it would have waited too
-			row.lost = 0
-		}
+	if q := row.queue.Load(); stop == stopTimedOut && row.lost+row.heldUp == 0 && row.blockedAt == 0 && row.lockedOutAt == 0 && !row.reprieved && q != nil {
+		row.heldUp, row.reprieved = max(0, q.waitsTill.load()-now), true
 	}
 	switch {
+	case row.blockedAt != 0 && now >= row.blockedAt+row.heldFor, row.shape.table.parents.hold(row, now): // alone it would have waited too
+		row.heldUp = 0
+	case row.behindLock:
+		row.heldUp = max(0, min(row.heldUp, maxLockExcuse-row.extended))
+	}
+	switch more := row.lost + row.heldUp; {
 	case stop == stopOverdue && row.stalled: // it was sent in time, and alone it would have outlasted the stall
-		w.limit(c.engine.now() + c.engine.config.ParkTimeout)
-	case stop == stopTimedOut && row.lost > 0:
-		w.timeout, row.deadline = w.timeout+row.lost, row.deadline+row.lost
-		row.extended, row.excused = row.extended+row.lost, row.behindLock
+		w.limit(now + c.engine.config.ParkTimeout)
+	case stop == stopTimedOut && more > 0:
+		w.timeout, row.deadline = w.timeout+more, row.deadline+more
+		row.extended, row.excused = row.extended+row.heldUp, row.behindLock
 		w.limit(w.limitAt)
 	default:
 		return false

@@ -63,6 +63,7 @@ type Engine struct {
 	studies     studies
 	queues      queues
 	waitingRoom waitingRoom
+	line        line
 	searching   sync.Map // the logins that are looking for stuck flushes
 	load        load
 	stats       statsLog

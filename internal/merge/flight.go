@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -192,7 +193,9 @@ func (f *flight) flush(group batch.Group[*row]) {
 	result := f.backend.Flush(job)
 	f.inFlight = nil
 	for i, r := range job.Rows {
-		group.Rows[i] = r.Owner.(*row)
+		if group.Rows[i] = r.Owner.(*row); result.Cause != batch.TableLocked {
+			group.Rows[i].lockedOutAt = 0
+		}
 	}
 	left := group.Rows[result.Sent:]
 	group.Rows = group.Rows[:result.Sent]
@@ -205,12 +208,15 @@ func (f *flight) flush(group batch.Group[*row]) {
 // excuse notes the time that rows have lost to a flush which one of them has rolled back, or which makes up for that.
 // Those are the flight's own, but for one that is known to be at fault, and those that are parked behind it.
 func (f *flight) excuse(sent []*row, result *flush.Result, began time.Duration) {
-	f.faulted = f.faulted || result.End == batch.RolledBack &&
+	atFault := result.End == batch.RolledBack &&
 		(result.NoTurn || slices.Contains([]batch.Cause{batch.TooLong, batch.BadRow, batch.BlockedRow}, result.Cause))
-	if !f.faulted {
+	if f.faulted = f.faulted || atFault; !f.faulted {
 		return
 	}
-	now, toLock := f.engine.now(), f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
+	now, toLock := f.engine.now(), f.hurried
+	if atFault {
+		toLock = result.Cause == batch.BlockedRow || f.hurried && result.NoTurn
+	}
 	for _, r := range f.rows {
 		if r.flight.Load() == f && (!result.Named || r != sent[result.First]) {
 			r.lose(began, now, toLock)
@@ -247,7 +253,8 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 	f.hurried = f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
 	for _, r := range next.Blocked {
 		if result.Named {
-			r.noteContext(result.Err)
+			r.noteWait(result.Err, f.engine.now())
+			r.shape.table.parents.note(r, f.engine.now())
 		}
 		if now := f.engine.now(); !f.serial || r.shape.table.isBlocked(now) { // a hot key is likely another flush's
 			r.shape.table.noteKey(r, true, now)
@@ -259,7 +266,7 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		r.stalled = result.TimedOut() && f.engine.now() >= r.waiter.limitAt
 	}
 	f.putBack(next.Later, atOnce)
-	f.outwait(next.Locked)
+	f.outwait(next.Locked, result.Err)
 	f.recheck(next.Changed, result.Err)
 	for _, group := range slices.Backward(next.Again) {
 		f.groups = append(f.groups, group)
@@ -286,22 +293,34 @@ func (f *flight) settle(rows []*row) {
 	f.putBack(contested, withNextRows)
 }
 
-// outwait parks rows until their table can be had. One whose client's lock
-// timeout has passed gets its error alone. A huge one waits alone too, so as not to be sent over and over.
-func (f *flight) outwait(rows []*row) {
-	now := f.engine.now()
+// outwait parks rows until their table can be had, or their clients' lock timeouts pass. cause is the flush's error.
+func (f *flight) outwait(rows []*row, cause error) {
+	now, line := f.engine.now(), &f.engine.line
 	rows = slices.DeleteFunc(rows, func(r *row) bool {
 		r.shape.table.setApart(now)
-		r.noteBlocked(f.began)
-		alone := r.bytes > hugeRow || now > r.lockDeadline()
+		r.lockedOutAt = cmp.Or(r.lockedOutAt, f.began)
+		switch timeout, refused := wire.Refusal(cause); {
+		case refused && timeout.Code == wire.CodeLockTimeout && now >= line.timesOut(r):
+			r.refuseAtTable(timeout)
+			f.answer([]*row{r}, Refused)
+		case r.bytes > hugeRow: // it waits alone, so as not to be sent over and over
+			f.answer([]*row{r}, Replay)
+		default:
+			return false
+		}
+		return true
+	})
+	if len(rows) == 0 {
+		return
+	}
+	f.putBack(slices.DeleteFunc(f.useTicket(rows), func(r *row) bool {
+		// If no ticket will show that its time is up, the server must.
+		alone := r.lockTimeout > 0 && now > r.lockedOutAt+max(r.lockTimeout, ticketAfter) && line.timesOut(r) == batch.Never
 		if alone {
 			f.answer([]*row{r}, Replay)
 		}
 		return alone
-	})
-	if len(rows) > 0 {
-		f.putBack(f.useTicket(rows), afterLock)
-	}
+	}), afterLock)
 }
 
 // recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.

@@ -85,12 +85,18 @@ func (l *passedLog) report() (list []ShapeInfo) {
 	return list
 }
 
-// targetOf returns the table's name after a statement's first INSERT INTO.
-func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
+// atTarget returns a lexer that is behind a statement's first INSERT INTO.
+func atTarget(sql []byte, dialect sqltext.Dialect) sqltext.Lexer {
 	lexer := sqltext.NewLexer(sql, dialect)
 	for last, t := lexer.Next(), lexer.Next(); t.Kind != sqltext.EOF && (!lexer.Is(last, "insert") || !lexer.Is(t, "into")); {
 		last, t = t, lexer.Next()
 	}
+	return lexer
+}
+
+// targetOf returns the table's name there.
+func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
+	lexer := atTarget(sql, dialect)
 	name.Name, _ = lexer.Ident(lexer.Next())
 	for lexer.Is(lexer.Next(), ".") {
 		name.Schema = name.Name

@@ -62,6 +62,8 @@ type traffic struct {
 
 	mu          sync.Mutex
 	blockedKeys map[uint64]time.Duration
+
+	parents lockedParents
 }
 
 // count notes rows that a flight has taken.
@@ -110,8 +112,11 @@ func (t *traffic) noteKey(r *row, blocked bool, now time.Duration) {
 
 func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill.load() }
 
-// blocks reports whether a row would wait for a key that another row is waiting for.
+// blocks reports whether a row would wait for a key or a parent that another row is waiting for.
 func (t *traffic) blocks(r *row, now time.Duration) bool {
+	if t.isBlocked(now) && t.parents.hold(r, now) { // a brief lock is sooner waited out in a flush
+		return true
+	}
 	if r.suspect || now >= t.keysTill.load() {
 		return false
 	}

@@ -28,12 +28,15 @@ type row struct {
 	deadline    time.Duration // of its client's statement_timeout or transaction_timeout
 	lockTimeout time.Duration
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
-	blockedAt   time.Duration // when it began to wait for a lock; zero if it has not
-	blockedIn   string        // the server's context for that wait
+	lockedOutAt time.Duration // when it began to wait for its table; zero once a flush has got past that
+	blockedAt   time.Duration // when it began to wait alone for a lock; zero if it has not
+	blockedIn   string        // the server's context for its latest wait
+	locks       []string      // for which it has waited alone; see noteWait
+	lockAt      time.Duration // when it began to wait for the last of those
 	lostTill    time.Duration // see lose
 	reprieved   bool          // see Client.extend
 	behindLock  bool          // it has lost time to a blocked row
-	extended    time.Duration // what has been added to its client's timeout
+	extended    time.Duration // what has been added to its client's timeout for that
 	setbacks    int           // see maxSetbacks
 
 	attempt
@@ -50,6 +53,7 @@ type attempt struct {
 	screened bool
 	stalled  bool          // its client's time ran out in a flush that a stalled server has then rolled back
 	lost     time.Duration // to other rows' faults, which does not count towards its client's timeout
+	heldUp   time.Duration // the same for other rows' waits for locks, up to maxLockExcuse
 	excused  bool          // it ended only for its timeout to be extended, which is no setback
 	accuser  plan.Guards   // that has turned it away
 	contests int
@@ -65,8 +69,11 @@ type attempt struct {
 
 // lose adds a span to the row's lost time, as far as that has not been counted.
 func (r *row) lose(from, till time.Duration, toLock bool) {
-	r.behindLock = r.behindLock || toLock
-	r.lost += max(0, till-max(from, r.arrived, r.lostTill))
+	if span := max(0, till-max(from, r.arrived, r.lostTill)); toLock {
+		r.heldUp, r.behindLock = r.heldUp+span, true
+	} else {
+		r.lost += span
+	}
 	r.lostTill = max(r.lostTill, till)
 }
 
@@ -148,8 +155,9 @@ func (r *row) setBack() bool {
 
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
-	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks, r.blockedAt = nil, nil, nil, flush.Original{}, nil, 0, 0, 0
-	r.blockedIn, r.reprieved, r.behindLock, r.extended = "", false, false, 0
+	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
+	r.lockedOutAt, r.reprieved, r.behindLock, r.extended = 0, false, false, 0
+	r.forgetWaits()
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

@@ -83,7 +83,7 @@ func (e *Engine) withTable(t *template, lockedFor time.Duration, work func(*flus
 		return b.HoldLock(targetOf([]byte(f.sql), in.dialect), turn)
 	}
 	if lockedFor >= ticketAfter {
-		if l, err := e.standInLine(e.ctx, in, lockedFor, hold); err == nil {
+		if l, err := e.standInLine(e.ctx, in, lockedFor, leastInLine, hold); err == nil {
 			return e.workOn(l.(pooledLease), work)
 		}
 	}

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -25,9 +24,10 @@ func (f *flight) runSuspects() {
 			continue
 		}
 		r.accuser, f.inFlight = r.Guard, row
-		verdict := f.backend.RunAlone(&r.Row, f.lockWait(row, now), now)
+		wait := f.lockWait(row, now)
+		verdict := f.backend.RunAlone(&r.Row, wait, now)
 		f.inFlight = nil
-		switch outcome, waits := f.engine.judge(r, verdict); {
+		switch outcome, waits := f.engine.judge(r, verdict, wait); {
 		case waits:
 			f.wait(row)
 		case outcome == Committed:
@@ -41,10 +41,11 @@ func (f *flight) runSuspects() {
 	}
 }
 
-// judge returns the outcome of a row that has run alone, unless it must go on waiting for a lock.
-func (e *Engine) judge(r *row, v flush.Verdict) (outcome Outcome, waits bool) {
+// judge returns the outcome of a row that has run alone, unless it must go on waiting for a lock. lockWait is how long it could wait for each.
+func (e *Engine) judge(r *row, v flush.Verdict, lockWait time.Duration) (outcome Outcome, waits bool) {
 	now := e.now()
 	r.ranAlone = true
+	r.noteWait(v.Err, now-lockWait)
 	switch {
 	case v.End == batch.Uncertain:
 		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", v.Err)
@@ -56,7 +57,6 @@ func (e *Engine) judge(r *row, v flush.Verdict) (outcome Outcome, waits bool) {
 		r.shape.table.record(v.Err, now)
 		return replan, false
 	case wire.HasCode(v.Err, wire.CodeLockTimeout) && now < r.lockDeadline():
-		r.noteContext(v.Err)
 		return 0, true
 	case wire.HasCode(v.Err, wire.CodeCancelled) && !r.abandoned.Load() && now < r.deadline: // not for its client's reasons
 		return Replay, false
@@ -69,32 +69,4 @@ func (e *Engine) judge(r *row, v flush.Verdict) (outcome Outcome, waits bool) {
 	}
 	r.refusal, r.unbound = v.Refusal, v.Unbound
 	return Refused, false
-}
-
-// noteBlocked records that the row has been waiting for a lock since the given time, if not longer.
-func (r *row) noteBlocked(since time.Duration) { r.blockedAt = cmp.Or(r.blockedAt, since) }
-
-// noteContext takes the error of a wait for a lock that a statement with only this row has given up.
-func (r *row) noteContext(err error) {
-	if e, refused := wire.Refusal(err); refused && e.Code == wire.CodeLockTimeout {
-		r.blockedIn = e.Where
-	}
-}
-
-// stopped returns the result of a row that stops waiting. A timeout or a cancel says where, as the server's would.
-func (r *row) stopped(why *Result) Result {
-	result := *why
-	if why.Err != nil && why.Err.Code == wire.CodeCancelled && r.blockedIn != "" {
-		e := *why.Err
-		e.Where, result.Err = r.blockedIn, &e
-	}
-	return result
-}
-
-// lockDeadline returns when the client's own lock_timeout passes.
-func (r *row) lockDeadline() time.Duration {
-	if r.lockTimeout == 0 || r.blockedAt == 0 {
-		return batch.Never
-	}
-	return r.blockedAt + r.lockTimeout
 }

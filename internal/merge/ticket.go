@@ -24,20 +24,26 @@ type ticket struct {
 const (
 	ticketAfter  = 300 * time.Millisecond
 	ticketLapses = time.Second
+	leastInLine  = time.Second
 	// ticketOffered is how long a ticket keeps the lock for a poll to take. That is longer than one takes to come round.
 	ticketOffered = 150 * time.Millisecond
 )
 
-// ticketFor returns the queue's ticket. If it has none, it takes one for a row that has waited long enough, and returns nil.
-func (q *queue) ticketFor(r *row, now time.Duration) *ticket {
+// ticketFor returns the queue's ticket. If it has none, it takes one for rows that have waited long enough, and returns nil.
+func (q *queue) ticketFor(rows []*row, now time.Duration) *ticket {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.ticket != nil {
 		q.ticket.lapse.Reset(ticketLapses)
 		return q.ticket
 	}
-	e, shape, waited := q.engine, r.shape, now-r.blockedAt
-	if q.key.table == 0 || waited < ticketAfter {
+	e, shape, waited, after, least := q.engine, rows[0].shape, now-rows[0].lockedOutAt, ticketAfter, leastInLine
+	for _, r := range rows {
+		if r.lockTimeout > 0 { // it counts from the ticket's start, and must end within the ticket's wait; see line
+			after, least = min(after, r.lockTimeout/10), maxTurn
+		}
+	}
+	if q.key.table == 0 || waited < after {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(e.ctx)
@@ -45,7 +51,10 @@ func (q *queue) ticketFor(r *row, now time.Duration) *ticket {
 	q.ticket = t
 	e.spawn(func() {
 		defer cancel()
-		l, err := e.standInLine(ctx, q.scope, waited, func(l lease, turn time.Duration) error { return l.AwaitLock(shape.Shape, turn, now) })
+		l, err := e.standInLine(ctx, q.scope, waited, least, func(l lease, turn time.Duration) error {
+			defer e.line.join(q.scope, shape, e.now(), turn)()
+			return l.AwaitLock(shape.Shape, turn, now)
+		})
 		if t.table.record(err, now); err == nil {
 			select {
 			case t.locked <- l:
@@ -62,7 +71,7 @@ func (q *queue) ticketFor(r *row, now time.Duration) *ticket {
 
 // useTicket flushes those of a locked table's rows that the queue's ticket can take, and returns the others.
 func (f *flight) useTicket(rows []*row) (left []*row) {
-	t := f.queue.ticketFor(rows[0], f.engine.now())
+	t := f.queue.ticketFor(rows, f.engine.now())
 	if t == nil {
 		return rows
 	}
@@ -94,8 +103,8 @@ func (f *flight) useTicket(rows []*row) (left []*row) {
 var errNoRoom = errors.New("no backend is free to wait for a lock")
 
 // standInLine has one of the waiting room's backends wait for a table's lock, for
-// about as long again as has been waited so far. It returns that backend if wait succeeds.
-func (e *Engine) standInLine(ctx context.Context, s scope, waited time.Duration, wait func(lease, time.Duration) error) (lease, error) {
+// about as long again as has been waited so far, or for least. It returns that backend if wait succeeds.
+func (e *Engine) standInLine(ctx context.Context, s scope, waited, least time.Duration, wait func(lease, time.Duration) error) (lease, error) {
 	longest, ok := e.waitingRoom.lend()
 	if !ok {
 		return nil, errNoRoom
@@ -106,7 +115,7 @@ func (e *Engine) standInLine(ctx context.Context, s scope, waited time.Duration,
 		return nil, err
 	}
 	defer e.watchWait(l, s, waited)()
-	if !e.runCancellable(ctx, l, func() { err = wait(l, min(max(2*waited, time.Second), longest)) }) {
+	if !e.runCancellable(ctx, l, func() { err = wait(l, min(max(2*waited, least), longest)) }) {
 		return nil, errors.Join(errNoRoom, ctx.Err())
 	}
 	if err != nil {

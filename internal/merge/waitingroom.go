@@ -112,7 +112,7 @@ func (w *waitingRoom) advance() {
 		length = min(length, max(r.lockDeadline()-now, pollTurn))
 		ctx, cancel := context.WithCancel(w.engine.ctx)
 		r.turns.cancel = cancel
-		w.engine.spawn(func() { w.end(r, long, w.turn(ctx, r, length)) })
+		w.engine.spawn(func() { w.end(r, long, length, w.turn(ctx, r, length)) })
 	}
 }
 
@@ -228,8 +228,8 @@ func pollGap(r *row, now time.Duration) time.Duration {
 }
 
 // end acts on the verdict of a turn.
-func (w *waitingRoom) end(r *row, long bool, v flush.Verdict) {
-	outcome, waits := w.engine.judge(r, v)
+func (w *waitingRoom) end(r *row, long bool, length time.Duration, v flush.Verdict) {
+	outcome, waits := w.engine.judge(r, v, length)
 	now, table := w.engine.now(), r.shape.table
 	if v.Waited && (now >= r.blockedAt+r.heldFor || table.isBlocked(now)) {
 		table.noteBlocked(now)
@@ -239,6 +239,10 @@ func (w *waitingRoom) end(r *row, long bool, v flush.Verdict) {
 	if v.Waited || v.End == batch.Committed {
 		table.noteKey(r, v.Waited, now)
 	}
+	if waits {
+		table.parents.note(r, now)
+	}
+	parentFreed := outcome == Committed && table.parents.forget(r)
 
 	var freed []*row
 	defer func() { w.engine.putBack(freed, atOnce) }()
@@ -262,6 +266,16 @@ func (w *waitingRoom) end(r *row, long bool, v flush.Verdict) {
 				other.ranAlone, freed = false, append(freed, other)
 			}
 			return other.lockedKey() == key
+		})
+	}
+	if parentFreed { // those that have had no turn may be here only for having its parent
+		w.rows = slices.DeleteFunc(w.rows, func(other *row) bool {
+			free := other.shape.table == table && !other.ranAlone && other.sharesParent(r)
+			if free {
+				other.forgetWaits()
+				freed = append(freed, other)
+			}
+			return free
 		})
 	}
 	if hadWaited := r.turns.nextPoll != 0 || long; hadWaited && outcome == Committed { // its lock has gone, so others' may have

@@ -14,4 +14,5 @@ Time that is lost only to bad or slow rows counts as before, since one slow row 
 
 **Test.** `TestRowsBehindOneLockKeepTheirTimeouts` in internal/merge, under a fake clock.
 
-**Left.** Nothing tells whether a row needs the lock until it has been tried, so in a crowd the timeout can still be late by that bound (`wrong-crowd-behind-one-lock-times-out-late`).
+**Left.** [Rows with one parent](crowd-was-tried-row-by-row.md) are known to need its lock. For others nothing tells until they have been tried, so their timeout can be late by that bound
+(`wrong-crowd-behind-one-lock-times-out-late`), or end a free row (`wrong-free-row-times-out-behind-many-blocked-ones`). Any other bound makes one of the two worse.

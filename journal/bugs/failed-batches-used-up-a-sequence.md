@@ -19,5 +19,4 @@ allows 1.3 IDs for a row, where 0.1.0 took 2.0 to 2.3.
 A sequence of over 2^33 values was tested only every 10 ms, so `setval` to its end could still waste some. Each flush tests it now. A batch that is sent again
 leaves a gap, as any rollback does.
 
-**Open:** `wrong-restarted-sequence-loses-its-last-values`. After `RESTART WITH`, or `setval` with `false`, `pg_sequence_last_value` is NULL until the next draw, and the first flush takes that for the start.
-Only a query of the sequence itself shows more, and that needs `SELECT` on it, which an insert does not. Drawing once to find out would waste the first ID of every new table.
+A sequence that has been restarted is [a bug of its own](restarted-sequence-was-taken-for-new.md).

@@ -9,11 +9,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
 | `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
-| `wrong-lock-timeout-adds-up-separate-waits` | A row's `lock_timeout` counts from its first wait of any kind, where the server counts each lock by itself |
-| `wrong-short-lock-costs-rows-their-excuse` | Caused by [a fix](blocked-rows-excused-each-other.md), which stays since the old bug stored rows long after their timeout. A row still counts as blocked once its table's lock has gone |
-| `wrong-timeout-begins-again-behind-a-table-lock` | Caused by [a fix](waiting-row-locked-its-sequence-first.md), which stays since the old bug failed migrations. The wait for the table is a statement of its own, so the insert gets its whole timeout again |
-
-## Seen, with no test yet
-
-A model's fault campaign gave a row that `DO NOTHING` had skipped error 08007 in 2 of 56 stalls of the server, each of 1 to 3 s. The barrier behind its flush was
-cancelled, and is not tried again. Who sends that cancel is not known, and no script brings it about. Nothing was lost.
+| `wrong-timeout-begins-again-when-a-row-passes-through` | A session sends a row that merging hands back under its client's own settings, whatever time has gone by |

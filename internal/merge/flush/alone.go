@@ -26,20 +26,30 @@ var aloneSetUp = Statement{
 	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
+// keepRest gives the next statement what the transaction has left of a timeout, in milliseconds. The server would begin it anew.
+var keepRest = Statement{
+	SQL: `SELECT WHERE pg_catalog.set_config('statement_timeout', GREATEST(1, $1::pg_catalog.float8 OPERATOR(pg_catalog.-) (1000 OPERATOR(pg_catalog.*)
+  pg_catalog.date_part('epoch', pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now())))::pg_catalog.text, true) IS NOT NULL`,
+	Params: []uint32{pgtype.TextOID},
+}
+
 // workTime is what a row that waits for a lock may take besides.
 const workTime = 2 * time.Second
 
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
 func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
-	p := &b.program
+	p, began := &b.program, time.Now()
 	if r.Own.AwaitsParents {
-		if err := b.awaitParents(r.Form.Shape, lockWait); wire.HasCode(err, wire.CodeLockTimeout) || wire.HasCode(err, wire.CodeCancelled) || b.lost {
+		if err := b.awaitParents(r.Form.Shape, lockWait); endsWait(err) || b.lost {
 			return Verdict{End: batch.RolledBack, Err: err, Waited: !b.lost}
 		}
 	}
 	p.tables = append(p.tables[:0], r.table())
 	if failure := b.stamp(p.tables, now); failure != nil {
 		return Verdict{End: batch.RolledBack, Err: failure.err, Waited: wire.HasCode(failure.err, wire.CodeLockTimeout)}
+	}
+	if r.Own.Timeout > 0 {
+		r.Own.Timeout = max(r.Own.Timeout-time.Since(began), time.Millisecond)
 	}
 	p.begin()
 	p.alone(r, lockWait)
@@ -68,7 +78,9 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if shape.Plan.Table.Deferred { // so that a wait for its check is known as one
 		p.call(&checkAtOnce)
 	}
-	if limit := 2*lockWait + workTime; r.Own.Timeout > 0 && r.Own.Timeout < limit {
+	limit := 2*lockWait + workTime
+	timed := r.Own.Timeout > 0 && r.Own.Timeout < limit
+	if timed {
 		p.set("statement_timeout", milliseconds(r.Own.Timeout))
 	} else if lockWait > longestWaits || r.Own.Retried { // after a timeout it would wait in its session, out of sight
 		p.set("statement_timeout", milliseconds(limit))
@@ -76,6 +88,9 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if shape.short { // each attempt draws again
 		p.parseOnly(shape.lock.SQL) // the test locks the sequence, which an insert does only once it has the table
 		p.query(&shape.ample, step{role: forCheck, table: shape.Table, testsSequences: true})
+		if timed {
+			p.call(&keepRest, milliseconds(r.Own.Timeout))
+		}
 	}
 	if r.Own.SearchPath != "" {
 		p.set("search_path", []byte(r.Own.SearchPath))

@@ -19,8 +19,13 @@ func (b *Backend) vouch(rows ...*Row) error {
 		return nil
 	}
 	err := backend.Barrier(func(sql string) error {
-		_, err := b.conn.Script(context.Background(), sql) // under the commit's deadline
-		return err
+		for {
+			_, err := b.conn.Script(context.Background(), sql) // under the commit's deadline
+			// The backend's short timeouts are meant for flushes. A barrier holds no key, and may run any number of times.
+			if !endsWait(err) {
+				return err
+			}
+		}
 	})
 	if err != nil {
 		return b.lose(fmt.Errorf("a skipped row's rival may not be durable: %w", err))

@@ -46,6 +46,12 @@ func abortsCommit(e *wire.Error) bool {
 
 func isLockWait(e *wire.Error) bool { return e.Code == wire.CodeLockTimeout || e.Code == codeDeadlock }
 
+// endsWait reports whether err is a timeout or a cancel.
+func endsWait(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && (e.Code == wire.CodeLockTimeout || e.Code == wire.CodeCancelled)
+}
+
 // rolledBack returns the Result of a flush that has certainly stored nothing.
 func (p *program) rolledBack(f *failure) Result {
 	if f.step.role == forCheck {

@@ -122,7 +122,8 @@ func (p *program) setUp() {
 		p.call(&checkAtOnce)
 	}
 	for i := range p.shapes {
-		if s := &p.shapes[i]; len(s.Plan.Table.PolicyRoles) > 0 { // the tests below list the role's groups; see dueBeforeRows
+		// The tests below list the role's groups (see dueBeforeRows) and lock sequences. An insert does both only once it has its table.
+		if s := &p.shapes[i]; len(s.Plan.Table.PolicyRoles) > 0 || s.ample.SQL != "" {
 			p.lock(s)
 		}
 	}

@@ -22,7 +22,7 @@ var errLatePrelude = errors.New("the transaction is too old for its rows to foll
 // and reads the time for the rows to be copied. It locks no rows, so a node that stops after it holds none.
 func (p *program) prelude() *failure {
 	for i := range p.shapes {
-		if s := &p.shapes[i]; s.copyable > 0 || s.early != 0 {
+		if s := &p.shapes[i]; !s.locked && (s.copyable > 0 || s.early != 0) {
 			p.lock(s)
 		}
 	}

@@ -123,6 +123,9 @@ func (r *Row) Key() uint64 {
 	return r.Keys[0]
 }
 
+// ParentKey returns a hash of the rows that the row needs in one of its plan's Parents. It is zero if a value is NULL.
+func (r *Row) ParentKey(parent plan.Parent) uint64 { return r.hash(parent.OID, parent.Slots) }
+
 // reset gives the row the fate that it has unless the server says otherwise.
 func (r *Row) reset(fate Fate) {
 	sequences := r.Form.Shape.Plan.Sequences

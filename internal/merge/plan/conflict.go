@@ -12,6 +12,7 @@ func (b *builder) buildConflict() {
 	p, conflict := &b.plan, b.Insert.Conflict
 	if conflict == nil {
 		b.addTableKeys()
+		b.addParents()
 		return
 	}
 	if len(conflict.Target.Params) > 0 {

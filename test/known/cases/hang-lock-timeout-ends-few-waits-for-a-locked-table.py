@@ -1,8 +1,8 @@
-"""A migration locks a table for 5 s; of 150 clients with a lock_timeout of 1 s, most get no 55P03 but wait for all of it.
+"""A migration locks a table for 5 s; of 150 clients with a lock_timeout of 1 s, whose insert is new to the node, many get no 55P03 but wait for all of it.
 
-A parked row whose lock_timeout has passed is replayed to get its error (flight.outwait). The replay starts the timeout anew,
+A row whose form cannot be studied within its lock_timeout is replayed to get its error (Client.await). The replay starts the timeout anew,
 and a table's replays share a few backends, so errors come at that many for each lock_timeout.
-Control: statement_timeout in its place.
+Control: the node has seen the insert before.
 """
 
 import collections
@@ -20,9 +20,9 @@ def case(site):
     server.sql("CREATE TABLE t (id bigserial PRIMARY KEY, v int)")
 
     def outcomes(endpoint):
-        clients = [endpoint.wire(options=f"-c {'statement' if CONTROL else 'lock'}_timeout=1000") for _ in range(CLIENTS)]
+        clients = [endpoint.wire(options="-c lock_timeout=1000") for _ in range(CLIENTS)]
         for client in clients:
-            client.send(INSERT).read()
+            client.send(INSERT if CONTROL else Query("SELECT 1")).read()
         migration = server.wire()
         migration.must("BEGIN; LOCK t")
         for client in clients:

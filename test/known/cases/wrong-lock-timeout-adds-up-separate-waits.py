@@ -1,6 +1,6 @@
-"""An insert waits 1.4 s for its table and then 1.4 s for its parent row, and gets 55P03 from a lock_timeout of 2 s, where a direct client's is stored.
+"""An insert waits 1.4 s for each of two parent tables, and gets 55P03 from a lock_timeout of 2 s, where a direct client's is stored.
 
-Control: the table is not locked, and the parent row is for 1.4 s.
+Control: only the parents' rows are locked.
 """
 
 from rig import CONTROL, Query, main, same
@@ -9,21 +9,21 @@ from rig import CONTROL, Query, main, same
 def case(site):
     server = site.postgres()
     node = site.proxy(server)
-    server.sql("CREATE TABLE parent (id int PRIMARY KEY)", "INSERT INTO parent VALUES (1)")
-    server.sql("CREATE TABLE child (id bigserial, parent int REFERENCES parent)")
+    for parent in "a", "b":
+        server.sql(f"CREATE TABLE {parent} (id int PRIMARY KEY)", f"INSERT INTO {parent} VALUES (1)")
+    server.sql("CREATE TABLE child (id bigserial, a int REFERENCES a, b int REFERENCES b)")
 
     def outcome(endpoint):
-        insert = "INSERT INTO child (parent) VALUES (1)"
-        client, holder, migration = endpoint.wire(options="-c lock_timeout=2000"), server.wire(), server.wire()
+        insert = "INSERT INTO child (a, b) VALUES (1, 1)"
+        client, holders = endpoint.wire(options="-c lock_timeout=2000"), {"a": server.wire(), "b": server.wire()}
         for _ in range(3):
             client.must(insert)
-        holder.must("BEGIN; SELECT FROM parent FOR UPDATE")
-        if not CONTROL:
-            migration.must("BEGIN; LOCK child IN SHARE MODE")
-            migration.send(Query("SELECT pg_sleep(1.4); COMMIT"))
-        holder.send(Query(f"SELECT pg_sleep({1.4 if CONTROL else 2.8}); COMMIT"))
+        for n, (parent, holder) in enumerate(holders.items(), 1):
+            holder.must(f"BEGIN; SELECT FROM {parent} FOR UPDATE" if CONTROL else f"BEGIN; LOCK {parent}")
+            holder.send(Query(f"SELECT pg_sleep({1.4 * n}); COMMIT"))
         reply = client.query(insert)
-        holder.read()
+        for holder in holders.values():
+            holder.read()
         return reply.gist
 
     same(outcome(server), outcome(node))

@@ -1,6 +1,6 @@
-"""A sequence is restarted 30 values before its end, and of 60 concurrent inserts fewer than 30 get an ID.
+"""A sequence is restarted 30 values before its end, and of 60 concurrent inserts by a role that has only USAGE on it, fewer than 30 get an ID.
 
-Control: the sequence is moved there with setval, which marks the value as used. Found by a model that read the journal's limits.
+Control: the role has SELECT on it too. Found by a model that read the journal's limits.
 """
 
 from rig import CONTROL, Query, main, same
@@ -10,11 +10,13 @@ CLIENTS, LEFT, END = 60, 30, 2**63 - 1
 
 def case(site):
     server = site.postgres()
+    server.sql("CREATE ROLE app LOGIN")
     node = site.proxy(server)
 
     def stored(endpoint, table):
-        server.sql(f"CREATE TABLE {table} (id bigserial, v int)")
-        clients = [endpoint.wire() for _ in range(CLIENTS)]
+        server.sql(f"CREATE TABLE {table} (id bigserial, v int)", f"GRANT INSERT ON {table} TO app")
+        server.sql(f"GRANT {'USAGE, SELECT' if CONTROL else 'USAGE'} ON {table}_id_seq TO app")
+        clients = [endpoint.wire(user="app") for _ in range(CLIENTS)]
 
         def wave():
             for client in clients:
@@ -22,7 +24,7 @@ def case(site):
             return sum(client.read().ok for client in clients)
 
         wave()
-        server.sql(f"SELECT setval('{table}_id_seq', {END - LEFT})" if CONTROL else f"ALTER SEQUENCE {table}_id_seq RESTART WITH {END - LEFT + 1}")
+        server.sql(f"ALTER SEQUENCE {table}_id_seq RESTART WITH {END - LEFT + 1}")
         count = wave()
         for client in clients:
             client.close()

@@ -1,0 +1,83 @@
+package flush
+
+import (
+	"fmt"
+	"log/slog"
+	"strconv"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/catalog"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// newRow returns a backend, and a row of the table t that runs sql.
+func newRow(t *testing.T, db harness.Target, sql string) (*Backend, *Row) {
+	upstream, err := backend.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
+	harness.Must(t, err)
+	conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
+	harness.Must(t, err)
+	t.Cleanup(conn.Quit)
+	b, name := On(conn, Patience{Other: time.Hour}), sqltext.Name{Name: "t"}
+	facts, err := catalog.ReadTable(b.Query, name)
+	harness.Must(t, err)
+	shape := &Shape{
+		Table: NewTable(Identity{Name: name}, facts, 0), Plan: &plan.Plan{Table: facts}, short: true,
+		lock: Statement{SQL: "INSERT INTO t DEFAULT VALUES"}, ample: Statement{SQL: "SELECT"}, currvals: Statement{SQL: "SELECT"},
+	}
+	return b, &Row{Form: &Form{Shape: shape}, Own: Original{SQL: []byte(sql), Bind: new(wire.Bind)}}
+}
+
+func TestWaitForItsTableCountsTowardsARowsTimeout(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		const timeout, waited = time.Hour, 300 * time.Millisecond
+		db := pg.NewDatabase(t, "CREATE TABLE t (timeout text)")
+		b, row := newRow(t, db, "INSERT INTO t SELECT setting FROM pg_settings WHERE name = 'statement_timeout'")
+		row.Own.Timeout = timeout
+		migration, verdict := db.Dial(t), make(chan Verdict, 1)
+		migration.MustQuery(t, "BEGIN; LOCK t IN SHARE MODE")
+		go func() { verdict <- b.RunAlone(row, timeout, 0) }()
+		harness.Eventually(t, "the row to wait for its table", func() bool {
+			return len(migration.MustQuery(t, fmt.Sprintf("SELECT pid FROM pg_locks WHERE pid = %d AND waitstart < clock_timestamp() - interval '%v'", b.conn.PID, waited))) > 0
+		})
+		migration.MustQuery(t, "COMMIT")
+		if v := <-verdict; v.End != batch.Committed {
+			t.Fatal(v.Err)
+		}
+		ms, err := strconv.Atoi(db.Value(t, "TABLE t"))
+		if left := time.Duration(ms) * time.Millisecond; err != nil || left > timeout-waited || left < timeout/2 {
+			t.Errorf("after a wait of %v, the insert got %v of its %v (%v)", waited, left, timeout, err)
+		}
+	})
+}
+
+// A locked catalog holds the barrier up. The cancel stands in for the statement_timeout that a stall brings about, whose error has the same code.
+func TestCancelledBarrierRunsAgain(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, "CREATE TABLE t ()")
+		b, row := newRow(t, db, "")
+		row.Fate = Skipped
+		holder, ended := db.Dial(t), make(chan error, 1)
+		holder.MustQuery(t, "BEGIN; LOCK pg_language")
+		go func() { ended <- b.vouch(row) }()
+		waits := map[string]bool{}
+		harness.Eventually(t, "the barrier to wait again, or to end", func() bool {
+			for _, began := range holder.MustQuery(t, fmt.Sprintf("SELECT waitstart FROM pg_locks WHERE pid = %d AND waitstart IS NOT NULL", b.conn.PID)) {
+				if len(waits) == 0 {
+					holder.MustQuery(t, fmt.Sprintf("SELECT pg_cancel_backend(%d)", b.conn.PID))
+				}
+				waits[began] = true
+			}
+			return len(waits) > 1 || len(ended) > 0
+		})
+		holder.MustQuery(t, "COMMIT")
+		harness.Must(t, <-ended)
+	})
+}

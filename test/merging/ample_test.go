@@ -1,0 +1,69 @@
+package merging
+
+import (
+	"fmt"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// Until its next draw, such a sequence shows no last value.
+func TestLastValuesOfARestartedSequenceAreNotWasted(t *testing.T) {
+	const left, end = 30, 1<<63 - 1
+	eachNamed(t, map[string]string{
+		"RESTART": fmt.Sprint("ALTER SEQUENCE t_id_seq RESTART WITH ", end-left+1),
+		"setval":  fmt.Sprintf("SELECT setval('t_id_seq', %d, false)", end-left+1),
+	}, func(t *testing.T, restart string) {
+		eachStage(t, []string{"CREATE TABLE t (k int, id bigserial)"}, func(t *testing.T, s *stage) {
+			c, row := s.crowd(s.proxied(), 2*left), numbered("INSERT INTO t (k) VALUES ($1)")
+			c.warm(row)
+			s.admin("DELETE FROM t; " + restart)
+			c.abreast(row)
+			if stored := s.count("SELECT count(*) FROM t"); stored != left {
+				t.Errorf("with %d values left, %d rows are stored", left, stored)
+			}
+		}, fewBackends...)
+	})
+}
+
+func TestUnusedSequenceThatItsRoleMayNotQueryMerges(t *testing.T) {
+	const schema = `CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; CREATE TABLE t (k int, id bigint DEFAULT nextval('hidden.s')); GRANT INSERT ON t TO writer`
+	eachNamed(t, map[string]string{
+		"no SELECT":               "GRANT USAGE ON hidden.s TO writer; GRANT USAGE ON SCHEMA hidden TO writer",
+		"no use of its schema":    "GRANT ALL ON hidden.s TO writer",
+		"no right to run queries": "GRANT ALL ON hidden.s TO writer; GRANT USAGE ON SCHEMA hidden TO writer; REVOKE EXECUTE ON FUNCTION query_to_xml FROM PUBLIC",
+	}, func(t *testing.T, grants string) {
+		eachStage(t, []string{schema, grants}, func(t *testing.T, s *stage) {
+			c, row := s.crowd(s.proxied().As("writer", ""), 1), numbered("INSERT INTO t (k) VALUES ($1)")
+			harness.Eventually(t, "the sequence's first value to go to a merged row", func() bool {
+				s.admin("SELECT setval('hidden.s', 1, false)")
+				expectCodes(t, c.send(1, row), nil)
+				return s.metrics().Inserts("merged") > 0
+			})
+		})
+	})
+}
+
+// In the other order, a batch could close a deadlock with a migration that alters the table and then its sequence.
+func TestBatchLocksItsTableBeforeItsSequence(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (id serial, k int)"}, func(t *testing.T, s *stage) {
+		row := numbered("INSERT INTO t (k) VALUES ($1)")
+		s.crowd(s.proxied(), 1).warm(row)
+		migration := s.hold("LOCK t IN SHARE MODE")
+		client := s.send(s.proxied(), row(0))
+		waits := map[string]bool{}
+		harness.Eventually(t, "several waits for the table", func() bool {
+			for _, began := range s.watcher.MustQuery(t, `WITH l AS (SELECT l.* FROM pg_locks l JOIN pg_database d ON d.oid = database AND datname = current_database())
+				SELECT CASE WHEN EXISTS (SELECT FROM l WHERE virtualtransaction = w.virtualtransaction AND relation = 't_id_seq'::regclass) THEN 'held' ELSE waitstart::text END
+				FROM l w WHERE relation = 't'::regclass AND waitstart IS NOT NULL`) {
+				waits[began] = true
+			}
+			return len(waits) >= 5 || waits["held"]
+		})
+		if waits["held"] {
+			t.Error("a batch holds the sequence while it waits for the table")
+		}
+		migration.MustQuery(t, "COMMIT")
+		expect(t, client, "")
+	})
+}

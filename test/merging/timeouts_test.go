@@ -1,0 +1,39 @@
+package merging
+
+import (
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+// The node makes this error itself, from that of a flush.
+func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (id bigserial, k int)"}, func(t *testing.T, s *stage) {
+		const insert = "/* é */ INSERT INTO\n public.t (k) VALUES (1)"
+		dial := func(target harness.Target) *harness.Client {
+			c := target.With("client_encoding", "UTF8").Dial(t)
+			c.Do(harness.Step{harness.Parse("s", insert), harness.Sync()})
+			c.MustQuery(t, "SET lock_timeout = 500")
+			return c
+		}
+		direct, proxied := dial(s.direct), dial(s.proxied())
+		steps := []harness.Step{harness.Query(insert), {harness.Bind("s"), harness.DescribePortal(), harness.Execute(0), harness.Sync()}}
+		for _, step := range steps {
+			before := s.metrics()
+			harness.Eventually(t, "a row to merge", func() bool {
+				proxied.Do(step)
+				return s.metrics().Since(before).Inserts("merged") > 0
+			})
+		}
+		s.hold("LOCK t")
+		for _, step := range steps {
+			harness.Eventually(t, "an error for which the row was not replayed", func() bool {
+				before := s.metrics()
+				if replies := harness.Compare(t, direct, proxied, step); replies.Code() != "55P03" {
+					t.Fatal(replies)
+				}
+				return s.metrics().Since(before).Inserts("replayed") == 0
+			})
+		}
+	})
+}
