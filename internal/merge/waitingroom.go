@@ -260,23 +260,8 @@ func (w *waitingRoom) end(r *row, long bool, length time.Duration, v flush.Verdi
 		w.advance()
 		return
 	}
-	if key := r.lockedKey(); key != 0 && outcome == Committed {
-		w.rows = slices.DeleteFunc(w.rows, func(other *row) bool {
-			if other.lockedKey() == key {
-				other.ranAlone, freed = false, append(freed, other)
-			}
-			return other.lockedKey() == key
-		})
-	}
-	if parentFreed { // those that have had no turn may be here only for having its parent
-		w.rows = slices.DeleteFunc(w.rows, func(other *row) bool {
-			free := other.shape.table == table && !other.ranAlone && other.sharesParent(r)
-			if free {
-				other.forgetWaits()
-				freed = append(freed, other)
-			}
-			return free
-		})
+	if outcome == Committed {
+		freed = w.free(r, parentFreed)
 	}
 	if hadWaited := r.turns.nextPoll != 0 || long; hadWaited && outcome == Committed { // its lock has gone, so others' may have
 		for _, other := range w.rows {
@@ -290,4 +275,25 @@ func (w *waitingRoom) end(r *row, long bool, length time.Duration, v flush.Verdi
 	}
 	r.giveBack()
 	w.advance()
+}
+
+// free removes and returns the rows that may be here only for having the key or the parent of one that is now stored. The caller holds w.mu.
+func (w *waitingRoom) free(stored *row, parentFreed bool) (freed []*row) {
+	key := stored.lockedKey()
+	if key == 0 && !parentFreed {
+		return nil
+	}
+	w.rows = slices.DeleteFunc(w.rows, func(r *row) bool {
+		switch {
+		case key != 0 && r.lockedKey() == key:
+			r.ranAlone = false
+		case parentFreed && !r.ranAlone && r.shape.table == stored.shape.table && r.sharesParent(stored):
+			r.forgetWaits()
+		default:
+			return false
+		}
+		freed = append(freed, r)
+		return true
+	})
+	return freed
 }

@@ -28,6 +28,7 @@ func newRow(t *testing.T, db harness.Target, sql string) (*Backend, *Row) {
 	b, name := On(conn, Patience{Other: time.Hour}), sqltext.Name{Name: "t"}
 	facts, err := catalog.ReadTable(b.Query, name)
 	harness.Must(t, err)
+	facts.Recoveries = b.Recoveries()
 	shape := &Shape{
 		Table: NewTable(Identity{Name: name}, facts, 0), Plan: &plan.Plan{Table: facts}, short: true,
 		lock: Statement{SQL: "INSERT INTO t DEFAULT VALUES"}, ample: Statement{SQL: "SELECT"}, currvals: Statement{SQL: "SELECT"},
@@ -45,7 +46,7 @@ func TestWaitForItsTableCountsTowardsARowsTimeout(t *testing.T) {
 		migration.MustQuery(t, "BEGIN; LOCK t IN SHARE MODE")
 		go func() { verdict <- b.RunAlone(row, timeout, 0) }()
 		harness.Eventually(t, "the row to wait for its table", func() bool {
-			return len(migration.MustQuery(t, fmt.Sprintf("SELECT pid FROM pg_locks WHERE pid = %d AND waitstart < clock_timestamp() - interval '%v'", b.conn.PID, waited))) > 0
+			return len(verdict) > 0 || len(migration.MustQuery(t, fmt.Sprintf("SELECT pid FROM pg_locks WHERE pid = %d AND waitstart < clock_timestamp() - interval '%v'", b.conn.PID, waited))) > 0
 		})
 		migration.MustQuery(t, "COMMIT")
 		if v := <-verdict; v.End != batch.Committed {
