@@ -1,6 +1,6 @@
 # A commit with more behind it was lost, or got 08007
 
-Cases: `loss-crash-after-new-deferred-trigger-in-a-chain`, `wrong-commit-and-begin-gets-08007-while-standby-is-away`, and the usual form of
+Cases: `loss-crash-after-new-deferred-trigger-in-a-chain`, `wrong-chain-gets-08007-after-server-stalls`, `wrong-commit-and-begin-gets-08007-while-standby-is-away`, and the usual form of
 `wrong-commit-ahead-of-more-work-gets-08007-at-a-connection-limit`. Found by models testing the fixes for durability.
 
 **How it showed.** A new deferred trigger turned `synchronous_commit` off, and a crash lost the row of the next `COMMIT AND CHAIN`. A commit that needed a barrier got 08007
