@@ -43,6 +43,9 @@ has timed a flush of over 32 ms or says that a row outwaited its study. There ar
 
 A build whose rows wait for no study fails `TestCases`, and so does one whose studies take 1.5 s. The second used to pass.
 We first meant to warm each form up instead, but that drops the demand that a first row merges, and cannot follow DDL.
+| `TestPausedNodesKeepTheirShares`, in 1 of 12 runs with processes stopped for up to 33 ms | One node of two showed | A fault in the system | [Fixed](paused-node-was-not-counted.md) |
+| `TestTimeoutOfABlockedRowIsTheServers`, once, with all processes stopped for 1.4 s | The error had the server's context, but not its routine | Inferred: the row's time ended between two turns, so the error was the node's own | The test was wrong. An error may lack either field, and nothing else. A row must still come to get the whole one |
+| `TestNodeWithNoBackendToGiveIsNotReadyButLetsItsOperatorIn`, once, in the same way | `/readyz` never failed | The client that was to keep waiting sent a ping, which needs no backend. So the node was unready for a few seconds only | The test was wrong. That client sends a query. The demands are unchanged |
 
 ## Reds that were no chance
 

@@ -64,7 +64,7 @@ func TestNodeWithNoBackendToGiveIsNotReadyButLetsItsOperatorIn(t *testing.T) {
 	var asking sync.WaitGroup
 	var freed atomic.Bool
 	asking.Go(func() {
-		for !freed.Load() && !asker.Query("SELECT 1").Broken() {
+		for !freed.Load() && !asker.Query("SELECT 2").Broken() { // unlike a ping, this waits for a backend
 		}
 	})
 	defer asking.Wait()

@@ -128,8 +128,10 @@ func (p *Pool) outlastsPause(s *slot) bool {
 	case p.outage.cause != nil:
 		return false
 	case s.kind == backend.Own:
-		newer := p.slots[slices.Index(p.slots, s)+1:]
-		return !slices.ContainsFunc(newer, func(other *slot) bool { return other.kind == backend.Own && other.state == idle })
+		named := func(s *slot) bool { return isNodeName(s.conn.Param(applicationName)) } // one that a look-up opened is not
+		return !slices.ContainsFunc(p.slots[slices.Index(p.slots, s)+1:], func(newer *slot) bool {
+			return newer.kind == backend.Own && newer.state == idle && (named(newer) || !named(s))
+		})
 	}
 	return !s.group.secret.IsZero() && s.wanted() && s.isLast() || s.guards()
 }

@@ -1,0 +1,43 @@
+package pool_test
+
+import (
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// A look-up has just opened a second backend of the node's own, which no health check has named yet.
+func TestPauseKeepsTheBackendByWhichOthersCountTheNode(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{})
+	p, _, _ := startOn(t, pg, 24)
+	watcher := pg.Admin().Dial(t)
+	count := func(condition string) int {
+		return len(watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' AND "+condition))
+	}
+	const named = "application_name LIKE 'pgcarpool node %'"
+	harness.Eventually(t, "the node to show", func() bool { return count(named) > 0 })
+
+	watcher.MustQuery(t, "SELECT pg_advisory_lock(1)")
+	looked := make(chan error, 2)
+	for i := range cap(looked) {
+		go func() {
+			_, err := p.QueryOwn(t.Context(), "SELECT pg_advisory_xact_lock_shared(1)")
+			looked <- err
+		}()
+		harness.Eventually(t, "a look-up to wait", func() bool { return count("wait_event = 'advisory'") > i || len(looked) > 0 })
+	}
+	watcher.MustQuery(t, "SELECT pg_advisory_unlock(1)")
+	for range cap(looked) {
+		<-looked // on a stalled machine it may have timed out
+	}
+
+	harness.Must(t, p.Pause(t.Context()))
+	harness.Eventually(t, "the node to close the rest", func() bool {
+		if count(named) == 0 {
+			t.Fatal("no backend shows the node")
+		}
+		return count("pid <> pg_backend_pid()") == 1
+	})
+}
