@@ -12,6 +12,7 @@ on which no statement runs. Its last backend is the last to be evicted, and whil
 
 **Cost.** One idle backend for each such login. If it still loses all, as after cut links or with more busy roles than backends, its clients with an
 older password or token [are ended](no-backend-for-an-old-password.md). Where only the proxy checks passwords, the first backend after such a time costs two more queries.
+There, 16 busy roles on 4 or 8 backends did 19% less work, in one run each on a busy machine. Where the server checks passwords, they did 3 to 5% less.
 
 **Judged on paper.** Opening another backend at once leaves a gap, which an intruder could bring about again and again. Never evicting the last one starves other roles.
 

@@ -24,5 +24,6 @@ a write. Each statement is now judged by itself. And `wrong-replication-client-i
 a value that was held back, and now queues behind it.
 
 **Open.** `hang-read-in-its-own-transaction-on-a-replication-connection`: where one query reads and also begins or ends a transaction, nothing fits in before the commit.
+Leaving the barrier out if no transaction has completed meanwhile was judged on paper: a function's skipped insert would then succeed before the row that it met is durable.
 
 **Tests.** `TestKindOf`, and those in test/operation/replication_sql_test.go. `TestSubscriberCatchesUpThroughAPausedNode` and `TestReplicationConnectionAnswersAsADirectOne` hold what must not change.
