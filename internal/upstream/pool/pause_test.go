@@ -30,7 +30,9 @@ func TestPauseKeepsTheBackendByWhichOthersCountTheNode(t *testing.T) {
 	}
 	watcher.MustQuery(t, "SELECT pg_advisory_unlock(1)")
 	for range cap(looked) {
-		<-looked // on a stalled machine it may have timed out
+		if err := <-looked; err != nil {
+			t.Log("a look-up has ended early, as on a stalled machine:", err)
+		}
 	}
 
 	harness.Must(t, p.Pause(t.Context()))
