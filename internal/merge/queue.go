@@ -23,6 +23,8 @@ type queue struct {
 	serialTill time.Duration // until then, its flushes would only wait for each other
 	locked     bool          // its last flush could not lock its table
 	ticket     *ticket       // its place in the server's queue for that lock, if it has one
+	inLine     bool          // that ticket has a backend
+	asleepTill time.Duration // see sleep
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -72,6 +74,7 @@ func (q *queue) park(r *row, mayBlock bool) {
 	q.mu.Lock()
 	r.queue.Store(q)
 	q.rows.Add(r.entry())
+	q.asleepTill = 0
 	start := q.reserve(q.engine.now())
 	alone := q.rows.Len() == 1
 	q.mu.Unlock()
@@ -187,6 +190,7 @@ func (q *queue) putBack(rows []*row, how again) (abandoned []*row) {
 	case afterLock:
 		q.locked = true
 		q.rows.Return(entries, now+retryPause)
+		q.sleep(now)
 	}
 	q.advance(now)
 	return abandoned
@@ -213,7 +217,10 @@ func (q *queue) reserve(now time.Duration) bool {
 	if q.locked || now < q.serialTill {
 		q.rows.MaxFlights = 1
 	}
-	start, askAt := q.rows.Start(now)
+	start, askAt := false, q.asleepTill
+	if now >= q.asleepTill {
+		start, askAt = q.rows.Start(now)
+	}
 	switch {
 	case askAt >= q.timerAt: // it fires soon enough
 	case q.timer == nil:
