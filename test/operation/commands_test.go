@@ -133,6 +133,14 @@ func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
 			}
 		}
 
+		for object, warning := range map[string]string{
+			"FUNCTION pg_current_xact_id_if_assigned": "by shop may fail; there, grant the use of pg_current_xact_id_if_assigned\n",
+			"TABLE pg_cast": "for shop may be lost; there, grant the use of pg_cast\n",
+		} {
+			db := pg.NewDatabase(t, "REVOKE ALL ON "+object+" FROM PUBLIC", "GRANT ALL ON "+object+" TO proxy")
+			wantRun(t, check, 0, `"`+db.Database+`" `+warning)
+		}
+
 		admin.Exec(t, "REVOKE CONNECT ON DATABASE "+closed.Database+" FROM PUBLIC")
 		wantRun(t, check, 0, "not tested in "+closed.Database+"; in the first, permission denied")
 	})

@@ -27,11 +27,31 @@ FROM lacks GROUP BY objects ORDER BY objects`
 
 const rolesRights subject = "roles' rights"
 
-// rights looks for roles whose logins would be refused. It only warns, as it cannot know which roles will have clients.
+// needs are the rights that clients' roles should have, and what follows without them. The warning takes a database and roles.
+var needs = []struct{ tables, functions, warning string }{
+	{tables: backend.NeededTables, functions: backend.NeededFunctions, warning: "logins to database %q by %s will be refused"},
+	{
+		functions: "pg_current_xact_id_if_assigned, pg_index_has_property, pg_relation_filenode, pg_relation_is_publishable, pg_relation_is_updatable",
+		warning:   "commits in database %q by %s may fail",
+	},
+	{
+		tables: "pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_event_trigger, pg_index, pg_inherits, pg_language, " +
+			"pg_namespace, pg_operator, pg_policy, pg_proc, pg_rewrite, pg_trigger, pg_type",
+		functions: "pg_is_other_temp_schema",
+		warning:   "custom settings that functions make in database %q for %s may be lost",
+	},
+}
+
+// rights looks for roles that lack some. It only warns, as it cannot know which roles will have clients.
 func rights(ctx context.Context, conn *backend.Conn, database string) (findings []Finding, err error) {
-	lacks, err := conn.Query(ctx, lacksSQL, backend.NeededTables, backend.NeededFunctions)
-	for _, lack := range lacks {
-		findings = append(findings, rolesRights.is(Warning, "logins to database %q by %s will be refused; there, grant the use of %s", database, lack[0], lack[1]))
+	for _, need := range needs {
+		lacks, err := conn.Query(ctx, lacksSQL, need.tables, need.functions)
+		if err != nil {
+			return findings, err
+		}
+		for _, lack := range lacks {
+			findings = append(findings, rolesRights.is(Warning, need.warning+"; there, grant the use of %s", database, lack[0], lack[1]))
+		}
 	}
-	return findings, err
+	return findings, nil
 }
