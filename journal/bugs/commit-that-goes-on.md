@@ -21,6 +21,7 @@ The rest of that Query sees the cursor in `pg_cursors`. A barrier that waits for
 **What nearly went wrong.** A serializable transaction's conflicts are checked after held cursors have run, so the cursor outlives that failure and must be closed again.
 
 **Open.** `wrong-commit-ahead-of-more-work-gets-08007-at-a-connection-limit`: nothing fits in ahead of a `COMMIT` in the middle of a Query, and a transaction that has done work cannot be begun again.
+Such a query also gets 08007 while the standby is away and no second backend comes free (`wrong-commit-amid-a-query-gets-08007-while-standby-is-away`).
 
 **Tests,** in test/sessions: `TestNewTriggerLeavesACommitDurable` and `TestCommitInTheMiddleOfARequestNeedsNoSecondBackend`, both seen to fail without the fix, and `TestCommitThatFailsLateLeavesNoCursor`.
 `TestBarrierOnAnotherBackendLastsAsLongAsItsClient` replaces a test that expected the 08007.

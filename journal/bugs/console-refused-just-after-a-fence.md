@@ -10,4 +10,6 @@ Case: `wrong-resume-is-refused-just-after-a-fence`. Found by a model testing the
 
 **Cost.** None, since only a login that would have failed takes this way.
 
+**Open.** `wrong-console-login-is-refused-just-after-a-fence`: the password's look-up can still fail in that moment.
+
 **Test.** `TestConsoleOpensJustAfterAFence` in test/access, which failed without the fix.
