@@ -307,7 +307,7 @@ Checked up to `bfafd30` by a model that wrote none of them, by reading unless a 
 
 | Change | Reason |
 |---|---|
-| `TestManySettingsOnALockedTableLeaveBackendsFree` is gone | Its fix [timed valid rows out](bugs/spaced-polls-timed-rows-out.md) and was undone. Its demand is now the known issue `hang-many-settings-on-a-locked-table-slow-other-tables` |
+| `TestManySettingsOnALockedTableLeaveBackendsFree` is gone | Its fix [timed valid rows out](bugs/spaced-polls-timed-rows-out.md) and was undone. Its demand became the known issue `hang-many-settings-on-a-locked-table-slow-other-tables`. It was [fixed another way](bugs/each-setting-polled-a-locked-table.md) later |
 
 ## Changed after `bfafd30`
 
@@ -324,7 +324,7 @@ Checked by a model that wrote none of them, by reading unless a run is named. Th
 | The known issue `loss-setting-made-by-a-new-cast` no longer names operators | Only its description changed. A script demands the direct answer for a new operator |
 | The adapted copy of `wrong-haproxy-drops-cancels-and-logins-while-a-table-is-locked` puts its nodes into both backends of the example | The original could no longer fill in the example. The load and the demands are the same |
 | The adapted copy of `crash-early-cancel-of-set-panics-the-session` cancels at every write, for four texts | The original can no longer reach its moment. The copy asks for more, but was **weaker** at finding the panic: in 1 of 6 runs on `a6f031b`. A second copy is the original with its `SET` inside a `DO`. That fails 5 of 5 runs there, and passes 5 of 5 now, on 15 and on 18 |
-| `TestManySettingsOnALockedTableLeaveBackendsFree` and `TestExtensionsNoticesReachTheirOwnClients` are gone | **Both were right,** and their fixes were undone. Each demand is now a known issue, whose case fails |
+| `TestManySettingsOnALockedTableLeaveBackendsFree` and `TestExtensionsNoticesReachTheirOwnClients` are gone | **Both were right,** and their fixes were undone. The first was [fixed again](bugs/each-setting-polled-a-locked-table.md); the second is a known issue, whose case fails |
 | `TestRowWaitsForAServerThatStallsBeforeItsNotices` became `TestRowWaitsForAServerThatStallsBeforeItsInsert`, with no extension's column | As strict: the stall and the demand are the same, and the round trip that the column caused is gone. `TestFlushWithAnExtensionsTypeCommitsWithoutItsNode` fails a build that has it |
 
 ## Strength restored
