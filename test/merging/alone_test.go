@@ -44,6 +44,7 @@ func TestWaiterGetsWhatItWouldDirectly(t *testing.T) {
 		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
 			in := statement{sql: w.sql, session: []string{w.session}, then: []string{"SELECT lastval()"}}.with(1)
 			s.compare([]insert{in}, false)
+			s.awaitStudies()
 			holder := s.direct.Dial(t)
 			r := s.connect(s.proxied(), []insert{in})
 			s.play(r, func(r *round) {

@@ -1,7 +1,6 @@
 package merging
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -30,11 +29,9 @@ func TestBorrowedPlanLendsNoRights(t *testing.T) {
 			ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v < 0)`, false},
 	}, func(t *testing.T, c rights) {
 		eachStage(t, []string{table + c.grants}, func(t *testing.T, s *stage) {
-			reads := s.watchCatalogReads()
-			attempt := 0
+			const sql = "INSERT INTO t (v, w) VALUES (1, DEFAULT) RETURNING id, v"
 			harness.Eventually(t, "a row that is not studied for its own role", func() bool {
-				attempt++
-				sql := fmt.Sprintf("INSERT INTO t (v, w) VALUES (1, DEFAULT) RETURNING id AS attempt%d, v", attempt)
+				reads := s.watchCatalogReads() // a new node, whose allowance is whole and which remembers no table
 				s.compare([]insert{ask("writer", sql)}, false)
 				r := s.connect(s.proxied(), []insert{ask("other", sql, "SELECT lastval()")})
 				s.spendStudyAllowance(reads)
@@ -51,7 +48,7 @@ func (s *stage) spendStudyAllowance(reads *catalogReads) {
 	c := s.crowd(s.proxied(), 1)
 	held, before := make(chan struct{}), reads.count.Load()
 	reads.held.Store(&held)
-	row := numbered(fmt.Sprint("INSERT INTO slow VALUES ($1) RETURNING k AS name", before))
+	row := numbered("INSERT INTO slow VALUES ($1)")
 	harness.Eventually(s.t, "a study", func() bool { c.send(1, row); return reads.count.Load() > before })
 	time.Sleep(3200 * time.Millisecond) // the stimulus
 	reads.held.Store(nil)

@@ -59,6 +59,9 @@ func (s *stage) block(sql, hold, end string, first, blocked int) {
 	for k := 800; k < 810; k++ {
 		inserts = append(inserts, statement{sql: sql}.with(k, k))
 	}
+	// Rows that outwait their study all go to their sessions, and make no batch.
+	s.crowd(s.proxied(), 1).warm(func(n int) harness.Step { return harness.Extended(sql, 1000+n, 0) })
+	s.tables.restore(t)
 	holder := s.direct.Dial(t)
 	r := s.connect(s.proxied(), inserts)
 	s.play(r, func(r *round) {

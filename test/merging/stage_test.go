@@ -307,10 +307,17 @@ func (s *stage) send(target harness.Target, step harness.Step) *harness.Client {
 	return client
 }
 
+// awaitStudies waits for any study that has outlasted its row. The node must be idle otherwise.
+func (s *stage) awaitStudies() {
+	s.t.Helper()
+	harness.Eventually(s.t, "studies to end", func() bool { return s.metrics().Sum("pgcarpool_backends_leased", `class="flush"`) == 0 })
+}
+
 // gather starts the steps through the proxy so that they go into one batch.
 // No open transaction may have written to a table.
 func (s *stage) gather(target harness.Target, steps ...harness.Step) []*harness.Client {
 	s.t.Helper()
+	s.awaitStudies()
 	s.tables.lock(s.t)
 	defer s.admin("COMMIT")
 	return s.park(target, steps...)
