@@ -352,6 +352,9 @@ The causes are in [tests-that-failed-by-chance](bugs/tests-that-failed-by-chance
 | `TestSkippedRowsAreNotRunTwice` allows 150 more IDs for each three seconds | The old one checked speed. A node that runs each row twice draws 3,500 too many |
 | `TestLargeRowsMergeAgainAfterOneHasRunAlone` uses another key after its cancel | As strict for large rows. The same key is still used after a lock |
 | `TestBatchMatesLoseOneWaitForEachBlocker`, `TestMixedTablesShareACommit`, `TestMixedFlushesNoticeDDLAndOutliveAnalyze` and `TestLastValuesOfASequenceAreNotWasted` bring their starting states about | The same limits |
+| `TestBlockedRowsWaitAlone` has its form studied first | As strict for a batch. **Weaker:** its rows are no longer their form's first |
+| `TestBorrowedPlanLendsNoRights` has a new node for each attempt | As strict |
+| `TestLastValuesOfASequenceAreNotWasted` and `TestTransactionTimeoutEndsAWaitingRow` may be played again after a stall | Only for values before the last 8,000, and for an error that has the right code but is not `FATAL` |
 | `TestGeneratedMixtures` compares times to a quarter of an hour | A stored row's age could pass 30 s between two runs. Every zone still shows, but **an error of a few minutes would not.** times_test.go checks to the microsecond |
 | A fault test's first row may outwait its study, if it took a second and the node says so | A later row must then merge. Otherwise as strict |
 | A cut is tried again if its flush gave up on a lock or a statement's time, as it was after `ANALYZE` | As strict: a boundary counts only with the old demands |
