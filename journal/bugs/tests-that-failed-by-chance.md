@@ -49,6 +49,7 @@ We first meant to warm each form up instead, but that drops the demand that a fi
 | `TestPausedNodesKeepTheirShares`, in 1 of 12 runs with processes stopped for up to 33 ms | One node of two showed | A fault in the system | [Fixed](paused-node-was-not-counted.md) |
 | `TestTimeoutOfABlockedRowIsTheServers`, once, with all processes stopped for 1.4 s | The error had the server's context, but not its routine | Inferred: the row's time ended between two turns, so the error was the node's own | The test was wrong. An error may lack either field, and nothing else. A row must still come to get the whole one |
 | `TestNodeWithNoBackendToGiveIsNotReadyButLetsItsOperatorIn`, once, in the same way | `/readyz` never failed | The client that was to keep waiting sent a ping, which needs no backend. So the node was unready for a few seconds only | The test was wrong. That client sends a query. The demands are unchanged |
+| `TestPreparedTransactionEndsWhoeverWaitsForIt`, in 5 of 11 runs with all processes stopped for 1.4 s | Its set-up never used up the backends | Inferred: a stall timed the probe out before the first role had all that it could get, so the second left the reserve free | The test was wrong. The probe must time out twice running. It then passed 12 such runs of 12 |
 
 ## Reds that were no chance
 

@@ -39,7 +39,11 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 				for _, client := range clients {
 					harness.Must(t, client.Send(harness.Query(sql)))
 				}
-				harness.Eventually(t, "no backend to be left for "+role, func() bool { return probes[role].Query("SELECT count(*) FROM t").Code() == "57014" })
+				timesOut := func() bool { return probes[role].Query("SELECT count(*) FROM t").Code() == "57014" }
+				harness.Eventually(t, "no backend to be left for "+role, func() bool {
+					first := timesOut() // perhaps by a stall
+					return first && timesOut()
+				})
 			}
 			wait(updaters, update, "app")
 			if c.sql != "" {
