@@ -188,7 +188,7 @@ func (c *Client) attempt() {
 // offer is attempt under a plan.
 func (c *Client) offer(under *template, v *verdict) {
 	r, row := c.request, &c.row
-	row.Zone = c.scopes.zone
+	row.Zone, row.parses = c.scopes.zone, r.Parses
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)

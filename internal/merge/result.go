@@ -18,6 +18,7 @@ type Request struct {
 	// Params holds the types that an earlier Parse fixed, or those declared in this pipeline's.
 	Params []uint32
 	Bind   *wire.Bind // nil for a simple Query
+	Parses bool       // the request has the statement's Parse
 	// Described is what an earlier Parse fixed, or nil. If the result's type has
 	// changed since, the outcome is Replay, and the session must fail as the server would.
 	Described *Description
@@ -69,6 +70,8 @@ type Result struct {
 	Notices []byte // whole NoticeResponse messages, to be sent before the outcome
 	// Unbound says of Refused that the server gave Err for the Bind, so that nothing from there on is acknowledged.
 	Unbound bool
+	// Unparsed says the same of the request's Parse.
+	Unparsed bool
 
 	// Set if Replay:
 	Table    pool.Table
@@ -87,6 +90,7 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 // setAnswer fills in what the server has said to a row.
 func (r *Result) setAnswer(v *verdict, row *row) {
 	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
+	r.Unparsed = row.unparsed
 	if !row.ranAlone {
 		r.Batch = row.batch
 	}

@@ -23,6 +23,7 @@ type row struct {
 	shape       *shape
 	binding     *plan.Binding
 	bytes       int
+	parses      bool // see Request
 	arrived     time.Duration
 	pause       time.Duration // that its client usually makes between inserts
 	deadline    time.Duration // of its client's statement_timeout or transaction_timeout
@@ -63,6 +64,7 @@ type attempt struct {
 	ranAlone bool
 	refusal  *wire.Error // if it is Refused
 	unbound  bool
+	unparsed bool
 	batch    int // how many rows left the queue with it
 	parked   time.Duration
 }

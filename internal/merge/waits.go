@@ -22,6 +22,9 @@ func (r *row) noteBlocked(since time.Duration) {
 
 var tupleID = regexp.MustCompile(`\(\d+, ?\d+\)`)
 
+// parameterList matches the end of a context under log_parameter_max_length_on_error, in any language.
+var parameterList = regexp.MustCompile(`(?s)(^|\n)[^\n]*\$1 = ('|NULL).*`)
+
 // noteWait takes the error of a statement with only this row, which may have given up a wait that began at the given time.
 //
 // The server times each lock by itself, and only the context tells one from another. A context that has been
@@ -31,11 +34,12 @@ func (r *row) noteWait(err error, since time.Duration) {
 	if !refused || e.Code != wire.CodeLockTimeout {
 		return
 	}
-	lock := e.Where
+	where := parameterList.ReplaceAllString(e.Where, "") // other clients' rows may be given this context
+	lock := where
 	if !strings.Contains(lock, "FOR KEY SHARE") { // the tuple is no parent, and may be the row's own, which is new in each turn
 		lock = tupleID.ReplaceAllString(lock, "")
 	}
-	if r.blockedIn = e.Where; r.lockTimeout > 0 && !slices.Contains(r.locks, lock) {
+	if r.blockedIn = where; r.lockTimeout > 0 && !slices.Contains(r.locks, lock) {
 		if r.locks = append(r.locks, lock); len(r.locks) > 1 {
 			r.lockAt = max(r.lockAt, since)
 		}
@@ -63,14 +67,14 @@ func (r *row) stopped(why *Result) Result {
 }
 
 // refuseAtTable gives the row the error for a lock_timeout at its table, in the words of a flush's.
-// A simple query gets that while it is parsed, with the place of the table's name. Any other gets it for its Bind.
+// A request that parses the statement gets that there, with the place of the table's name. Any other gets it for its Bind.
 func (r *row) refuseAtTable(flushes *wire.Error) {
 	const position = 'P'
 	var body []byte
 	for _, tag := range []byte("SVCMPFLR") {
 		text := flushes.Field(tag)
 		if tag == position {
-			if text = ""; r.Own.Simple {
+			if text = ""; r.Own.Simple || r.parses {
 				lexer := atTarget(r.Own.SQL, r.scope.Value().dialect)
 				text = strconv.Itoa(1 + utf8.RuneCount(r.Own.SQL[:lexer.Next().Start]))
 			}
@@ -80,4 +84,5 @@ func (r *row) refuseAtTable(flushes *wire.Error) {
 		}
 	}
 	r.refusal, r.unbound, r.Notices, r.Sequences = wire.DecodeError(append(body, 0)), true, nil, r.Sequences[:0]
+	r.unparsed = r.parses
 }

@@ -265,3 +265,24 @@ func TestManySettingsLeaveTheirLockedTableToOneTicket(t *testing.T) {
 		time.Sleep(time.Minute) // for the timers that are left
 	})
 }
+
+// The context of a wait for a parent is given to other clients' rows.
+func TestContextOfAWaitKeepsNoParameters(t *testing.T) {
+	const check = "while locking tuple (0,1) in relation \"p\"\n" +
+		`SQL statement "SELECT 1 FROM ONLY "public"."p" x WHERE "id" OPERATOR(pg_catalog.=) $1 FOR KEY SHARE OF x"`
+	for where, want := range map[string]string{
+		check: check,
+		check + "\nunnamed portal with parameters: $1 = '1', $2 = 'two\nlines'":  check,
+		check + "\nunbenanntes Portal mit Parametern: $1 = NULL, $2 = 'secret'":  check,
+		"unnamed portal with parameters: $1 = 'FROM ONLY public.p x \nand more'": "",
+	} {
+		var body []byte
+		for _, field := range []string{"SERROR", "VERROR", "C" + wire.CodeLockTimeout, "W" + where} {
+			body = wire.AppendString(body, field)
+		}
+		var r row
+		if r.noteWait(wire.DecodeError(append(body, 0)), 0); r.blockedIn != want {
+			t.Errorf("%q was kept as %q", where, r.blockedIn)
+		}
+	}
+}

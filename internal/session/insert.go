@@ -26,7 +26,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 		return false
 	}
 	s.request = merge.Request{
-		SQL: st.SQL, Params: st.Params(), Described: st.Desc,
+		SQL: st.SQL, Params: st.Params(), Described: st.Desc, Parses: r.parses,
 		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, TransactionTimeout: s.transactionTimeout(), Waited: s.readDelay.take(),
 	}
 	if r.binds {
@@ -70,6 +70,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 	case merge.Replay:
 		return s.replay(r, st, result)
 	case merge.Refused:
+		if result.Unparsed {
+			s.failParse(r, st)
+		}
 		if result.Unbound {
 			r.binds, r.describePortal = false, false
 		}
@@ -86,6 +89,14 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		return true, s.tellLoss(result.Err, false)
 	}
 	return true, errClientLeft
+}
+
+// failParse keeps a request's Parse from being acknowledged. As on a server, it leaves no unnamed statement.
+func (s *session) failParse(r *request, st *prepared.Statement) {
+	if s.forget(st); len(s.parse.Name) == 0 {
+		s.statements.Recycle(s.statements.Put(nil, nil))
+	}
+	r.parses, r.describeStatement = false, false
 }
 
 // replay leases a backend for a row that the engine hands back. The request then passes through like any lone insert.

@@ -17,7 +17,11 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 			return c
 		}
 		direct, proxied := dial(s.direct), dial(s.proxied())
-		steps := []harness.Step{harness.Query(insert), {harness.Bind("s"), harness.DescribePortal(), harness.Execute(0), harness.Sync()}}
+		steps := []harness.Step{
+			harness.Query(insert),
+			{harness.Bind("s"), harness.DescribePortal(), harness.Execute(0), harness.Sync()},
+			harness.Extended(insert),
+		}
 		for _, step := range steps {
 			before := s.metrics()
 			harness.Eventually(t, "a row to merge", func() bool {
@@ -26,7 +30,8 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 			})
 		}
 		s.hold("LOCK t")
-		for _, step := range steps {
+		named := harness.Step{harness.Parse("n", insert), harness.Bind("n"), harness.Execute(0), harness.Sync()}
+		for _, step := range append(steps, named, named) { // a Parse that has failed leaves its name free
 			harness.Eventually(t, "an error for which the row was not replayed", func() bool {
 				before := s.metrics()
 				if replies := harness.Compare(t, direct, proxied, step); replies.Code() != "55P03" {
@@ -35,5 +40,6 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 				return s.metrics().Since(before).Inserts("replayed") == 0
 			})
 		}
+		harness.Compare(t, direct, proxied, harness.Step{harness.Bind(""), harness.Execute(0), harness.Sync()})
 	})
 }
