@@ -8,7 +8,7 @@ Case: `hang-lock-timeout-ends-few-waits-for-a-locked-table`. Found by a model te
 
 **Fix.** The backend that keeps the rows' place in the server's queue waits for them all. Once it has waited for as long as a client would, the node gives that client the server's error.
 
-**Cost.** The error comes about a tenth late. A client that parses its insert in the same request gets it for the Bind, and with no position.
+**Cost.** The error comes about a tenth late.
 
 **Test.** `TestLockTimeoutEndsAllWaitsForATable` in internal/merge, under a fake clock, seen to fail without the fix. `TestLockTimeoutAtATableIsTheServers` in test/merging compares every field.
 
