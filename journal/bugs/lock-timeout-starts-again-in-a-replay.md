@@ -15,3 +15,4 @@ Case: `hang-lock-timeout-ends-few-waits-for-a-locked-table`. Found by a model te
 **Tried on paper.** Answering as soon as polls have failed for that long. That would fail rows that alone get in between two locks; `TestLockTimeoutSparesRowsThatCouldGetInBetweenLocks` guards them.
 
 **Left.** A row is still replayed if no backend waits that long for its table: when its form has not been studied, as the case now shows, when its timeout is over 15 s, or when the node has no backend to spare.
+A model testing the fix showed the last two, and the same for large rows and a locked sequence (`hang-long-lock-timeout-still-begins-again`).

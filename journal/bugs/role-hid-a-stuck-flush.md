@@ -6,8 +6,9 @@ Case: `hang-stuck-flush-of-a-login-with-a-default-role`. Found by a model testin
 
 **Cause.** The search ran under that role, which can neither see nor signal the login's backends.
 
-**Fix.** It puts the role aside for its transaction.
+**Fix.** It puts the role aside for its transaction, and the session user too: a model testing the fix found the same with `SET SESSION AUTHORIZATION`
+(`hang-stuck-flush-under-session-authorization`).
 
-**Cost.** One more statement in each search, in the same round trip.
+**Cost.** Two more statements in each search, in the same round trip.
 
 **Test.** `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt` in test/faults, which failed on 15 without the fix.

@@ -24,7 +24,7 @@ def case(site):
 
     def outcomes(endpoint):
         options = f"-c {os.environ.get('SETTING', 'lock_timeout')}=1000"
-        clients, seen = [endpoint.wire(options=options) for _ in range(int(os.environ.get("CLIENTS", 45)))], []
+        clients, seen = [endpoint.wire(options=options) for _ in range(45)], []
         for client in clients:
             assert client.execute(INSERT, 1).ok
         end = time.monotonic() + 5
