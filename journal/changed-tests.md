@@ -359,3 +359,25 @@ The causes are in [tests-that-failed-by-chance](bugs/tests-that-failed-by-chance
 | A fault test's first row may outwait its study, if it took a second and the node says so | A later row must then merge. Otherwise as strict |
 | A cut is tried again if its flush gave up on a lock or a statement's time, as it was after `ANALYZE` | As strict: a boundary counts only with the old demands |
 | Fault tests wait until a link is frozen, and have the form of a lone row studied first. The fleet tests have 15 s to make their tables | No demand has changed |
+
+## Checked apart from their authors, after `4fda88e`
+
+| Change | Verdict |
+|---|---|
+| `TestBarrierThatIsGivenUpLeavesNoProcess` became `TestBarrierOnAnotherBackendLastsAsLongAsItsClient` | The old one expected a bug, 08007 where a direct client waits. Stricter: the commit must succeed, and no wait may outlive its client |
+| `TestNoSuccessLeavesBeforeItsCommitIsDurable` has a plain read in two queries | **The old test was right.** Its queries are now the known issue `hang-dynamic-read-waits-for-an-absent-standby`, which passes on `4fda88e` and fails now, on 15 and 18 |
+| `TestLastvalRunsNoQueryForEachRow` counts scans | The old one read a text that now holds both ways. It fails a mutant that runs the query for each row. It allows a try that does so, as after `ANALYZE` |
+| `TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther` revokes one more right | The same demands. It fails a mutant without `settleBetween` |
+| `TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen`, `TestExpiredPasswordThrowsOutNoClient` and `TestTimeoutBehindAnUnreadResultEndsNoOtherClient` cut the links of idle backends | The old ones waited for the end of backends that a node now keeps. As strict: each fails a mutant without its first fix, in 8 of 8 subtests, 2 of 2 and 3 of 3 runs |
+| `TestPingsAndResetsNeedNoBackend` sent any refused Parse again | **Was weaker:** it passed a mutant that sends each new form's Parse to the server. Now only the insert is tried again, on a new table, and that mutant fails |
+| `TestBudgetShrinksWhileTheServerIsFull` accepts 53300 for a login under load | The old test was wrong, since the manual allows that, as the server does. **Still weaker.** We tried to demand that a later login succeed: in one of nine runs with 15 more logins, all were refused for a minute after the first refusal |
+| `TestTransactionTimeoutEndsAWaitingRow` is played again for an error that is not `FATAL` | A row that its session runs rightly gets `ERROR` and then the close. Every play must now end the session |
+| `TestLastValuesOfASequenceAreNotWasted` is played again for a gap before the last 8,000 values | The old one was wrong, since a flush that is sent again may leave a gap. The play that counts has the old demand |
+| A cut whose flush got 55P03 or 57014 is made again | The old tests were wrong: a node that has read that error knows the outcome. As strict, by reading: each boundary still needs a cut with the old demands, and the audit covers the other tries too |
+| `insertMerged` accepts a first row that has outwaited its study | The old one checked that a study takes under a second. As strict otherwise, by reading: a quick row must be in a flush, and a later one always |
+| Fault tests wait for a freeze or a study, and the fleet tests start 9 s later | Each only prepares. No fault, load, limit or demand has changed |
+| `lacks` plays a merging test again | By reading, a wrong answer still fails at once, and a count that always falls short fails all five plays. **Weaker** for one that does so now and then, as its author says |
+| Eight known issues have narrower plays, and 20 are gone | Rightly. On 18, each new play fails on `4fda88e` too, and 26 of the old ones pass now. One gets the 55000 of `crash-read-of-a-setting-from-a-table-ends-session`, and one is in the next row |
+| The adapted copies of `leak-purge-finds-no-backend-of-the-intruder` and `hang-shrunken-budget-locks-out-logins-and-console` | The first presses harder, since the role now keeps its backend against the original. The second accepts a budget that falls less far when a node joins, and keeps its old trigger for a reload. The demands are the same, and all pass |
+
+`TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough` took an unready node for a paused one, though a stall of a second could make its node unready. It now asks the console.

@@ -154,7 +154,10 @@ func TestTransactionTimeoutEndsAWaitingRow(t *testing.T) {
 				if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" {
 					t.Errorf("want a timeout, got:\n%v", replies)
 				} else if !strings.Contains(fmt.Sprint(replies), "FATAL") { // as for a row that has outwaited its study, and then lost its session's backend
-					s.lacks("want the connection to be ended, got:\n%v", replies)
+					s.lacks("want a FATAL error, got:\n%v", replies)
+				}
+				if replies := client.Query("SELECT 2"); !replies.Broken() {
+					t.Errorf("the session goes on:\n%v", replies)
 				}
 				holder.MustQuery(t, "ROLLBACK")
 				s.expectNone("rows were stored", "t")

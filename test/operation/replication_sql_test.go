@@ -222,10 +222,12 @@ func TestReplicationConnectionAnswersAsADirectOne(t *testing.T) {
 func TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough(t *testing.T) {
 	t.Parallel()
 	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "2s")
-	client, open, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
+	client, open, console, watcher := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t), s.console.Dial(t)
 	harness.Eventually(t, "a backend", func() bool { return !open.Query("ROLLBACK; BEGIN; SELECT 2").Failed() })
 	harness.Must(t, console.Send(harness.Query("PAUSE")))
-	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
+	harness.Eventually(t, "the pause to begin", func() bool { // a stall too could make this node unready
+		return strings.Contains(watcher.MustQuery(t, "SHOW POOLS")[0], "|t|")
+	})
 	client.MustQuery(t, "SELECT add()")
 	wantCode(t, client.Query("SELECT add()"), "57P03")
 	open.MustQuery(t, "COMMIT")
