@@ -300,7 +300,7 @@ func (f *flight) outwait(rows []*row, cause error) {
 		r.shape.table.setApart(now)
 		r.lockedOutAt = cmp.Or(r.lockedOutAt, f.began)
 		switch timeout, refused := wire.Refusal(cause); {
-		case refused && timeout.Code == wire.CodeLockTimeout && now >= line.timesOut(r):
+		case refused && timeout.Code == wire.CodeLockTimeout && f.began >= line.timesOut(r): // the reply may be old
 			r.refuseAtTable(timeout)
 			f.answer([]*row{r}, Refused)
 		case r.bytes > hugeRow: // it waits alone, so as not to be sent over and over

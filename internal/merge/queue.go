@@ -24,6 +24,7 @@ type queue struct {
 	locked     bool          // its last flush could not lock its table
 	ticket     *ticket       // its place in the server's queue for that lock, if it has one
 	inLine     bool          // that ticket has a backend
+	noRoomAt   time.Duration // when a ticket last got none
 	asleepTill time.Duration // see sleep
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never

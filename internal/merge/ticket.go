@@ -65,7 +65,9 @@ func (q *queue) ticketFor(rows []*row, now time.Duration) *ticket {
 		}
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.ticket, q.inLine = nil, false
+		if q.ticket, q.inLine = nil, false; errors.Is(err, errNoRoom) {
+			q.noRoomAt = now
+		}
 	})
 	return nil
 }
@@ -74,11 +76,13 @@ func (q *queue) ticketFor(rows []*row, now time.Duration) *ticket {
 const longestSleep = 2 * time.Second
 
 // sleep spares a queue its polls while another's ticket waits for its table, since hundreds of queues would take all
-// backends. One whose own ticket waits must poll to use it, as must one with a lock_timeout to watch. The caller holds q.mu.
+// backends. A queue polls on until it has tried for a ticket of its own, which alone gets its rows in between two locks,
+// and while it has one, or a lock_timeout to watch. The caller holds q.mu.
 func (q *queue) sleep(now time.Duration) {
 	parked := q.rows.Parked()
 	timed := slices.ContainsFunc(parked, func(e batch.Entry[*row]) bool { return e.Row.lockTimeout > 0 })
-	if len(parked) > 0 && !timed && !q.inLine && q.key.table != 0 && q.engine.line.standBehind(q, parked[0].Row) {
+	tried := len(parked) > 0 && q.noRoomAt > parked[0].Row.arrived
+	if tried && !timed && !q.inLine && q.key.table != 0 && q.engine.line.standBehind(q, parked[0].Row) {
 		q.asleepTill = now + longestSleep
 	}
 }

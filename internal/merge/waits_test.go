@@ -24,6 +24,7 @@ type lockModel struct {
 	server
 	tableFree func() time.Time // for one that joins the queue now. Polls fail until that is past.
 	context   func() string    // of a row's wait that begins now
+	delay     func()           // holds up the answer to a wait for the table
 }
 
 type lockLease struct {
@@ -49,6 +50,9 @@ func (l *lockLease) awaitTable(wait time.Duration) error {
 	case <-l.cancelled:
 		return wire.Errorf(wire.CodeCancelled, "")
 	case <-time.After(min(left, wait)):
+	}
+	if l.delay != nil {
+		l.delay()
 	}
 	if l.hasTable = left <= wait; !l.hasTable {
 		return wire.DecodeError([]byte("VERROR\x00C55P03\x00\x00"))
@@ -285,4 +289,46 @@ func TestContextOfAWaitKeepsNoParameters(t *testing.T) {
 			t.Errorf("%q was kept as %q", where, r.blockedIn)
 		}
 	}
+}
+
+// The answers to a poll and to the ticket are both late, and the poll's failure comes first.
+func TestStalledLinkMakesNoLockTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		m := &lockModel{tableFree: lockedFor(400 * time.Millisecond), delay: func() {
+			if since := time.Since(began); since > 250*time.Millisecond && since < 1400*time.Millisecond {
+				time.Sleep(1200 * time.Millisecond)
+			}
+		}}
+		crowd(t, m.node(t, newDatabase(1, 4)), upTo(1), Request{LockTimeout: time.Second}, func(_ int, code string, _ time.Duration) bool { return code == "" })
+	})
+}
+
+// Only a wait that began under the first of two locks gets the table between them.
+func TestSecondQueueGetsInBetweenTwoLocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gap, end = 3300 * time.Millisecond, time.Minute
+		d, began := newDatabase(1, 4), time.Now()
+		e := (&lockModel{tableFree: func() time.Time {
+			if time.Since(began) < gap-100*time.Millisecond {
+				return began.Add(gap)
+			}
+			return began.Add(end)
+		}}).node(t, d)
+		var wg sync.WaitGroup
+		for n, arrives := range []time.Duration{0, 1800 * time.Millisecond} {
+			c := newModelClient(e)
+			in := c.scopes.plain.Value()
+			c.SetSession(in.login, backend.Settings{}.With("work_mem", fmt.Sprint(1000+n)), in.dialect)
+			d.plan(t, c)
+			wg.Go(func() {
+				time.Sleep(arrives)
+				if r := c.insertNumber(n+1, 4*time.Second); r.Outcome != Committed {
+					t.Errorf("row %d has the outcome %d: %v", n, r.Outcome, r.Err)
+				}
+			})
+		}
+		wg.Wait()
+		time.Sleep(time.Minute) // for the timers that are left
+	})
 }
