@@ -94,6 +94,20 @@ func TestRoleKeepsABackendForItsClientsWithAnOlderPassword(t *testing.T) {
 	})
 }
 
+func TestPinnedLeaverEndsNoOtherClientAfterAChangeOfPassword(t *testing.T) {
+	eachChecker(t, func(t *testing.T, s site) {
+		app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+		leaver, other := app.Dial(t), app.Dial(t)
+		leaver.MustQuery(t, "SELECT current_user")
+		s.awaitSweep(t, app)
+		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+		pid := leaver.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
+		leaver.Close()
+		harness.Eventually(t, "its backend to go", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), pid) })
+		expect(t, "the other client", value(other, "SELECT current_user"), "app")
+	})
+}
+
 func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
 	eachChecker(t, func(t *testing.T, s site) {
 		link, upstream := startRelay(t, s)

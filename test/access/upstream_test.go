@@ -100,6 +100,26 @@ func TestBackendThatWasBusyAtAFenceServesNoMore(t *testing.T) {
 	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 }
 
+// The proxy's own backends are ended, so that it is a login which meets the fence.
+func TestFenceThatALoginMeetsStopsIdleAndPinnedBackends(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr), "--backend-wait", "10m")
+	pinned, other := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
+	pid := pinned.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
+	other.MustQuery(t, "TABLE t")
+	s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()",
+		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'postgres' AND application_name LIKE 'pgcarpool%'")
+	harness.Eventually(t, "idle backends to be closed", func() bool { return slices.Equal(s.admin.Rows(t, appBackends), []string{pid}) })
+	for _, c := range []*harness.Client{pinned, other} {
+		harness.Must(t, c.Send(harness.Query("BEGIN READ WRITE; "+insert+"; COMMIT")))
+	}
+	harness.Must(t, standby.Promote(t.Context()))
+	expect(t, "the pinned client's write failed", pinned.Receive().Failed(), true)
+	expect(t, "the other's write failed", other.Receive().Failed(), false)
+	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+}
+
 func TestConsoleOpensJustAfterAFence(t *testing.T) {
 	s := oneSite(t)
 	standby := startStandby(t, s)

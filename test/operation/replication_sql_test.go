@@ -51,6 +51,22 @@ func TestWriteOnAReplicationConnectionIsDurableBeforeItsSuccess(t *testing.T) {
 	})
 }
 
+func TestSkipOnAReplicationConnectionMakesTheRowThatItMetDurable(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s, _, logical := logicalSite(t, install, map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s", "autovacuum": "off"})
+		s.direct.Exec(t, "CREATE TABLE seen (n int PRIMARY KEY, at pg_lsn DEFAULT pg_current_wal_insert_lsn())",
+			"CREATE FUNCTION see(int) RETURNS void LANGUAGE sql AS 'INSERT INTO seen VALUES ($1) ON CONFLICT DO NOTHING'")
+		client := logical.Dial(t)
+		for n := 1; n <= 5; n++ {
+			sql := fmt.Sprintf("SELECT see(%d)", n)
+			s.direct.Exec(t, sql)
+			client.MustQuery(t, sql)
+			wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM seen WHERE at < pg_current_wal_flush_lsn()"), fmt.Sprint(n))
+		}
+	})
+}
+
 func TestPauseHoldsWritesOnAReplicationConnection(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {

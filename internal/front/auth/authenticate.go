@@ -37,7 +37,7 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 	if kind := a.origin.replication; kind != backend.NoReplication {
 		judge = replicationAuthority{live, kind, a.gate.trials}
 	} else if remembered != nil {
-		judge = orRemembered{live, remembered}
+		judge = orRemembered{live, remembered, a.gate.db}
 	}
 	found, err := a.examine(ctx, judge, login, allowed)
 	found.triggered = live.stamp.Triggered

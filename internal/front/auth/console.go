@@ -59,10 +59,19 @@ func (o secondOpinion) try(ctx context.Context, login backend.Login) (pool.Admis
 	return remembered, ctx.Err()
 }
 
-// orRemembered is a live authority for a primary that may just have been fenced, so that a trial login finds none.
+// orRemembered is a live authority for a primary that may just have been fenced, so that a trial login or a look-up finds none.
 type orRemembered struct {
 	authority
 	remembered *findings
+	db         Database
+}
+
+func (o orRemembered) lookUp(ctx context.Context, user string) (storedPassword, error) {
+	stored, err := o.authority.lookUp(ctx, user)
+	if wire.HasCode(err, "57P03") && o.db.Down() {
+		return o.remembered.lookUp(ctx, user)
+	}
+	return stored, err
 }
 
 func (o orRemembered) try(ctx context.Context, login backend.Login) (pool.Admission, error) {

@@ -26,8 +26,8 @@ var (
 	inertVerbs   = []string{"set", "reset", "show", "close"}
 	readVerbs    = []string{"select", "values", "table", "copy", "with", "fetch", "move"}
 
-	// A skipped insert gets no transaction ID, a held cursor runs at the commit, and no rollback undoes a sequence's change.
-	writingWords = []string{"insert", "prepared", "hold", "setval", "nextval"}
+	// Two tokens in a row that show a write. No rollback undoes a sequence's change.
+	writingPairs = [][2]string{{"insert", "into"}, {"commit", "prepared"}, {"rollback", "prepared"}, {"setval", "("}, {"nextval", "("}}
 )
 
 // kindOf takes the body of a Query. Reads count as such only if a transaction can be put around them.
@@ -45,10 +45,16 @@ func kindOf(body []byte) kind {
 		return writes
 	}
 	k, controls := inert, false
-	for starts := true; token.Kind != sqltext.EOF; token = lexer.Next() {
+	var verb, previous sqltext.Token
+	isPair := func(pair [2]string) bool { return lexer.Is(previous, pair[0]) && lexer.Is(token, pair[1]) }
+	for starts := true; token.Kind != sqltext.EOF; previous, token = token, lexer.Next() {
+		if starts {
+			verb = token
+		}
 		ends := lexer.Is(token, ";")
 		switch {
-		case among(writingWords), token.Kind == sqltext.Invalid:
+		case slices.ContainsFunc(writingPairs, isPair), token.Kind == sqltext.Invalid,
+			lexer.Is(verb, "declare") && isPair([2]string{"with", "hold"}): // such a cursor runs at the commit
 			return writes
 		case !starts || ends || among(inertVerbs):
 		case among(controlVerbs):

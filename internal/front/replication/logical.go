@@ -20,7 +20,7 @@ import (
 //
 // A write there waits out a pause, and gets its success only after a barrier. Nothing else may wait for either: the
 // client may be the very standby that the barrier needs, or that must catch up during the pause. So a read runs inside a
-// transaction, and counts as a write only if the server has given that an ID.
+// transaction, and counts as a write only if the server has given that an ID, or a table is locked for writing.
 //
 // Requests go to the server one at a time, so that the proxy's own fit in between. COPY data flows both ways meanwhile.
 type logical struct {

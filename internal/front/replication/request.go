@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	wroteSQL  = "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+	// An insert that skips its rows gets no transaction ID, and shows only by its lock on a logged table.
+	wroteSQL = `SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_catalog.pg_lock_status()
+WHERE CASE WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
+THEN pg_catalog.pg_relation_is_publishable(relation) END)`
 	refuseSQL = "SELECT pg_catalog.current_setting('pgcarpool has refused a statement')"
 )
 

@@ -75,6 +75,9 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 		c, err := u.dialHost(ctx, t, t.hosts[i], login, kind, params)
 		_, isRefusal := errors.AsType[*Refusal](err)
 		_, isLate := errors.AsType[*Unanswered](err)
+		if errors.Is(err, ErrNotPrimary) && t.hosts[i].address == primary.address {
+			err = demoted{err}
+		}
 		switch {
 		case isLate:
 			return nil, err
@@ -111,6 +114,13 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params 
 	}
 	return nil, failures
 }
+
+// ErrDemoted matches a dial's error if the known primary itself, and not just another host, has said that it is none.
+var ErrDemoted = errors.New("no longer the primary")
+
+type demoted struct{ error }
+
+func (d demoted) Unwrap() []error { return []error{d.error, ErrDemoted} }
 
 // succeeds reports whether c's server has been promoted since the known primary.
 func (u *Upstream) succeeds(c *Conn) bool {

@@ -22,6 +22,8 @@ type dial struct {
 	params  backend.Settings  // turn those into the ones that the request wants
 	number  uint64            // among the group's
 	first   bool              // the group had no other backend
+
+	generation uint64 // the pool's, when it began
 }
 
 // open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
@@ -33,11 +35,11 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 	}
 	p.outage.trying = true
 	g.dials++
-	g.noteGap(true)
 	d := &dial{
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
+		generation: p.generation,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
@@ -48,6 +50,7 @@ func (p *Pool) open(r *request, victim *slot, now time.Time) {
 		victim.group.removeIdle(victim)
 		p.removeSlot(victim)
 	}
+	g.noteGap(true) // the victim ends before the dial begins
 	p.slots, g.slots = append(p.slots, d.slot), append(g.slots, d.slot)
 	p.charge(d.slot, q)
 	p.workers.Go(func() { p.run(d) })
@@ -158,6 +161,9 @@ func (p *Pool) failed(d *dial, err error) {
 		if !g.key.own {
 			p.gotNoAnswer(d, err, now)
 			return
+		}
+		if errors.Is(err, backend.ErrDemoted) && d.generation == p.generation {
+			p.noteFence()
 		}
 		p.retry(r)
 		p.extendOutage(err, now)

@@ -54,9 +54,11 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(p.cheapest(mayTake))
 	}
-	// A use that has backends makes do without those that guard, while they are few.
+	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
+	// that the budget keeps for a queue without a lease.
+	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
 	few := p.count(func(s *slot) bool { return s.state == idle && s.guards() }) <= p.budget.size/4
-	return p.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || s.group == q.group || !s.guards()) }, now)
+	return p.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || kept || s.group == q.group || !s.guards()) }, now)
 }
 
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one

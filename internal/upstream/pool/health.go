@@ -168,11 +168,8 @@ func (p *Pool) check(censusDue *time.Time) error {
 	if lease.Conn.Generation == p.generation {
 		if errors.Is(err, context.DeadlineExceeded) {
 			p.outage.stalled = true
-		} else if errors.Is(err, backend.ErrNotPrimary) { // a demoted server keeps its sockets open
-			p.closeIdle(anySlot)
-			for _, s := range p.slots {
-				s.spent = true
-			}
+		} else if errors.Is(err, backend.ErrNotPrimary) {
+			p.noteFence()
 		}
 		p.extendOutage(err, time.Now())
 	}

@@ -26,6 +26,16 @@ type outage struct {
 	// stalled says that the server answers nothing, but holds its sockets open. Work sent there
 	// would hang, whereas work that waits here is safe. Its backends are kept, in case it recovers.
 	stalled bool
+	fenced  bool // the server has said that it is no longer the primary
+}
+
+// noteFence keeps new transactions from a demoted server, which keeps its sockets open. It goes before extendOutage.
+func (p *Pool) noteFence() {
+	p.outage.fenced = true
+	p.closeIdle(anySlot)
+	for _, s := range p.slots {
+		s.spent = true
+	}
 }
 
 func (o *outage) allowsDial(r *request, now time.Time) bool {
@@ -44,7 +54,7 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 		p.dropAbandoned()
 	}
 	pause := min(max(firstBackoff, 2*p.outage.backoff), lastBackoff)
-	p.outage = outage{cause: cause, backoff: pause, retry: now.Add(jitter(pause)), stalled: p.outage.stalled}
+	p.outage = outage{cause: cause, backoff: pause, retry: now.Add(jitter(pause)), stalled: p.outage.stalled, fenced: p.outage.fenced}
 	p.refuseQueued(func(q *queue) error {
 		if q.class != Lookup {
 			return nil

@@ -158,7 +158,7 @@ func (l *Lease) Rest() {
 	}
 }
 
-// Rouse ends a rest. Like Acquire, it waits for the end of a pause for at most Config.Wait.
+// Rouse ends a rest. Like Acquire, it waits for the end of a pause or a fence for at most Config.Wait.
 // After an error, which is ctx's or a *wire.Error, the lease still rests.
 func (l *Lease) Rouse(ctx context.Context) error {
 	p := l.pool
@@ -166,7 +166,7 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	defer p.unlock()
 	s := cmp.Or(l.slot, &slot{})
 	s.rousing = true
-	err := p.awaitResume(ctx, func() bool { return s.excused && !p.settled })
+	err := p.awaitResume(ctx, func() bool { return p.outage.fenced || p.paused && (!s.excused || p.settled) })
 	s.resting, s.rousing, s.excused = s.resting && err != nil, false, false
 	return err
 }
@@ -176,7 +176,7 @@ func (l *Lease) Rouse(ctx context.Context) error {
 func (p *Pool) BeginWrite(ctx context.Context, conn *backend.Conn, hasRun bool) (end func(), err error) {
 	p.mu.Lock()
 	defer p.unlock()
-	if err := p.awaitResume(ctx, func() bool { return hasRun && !p.settled }); err != nil {
+	if err := p.awaitResume(ctx, func() bool { return p.paused && (!hasRun || p.settled) }); err != nil {
 		return nil, err
 	}
 	p.writers = append(p.writers, conn)
@@ -188,24 +188,30 @@ func (p *Pool) BeginWrite(ctx context.Context, conn *backend.Conn, hasRun bool) 
 }
 
 // awaitResume releases p.mu while it waits.
-func (p *Pool) awaitResume(ctx context.Context, excused func() bool) error {
-	for deadline := time.Now().Add(p.config.Wait); p.paused && !p.closed && !excused(); {
+func (p *Pool) awaitResume(ctx context.Context, held func() bool) error {
+	for deadline := time.Now().Add(p.config.Wait); !p.closed && held(); {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case p.draining:
+		case p.draining && p.paused:
 			return errDrained
 		case time.Until(deadline) <= 0:
 			p.metrics.refusals.WithLabelValues("timeout").Inc()
+			if !p.paused {
+				return unavailable()
+			}
 			return errPaused
 		}
-		resumed := p.resumed
+		resumed, longest := p.resumed, time.Until(deadline)
+		if !p.paused { // nothing signals the end of a fence
+			resumed, longest = nil, min(longest, recoveryInterval)
+		}
 		p.unlock()
 		select {
 		case <-resumed:
 		case <-ctx.Done():
 		case <-p.ctx.Done():
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(longest):
 		}
 		p.mu.Lock()
 	}

@@ -53,3 +53,37 @@ func TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast(t *testing.T) {
 		t.Error("it was evicted")
 	}
 }
+
+func TestGuardsMakeWayForAQueueWithoutALease(t *testing.T) {
+	p, busy, _ := start(t, 12)
+	for range 3 {
+		rotated := busy
+		rotated.Database = harness.Newest(t).NewDatabase(t).Database
+		for _, text := range []string{"first", "second"} {
+			rotated.Secret = password.FromText(text)
+			t.Cleanup(p.Join(rotated, func() {}))
+		}
+		acquire(t, p, pool.Session, rotated, none).Release()
+	}
+	for range 8 {
+		defer acquire(t, p, pool.Session, busy, none).Release()
+	}
+	acquire(t, p, pool.Replay, busy, none).Release()
+}
+
+func TestReplacingTheOnlyBackendIsATimeWithoutOne(t *testing.T) {
+	p, login, _ := start(t, 8)
+	config := pool.DefaultConfig()
+	config.MaxBackends, config.RoleBackends = 8, 1
+	p.Reload(config)
+	var changed, evicted atomic.Bool
+	p.SetJudge(func(context.Context, backend.Login) (func(backend.Secret) bool, error) {
+		return func(backend.Secret) bool { return !changed.Load() }, nil
+	})
+	login.Secret = password.FromText("first")
+	t.Cleanup(p.Join(login, func() { evicted.Store(true) }))
+	acquire(t, p, pool.Session, login, none.With("app.tenant", "7")).Release()
+	changed.Store(true)
+	acquire(t, p, pool.Session, login, none).Release()
+	harness.Eventually(t, "the client to be evicted", evicted.Load)
+}

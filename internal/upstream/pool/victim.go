@@ -73,7 +73,7 @@ func (s *slot) isLast() bool {
 	})
 }
 
-// standsIn reports whether s is needed should the only other backend of its login be pinned or ended after its password has expired.
+// standsIn reports whether s is needed should the only other backend of its login be pinned or ended after its password has expired or changed.
 func (s *slot) standsIn() bool {
 	others := 0
 	for _, other := range s.group.slots {
@@ -81,5 +81,5 @@ func (s *slot) standsIn() bool {
 			others++
 		}
 	}
-	return s.group.checked && !s.group.limited() && s.startup == backend.Startup{} && others < 2
+	return (s.group.checked || !s.group.proved.IsZero()) && !s.group.limited() && s.startup == backend.Startup{} && others < 2
 }
