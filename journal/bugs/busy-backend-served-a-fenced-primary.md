@@ -8,6 +8,6 @@ Case: `loss-node-writes-on-to-a-primary-fenced-read-only`. Found by a model test
 
 **Fix.** They are closed when their leases end.
 
-**Cost.** If the fence is lifted again, they must be opened anew. A pinned client keeps its backend, as a direct one would.
+**Cost.** If the fence is lifted again, they must be opened anew. The fix [missed two paths](fence-missed-idle-and-pinned-backends.md).
 
 **Test.** `TestBackendThatWasBusyAtAFenceServesNoMore` in test/access, which failed without the fix.

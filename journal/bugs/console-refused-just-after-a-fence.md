@@ -10,6 +10,7 @@ Case: `wrong-resume-is-refused-just-after-a-fence`. Found by a model testing the
 
 **Cost.** None, since only a login that would have failed takes this way.
 
-**Open.** `wrong-console-login-is-refused-just-after-a-fence`: the password's look-up can still fail in that moment.
+**What that missed.** `wrong-console-login-is-refused-just-after-a-fence`: the password's look-up could fail in that moment too. It now falls back as well, but only if the node has no primary,
+so that a broken `auth-query` admits no old password. `TestRememberedPasswordStandsInOnlyWithoutAPrimary` holds both.
 
 **Test.** `TestConsoleOpensJustAfterAFence` in test/access, which failed without the fix.

@@ -12,13 +12,10 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
 | `wrong-timeout-begins-again-when-a-row-passes-through` | A session sends a row that merging hands back under its client's own settings, whatever time has gone by |
-| `loss-crash-after-skip-in-a-function-on-a-replication-connection` | Such a `SELECT` [counts as a write](replication-connection-wrote-unseen.md) only if its transaction has an ID, and a skip gets none. Sessions [also count its locks](skip-went-unseen.md) |
-| `hang-pause-holds-a-replication-read-for-a-name` | `kindOf` takes `hold`, `prepared` and a few other words for signs of a write, wherever they stand |
 | `wrong-replication-commit-gets-08007-while-standby-is-away` | Its barrier runs as a look-up, whose time is bounded. Only a session's [runs again](commit-that-goes-on.md) |
 | `wrong-commit-amid-a-query-gets-08007-while-standby-is-away` | [No seal fits](commit-that-goes-on.md), so each such client holds one backend and needs a second, for which it waits only `backend-wait` |
 | `wrong-replication-connection-exceeds-max-backends` | Caused by [a fix](standby-could-not-return-to-a-full-node.md), which stays since the old bug stopped all commits. No place is kept for a standby that has left |
 | `wrong-statement-timestamp-is-later-than-now` | The node begins the transaction by an earlier message: a `BEGIN` on a replication connection, and the Parse of a [converted query](skip-went-unseen.md) |
-| `wrong-console-login-is-refused-just-after-a-fence` | [The fix](console-refused-just-after-a-fence.md) falls back on the remembered login if the trial finds no primary, but not if the password's look-up fails |
 | `hang-limit-lowered-below-the-pins-stops-other-clients` | The pins count against the new limit, and a reload ends no client. Only a budget that shrinks by itself keeps a few places beyond them |
 | `loss-setting-is-lost-when-the-catalog-is-closed` | Definitions are read under the client's role, and one denied table fails the whole look-up. Nothing else names the setting. 0.1.0 kept it |
 | `wrong-prefer-does-not-fall-back-from-a-failed-handshake` | `tryRoutes` tries again without TLS only after a rejection by `pg_hba.conf` |
