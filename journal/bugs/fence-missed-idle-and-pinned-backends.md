@@ -6,8 +6,8 @@ Cases: `loss-node-writes-on-to-a-fenced-primary-if-a-login-notices-first` and `l
 
 **Cause.** Only a health check on an open backend closed the others. If a login of the proxy's own met the fence first, every later check failed in its dial. A pinned client waited only for a pause.
 
-**Fix.** Such a dial closes them too, if it is the known primary that says it is none. Any standby in the list says the same, which must not cost backends. A pinned client's next transaction waits as others do.
+**Fix.** Such a dial closes them too, if it is the known primary that says it is none. Any standby in the list says the same, which must not cost backends. A pinned client's next transaction waits as others do, and so does a write on a replication connection.
 
-**Cost.** During a fence, a pinned client cannot read or release its lock either, until `backend-wait` ends the wait. A replication connection is still not held.
+**Cost.** During a fence, a pinned client cannot read or release its lock either, until `backend-wait` ends the wait.
 
 **Test.** `TestFenceThatALoginMeetsStopsIdleAndPinnedBackends` in test/access, which failed without the fix.

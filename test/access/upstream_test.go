@@ -108,14 +108,16 @@ func TestFenceThatALoginMeetsStopsIdleAndPinnedBackends(t *testing.T) {
 	pinned, other := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
 	pid := pinned.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
 	other.MustQuery(t, "TABLE t")
+	logical := s.admin.Via(proxy.Addr).With("replication", "database").Dial(t)
 	s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()",
-		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'postgres' AND application_name LIKE 'pgcarpool%'")
+		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'postgres' AND backend_type = 'client backend' AND application_name LIKE 'pgcarpool%'")
 	harness.Eventually(t, "idle backends to be closed", func() bool { return slices.Equal(s.admin.Rows(t, appBackends), []string{pid}) })
-	for _, c := range []*harness.Client{pinned, other} {
+	for _, c := range []*harness.Client{pinned, other, logical} {
 		harness.Must(t, c.Send(harness.Query("BEGIN READ WRITE; "+insert+"; COMMIT")))
 	}
 	harness.Must(t, standby.Promote(t.Context()))
 	expect(t, "the pinned client's write failed", pinned.Receive().Failed(), true)
+	expect(t, "the replication connection's write failed", logical.Receive().Failed(), true)
 	expect(t, "the other's write failed", other.Receive().Failed(), false)
 	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 }

@@ -176,8 +176,11 @@ func (l *Lease) Rouse(ctx context.Context) error {
 func (p *Pool) BeginWrite(ctx context.Context, conn *backend.Conn, hasRun bool) (end func(), err error) {
 	p.mu.Lock()
 	defer p.unlock()
-	if err := p.awaitResume(ctx, func() bool { return p.paused && (!hasRun || p.settled) }); err != nil {
+	if err := p.awaitResume(ctx, func() bool { return p.outage.fenced || p.paused && (!hasRun || p.settled) }); err != nil {
 		return nil, err
+	}
+	if conn.Generation != p.upstream.Generation() { // it is about to be closed
+		return nil, unavailable()
 	}
 	p.writers = append(p.writers, conn)
 	return func() {

@@ -27,6 +27,7 @@ func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind ba
 		p.countSenders(-1)
 		return nil, nil, err
 	}
+	conn.Generation = generation
 	ctx, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { p.closeWhenReplaced(ctx, conn, generation) })
