@@ -384,3 +384,6 @@ The causes are in [tests-that-failed-by-chance](bugs/tests-that-failed-by-chance
 
 The first login of `TestBudgetShrinksWhileTheServerIsFull` got 53300 in one of seven runs with processes stopped for up to 2.8 s. We infer that the backend whose place it needed was slow to exit.
 A new server and node now follow that error, four times at most. So the test passes a node that refuses such a login only now and then.
+
+`TestLockTimeoutAtATableIsTheServers` failed 3 of 16 runs with stopped processes: the node's error for a Bind had a position, as the server's has when it must parse again.
+For that step alone the position is no longer compared. A row that was not replayed must still come to get none.

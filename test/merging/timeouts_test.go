@@ -3,6 +3,8 @@ package merging
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"pgcarpool/test/harness"
 )
 
@@ -32,12 +34,21 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 		s.hold("LOCK t")
 		named := harness.Step{harness.Parse("n", insert), harness.Bind("n"), harness.Execute(0), harness.Sync()}
 		for _, step := range append(steps, named, named) { // a Parse that has failed leaves its name free
+			// The server's error for a Bind has a position only if it must parse again, as after a replay or DDL in any database.
+			_, binds := step[0].(*pgproto3.Bind)
+			var position int32
+			direct.Rewrite = func(m pgproto3.BackendMessage) {
+				if e, ok := m.(*pgproto3.ErrorResponse); ok && binds {
+					position, e.Position = e.Position, 0
+				}
+			}
+			proxied.Rewrite = direct.Rewrite // so position ends up as the node's
 			harness.Eventually(t, "an error for which the row was not replayed", func() bool {
 				before := s.metrics()
 				if replies := harness.Compare(t, direct, proxied, step); replies.Code() != "55P03" {
 					t.Fatal(replies)
 				}
-				return s.metrics().Since(before).Inserts("replayed") == 0
+				return s.metrics().Since(before).Inserts("replayed") == 0 && position == 0
 			})
 		}
 		harness.Compare(t, direct, proxied, harness.Step{harness.Bind(""), harness.Execute(0), harness.Sync()})
