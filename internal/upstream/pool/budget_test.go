@@ -122,3 +122,20 @@ func TestNodesNeverClaimMoreThanTheServerHas(t *testing.T) {
 		}
 	}
 }
+
+func TestLeasesGrantedWhileTheBudgetShrinksAreNoElders(t *testing.T) {
+	p := &Pool{budget: budget{size: 50}, claim: claim{50, 50}}
+	lease := func() { p.slots = append(p.slots, &slot{charged: true, queue: &queue{use: use{class: Session}}}) }
+	for range 40 {
+		lease()
+	}
+	for _, share := range []int{26, 25, 24} {
+		p.noteElders()
+		p.claim = claim{share, share}
+		p.budget.size = p.ceiling()
+		lease()
+	}
+	if p.budget.elders != 40 {
+		t.Errorf("%d elders", p.budget.elders)
+	}
+}
