@@ -59,6 +59,8 @@ A fix caused each of these, in a full run that had it but not yet its follow-up.
 |---|---|---|
 | `TestLiteralScripts`, on 15 and 18 | Once plans ended with their lease, a prepared `'now'` was read anew in each | [The client keeps its backend](prepared-literals-are-read-again.md) |
 | `TestCasesInPairs`, on 15 and 18 | It parks rows with `PAUSE`, which now holds a pinned client's insert too. The client with a temporary table got 57P03 | That pair, which is in no flush, is left to `TestCases` |
+| `TestCopy`, three cases on 15 and 18 | A batch locked its table ahead of its early check, as well as ahead of its sequence's test. That check then saw the DDL, so no `COPY` met it | The lock comes between the two. The test is unchanged |
+| `TestScripts`, "the lock timeout holds", on 15 and 18 | [A fault in the system](lock-timeout-confirmed-a-parse.md) | Fixed. The test is unchanged |
 | `TestFullPoolRefusesSessionsAndStillInserts` | It expected the statement behind a refused `BEGIN` to run, which was the bug | It demands 25P02, and rolls back |
 | `TestBackendsAreOpenedAndConfiguredWithoutASafeSnapshot` | The new `DISCARD ALL` of a login's check waited for a safe snapshot | It no longer does. The test is unchanged |
 

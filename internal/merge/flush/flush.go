@@ -122,8 +122,7 @@ func (p *program) setUp() {
 		p.call(&checkAtOnce)
 	}
 	for i := range p.shapes {
-		// The tests below list the role's groups (see dueBeforeRows) and lock sequences. An insert does both only once it has its table.
-		if s := &p.shapes[i]; len(s.Plan.Table.PolicyRoles) > 0 || s.ample.SQL != "" {
+		if s := &p.shapes[i]; len(s.Plan.Table.PolicyRoles) > 0 { // the tests below list the role's groups; see dueBeforeRows
 			p.lock(s)
 		}
 	}
@@ -131,8 +130,11 @@ func (p *program) setUp() {
 		if t.dueBeforeRows(p.job.Now) {
 			p.check(t, nil)
 		}
-		for _, s := range p.shapes {
-			if s.Table == t && s.ample.SQL != "" {
+		for i := range p.shapes {
+			if s := &p.shapes[i]; s.Table == t && s.ample.SQL != "" {
+				if !s.locked { // the test locks the sequence, which an insert does only once it has its table
+					p.lock(s)
+				}
 				p.query(&s.ample, step{role: forCheck, table: t, testsSequences: true})
 			}
 		}
