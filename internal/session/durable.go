@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"strconv"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
@@ -45,32 +46,48 @@ type durability struct {
 	completed   bool // the last reply for the client has ended a statement
 }
 
-// raiseSQL gives NULL if the transaction has written, or else how many tables it has meant to write, as an insert does even if it skips its rows.
-const raiseSQL = `SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN
-(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE CASE
+// targetsSQL counts the tables that the transaction has meant to write, as an insert does even if it skips its rows.
+const targetsSQL = `(SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE CASE
   WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
-  THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END) END,
-pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition
+  THEN pg_catalog.pg_index_has_property(relation, 'clusterable') IS NULL END)`
 
-// mixedSQL is true if it has meant to write both to a logged table and to another. Its ID then does not show that its commit waits.
-const mixedSQL = `(SELECT pg_catalog.int8eq(pg_catalog.count(DISTINCT pg_catalog.pg_relation_is_publishable(relation)), 2) FROM pg_catalog.pg_lock_status()
+// A transaction's ID does not always show that its commit waits: an unlogged table gives it one, and so does a default that asks for it.
+const (
+	// mixedSQL is true if it has meant to write both to a logged table and to another.
+	mixedSQL = `(SELECT pg_catalog.int8eq(pg_catalog.count(DISTINCT pg_catalog.pg_relation_is_publishable(relation)), 2)` + ofTargets
+	// loggedSQL is true if it has meant to write to a logged table.
+	loggedSQL = `(SELECT pg_catalog.bool_or(pg_catalog.pg_relation_is_publishable(relation))` + ofTargets
+
+	ofTargets = ` FROM pg_catalog.pg_lock_status()
 WHERE CASE WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
   AND pg_catalog.oidge(relation, '16384') AND pg_catalog.pg_relation_filenode(relation) IS NOT NULL
 THEN pg_catalog.int4ne(pg_catalog.pg_relation_is_updatable(relation, false), 0) END)`
+)
+
+// raiseSQL gives NULL if the transaction has an ID, or else its targets. Its last column says whether it may have stored nothing despite an ID.
+func raiseSQL(targets, idle string) string {
+	return `SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN ` + targets + ` END,
+pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition + ", " + idle
+}
 
 // raiseLevel queues the last statement of a transaction that is about to commit.
 func (l *link) raiseLevel() {
-	sql := raiseSQL
-	if l.reach.Effects.Has(classify.Skips) || l.reach.RunsUnseen() {
-		sql += ", " + mixedSQL
+	targets, idle := targetsSQL, "false"
+	switch unseen, skips := l.reach.RunsUnseen(), l.reach.Effects.Has(classify.Skips); {
+	case l.conn.HidesLocks: // the present role may lack the right to look, so the worst is assumed
+		targets, idle = "2", strconv.FormatBool(unseen || skips)
+	case unseen:
+		idle = loggedSQL
+	case skips:
+		idle = mixedSQL
 	}
-	l.runAs(sql, op{hidden: true, raises: true})
+	l.runAs(raiseSQL(targets, idle), op{hidden: true, raises: true})
 }
 
 // raiseForCommit is raiseLevel for a text that begins with the COMMIT of a block. last says that its request ends with it.
 func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
 	l := s.link
-	if !l.runs && !l.reach.MayWrite() {
+	if !l.runs && l.open&unraised == 0 && !l.reach.MayWrite() {
 		return nil
 	}
 	if l.raiseLevel(); last && text.Count == 1 && !text.Opens || text.Commands[0].Prepares {
@@ -82,12 +99,12 @@ func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
 // levelRaised takes the row of raiseLevel's statement.
 func (l *link) levelRaised(body []byte) error {
 	row, err := backend.TextRow(body)
-	if err != nil || len(row) < 3 {
+	if err != nil || len(row) != 4 {
 		return l.lose(wire.ErrMalformed)
 	}
 	onlyChanged := l.open&unraised == changed
 	switch l.open &^= unraised; {
-	case row[0] == "" && len(row) > 3 && row[3] == "t":
+	case row[0] == "" && row[3] == "t":
 		l.open |= raisedWrite | raisedIdle
 	case row[0] == "":
 		l.open |= raisedWrite
@@ -128,8 +145,10 @@ func (l *link) noteResult(o *op, tag []byte) {
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
 	case "INSERT 0 0", "MERGE 0": // the commit of the row that it met may not have waited, and its own will not either
-		l.open |= vouched
-		return
+		if string(verb) == "INSERT" || mayInsert(o) {
+			l.open |= vouched
+			return
+		}
 	}
 	switch string(verb) {
 	case "BEGIN", "START", "SAVEPOINT", "RELEASE", "SET", "RESET", "SHOW", "PREPARE", "DEALLOCATE", "DISCARD", "CLOSE", "LOCK",
@@ -149,6 +168,11 @@ func (l *link) noteResult(o *op, tag []byte) {
 			l.split |= l.open
 		}
 	}
+}
+
+// mayInsert reports whether a MERGE may have an INSERT clause. A COPY overwrites the text of its Query.
+func mayInsert(o *op) bool {
+	return o.stmt == nil || o.stmt.Summary.Has(classify.Execute, classify.Copy) || bytes.Contains(bytes.ToLower(o.stmt.SQL), []byte("insert"))
 }
 
 // innerInsert returns what an INSERT in a statement's WITH may have done, since the tag does not tell.

@@ -278,6 +278,9 @@ func (s *session) notice(o *op, body []byte) {
 			l.answer.rows = append(l.answer.rows, []string{e.Message})
 		}
 	case o != nil && o.hidden && !o.notices:
+	case l.converted && len(trimReplies(s.out, wire.MsgCommandComplete)) < len(s.out): // a simple Query's tag follows its commit
+		before := trimReplies(s.out, wire.MsgCommandComplete)
+		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
 	case l.lone == loneQuery: // a simple Query describes its rows only once it has run
 		before := trimReplies(s.out, wire.MsgRowDescription)
 		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -57,5 +58,32 @@ func TestCancelsAroundCommit(t *testing.T) {
 		if got := s.behind.Rows(t, "SELECT k FROM t ORDER BY k"); !slices.Equal(got, stored) {
 			t.Errorf("%d rows were acknowledged and %d are stored", len(stored), len(got))
 		}
+	})
+}
+
+func TestTagFollowsTheNoticesOfItsCommit(t *testing.T) {
+	t.Parallel()
+	const vetted = `CREATE TABLE vetted (k int);
+CREATE FUNCTION vet() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'checking'; PERFORM 1 / NEW.k; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER vet AFTER INSERT ON vetted INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION vet()`
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := quietStage(t, pg)
+		s.direct.Exec(t, vetted)
+		s.behind.Exec(t, vetted)
+		c := s.connect(t, asIs)
+		for _, rest := range []string{"(0)", "(1)", "(0) RETURNING k", "(1) RETURNING k"} {
+			sql := "INSERT INTO vetted VALUES " + rest
+			s.same(t, sql, c.direct.Query(sql), c.proxied.Query(sql))
+		}
+	})
+}
+
+func TestSkipIsDurableInATransactionThatOnlyHasAnID(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		s.behind.Exec(t, "DROP TABLE relaxing, obeying, with_deferred", // any deferred trigger would bring a barrier anyway
+			"ALTER TABLE again ADD made_by xid8 DEFAULT pg_current_xact_id()")
+		expectWait(t, s, s.proxied.Dial(t), harness.Extended("SELECT obey('repeat')"), "a skip by dynamic SQL")
 	})
 }

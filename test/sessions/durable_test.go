@@ -110,6 +110,7 @@ var commits = []struct{ before, messages string }{
 	{"BEGIN; INSERT INTO staging VALUES (1); SELECT obey('repeat')", "Q COMMIT"},
 	{"", "P - MERGE INTO t USING (VALUES (1)) new (k) ON t.k = new.k WHEN NOT MATCHED THEN INSERT (k) VALUES (new.k) | B | E | S"},
 	{"", "Q SELECT obey('repeat')"},
+	{"PREPARE m AS MERGE INTO t USING (VALUES (1)) new (k) ON t.k = new.k WHEN NOT MATCHED THEN INSERT (k) VALUES (new.k)", "Q EXECUTE m"},
 	{"", "Q SELECT 2; SELECT obey('repeat')"},
 	{"", "Q DO $$ BEGIN PERFORM obey('repeat'); END $$"},
 	{"BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT obey('repeat')", "Q COMMIT"},
@@ -179,6 +180,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 			"BEGIN", "DO 'BEGIN END'", "COMMENT ON TABLE t IS 'b'", "INSERT INTO t (k) VALUES (1) ON CONFLICT DO NOTHING", "ROLLBACK",
 			"BEGIN; DO 'BEGIN PERFORM skip(); END'; ROLLBACK",
 			"UPDATE keyless SET v = v WHERE false", "EXPLAIN DELETE FROM t", "DO 'BEGIN END'", "SELECT obey('read')", "SELECT 1 AS nothing",
+			"MERGE INTO keyless USING (VALUES (1)) new ON false WHEN MATCHED THEN DELETE",
 			"BEGIN; TABLE t; COMMIT", "TABLE t; COMMIT; BEGIN", "SELECT obey('read')", "COMMIT; BEGIN", "SELECT obey('read')", "COMMIT",
 		} {
 			reader.MustQuery(t, sql)
@@ -482,6 +484,10 @@ func TestWhatWritesNothingDoesNotWaitForTheStandby(t *testing.T) {
 		for _, sql := range []string{"EXPLAIN UPDATE t SET v = v", "DO 'BEGIN PERFORM FROM t; END'"} {
 			expectEnding(t, proxied().Dial(t).Do(harness.Query(sql)), "", "I")
 			expectEnding(t, proxied().Dial(t).Do(harness.Extended(sql)), "", "I")
+		}
+		chaining := proxied().Dial(t)
+		for _, sql := range []string{"BEGIN", "COPY t TO STDOUT", "COMMIT AND CHAIN", "EXPLAIN TABLE t", "COMMIT; BEGIN", "COMMIT"} {
+			chaining.MustQuery(t, sql)
 		}
 	})
 }

@@ -86,3 +86,17 @@ func lines(rows ...string) (script []line) {
 	}
 	return script
 }
+
+func TestCommitUnderARoleThatMayNotSeeLocks(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, "REVOKE ALL ON FUNCTION pg_lock_status FROM PUBLIC; CREATE TABLE history (k int PRIMARY KEY); GRANT ALL ON history TO PUBLIC")
+		c := db.Via(quietStage(t, pg).proxy.Addr).Dial(t)
+		for _, work := range []string{"INSERT INTO history VALUES (1)", "INSERT INTO history VALUES (1) ON CONFLICT DO NOTHING", "TABLE history"} {
+			for _, sql := range []string{"BEGIN", "SET LOCAL ROLE pg_monitor", work, "COMMIT"} {
+				c.MustQuery(t, sql)
+			}
+		}
+		expectValues(t, c, "TABLE history", "1")
+	})
+}

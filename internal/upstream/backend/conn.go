@@ -47,6 +47,7 @@ type Process struct {
 	Defaults   *Defaults // the login's, as the catalog had them just after it
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
+	HidesLocks bool      // not every role could call pg_lock_status at that moment
 	Compiled   Compiled
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.

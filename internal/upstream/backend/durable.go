@@ -34,7 +34,10 @@ const (
 // standbys take the log in order. run must send a simple Query to an idle backend, and watch for an UndurableNotice.
 func Barrier(run func(sql string) error) (err error) {
 	for _, write := range traceless {
-		err = run(Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL exit_on_error = off; " + write + "; SELECT WHERE " + DurableCondition)
+		sql := Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL exit_on_error = off; " + write + "; SELECT WHERE " + DurableCondition
+		if err = run(sql); wire.HasCode(err, "25006") { // the role is read-only by default
+			err = run("SET transaction_read_only = off; " + sql)
+		}
 		if e, refused := wire.Refusal(err); !refused || e.Class() != "42" {
 			break
 		}
