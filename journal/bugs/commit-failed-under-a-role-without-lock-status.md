@@ -8,6 +8,6 @@ Case: `wrong-commit-fails-under-a-role-without-pg-lock-status`. Found by a model
 
 **Fix.** A backend reads at its login whether `PUBLIC` has the right. If not, its raises leave the locks alone, and assume that tables were locked for writing.
 
-**Cost.** In such a database, a read that may skip a row takes a barrier. A backend that is older than the `REVOKE` still fails, so the manual asks for a restart.
+**Cost.** In such a database, a read that may skip a row takes a barrier. A backend that is older than the `REVOKE` still fails (`wrong-commit-fails-after-lock-status-is-revoked`), so the manual asks for a restart.
 
 **Test.** `TestCommitUnderARoleThatMayNotSeeLocks` in test/sessions, which failed without the fix.
