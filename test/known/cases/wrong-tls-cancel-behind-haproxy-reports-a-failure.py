@@ -25,7 +25,9 @@ def case(site):
         raise Skip("no libpq of 17 or later beside the server")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cert, key = f"{site.dir}/cert", f"{site.dir}/key"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=x", "-out", cert, "-keyout", key], check=True, capture_output=True)
+    subprocess.run(
+        ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=x", "-out", cert, "-keyout", key], check=True, capture_output=True
+    )
     node, port = site.proxy(site.postgres(), "--tls-cert", cert, "--tls-key", key), site.port()
     config = shipped("haproxy.cfg").replace("bind :5432", f"bind {HOST}:{port}").replace("maxconn 9000", "maxconn 100")
     config = re.sub(r"    server node[23].*\n", "", config).replace("node1.example.com:6432 port 9432", f"{HOST}:{node.port} port {node.http}")
