@@ -278,7 +278,6 @@ func (s *session) discard() {
 func (s *session) detach() (l *link) {
 	l, s.link, s.holds = s.link, nil, 0
 	s.hadTemporary = s.hadTemporary && !s.lease.Borrowed
-	s.unsure.lost = s.unsure.any
 	s.statements.Leave()
 	s.published.backend.Store(0)
 	s.published.pin.Store(nil)

@@ -163,10 +163,8 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 		s.statements.DropNamed()
 	case classify.DiscardAll:
 		s.statements.DropNamed()
-		s.sequences, s.unsure = carry.Sequences{}, unsure{}
+		s.sequences = carry.Sequences{}
 		s.unlisten(c)
-	case classify.ResetAll:
-		s.unsure = unsure{}
 	case classify.Unlisten, classify.UnlistenAll:
 		s.unlisten(c)
 	}

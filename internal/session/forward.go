@@ -285,9 +285,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.surveySequences(st, s.runLead(st, effects)); err != nil {
 		return err
 	}
-	if s.account(summary); s.refusesReading(summary) {
-		return nil
-	}
+	s.account(summary)
 	l.noteSkips(summary)
 	s.notePassed(st)
 	s.noteShownPID(summary)

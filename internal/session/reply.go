@@ -255,7 +255,7 @@ func (s *session) completed(o *op) {
 			s.followStatements(c, o.stmt.SQL)
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
-			s.sequences, s.unsure = carry.Sequences{}, unsure{}
+			s.sequences = carry.Sequences{}
 			if s.holds&carry.Opaque != 0 { // the client has no more use for it, and nobody else may see it
 				s.holds, l.unfit = s.holds&^carry.Opaque, true
 			}

@@ -137,8 +137,6 @@ func (s *session) collect(before hint.Moment) error {
 	s.lease.KeptTypes = s.lease.KeptTypes || r.Effects.Has(classify.KeepsTypes) || !l.unfit && l.thorough && s.mayKeepTypes()
 	if r.Effects.Has(classify.Opaque) || r.Effects.RunsData() && s.takeSparePin() {
 		s.holds |= carry.Opaque
-	} else if r.Effects.RunsData() && s.holds&carry.Opaque == 0 {
-		s.noteUnsure()
 	}
 	if l.thorough {
 		r.Defaults = append(r.Defaults, classify.Default{Name: applicationName})

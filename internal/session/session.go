@@ -59,7 +59,6 @@ type session struct {
 	environment
 	statements prepared.Statements
 	sequences  carry.Sequences
-	unsure     unsure
 	listener   *notify.Subscriber // nil until the first LISTEN
 	shownPID   uint32             // what its last SELECT of pg_backend_pid() gave
 	catalog    *database
@@ -226,10 +225,6 @@ func (s *session) ready() error {
 	}
 	s.noteAnswered()
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
-	if s.unsure.told && s.tx == wire.TxIdle {
-		s.m.metrics.ended.stateLost.Inc()
-		return errTold
-	}
 	return s.sendReplies()
 }
 

@@ -20,11 +20,11 @@ testing the fix found (`wrong-plain-dynamic-sql-pins-for-good`).
 (`loss-setting-from-a-table-is-lost-if-its-key-is-a-verb`, found by the same model). Now a bare verb counts only right behind `EXECUTE`. Elsewhere a blank or a parenthesis must
 follow, if only in the next literal. So `run('ANALYZE')` takes a spare pin.
 
-**Then.** A client that gets no pin is marked, with the names that were looked for. If it later reads another custom setting by name, that statement gets 55000 and the session ends, so the wrong value is
-never used. The node knows the name from then on, so the next connection works. That costs such a client one connection for each new name, even if its SQL has set nothing (`crash-read-of-a-setting-from-a-table-ends-session`).
-`TestSettingThatMayBeLostIsNotRead` in test/sessions failed without this.
+**Tried and undone.** A client that got no pin was marked, with the names that were looked for. If it later read another custom setting by name, that statement got 55000 and the session ended, so the wrong value was
+never used. But [that ended healthy sessions](plain-dynamic-sql-ended-sessions.md).
 
-**Still open.** The setting is lost if its reader computes the name too, or is defined later. So it is if the transaction also has a command in a literal, or its role may not read definitions.
+**Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
+one whose definition has come and gone, and one whose role may not read definitions.
 No function lists or even counts a session's custom settings, so only a pin for each such client is exact, and there are fewer backends than clients. Taking any free pin was built, and the first case passed. But with `max-backends` 10, twelve
 clients that ran `SELECT 1` from a table took all four pins, and another's `pg_advisory_lock` got 53300, so it was taken out. It would also only move the loss to the fifth client. `debug_print_parse` would show each command, but also writes it to the server's log.
 

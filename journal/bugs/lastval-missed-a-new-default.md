@@ -13,4 +13,7 @@ It always does so if it reaches a user's function, a domain or partitions, which
 
 **Tried before.** The limit to READ COMMITTED alone, which left the insert that waits.
 
+**Still open.** That cost can run a large insert into its timeout (`wrong-lastval-for-many-rows-runs-into-the-timeout`). Comparing the sign at each call was considered for partitions, and not built:
+the check of the hint covers neither a partition's own constraints nor the triggers of more than 200 partitions, so wrong IDs could come back.
+
 **Test.** `TestLastvalSeesADefaultThatIsAddedMeanwhile` in test/sessions, which failed without the fix. `TestLastvalRunsNoQueryForEachRow` looked for the query in the text, and now counts its scans.

@@ -1,4 +1,4 @@
-"""While a quarter of the pins are taken, a function makes a custom setting by SQL that it reads from a table; if no client or definition spells out its name, the next transaction lacks it.
+"""While a quarter of the pins are taken, a function makes a custom setting by SQL that it reads from a table; if no client or definition has named that setting yet, the next transaction lacks it.
 
 Control: no other client has a pin.
 """
@@ -18,7 +18,7 @@ def case(site):
         for other in others:
             other.must("SELECT pg_advisory_lock_shared(1)")
         client.must("SELECT load_profile()")
-        return client.query("SELECT current_setting('app.' || 'tenant', true)").gist
+        return client.query("SELECT current_setting('app.tenant', true)").gist
 
     same(play(server), play(site.proxy(server, "--max-backends", "10")))
 
