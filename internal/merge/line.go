@@ -21,39 +21,19 @@ type place struct {
 	database    string
 	table       uint32
 	since, till time.Duration
-	behind      map[*queue]struct{} // that need not poll meanwhile
-}
-
-func (p *place) isFor(r *row) bool {
-	return p.table == r.shape.Plan.Table.OID && p.database == r.scope.Value().login.Database
 }
 
 // join records a wait of at most the given length, until leave is called.
 func (l *line) join(in scope, s *shape, now, length time.Duration) (leave func()) {
-	p := &place{in.login.Database, s.Plan.Table.OID, now, now + length, map[*queue]struct{}{}}
+	p := &place{in.login.Database, s.Plan.Table.OID, now, now + length}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.places = append(l.places, p)
 	return func() {
 		l.mu.Lock()
+		defer l.mu.Unlock()
 		l.places = slices.DeleteFunc(l.places, func(other *place) bool { return other == p })
-		l.mu.Unlock()
-		for q := range p.behind {
-			q.wake(false)
-		}
 	}
-}
-
-// standBehind reports whether a ticket waits for a row's table, and if so has q woken when any such wait ends.
-func (l *line) standBehind(q *queue, r *row) (stands bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, p := range l.places {
-		if p.isFor(r) {
-			p.behind[q], stands = struct{}{}, true
-		}
-	}
-	return stands
 }
 
 // timesOut returns when a ticket will have waited for the table for as long as a row's client would, or batch.Never.
@@ -66,7 +46,7 @@ func (l *line) timesOut(r *row) time.Duration {
 	defer l.mu.Unlock()
 	for _, p := range l.places {
 		at := max(p.since, r.lockedOutAt) + r.lockTimeout
-		if at < p.till && p.isFor(r) {
+		if at < p.till && p.table == r.shape.Plan.Table.OID && p.database == r.scope.Value().login.Database {
 			due = min(due, at)
 		}
 	}

@@ -23,9 +23,6 @@ type queue struct {
 	serialTill time.Duration // until then, its flushes would only wait for each other
 	locked     bool          // its last flush could not lock its table
 	ticket     *ticket       // its place in the server's queue for that lock, if it has one
-	inLine     bool          // that ticket has a backend
-	noRoomAt   time.Duration // when a ticket last got none
-	asleepTill time.Duration // see sleep
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -75,7 +72,6 @@ func (q *queue) park(r *row, mayBlock bool) {
 	q.mu.Lock()
 	r.queue.Store(q)
 	q.rows.Add(r.entry())
-	q.asleepTill = 0
 	start := q.reserve(q.engine.now())
 	alone := q.rows.Len() == 1
 	q.mu.Unlock()
@@ -191,7 +187,6 @@ func (q *queue) putBack(rows []*row, how again) (abandoned []*row) {
 	case afterLock:
 		q.locked = true
 		q.rows.Return(entries, now+retryPause)
-		q.sleep(now)
 	}
 	q.advance(now)
 	return abandoned
@@ -218,10 +213,7 @@ func (q *queue) reserve(now time.Duration) bool {
 	if q.locked || now < q.serialTill {
 		q.rows.MaxFlights = 1
 	}
-	start, askAt := false, q.asleepTill
-	if now >= q.asleepTill {
-		start, askAt = q.rows.Start(now)
-	}
+	start, askAt := q.rows.Start(now)
 	switch {
 	case askAt >= q.timerAt: // it fires soon enough
 	case q.timer == nil:

@@ -52,7 +52,6 @@ func (q *queue) ticketFor(rows []*row, now time.Duration) *ticket {
 	e.spawn(func() {
 		defer cancel()
 		l, err := e.standInLine(ctx, q.scope, waited, least, func(l lease, turn time.Duration) error {
-			q.wake(true)
 			defer e.line.join(q.scope, shape, e.now(), turn)()
 			return l.AwaitLock(shape.Shape, turn, now)
 		})
@@ -65,34 +64,9 @@ func (q *queue) ticketFor(rows []*row, now time.Duration) *ticket {
 		}
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if q.ticket, q.inLine = nil, false; errors.Is(err, errNoRoom) {
-			q.noRoomAt = now
-		}
+		q.ticket = nil
 	})
 	return nil
-}
-
-// longestSleep bounds the harm if a ticket waits for something that the queue's own rows do not need.
-const longestSleep = 2 * time.Second
-
-// sleep spares a queue its polls while another's ticket waits for its table, since hundreds of queues would take all
-// backends. A queue polls on until it has tried for a ticket of its own, which alone gets its rows in between two locks,
-// and while it has one, or a lock_timeout to watch. The caller holds q.mu.
-func (q *queue) sleep(now time.Duration) {
-	parked := q.rows.Parked()
-	timed := slices.ContainsFunc(parked, func(e batch.Entry[*row]) bool { return e.Row.lockTimeout > 0 })
-	tried := len(parked) > 0 && q.noRoomAt > parked[0].Row.arrived
-	if tried && !timed && !q.inLine && q.key.table != 0 && q.engine.line.standBehind(q, parked[0].Row) {
-		q.asleepTill = now + longestSleep
-	}
-}
-
-// wake ends a sleep. inLine says that the reason is the queue's own ticket.
-func (q *queue) wake(inLine bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.asleepTill, q.inLine = 0, q.inLine || inLine
-	q.advance(q.engine.now())
 }
 
 // useTicket flushes those of a locked table's rows that the queue's ticket can take, and returns the others.

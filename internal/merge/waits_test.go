@@ -237,39 +237,6 @@ func TestCrowdBehindOneParent(t *testing.T) {
 	}
 }
 
-// Each set of settings has a queue of its own.
-func TestManySettingsLeaveTheirLockedTableToOneTicket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const settings, locked = 240, 10 * time.Second
-		d, began := newDatabase(1, 4), time.Now()
-		e := (&lockModel{tableFree: lockedFor(locked)}).node(t, d)
-		var wg sync.WaitGroup
-		for n := 1; n <= settings; n++ {
-			c := newModelClient(e)
-			in := c.scopes.plain.Value()
-			c.SetSession(in.login, backend.Settings{}.With("work_mem", fmt.Sprint(1000+n)), in.dialect)
-			d.plan(t, c)
-			wg.Go(func() {
-				if r := c.insertNumber(n, locked+400*time.Millisecond); r.Outcome != Committed {
-					t.Errorf("row %d has the outcome %d: %v", n, r.Outcome, r.Err)
-				}
-			})
-		}
-		tries, free := 0, 0
-		for ; time.Since(began) < locked; tries++ {
-			time.Sleep(7 * time.Millisecond)
-			if l, err := e.server.lease(e.noWait, pool.Flush, scope{}); err == nil {
-				free++
-				l.release()
-			}
-		}
-		if wg.Wait(); free < tries/2 {
-			t.Errorf("another table's flush found a backend in %d of %d tries", free, tries)
-		}
-		time.Sleep(time.Minute) // for the timers that are left
-	})
-}
-
 // The context of a wait for a parent is given to other clients' rows.
 func TestContextOfAWaitKeepsNoParameters(t *testing.T) {
 	const check = "while locking tuple (0,1) in relation \"p\"\n" +

@@ -12,4 +12,5 @@ Case: `hang-locked-table-with-many-forms-starves-others`. Found by a model testi
 
 **Test.** `TestFormsOfALockedTableWaitTogether` in test/merging.
 
-Each role and each set of settings [did the same](each-setting-polled-a-locked-table.md).
+**Left.** Each role, and each set of settings, still polls for itself: with 240 of them and 24 backends, an insert into another table takes 400 ms
+(`hang-many-settings-on-a-locked-table-slow-other-tables`). Spacing the polls [did more harm](spaced-polls-timed-rows-out.md).

@@ -1,16 +1,15 @@
-# Each role and set of settings polled a locked table
+# Each role and set of settings polls a locked table (open)
 
 Case: `hang-many-settings-on-a-locked-table-slow-other-tables`. Found by a model testing merged statements.
 
-**How it showed.** While clients with 240 sets of settings waited for one locked table, an insert into another table took 400 ms on a node with 24 backends.
+**How it shows.** While clients with 240 sets of settings wait for one locked table, an insert into another table takes 400 ms on a node with 24 backends.
 
-**Cause.** Each set has a queue, and each queue held a flush backend for 25 ms at a time to find the table still locked.
+**Cause.** Each set has a queue, and each queue holds a flush backend for 25 ms at a time to find the table still locked.
 
-**Fix.** While one queue's ticket waits in the server for the table, the others sleep. The end of that wait wakes them all, and a new row wakes its own queue.
-A queue that has a ticket polls as before, so that it is in time to use it.
+**Tried, and undone.** One schedule for all polls [timed rows out](spaced-polls-timed-rows-out.md).
 
-**Cost.** All queues still poll once whenever a ticket's wait ends, and every 2 s. Those with a `lock_timeout` do not sleep.
+Then the other queues slept while one's ticket waited for the table. That cured the case, but a model testing it showed that a second role slept through the gap between two locks,
+and timed out (`wrong-sleeping-queue-misses-the-gap-between-two-locks`). Sleeping only after a failed try for a ticket mended that. With 24 roles and locks of 2 s back to back, though, 218 rows
+got in where 539 had, and two were refused with 53000. Those errors are worse than the delay, so no queue sleeps.
 
-**Test.** `TestManySettingsLeaveTheirLockedTableToOneTicket` in internal/merge, under a fake clock, seen to fail without the fix.
-
-**Tried.** One schedule for all polls [timed rows out](spaced-polls-timed-rows-out.md). Both of that bug's cases pass with this fix.
+`TestSecondQueueGetsInBetweenTwoLocks` in internal/merge stays, and fails with the first version.

@@ -6,9 +6,11 @@ Case: `hang-stuck-flush-of-a-login-with-a-default-role`. Found by a model testin
 
 **Cause.** The search ran under that role, which can neither see nor signal the login's backends.
 
-**Fix.** It puts the role aside for its transaction, and the session user too: a model testing the fix found the same with `SET SESSION AUTHORIZATION`
-(`hang-stuck-flush-under-session-authorization`).
+**Fix.** It puts the role aside for its transaction.
 
-**Cost.** Two more statements in each search, in the same round trip.
+**Cost.** One more statement in each search, in the same round trip.
 
 **Test.** `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt` in test/faults, which failed on 15 without the fix.
+
+**Left.** A model testing the fix found the same under `SET SESSION AUTHORIZATION` (`hang-stuck-flush-under-session-authorization`). Putting the session user aside too cured that, and was undone:
+before 15.9 and 16.5 a server drops the role when it restores the session user, so later rows had the wrong rights (`leak-role-is-lost-after-a-search-for-stuck-flushes`, found by the same model on 15.8).

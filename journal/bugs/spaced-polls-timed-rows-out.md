@@ -10,6 +10,6 @@ Nothing brought a poll forward when the lock had gone, and a ticket keeps its lo
 
 **Fix.** The schedule is gone, and each queue polls by itself again. Waking a table's queues at the first success was not tried: it would not help the tickets.
 
-**Cost.** The delay that the schedule had cured came back, until [another fix](each-setting-polled-a-locked-table.md).
+**Cost.** The delay that the schedule had cured is back, as a known issue. It is milder than errors for valid rows.
 
 **Test.** `TestManySettingsGetInSoonAfterTheirTableIsFree` in internal/merge, under a fake clock. With the schedule, 70 of its 200 rows fail.

@@ -162,7 +162,7 @@ func TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt(t *testing.T) {
 		r := newRig(t, pg)
 		waiter := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr).Dial(t)
 		waiter.MustQuery(t, "GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC")
-		waiter.MustQuery(t, "SET SESSION AUTHORIZATION pg_monitor; SET ROLE pg_read_all_stats")
+		waiter.MustQuery(t, "SET ROLE pg_read_all_data")
 		r.expect(r.send(waiter, upsert+"id", 3), acknowledged)
 		r.stickFlush(stickings["paused before Sync"], new(atomic.Bool))
 		r.expect(r.send(waiter, upsert+"id", 1), acknowledged)

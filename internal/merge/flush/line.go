@@ -125,8 +125,7 @@ func (b *Backend) EndStuckFlushes() (ended int) {
 	var count []byte
 	p := &b.program
 	p.beginLookUp()
-	p.set("session_authorization", nil) // only the login may signal its backends
-	p.set("role", []byte("none"))
+	p.set("role", []byte("none")) // only the login may signal its backends
 	p.query(b.constant(endStuckSQL, pgtype.TextOID), keepValue(step{}, &count), []byte(StuckAfter.String()))
 	if p.runHarmless() != nil {
 		return 0 // without the right, rows wait on
