@@ -22,9 +22,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-prefer-does-not-fall-back-from-a-failed-handshake` | `tryRoutes` tries again without TLS only after a rejection by `pg_hba.conf` |
 | `wrong-tls-cancel-behind-haproxy-reports-a-failure` | [The exception for cancel requests](cancel-behind-haproxy-was-reset.md) in haproxy.nft cannot see an encrypted one |
 | `wrong-client-of-a-cached-login-has-no-backend` | `Join` opens no backend, and the trial login's is closed 3 s after the last client has left |
-| `crash-paused-restart-ends-readers-of-a-lifted-read-only-default` | Caused by [a fix](lifted-fence-left-clients-read-only.md), which stays since the old bug left writers read-only for good. A backend that the node has closed counts as one that the operator has ended |
-| `hang-lifted-read-only-default-starves-connected-readers` | Caused by [a fix](lifted-fence-left-clients-read-only.md), which stays since the old bug left writers read-only for good. `FencedBy` does not ask whether any session was ended |
-| `hang-writers-stay-fenced-after-a-read-only-window` | Caused by [a fix](read-only-fence-was-undone.md), which stays since the old bug lost rows. The pool learns a login's defaults by opening a backend, and opens none for fenced clients |
 | `wrong-lastval-for-many-rows-runs-into-the-timeout` | Caused by [a fix](lastval-missed-a-new-default.md), which stays since the old bug stored wrong IDs. Each call runs a query |
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |

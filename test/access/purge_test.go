@@ -262,6 +262,32 @@ func TestLiftedFenceEndsItsClientsOnceTheirBackendsHaveEnded(t *testing.T) {
 	})
 }
 
+func TestLiftedFenceCostsNoClientABackendIfNoneIsEnded(t *testing.T) {
+	const fence, lift = "ALTER ROLE app SET default_transaction_read_only = on", "ALTER ROLE app RESET default_transaction_read_only"
+	expectBackendEach := func(t *testing.T, clients []*harness.Client, readOnly string) {
+		for _, c := range clients {
+			c.MustQuery(t, "BEGIN; TABLE t")
+			expect(t, "read-only", value(c, "SHOW transaction_read_only"), readOnly)
+		}
+	}
+	t.Run("readers", func(t *testing.T) {
+		s := oneSite(t, fence)
+		readers := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 6)
+		s.exec(t, lift)
+		expectBackendEach(t, readers, "on")
+	})
+	t.Run("writers", func(t *testing.T) {
+		s := oneSite(t)
+		app := s.app.Via(harness.StartProxy(t, s.URL).Addr)
+		writers := dialMany(t, app, 6)
+		writers[0].MustQuery(t, "BEGIN; TABLE t")
+		s.exec(t, fence)
+		harness.Eventually(t, "the node to meet the fence", func() bool { return app.Dial(t).Query(insert).Code() == "25006" })
+		s.exec(t, lift)
+		expectBackendEach(t, writers[1:], "off")
+	})
+}
+
 func TestLoginRefusedByALimitOfZeroCostsNoClientItsBackend(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, "CREATE ROLE other LOGIN PASSWORD 'pw'")

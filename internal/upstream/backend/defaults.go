@@ -12,6 +12,7 @@ type Defaults struct {
 	role      string // its OID
 	database  string // its OID
 	system    string // the cluster's identifier, or ""
+	timeline  uint64 // of the primary, or 0
 	superuser bool
 	set       Settings // by ALTER ROLE and ALTER DATABASE
 	values    atomic.Pointer[values]
@@ -94,13 +95,17 @@ func (d *Defaults) Learn(c *Conn) {
 	}
 }
 
-// FencedBy reports whether a login that started with d has since been made read-only, or writable again. An operator does that, and ends
-// its sessions, to stop or resume all writes around a switchover. So no new backend may start with d.
+// FencedBy reports whether a login that started with d has since been made read-only. An operator does that, and ends
+// its sessions, to stop all writes before a switchover. So no new backend may start with d.
 func (d *Defaults) FencedBy(current *Defaults) bool {
-	return d != nil && current != nil && d.set != current.set && current.readOnly() != d.readOnly()
+	return d != nil && current != nil && d.set != current.set && current.ReadOnly() && !d.ReadOnly()
 }
 
-func (d *Defaults) readOnly() bool {
+// SameTimeline reports whether no standby is known to have been promoted between the two.
+func (d *Defaults) SameTimeline(other *Defaults) bool { return d.timeline == other.timeline }
+
+// ReadOnly reports whether the role or the database makes transactions read-only.
+func (d *Defaults) ReadOnly() bool {
 	value, _ := d.set.Get(settingReadOnly)
 	value = strings.ToLower(value)
 	return value == "on" || value != "" && strings.ContainsAny(value[:1], "ty1") // the server has checked it, and takes any prefix

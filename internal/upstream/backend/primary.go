@@ -265,7 +265,7 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		u.generation.Add(1)
 	}
 	u.noteReplayed(c)
-	c.Generation, c.Defaults.system = u.Generation(), u.lineage.system
+	c.Generation, c.Defaults.system, c.Defaults.timeline = u.Generation(), u.lineage.system, u.lineage.timeline
 	u.mu.Unlock()
 	if isNew {
 		u.log.Info("found the primary", "address", c.server.address, "version", c.Param("server_version"),

@@ -22,23 +22,24 @@ type dial struct {
 	params  backend.Settings  // turn those into the ones that the request wants
 	number  uint64            // among the group's
 	first   bool              // the group had no other backend
+	probes  bool              // see move
 
 	generation uint64 // the pool's, when it began
 }
 
 // open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
-func (p *Pool) open(r *request, victim *slot, now time.Time) {
-	q, g := r.queue, r.queue.group
+func (p *Pool) open(r *request, m move, now time.Time) {
+	q, g, victim := r.queue, r.queue.group, m.victim
 	if q.defaults != nil && !q.defaults.SameLogin(g.defaults) {
 		p.reply(r, nil, loginReplaced(g.key))
 		return
 	}
 	p.outage.trying = true
-	g.dials++
+	g.dials, g.dialled = g.dials+1, now
 	d := &dial{
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
-		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0,
+		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
 		generation: p.generation,
 	}
 	if r.fresh {
@@ -117,10 +118,13 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.retry(r)
 		return
 	}
-	if r.queue.defaults.FencedBy(conn.Defaults) {
+	if r.queue.defaults.FencedBy(conn.Defaults) || g.outlivedFence(r.queue.defaults, conn.Defaults) {
 		p.discharge(s)
-		p.closeSlot(s)
-		p.reply(r, nil, errFenced)
+		if p.closeSlot(s); d.probes {
+			p.retry(r)
+		} else {
+			p.reply(r, nil, errFenced)
+		}
 		return
 	}
 	s.defaults = cmp.Or(r.queue.defaults, g.defaults)

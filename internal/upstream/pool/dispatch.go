@@ -45,6 +45,7 @@ type move struct {
 	action     action
 	victim     *slot
 	rebalances bool // the victim is in use, and only idle for the moment
+	probes     bool // the dial is to learn whether a fence still stands; if so, the request waits on
 	refusal    *backend.Refusal
 }
 
@@ -68,7 +69,9 @@ func (p *Pool) plan(r *request, now time.Time) move {
 		m, _ := p.planRefused(r)
 		return m
 	case r.queue.defaults.FencedBy(g.defaults) && !r.fresh:
-		if m, settled := p.planRefused(r); settled {
+		if m, settled := p.planRefused(r); settled && m.action == stay {
+			return p.planProbe(r, now)
+		} else if settled {
 			return m
 		}
 		if g.refusing(now) {
@@ -117,6 +120,24 @@ func (p *Pool) planRefused(r *request) (m move, settled bool) {
 	return move{action: stay}, q.group.has(func(s *slot) bool {
 		return (s.kind != backend.Own && s.returns() || s.state == converting) && (q.starts(s) || q.group.limited())
 	})
+}
+
+// probeInterval is how often a login whose clients wait behind a fence asks whether it has been lifted.
+const probeInterval = time.Second
+
+// planProbe is plan for a request that waits behind a fence. Only a dial reads the login's defaults.
+// It takes the place of none of the login's backends, which could not be opened again.
+func (p *Pool) planProbe(r *request, now time.Time) move {
+	g := r.queue.group
+	if g.refusing(now) || now.Sub(g.dialled) < probeInterval {
+		return move{action: stay}
+	}
+	m := p.planGrowth(r, now)
+	if m.victim != nil && m.victim.group == g {
+		return move{action: stay}
+	}
+	m.probes = true
+	return m
 }
 
 // planLimited is plan under a role's or database's connection limit, where one
@@ -184,7 +205,7 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 		if p.dequeue(r); m.victim != nil && r.mayConvert(m.victim) {
 			p.convert(r, m.victim, now)
 		} else {
-			p.open(r, m.victim, now)
+			p.open(r, m, now)
 		}
 	case refuse:
 		p.metrics.refusals.WithLabelValues("login").Inc()

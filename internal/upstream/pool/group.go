@@ -37,6 +37,9 @@ type group struct {
 	alone     bool             // the refused dial met none of the group's other backends
 	contested bool             // under a connection limit, another client took the place of an evicted backend
 	dials     uint64           // how many have begun
+	dialled   time.Time        // when the latest did
+
+	cutOff bool // the server has ended a backend, outside a pause, since one last read a read-only default
 
 	lapsed   backend.Secret // the last that Irreplaceable has found refused
 	lapsedAt time.Time
@@ -135,6 +138,9 @@ func (s *slot) wanted() bool {
 
 // learnDefaults records what a new backend has read. Clients of a former role or database of the same name are sent away.
 func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
+	if read.ReadOnly() {
+		g.cutOff = false
+	}
 	if read.Same(g.defaults) {
 		return
 	}
@@ -143,6 +149,12 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 	}
 	g.defaults = read
 	p.evict(g, func(m *member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
+}
+
+// outlivedFence reports whether clients with the defaults d are read-only by a default that has been lifted, and would
+// have lost a direct connection by now. They must connect again, or they would stay read-only for good.
+func (g *group) outlivedFence(d, current *backend.Defaults) bool {
+	return current.FencedBy(d) && (g.cutOff || !d.SameTimeline(current))
 }
 
 // evict disconnects the clients that match.

@@ -56,7 +56,7 @@ func (p *Pool) noteLoss(s *slot) {
 	}
 	s.ended = true
 	g, now := s.group, time.Now()
-	g.lost, g.shaken = now, true
+	g.lost, g.shaken, g.cutOff = now, true, g.cutOff || !p.paused
 	g.listed = slices.MaxFunc([]time.Time{g.listed, s.dialled, now.Add(-longestPurge)}, time.Time.Compare)
 	p.doubtOlderSecrets(g)
 }
