@@ -377,7 +377,7 @@ The causes are in [tests-that-failed-by-chance](bugs/tests-that-failed-by-chance
 | `insertMerged` accepts a first row that has outwaited its study | The old one checked that a study takes under a second. As strict otherwise, by reading: a quick row must be in a flush, and a later one always |
 | Fault tests wait for a freeze or a study, and the fleet tests start 9 s later | Each only prepares. No fault, load, limit or demand has changed |
 | `lacks` plays a merging test again | By reading, a wrong answer still fails at once, and a count that always falls short fails all five plays. **Weaker** for one that does so now and then, as its author says |
-| Eight known issues have narrower plays, and 20 are gone | Rightly. On 18, each new play fails on `4fda88e` too, and 26 of the old ones pass now. One gets the 55000 of `crash-read-of-a-setting-from-a-table-ends-session`, and one is in the next row |
+| Eight known issues have narrower plays, and 20 are gone | Rightly. On 18, each new play fails on `4fda88e` too, and 26 of the old ones pass now. One got 55000 from a fix that was later undone, and has its old play again. One is in the next row |
 | The adapted copies of `leak-purge-finds-no-backend-of-the-intruder` and `hang-shrunken-budget-locks-out-logins-and-console` | The first presses harder, since the role now keeps its backend against the original. The second accepts a budget that falls less far when a node joins, and keeps its old trigger for a reload. The demands are the same, and all pass |
 
 `TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough` took an unready node for a paused one, though a stall of a second could make its node unready. It now asks the console.
@@ -387,3 +387,6 @@ A new server and node now follow that error, four times at most. So the test pas
 
 `TestLockTimeoutAtATableIsTheServers` failed 3 of 16 runs with stopped processes: the node's error for a Bind had a position, as the server's has when it must parse again.
 For that step alone the position is no longer compared. A row that was not replayed must still come to get none.
+
+Three tests lost a demand when their fixes were undone, and each is a known issue with a case: `TestManySettingsLeaveTheirLockedTableToOneTicket`, `TestSettingThatMayBeLostIsNotRead`,
+and the `SET SESSION AUTHORIZATION` in `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt`.
