@@ -233,7 +233,7 @@ func (w *waitingRoom) end(r *row, long bool, length time.Duration, v flush.Verdi
 	now, table := w.engine.now(), r.shape.table
 	if v.Waited && (now >= r.blockedAt+r.heldFor || table.isBlocked(now)) {
 		table.noteBlocked(now)
-	} else if !waits && now < r.blockedAt+r.heldFor {
+	} else if !waits && r.turns.running && now < r.blockedAt+r.heldFor { // a turn that never ran shows nothing
 		r.shape.spend(falseAlarmCost, now)
 	}
 	if v.Waited || v.End == batch.Committed {

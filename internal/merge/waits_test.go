@@ -149,6 +149,10 @@ func TestWaitForItsTableLeavesARowItsExcuse(t *testing.T) {
 		d.lockRows(blocked, 3*time.Second)
 		e := (&lockModel{tableFree: lockedFor(980 * time.Millisecond)}).node(t, d)
 		crowd(t, e, upTo(blocked+10), Request{StatementTimeout: time.Second}, func(n int, code string, _ time.Duration) bool { return (code == "") == (n > blocked) })
+		template, _ := newModelClient(e).findTemplate(&Request{SQL: []byte(modelSQL), Bind: &wire.Bind{Params: [][]byte{nil}}})
+		if credit := template.verdict.Load().shape.credit.Load(); credit < 0 {
+			t.Errorf("rows that did need a lock have cost their shape %d", -credit)
+		}
 	})
 }
 

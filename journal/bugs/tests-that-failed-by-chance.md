@@ -24,6 +24,7 @@
 | `TestDrainCutShortLeavesASentRowUncertain`, once | 57P03 where 08007 was wanted | A row waits for a lock in turns, and the drain ended between two. The row was not sent then, so 57P03 was true | The test was wrong. A relay keeps the end of the turn from the node. The demand is unchanged |
 | `TestSlowStudyTimesOutNoRow`, in 4 of its first 12 runs with backends stopped for 900 ms | 57014 | The row's own timeout of 900 ms passed, as it would directly | The test was wrong. It tries again on a new node, and now also demands that the study was held. It still fails with its fix taken out, on 15 and 18 |
 | `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
+| `TestWaitForItsTableLeavesARowItsExcuse`, once | A free row passed through | A fault in the system | [Fixed](cancelled-turn-counted-as-a-false-alarm.md) |
 | `TestGeneratedMixtures`, seed 55, once in CI | `RETURNING made = seen` was true through the node, and false directly | `made` is `now()`, and `seen` is `now()` rounded to milliseconds. They are equal for one row in a thousand, on any connection | The test was wrong. On a rounded column it asks whether the value is rounded, which is what `false` stood for. Seeds and all other statements are unchanged |
 | `TestKeysMadeOfTheTimeDoNotCollide`, once, with `DO UPDATE` | 64 of 65 rows were stored | These rows pass through, and two transactions can begin in one microsecond: with four direct clients, 808 of 64,000 shared a time. One such pair in 16 has the same key | The test was wrong. A round that is short by one or two rows, and in which no row merged, is followed by another |
 | `TestDrainAnswersDockedClientsAndEndsThem`, in 2 of 2 runs with its `RESUME` 300 ms late, and in none of 3 with 60 ms | 57P01 for the parked rows | A drain refuses what a pause holds, and the test raced to resume first | The test was wrong. A lock on the table holds the rows. The demands are unchanged |
@@ -61,6 +62,7 @@ A fix caused each of these, in a full run that had it but not yet its follow-up.
 | `TestCasesInPairs`, on 15 and 18 | It parks rows with `PAUSE`, which now holds a pinned client's insert too. The client with a temporary table got 57P03 | That pair, which is in no flush, is left to `TestCases` |
 | `TestCopy`, three cases on 15 and 18 | A batch locked its table ahead of its early check, as well as ahead of its sequence's test. That check then saw the DDL, so no `COPY` met it | The lock comes between the two. The test is unchanged |
 | `TestScripts`, "the lock timeout holds", on 15 and 18 | [A fault in the system](lock-timeout-confirmed-a-parse.md) | Fixed. The test is unchanged |
+| The linter | A new case in test/known was not formatted | It is |
 | `TestFullPoolRefusesSessionsAndStillInserts` | It expected the statement behind a refused `BEGIN` to run, which was the bug | It demands 25P02, and rolls back |
 | `TestBackendsAreOpenedAndConfiguredWithoutASafeSnapshot` | The new `DISCARD ALL` of a login's check waited for a safe snapshot | It no longer does. The test is unchanged |
 
