@@ -10,6 +10,18 @@ The campaign (counter prepared, seed 55218, 30 faults) had a clean audit: 1,337,
 196,598 acknowledged, none uncertain and no failure on a new node. `make demo` from a clean clone on two cores took 35 s, with a clean audit.
 Not repeated: the recorder's 18 faults and its stalls, the other campaigns, PostgreSQL 15, the comparison of settings and metrics with 0.1.0, and the quick start.
 
+## The record on later builds
+
+Two models that wrote none of the code ran a primary, a synchronous standby and three nodes under faults, with 15 and 18, and checked what clients sent and got with their own checker.
+
+| Builds | Runs | Faults | Attempts | Acknowledged rows lost, doubled or given another's ID |
+|---|---|---|---|---|
+| `4fda88e` | 18 | 1,005 | 2.08 million | 0 |
+| `6d3eb05` to `ed3cf77` | 11 | 791 | 1,960,109 | 0 |
+
+Seven of the last eleven flagged single replies. Most were known issues or documented. Not explained: in a switchover, one pipeline that was never sent got 08007, and one insert got only an orderly close.
+The losses that these models found took scripts of their own, and are in [bugs](bugs). A roll from 0.1.0 under load lost nothing on `4fda88e` and `6d3eb05`.
+
 ## What was checked
 
 The promises come from the project's goal, the README, [promises](../docs/promises.md) and [sessions](../docs/sessions.md). Beside the campaign,

@@ -11,3 +11,5 @@ Case: `loss-crash-after-unseen-skip-in-a-table-that-records-its-transaction`. Fo
 **Cost.** Such a write takes one more question, and a barrier if there is a synchronous standby or the log is not flushed to its end. That also holds once for a transaction that names a table which the node has not looked up.
 
 **Test.** `TestSkipIsDurableInATransactionThatOnlyHasAnID` in test/sessions, which failed without the fix.
+
+A model testing the fix counted a second synchronous commit for each transaction that writes by dynamic SQL on a server with a synchronous standby.

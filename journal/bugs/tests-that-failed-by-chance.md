@@ -25,6 +25,7 @@
 | `TestSlowStudyTimesOutNoRow`, in 4 of its first 12 runs with backends stopped for 900 ms | 57014 | The row's own timeout of 900 ms passed, as it would directly | The test was wrong. It tries again on a new node, and now also demands that the study was held. It still fails with its fix taken out, on 15 and 18 |
 | `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
 | `TestWaitForItsTableLeavesARowItsExcuse`, once | A free row passed through | A fault in the system | [Fixed](cancelled-turn-counted-as-a-false-alarm.md) |
+| `TestLargeRowsMergeAgainAfterOneHasRunAlone`, once in a full run at a load average of 200 | 2 rows were replayed, where 1 should be | Inferred: the first row of a form that had not been studied ran alone, or the test ended its lock too soon | See its other row |
 | `TestGeneratedMixtures`, seed 55, once in CI | `RETURNING made = seen` was true through the node, and false directly | `made` is `now()`, and `seen` is `now()` rounded to milliseconds. They are equal for one row in a thousand, on any connection | The test was wrong. On a rounded column it asks whether the value is rounded, which is what `false` stood for. Seeds and all other statements are unchanged |
 | `TestKeysMadeOfTheTimeDoNotCollide`, once, with `DO UPDATE` | 64 of 65 rows were stored | These rows pass through, and two transactions can begin in one microsecond: with four direct clients, 808 of 64,000 shared a time. One such pair in 16 has the same key | The test was wrong. A round that is short by one or two rows, and in which no row merged, is followed by another |
 | `TestDrainAnswersDockedClientsAndEndsThem`, in 2 of 2 runs with its `RESUME` 300 ms late, and in none of 3 with 60 ms | 57P01 for the parked rows | A drain refuses what a pause holds, and the test raced to resume first | The test was wrong. A lock on the table holds the rows. The demands are unchanged |

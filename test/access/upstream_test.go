@@ -122,6 +122,24 @@ func TestFenceThatALoginMeetsStopsIdleAndPinnedBackends(t *testing.T) {
 	expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 }
 
+func TestRefusedLoginLiftsNoFence(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr), "--backend-wait", "10m")
+	pinned, admin := s.app.Via(proxy.Addr).Dial(t), s.admin.Dial(t)
+	pinned.MustQuery(t, "SELECT pg_advisory_lock(1)")
+	admin.MustQuery(t, "ALTER SYSTEM SET default_transaction_read_only = on")
+	admin.MustQuery(t, "SELECT pg_reload_conf()")
+	proxy.AwaitLog(t, "it is read-only")
+	harness.Must(t, s.WriteFile("pg_hba.conf", []byte("local all all trust\nhost replication all all trust\nhost all all all reject\n")))
+	admin.MustQuery(t, "SELECT pg_reload_conf()")
+	proxy.AwaitLog(t, "the database answers again") // with a refusal
+	harness.Must(t, pinned.Send(harness.Query("BEGIN READ WRITE; "+insert+"; COMMIT")))
+	harness.Must(t, standby.Promote(t.Context()))
+	expect(t, "the pinned client's write failed", pinned.Receive().Failed(), true)
+	expect(t, "rows on the old primary", value(admin, "SELECT count(*) FROM t"), "0")
+}
+
 func TestConsoleOpensJustAfterAFence(t *testing.T) {
 	s := oneSite(t)
 	standby := startStandby(t, s)

@@ -173,8 +173,9 @@ func (p *Pool) failed(d *dial, err error) {
 		p.extendOutage(err, now)
 		return
 	}
+	fenced := p.outage.fenced // a refusal does not show that the host takes writes again
 	p.endOutage()
-	g.unanswered = backoff{}
+	p.outage.fenced, g.unanswered = fenced, backoff{}
 	outcome := "refused"
 	switch class := refusal.Err.Class(); {
 	case serverFull(refusal):
