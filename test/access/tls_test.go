@@ -9,12 +9,15 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"io"
 	"net"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
@@ -212,6 +215,41 @@ func TestPreferredTLSIsLeftOutIfTheDatabaseRejectsIt(t *testing.T) {
 	expectLogin(t, "prefer", preferring, "ok")
 	expectLogin(t, "replication", preferring.With("replication", "database"), "ok")
 	expectLogin(t, "require", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "require").URL()).Addr), "28000")
+}
+
+func TestPreferredTLSIsLeftOutIfTheHandshakeFindsNoAgreement(t *testing.T) {
+	t.Parallel()
+	options := newIdentity(t, "database").serverOptions("hostnossl all postgres all trust", "hostnossl all app all scram-sha-256")
+	options.Settings["ssl_max_protocol_version"], options.Settings["ssl_ciphers"] = "TLSv1.2", "ECDHE-ECDSA-AES256-SHA384" // which Go lacks
+	s := newSite(t, options)
+	expectLogin(t, "prefer", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "prefer").URL()).Addr), "ok")
+
+	requiring := harness.NewProxy(t, s.admin.With("sslmode", "require").URL())
+	requiring.Start(t)
+	harness.Eventually(t, "the failure to be reported", func() bool { return strings.Contains(requiring.Log(t), "TLS handshake") })
+	expect(t, "ready", requiring.Ready(), false)
+}
+
+func TestPreferredTLSIsKeptIfTheHandshakeIsCutOff(t *testing.T) {
+	t.Parallel()
+	server, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	harness.Must(t, err)
+	defer server.Close()
+	harness.NewProxy(t, "postgres://postgres@"+server.Addr().String()+"/postgres?sslmode=prefer").Start(t)
+	want, _ := (&pgproto3.SSLRequest{}).Encode(nil)
+	for _, linger := range []int{-1, 0, -1} { // an orderly close, a reset, and the attempt behind it
+		harness.Must(t, server.SetDeadline(time.Now().Add(harness.Patience)))
+		conn, err := server.AcceptTCP()
+		harness.Must(t, err)
+		first := make([]byte, len(want))
+		_, err = io.ReadFull(conn, first)
+		harness.Must(t, err)
+		expect(t, "the node's first message", string(first), string(want))
+		_, _ = conn.Write([]byte("S"))        // a node that has given up makes another attempt
+		_, _ = conn.Read(make([]byte, 1<<14)) // its hello
+		harness.Must(t, conn.SetLinger(linger))
+		conn.Close()
+	}
 }
 
 func TestFailedReloadKeepsTheUpstreamsCertificates(t *testing.T) {

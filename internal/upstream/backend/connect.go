@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -66,10 +67,18 @@ func (c *Conn) encrypt() error {
 	}
 	encrypted := tls.Client(c.raw, c.host.tls)
 	if err := encrypted.Handshake(); err != nil {
-		return fmt.Errorf("TLS handshake: %w", err)
+		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	c.stream = encrypted
 	return nil
+}
+
+var errHandshake = errors.New("TLS handshake")
+
+// isMismatch reports whether a handshake failed because the two sides do not agree. One that was merely cut off is no reason to do without TLS.
+func isMismatch(err error) bool {
+	_, broken := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, errHandshake) && !broken && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // Cancel asks the server to cancel whatever c is running, and returns once the

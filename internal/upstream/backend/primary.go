@@ -152,10 +152,10 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 	return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
 }
 
-// tryRoutes logs in without TLS if pg_hba.conf rejects a login with it and sslmode allows, as libpq does.
+// tryRoutes logs in without TLS if the handshake finds no agreement or pg_hba.conf rejects a login with it, and sslmode allows, as libpq does.
 func (h host) tryRoutes(logIn func(host) (*Conn, error)) (*Conn, error) {
 	c, err := logIn(h)
-	if h.tls != nil && h.mayBePlain && isRejected(err) {
+	if h.tls != nil && h.mayBePlain && (isRejected(err) || isMismatch(err)) {
 		h.tls = nil
 		if plain, plainErr := logIn(h); !isRejected(plainErr) {
 			return plain, plainErr
