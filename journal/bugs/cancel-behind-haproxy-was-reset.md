@@ -10,6 +10,6 @@ Cases: `crash-postgres-js-cancel-behind-haproxy`, found by a model testing drive
 
 **Tried first.** HAProxy marked a connection by its first eight bytes, but behind an SSLRequest those are the same as any client's.
 
-**Cost.** Three more firewall rules for each incoming packet; this was not timed. A cancel request inside TLS cannot be seen, and the reset still follows TLS's own close; that was not run.
+**Cost.** Three more firewall rules for each incoming packet; this was not timed. A cancel request inside TLS cannot be seen, and has [a fix of its own](encrypted-cancel-behind-haproxy-was-reset.md).
 
 **Test.** `TestRefusalsAndCancelsStillArrive` in test/packaging, which failed with the earlier files.

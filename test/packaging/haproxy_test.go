@@ -3,6 +3,7 @@
 package packaging
 
 import (
+	"crypto/tls"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -247,6 +248,26 @@ func cancelInOrder(t *testing.T, client *harness.Client, addr string, asksForTLS
 	harness.Must(t, err)
 	_, err = io.Copy(io.Discard, conn)
 	harness.Must(t, err)
+}
+
+// libpq reports a cancel as failed unless its TLS ends in order.
+func TestEncryptedCancelEndsInOrder(t *testing.T) {
+	dir := t.TempDir()
+	run(t, dir, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node", "-out", "cert", "-keyout", "key")
+	b := startEdited(t, nil, "--tls-cert", filepath.Join(dir, "cert"), "--tls-key", filepath.Join(dir, "key"))
+	client := b.front.Dial(t)
+	request, err := (&pgproto3.CancelRequest{ProcessID: client.PID, SecretKey: client.Secret}).Encode(nil)
+	harness.Must(t, err)
+	for range 40 {
+		conn, err := tls.Dial("tcp", b.front.Addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"postgresql"}})
+		harness.Must(t, err)
+		harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
+		_, err = conn.Write(request)
+		harness.Must(t, err)
+		_, err = io.Copy(io.Discard, conn)
+		harness.Must(t, err)
+		conn.Close()
+	}
 }
 
 // restartUnderLoad stops and starts each node in turn while lib/pq inserts. It

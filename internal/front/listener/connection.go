@@ -2,6 +2,7 @@ package listener
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"time"
 
@@ -62,7 +63,10 @@ func (c *connection) admit(ctx context.Context) *auth.Client {
 	}
 	if request != nil {
 		c.handlers.Cancel(ctx, cancel.Key{PID: request.PID, Secret: request.Secret})
-		request.Conn.Close() // libpq reports a failure unless TLS ends in order
+		// libpq reports a failure unless TLS ends in order, and the firewall rule for HAProxy drops what travels with the close.
+		if encrypted, ok := request.Conn.(*tls.Conn); ok && encrypted.CloseWrite() == nil {
+			c.sendOff()
+		}
 	}
 	return client
 }
