@@ -2,7 +2,6 @@ package listener
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"time"
 
@@ -64,7 +63,7 @@ func (c *connection) admit(ctx context.Context) *auth.Client {
 	if request != nil {
 		c.handlers.Cancel(ctx, cancel.Key{PID: request.PID, Secret: request.Secret})
 		// libpq reports a failure unless TLS ends in order, and the firewall rule for HAProxy drops what travels with the close.
-		if encrypted, ok := request.Conn.(*tls.Conn); ok && encrypted.CloseWrite() == nil {
+		if half, ok := request.Conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 			c.sendOff()
 		}
 	}

@@ -164,9 +164,9 @@ type closeRecorder struct {
 	events *[]string
 }
 
-func (c closeRecorder) Close() error {
+func (c closeRecorder) CloseWrite() error {
 	*c.events = append(*c.events, "closed")
-	return nil
+	return net.ErrClosed // there is no socket to wait on
 }
 
 func TestCancelRequestIsDeliveredAndThenClosedThroughItsTLS(t *testing.T) {
