@@ -39,6 +39,7 @@ func (e *Engine) endStuckFlushes(s scope) {
 		return
 	}
 	defer func() { time.AfterFunc(searchInterval/2, func() { e.searching.Delete(s.login) }) }()
+	s.settings = s.settings.Without("session_authorization") // only the login may signal its backends
 	l, err := e.server.lease(e.ctx, pool.Flush, s)
 	if err != nil {
 		return

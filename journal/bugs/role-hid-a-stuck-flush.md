@@ -12,5 +12,8 @@ Case: `hang-stuck-flush-of-a-login-with-a-default-role`. Found by a model testin
 
 **Test.** `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt` in test/faults, which failed on 15 without the fix.
 
-**Left.** A model testing the fix found the same under `SET SESSION AUTHORIZATION` (`hang-stuck-flush-under-session-authorization`). Putting the session user aside too cured that, and was undone:
+**A sibling.** A model testing the fix found the same under `SET SESSION AUTHORIZATION` (`hang-stuck-flush-under-session-authorization`). The search now asks for a backend without that setting,
+which may cost a round trip to change its settings, and one to change them back. `TestStuckFlushIsEndedForAClientWithAnotherSessionUser` failed on 15 without that.
+
+**Tried first.** Putting the session user aside within the search's transaction was undone:
 before 15.9 and 16.5 a server drops the role when it restores the session user, so later rows had the wrong rights (`leak-role-is-lost-after-a-search-for-stuck-flushes`, found by the same model on 15.8).

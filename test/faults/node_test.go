@@ -157,12 +157,20 @@ func TestStuckFlushReleasesItsLocks(t *testing.T) {
 }
 
 func TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt(t *testing.T) {
+	waitBehindStuckFlush(t, "SET ROLE pg_read_all_data")
+}
+
+func TestStuckFlushIsEndedForAClientWithAnotherSessionUser(t *testing.T) {
+	waitBehindStuckFlush(t, "SET SESSION AUTHORIZATION pg_monitor; SET ROLE pg_read_all_stats")
+}
+
+func waitBehindStuckFlush(t *testing.T, becomeAnother string) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRig(t, pg)
 		waiter := r.db.Via(harness.StartProxy(t, r.db.URL()).Addr).Dial(t)
 		waiter.MustQuery(t, "GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC")
-		waiter.MustQuery(t, "SET ROLE pg_read_all_data")
+		waiter.MustQuery(t, becomeAnother)
 		r.expect(r.send(waiter, upsert+"id", 3), acknowledged)
 		r.stickFlush(stickings["paused before Sync"], new(atomic.Bool))
 		r.expect(r.send(waiter, upsert+"id", 1), acknowledged)
