@@ -15,4 +15,4 @@ Cases: `loss-node-writes-on-to-a-fenced-primary-if-a-login-notices-first` and `l
 **A refusal lifted the fence** (`loss-pinned-client-writes-on-to-a-fenced-primary-that-refuses-logins`, found by a model testing this fix). Any refused login counted as the end of the outage, and
 105 rows were lost. Now only a login that succeeds lifts a fence, at no cost. `TestRefusedLoginLiftsNoFence` in test/access failed without that.
 
-**Suspected, not reproduced.** A dial that looks just before the fence and ends just after it is noticed may lift it until the next check.
+[A login from before the fence](login-from-before-a-fence-lifted-it.md) lifted it too.

@@ -90,8 +90,14 @@ func (p *Pool) run(d *dial) {
 func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
 	p.metrics.dials.WithLabelValues("opened").Inc()
+	if s.conn = conn; s.spent { // a fence has been noticed since the dial began, and conn may have looked before it
+		p.discharge(s)
+		p.closeSlot(s)
+		p.retry(r)
+		return
+	}
 	p.endOutage()
-	s.conn, s.opened, g.unanswered = conn, now, backoff{}
+	s.opened, g.unanswered = now, backoff{}
 	conn.NoteLoaded = p.noteLoaded
 	if conn.Generation > p.generation {
 		p.generation, p.loaded = conn.Generation, 0
@@ -148,7 +154,7 @@ func (d *dial) raced(conn *backend.Conn) bool {
 
 // deliver gives r the backend that was made ready for it, if it may still have it.
 func (p *Pool) deliver(r *request, s *slot, now time.Time) {
-	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.closed {
+	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.outage.fenced && !p.closed {
 		p.reply(r, p.lease(s, now), nil)
 		return
 	}

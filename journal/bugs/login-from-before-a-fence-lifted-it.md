@@ -1,0 +1,15 @@
+# A login from before a fence lifted it
+
+Suspected by a model reading [an earlier fix](fence-missed-idle-and-pinned-backends.md), and shown by another with a relay that delays one login.
+
+**How it showed.** A backend logged in just before the primary was made read-only, and was ready just after the node had noticed. The node took the primary
+for writable again, a `BEGIN READ WRITE` committed there, and the switchover lost its row.
+
+**Cause.** Every dial that succeeded ended the outage, however long ago it had looked at the server.
+
+**Fix.** A backend whose dial was under way when a fence was noticed is closed, and its request waits on. Nor is one handed out that was changing its kind at that moment.
+That second path was found by reading, and has no test.
+
+**Cost.** One more login for each such dial.
+
+**Test.** `TestLoginFromBeforeAFenceDoesNotLiftIt` in test/access, which failed without the fix.

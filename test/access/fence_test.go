@@ -1,0 +1,49 @@
+package access
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/test/harness"
+)
+
+const forcedWrite = "BEGIN READ WRITE; " + insert + "; COMMIT"
+
+// freezeNextLogin freezes the next link that sends a password, once the server has told it that it takes writes.
+func freezeNextLogin(link *faultlink.Relay) <-chan *faultlink.Link {
+	var begun sync.Map
+	rule, frozen := faultlink.Once(func(m faultlink.Message) bool {
+		if m.Is(faultlink.ToServer, 'p') {
+			begun.Store(m.Link, true)
+		}
+		_, isNew := begun.Load(m.Link)
+		return isNew && m.Is(faultlink.ToClient, 'D')
+	}, faultlink.Action{Then: faultlink.Freeze})
+	link.SetRule(rule)
+	return frozen
+}
+
+func TestLoginFromBeforeAFenceDoesNotLiftIt(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		standby := startStandby(t, s)
+		link, _ := startRelay(t, s)
+		proxy := harness.StartProxy(t, hostsURL(link.Addr(), standby.Addr), "--backend-wait", "10m", "--connect-timeout", "1m")
+		c := s.app.Via(proxy.Addr).Dial(t)
+		frozen := freezeNextLogin(link)
+		harness.Must(t, c.Send(harness.Query(forcedWrite)))
+		harness.Eventually(t, "a backend to log in", func() bool { return len(frozen) > 0 })
+		late := <-frozen
+		harness.Eventually(t, "its link to freeze", late.Frozen)
+
+		s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+		proxy.AwaitLog(t, "it is read-only")
+		late.Resume()
+		harness.Eventually(t, "that backend to be closed", func() bool { return !slices.Contains(s.admin.Rows(t, appBackends), fmt.Sprint(late.PID())) })
+		harness.Must(t, standby.Promote(t.Context()))
+		expect(t, "the write failed", c.Receive().Failed(), false)
+		expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+	})
+}
