@@ -13,3 +13,7 @@ That second path was found by reading, and has no test.
 **Cost.** One more login for each such dial.
 
 **Test.** `TestLoginFromBeforeAFenceDoesNotLiftIt` in test/access, which failed without the fix.
+
+**So did a login that cannot see the fence,** found by the same model. Once the fenced server refuses the proxy's own login, clients dial again. A role with its own value of
+`default_transaction_read_only` then got in, and its row was lost. Such a dial now counts as unanswered. So if that fence is lifted while the proxy's own login is still refused,
+the role waits until some other login succeeds. `TestLoginThatCannotSeeAFenceDoesNotLiftIt` in test/access failed without that.

@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -45,5 +46,29 @@ func TestLoginFromBeforeAFenceDoesNotLiftIt(t *testing.T) {
 		harness.Must(t, standby.Promote(t.Context()))
 		expect(t, "the write failed", c.Receive().Failed(), false)
 		expect(t, "rows on the old primary", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+	})
+}
+
+// Clients may dial again once the proxy's own login has been refused.
+func TestLoginThatCannotSeeAFenceDoesNotLiftIt(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "ALTER ROLE app SET default_transaction_read_only = off")
+		standby := startStandby(t, s)
+		proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr), "--backend-wait", "10m")
+		c, admin := s.app.Via(proxy.Addr).Dial(t), s.admin.Dial(t)
+		admin.MustQuery(t, "ALTER SYSTEM SET default_transaction_read_only = on")
+		admin.MustQuery(t, "SELECT pg_reload_conf()")
+		proxy.AwaitLog(t, "it is read-only")
+		harness.Must(t, s.WriteFile("pg_hba.conf", []byte("local all all trust\nhost replication all all trust\nhost all app all scram-sha-256\n")))
+		admin.MustQuery(t, "SELECT pg_reload_conf()")
+		proxy.AwaitLog(t, "the database answers again") // with a refusal
+
+		harness.Must(t, c.Send(harness.Query(forcedWrite)))
+		harness.Eventually(t, "the client's login to be tried", func() bool {
+			return strings.Contains(proxy.Log(t), "cannot see whether") || value(admin, "SELECT count(*) FROM t") != "0"
+		})
+		harness.Must(t, standby.Promote(t.Context()))
+		expect(t, "the write failed", c.Receive().Failed(), false)
+		expect(t, "rows on the old primary", value(admin, "SELECT count(*) FROM t"), "0")
 	})
 }

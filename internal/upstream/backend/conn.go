@@ -213,3 +213,6 @@ func (c *Conn) Quit() {
 	}
 	c.Hangup()
 }
+
+// Blind reports whether c's login has succeeded without showing that the server's configuration allows writes.
+func (c *Conn) Blind() bool { return c.blind }

@@ -12,6 +12,8 @@ import (
 // limitMemory is how long a login is treated as limited, though its dials succeed.
 const limitMemory = time.Minute
 
+var errBlind = errors.New("the primary has been fenced, and the login cannot see whether it is still read-only")
+
 // dial is one attempt to open a backend for a request.
 type dial struct {
 	request *request
@@ -89,8 +91,14 @@ func (p *Pool) run(d *dial) {
 
 func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
+	if s.conn = conn; p.outage.fenced && conn.Blind() && !g.key.own && conn.Generation <= p.generation {
+		p.discharge(s)
+		p.closeSlot(s)
+		p.failed(d, errBlind)
+		return
+	}
 	p.metrics.dials.WithLabelValues("opened").Inc()
-	if s.conn = conn; s.spent { // a fence has been noticed since the dial began, and conn may have looked before it
+	if s.spent { // a fence has been noticed since the dial began, and conn may have looked before it
 		p.discharge(s)
 		p.closeSlot(s)
 		p.retry(r)
