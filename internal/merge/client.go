@@ -77,7 +77,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		c.result.reset(Pass)
 		return
 	}
-	c.row.arrived, c.row.pause, c.row.lockTimeout = now, c.pace.Arrive(now), r.LockTimeout
+	c.row.arrived, c.row.pause, c.row.lockTimeout, c.row.parses = now, c.pace.Arrive(now), r.LockTimeout, r.Parses
 	if c.row.deadline = batch.Never; timeout > 0 {
 		c.row.deadline = now + timeout
 	}
@@ -166,7 +166,7 @@ func (c *Client) attempt() {
 	case stop == stopToPass:
 		c.pass(reasonUnstudied)
 	case stop != nil:
-		c.result = *stop
+		c.result = c.row.stopped(stop)
 	case v == nil:
 		c.runAlone(reasonUnstudied)
 	case c.outline != nil && !c.outline.learn(t, v, &c.lexed.Lifted, c.waiter.began):
@@ -188,7 +188,7 @@ func (c *Client) attempt() {
 // offer is attempt under a plan.
 func (c *Client) offer(under *template, v *verdict) {
 	r, row := c.request, &c.row
-	row.Zone, row.parses = c.scopes.zone, r.Parses
+	row.Zone = c.scopes.zone
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)

@@ -194,7 +194,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	f.inFlight = nil
 	for i, r := range job.Rows {
 		if group.Rows[i] = r.Owner.(*row); result.Cause != batch.TableLocked {
-			group.Rows[i].lockedOutAt = 0
+			group.Rows[i].lockedOutAt, group.Rows[i].atTable = 0, false
 		}
 	}
 	left := group.Rows[result.Sent:]
@@ -298,7 +298,7 @@ func (f *flight) outwait(rows []*row, cause error) {
 	now, line := f.engine.now(), &f.engine.line
 	rows = slices.DeleteFunc(rows, func(r *row) bool {
 		r.shape.table.setApart(now)
-		r.lockedOutAt = cmp.Or(r.lockedOutAt, f.began)
+		r.lockedOutAt, r.atTable = cmp.Or(r.lockedOutAt, f.began), true
 		switch timeout, refused := wire.Refusal(cause); {
 		case refused && timeout.Code == wire.CodeLockTimeout && f.began >= line.timesOut(r): // the reply may be old
 			r.refuseAtTable(timeout)

@@ -30,6 +30,7 @@ type row struct {
 	lockTimeout time.Duration
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
 	lockedOutAt time.Duration // when it began to wait for its table; zero once a flush has got past that
+	atTable     bool          // its latest wait was for its table, which a Parse or a Bind locks
 	blockedAt   time.Duration // when it began to wait alone for a lock; zero if it has not
 	blockedIn   string        // the server's context for its latest wait
 	locks       []string      // for which it has waited alone; see noteWait
@@ -158,7 +159,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
-	r.lockedOutAt, r.reprieved, r.behindLock, r.extended = 0, false, false, 0
+	r.lockedOutAt, r.atTable, r.reprieved, r.behindLock, r.extended = 0, false, false, false, 0
 	r.forgetWaits()
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {

@@ -158,5 +158,6 @@ func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
 	if stop == stopTimedOut && s.asked.load() != 0 { // the time went to the study, which a direct client is spared
 		return stopToRunAlone
 	}
+	c.row.atTable = s.locked.Load()
 	return stop
 }

@@ -45,7 +45,9 @@ func (f *flight) runSuspects() {
 func (e *Engine) judge(r *row, v flush.Verdict, lockWait time.Duration) (outcome Outcome, waits bool) {
 	now := e.now()
 	r.ranAlone = true
-	r.noteWait(v.Err, now-lockWait)
+	if r.noteWait(v.Err, now-lockWait); isLockTimeout(v.Err) {
+		r.atTable = v.AtTable
+	}
 	switch {
 	case v.End == batch.Uncertain:
 		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", v.Err)

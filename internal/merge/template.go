@@ -71,7 +71,8 @@ type verdict struct {
 type study struct {
 	done chan struct{}
 	// asked is when the server was last asked. It is zero while that cannot be done, or the table is locked, when no row could run alone either.
-	asked instant
+	asked  instant
+	locked atomic.Bool // its last attempt met a lock
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.
@@ -162,7 +163,9 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 			}
 			return v
 		}
-		switch locked = isLockTimeout(err); {
+		locked = isLockTimeout(err)
+		s.locked.Store(locked)
+		switch {
 		case err == nil:
 			e.cache.complete(e, t, v)
 			return v

@@ -59,9 +59,13 @@ func (r *row) lockDeadline() time.Duration {
 // stopped returns the result of a row that stops waiting. A timeout or a cancel says where, as the server's would.
 func (r *row) stopped(why *Result) Result {
 	result := *why
-	if why.Err != nil && why.Err.Code == wire.CodeCancelled && r.blockedIn != "" {
+	switch {
+	case why.Err == nil || why.Err.Code != wire.CodeCancelled:
+	case r.blockedIn != "":
 		e := *why.Err
 		e.Where, result.Err = r.blockedIn, &e
+	case r.atTable:
+		result.Unbound, result.Unparsed = true, r.parses
 	}
 	return result
 }

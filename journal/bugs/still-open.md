@@ -26,7 +26,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-custom-setting-misses-a-reload-after-set-local` | `probeSettings` cannot tell a custom setting's default from a `SET`, and carries it as the client's own value |
 | `wrong-default-that-comes-and-goes-stays-in-a-backend` | `dial.raced` compares only the catalog's values before and after the login |
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
-| `wrong-statement-timeout-confirms-a-parse-that-fails-alone` | Only a `lock_timeout` [fails the Parse](lock-timeout-confirmed-a-parse.md) |
 | `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
 | `wrong-new-password-login-ends-older-clients-on-a-full-node` | Caused by [a fix](purge-fell-between-two-backends.md), which stays since the old bug let an intruder stay. The trial login takes the place of the role's only backend |
 | `wrong-lifted-default-ends-readers-who-came-after-the-promotion` | `learnDefaults` keeps defaults that are the same, and with them the old timeline |

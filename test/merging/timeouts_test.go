@@ -1,6 +1,8 @@
 package merging
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -52,5 +54,58 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 			})
 		}
 		harness.Compare(t, direct, proxied, harness.Step{harness.Bind(""), harness.Execute(0), harness.Sync()})
+	})
+}
+
+// A server waits for the table in the request's first message, so it acknowledges none and keeps no statement.
+func TestCancelOfAWaitForATableFailsTheFirstMessage(t *testing.T) {
+	const plain = "INSERT INTO t (at) VALUES ($1)"
+	type way struct {
+		value   string
+		studied bool
+	}
+	eachNamed(t, map[string]way{
+		"parked":    {"2020-01-01", true},
+		"alone":     {"now", true},
+		"unstudied": {"2020-01-01", false},
+	}, func(t *testing.T, w way) {
+		eachStage(t, []string{"CREATE TABLE t (at timestamptz)"}, func(t *testing.T, s *stage) {
+			client := s.proxied().Dial(t)
+			run := harness.Step{harness.Bind("s", w.value), harness.Execute(0), harness.Sync()}
+			named := append(harness.Step{harness.Parse("s", plain)}, run...)
+			if w.studied {
+				harness.Eventually(t, "a row to merge", func() bool {
+					client.Do(harness.Extended(plain, "2020-01-01"))
+					return s.metrics().Inserts("merged") > 0
+				})
+			}
+			for _, step := range []harness.Step{named, run} {
+				harness.Eventually(t, "the node to be idle", func() bool { return s.metrics().Sum("pgcarpool_backends_leased") == 0 })
+				holder := s.hold("LOCK t")
+				harness.Must(t, client.Send(step))
+				s.awaitRetry()
+				harness.Must(t, client.Cancel(s.proxy.Addr))
+				if replies := client.Receive(); replies.Code() != "57014" || strings.Contains(fmt.Sprint(replies), "Complete") {
+					t.Errorf("want only a cancel, got:\n%v", replies)
+				}
+				holder.MustQuery(t, "COMMIT")
+				if replies := client.Do(step); replies.Code() != "" {
+					t.Fatalf("the same request got:\n%v", replies)
+				}
+			}
+		})
+	})
+}
+
+// awaitRetry returns once the node has given up a wait for a lock, and waits again. One attempt may have two transactions.
+func (s *stage) awaitRetry() {
+	s.t.Helper()
+	seen := map[string]bool{}
+	harness.Eventually(s.t, "a third transaction to wait for a lock", func() bool {
+		for _, transaction := range s.watcher.MustQuery(s.t, `SELECT virtualtransaction FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE datname = current_database() AND NOT granted`) {
+			seen[transaction] = true
+		}
+		return len(seen) > 2
 	})
 }

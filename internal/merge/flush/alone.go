@@ -17,6 +17,7 @@ type Verdict struct {
 	Refusal *wire.Error // set if its client would have got just this error
 	Unbound bool        // and got it for its Bind
 	Waited  bool        // it failed waiting for a lock, or was stopped
+	AtTable bool        // it failed before it had its table
 }
 
 // aloneSetUp gives a row's transaction what the client's own would have had, but for the wait for locks.
@@ -46,7 +47,7 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	}
 	p.tables = append(p.tables[:0], r.table())
 	if failure := b.stamp(p.tables, now); failure != nil {
-		return Verdict{End: batch.RolledBack, Err: failure.err, Waited: wire.HasCode(failure.err, wire.CodeLockTimeout)}
+		return Verdict{End: batch.RolledBack, Err: failure.err, Waited: wire.HasCode(failure.err, wire.CodeLockTimeout), AtTable: true}
 	}
 	if r.Own.Timeout > 0 {
 		r.Own.Timeout = max(r.Own.Timeout-time.Since(began), time.Millisecond)
@@ -150,14 +151,14 @@ func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 			r.Sequences = r.Sequences[:0]
 			return Verdict{End: batch.RolledBack, Err: f.err, Refusal: e, Waited: true}
 		}
-		return Verdict{End: batch.RolledBack, Err: b.checkFailed(&after.failure.step, after.failure.err)}
+		return Verdict{End: batch.RolledBack, Err: b.checkFailed(&after.failure.step, after.failure.err), AtTable: !f.bound}
 	}
 	v := Verdict{End: batch.RolledBack, Err: f.err}
 	e, refused := wire.Refusal(f.err)
 	if !refused || f.step.role != forRows && f.step.role != forLock {
 		return v
 	}
-	v.Waited = isLockWait(e) || e.Code == wire.CodeCancelled
+	v.Waited, v.AtTable = isLockWait(e) || e.Code == wire.CodeCancelled, !f.bound
 	switch simple := r.Own.Simple; {
 	case !checked, f.step.role == forLock:
 	case !f.bound && inClass(e, classData, classIntegrity) && (simple || f.step.parses == nil):
