@@ -11,4 +11,4 @@ had waited 1.4 s or more. Now the longest waited 18 ms.
 
 **Cost.** None.
 
-**Test.** `TestBackendWithManyCustomSettingsSuitsOnlyThoseWhoHaveAll` in internal/upstream/backend, which the old search would not finish.
+**Test.** `TestBackendWithManyCustomSettingsSuitsOnlyThoseWhoHaveAll` in internal/upstream/backend, which takes 5 s. With the old search it had not ended after 40 s.

@@ -13,5 +13,5 @@ Case: `wrong-blocked-rows-timeout-has-no-context`. Found by a model in an earlie
 **Test.** `TestShortTimeoutOfABlockedUpsertHasTheServersContext` in test/merging.
 
 **A shorter timeout** (`wrong-very-short-timeout-has-no-context`, 15 ms) ended before the row had a turn. The lock timeout of a statement with only that row has the
-same context, so the row keeps it, and a timeout or cancel that the node answers itself repeats it. The test has both lengths. A row that has not run at all
+same context, so the row keeps it, and a timeout or cancel that the node answers itself repeats it. The test has both lengths, and the shorter fails without this fix. A row that has not run at all
 has no context, like a direct one that queues behind another waiter.

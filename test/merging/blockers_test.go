@@ -77,11 +77,16 @@ func TestFormsOfALockedTableWaitTogether(t *testing.T) {
 
 // On a busy machine the time may be up before the row has its turn, so each try has a table that the node has never seen blocked.
 func TestShortTimeoutOfABlockedUpsertHasTheServersContext(t *testing.T) {
-	// The shorter one ends while the row's flush still waits.
-	eachNamed(t, map[string]string{"before its turn": "10", "in its turn": "90"}, testShortTimeout)
+	// The shorter one ends while the row's flush still waits, so the node must make the error.
+	eachNamed(t, map[string]shortTimeout{"before its turn": {"10", true}, "in its turn": {"90", false}}, testShortTimeout)
 }
 
-func testShortTimeout(t *testing.T, timeout string) {
+type shortTimeout struct {
+	length string
+	byNode bool
+}
+
+func testShortTimeout(t *testing.T, timeout shortTimeout) {
 	eachStage(t, nil, func(t *testing.T, s *stage) {
 		holder, tries := s.direct.Dial(t), 0
 		harness.Eventually(t, "a timeout that names the row", func() bool {
@@ -95,12 +100,15 @@ func testShortTimeout(t *testing.T, timeout string) {
 			holder.MustQuery(t, "BEGIN; UPDATE "+table+" SET n = 0")
 			defer holder.MustQuery(t, "ROLLBACK")
 			before := s.metrics()
-			if client.Query("SET statement_timeout = " + timeout).Failed() {
+			if client.Query("SET statement_timeout = " + timeout.length).Failed() {
 				return false
 			}
 			replies := client.Query(upsert)
 			if replies.Code() != "57014" {
 				t.Fatalf("got:\n%v", replies)
+			}
+			if timeout.byNode && strings.Contains(replies.String(), "Routine=") { // the row did reach the server again
+				return false
 			}
 			return s.metrics().Since(before).Flushes("rolled_back") > 0 && strings.Contains(replies.String(), "Where=")
 		})

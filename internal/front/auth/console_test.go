@@ -12,20 +12,20 @@ type failingLookUp struct {
 	authority
 	Database
 	down bool
+	code string
 }
 
 func (f failingLookUp) Down() bool { return f.down }
 
-func (failingLookUp) lookUp(context.Context, string) (storedPassword, error) {
-	return storedPassword{}, wire.Fatalf("57P03", "no look-up")
+func (f failingLookUp) lookUp(context.Context, string) (storedPassword, error) {
+	return storedPassword{}, wire.Fatalf(f.code, "no look-up")
 }
 
 func TestRememberedPasswordStandsInOnlyWithoutAPrimary(t *testing.T) {
-	for _, down := range []bool{false, true} {
-		live := failingLookUp{down: down}
+	for live, standsIn := range map[failingLookUp]bool{{code: "57P03"}: false, {down: true, code: "57P03"}: true, {down: true, code: "42501"}: false} {
 		stored, err := orRemembered{live, &findings{stored: storedPassword{available: true}}, live}.lookUp(t.Context(), "admin")
-		if stored.available != down || (err == nil) != down {
-			t.Errorf("down is %t: got %+v, %v", down, stored, err)
+		if stored.available != standsIn || (err == nil) != standsIn {
+			t.Errorf("down is %t, and the look-up gets %s: got %+v, %v", live.down, live.code, stored, err)
 		}
 	}
 }

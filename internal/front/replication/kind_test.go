@@ -12,7 +12,7 @@ func TestKindOf(t *testing.T) {
 		writes: {
 			"SELECT 1; DELETE FROM t", "SELECT f(); COMMIT", "COMMIT PREPARED 'a'", "DECLARE c CURSOR WITH HOLD FOR SELECT f()",
 			"WITH s AS (INSERT INTO t DEFAULT VALUES ON CONFLICT DO NOTHING) SELECT", `SELECT 'a\''; DELETE FROM t; --'`, "DO ''", "SELECT setval('s', 1)",
-			"ROLLBACK /* */ PREPARED 'a'", "SET a = 1; DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT f()", "SELECT pg_catalog.nextval ('s')",
+			"ROLLBACK /* */ PREPARED 'a'", "SET a = 1; DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT f()", "SELECT pg_catalog.nextval ('s')", "SELECT 'a",
 		},
 	} {
 		for _, text := range texts {
