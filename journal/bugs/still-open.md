@@ -15,6 +15,8 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-timeout-begins-again-when-a-row-passes-through` | A session sends a row that merging hands back under its client's own settings, whatever time has gone by |
 | `wrong-replication-commit-gets-08007-while-standby-is-away` | Its barrier runs as a look-up, whose time is bounded. Only a session's [runs again](commit-that-goes-on.md) |
 | `wrong-commit-amid-a-query-gets-08007-while-standby-is-away` | [No seal fits](commit-that-goes-on.md), so each such client holds one backend and needs a second, for which it waits only `backend-wait` |
+| `wrong-restart-ends-idle-client-with-older-password` | Caused by [a fix](new-password-revived-an-intruder.md), which stays since the old bug let an intruder stay. A restart ends all of a role's backends, as a purge does |
+| `wrong-certificate-that-libpq-takes-is-refused` | Go's crypto/tls and crypto/x509 refuse them. 0.1.0 did too, and its manual did not say so |
 | `wrong-replication-connection-exceeds-max-backends` | Caused by [a fix](standby-could-not-return-to-a-full-node.md), which stays since the old bug stopped all commits. No place is kept for a standby that has left |
 | `wrong-statement-timestamp-is-later-than-now` | The node begins the transaction by an earlier message: a `BEGIN` on a replication connection, and the Parse of a [converted query](skip-went-unseen.md) |
 | `hang-limit-lowered-below-the-pins-stops-other-clients` | The pins count against the new limit, and a reload ends no client. Only a budget that shrinks by itself keeps a few places beyond them |
