@@ -390,3 +390,44 @@ For that step alone the position is no longer compared. A row that was not repla
 
 Three tests lost a demand when their fixes were undone, and each is a known issue with a case: `TestManySettingsLeaveTheirLockedTableToOneTicket`, `TestSettingThatMayBeLostIsNotRead`,
 and the `SET SESSION AUTHORIZATION` in `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt`.
+
+## Checked with mutants, after `7425a8a`
+
+Checked by a model that wrote none of these tests. "Old" is today's test with that one change taken out.
+
+| Eased fault test | What only the old one catches | Verdict |
+|---|---|---|
+| `insertMerged` accepts a first row that has outwaited its study | A study of 1.5 s: `TestNodeKilledBeforeReadingCommit` fails it with the old helper and passes it with the new. `TestPrimaryRestart` fails it with both | **Weaker,** for the speed of a study only. It still fails a mutant whose first row waits for no study. Left: studying the form beforehand would lose that demand, and no event can keep the server from stalling |
+| A cut whose flush got 57014 or 55P03 is made again | A node that cancels a fifth of its shared flushes: the old `TestFlushCutAtEveryBoundary` fails it in 6 of 14 cases, and the new in none | **Weaker** in that, though such a node gives no wrong answer, and `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer` fails it. Left: the flush's limits of 800 and 25 ms are not settings, so no set-up rules out a stall that reaches them |
+| `TestLostReplyIsNotResent` has five attempts for a first row | By reading, a first row that passes through only now and then, if each such attempt takes over 500 ms. The new one still failed a mutant in which a quarter of the nodes do that, in 3 of 66 cases | As strict for 08007 and the single copy, which every attempt demands. Left: a form that is studied beforehand is the test's next case, not this one |
+| The fleet tests start 15 s ahead, not 6 | Tables that take 7 s more to make | As strict otherwise: it fails a report that gives up at a restart. Left: a run's start is a time of day, which must be chosen before `Report` makes the tables |
+
+A mutant whose flush parks its uncertain rows again fails the shared, mixed and `COPY` cut tests in all 14 cases each, `TestParkedRowsOutliveTheirBackends` on 15 and 18,
+and all 66 first inserts of `TestLostReplyIsNotResent`, where the row is stored twice. One that replays a lone uncertain row fails all 14 cases of `TestReplayCutAtEveryBoundary`.
+
+| Change | Verdict |
+|---|---|
+| `TestTransactionTimeoutEndsAWaitingRow` demands the session's end (`47431c6`) | Stricter. That demand alone fails a mutant that sends the `FATAL` and goes on |
+| `TestPingsAndResetsNeedNoBackend` has a new table for each attempt (`47431c6`) | Stricter. It fails a mutant that sends a new form's Parse to the server |
+| `TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough` asks the console (`47431c6`) | As strict. It fails a mutant that lets every such `SELECT` through |
+| `TestBudgetShrinksWhileTheServerIsFull` tries again after 53300 (`058f6d0`) | It fails a mutant that never gives a login an idle backend's place. **Weaker:** it passed six runs of one in which half of the nodes never do. An attempt includes `initdb`, so it always counts as stalled. Left, since the cause of the failure was only inferred |
+| `TestLockTimeoutAtATableIsTheServers` does not compare a Bind's position (`ed3cf77`) | **The old test was right** about a replayed row, which became the known issue `wrong-bind-at-a-locked-table-gets-a-position`. As strict for the node's own error: it fails a mutant that always gives a position, and one that gives none for a Parse |
+| `TestWaitForItsTableLeavesARowItsExcuse` demands that no credit be lost (`8400670`) | Stricter. Without its fix it failed 47 runs of 50 |
+| `TestRefusedLoginLiftsNoFence` (`db2803f`) | An addition. Without its fix the row is stored on the old primary, and the test fails |
+
+| Test that had not been seen to fail | With mutants |
+|---|---|
+| `TestShortTimeoutOfABlockedUpsertHasTheServersContext` | **It passed without its second fix,** since it tries until one error has a context, and now and then a row of 10 ms reaches the server again. That case now needs an error of the node's own, and fails without the fix. The first fix, a wait of 25 ms for 100, can be undone unnoticed: the second then gives the same context |
+| `TestRememberedPasswordStandsInOnlyWithoutAPrimary` | It fails if the remembered password never stands in, and if it does so while the database is up. It passed a mutant that lets it stand in after any error, and has a case for that now |
+| `TestKindOf` | It fails the code before `198c891`, and seven of eight mutants that each lack one rule. It has a row for the eighth now, a text that cannot be read |
+| `TestBackendWithManyCustomSettingsSuitsOnlyThoseWhoHaveAll` | It fails a `Suits` that is always true. The old search fails it only by the package's time limit |
+
+Every test that a file in bugs/ names exists, but for three that those files call gone.
+
+Three limits in the manual were compared with the promises of 0.1.0:
+
+| Limit | Verdict |
+|---|---|
+| A restart ends idle clients whose password has been set again | **A broken promise.** Its case passes on 0.1.0, and is now a known issue |
+| Go's TLS refuses some certificates that libpq takes | **A broken promise,** that only the address changes. It is now a known issue. The case covers the server's certificate, not the node's |
+| A statement that is held during a move gets 28P01 if the roles were made anew | A limit. 0.1.0 said that clients of a role that is made again are disconnected, and a direct one loses its connection too. On 15 and 18 the held statements did not run, their sessions ended, and a new login worked at once |

@@ -23,7 +23,7 @@
 | `TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer`, in the same run, on 15 | One error in the server's log, which the test did not print | Inferred: a flush met its own statement timeout. Stopping backends for 900 ms gave that error in two runs of five. 67 runs on few cores, with stops of 40 ms or beside disk writes gave none | The test was wrong, since it checked speed. It allows fewer timeouts than it runs `ANALYZE`, allows no other error, and prints what it finds |
 | `TestDrainCutShortLeavesASentRowUncertain`, once | 57P03 where 08007 was wanted | A row waits for a lock in turns, and the drain ended between two. The row was not sent then, so 57P03 was true | The test was wrong. A relay keeps the end of the turn from the node. The demand is unchanged |
 | `TestSlowStudyTimesOutNoRow`, in 4 of its first 12 runs with backends stopped for 900 ms | 57014 | The row's own timeout of 900 ms passed, as it would directly | The test was wrong. It tries again on a new node, and now also demands that the study was held. It still fails with its fix taken out, on 15 and 18 |
-| `TestExtensionsNoticesReachTheirOwnClients`, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
+| `TestExtensionsNoticesReachTheirOwnClients`, since removed with its fix, in 1 of 3 runs with backends stopped for 2 s | All five rows ran alone, and no flush was tried | Inferred: their study outlasted the second that a row waits. `TestCases` and the first rounds of `TestDDL` and `TestDDLInPairs` made the same demand | The tests were wrong. A round that falls short *and* takes over 500 ms is followed by another, up to five in all. Every round's answers are compared. A build whose rows wait for no study still fails `TestCases` |
 | `TestWaitForItsTableLeavesARowItsExcuse`, once | A free row passed through | A fault in the system | [Fixed](cancelled-turn-counted-as-a-false-alarm.md) |
 | `TestLargeRowsMergeAgainAfterOneHasRunAlone`, once in a full run at a load average of 200 | 2 rows were replayed, where 1 should be | Inferred: the first row of a form that had not been studied ran alone, or the test ended its lock too soon | See its other row |
 | `TestGeneratedMixtures`, seed 55, once in CI | `RETURNING made = seen` was true through the node, and false directly | `made` is `now()`, and `seen` is `now()` rounded to milliseconds. They are equal for one row in a thousand, on any connection | The test was wrong. On a rounded column it asks whether the value is rounded, which is what `false` stood for. Seeds and all other statements are unchanged |
