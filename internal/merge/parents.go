@@ -63,7 +63,7 @@ func (l *lockedParents) hold(r *row, now time.Duration) bool {
 	defer l.mu.Unlock()
 	for _, key := range r.parentKeys() {
 		if wait := l.waits[key]; now < wait.till {
-			r.blockedIn = wait.context
+			r.atParent, r.blockedIn = r.atParent || r.blockedIn == "", wait.context
 			return true
 		}
 	}

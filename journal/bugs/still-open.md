@@ -4,7 +4,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 
 | Test | Cause |
 |---|---|
-| `wrong-deferred-key-wait-times-out` | A row that waits alone has its deferred keys checked at once, and its client's deadline ends that wait like any other |
 | `wrong-duplicate-behind-a-locked-parent-times-out` | Caused by [a fix](crowd-was-tried-row-by-row.md), which stays since the old bug stored rows after their timeout and timed out free ones. A child of a locked parent waits untried, though the server tests keys first |
 | `wrong-children-of-a-busy-parent-time-out` | Only a row that stands in the server's queue gets in between two holders, and few have a backend at a time. A fix would queue them together, as one flush |
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely. A model's fault campaign found it, as `wrong-select-refused-in-an-outage-ends-pipelining-session` |
