@@ -29,7 +29,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
 | `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
 | `wrong-new-password-login-ends-older-clients-on-a-full-node` | Caused by [a fix](purge-fell-between-two-backends.md), which stays since the old bug let an intruder stay. The trial login takes the place of the role's only backend |
-| `wrong-lifted-default-ends-readers-who-came-after-the-promotion` | `learnDefaults` keeps defaults that are the same, and with them the old timeline |
 | `hang-prepared-merge-that-cannot-insert-waits-for-an-absent-standby` | [The fix](merge-without-insert-waited.md) searches the text for the word, and an Execute has no text at hand |
 | `hang-many-notices-at-commit-take-a-minute` | Each notice is put ahead of the tag, which is searched for from the start. [A fix](tag-preceded-a-failed-commit.md) made that slower, and stays since the old bug showed a success ahead of a failed commit |
 | `hang-pause-waits-for-a-lock-holder-behind-a-fence` | Caused by [a fix](fence-missed-idle-and-pinned-backends.md), which stays since the old bug lost rows. A fence holds even a client whom the pause would excuse |
