@@ -32,5 +32,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-prepared-merge-that-cannot-insert-waits-for-an-absent-standby` | [The fix](merge-without-insert-waited.md) searches the text for the word, and an Execute has no text at hand |
 | `hang-many-notices-at-commit-take-a-minute` | Each notice is put ahead of the tag, which is searched for from the start. [A fix](tag-preceded-a-failed-commit.md) made that slower, and stays since the old bug showed a success ahead of a failed commit |
 | `hang-pause-waits-for-a-lock-holder-behind-a-fence` | Caused by [a fix](fence-missed-idle-and-pinned-backends.md), which stays since the old bug lost rows. A fence holds even a client whom the pause would excuse |
-| `hang-second-join-stops-inserts-on-a-blocked-node` | Caused by [a fix](shrinking-budget-never-shrank.md), which stays since the old bug starved the joining node. Leases granted between two falls of the share get no reserve beside them |
 | `wrong-bind-at-a-locked-table-gets-a-position` | The statement is parsed anew in each lease, and the error is that Parse's. `TestLockTimeoutAtATableIsTheServers` leaves that field out for a Bind |

@@ -17,6 +17,7 @@ type budget struct {
 	pinned   int
 	elders   int // leases from before the share last shrank
 	former   int // the size until then
+	least    int // what the leases have needed since then, elders or not; it only falls
 }
 
 // spare returns how many places are kept for queues without a lease.
@@ -91,7 +92,20 @@ func (b *budget) stretch(share int) int {
 func (b *budget) withElders(share int) int {
 	within := *b
 	within.size, within.flushes = share, max(b.flushes, 1)
-	return max(share, min(share+b.elders-within.limit(Session), b.former))
+	return max(share, min(share+b.elders-within.limit(Session), b.former), b.least)
+}
+
+// needs returns the size that leaves a flush and a look-up a place beside the other leases, and admits no more of those.
+func (b *budget) needs() int {
+	n := b.twoPhase()
+	for c := range classes {
+		kept := min(b.reserve(c), 1)
+		if c != Flush && c != Lookup {
+			kept = max(kept, b.leased[c])
+		}
+		n += kept
+	}
+	return n
 }
 
 // admits reports whether a queue of a class may have another lease. first says that it has none.

@@ -139,3 +139,34 @@ func TestLeasesGrantedWhileTheBudgetShrinksAreNoElders(t *testing.T) {
 		t.Errorf("%d elders", p.budget.elders)
 	}
 }
+
+// All sessions wait for a lock. After each fall of the share, further logins take the spare places.
+func TestEachFallOfTheShareLeavesAFlushAPlace(t *testing.T) {
+	p := &Pool{budget: budget{size: 88, logins: 7, flushes: 1}, claim: claim{88, 88}}
+	lease := func() {
+		p.slots = append(p.slots, &slot{group: &group{}})
+		p.charge(p.slots[len(p.slots)-1], &queue{use: use{class: Session}})
+	}
+	for range 45 {
+		lease()
+	}
+	for _, share := range []int{44, 29, 22} {
+		before := p.budget.size
+		p.noteElders()
+		p.claim = claim{share, share}
+		for p.budget.size = p.ceiling(); p.budget.admits(Session, true); {
+			lease()
+		}
+		if !p.budget.admits(Flush, true) || p.budget.size > before {
+			t.Fatalf("with a share of %d: %+v", share, p.budget)
+		}
+	}
+	for _, s := range p.slots {
+		if p.refund(s); !p.budget.admits(Flush, true) {
+			t.Fatalf("as the leases end: %+v", p.budget)
+		}
+	}
+	if p.budget.size != 22 {
+		t.Errorf("the budget stays at %d", p.budget.size)
+	}
+}

@@ -155,6 +155,7 @@ func (p *Pool) resize() {
 // noteElders is called when the node's share has shrunk. The leases that are out may wait for a lock, and cannot be taken
 // back. So the budget follows the share only as they end, and keeps its reserves beside them.
 func (p *Pool) noteElders() {
+	defer func() { p.budget.least = min(p.budget.size, p.budget.needs()) }()
 	if p.ceiling() > p.budget.stretch(p.claim.granted) { // the reserves are still beside earlier ones, and new elders would keep it so
 		return
 	}

@@ -128,6 +128,9 @@ func (p *Pool) refund(s *slot) {
 	if s.elder {
 		s.elder = false
 		p.budget.elders--
+	}
+	if p.budget.size > p.claim.granted && p.config.MaxBackends == 0 {
+		p.budget.least = min(p.budget.least, p.budget.needs())
 		p.budget.size = min(p.budget.size, p.ceiling())
 	}
 }
