@@ -27,7 +27,10 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 		return nil, err
 	}
 	cfg, needRestart := n.cfg.Load().Updated(next)
-	// Only these three can fail, and only the last changes anything.
+	// Only these four can fail, and only the last changes anything.
+	if err := n.pool.Vet(cfg.Pool); err != nil {
+		return nil, err
+	}
 	fit, err := listener.ClientsThatFit(cfg.Pool.MostBackends())
 	if err != nil {
 		return nil, err
