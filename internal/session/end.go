@@ -86,16 +86,19 @@ func (s *session) part(cause error, stay time.Duration) error {
 		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
 	s.client.Raw.SetReadDeadline(time.Now().Add(stay))
-	for {
+	for begun := false; ; {
 		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err
 		}
 		if s.out = s.out[:0]; errors.Is(cause, errClientLeft) {
 			break
 		}
-		if typ, body, err := s.in.Next(); err != nil || !errors.Is(cause, errTold) || !s.answerAftermath(typ, body) {
+		typ, body, err := s.in.Next()
+		// A cursor of postgres.js 3 sends a Sync too many for an error, and would take the answer for its next statement's success.
+		if err != nil || !errors.Is(cause, errTold) || typ == wire.MsgSync && !begun || !s.answerAftermath(typ, body) {
 			break
 		}
+		begun = typ != wire.MsgSync && typ != wire.MsgQuery
 	}
 	s.client.Raw.SetDeadline(time.Now().Add(parting))
 	return nil

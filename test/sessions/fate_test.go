@@ -180,6 +180,19 @@ func TestEndingSessionConfirmsOnlyAPlainRollback(t *testing.T) {
 	})
 }
 
+// A cursor of postgres.js 3 sends such a Sync, and would take ReadyForQuery for the success of its next statement.
+func TestBareSyncAfterALossGetsNoAnswer(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "BEGIN; TABLE t")
+		cutReplies(r, "doomed", 'C', faultlink.Nothing)
+		expectEnding(t, c.Query("SELECT 'doomed'"), "08006", "E")
+		if replies := c.Do(harness.Step{harness.Sync()}); len(replies) != 1 || !replies.Broken() {
+			t.Errorf("want only the close, got:\n%v", replies)
+		}
+	})
+}
+
 func TestNothingRunsBehindARefusalInTheWrongPlace(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
 		const insert = "P - INSERT INTO t (v) VALUES ('behind') | B | E | S"
