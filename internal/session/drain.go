@@ -36,7 +36,9 @@ func (s *session) seeOff() error {
 		return err
 	}
 	s.setState(Idle)
-	readBy, told, begun, status := s.readBy, false, false, byte(wire.TxIdle)
+	readBy, status := s.readBy, byte(wire.TxIdle)
+	var told, silent bool
+	var begun, failed bool // of the present request
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
 		if err == nil && !begun && s.opensBlock(typ, body) {
@@ -51,11 +53,17 @@ func (s *session) seeOff() error {
 			return errClientLeft
 		case !told && !begun && s.answerAftermath(typ, body):
 			until = later(until, time.Now().Add(parting))
-		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall:
-			// Without ReadyForQuery, libpq reads on and reports only the close.
-			s.out, told, until = wire.AppendReadyForQuery(errShutdown().Append(s.out), status), true, readBy
-		case typ == wire.MsgFlush:
-			s.out, told, until = errShutdown().Append(s.out), true, readBy
+		case silent, typ == wire.MsgSync && !begun: // an error for that Sync wedges psycopg, and a plain answer misleads postgres.js 3
+			silent = true
+		case typ == wire.MsgFlush && !begun:
+		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall, typ == wire.MsgFlush:
+			if !failed {
+				s.out = errShutdown().Append(s.out)
+			}
+			told, until, failed = true, readBy, true
+			if typ != wire.MsgFlush { // without ReadyForQuery, libpq reads on and reports only the close
+				s.out, begun, failed = wire.AppendReadyForQuery(s.out, status), false, false
+			}
 		default: // the end of its request is on the way
 			until, begun = later(until, time.Now().Add(parting)), true
 		}

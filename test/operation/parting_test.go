@@ -51,6 +51,27 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 	}
 }
 
+// psycopg loses count of its results at an error for a Sync, and stays in pipeline mode for good.
+func TestDrainRefusesEachRequestOnceAndNoBareSync(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "--drain-timeout", "1h")
+	idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
+	client.MustQuery(t, "SELECT repeat('x', 8000000)") // so that the node stays
+	s.terminate(t)
+	wantMentions(t, idle.Next(), "57P01")
+
+	flushed := harness.Step{harness.Parse("", insertEvent), harness.Flush(), harness.Bind(""), harness.Execute(0), harness.Flush(), harness.Sync()}
+	for _, request := range []harness.Step{flushed, harness.Extended(insertEvent)} {
+		if replies := client.Do(request); len(replies) != 2 || replies.Code() != "57P01" || replies[1] != "ReadyForQuery I" {
+			t.Fatalf("want 57P01 and ReadyForQuery, got:\n%v", replies)
+		}
+	}
+	harness.Must(t, client.Send(harness.Step{harness.Sync(), &pgproto3.Query{String: insertEvent}, &pgproto3.Terminate{}}))
+	if reply := (harness.Transcript{client.Next()}); !reply.Broken() {
+		t.Errorf("want only the close, got %v", reply)
+	}
+}
+
 // The client is behind with a reply that fits in the node's socket, and sends more when its session has long ended.
 func TestEndOfASessionDiscardsNoReply(t *testing.T) {
 	t.Parallel()
