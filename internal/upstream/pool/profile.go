@@ -77,8 +77,8 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 	p.unlock()
 
 	profile, err := p.profiles.Get(ctx, key)
-	if err == nil && startup != login.Startup {
-		p.reserve(ctx, login)
+	if err == nil {
+		p.reserve(ctx, login, startup != login.Startup)
 	}
 	if err != nil || rename == nil {
 		return profile, err
@@ -94,10 +94,12 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 }
 
 // reserve opens a backend with all of a client's parameters while its password still works, unless half the budget is taken.
-func (p *Pool) reserve(ctx context.Context, login backend.Login) {
+// One may be missing since the profile was read without its custom settings, or since all about its login was cached.
+func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool) {
 	p.mu.Lock()
 	g := p.group(login)
-	if !g.checked || g.refusal != nil || 2*(len(p.slots)+p.waiting(Lookup)) >= p.budget.size ||
+	bare := g.members.Len() > 0 && !g.secret.IsZero() && !g.has(func(s *slot) bool { return s.state != closing && s.state != lingering })
+	if !bare && (!hasCustoms || !g.checked) || g.refusal != nil || 2*(len(p.slots)+p.waiting(Lookup)) >= p.budget.size ||
 		g.has(func(s *slot) bool {
 			return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
 		}) {
@@ -105,8 +107,13 @@ func (p *Pool) reserve(ctx context.Context, login backend.Login) {
 		return
 	}
 	q := g.queue(use{class: Lookup, kind: backend.Internal, defaults: login.Defaults, startup: login.Startup})
-	if lease, err := p.wait(ctx, &request{queue: q, fresh: true, gentle: true, secret: g.secret, arrived: time.Now()}); err == nil {
-		lease.Release()
+	lease, err := p.wait(ctx, &request{queue: q, fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
+	if err != nil {
+		return
+	}
+	trusted := lease.Conn.Method == backend.Trust
+	if lease.Release(); trusted { // now, while the password is still the client's
+		p.judgeGap(g)
 	}
 }
 
