@@ -47,7 +47,12 @@ func (d *Defaults) Same(other *Defaults) bool {
 
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
 func (d *Defaults) SameLogin(other *Defaults) bool {
-	return d.role == other.role && d.database == other.database && (d.system == other.system || d.system == "" || other.system == "")
+	return d.role == other.role && d.database == other.database && d.SameCluster(other)
+}
+
+// SameCluster reports whether the two are not known to be of different clusters.
+func (d *Defaults) SameCluster(other *Defaults) bool {
+	return d.system == other.system || d.system == "" || other.system == ""
 }
 
 // Identity is a map key that is equal only for defaults of the SameLogin.

@@ -112,6 +112,9 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.reloads.Add(1)
 		p.dropAbandoned()
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })
+		for _, other := range p.groups {
+			p.evict(other, func(m *member) bool { return m.defaults != nil && !m.defaults.SameCluster(conn.Defaults) })
+		}
 	}
 	if conn.Method != backend.Trust {
 		p.learnSecret(d)
