@@ -23,11 +23,8 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |
 | `wrong-custom-setting-misses-a-reload-after-set-local` | `probeSettings` cannot tell a custom setting's default from a `SET`, and carries it as the client's own value |
-| `wrong-default-that-comes-and-goes-stays-in-a-backend` | `dial.raced` compares only the catalog's values before and after the login |
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
 | `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
-| `wrong-new-password-login-ends-older-clients-on-a-full-node` | Caused by [a fix](purge-fell-between-two-backends.md), which stays since the old bug let an intruder stay. The trial login takes the place of the role's only backend |
 | `hang-prepared-merge-that-cannot-insert-waits-for-an-absent-standby` | [The fix](merge-without-insert-waited.md) searches the text for the word, and an Execute has no text at hand |
 | `hang-many-notices-at-commit-take-a-minute` | Each notice is put ahead of the tag, which is searched for from the start. [A fix](tag-preceded-a-failed-commit.md) made that slower, and stays since the old bug showed a success ahead of a failed commit |
-| `hang-pause-waits-for-a-lock-holder-behind-a-fence` | Caused by [a fix](fence-missed-idle-and-pinned-backends.md), which stays since the old bug lost rows. A fence holds even a client whom the pause would excuse |
 | `wrong-bind-at-a-locked-table-gets-a-position` | The statement is parsed anew in each lease, and the error is that Parse's. `TestLockTimeoutAtATableIsTheServers` leaves that field out for a Bind |
