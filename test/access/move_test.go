@@ -2,6 +2,7 @@ package access
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgcarpool/internal/testkit/localpg"
@@ -21,5 +22,28 @@ func TestMoveToAnotherClusterEndsIdleClients(t *testing.T) {
 		}
 		proxy.AwaitReady(t)
 		expect(t, "a new client", value(next.app.Via(proxy.Addr).Dial(t), insert), "app")
+	})
+}
+
+// The node has opened no backend of its own since the change, so it has not met a refusal of the old password.
+func TestFailoverIsFollowedWithAReloadedPassword(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.exec(t, "CREATE ROLE carpool SUPERUSER LOGIN PASSWORD 'old'")
+		file := writeFile(t, "password", "old\n")
+		link, _ := startRelay(t, s)
+		link.SetTarget(harness.FreeAddr(t))
+		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, link.Addr()), "postgres@", "carpool@", 1), "--upstream-password-file", file)
+		s.exec(t, "ALTER ROLE carpool PASSWORD 'new'")
+		standby := startStandby(t, s)
+		link.SetTarget(standby.Addr)
+		writeFile(t, file, "new\n")
+		proxy.Signal(t, syscall.SIGHUP)
+		proxy.AwaitLog(t, "reloaded")
+
+		harness.Must(t, s.Crash())
+		awaitUnready(t, proxy)
+		harness.Must(t, standby.Promote(t.Context()))
+		proxy.AwaitReady(t)
+		expect(t, "the host in use", value(s.app.Via(proxy.Addr).Dial(t), where), standby.Addr)
 	})
 }

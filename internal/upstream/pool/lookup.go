@@ -74,7 +74,8 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backe
 }
 
 // acquireOwn leases a backend of the proxy's own login. If the secret in use
-// has stopped working, the configured one may have been reloaded since.
+// has stopped working, the configured one may have been reloaded since. While the primary
+// is down, its successor's refusal looks like no answer, so then both are tried in turn.
 func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 	own := p.Own()
 	if fresh {
@@ -83,7 +84,7 @@ func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 		inUse.Secret = p.groupFor(own, backend.Own).secret
 		p.unlock()
 		lease, err := p.acquireFresh(ctx, inUse, backend.Own, request{})
-		if !isRefusal(err) || inUse == own {
+		if !isRefusal(err) && !wire.HasCode(err, codeUnavailable) || inUse == own {
 			return lease, err
 		}
 	} else if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, own, backend.Settings{}); !isRefusal(err) {
