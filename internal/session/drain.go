@@ -37,13 +37,17 @@ func (s *session) seeOff() error {
 	}
 	s.setState(Idle)
 	readBy, status := s.readBy, byte(wire.TxIdle)
-	var told, silent bool
+	var told, silent, waiting bool
 	var begun, failed bool // of the present request
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
 		if err == nil && !begun && s.opensBlock(typ, body) {
 			status = wire.TxFailed
 		}
+		if waiting && s.socket.Undelivered() == 0 { // it has read its refusal, and goes on until it sees the close
+			readBy, until = time.Now(), time.Now()
+		}
+		waiting = false
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) && told:
 			return errSeenOff
@@ -63,6 +67,7 @@ func (s *session) seeOff() error {
 			told, until, failed = true, readBy, true
 			if typ != wire.MsgFlush { // without ReadyForQuery, libpq reads on and reports only the close
 				s.out, begun, failed = wire.AppendReadyForQuery(s.out, status), false, false
+				waiting = len(s.in.Buffered()) == 0
 			}
 		default: // the end of its request is on the way
 			until, begun = later(until, time.Now().Add(parting)), true

@@ -33,9 +33,12 @@ func (s *session) end(cause error) {
 	owed := len(s.out) > 0 || s.socket.Undelivered() > 0 // a goodbye alone is not worth waiting for
 	stay := parting
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
-		// A client that is behind may drop its last reply for the close. That matters only if it has committed something.
-		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle && time.Since(s.readBy) > unaskedParting) {
-			stay = unaskedParting
+		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle) {
+			// A client that is behind may drop its last reply for the close. That matters only if it has committed something.
+			if stay = unaskedParting; state == Idle && time.Since(s.readBy) <= unaskedParting {
+				s.client.Raw.SetReadDeadline(time.Now().Add(parting))
+				_, _, _ = s.in.Next() // the goodbye then answers it
+			}
 		}
 		s.out = withSeverity(e, "FATAL").Append(s.out)
 	}

@@ -53,22 +53,40 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 
 // psycopg loses count of its results at an error for a Sync, and stays in pipeline mode for good.
 func TestDrainRefusesEachRequestOnceAndNoBareSync(t *testing.T) {
+	client := drainAfterWideReply(t)
+	wantDrainsRefusal(t, client.Do(harness.Step{harness.Parse("", insertEvent), harness.Flush(), harness.Bind(""), harness.Execute(0), harness.Flush(), harness.Sync()}))
+	wantOnlyTheClose(t, client.Do(harness.Step{harness.Sync()}))
+}
+
+// Many drivers use a connection until it is closed, whatever errors it gives.
+func TestDrainClosesOnAClientThatGoesOnAfterItsRefusal(t *testing.T) {
+	client := drainAfterWideReply(t)
+	wantDrainsRefusal(t, client.Query(insertEvent))
+	wantDrainsRefusal(t, client.Do(harness.Extended(insertEvent)))
+	wantOnlyTheClose(t, client.Query(insertEvent))
+}
+
+func drainAfterWideReply(t *testing.T) *harness.Client {
 	t.Parallel()
 	s := newSite(t, "--drain-timeout", "1h")
 	idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
-	client.MustQuery(t, "SELECT repeat('x', 8000000)") // so that the node stays
+	client.MustQuery(t, "SELECT repeat('x', 8000000)")
 	s.terminate(t)
 	wantMentions(t, idle.Next(), "57P01")
+	return client
+}
 
-	flushed := harness.Step{harness.Parse("", insertEvent), harness.Flush(), harness.Bind(""), harness.Execute(0), harness.Flush(), harness.Sync()}
-	for _, request := range []harness.Step{flushed, harness.Extended(insertEvent)} {
-		if replies := client.Do(request); len(replies) != 2 || replies.Code() != "57P01" || replies[1] != "ReadyForQuery I" {
-			t.Fatalf("want 57P01 and ReadyForQuery, got:\n%v", replies)
-		}
+func wantDrainsRefusal(t *testing.T, replies harness.Transcript) {
+	t.Helper()
+	if len(replies) != 2 || replies.Code() != "57P01" || replies[1] != "ReadyForQuery I" {
+		t.Fatalf("want 57P01 and ReadyForQuery, got:\n%v", replies)
 	}
-	harness.Must(t, client.Send(harness.Step{harness.Sync(), &pgproto3.Query{String: insertEvent}, &pgproto3.Terminate{}}))
-	if reply := (harness.Transcript{client.Next()}); !reply.Broken() {
-		t.Errorf("want only the close, got %v", reply)
+}
+
+func wantOnlyTheClose(t *testing.T, replies harness.Transcript) {
+	t.Helper()
+	if len(replies) != 1 || !replies.Broken() {
+		t.Errorf("want only the close, got:\n%v", replies)
 	}
 }
 
@@ -100,10 +118,22 @@ func TestEndOfASessionDiscardsNoReply(t *testing.T) {
 
 // A driver takes the connection for open until it is closed. One prompt close is enough, since a busy machine only delays it.
 func TestUnaskedGoodbyeIsFollowedByTheClose(t *testing.T) {
+	wantCloseBehindGoodbye(t, func(node harness.Target) *harness.Client { return node.With("idle_session_timeout", "200ms").Dial(t) })
+}
+
+func TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose(t *testing.T) {
+	wantCloseBehindGoodbye(t, func(node harness.Target) *harness.Client {
+		client := node.Dial(t)
+		client.MustQuery(t, "SET idle_session_timeout = '200ms'; SELECT repeat('x', 1000000)")
+		return client
+	})
+}
+
+func wantCloseBehindGoodbye(t *testing.T, connect func(harness.Target) *harness.Client) {
 	t.Parallel()
 	s := newSite(t)
 	harness.Eventually(t, "a close right behind the goodbye", func() bool {
-		client := s.proxied.With("idle_session_timeout", "200ms").Dial(t)
+		client := connect(s.proxied)
 		wantMentions(t, client.Next(), "57P05")
 		told := time.Now()
 		return harness.Transcript{client.Next()}.Broken() && time.Since(told) < 500*time.Millisecond
