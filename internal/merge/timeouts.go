@@ -32,16 +32,31 @@ func (c *Client) prolong() bool {
 		return false
 	}
 	spent := c.engine.now() - w.began
-	if _, ofTransaction := c.timeouts.first(); ofTransaction || !row.waitsAtCommit() {
+	if row.atParent {
+		if at := row.shape.table.parents.overtaken(row); at != 0 {
+			restart(&c.timeouts.statement, c.request.StatementTimeout, at-w.began)
+			restart(&c.timeouts.transaction, c.request.TransactionTimeout, at-w.began)
+		}
+	}
+	if c.timeouts.statement > 0 && row.waitsAtCommit() { // it is not lifted, since the next wait may be for the row's own key
+		c.timeouts.statement = max(c.timeouts.statement, spent+max(spent, leastAtCommit))
+	}
+	timeout, _ := c.timeouts.first()
+	if timeout <= spent {
 		return false
 	}
-	c.timeouts.statement = spent + max(spent, leastAtCommit) // and is not lifted, since the next wait may be for its own key
-	w.timeout, _ = c.timeouts.first()
-	row.deadline, row.excused = w.began+w.timeout, true
+	w.timeout, row.deadline, row.excused, row.longTurns = timeout, w.began+timeout, true, row.turns.long
 	w.limit(w.limitAt)
 	if stop := w.interrupted(); stop != nil {
 		c.result.Outcome, c.result.Err = stop.Outcome, stop.Err
 		return false
 	}
 	return true
+}
+
+// restart has a timeout of the given length, if there is one, count from a later time.
+func restart(timeout *time.Duration, length, from time.Duration) {
+	if length > 0 {
+		*timeout = max(*timeout, from+length)
+	}
 }

@@ -5,7 +5,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | Test | Cause |
 |---|---|
 | `wrong-duplicate-behind-a-locked-parent-times-out` | Caused by [a fix](crowd-was-tried-row-by-row.md), which stays since the old bug stored rows after their timeout and timed out free ones. A child of a locked parent waits untried, though the server tests keys first |
-| `wrong-children-of-a-busy-parent-time-out` | Only a row that stands in the server's queue gets in between two holders, and few have a backend at a time. A fix would queue them together, as one flush |
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely. A model's fault campaign found it, as `wrong-select-refused-in-an-outage-ends-pipelining-session` |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
