@@ -95,7 +95,9 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	if o.edited != nil {
 		body = carry.EditPosition(body, o.edited.Origin)
 	}
-	if o.copies != nil {
+	if o.copies != nil && (e.Code == wire.CodeLockTimeout || e.Code == wire.CodeDeadlock) { // a server that keeps the statement locks its tables without parsing
+		body = carry.EditPosition(body, func(int) int { return 0 })
+	} else if o.copies != nil {
 		body = carry.EditPosition(body, func(position int) int { return position + o.copies.Offset })
 	}
 	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)

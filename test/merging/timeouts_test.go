@@ -153,3 +153,28 @@ func TestStatementTimeoutSparesAWaitForADeferredKey(t *testing.T) {
 		})
 	})
 }
+
+// The node parses such a statement again in each lease, and the server's error for that would have a position.
+// It is not compared with a direct client's, which has one too after DDL in any database.
+func TestLockTimeoutOfAPreparedStatementHasNoPosition(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
+		const insert = "INSERT INTO t SELECT generate_series(1, 2)"
+		client := s.proxied().Dial(t)
+		client.Do(harness.Step{harness.Parse("s", insert), harness.Sync()})
+		client.MustQuery(t, "PREPARE p AS "+insert)
+		client.MustQuery(t, "SET lock_timeout = 100")
+		s.hold("LOCK t")
+		for _, c := range []struct {
+			step   harness.Step
+			parses bool
+		}{
+			{harness.Step{harness.Bind("s"), harness.Execute(0), harness.Sync()}, false},
+			{harness.Query("EXECUTE p"), false},
+			{harness.Extended(insert), true},
+		} {
+			if replies := client.Do(c.step); replies.Code() != "55P03" || strings.Contains(fmt.Sprint(replies), "Position") != c.parses {
+				t.Errorf("want a lock timeout, with a position only for a Parse, got:\n%v", replies)
+			}
+		}
+	})
+}

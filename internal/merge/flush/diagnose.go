@@ -18,7 +18,6 @@ const (
 	codeCheck              = "23514"
 	codeExclusion          = "23P01"
 	codeTransactionTimeout = "25P04"
-	codeDeadlock           = "40P01"
 	codeOutOfMemory        = "53200" // a smaller batch may fit
 )
 
@@ -44,7 +43,9 @@ func abortsCommit(e *wire.Error) bool {
 	return e.Code == wire.CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
 }
 
-func isLockWait(e *wire.Error) bool { return e.Code == wire.CodeLockTimeout || e.Code == codeDeadlock }
+func isLockWait(e *wire.Error) bool {
+	return e.Code == wire.CodeLockTimeout || e.Code == wire.CodeDeadlock
+}
 
 // endsWait reports whether err is a timeout or a cancel.
 func endsWait(err error) bool {

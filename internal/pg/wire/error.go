@@ -79,6 +79,7 @@ func Refusal(err error) (*Error, bool) {
 const (
 	CodeCancelled   = "57014" // by a cancel request or the statement timeout
 	CodeLockTimeout = "55P03"
+	CodeDeadlock    = "40P01"
 )
 
 // HasCode reports whether err holds an Error with that SQLSTATE.
