@@ -32,6 +32,9 @@ func (c *Client) prolong() bool {
 		return false
 	}
 	spent := c.engine.now() - w.began
+	if paused := c.engine.server.lastPaused(); !paused.IsZero() { // a statement that a pause holds has begun no transaction
+		restart(&c.timeouts.transaction, c.request.TransactionTimeout, paused.Sub(c.engine.began)-w.began)
+	}
 	if row.atParent {
 		if at := row.shape.table.parents.overtaken(row); at != 0 {
 			restart(&c.timeouts.statement, c.request.StatementTimeout, at-w.began)
