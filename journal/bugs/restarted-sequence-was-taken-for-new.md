@@ -14,3 +14,4 @@ Case: `wrong-restarted-sequence-loses-its-last-values`. Found by a model that re
 
 **Left.** That query needs `SELECT` on the sequence, which an insert does not. The case now uses a role without it. Drawing once to find out would waste the first ID of every new table,
 and running rows alone until the first draw would split every new table's first batch.
+On PostgreSQL 18, `pg_get_sequence_data` and `pg_sequences` were tried too, and give such a role NULL.
