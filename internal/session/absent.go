@@ -3,7 +3,6 @@ package session
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"pgcarpool/internal/session/hint"
 )
@@ -23,7 +22,7 @@ func (s *session) readAbsent() error {
 	if l.absent.read != 0 && now-l.absent.read < hint.MaxAge && l.absent.among == len(s.catalog.Customs()) {
 		return nil
 	}
-	_ = s.survey(func() error { return s.catalog.Survey(s.askCatalog, 0) }) // the names that are known must do
+	_ = s.catalog.Survey(s.askCatalog, 0) // the names that are known must do
 	customs := s.catalog.Customs()
 	l.absent = absence{among: len(customs), read: now}
 	if list := strings.Join(customs, " "); list != "" {
@@ -43,12 +42,9 @@ func (s *session) loadedLibrary() bool {
 	return len(rows) > 0
 }
 
-// survey runs a survey of the catalog, unless that is closed to the role.
-func (s *session) survey(run func() error) error {
-	if time.Since(s.forbidden) < forbiddenFor {
-		return nil
-	}
-	if err := run(); !isRefusal(err) || asServerError(err).Class() != "42" {
+// unlessForbidden returns the error of a survey, unless that has failed for want of a right.
+func unlessForbidden(err error) error {
+	if !isRefusal(err) || asServerError(err).Class() != "42" {
 		return err
 	}
 	return nil

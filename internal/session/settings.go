@@ -288,7 +288,7 @@ func (s *session) probeAllSettings() error {
 	l, before := s.link, s.settings
 	state := classify.State{Effects: classify.AnySetting}
 	state.Add(&l.reach.State)
-	if err := s.survey(func() error { return s.catalog.Resurvey(s.askCatalog, &l.signs) }); err != nil {
+	if err := unlessForbidden(s.catalog.Resurvey(s.askCatalog, &l.signs)); err != nil {
 		return err
 	}
 	state.Add(&classify.State{Guesses: s.catalog.Customs()})

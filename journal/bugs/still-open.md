@@ -15,7 +15,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-certificate-that-libpq-takes-is-refused` | Go's crypto/tls and crypto/x509 refuse them. 0.1.0 did too, and its manual did not say so |
 | `wrong-replication-connection-exceeds-max-backends` | Caused by [a fix](standby-could-not-return-to-a-full-node.md), which stays since the old bug stopped all commits. No place is kept for a standby that has left |
 | `wrong-statement-timestamp-is-later-than-now` | The node begins the transaction by an earlier message: a `BEGIN` on a replication connection, and the Parse of a [converted query](skip-went-unseen.md) |
-| `loss-setting-is-lost-when-the-catalog-is-closed` | Definitions are read under the client's role, and one denied table fails the whole look-up. Nothing else names the setting. 0.1.0 kept it |
 | `wrong-lastval-for-many-rows-runs-into-the-timeout` | Caused by [a fix](lastval-missed-a-new-default.md), which stays since the old bug stored wrong IDs. Each call runs a query |
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |

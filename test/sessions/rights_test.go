@@ -55,6 +55,34 @@ func TestHardenedCatalog(t *testing.T) {
 	}
 }
 
+// Nothing but a definition names these settings before they are made.
+func TestClosedCatalogLosesNoSettingOfAFunction(t *testing.T) {
+	t.Parallel()
+	script := lines(
+		"outside CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int)",
+		"outside CREATE FUNCTION novel() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.novel', 'mine', false)$$",
+		"SELECT novel()", "b: SELECT current_setting('app.' || 'novel', true)", "SHOW app.novel",
+		"outside CREATE OR REPLACE FUNCTION novel() RETURNS text RETURN set_config('app.newer', 'mine', false)",
+		"SELECT novel()", "SHOW app.newer",
+		"outside CREATE FUNCTION counted() RETURNS bigint RETURN (SELECT count(*) FROM keyless)",
+		"c: BEGIN", "c: LOCK keyless",
+		"outside CREATE OR REPLACE FUNCTION novel() RETURNS text LANGUAGE plpgsql AS $$BEGIN SET app.newest = 'mine'; RETURN ''; END$$",
+		"SELECT novel()", "SHOW app.newest", "pins 0")
+	for name, sql := range map[string]string{
+		"pg_cast":    "REVOKE ALL ON pg_cast FROM PUBLIC",
+		"pg_trigger": "REVOKE ALL ON pg_trigger FROM PUBLIC",
+		"pg_proc":    "REVOKE ALL ON pg_proc FROM PUBLIC",
+		"all":        "REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM PUBLIC; GRANT SELECT ON pg_db_role_setting, pg_depend, pg_sequence TO PUBLIC",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+				playMerged(t, hardenedStage(sql), pg, script, true)
+			})
+		})
+	}
+}
+
 func TestLoginNamesAMissingRight(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {

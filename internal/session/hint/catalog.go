@@ -37,7 +37,7 @@ type Catalog struct {
 
 	recoveries atomic.Uint64 // of the server, when the objects were read
 
-	surveyed atomic.Pointer[survey] // the latest
+	surveyed sync.Map // the latest survey for each answer to rightsSQL
 	declared atomic.Pointer[declarations]
 
 	mu      sync.RWMutex
@@ -100,7 +100,7 @@ func (c *Catalog) Recovered(times uint64) {
 	defer c.mu.Unlock()
 	if c.recoveries.Load() < times {
 		c.objects = nil
-		c.surveyed.Store(nil)
+		c.surveyed.Clear()
 		c.declared.Store(nil)
 		c.recoveries.Store(times)
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
@@ -16,6 +17,56 @@ import (
 
 //go:embed customs.sql
 var customsSQL string
+
+// sources are the parts of customsSQL, each with the table that it reads. One that is closed to the role is left out.
+var sources = []struct{ table, sql string }{
+	{"pg_proc", `SELECT oid, xmin, concat(prosrc, ' SET ' || array_to_string(proconfig, ' SET ')), concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384`},
+	{"pg_trigger", `SELECT oid, xmin, encode(tgargs, 'escape'), tgqual::text FROM pg_trigger WHERE oid >= 16384 AND NOT tgisinternal`},
+	{"pg_rewrite", `SELECT oid, xmin, '', concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384`},
+	{"pg_policy", `SELECT oid, xmin, '', concat(polqual, polwithcheck) FROM pg_policy WHERE oid >= 16384`},
+	{"pg_attrdef", `SELECT oid, xmin, '', adbin::text FROM pg_attrdef WHERE oid >= 16384`},
+	{"pg_constraint", `SELECT oid, xmin, '', conbin::text FROM pg_constraint WHERE oid >= 16384 AND contype = 'c'`},
+}
+
+// printedSQL stands in for pg_proc. Replacing a function renews its rows in pg_depend, which every role may read.
+// A parsed body that uses a table is not printed, since that waits for the table's lock.
+const printedSQL = `SELECT objid, xmin, CASE WHEN (pg_identify_object(classid, objid, 0)).type <> 'aggregate'
+  AND NOT EXISTS (SELECT FROM pg_depend t WHERE t.classid = f.classid AND t.objid = f.objid AND t.refclassid = 'pg_class'::regclass OFFSET 0)
+  THEN pg_get_functiondef(objid) END, ''
+FROM pg_depend f WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND refclassid = 'pg_namespace'::regclass`
+
+// rightsSQL names the tables of $1 that are closed to the role, and the function that it would then need and may not call.
+const rightsSQL = `SELECT t FROM string_to_table($1, ' ') t WHERE NOT has_table_privilege(t, 'SELECT')
+UNION ALL SELECT 'pg_get_functiondef' WHERE NOT has_table_privilege('pg_proc', 'SELECT') AND NOT has_function_privilege('pg_get_functiondef(oid)', 'EXECUTE')`
+
+// closedSources returns the answer to rightsSQL. A role that may not ask is taken to have all rights.
+func closedSources(ask Ask) ([]string, error) {
+	var tables []string
+	for _, source := range sources {
+		tables = append(tables, source.table)
+	}
+	rows, err := ask(rightsSQL, strings.Join(tables, " "))
+	if isLasting(err) {
+		return nil, nil
+	}
+	return slices.Concat(rows...), err
+}
+
+// surveySQL returns customsSQL for what is not closed, or "" if all is.
+func surveySQL(closed []string) string {
+	var parts []string
+	for _, source := range sources {
+		if !slices.Contains(closed, source.table) {
+			parts = append(parts, source.sql)
+		} else if source.table == "pg_proc" && !slices.Contains(closed, "pg_get_functiondef") {
+			parts = append(parts, printedSQL)
+		}
+	}
+	if parts == nil {
+		return ""
+	}
+	return strings.Replace(customsSQL, "{sources}", strings.Join(parts, "\nUNION ALL "), 1)
+}
 
 // survey tells when a database's definitions were last searched for custom settings.
 type survey struct {
@@ -58,19 +109,32 @@ func (c *Catalog) Resurvey(ask Ask, signs *Signs) error {
 	return c.Survey(ask, slices.Max(signs.latest[:]))
 }
 
-// Survey brings Customs up to date, unless that was done since a Moment and lately.
+// lastSurvey returns the latest survey by a role to which the same was closed.
+func (c *Catalog) lastSurvey(closed string) survey {
+	found, _ := c.surveyed.Load(closed)
+	last, _ := found.(survey)
+	return last
+}
+
+// Survey brings Customs up to date with all that the role may read, unless that was done since a Moment and lately.
 func (c *Catalog) Survey(ask Ask, since Moment) error {
-	last, now := cmp.Or(c.surveyed.Load(), new(survey)), Now()
-	if last.at > max(since, now-MaxAge) {
+	now := Now()
+	if since = max(since, now-MaxAge); c.lastSurvey("").at > since {
 		return nil
 	}
-	rows, err := ask(customsSQL, last.version)
+	closed, err := closedSources(ask)
+	key, sql := strings.Join(closed, " "), surveySQL(closed)
+	last := c.lastSurvey(key)
+	if err != nil || sql == "" || last.at > since {
+		return err
+	}
+	rows, err := ask(sql, last.version)
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	next := &survey{at: now}
+	next := survey{at: now}
 	for _, row := range rows {
 		switch what, text := row[0], row[1]; what {
 		case "version":
@@ -82,7 +146,7 @@ func (c *Catalog) Survey(ask Ask, since Moment) error {
 			c.customs.Guess([]byte(text))
 		}
 	}
-	c.surveyed.Store(next)
+	c.surveyed.Store(key, next)
 	return nil
 }
 

@@ -1,6 +1,6 @@
-"""A role may not read a table of definitions, such as `pg_cast`; a custom setting that only its function names is gone from the next transaction.
+"""A role may not read the table that holds a view, policy, default, check or trigger, such as `pg_rewrite`; a custom setting that only this names is gone from the next transaction.
 
-Control: it may read them all.
+So it is without `pg_proc`, for a function whose body is not a string and uses a table. Control: it may read them all.
 """
 
 from rig import CONTROL, main, same
@@ -8,13 +8,13 @@ from rig import CONTROL, main, same
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE ROLE app LOGIN", "CREATE FUNCTION enter() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN set_config('app.tenant', 'a', false); END$$")
+    server.sql("CREATE ROLE app LOGIN", "CREATE VIEW enter AS SELECT set_config('app.tenant', 'a', false); GRANT SELECT ON enter TO app")
     if not CONTROL:
-        server.sql("REVOKE SELECT ON pg_cast FROM PUBLIC")
+        server.sql("REVOKE SELECT ON pg_rewrite FROM PUBLIC")
     answers = []
     for end in server, site.proxy(server):
         client = end.wire(user="app")
-        client.must("SELECT enter()")
+        client.must("TABLE enter")
         answers.append(client.query("SELECT current_setting('app.tenant')").gist)
     same(*answers)
 
