@@ -201,6 +201,7 @@ func (s *session) probeSettings(f *classify.State) error {
 	for _, row := range rows {
 		next = s.applySetting(next, row, f)
 	}
+	next = s.withoutConfigured(next, f)
 	_, hasUser := next.Get(userSetting) // which unsets the role
 	if role, _ := next.Get(roleSetting); role == s.link.defaultRole && !hasUser {
 		next = next.Without(roleSetting)
@@ -213,6 +214,27 @@ func (s *session) probeSettings(f *classify.State) error {
 		s.noteUnreset()
 	}
 	return nil
+}
+
+// withoutConfigured drops the custom settings that f has set only locally, or has reset, and that have a value from the
+// server's configuration. Every backend has those, and as the client's own they would outrank the next reload.
+// An empty one stays, since it may be all that keeps the name from reading as NULL.
+func (s *session) withoutConfigured(settings backend.Settings, f *classify.State) backend.Settings {
+	var names []string
+	for name, value := range settings.All() {
+		if !backend.IsCustom(name) || value == "" || s.link.conn.StartedWith(name) || s.hasSet(name, f) {
+			continue
+		}
+		// A RESET of its name is among f.Settings too. Beside a RESET ALL, that entry is a SET, which mostly comes second.
+		if !slices.Contains(f.Settings, name) || slices.Contains(f.Defaults, classify.Default{Name: name}) {
+			names = append(names, name)
+		}
+	}
+	configured, _ := s.unlistedWhere(names, "pg_catalog.texteq(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))") // or they stay
+	for _, name := range configured {
+		settings = settings.Without(name)
+	}
+	return settings
 }
 
 // noteUnreset follows a RESET ALL. No reset removes a custom setting, but if the client has no others, and each has its
@@ -318,12 +340,16 @@ const codeUnchangeable = "55P02"
 
 // madeAmong returns those of some custom settings that the server does not list, and that the session has made.
 func (s *session) madeAmong(names []string) ([]string, error) {
+	return s.unlistedWhere(names, "pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true)")
+}
+
+// unlistedWhere returns those of some custom settings that the server does not list, and that meet a condition on their name n.
+func (s *session) unlistedWhere(names []string, condition string) ([]string, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
 	rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n
-WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n))
-  THEN pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true) END`)
+WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n)) THEN ` + condition + ` END`)
 	return slices.Concat(rows...), err
 }
 

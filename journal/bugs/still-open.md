@@ -18,7 +18,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-lastval-for-many-rows-runs-into-the-timeout` | Caused by [a fix](lastval-missed-a-new-default.md), which stays since the old bug stored wrong IDs. Each call runs a query |
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |
-| `wrong-custom-setting-misses-a-reload-after-set-local` | `probeSettings` cannot tell a custom setting's default from a `SET`, and carries it as the client's own value |
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
 | `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
 | `hang-prepared-merge-that-cannot-insert-waits-for-an-absent-standby` | [The fix](merge-without-insert-waited.md) searches the text for the word, and an Execute has no text at hand |

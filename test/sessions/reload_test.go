@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"fmt"
 	"testing"
 
 	"pgcarpool/internal/testkit/localpg"
@@ -41,6 +42,38 @@ func TestOwnTimeoutsOutlastAReload(t *testing.T) {
 			for _, c := range []pair{early, late, reset, plain} {
 				run(c, show, read, show)
 			}
+		}
+	})
+}
+
+// The server does not say where a custom setting's value comes from.
+func TestCustomSettingFollowsAReloadUnlessItIsSet(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install})
+		s := quietStage(t, pg)
+		reload := func(value string) {
+			pg.Admin().Exec(t, "SET app.release = ''", "ALTER SYSTEM SET app.release = '"+value+"'", "SELECT pg_reload_conf()")
+			harness.Eventually(t, "the reload", func() bool { return s.direct.Value(t, "SELECT concat(current_setting('app.release', true))") == value })
+		}
+		reload("old")
+		const show, local = "SHOW app.release", "BEGIN; SET LOCAL app.release = trial; COMMIT"
+		var clients []pair
+		for _, statements := range [][]string{
+			{local}, {local, local}, {"SELECT set_config('app.release', 'trial', true), run('SELECT 2')"},
+			{"SET app.release = mine", "RESET app.release"}, {"SET app.release = old", "RESET ALL"}, {"SET app.release = mine", "DISCARD ALL"},
+			{"SET app.release = old"}, {"SET app.release = old", local, "SELECT run('SELECT 2')"}, {"RESET ALL; SET app.release = old"},
+			{"SET app.release = ''"}, {"SET app.release = mine", "BEGIN; RESET ALL; ROLLBACK"}, {"SET app.release = old", "RESET work_mem"},
+		} {
+			c := s.connect(t, asIs)
+			for _, sql := range append(statements, show) {
+				s.same(t, sql, c.direct.Query(sql), c.proxied.Query(sql))
+			}
+			clients = append(clients, c)
+		}
+		reload("new")
+		for i, c := range clients {
+			s.same(t, fmt.Sprint("client ", i), c.direct.Query(show), c.proxied.Query(show))
 		}
 	})
 }

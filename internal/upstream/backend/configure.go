@@ -28,7 +28,7 @@ func (c *Conn) Adopt(s Settings) {
 func (c *Conn) noteCustom(s Settings) {
 	var added []Param
 	for name := range s.Outside(c.custom) {
-		if IsCustom(name) && !c.startedWith(name) {
+		if IsCustom(name) && !c.StartedWith(name) {
 			added = append(added, Param{Name: name})
 		}
 	}
@@ -37,7 +37,8 @@ func (c *Conn) noteCustom(s Settings) {
 	}
 }
 
-func (c *Conn) startedWith(name string) bool {
+// StartedWith reports whether c has a setting from its startup parameters, its role or its database.
+func (c *Conn) StartedWith(name string) bool {
 	_, given := c.Startup.Settings().Get(name)
 	_, isDefault := c.Defaults.set.Get(name)
 	return given || isDefault

@@ -1,6 +1,7 @@
-"""A custom setting has its value from the server's configuration; a client that has once overridden it with SET LOCAL never sees a reload's new value, and stores the old one.
+"""A custom setting is empty or absent in the server's configuration; a client that has once overridden it with `SET LOCAL` misses a value that a reload brings, and its rows store the empty one.
 
-So it is after SET and RESET, RESET ALL or DISCARD ALL. Control: the client has never set it.
+A client may also miss a reload after a SET that is rolled back, or follow one though it has SET the configured value, if a RESET came in the same
+transaction or was rolled back. Control: the client has never set it.
 """
 
 import time
@@ -9,7 +10,7 @@ from rig import CONTROL, main, same
 
 
 def case(site):
-    server = site.postgres(**{"app.release": "old"})
+    server = site.postgres(**{"app.release": ""})
     server.sql("CREATE TABLE history (n int, release text DEFAULT current_setting('app.release'))")
     clients = [target.wire() for target in (server, site.proxy(server))]
     for client in clients:
