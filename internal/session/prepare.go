@@ -8,6 +8,7 @@ import (
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // A lease begins with no statement and no plan on its backend. Each of the client's statements is parsed there, under
@@ -66,7 +67,7 @@ func (s *session) keepFrozen() {
 	atOnce, stop := context.WithCancel(s.ctx)
 	stop()
 	for _, st := range s.statements.Named {
-		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil && (had || s.m.pool.FewPins())
+		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil && (had || s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{}))
 		if st.Frozen {
 			s.holds |= carry.Frozen
 		}

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // save runs when the backend has no transaction open. It moves what the client's statements have left into the
@@ -178,7 +180,18 @@ func (s *session) collect(before hint.Moment) error {
 func (s *session) takeSparePin() bool {
 	atOnce, stop := context.WithCancel(s.ctx)
 	stop()
-	return s.lease.Count(atOnce) == nil && s.m.pool.FewPins()
+	few := func(server pool.ConnectionLimits) bool { return s.m.pool.FewPins(s.client.Login, server) }
+	return s.lease.Count(atOnce) == nil && few(pool.ConnectionLimits{}) && few(s.connectionLimits())
+}
+
+// connectionLimits returns none if the role may not read them.
+func (s *session) connectionLimits() (limits pool.ConnectionLimits) {
+	rows, _ := s.askCatalog("SELECT rolconnlimit, datconnlimit FROM pg_roles, pg_database WHERE rolname = SESSION_USER AND datname = current_database()")
+	for _, row := range rows {
+		limits.Role, _ = strconv.Atoi(row[0])
+		limits.Database, _ = strconv.Atoi(row[1])
+	}
+	return limits
 }
 
 func (s *session) probeHolds() error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"pgcarpool/internal/upstream/backend"
 )
 
 // pinWaiter is a lease that waits for room for a pin.
@@ -62,12 +64,22 @@ func (l *Lease) Unpin() {
 	}
 }
 
+// ConnectionLimits are the server's limits for a login's role and database. One that is not positive is none.
+type ConnectionLimits struct{ Role, Database int }
+
 // FewPins reports whether at most a quarter of the room for pins is taken, or one place if that leaves another.
-func (p *Pool) FewPins() bool {
+// That must hold for the node, and under each limit on the login's role or database.
+func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	room := p.budget.maxHeld()
-	return p.budget.pinned+p.budget.leased[Listen] <= max(room/4, min(1, room-1))
+	few := func(held, room int) bool { return held <= max(room/4, min(1, room-1)) }
+	under := func(held int, limits ...int) bool {
+		return !slices.ContainsFunc(limits, func(limit int) bool { return limit > 0 && !few(held, limit-1) })
+	}
+	role := p.count(func(s *slot) bool { return s.pinned && s.group.key.user == login.User })
+	database := p.count(func(s *slot) bool { return s.pinned && s.group.key.database == login.Database })
+	return few(p.budget.held(), p.budget.maxHeld()) &&
+		under(role, p.config.RoleBackends, server.Role) && under(database, p.config.DatabaseBackends, server.Database)
 }
 
 // tryPin reports whether the lease needs no further pin.
