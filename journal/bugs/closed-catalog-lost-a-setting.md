@@ -1,6 +1,6 @@
 # A role with a closed catalog lost a function's setting
 
-Case: `loss-setting-is-lost-when-the-catalog-is-closed`, now narrowed. Found by a model that checked the manual against the code.
+Case: `loss-setting-is-lost-when-the-catalog-is-closed`, now narrowed. Found by a model that tested a neighbouring fix, or checked the manual against the code.
 
 **How it showed.** `pg_cast` was revoked from `PUBLIC`. A function set `app.tenant`, and its caller's next transaction did not have it. 0.1.0 kept it, since it did not read that table.
 

@@ -24,7 +24,7 @@ follow, if only in the next literal. So `run('ANALYZE')` takes a spare pin.
 never used. But [that ended healthy sessions](plain-dynamic-sql-ended-sessions.md).
 
 **Still open.** A client that gets no pin loses a setting whose name the node has not met yet. So does one whose transaction also has a command in a literal,
-one whose definition has come and gone, and one whose role may not read definitions.
+one whose definition has come and gone, and one whose role [may not read the definition](closed-catalog-lost-a-setting.md).
 No function lists or even counts a session's custom settings, so only a pin for each such client is exact, and there are fewer backends than clients. Taking any free pin was built, and the first case passed. But with `max-backends` 10, twelve
 clients that ran `SELECT 1` from a table took all four pins, and another's `pg_advisory_lock` got 53300, so it was taken out. It would also only move the loss to the fifth client. `debug_print_parse` would show each command, but also writes it to the server's log.
 

@@ -1,6 +1,6 @@
 # A custom setting missed a reload after SET LOCAL or RESET
 
-Case: `wrong-custom-setting-misses-a-reload-after-set-local`, now narrowed. Found by a model testing settings.
+Case: `wrong-custom-setting-misses-a-reload-after-set-local`, now narrowed. Found by a model that tested a neighbouring fix, or checked the manual against the code.
 
 **How it showed.** `app.release` came from the server's configuration. A client that had once used `SET LOCAL` on it, or `SET` and a reset, kept the old value after a reload, and its rows stored that.
 

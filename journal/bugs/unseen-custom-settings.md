@@ -23,4 +23,8 @@ all dynamic SQL was rejected: a trigger with `EXECUTE` would cost a login for ea
 **Still open.** `loss-setting-made-by-a-definition-that-comes-and-goes`. No snapshot shows a definition that is made, used and dropped within its user's transaction. A custom setting that only it names
 cannot be asked for. A built-in one is looked for after any sign of DDL, but a cast or a domain's check gives none. Looking in every scrub would take half a millisecond, and still miss the custom ones.
 
+A spare pin was tried for each client whose scrub finds that a definition in its reach has changed, and the case passed. But a body that has come and gone looks just like one that was deployed again unchanged.
+Replacing `RETURN 1` by itself beside six clients left three pinned for good, out of 24 backends, where none had been. Their inserts would no longer merge, and
+[spare pins keep locks out](spare-pins-filled-a-limit.md). The fourth client would still lose its setting, so it was not kept.
+
 **Test.** The scripts on computed names, dynamic SQL, triggers and `dblink` in test/sessions/testdata/unmovable.txt, the last six of vanished.txt, and `TestAnEventTriggerComesAndGoes`.
