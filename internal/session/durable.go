@@ -179,7 +179,8 @@ func mayInsert(o *op) bool {
 func (l *link) innerInsert(o *op, verb []byte) deeds {
 	has := func(v classify.Verb) bool { return o.stmt != nil && o.stmt.Summary.Has(v) }
 	inserts := l.isLone() || has(classify.Insert)
-	if inserts && string(verb) == "SELECT" || (inserts || has(classify.Execute)) && l.reach.Effects.Has(classify.Skips) {
+	skips := l.reach.Effects.Has(classify.Skips) || string(verb) == "EXPLAIN" && l.reach.Effects.Has(classify.Merges)
+	if inserts && string(verb) == "SELECT" || (inserts || has(classify.Execute)) && skips {
 		return vouched
 	}
 	return 0

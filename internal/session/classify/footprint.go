@@ -37,6 +37,7 @@ const (
 	Relaxes                           // changes, if only for the transaction, what a commit waits for or whether it tells that it stopped
 	Precise                           // gives a setting a number with more digits than the server prints
 	Skips                             // may do nothing because a row is there already
+	Merges                            // has a MERGE that may insert
 	Relays                            // runs a command that does not begin with a literal where it is run
 	Spells                            // has a literal or a value that could be such a command
 )

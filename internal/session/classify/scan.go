@@ -305,10 +305,22 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		sc.execute()
 	case "atomic", "case", "end":
 		sc.nest(word)
-	case "begin", "then", "else", "loop":
+	case "then":
+		sc.mergeAction()
+		return sc.depth > 0
+	case "begin", "else", "loop":
 		return sc.depth > 0
 	}
 	return false
+}
+
+// mergeAction notes the INSERT of a MERGE, which skips the rows that are there. Only a client's own statement shows that in its tag.
+func (sc *scanner) mergeAction() {
+	if c := sc.cursor; c.take("insert") && !c.is("into") {
+		if sc.into().Effects |= Merges; sc.depth > 0 || sc.parens > 0 || !sc.head.startsQuery() {
+			sc.into().Effects |= Skips
+		}
+	}
 }
 
 // level returns the bit of the current depth of parentheses, or none if that is very deep.

@@ -11,6 +11,7 @@ import (
 var (
 	treeCall  = regexp.MustCompile(`:funcid (\d+) [^{}]*?:args `)
 	treeConst = regexp.MustCompile(`^\{CONST [^{}]*:constvalue \d+ \[ ([-\d ]*)\]`)
+	treeSkip  = regexp.MustCompile(`\{ONCONFLICTEXPR :action 1 |\{MERGEACTION [^{}]*:commandType 3 `) // the second is an INSERT
 )
 
 // callsIn returns SQL that calls the built-in functions that matter in a parsed definition. Their OIDs never change.
@@ -38,7 +39,7 @@ func callsIn(tree string) string {
 		}
 		calls = append(calls, call)
 	}
-	if strings.Contains(tree, "{ONCONFLICTEXPR :action 1 ") {
+	if treeSkip.MatchString(tree) {
 		calls = append(calls, "DO NOTHING")
 	}
 	return "SELECT " + strings.Join(calls, ", ")
