@@ -179,7 +179,9 @@ func (s *session) sendReplies() error {
 		return err
 	}
 	_, err := s.Write(s.out)
-	s.out = s.out[:0]
+	if s.out = s.out[:0]; s.link != nil {
+		s.link.noticed = 0
+	}
 	return err
 }
 

@@ -84,6 +84,8 @@ type inFlight struct {
 	inText []int // the statements of the Query before which the PREPARE of what they execute is added
 	named  int   // statements that the client has asked to prepare under a name
 
+	noticed int // where the last notice ends in session.out, so that no search for the last reply need go further back
+
 	parsing parsingState // how far session.parsing has kept up with them
 
 	lone        loneState

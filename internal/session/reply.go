@@ -278,13 +278,36 @@ func (s *session) notice(o *op, body []byte) {
 			l.answer.rows = append(l.answer.rows, []string{e.Message})
 		}
 	case o != nil && o.hidden && !o.notices:
-	case l.converted && len(trimReplies(s.out, wire.MsgCommandComplete)) < len(s.out): // a simple Query's tag follows its commit
-		before := trimReplies(s.out, wire.MsgCommandComplete)
-		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
-	case l.lone == loneQuery: // a simple Query describes its rows only once it has run
-		before := trimReplies(s.out, wire.MsgRowDescription)
-		s.out = slices.Insert(s.out, len(before), wire.Append(nil, wire.MsgNoticeResponse, body)...)
 	default:
-		s.out, l.completed = wire.Append(s.out, wire.MsgNoticeResponse, body), false
+		s.relayNotice(body)
 	}
+}
+
+// relayNotice puts a notice where a direct client would get it.
+func (s *session) relayNotice(body []byte) {
+	l, at := s.link, len(s.out)
+	if l.converted { // a simple Query's tag follows its commit
+		at = s.startOfLast(wire.MsgCommandComplete)
+	}
+	if at == len(s.out) && l.lone == loneQuery { // and it describes its rows only once it has run
+		at = s.startOfLast(wire.MsgRowDescription)
+	} else if at == len(s.out) {
+		l.completed = false
+	}
+	last := slices.Clone(s.out[at:])
+	s.out = wire.Append(s.out[:at], wire.MsgNoticeResponse, body)
+	l.noticed = len(s.out)
+	s.out = append(s.out, last...)
+}
+
+// startOfLast returns where the last of the unsent replies begins if it is of the given type, or else where it ends.
+func (s *session) startOfLast(typ byte) int {
+	for rest := s.out[s.link.noticed:]; len(rest) > 0; {
+		found, _, next, _ := wire.Cut(rest)
+		if len(next) == 0 && found == typ {
+			return len(s.out) - len(rest)
+		}
+		rest = next
+	}
+	return len(s.out)
 }

@@ -21,5 +21,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
 | `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
 | `hang-prepared-merge-that-cannot-insert-waits-for-an-absent-standby` | [The fix](merge-without-insert-waited.md) searches the text for the word, and an Execute has no text at hand |
-| `hang-many-notices-at-commit-take-a-minute` | Each notice is put ahead of the tag, which is searched for from the start. [A fix](tag-preceded-a-failed-commit.md) made that slower, and stays since the old bug showed a success ahead of a failed commit |
 | `hang-lost-commit-wedges-psycopg-executemany` | psycopg 3.2 mishandles any error at a Sync whose results it has fetched, also directly for a deferred constraint. Only a bare close avoids that, and would deny every other driver its 08007 |

@@ -1,0 +1,23 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// A commit may give any number of notices, so none may cost a search through those before it.
+func TestNoticeGoesAheadOfTheTagWithoutReadingEarlierOnes(t *testing.T) {
+	body := []byte("SNOTICE\x00Mchecked\x00\x00")
+	notice, tag := wire.Append(nil, wire.MsgNoticeResponse, body), wire.AppendCommandComplete(nil, "INSERT 0 1")
+	s := &session{link: new(link), scratch: new(scratch)}
+	s.out, s.link.converted = bytes.Clone(tag), true
+	s.notice(new(op), body)
+	copy(s.out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
+	s.notice(new(op), body)
+	if got, want := s.out[len(notice):], slices.Concat(notice, tag); !bytes.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
