@@ -80,6 +80,8 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	l := s.link
 	if l.converted { // a simple Query is not complete before its commit
 		s.out = trimReplies(s.out, wire.MsgCommandComplete)
+	} else if o.outrunsText() {
+		s.out = s.out[:s.startOfLast(wire.MsgCommandComplete)]
 	}
 	if l.lone == loneQuery { // and describes no rows of an insert if it has none
 		s.out = trimReplies(s.out, wire.MsgRowDescription)

@@ -267,6 +267,11 @@ func (s *session) completed(o *op) {
 	}
 }
 
+// outrunsText reports whether a Query has had its last tag early, since a statement of the session's own stands between that and the commit.
+func (o *op) outrunsText() bool {
+	return o != nil && o.swallows > 0 && o.done == o.stmt.Summary.Count
+}
+
 func (s *session) notice(o *op, body []byte) {
 	l := s.link
 	switch {
@@ -279,14 +284,14 @@ func (s *session) notice(o *op, body []byte) {
 		}
 	case o != nil && o.hidden && !o.notices:
 	default:
-		s.relayNotice(body)
+		s.relayNotice(o, body)
 	}
 }
 
 // relayNotice puts a notice where a direct client would get it.
-func (s *session) relayNotice(body []byte) {
+func (s *session) relayNotice(o *op, body []byte) {
 	l, at := s.link, len(s.out)
-	if l.converted { // a simple Query's tag follows its commit
+	if l.converted || o.outrunsText() { // a simple Query's tag follows its commit
 		at = s.startOfLast(wire.MsgCommandComplete)
 	}
 	if at == len(s.out) && l.lone == loneQuery { // and it describes its rows only once it has run

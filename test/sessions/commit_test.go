@@ -75,6 +75,14 @@ CREATE CONSTRAINT TRIGGER vet AFTER INSERT ON vetted INITIALLY DEFERRED FOR EACH
 			sql := "INSERT INTO vetted VALUES " + rest
 			s.same(t, sql, c.direct.Query(sql), c.proxied.Query(sql))
 		}
+		direct, proxied := s.direct.With("application_name", "named").Dial(t), s.proxied.With("application_name", "named").Dial(t)
+		for _, rest := range []string{
+			"(0); RESET ALL", "(1); RESET ALL", "(0); RESET application_name;", "(0); SET LOCAL application_name TO DEFAULT",
+			"(1); RESET ALL; SELECT 1 / 0", "(0); RESET ALL; RESET ALL", "(0); RESET ALL; SELECT 2",
+		} {
+			sql := "INSERT INTO vetted VALUES " + rest
+			s.same(t, sql, direct.Query(sql), proxied.Query(sql))
+		}
 	})
 }
 
