@@ -145,7 +145,7 @@ func (l *link) noteResult(o *op, tag []byte) {
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
 	case "INSERT 0 0", "MERGE 0": // the commit of the row that it met may not have waited, and its own will not either
-		if string(verb) == "INSERT" || mayInsert(o) {
+		if string(verb) == "INSERT" || l.mayInsert(o) {
 			l.open |= vouched
 			return
 		}
@@ -170,9 +170,9 @@ func (l *link) noteResult(o *op, tag []byte) {
 	}
 }
 
-// mayInsert reports whether a MERGE may have an INSERT clause. A COPY overwrites the text of its Query.
-func mayInsert(o *op) bool {
-	return o.stmt == nil || o.stmt.Summary.Has(classify.Execute, classify.Copy) || bytes.Contains(bytes.ToLower(o.stmt.SQL), []byte("insert"))
+// mayInsert reports whether a MERGE may have an INSERT clause. An EXECUTE may run one that a function has prepared.
+func (l *link) mayInsert(o *op) bool {
+	return l.reach.Effects.Has(classify.Merges) || l.reach.RunsUnseen() || o.stmt != nil && o.stmt.Summary.Has(classify.Execute)
 }
 
 // innerInsert returns what an INSERT in a statement's WITH may have done, since the tag does not tell.

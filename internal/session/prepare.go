@@ -272,6 +272,8 @@ func (s *session) forwardBind(body []byte) error {
 			return err
 		}
 		st.Bound = true
+	} else { // a function may have prepared it
+		l.reach.Effects |= classify.Merges
 	}
 	if err := s.provide(name, st); err != nil || s.skipping {
 		return err

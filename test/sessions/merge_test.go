@@ -39,3 +39,33 @@ func TestMergeThatShowsNoCountMakesTheRowThatItMetDurable(t *testing.T) {
 		db.Dial(t).MustQuery(t, "SELECT branch()")
 	})
 }
+
+func TestMergeWaitsForTheStandbyOnlyIfItMayInsert(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		db := s.proxied.With("synchronous_commit", "on")
+		const deleting = "MERGE INTO keyless USING (SELECT 1 inserted_at) s ON false WHEN MATCHED THEN DELETE"
+		for _, step := range []harness.Step{harness.Query(deleting), harness.Extended(deleting)} {
+			expectEnding(t, db.Dial(t).Do(step), "", "I")
+		}
+		const unseen = "DO $$ BEGIN EXECUTE 'PREPARE m AS " + skippingMerge + "'; END $$"
+		for _, skip := range []struct{ before, messages string }{
+			{"", "Q WITH w AS (SELECT) " + skippingMerge},
+			{"BEGIN; " + skippingMerge, "Q COMMIT"},
+			{"PREPARE m AS " + skippingMerge, "P - EXECUTE m | B | E | S"},
+			{"PREPARE m AS " + skippingMerge, "B m | E | S"},
+		} {
+			c := db.Dial(t)
+			c.MustQuery(t, skip.before)
+			expectWait(t, s, c, parseMessages(t, skip.messages), skip.before+" / "+skip.messages)
+			c.Close()
+		}
+		for _, messages := range []string{"Q EXECUTE m", "B m | E | S"} {
+			c := db.Dial(t)
+			c.MustQuery(t, "BEGIN; "+unseen+"; ROLLBACK")
+			expectWait(t, s, c, parseMessages(t, messages), unseen+" / "+messages)
+			c.Close()
+		}
+	})
+}
