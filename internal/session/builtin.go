@@ -69,8 +69,8 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 		return false, nil
 	}
 	// A client that prepares ahead may block its thread in the Parse that follows, while its other connections hold
-	// all backends. So it waits for its own at the BEGIN.
-	if summary.Opens && r.binds && !r.parses {
+	// all backends. So it waits for its own at the BEGIN. A named portal lasts as long as the transaction, so the server must have it.
+	if summary.Opens && r.binds && (!r.parses || len(s.bind.Portal) > 0) {
 		return false, nil
 	}
 	for i := range summary.Commands {

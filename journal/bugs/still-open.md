@@ -7,7 +7,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely. A model's fault campaign found it, as `wrong-select-refused-in-an-outage-ends-pipelining-session` |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
-| `wrong-portal-of-begin-is-gone-after-its-sync` | The proxy answers the `BEGIN` itself and later sends only its text, so the server never has that portal |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
 | `wrong-replication-commit-gets-08007-while-standby-is-away` | Its barrier runs as a look-up, whose time is bounded. Only a session's [runs again](commit-that-goes-on.md) |
 | `wrong-commit-amid-a-query-gets-08007-while-standby-is-away` | [No seal fits](commit-that-goes-on.md), so each such client holds one backend and needs a second, for which it waits only `backend-wait` |

@@ -131,3 +131,12 @@ func TestPausedBeginDoesNotKeepItsClientWaiting(t *testing.T) {
 		expectEnding(t, c.Query("ROLLBACK"), "", "I")
 	})
 }
+
+func TestNamedPortalOfABeginOutlastsItsSync(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c := s.connect(t, asIs)
+		for _, messages := range []string{"P - BEGIN | B -@p | E p | S", "Q SELECT name FROM pg_cursors", "Q SELECT 1 / 0", "E p | S", "Q ROLLBACK"} {
+			s.same(t, messages, c.direct.Do(parseMessages(t, messages)), c.proxied.Do(parseMessages(t, messages)))
+		}
+	})
+}
