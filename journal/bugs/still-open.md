@@ -18,5 +18,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
-| `wrong-replication-select-fails-without-lock-status` | Caused by [a fix](replication-select-was-misjudged.md), which stays since the old bug lost rows. Only its locks show that such a query has skipped a row |
 | `hang-lost-commit-wedges-psycopg-executemany` | psycopg 3.2 mishandles any error at a Sync whose results it has fetched, also directly for a deferred constraint. Only a bare close avoids that, and would deny every other driver its 08007 |

@@ -55,16 +55,22 @@ func TestSkipOnAReplicationConnectionMakesTheRowThatItMetDurable(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s, _, logical := logicalSite(t, install, map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s", "autovacuum": "off"})
-		s.direct.Exec(t, "CREATE TABLE seen (n int PRIMARY KEY, at pg_lsn DEFAULT pg_current_wal_insert_lsn())",
-			"CREATE FUNCTION see(int) RETURNS void LANGUAGE sql AS 'INSERT INTO seen VALUES ($1) ON CONFLICT DO NOTHING'")
-		client := logical.Dial(t)
-		for n := 1; n <= 5; n++ {
-			sql := fmt.Sprintf("SELECT see(%d)", n)
-			s.direct.Exec(t, sql)
-			client.MustQuery(t, sql)
-			wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM seen WHERE at < pg_current_wal_flush_lsn()"), fmt.Sprint(n))
-		}
+		s.direct.Exec(t, createSee)
+		wantDurableSkips(t, s, logical.Dial(t))
 	})
+}
+
+const createSee = `CREATE TABLE seen (n int PRIMARY KEY, at pg_lsn DEFAULT pg_current_wal_insert_lsn());
+CREATE FUNCTION see(int) RETURNS void LANGUAGE sql AS 'INSERT INTO seen VALUES ($1) ON CONFLICT DO NOTHING'`
+
+// wantDurableSkips has a client skip rows whose own commits have not waited for the disk.
+func wantDurableSkips(t *testing.T, s site, client *harness.Client) {
+	for n := 1; n <= 5; n++ {
+		sql := fmt.Sprintf("SELECT see(%d)", n)
+		s.direct.Exec(t, sql)
+		client.MustQuery(t, sql)
+		wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM seen WHERE at < pg_current_wal_flush_lsn()"), fmt.Sprint(n))
+	}
 }
 
 func TestPauseHoldsWritesOnAReplicationConnection(t *testing.T) {
@@ -269,4 +275,17 @@ func TestReplicationConnectionGetsInWhileEveryBackendIsStuck(t *testing.T) {
 	for range 2 {
 		logical.Dial(t).MustQuery(t, "IDENTIFY_SYSTEM")
 	}
+}
+
+func TestReplicationRoleThatMayNotSeeLocksReadsAndSkipsDurably(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s, _, logical := logicalSite(t, install, map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s", "autovacuum": "off"})
+		s.direct.Exec(t, createSee, "CREATE ROLE cdc LOGIN REPLICATION; GRANT ALL ON seen TO cdc", "REVOKE ALL ON FUNCTION pg_lock_status FROM PUBLIC")
+		client := logical.As("cdc", "").Dial(t)
+		wantRows(t, client.MustQuery(t, "SELECT 2"), "2")
+		wantDurableSkips(t, s, client)
+		s.console.Exec(t, "PAUSE")
+		client.MustQuery(t, "SELECT pg_catalog.set_config('search_path', '', false);")
+	})
 }

@@ -30,6 +30,9 @@ var (
 	writingPairs = [][2]string{{"insert", "into"}, {"commit", "prepared"}, {"rollback", "prepared"}, {"setval", "("}, {"nextval", "("}}
 )
 
+// opening is the first query of a subscriber and of pg_recvlogical. Either may be the standby that a write would wait for.
+const opening = "SELECT pg_catalog.set_config('search_path', '', false)"
+
 // kindOf takes the body of a Query. Reads count as such only if a transaction can be put around them.
 func kindOf(body []byte) kind {
 	sql := bytes.TrimRight(body, "; \t\r\n\x00")
@@ -38,7 +41,7 @@ func kindOf(body []byte) kind {
 	among := func(words []string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })
 	}
-	if among(commands) {
+	if among(commands) || string(sql) == opening {
 		return inert
 	}
 	if bytes.ContainsRune(sql, ';') && bytes.ContainsRune(sql, '\\') { // settings decide where its statements end

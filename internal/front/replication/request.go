@@ -11,7 +11,10 @@ import (
 
 const (
 	// An insert that skips its rows gets no transaction ID, and shows only by its lock on a logged table.
-	wroteSQL = `SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_catalog.pg_lock_status()
+	// So a role that may not look at locks is taken to have written.
+	wroteSQL = `SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+OR NOT pg_catalog.has_function_privilege('pg_catalog.pg_lock_status()'::pg_catalog.text, 'EXECUTE')`
+	skippedSQL = `SELECT WHERE EXISTS (SELECT FROM pg_catalog.pg_lock_status()
 WHERE CASE WHEN pg_catalog.texteq(mode, 'RowExclusiveLock') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())
 THEN pg_catalog.pg_relation_is_publishable(relation) END)`
 	refuseSQL = "SELECT pg_catalog.current_setting('pgcarpool has refused a statement')"
@@ -76,7 +79,10 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 	}
 	if watched && succeeded {
 		var wrote bool
-		if wrote, err = l.ask(wroteSQL); wrote && err == nil {
+		if wrote, err = l.ask(wroteSQL); !wrote && err == nil {
+			wrote, err = l.ask(skippedSQL)
+		}
+		if wrote && err == nil {
 			err = l.beginWrite(ctx, true)
 			l.slipped = err == nil && l.pool.Paused()
 		}
