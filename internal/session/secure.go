@@ -14,7 +14,6 @@ import (
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
 )
 
 // A commit's success waits for a barrier, unless the server shows that none is needed. The hint only picks the questions.
@@ -383,29 +382,13 @@ func (s *session) barrierAside(d doubts) error {
 // on one that a client could have had, for as long as the client stays.
 func (s *session) scriptAside(sql string) ([][]string, error) {
 	rows, err := s.m.pool.ScriptAs(s.ctx, s.client.Login, sql)
-	for again := wire.HasCode(err, "57P03") && !s.m.pool.Down(); again; {
+	for again := s.m.pool.Outlasted(err); again; {
 		ctx := s.waitContext()
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
 			break
 		}
-		rows, err = s.scriptAsSession(ctx, sql)
+		rows, err = s.m.pool.ScriptAsSession(ctx, s.fullLogin(), sql)
 		again = err != nil && ctx.Err() != nil // a cancel has come too late for what is committed
-	}
-	return rows, err
-}
-
-func (s *session) scriptAsSession(ctx context.Context, sql string) ([][]string, error) {
-	held, err := s.m.pool.Acquire(ctx, pool.Session, s.fullLogin(), backend.Settings{})
-	if err != nil {
-		return nil, err
-	}
-	defer held.Release()
-	if err := held.Conn.Configure(ctx, backend.Settings{}); err != nil {
-		return nil, err
-	}
-	rows, err := held.Conn.Script(ctx, sql)
-	if ctx.Err() != nil { // a process that waits for a standby does not notice the close
-		_ = held.Conn.Cancel(context.WithoutCancel(ctx))
 	}
 	return rows, err
 }

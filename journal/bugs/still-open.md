@@ -8,7 +8,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
-| `wrong-replication-commit-gets-08007-while-standby-is-away` | Its barrier runs as a look-up, whose time is bounded. Only a session's [runs again](commit-that-goes-on.md) |
 | `wrong-commit-amid-a-query-gets-08007-while-standby-is-away` | [No seal fits](commit-that-goes-on.md), so each such client holds one backend and needs a second, for which it waits only `backend-wait` |
 | `wrong-restart-ends-idle-client-with-older-password` | Caused by [a fix](new-password-revived-an-intruder.md), which stays since the old bug let an intruder stay. A restart ends all of a role's backends, as a purge does |
 | `wrong-certificate-that-libpq-takes-is-refused` | Go's crypto/tls and crypto/x509 refuse them. 0.1.0 did too, and its manual did not say so |

@@ -289,3 +289,32 @@ func TestReplicationRoleThatMayNotSeeLocksReadsAndSkipsDurably(t *testing.T) {
 		client.MustQuery(t, "SELECT pg_catalog.set_config('search_path', '', false);")
 	})
 }
+
+// Its own connection has gone on to other work, so another backend waits for the standby.
+func TestCommitAmidAReplicationQueryWaitsAsLongAsItsClient(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s, pg, logical := logicalSite(t, install, map[string]string{"synchronous_commit": "local", "synchronous_standby_names": "standby", "autovacuum": "off"})
+		waiting := func() string {
+			return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		}
+		outlastLookUps := func() *harness.Client {
+			givenUp := func() int { return strings.Count(s.Log(t), "a look-up lost its backend") }
+			client, before := logical.Dial(t), givenUp()
+			harness.Must(t, client.Send(harness.Query("BEGIN; "+insertEvent+"; COMMIT; SELECT 2")))
+			harness.Eventually(t, "the end of both look-ups", func() bool { return givenUp() >= before+2 })
+			harness.Eventually(t, "a further wait", func() bool {
+				return waiting() == "1" && s.Metrics(t).Sum("pgcarpool_backends_leased", `class="session"`) == 1
+			})
+			return client
+		}
+		outlastLookUps().Close()
+		harness.Eventually(t, "the end of all waits", func() bool { return waiting() == "0" })
+
+		client := outlastLookUps()
+		standby, err := pg.Standby(t.Context(), localpg.Options{})
+		harness.Must(t, err)
+		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+		wantCode(t, client.Receive(), "")
+	})
+}

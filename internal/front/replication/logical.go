@@ -34,7 +34,8 @@ type logical struct {
 	sending  sync.Mutex   // held for each whole message to the server
 	copies   atomic.Int32 // how many more of the request's COPY FROM STDIN the server has begun than the client has ended
 
-	cancelled chan struct{} // has room for one cancel request
+	cancelled chan struct{}   // has room for one cancel request
+	staying   context.Context // ends when the client leaves
 
 	// The rest is serve's.
 	out      *bufio.Writer
@@ -55,9 +56,9 @@ const (
 // errTold ends a connection whose client has been given the reason.
 var errTold = errors.New("the connection cannot go on")
 
-func newLogical(p *pool.Pool, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
+func newLogical(staying context.Context, p *pool.Pool, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
 	return &logical{
-		pool: p, conn: conn, client: client, cancelled: cancelled, tx: wire.TxIdle,
+		pool: p, conn: conn, client: client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
 		in: wire.NewReader(client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(client.Conn, buffer),
 		requests: make(chan struct{}), taken: make(chan struct{}, 1),
 	}

@@ -73,14 +73,16 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 		return false
 	}
 	serving, stop := context.WithCancel(ctx)
+	staying, left := context.WithCancel(serving)
 	listen := func(context.Context) { _, _ = io.Copy(sender{conn}, client.Conn) }
 	serve := func(context.Context) error { _, err := conn.R.WriteTo(client.Conn); return err }
 	if client.Replication == backend.Logical {
-		l := newLogical(r.pool, conn, client, cancelled)
+		l := newLogical(staying, r.pool, conn, client, cancelled)
 		listen, serve = l.listen, l.serve
 	}
 	var up sync.WaitGroup
 	up.Go(func() {
+		defer left()
 		_ = r.place.Run(func() { listen(serving) })
 		conn.CloseWrite() // the server then ends, and so does serve
 	})

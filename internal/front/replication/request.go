@@ -259,7 +259,7 @@ func (l *logical) secureAside(ctx context.Context) error {
 	if tag := l.tag(); l.endWrite == nil || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
 		return nil
 	}
-	return l.secure(l.pool.BarrierFor(ctx, l.client.Login, l.conn.PID))
+	return l.secure(l.pool.BarrierFor(ctx, l.staying, l.client.Login, l.conn.PID))
 }
 
 // secure takes the outcome of a barrier. Without one, the client cannot be told of its success.

@@ -131,6 +131,26 @@ func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (r
 	return rows, err
 }
 
+// Outlasted reports whether ScriptAs has failed for want of time, as it does while a commit waits for a standby.
+func (p *Pool) Outlasted(err error) bool { return wire.HasCode(err, "57P03") && !p.Down() }
+
+// ScriptAsSession is ScriptAs on a backend that a client could have had, where only ctx bounds the statements' time.
+func (p *Pool) ScriptAsSession(ctx context.Context, login backend.Login, sql string) ([][]string, error) {
+	held, err := p.Acquire(ctx, Session, login, backend.Settings{})
+	if err != nil {
+		return nil, err
+	}
+	defer held.Release()
+	if err := held.Conn.Configure(ctx, backend.Settings{}); err != nil {
+		return nil, err
+	}
+	rows, err := held.Conn.Script(ctx, sql)
+	if ctx.Err() != nil { // a process that waits for a standby does not notice the close
+		_ = held.Conn.Cancel(context.WithoutCancel(ctx))
+	}
+	return rows, err
+}
+
 // stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.
 func (p *Pool) stopAbandoned(conn *backend.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.upstream.Config().ConnectTimeout)
@@ -139,10 +159,14 @@ func (p *Pool) stopAbandoned(conn *backend.Conn) {
 }
 
 // BarrierFor makes the commits of a server process durable, from another of its login. That counts only if the server
-// still has the first, and so has not lost them in a crash.
-func (p *Pool) BarrierFor(ctx context.Context, login backend.Login, pid uint32) error {
+// still has the first, and so has not lost them in a crash. It waits for a standby until stay ends, which must derive from ctx.
+func (p *Pool) BarrierFor(ctx, stay context.Context, login backend.Login, pid uint32) error {
 	return backend.Barrier(func(sql string) error {
-		rows, err := p.ScriptAs(ctx, login, fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, pid))
+		sql = fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, pid)
+		rows, err := p.ScriptAs(ctx, login, sql)
+		if p.Outlasted(err) && stay.Err() == nil {
+			rows, err = p.ScriptAsSession(stay, login, sql)
+		}
 		if err == nil && len(rows[len(rows)-1]) != 2 {
 			return errors.New("the backend is lost")
 		}
