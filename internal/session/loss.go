@@ -191,6 +191,8 @@ func statusAfterLoss(inBlock bool) byte {
 	return wire.TxIdle
 }
 
+const notRun = "This statement has not run."
+
 // tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client
 // in place of that answer, and leave it in doubt about a statement that never ran.
 func (s *session) tellDoom() error {
@@ -202,7 +204,9 @@ func (s *session) tellDoom() error {
 	}
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")
-	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
+	if e.Detail != notRun {
+		e.Detail = notRun + " The session's backend was lost after the one before it, perhaps with some of its state."
+	}
 	return s.tellLoss(e, s.tx != wire.TxIdle || s.opensBlock(typ, body))
 }
 

@@ -142,6 +142,13 @@ func errMissed() *wire.Error {
 	return e
 }
 
+// errForsaken ends a session at a request that was sent behind a refused one, and could rely on it.
+func errForsaken() *wire.Error {
+	e := wire.Fatalf("08006", "an earlier statement got no backend, and this one could rely on a setting or a lock that it has not made")
+	e.Detail = notRun
+	return e
+}
+
 // turnAwayMessage refuses a request at one of its messages. As on a server, a Parse that fails leaves no unnamed statement.
 func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
 	if s.lease.Phase() == lease.Failed {
@@ -230,11 +237,12 @@ func (s *session) endUnsent() error {
 		st.Refused = true
 	}
 	ends := i.sets || i.opens && s.link != nil
+	followed := false
 	if !ends && (i.prepares || i.unread != nil) && !i.opens { // a client that waits for the answer may try again
-		more, err := s.awaitMore(0, false)
-		if err != nil {
+		var err error
+		if followed, err = s.awaitMore(0, false); err != nil {
 			return err
-		} else if more {
+		} else if followed {
 			s.lookUpIntent(&i)
 			ends = i.prepares
 		}
@@ -242,7 +250,10 @@ func (s *session) endUnsent() error {
 	if ends {
 		s.m.log.Warn("ending a session whose later statements could rely on a refused one", "client", s.client.Raw.RemoteAddr())
 		s.m.metrics.ended.stateLost.Inc()
-		s.midPipeline = false
+		if s.midPipeline = false; followed && s.link == nil && s.listener == nil { // a mere close would leave that request in doubt
+			s.doom, s.habit = errForsaken(), outOfHabit
+			return s.ready()
+		}
 		return s.tellLoss(nil, i.opens)
 	}
 	if i.opens {

@@ -48,3 +48,26 @@ func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
 		}
 	})
 }
+
+// A mere close would tell the client that its row may be stored.
+func TestRequestBehindARefusedLockLearnsThatItHasNotRun(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		for _, behind := range []string{"Q INSERT INTO keyless VALUES ('behind')", "P - INSERT INTO keyless VALUES ('behind') | B | E | S"} {
+			c := s.proxied.Dial(t)
+			holders := fillPool(t, s)
+			harness.Must(t, c.Send(parseMessages(t, "Q SELECT pg_advisory_lock(1) | "+behind)))
+			harness.Eventually(t, "the wait", func() bool { return s.gauge(t, "pgcarpool_backend_waiters", `class="session"`) == 1 })
+			harness.Must(t, c.Cancel(s.proxy.Addr))
+			replies := c.Receive()
+			expectEnding(t, replies, "57014", "I")
+			expectEnding(t, replies[2:], "08006", "I")
+			for _, holder := range holders {
+				holder.MustQuery(t, "COMMIT")
+			}
+			if replies := c.Query("SELECT 2"); !replies.Broken() {
+				t.Errorf("the session went on:\n%v", replies)
+			}
+		}
+		expectValues(t, s.proxied.Dial(t), "TABLE keyless")
+	})
+}

@@ -1,4 +1,4 @@
-"""The database is down, and a SELECT of a table that the node has not looked up times out; the insert that the client has sent behind it gets only an orderly close.
+"""The database is down, and a SELECT of a table that the node has not looked up times out; the insert that the client has sent behind it gets 08006, and the session ends.
 
 Control: the node has met the table before.
 """
@@ -18,7 +18,7 @@ def case(site):
     client.send(Query("SELECT count(*) FROM history"), Query("INSERT INTO history VALUES (1)"))
     assert client.read().code == "57014"
     reply = client.read()
-    expect(reply.code, f"the insert got {reply!r}")
+    expect(reply.code and reply.code != "08006", f"the insert got {reply!r}")
 
 
 main(case)
