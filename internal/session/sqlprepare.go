@@ -108,6 +108,9 @@ func (s *session) preparesInText(text *classify.Summary, effects classify.Effect
 	return matters && st.Source != nil && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
 }
 
+// firstUserOID is above those of all built-in objects.
+const firstUserOID = 16384
+
 // accountForExecute accounts for a statement that an EXECUTE will run.
 func (s *session) accountForExecute(st, text *prepared.Statement) error {
 	l, summary := s.link, s.summaryOf(st)
@@ -130,6 +133,9 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 	}
 	s.account(summary)
 	s.noteAdjusts(summary, effects)
+	if slices.ContainsFunc(st.Params(), func(oid uint32) bool { return oid >= firstUserOID }) {
+		l.reach.Effects |= classify.Converts
+	}
 	for _, p := range summary.SettingParams { // their values are expressions
 		if l.reach.Effects |= classify.AnyPath; p.Name >= 0 {
 			l.reach.Effects |= classify.Opaque

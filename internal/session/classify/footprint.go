@@ -38,6 +38,7 @@ const (
 	Precise                           // gives a setting a number with more digits than the server prints
 	Skips                             // may do nothing because a row is there already
 	Merges                            // has a MERGE that may insert
+	Converts                          // gives values to parameters of types that the hint has not read, whose checks may write
 	Relays                            // runs a command that does not begin with a literal where it is run
 	Spells                            // has a literal or a value that could be such a command
 )

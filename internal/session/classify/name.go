@@ -37,6 +37,7 @@ const (
 	Fill                    // fills in its defaults or, for a sequence, draws from it
 	Empty                   // truncates it, and with it the tables that refer to it
 	Declare                 // gives it to a variable as its type, which a backend looks up only once
+	Build                   // names it other than as a table to read, so may make values of its row type
 	Kinds
 )
 

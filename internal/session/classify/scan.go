@@ -169,6 +169,7 @@ func (sc *scanner) statement() (end int) {
 			sc.out.Params = true
 		case sqltext.Operator:
 			sc.refer(Call, nil, sc.lexer.Text(sc.tok))
+			sc.implyOperators(sc.lexer.Text(sc.tok))
 		case sqltext.Invalid:
 			if sc.depth <= 1 { // deeper text is often a fragment
 				sc.out.Effects |= Unknown
@@ -264,6 +265,7 @@ func (sc *scanner) refer(kind Kind, schema, name []byte) {
 
 // keyword notes what a keyword means wherever it stands. The cursor is just past it.
 func (sc *scanner) keyword(word []byte) (opensBlock bool) {
+	sc.implyOperators(word)
 	switch string(word) {
 	case "as", "with", "recursive", "table", "copy":
 		sc.relationAt = sc.tok.Start
@@ -312,6 +314,32 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		return sc.depth > 0
 	}
 	return false
+}
+
+// implyOperators refers to the operators for which a token stands.
+func (sc *scanner) implyOperators(token []byte) {
+	var names []string
+	switch string(token) {
+	case "nullif", "distinct", "case", "using", "natural":
+		names = []string{"="}
+	case "in":
+		names = []string{"=", "<>"}
+	case "!=":
+		names = []string{"<>"}
+	case "between":
+		names = []string{"<", "<=", ">", ">="}
+	case "like":
+		names = []string{"~~", "!~~"}
+	case "ilike":
+		names = []string{"~~*", "!~~*"}
+	case "similar":
+		names = []string{"~", "!~"}
+	}
+	if sc.form == query || sc.form == invocation || sc.depth > 0 {
+		for _, name := range names {
+			sc.refer(Use, nil, []byte(name))
+		}
+	}
 }
 
 // mergeAction notes the INSERT of a MERGE, which skips the rows that are there. Only a client's own statement shows that in its tag.

@@ -56,8 +56,9 @@ func (o *object) add(route, what string, a, b []byte) {
 		o.parent = true
 	case what == "domain":
 		o.unsigned = true
-	case what == "checked type" && route == "table": // a column's domain checks only what is stored
+	case what == "checked type" && route == "table": // a column's domain checks only what is stored or built
 		o.effect(classify.Write).Refer(classify.Use, a, b)
+		o.effect(classify.Build).Refer(classify.Use, a, b)
 	case what == "relation" && route == "table": // a partition draws from its parent's identity
 		o.effect(classify.Fill).Refer(classify.Fill, a, b)
 	case what == "referrer":

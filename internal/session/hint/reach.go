@@ -211,6 +211,9 @@ func (c *Catalog) Widen(f *classify.Footprint, path Path, r *Reach) {
 func (c *Catalog) follow(f *classify.Footprint, of *object, r *Reach) {
 	r.State.Add(&f.State)
 	for kind, key := range f.Refs() {
+		if o := c.objects[string(key)]; kind == classify.Use && o != nil && o.effects[classify.Build] != nil {
+			kind = classify.Build
+		}
 		if c.visit(kind, key, r); of != nil && len(key.Schema()) > 0 {
 			if named := c.objects[string(key)]; named != nil && named.changed > of.read {
 				r.miss(of.key)

@@ -16,7 +16,7 @@ var writers = []string{
 
 // MayWrite reports whether the statements may store anything.
 func (r *Reach) MayWrite() bool {
-	return r.Unread || r.Effects.Has(classify.ChangesSchema|classify.Creates|classify.Dynamic|classify.Opaque) ||
+	return r.Unread || r.Effects.Has(classify.ChangesSchema|classify.Creates|classify.Dynamic|classify.Opaque|classify.Converts) ||
 		slices.ContainsFunc(r.objects, func(o *object) bool {
 			kinds := r.done[o]
 			return kinds&(1<<classify.Write) != 0 || kinds&(1<<classify.Call) != 0 && slices.Contains(writers, string(classify.Key(o.key).Name()))
