@@ -297,9 +297,10 @@ func (s *session) secureOpen() error {
 	return nil
 }
 
-// lacksAside reports whether barrierAside has failed for a connection limit or a missing right.
+// lacksAside reports whether barrierAside has failed for a connection limit, a missing right, or a primary that the pool has left.
 func (s *session) lacksAside(err error) bool {
-	return errors.Is(err, context.Canceled) && s.ctx.Err() == nil || wire.HasCode(err, "53300") || wire.HasCode(err, "42501")
+	return errors.Is(err, context.Canceled) && s.ctx.Err() == nil || wire.HasCode(err, "53300") || wire.HasCode(err, "42501") ||
+		wire.HasCode(err, "57P03") && s.m.pool.Down()
 }
 
 // settleBetween is settle for a backend whose transaction has done nothing yet. It ends that, and afterwards begins one like it.

@@ -5,6 +5,7 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | Test | Cause |
 |---|---|
 | `loss-write-by-an-operator-class-is-not-durable` | What is left after [a fix](implied-code-wrote-unseen.md). The hint does not follow operator classes |
+| `wrong-commit-amid-a-query-gets-08007-when-primary-is-made-read-only` | What is left after [a fix](chain-got-08007-behind-a-fence.md). Its own backend is busy, and the pool gives out no other |
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely. The insert [learns that it has not run](request-behind-a-refusal-got-only-a-close.md). A model's fault campaign found it, as `wrong-select-refused-in-an-outage-ends-pipelining-session` |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
 | `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
