@@ -8,7 +8,7 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-commit-amid-a-query-gets-08007-when-primary-is-made-read-only` | What is left after [a fix](chain-got-08007-behind-a-fence.md). Its own backend is busy, and the pool gives out no other |
 | `crash-select-refused-in-an-outage-ends-pipelining-session` | The name cannot be looked up, so the refused `SELECT` may have been meant to leave a lock or a setting, on which the insert could rely. The insert [learns that it has not run](request-behind-a-refusal-got-only-a-close.md). A model's fault campaign found it, as `wrong-select-refused-in-an-outage-ends-pipelining-session` |
 | `wrong-refused-savepoint-confuses-psycopg` | psycopg 3.1 counts a level before it sends the `SAVEPOINT`, and does not take that back if it fails, which on a server is rare. A fix would defer savepoints along with the `BEGIN` |
-| `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET` |
+| `wrong-cancelled-begin-ends-a-lock-holder` | Statements behind a refused `BEGIN` must not run in autocommit, and only a session with no backend can be in a failed transaction that the server does not know of. So `endUnsent` ends a pinned one, as it does any session for a `SET`. Judged on paper: to fail the transaction on its backend would let the statements behind its `ROLLBACK` run during the pause |
 | `wrong-lastval-fails-in-an-execute-ahead-of-discard-sequences` | Caused by [a fix](lastval-outlived-its-end-in-a-query.md), which stays since the old bug gave an old ID. A statement is rewritten once, for its last `EXECUTE` in the query |
 | `wrong-commit-amid-a-query-gets-08007-while-standby-is-away` | [No seal fits](commit-that-goes-on.md), so each such client holds one backend and needs a second, for which it waits only `backend-wait` |
 | `wrong-restart-ends-idle-client-with-older-password` | Caused by [a fix](new-password-revived-an-intruder.md), which stays since the old bug let an intruder stay. A restart ends all of a role's backends, as a purge does |
@@ -17,6 +17,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-statement-timestamp-is-later-than-now` | The node begins the transaction by an earlier message: a `BEGIN` on a replication connection, and the Parse of a [converted query](skip-went-unseen.md) |
 | `wrong-lastval-for-many-rows-runs-into-the-timeout` | Caused by [a fix](lastval-missed-a-new-default.md), which stays since the old bug stored wrong IDs. Each call runs a query |
 | `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. Code that cannot be read is taken to have skipped a row |
-| `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one |
-| `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two |
+| `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one. Judged on paper: to give up at once would skip that check where a backend comes free within the second |
+| `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two. Judged on paper: every other write to the log needs a right, fires event triggers or alters the role, and the counters of rows do not tell this transaction from earlier ones |
 | `hang-lost-commit-wedges-psycopg-executemany` | psycopg 3.2 mishandles any error at a Sync whose results it has fetched, also directly for a deferred constraint. Only a bare close avoids that, and would deny every other driver its 08007 |
