@@ -20,3 +20,7 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-chain-behind-an-empty-update-takes-a-second` | Caused by [a fix](skip-went-unseen.md), which stays since the old bug lost rows. `secureOpen` looks for a new trigger on a second backend, and waits to be refused one. Judged on paper: to give up at once would skip that check where a backend comes free within the second |
 | `wrong-hardened-dynamic-write-gets-08007` | Caused by [a fix](skip-hid-behind-a-transaction-id.md), which stays since the old bug lost rows. Each such write takes a barrier, which needs one of the two. Judged on paper: every other write to the log needs a right, fires event triggers or alters the role, and the counters of rows do not tell this transaction from earlier ones |
 | `hang-lost-commit-wedges-psycopg-executemany` | psycopg 3.2 mishandles any error at a Sync whose results it has fetched, also directly for a deferred constraint. Only a bare close avoids that, and would deny every other driver its 08007 |
+| `hang-chained-transactions-outlast-pause-and-drain` | A pause and a drain act between transactions, and such a session is never there. A fix would hold or refuse a statement inside a transaction that has done nothing yet |
+| `wrong-prepared-insert-fails-for-good-after-a-restore` | A restored server has the same system identifier, so the client stays, with the old OID of its parameter's type |
+| `hang-pgpass-line-of-the-second-host-is-ignored` | pgconn looks up only the first host, and `resolve` keeps one password for all |
+| `crash-refusal-after-login-ends-a-postgresjs-process` | A login needs no backend, so the refusal meets the driver's own query for types, whose failure it does not handle |

@@ -134,6 +134,11 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 		}
 	}
 	f.Guess(joined)
+	for kind, key := range f.Refs() {
+		if kind == Call { // what such a function leaves cannot be looked for afterwards
+			f.Effects |= EffectsOf(key.Name()) & Opaque
+		}
+	}
 }
 
 // Guess adds to Guesses the words of a text that could name a custom setting.
