@@ -26,7 +26,7 @@ func callsIn(tree string) string {
 			}
 		case 715, 764, 767, 955, 957, 964, 1004, 3172, 3445, 3457, 3460, 3577, 3578, 6003, 6004: // the writers
 			call = "lo_create(x)"
-		case 1599:
+		case 1599, 2172, 3779, 3786, 4220, 4221, 4222, 4223, 4224, 6006: // these leave a seed, a backup, a slot or an origin
 			call = "setseed(x)"
 		case 2078:
 			call = setConfig(arguments(tree[match[1]:]))
