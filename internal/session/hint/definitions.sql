@@ -64,7 +64,7 @@ FROM {names}, LATERAL (
   FROM functions f, LATERAL (SELECT lanname FROM pg_language WHERE oid = prolang OFFSET 0) l WHERE prokind <> 'a'
   UNION ALL SELECT route, 'setting', setting, '' FROM functions, unnest(proconfig) setting
   UNION ALL SELECT route, 'setting', 'role=' || pg_get_userbyid(proowner), '' FROM functions WHERE prosecdef
-  UNION ALL SELECT route, 'tree', tree, '' FROM parts WHERE tree ~ (':funcid (1574|1576|1599|1765|2078|288[0-9]|289[0-2]|292[468]|'
+  UNION ALL SELECT route, 'tree', tree, '' FROM parts WHERE tree ~ (':funcid (1574|1576|1599|1765|2078|2172|3779|3786|422[0-4]|6006|288[0-9]|289[0-2]|292[468]|'
     || '715|76[47]|95[57]|964|1004|3172|3445|3457|3460|357[78]|600[34]) |ONCONFLICTEXPR :action 1 |MERGEACTION ')
   UNION ALL
   SELECT DISTINCT p.route, o.what, CASE o.what WHEN 'sequence' THEN d.refobjid::text WHEN 'operator' THEN ''

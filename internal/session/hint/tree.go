@@ -14,7 +14,7 @@ var (
 	treeSkip  = regexp.MustCompile(`\{ONCONFLICTEXPR :action 1 |\{MERGEACTION [^{}]*:commandType 3 `) // the second is an INSERT
 )
 
-// callsIn returns SQL that calls the built-in functions that matter in a parsed definition. Their OIDs never change.
+// callsIn returns SQL that calls the built-in functions that matter in a parsed definition. Their OIDs never change; definitions.sql lists them too.
 func callsIn(tree string) string {
 	var calls []string
 	for _, match := range treeCall.FindAllStringSubmatchIndex(tree, -1) {
