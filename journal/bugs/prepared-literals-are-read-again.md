@@ -25,4 +25,4 @@ its old zone after DDL. Only a backend that has kept the statement knows whether
 
 Pinning for every statement with a string in it was built. With 24 backends, 3 of 20 clients then got the new zone after DDL, on 15 and 18, and those no longer merge. It was dropped.
 
-**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins`, and `TestLiteralScripts` in test/merging.
+**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins` in test/sessions, and `TestLiteralScripts` in test/merging.
