@@ -431,3 +431,15 @@ Three limits in the manual were compared with the promises of 0.1.0:
 | A restart ends idle clients whose password has been set again | **A broken promise.** Its case passes on 0.1.0, and is now a known issue |
 | Go's TLS refuses some certificates that libpq takes | **A broken promise,** that only the address changes. It is now a known issue. The case covers the server's certificate, not the node's |
 | A statement that is held during a move gets 28P01 if the roles were made anew | A limit. 0.1.0 said that clients of a role that is made again are disconnected, and a direct one loses its connection too. On 15 and 18 the held statements did not run, their sessions ended, and a new login worked at once |
+
+## Changed from `7425a8a` to `03a08eb`
+
+Checked by a model that wrote none of these changes, by reading unless a run is named. Tests that are not named only gained cases. The three tests that
+the section above made stricter were changed by that model, and **nobody else has checked them.**
+
+| Change | Verdict |
+|---|---|
+| `TestCancelRequestIsDeliveredAndThenClosedThroughItsTLS` records `CloseWrite` for `Close` | It follows the product, and is as strict: it fails a mutant that does not end TLS, and one that ends it first. A node that then does not wait for the client passes it; that is left to `TestEncryptedCancelEndsInOrder` |
+| `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt`, `TestUnaskedGoodbyeIsFollowedByTheClose` and `TestSkipOnAReplicationConnectionMakesTheRowThatItMetDurable` share their bodies with new tests | The same steps, limits and demands |
+| Five known issues have narrower plays: the deferred key, the busy parent, the closed catalog, the setting that misses a reload, and the `SELECT` in an outage | Rightly. On 18 each old play passes now, and each new one fails. The first four new ones fail on the build before these fixes too; the fifth was not run there |
+| Fifteen known issues are gone | Thirteen of their cases were run again and pass, on 15 and 18 where they apply. `hang-limit-lowered-below-the-pins-stops-other-clients` can no longer run, since its reload is now refused. The case for HAProxy was not run |
