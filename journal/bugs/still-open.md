@@ -24,3 +24,5 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-prepared-insert-fails-for-good-after-a-restore` | A restored server has the same system identifier, so the client stays, with the old OID of its parameter's type |
 | `hang-pgpass-line-of-the-second-host-is-ignored` | pgconn looks up only the first host, and `resolve` keeps one password for all |
 | `crash-refusal-after-login-ends-a-postgresjs-process` | A login needs no backend, so the refusal meets the driver's own query for types, whose failure it does not handle |
+| `wrong-statement-whose-first-run-timed-out-gets-08P01-in-a-failed-transaction` | The proxy confirmed the Parse with no description, so the stand-in that it parses in a failed transaction has no parameters |
+| `hang-logins-wait-behind-chained-commits-while-standby-is-away` | Each barrier first runs on a look-up backend, where it waits 5 s for the standby. Logins need those backends too |

@@ -1,0 +1,25 @@
+"""A request prepares and runs an insert, and times out in a pause; when that statement is later used in a failed transaction, it gets 08P01 (protocol violation) in place of 25P02.
+
+Control: no pause.
+"""
+
+from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE history (n int)")
+    node, codes = site.proxy(server), []
+    run = Bind(1, statement="put") + Execute() + SYNC
+    for end in server, node:
+        client = end.wire(statement_timeout="1s")
+        if end is node and not CONTROL:
+            node.console("PAUSE")
+        assert client.send(Parse("INSERT INTO history VALUES ($1)", "put"), run).read().kinds.startswith("1")  # it is prepared
+        node.console("RESUME")
+        client.query("BEGIN; SELECT 1 / 0")
+        codes.append(client.send(run).read().code)
+    same(*codes)
+
+
+main(case)
