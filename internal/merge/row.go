@@ -31,7 +31,7 @@ type row struct {
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
 	lockedOutAt time.Duration // when it began to wait for its table; zero once a flush has got past that
 	atTable     bool          // its latest wait was for its table, which a Parse or a Bind locks
-	atParent    bool          // its latest wait of a known kind was for a parent row or table
+	atParent    bool          // its latest wait of a known kind was for a parent row
 	blockedAt   time.Duration // when it began to wait alone for a lock; zero if it has not
 	blockedIn   string        // the server's context for its latest wait
 	locks       []string      // for which it has waited alone; see noteWait

@@ -46,7 +46,7 @@ func (e *Engine) judge(r *row, v flush.Verdict, lockWait time.Duration) (outcome
 	now := e.now()
 	r.ranAlone = true
 	if r.noteWait(v.Err, now-lockWait); isLockTimeout(v.Err) {
-		r.atTable, r.atParent = v.AtTable, r.atParent || v.AtParent
+		r.atTable = v.AtTable
 		r.lockAt = max(r.lockAt, r.shape.table.parents.overtaken(r))
 	}
 	switch {

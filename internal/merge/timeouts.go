@@ -22,9 +22,6 @@ func (c *Client) hasTimedOut() bool {
 	return c.result.Outcome == Refused && c.result.Err.Code == wire.CodeCancelled && c.engine.now() >= c.row.deadline
 }
 
-// leastAtCommit is the least by which a wait at the commit is prolonged. Each end of one costs a batch a rollback.
-const leastAtCommit = time.Second
-
 // prolong moves a timeout that has passed in a wait which it does not cover, and reports whether the row should go again.
 func (c *Client) prolong() bool {
 	w, row := &c.waiter, &c.row
@@ -40,9 +37,6 @@ func (c *Client) prolong() bool {
 			restart(&c.timeouts.statement, c.request.StatementTimeout, at-w.began)
 			restart(&c.timeouts.transaction, c.request.TransactionTimeout, at-w.began)
 		}
-	}
-	if c.timeouts.statement > 0 && row.waitsAtCommit() { // it is not lifted, since the next wait may be for the row's own key
-		c.timeouts.statement = max(c.timeouts.statement, spent+max(spent, leastAtCommit))
 	}
 	timeout, _ := c.timeouts.first()
 	if timeout <= spent {

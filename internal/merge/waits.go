@@ -56,12 +56,6 @@ func (r *row) forgetWaits() {
 	r.blockedAt, r.blockedIn, r.atParent, r.locks, r.lockAt = 0, "", false, nil, 0
 }
 
-// waitsAtCommit reports whether the row waits for a deferred key's parent. With an
-// immediate key too it cannot tell: that may be waiting behind, since here all are checked together.
-func (r *row) waitsAtCommit() bool {
-	return r.atParent && r.shape.Plan.Table.Deferred && !r.shape.Plan.Table.ImmediateKeys
-}
-
 // lockDeadline returns when the client's own lock_timeout passes for a row that waits alone.
 func (r *row) lockDeadline() time.Duration {
 	if r.lockTimeout == 0 || r.lockAt == 0 {

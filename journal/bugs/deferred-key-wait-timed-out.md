@@ -1,20 +1,19 @@
-# A wait for a deferred key timed out
+# A wait for a deferred key times out
 
-Case: `wrong-deferred-key-wait-times-out`. Found by a model testing timeouts.
+Open. Case: `wrong-deferred-key-wait-times-out`. Found by a model testing timeouts.
 
-**How it showed.** An insert waited 1.5 s for the parent of a deferred foreign key, as Django makes them, and got 57014 from a `statement_timeout` of 500 ms.
+**How it shows.** An insert waits 1.5 s for the parent of a deferred foreign key, as Django makes them, and gets 57014 from a `statement_timeout` of 500 ms.
 Directly that wait is in the commit, which the timeout does not cover.
 
-**Cause.** A row that waits alone has its deferred keys checked at once, and its client's deadline ended that wait like any other.
+**Cause.** A row that waits alone has its deferred keys checked at once, and its client's deadline ends that wait like any other.
 
-**Fix.** If all of the table's foreign keys are deferred, and the row's latest wait was for a parent, the timeout is doubled and the row goes again.
-It is not lifted, since the next wait may be for the row's own key. `transaction_timeout` and `lock_timeout` still end the wait.
+**Tried, and undone.** If all of the table's foreign keys were deferred, and the row's latest known wait was for a parent, the timeout was doubled and the row went again.
+A model testing that fix found two worse bugs:
 
-**Cost.** Each doubling sends the row through a flush again, which it rolls back, and loses its place in the server's queue. That is at most once a second.
+- A wait for a table or a partition has no context, so a row that had once been held for a parent still counted as waiting for it. Behind a `CREATE INDEX` on its own table,
+  or a migration that locked the parent table and its partition, its timeout doubled without end. It was stored after 6 s, where a direct client got 57014 at 0.5 s.
+- [`lock_timeout` counts twice](still-open.md) for such a parent. A client with both timeouts had got 57014, and now had its row stored where a direct one got 55P03.
 
-**Test.** `TestStatementTimeoutSparesAWaitForADeferredKey` in test/merging. All parts but "its own key first", which guards the opposite, were seen to fail without the fix.
-
-**Left.** The case now has an immediate key too. All keys are checked together, so a locked immediate one could hide behind the deferred one, and the row would be stored after its timeout.
-A wait for a parent *table* has no context, and is known only where the node waits for that table by itself: for a plain insert that draws an ID.
+`TestStatementTimeoutEndsAWaitAheadOfADeferredKey` in test/merging guards against the first. Its part "its partition" was seen to fail with the fix.
 
 **Reasoned, not tried.** Leaving such rows to their sessions is exact, but a crowd behind one parent would then hold every backend for replays, for as long as the lock lasts.

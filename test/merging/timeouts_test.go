@@ -2,7 +2,6 @@ package merging
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -111,44 +110,26 @@ func (s *stage) awaitRetry() {
 	})
 }
 
-// A deferred key is checked in the commit, which statement_timeout does not cover.
-func TestStatementTimeoutSparesAWaitForADeferredKey(t *testing.T) {
+// A deferred key is checked in the commit, which statement_timeout does not cover. It does cover what the row waits for before that.
+func TestStatementTimeoutEndsAWaitAheadOfADeferredKey(t *testing.T) {
 	const schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
-		CREATE TABLE t (id bigserial, k int UNIQUE, p int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)`
-	const lockRow = "SELECT FROM parent FOR UPDATE"
-	type way struct {
-		hold, set, want string
-		since           int
-	}
-	eachNamed(t, map[string]way{
-		"a parent row":        {hold: lockRow},
-		"a parent table":      {hold: "LOCK parent"},
-		"its own key first":   {hold: lockRow + "; INSERT INTO t (k) VALUES (7)", want: "57014"},
-		"transaction_timeout": {hold: lockRow, set: "SET transaction_timeout = '3s'", want: "25P04", since: 17},
-	}, func(t *testing.T, w way) {
+		CREATE TABLE t (id bigserial, k int UNIQUE, p int REFERENCES parent DEFERRABLE INITIALLY DEFERRED) PARTITION BY LIST (k);
+		CREATE TABLE part PARTITION OF t DEFAULT`
+	eachNamed(t, map[string]string{
+		"its own key":   "SELECT FROM parent FOR UPDATE; INSERT INTO t (k) VALUES (7)",
+		"its partition": "LOCK parent, part",
+	}, func(t *testing.T, hold string) {
 		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
-			if major, _ := strconv.Atoi(s.admin("SELECT current_setting('server_version_num')::int / 10000")[0]); major < w.since {
-				t.Skip("transaction_timeout came with PostgreSQL 17")
-			}
 			const insert = "INSERT INTO t (k, p) VALUES ($1, 1)"
 			client := s.proxied().Dial(t)
 			harness.Eventually(t, "a row to merge", func() bool {
 				client.Do(harness.Extended(insert, nil))
 				return s.metrics().Inserts("merged") > 0
 			})
-			client.MustQuery(t, "SET statement_timeout = '2s';"+w.set)
-			holder := s.hold(w.hold)
-			harness.Must(t, client.Send(harness.Extended(insert, 7)))
-			if w.want == "" {
-				s.awaitRetry()
-				holder.MustQuery(t, "SELECT pg_sleep(3); COMMIT")
-			}
-			replies := client.Receive()
-			if replies.Code() != w.want {
-				s.lacks("want %q, got:\n%v", w.want, replies)
-			}
-			if stored := len(s.admin("SELECT k FROM t WHERE k = 7")) > 0; stored != (replies.Code() == "") {
-				t.Errorf("the row is stored: %v", stored)
+			client.MustQuery(t, "SET statement_timeout = '2s'")
+			s.hold(hold)
+			if replies := client.Do(harness.Extended(insert, 7)); replies.Code() != "57014" {
+				t.Errorf("want a timeout, got:\n%v", replies)
 			}
 		})
 	})

@@ -60,7 +60,6 @@ type Table struct {
 	RowSecurity    bool     // policies apply to the role
 	HasRowSecurity bool     // they may apply to some role
 	Deferred       bool     // a constraint is checked at the commit
-	ImmediateKeys  bool     // a foreign key is checked by the statement
 	Unlogged       bool     // it or one of its partitions is
 	Readable       bool     // the role sees all of its rows
 	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold

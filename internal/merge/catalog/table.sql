@@ -156,7 +156,6 @@ SELECT pg_catalog.json_build_object(
     WHERE r <> 0 ORDER BY r),
   'columnGrants', EXISTS (SELECT FROM columns WHERE attacl IS NOT NULL),
   'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
-  'immediateKeys', EXISTS (SELECT FROM constraints WHERE contype = 'f' AND NOT condeferred),
   'unlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relpersistence <> 'p'),
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,

@@ -14,11 +14,10 @@ type Verdict struct {
 	End batch.End
 	Err error
 	// Of a rollback:
-	Refusal  *wire.Error // set if its client would have got just this error
-	Unbound  bool        // and got it for its Bind
-	Waited   bool        // it failed waiting for a lock, or was stopped
-	AtTable  bool        // it failed before it had its table
-	AtParent bool        // it failed waiting for a parent table, and has not run
+	Refusal *wire.Error // set if its client would have got just this error
+	Unbound bool        // and got it for its Bind
+	Waited  bool        // it failed waiting for a lock, or was stopped
+	AtTable bool        // it failed before it had its table
 }
 
 // aloneSetUp gives a row's transaction what the client's own would have had, but for the wait for locks.
@@ -43,7 +42,7 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	p, began := &b.program, time.Now()
 	if r.Own.AwaitsParents {
 		if err := b.awaitParents(r.Form.Shape, lockWait); endsWait(err) || b.lost {
-			return Verdict{End: batch.RolledBack, Err: err, Waited: !b.lost, AtParent: true}
+			return Verdict{End: batch.RolledBack, Err: err, Waited: !b.lost}
 		}
 	}
 	p.tables = append(p.tables[:0], r.table())

@@ -1,12 +1,11 @@
-"""A deferred foreign key, in a table that has an immediate one too, waits 1.5 s for its parent row. Directly that wait is part of the commit, which
+"""A deferred foreign key, as Django makes them, waits 1.5 s for its parent row. Directly that wait is part of the commit, which
 statement_timeout (500 ms) does not cover, and the row is stored. Through a node it gets 57014.
 
-Control: both keys are deferred.
+Control: the key is not deferred, and both time out.
 """
 
 from rig import CONTROL, Query, main, same
 
-DEFERRED = "DEFERRABLE INITIALLY DEFERRED"
 INSERT = "INSERT INTO child (parent) VALUES (1) RETURNING parent"
 
 
@@ -15,7 +14,7 @@ def case(site):
     node = site.proxy(server)
     server.sql(
         "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1)",
-        f"CREATE TABLE child (id bigserial, parent int REFERENCES parent {DEFERRED}, other int REFERENCES parent {DEFERRED if CONTROL else ''})",
+        f"CREATE TABLE child (id bigserial, parent int REFERENCES parent {'' if CONTROL else 'DEFERRABLE INITIALLY DEFERRED'})",
     )
 
     def outcomes(endpoint):
