@@ -1,6 +1,6 @@
 # A wait for a deferred key times out
 
-Open. Case: `wrong-deferred-key-wait-times-out`. Found by a model testing timeouts.
+Still open. Case: `wrong-deferred-key-wait-times-out`. Found by a model testing timeouts.
 
 **How it shows.** An insert waits 1.5 s for the parent of a deferred foreign key, as Django makes them, and gets 57014 from a `statement_timeout` of 500 ms.
 Directly that wait is in the commit, which the timeout does not cover.

@@ -26,3 +26,5 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `crash-refusal-after-login-ends-a-postgresjs-process` | A login needs no backend, so the refusal meets the driver's own query for types, whose failure it does not handle |
 | `wrong-statement-whose-first-run-timed-out-gets-08P01-in-a-failed-transaction` | The proxy confirmed the Parse with no description, so the stand-in that it parses in a failed transaction has no parameters |
 | `hang-logins-wait-behind-chained-commits-while-standby-is-away` | Each barrier first runs on a look-up backend, where it waits 5 s for the standby. Logins need those backends too |
+| `hang-lock-timeout-doubles-for-a-deferred-key` | A row that has waited alone for a deferred key gets no refusal from `verdict`, so its session replays it and waits a whole `lock_timeout` again |
+| `wrong-parse-fails-at-a-locked-sequence` | Caused by [a fix](stopped-row-confirmed-a-parse.md), which stays since the old bug came with every locked table. Any lock that the check of a flush or a study meets is taken for that of the table |

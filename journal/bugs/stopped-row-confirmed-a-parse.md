@@ -8,6 +8,6 @@ Case: `wrong-statement-timeout-confirms-a-parse-that-fails-alone`. Found by a mo
 
 **Fix.** A row remembers whether its latest wait was for its table: in a flush, alone, or in its form's study. A timeout or a cancel then fails its Parse, or else its Bind.
 
-**Cost.** None. A row that is stopped before its first poll has given up, mostly 25 ms, still gets the error for its Execute.
+**Cost.** A wait for the table's sequence [fails the Parse too](still-open.md). A row that is stopped before its first poll has given up, mostly 25 ms, still gets the error for its Execute.
 
 **Test.** `TestCancelOfAWaitForATableFailsTheFirstMessage` in test/merging, whose three parts were seen to fail without the fix.
