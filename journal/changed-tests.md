@@ -435,7 +435,7 @@ Three limits in the manual were compared with the promises of 0.1.0:
 ## Changed from `7425a8a` to `03a08eb`
 
 Checked by a model that wrote none of these changes, by reading unless a run is named. Tests that are not named only gained cases. The three tests that
-the section above made stricter were changed by that model, and **nobody else has checked them.**
+the section above made stricter were changed by that model. Another read those changes: each only adds a case or a demand.
 
 | Change | Verdict |
 |---|---|

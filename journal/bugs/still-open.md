@@ -1,6 +1,6 @@
 # Open bugs that have no file of their own
 
-Each has a test in test/known, and was found by a model that tested or wrote the neighbouring fix, or checked the manual against the code. No fix has been tried for any of them.
+Each has a test in test/known, and was found by a model that tested or wrote the neighbouring fix, or checked the manual against the code. No fix has been tried for what the test shows, unless the row says so.
 
 | Test | Cause |
 |---|---|
