@@ -27,7 +27,7 @@ const (
 func (s *session) noteWritten(bytes int) {
 	now := time.Now()
 	behind := max(0, s.readBy.Sub(now)) + time.Duration(bytes)*time.Second/slowReader
-	s.readBy = now.Add(min(behind, mostBehind))
+	s.wroteAt, s.readBy = now, now.Add(min(behind, mostBehind))
 }
 
 // seeOff runs nothing more for the client of a draining node, and returns the cause with which its session ends.
@@ -37,17 +37,13 @@ func (s *session) seeOff() error {
 	}
 	s.setState(Idle)
 	readBy, status := s.readBy, byte(wire.TxIdle)
-	var told, silent, waiting bool
+	var told, silent bool
 	var begun, failed bool // of the present request
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
 		if err == nil && !begun && s.opensBlock(typ, body) {
 			status = wire.TxFailed
 		}
-		if waiting && s.socket.Undelivered() == 0 { // it has read its refusal, and goes on until it sees the close
-			readBy, until = time.Now(), time.Now()
-		}
-		waiting = false
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) && told:
 			return errSeenOff
@@ -67,7 +63,6 @@ func (s *session) seeOff() error {
 			told, until, failed = true, readBy, true
 			if typ != wire.MsgFlush { // without ReadyForQuery, libpq reads on and reports only the close
 				s.out, begun, failed = wire.AppendReadyForQuery(s.out, status), false, false
-				waiting = len(s.in.Buffered()) == 0
 			}
 		default: // the end of its request is on the way
 			until, begun = later(until, time.Now().Add(parting)), true

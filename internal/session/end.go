@@ -34,10 +34,8 @@ func (s *session) end(cause error) {
 	stay := parting
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
 		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle) {
-			// A client that is behind may drop its last reply for the close. That matters only if it has committed something.
-			if stay = unaskedParting; state == Idle && time.Since(s.readBy) <= unaskedParting {
-				s.client.Raw.SetReadDeadline(time.Now().Add(parting))
-				_, _, _ = s.in.Next() // the goodbye then answers it
+			if stay = unaskedParting; state == Idle {
+				s.letRead()
 			}
 		}
 		s.out = withSeverity(e, "FATAL").Append(s.out)
@@ -49,6 +47,17 @@ func (s *session) end(cause error) {
 	if half, ok := s.client.Conn.(interface{ CloseWrite() error }); ok && !errors.Is(cause, errClientLeft) {
 		if half.CloseWrite() == nil {
 			s.awaitDelivery(owed)
+		}
+	}
+}
+
+// letRead holds back an unasked goodbye for a client that may be behind, and could drop the reply to a commit for the close.
+// A request ends the wait, and the goodbye answers it.
+func (s *session) letRead() {
+	if wait := min(time.Until(s.readBy)+unaskedParting, time.Until(s.wroteAt)+parting); wait > 0 {
+		s.client.Raw.SetReadDeadline(time.Now().Add(wait))
+		if _, _, err := s.in.Next(); err == nil {
+			s.in.Discard(len(s.in.Buffered())) // or the rest of it would bring the close at once
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (s *session) collect(before hint.Moment) error {
 	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
 	s.lease.KeptTypes = s.lease.KeptTypes || r.Effects.Has(classify.KeepsTypes) || !l.unfit && l.thorough && s.mayKeepTypes()
-	if r.Effects.Has(classify.Opaque) || r.Effects.RunsData() && s.takeSparePin() {
+	if r.Effects.Has(classify.Opaque) || (r.Effects.RunsData() || r.Effects.Has(classify.Mentions)) && s.takeSparePin() {
 		s.holds |= carry.Opaque
 	}
 	if l.thorough {

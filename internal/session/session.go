@@ -44,6 +44,7 @@ type session struct {
 
 	idleSince    time.Time // kept only while the client has an idle-session timeout
 	writeBounded time.Time // when the write deadline was set; zero if there is none
+	wroteAt      time.Time // of its last reply
 	readBy       time.Time // when even a slow client has read its replies
 	readDelay    readDelay
 

@@ -1,13 +1,11 @@
-# A drain refused a client's statements for half a minute
+# A drain refuses a client's statements for half a minute (open)
 
 Case: `wrong-drain-fails-every-statement-of-a-reader-for-30-seconds`. Found by a model testing drivers under faults.
 
-**How it showed.** A postgres.js client with two nodes listed had read a few MB when its node drained. About 965 inserts in a row got 57P01 over 27 s, while the other node was ready.
+**How it shows.** A postgres.js client with two nodes listed has read a few MB when its node drains. About 965 inserts in a row get 57P01 over 27 s, while the other node is ready. None of them has run.
 
 **Cause.** The node [stays until a slow client would have read its replies](drain-closes-behind-the-last-reply.md), and many drivers use a connection until it is closed.
 
-**Fix.** A client that sends a new request after its refusal, with nothing left undelivered, has read everything. That request is refused and the connection closed. Three inserts now fail, in 0.3 s.
-
-**Cost.** Behind a balancer that is no proof: a client that keeps sending without reading looks the same while the balancer holds its replies. It can then meet the balancer's reset in place of those replies, and must treat them as uncertain.
-
-**Test.** `TestDrainClosesOnAClientThatGoesOnAfterItsRefusal` in test/operation, which failed without the fix.
+**Tried, and undone.** Closing on a client that sends a new request after its refusal, with nothing left undelivered. Three inserts then failed, in 0.3 s.
+But behind a balancer, a client that sends without reading looks the same. A model testing the change saw HAProxy's reset cut off the reply to a committed `UPDATE`
+(`wrong-drain-behind-haproxy-cuts-the-reply-of-a-pipelining-client`). A lost outcome is worse than true refusals.

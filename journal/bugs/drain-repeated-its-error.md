@@ -8,6 +8,6 @@ Case: `hang-drain-wedges-psycopg-worker-in-pipeline-mode`. Found by a model test
 
 **Fix.** Each request gets one error. After a refusal, a bare Sync and all behind it get only the close. A plain ReadyForQuery would [mislead postgres.js](extra-sync-confirmed-the-next-statement.md).
 
-**Cost.** If that Sync was sent along with the refused request, it waits for the close: a second for each 128 KB that the client was sent just before, and at most a minute or `drain-timeout`.
+**Cost.** That Sync waits for the close: a second for each 128 KB that the client was sent just before, and at most a minute or `drain-timeout`.
 
 **Test.** `TestDrainRefusesEachRequestOnceAndNoBareSync` in test/operation, which failed without the fix.

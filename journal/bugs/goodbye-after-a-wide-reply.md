@@ -6,8 +6,10 @@ Case: `hang-asyncpg-pool-loses-its-slots-after-a-large-result`. Found by a model
 
 **Cause.** [The prompt close](goodbye-long-before-the-close.md) was left out for a client that might still be reading, which got its second between the goodbye and the close.
 
-**Fix.** It gets that second ahead of the goodbye, unless it sends something. The close always follows at once.
+**Fix.** The goodbye waits until such a client has had time to read, but no longer than a second after its last reply, or until it sends something. The close always follows at once.
 
-**Cost.** Such a client learns of its end up to a second later. Its locks are released first.
+**Tried first.** A whole second from the session's end. A model testing that saw pools hand out the doomed connection (`wrong-late-goodbye-fails-a-pools-next-statement`), and behind HAProxy a reset in place of the error, since the rest of the request brought the close at once.
+
+**Cost.** A session that is ended within a second of a wide reply learns of it later, so a pool may still hand it out, and that statement fails without running. Its locks are released first.
 
 **Test.** `TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose` in test/operation, which failed without the fix.

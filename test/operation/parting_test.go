@@ -55,15 +55,8 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 func TestDrainRefusesEachRequestOnceAndNoBareSync(t *testing.T) {
 	client := drainAfterWideReply(t)
 	wantDrainsRefusal(t, client.Do(harness.Step{harness.Parse("", insertEvent), harness.Flush(), harness.Bind(""), harness.Execute(0), harness.Flush(), harness.Sync()}))
-	wantOnlyTheClose(t, client.Do(harness.Step{harness.Sync()}))
-}
-
-// Many drivers use a connection until it is closed, whatever errors it gives.
-func TestDrainClosesOnAClientThatGoesOnAfterItsRefusal(t *testing.T) {
-	client := drainAfterWideReply(t)
-	wantDrainsRefusal(t, client.Query(insertEvent))
 	wantDrainsRefusal(t, client.Do(harness.Extended(insertEvent)))
-	wantOnlyTheClose(t, client.Query(insertEvent))
+	wantOnlyTheClose(t, client.Do(harness.Step{harness.Sync(), &pgproto3.Query{String: insertEvent}, &pgproto3.Terminate{}}))
 }
 
 func drainAfterWideReply(t *testing.T) *harness.Client {

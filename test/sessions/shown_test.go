@@ -65,3 +65,14 @@ func TestSparePinsLeaveRoomUnderALimit(t *testing.T) {
 		})
 	}
 }
+
+func TestValueThatMentionsASeedTakesOnlyASparePin(t *testing.T) {
+	eachQuietStage(t, []string{"--max-backends", "40", "--max-role-backends", "4"}, func(t *testing.T, s *stage) {
+		s.behind.Exec(t, "CREATE FUNCTION store(body text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT $1' USING body; END$$")
+		for range 6 {
+			s.proxied.Dial(t).MustQuery(t, "SELECT store('Call setseed(0.5) first.')")
+		}
+		s.awaitPins(t, 1)
+		s.proxied.Dial(t).MustQuery(t, "SELECT pg_advisory_lock(1)")
+	})
+}

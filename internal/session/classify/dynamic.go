@@ -135,8 +135,8 @@ func (f *Footprint) AddValues(sql []byte, params [][]byte, d sqltext.Dialect) {
 	}
 	f.Guess(joined)
 	for kind, key := range f.Refs() {
-		if kind == Call { // what such a function leaves cannot be looked for afterwards
-			f.Effects |= EffectsOf(key.Name()) & Opaque
+		if kind == Call && EffectsOf(key.Name()).Has(Opaque) {
+			f.Effects |= Mentions | Opaque.Possibly()
 		}
 	}
 }

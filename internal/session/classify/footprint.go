@@ -41,6 +41,7 @@ const (
 	Converts                          // gives values to parameters of types that the hint has not read, whose checks may write
 	Relays                            // runs a command that does not begin with a literal where it is run
 	Spells                            // has a literal or a value that could be such a command
+	Mentions                          // has a value that names a function which is Opaque
 )
 
 // Unknown is what SQL that cannot be read may do, short of Opaque.

@@ -1,0 +1,50 @@
+"""A postgres.js client lists two nodes and has read 5 MB lately; when its node drains, every statement gets 57P01 for 30 s, since the node keeps the connection open.
+
+Control: it has read 5 KB, and moves to the other node after an error or two.
+"""
+
+import json
+import os
+import signal
+import subprocess
+
+from rig import CONTROL, expect, main
+
+MODULES = os.path.expanduser("~/.cache/pgcarpool-drivers/node/node_modules")
+CLIENT = """
+const [, url, width] = process.argv
+const sql = (m => m.default || m)(require('postgres'))(url)
+const pause = ms => new Promise(r => setTimeout(r, ms))
+;(async () => {
+  for (let i = 0; i < 50; i++) await sql`SELECT repeat('x', ${+width})`
+  console.log('read')
+  let failed = 0, first
+  for (const end = Date.now() + 45000; Date.now() < end; await pause(20)) {
+    try {
+      await sql`INSERT INTO history VALUES (1)`
+      if (failed) break
+    } catch (error) {
+      failed++, first ??= Date.now()
+    }
+  }
+  console.log(JSON.stringify([failed, (Date.now() - first) / 1000]))
+  process.exit()
+})()
+"""
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE history (n int)")
+    first, second = site.proxy(server), site.proxy(server, "--node-id", 2)
+    url = f"postgres://postgres@127.0.0.1:{first.port},127.0.0.1:{second.port}/postgres"
+    client = site.spawn(["node", "-e", CLIENT, url, "100" if CONTROL else "100000"], env={**os.environ, "NODE_PATH": MODULES}, stdout=subprocess.PIPE)
+    client.stdout.readline()
+    first.signal(signal.SIGTERM)
+    failed, seconds = json.loads(client.stdout.readline())
+    note = f"{failed} inserts in a row failed over {seconds} s while the other node was ready; exit status {first.process.wait()}"
+    expect(seconds < 5, note)
+    return note
+
+
+main(case)
