@@ -441,5 +441,5 @@ the section above made stricter were changed by that model. Another read those c
 |---|---|
 | `TestCancelRequestIsDeliveredAndThenClosedThroughItsTLS` records `CloseWrite` for `Close` | It follows the product, and is as strict: it fails a mutant that does not end TLS, and one that ends it first. A node that then does not wait for the client passes it; that is left to `TestEncryptedCancelEndsInOrder` |
 | `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt`, `TestUnaskedGoodbyeIsFollowedByTheClose` and `TestSkipOnAReplicationConnectionMakesTheRowThatItMetDurable` share their bodies with new tests | The same steps, limits and demands |
-| Five known issues have narrower plays: the deferred key, the busy parent, the closed catalog, the setting that misses a reload, and the `SELECT` in an outage | Rightly. On 18 each old play passes now, and each new one fails. The first four new ones fail on the build before these fixes too; the fifth was not run there |
+| Five known issues have narrower plays: the deferred key, the busy parent, the closed catalog, the setting that misses a reload, and the `SELECT` in an outage | Rightly. On 18 each old play passes now, and each new one fails. The first four new ones fail on the build before these fixes too; the fifth was not run there. The first two fixes were then undone, and their old plays are back |
 | Fifteen known issues are gone | Thirteen of their cases were run again and pass, on 15 and 18 where they apply. `hang-limit-lowered-below-the-pins-stops-other-clients` can no longer run, since its reload is now refused. The case for HAProxy was not run |

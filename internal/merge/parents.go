@@ -11,18 +11,14 @@ import (
 type lockedParents struct {
 	till instant // waits may have some until then
 
-	mu     sync.Mutex
-	waits  map[uint64]parentWait
-	passes map[uint64]parentPass
+	mu    sync.Mutex
+	waits map[uint64]parentWait
 }
 
 type parentWait struct {
 	till    time.Duration
 	context string // the server's
 }
-
-// parentPass is the latest turn in which a row has got a parent for which it had been waiting.
-type parentPass struct{ began, ended time.Duration }
 
 // parentKeys returns a hash for each parent that the row is known to need.
 func (r *row) parentKeys() (keys []uint64) {
@@ -67,7 +63,7 @@ func (l *lockedParents) hold(r *row, now time.Duration) bool {
 	defer l.mu.Unlock()
 	for _, key := range r.parentKeys() {
 		if wait := l.waits[key]; now < wait.till {
-			r.atParent, r.blockedIn = r.atParent || r.blockedIn == "", wait.context
+			r.blockedIn = wait.context
 			return true
 		}
 	}
@@ -83,32 +79,4 @@ func (l *lockedParents) forget(r *row) (known bool) {
 		delete(l.waits, key)
 	}
 	return len(l.waits) < before
-}
-
-// notePass records that a row which has waited for a parent is stored, by a turn that has lasted until now.
-func (l *lockedParents) notePass(r *row, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.passes == nil || len(l.passes) >= maxBlockedKeys {
-		l.passes = map[uint64]parentPass{}
-	}
-	for _, key := range r.parentKeys() {
-		l.passes[key] = parentPass{max(l.passes[key].began, r.turns.began), now}
-	}
-}
-
-// overtaken returns when another row last got the parent for which r waits, if one has that joined
-// the server's queue after r came, or else zero. Alone, r would have stood ahead of that and got it too.
-func (l *lockedParents) overtaken(r *row) (at time.Duration) {
-	if !r.atParent || r.suspect {
-		return 0
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, parent := range r.shape.Plan.Parents {
-		if pass := l.passes[r.ParentKey(parent)]; pass.began >= r.arrived && parent.CheckedIn(r.blockedIn) {
-			at = max(at, pass.ended)
-		}
-	}
-	return at
 }

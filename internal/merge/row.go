@@ -31,7 +31,6 @@ type row struct {
 	heldFor     time.Duration // a lock that it waits for this long is no other flush's
 	lockedOutAt time.Duration // when it began to wait for its table; zero once a flush has got past that
 	atTable     bool          // its latest wait was for its table, which a Parse or a Bind locks
-	atParent    bool          // its latest wait of a known kind was for a parent row
 	blockedAt   time.Duration // when it began to wait alone for a lock; zero if it has not
 	blockedIn   string        // the server's context for its latest wait
 	locks       []string      // for which it has waited alone; see noteWait
@@ -40,7 +39,6 @@ type row struct {
 	reprieved   bool          // see Client.extend
 	behindLock  bool          // it has lost time to a blocked row
 	extended    time.Duration // what has been added to its client's timeout for that
-	longTurns   int           // that it had had when its timeout was last prolonged, so that they go on growing
 	setbacks    int           // see maxSetbacks
 
 	attempt
@@ -112,7 +110,6 @@ func (r *row) fill(v *verdict, params parameters) {
 	n := len(v.binding.Sources)
 	r.Form, r.shape, r.binding = v.form, v.shape, v.binding
 	r.Cells, r.arena, r.bytes, r.attempt, r.Guard = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}, 0
-	r.turns.long = r.longTurns
 	for i := range v.binding.Sources {
 		source := &v.binding.Sources[i]
 		if params.isDefault(source.Param) { // outline.learn has seen that there is one
@@ -162,7 +159,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
-	r.lockedOutAt, r.atTable, r.reprieved, r.behindLock, r.extended, r.longTurns = 0, false, false, false, 0, 0
+	r.lockedOutAt, r.atTable, r.reprieved, r.behindLock, r.extended = 0, false, false, false, 0
 	r.forgetWaits()
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {

@@ -47,7 +47,6 @@ func (e *Engine) judge(r *row, v flush.Verdict, lockWait time.Duration) (outcome
 	r.ranAlone = true
 	if r.noteWait(v.Err, now-lockWait); isLockTimeout(v.Err) {
 		r.atTable = v.AtTable
-		r.lockAt = max(r.lockAt, r.shape.table.parents.overtaken(r))
 	}
 	switch {
 	case v.End == batch.Uncertain:

@@ -36,7 +36,6 @@ type waitingRoom struct {
 type turns struct {
 	long     int // that it has had
 	lastLong time.Duration
-	began    time.Duration // the latest
 	nextPoll time.Duration
 	runAfter time.Duration // see mustRun
 	cancel   func()        // ends the turn that is under way
@@ -103,7 +102,7 @@ func (w *waitingRoom) advance() {
 			return
 		}
 		r, long := w.rows[i], length > pollTurn
-		w.rows, w.running, r.turns.began = slices.Delete(w.rows, i, i+1), append(w.running, r), now
+		w.rows, w.running = slices.Delete(w.rows, i, i+1), append(w.running, r)
 		if long {
 			w.long, r.turns.long, r.turns.lastLong = w.long+1, r.turns.long+1, now
 		}
@@ -242,8 +241,6 @@ func (w *waitingRoom) end(r *row, long bool, length time.Duration, v flush.Verdi
 	}
 	if waits {
 		table.parents.note(r, now)
-	} else if outcome == Committed && r.atParent {
-		table.parents.notePass(r, now)
 	}
 	parentFreed := outcome == Committed && table.parents.forget(r)
 

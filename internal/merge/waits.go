@@ -31,18 +31,12 @@ var parameterList = regexp.MustCompile(`(?s)(^|\n)[^\n]*\$1 = ('|NULL).*`)
 // seen before starts no new time, since each turn takes the row's locks again.
 func (r *row) noteWait(err error, since time.Duration) {
 	e, refused := wire.Refusal(err)
-	if !refused || e.Code != wire.CodeLockTimeout && e.Code != wire.CodeCancelled {
+	if !refused || e.Code != wire.CodeLockTimeout {
 		return
 	}
 	where := parameterList.ReplaceAllString(e.Where, "") // other clients' rows may be given this context
-	lock, inCheck := where, strings.Contains(where, "FOR KEY SHARE")
-	if where != "" {
-		r.atParent = inCheck
-	}
-	if e.Code != wire.CodeLockTimeout {
-		return
-	}
-	if !inCheck { // the tuple is no parent, and may be the row's own, which is new in each turn
+	lock := where
+	if !strings.Contains(lock, "FOR KEY SHARE") { // the tuple is no parent, and may be the row's own, which is new in each turn
 		lock = tupleID.ReplaceAllString(lock, "")
 	}
 	if r.blockedIn = where; r.lockTimeout > 0 && !slices.Contains(r.locks, lock) {
@@ -52,9 +46,7 @@ func (r *row) noteWait(err error, since time.Duration) {
 	}
 }
 
-func (r *row) forgetWaits() {
-	r.blockedAt, r.blockedIn, r.atParent, r.locks, r.lockAt = 0, "", false, nil, 0
-}
+func (r *row) forgetWaits() { r.blockedAt, r.blockedIn, r.locks, r.lockAt = 0, "", nil, 0 }
 
 // lockDeadline returns when the client's own lock_timeout passes for a row that waits alone.
 func (r *row) lockDeadline() time.Duration {

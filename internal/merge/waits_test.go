@@ -303,23 +303,3 @@ func TestSecondQueueGetsInBetweenTwoLocks(t *testing.T) {
 		time.Sleep(time.Minute) // for the timers that are left
 	})
 }
-
-// Locks on the first parent follow each other, so only a row that stands in the server's queue gets it, and few can at a time.
-// The second stays locked. A row's number is its parent.
-func TestChildrenOfABusyParentDoNotTimeOut(t *testing.T) {
-	const rows, busy, locked, timeout = 200, 1, 2, time.Second
-	for code, r := range map[string]Request{wire.CodeLockTimeout: {LockTimeout: timeout}, wire.CodeCancelled: {StatementTimeout: timeout}} {
-		synctest.Test(t, func(t *testing.T) {
-			d := newDatabase(1, 4)
-			d.lockedTill = func(n int) time.Time {
-				return time.Now().Add(map[int]time.Duration{busy: 40 * time.Millisecond, locked: time.Hour}[n])
-			}
-			e := (&lockModel{context: func() string { return "FOR KEY SHARE" }}).node(t, d)
-			template, _ := newModelClient(e).findTemplate(&Request{SQL: []byte(modelSQL), Bind: &wire.Bind{Params: [][]byte{nil}}})
-			template.verdict.Load().plan.Parents = []plan.Parent{{OID: 2, Slots: []int{0}}}
-			crowd(t, e, append([]int{locked}, slices.Repeat([]int{busy}, rows)...), r, func(n int, got string, took time.Duration) bool {
-				return n == busy && got == "" || n == locked && got == code && took < 2*timeout
-			})
-		})
-	}
-}

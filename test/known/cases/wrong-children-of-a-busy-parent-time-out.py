@@ -1,4 +1,4 @@
-"""Three workers lock one parent row in turn, for 100 ms each. Its children wait 0.3 s directly; through a node with 8 backends many get 55P03 from a lock_timeout of 1 s.
+"""Three workers lock one parent row in turn, for 100 ms each. Its children wait 0.3 s directly; through a node many get 55P03 from a lock_timeout of 1 s.
 
 SETTING=statement_timeout gives 57014 instead. Control: the workers lock another row.
 """
@@ -15,7 +15,7 @@ INSERT = "INSERT INTO entry (account) VALUES ($1) RETURNING id"
 
 def case(site):
     server = site.postgres(fsync="off")
-    node = site.proxy(server, "--max-backends", 8)
+    node = site.proxy(server)
     server.sql(
         "CREATE TABLE account (id int PRIMARY KEY)",
         "INSERT INTO account VALUES (1), (2)",
