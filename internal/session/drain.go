@@ -60,9 +60,11 @@ func (s *session) seeOff() error {
 			if !failed {
 				s.out = errShutdown().Append(s.out)
 			}
-			told, until, failed = true, readBy, true
-			if typ != wire.MsgFlush { // without ReadyForQuery, libpq reads on and reports only the close
-				s.out, begun, failed = wire.AppendReadyForQuery(s.out, status), false, false
+			// Without ReadyForQuery, libpq reads on and reports only the close, and a stream of node-postgres never ends.
+			if told, failed = true, typ == wire.MsgFlush; failed {
+				until = later(until, time.Now().Add(parting))
+			} else {
+				s.out, until, begun = wire.AppendReadyForQuery(s.out, status), readBy, false
 			}
 		default: // the end of its request is on the way
 			until, begun = later(until, time.Now().Add(parting)), true

@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -57,6 +58,24 @@ func TestDrainRefusesEachRequestOnceAndNoBareSync(t *testing.T) {
 	wantDrainsRefusal(t, client.Do(harness.Step{harness.Parse("", insertEvent), harness.Flush(), harness.Bind(""), harness.Execute(0), harness.Flush(), harness.Sync()}))
 	wantDrainsRefusal(t, client.Do(harness.Extended(insertEvent)))
 	wantOnlyTheClose(t, client.Do(harness.Step{harness.Sync(), &pgproto3.Query{String: insertEvent}, &pgproto3.Terminate{}}))
+}
+
+// A stream of node-postgres waits for ReadyForQuery, even once its connection is closed.
+func TestDrainAnswersTheSyncOfAFlushedRequest(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "--drain-timeout", "1h")
+	idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
+	client.MustQuery(t, "BEGIN; TABLE events")
+	s.terminate(t)
+	wantMentions(t, idle.Next(), "57P01")
+	rest := harness.Step{harness.Parse("", insertEvent), harness.Flush()}
+	for range 200 { // which outlast the client's time to read
+		rest = append(rest, harness.Bind(""), harness.Flush())
+	}
+	harness.Must(t, client.Send(slices.Concat(harness.Query("COMMIT"), rest, harness.Step{harness.Sync()})))
+	replies := client.Receive()
+	wantRows(t, replies[:2], "CommandComplete COMMIT", "ReadyForQuery I")
+	wantDrainsRefusal(t, replies[2:])
 }
 
 func drainAfterWideReply(t *testing.T) *harness.Client {
