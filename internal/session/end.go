@@ -24,6 +24,7 @@ func (s *session) end(cause error) {
 	if errors.Is(cause, errDraining) { // a pinned client keeps its locks until it is told
 		cause = s.seeOff()
 	}
+	pinned := s.holds != 0 // it must hear at once that its locks are gone
 	s.abandon()
 	s.letGo()
 	s.client.Leave() // an evicted client holds up the rest of its login until then
@@ -34,7 +35,7 @@ func (s *session) end(cause error) {
 	stay := parting
 	if e, ok := errors.AsType[*wire.Error](cause); ok {
 		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle) {
-			if stay = unaskedParting; state == Idle {
+			if stay = unaskedParting; state == Idle && !pinned {
 				s.letRead()
 			}
 		}

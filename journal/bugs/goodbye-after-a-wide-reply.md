@@ -10,6 +10,8 @@ Case: `hang-asyncpg-pool-loses-its-slots-after-a-large-result`. Found by a model
 
 **Tried first.** A whole second from the session's end. A model testing that saw pools hand out the doomed connection (`wrong-late-goodbye-fails-a-pools-next-statement`), and behind HAProxy a reset in place of the error, since the rest of the request brought the close at once.
 
-**Cost.** A session that is ended within a second of a wide reply learns of it later, so a pool may still hand it out, and that statement fails without running. Its locks are released first.
+**Cost.** A session that is ended within a second of a wide reply learns of it later, so a pool may still hand it out, and that statement fails without running. A pinned client is told at once, since the same model saw a lock's holder hear of its loss a second late.
 
-**Test.** `TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose` in test/operation, which failed without the fix.
+**Open.** `hang-asyncpg-pool-still-loses-slots-after-a-goodbye`: the close still comes late while the last reply is unacknowledged, and 100 ms late behind HAProxy.
+
+**Test.** `TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose` and `TestGoodbyeToALocksHolderIsNotHeldBack` in test/operation.

@@ -141,6 +141,19 @@ func TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose(t *testing.T) {
 	})
 }
 
+func TestGoodbyeToALocksHolderIsNotHeldBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	harness.Eventually(t, "a goodbye right behind the loss", func() bool {
+		client := s.proxied.Dial(t)
+		pid := client.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
+		asked := time.Now()
+		client.MustQuery(t, "SELECT repeat('x', 200000)")
+		s.direct.Exec(t, "SELECT pg_terminate_backend("+pid+")")
+		return harness.Transcript{client.Next()}.Code() == "57P01" && time.Since(asked) < time.Second
+	})
+}
+
 func wantCloseBehindGoodbye(t *testing.T, connect func(harness.Target) *harness.Client) {
 	t.Parallel()
 	s := newSite(t)
