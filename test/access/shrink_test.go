@@ -5,9 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
 
@@ -31,37 +28,5 @@ func TestReloadThatLeavesNoRoomBesideThePinsFails(t *testing.T) {
 			console.MustQuery(t, "RELOAD")
 			work(t, asApp)(0, other)
 		}
-	})
-}
-
-// The node's share is then what it holds, so it tries no further backend, which would show that the server has room again.
-func TestLoginsWorkOnceAFullServerHasAFewPlaces(t *testing.T) {
-	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		options := sized(30)
-		options.Install, options.Settings["superuser_reserved_connections"] = install, "3"
-		s := newSite(t, options)
-		proxy, admin := harness.StartProxy(t, s.URL), s.admin.Dial(t)
-		for i := range 4 {
-			admin.MustQuery(t, fmt.Sprintf("CREATE ROLE role%d LOGIN PASSWORD 'pw'", i))
-			s.app.As(fmt.Sprint("role", i), "pw").Via(proxy.Addr).Dial(t)
-		}
-		var direct []*pgconn.PgConn
-		harness.Eventually(t, "superusers to take every place, and the node to see it", func() bool {
-			for conn, err := connect(s.URL); err == nil; conn, err = connect(s.URL) {
-				t.Cleanup(func() { conn.Conn().Close() })
-				direct = append(direct, conn)
-			}
-			return gauge(t, proxy, "backend_budget") <= gauge(t, proxy, "backends")
-		})
-		app := s.app.Via(proxy.Addr)
-		expectLogin(t, "a login on the full server", app, "53300")
-		harness.Eventually(t, "the node to give up the place that it has lost", func() bool {
-			return gauge(t, proxy, "backend_budget") <= gauge(t, proxy, "backends")
-		})
-		for _, conn := range direct[:4] {
-			conn.Conn().Close()
-		}
-		harness.Eventually(t, "a login to work", func() bool { return try(app) == "ok" })
 	})
 }

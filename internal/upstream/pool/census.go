@@ -174,7 +174,6 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 	defer p.resize()
 	now, others := time.Now(), c.others(p.instance)
 	p.budget.prepares = c.Prepares
-	p.noteRoom(c.Connections, now)
 	for _, s := range asked {
 		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
 			p.missProcess(s, now)

@@ -74,7 +74,7 @@ func (p *Pool) endOutage() {
 }
 
 // fullness is what the pool knows of a server that has reached max_connections.
-// It is forgotten once a backend has been opened without closing another; see also noteRoom.
+// It is zero once a backend has been opened without closing another.
 type fullness struct {
 	refusal   *backend.Refusal
 	at        time.Time
@@ -98,13 +98,5 @@ func (p *Pool) shrink(refusal *backend.Refusal, evicted bool, now time.Time) {
 func (p *Pool) regrow(now time.Time) {
 	if p.budget.size < p.ceiling() && now.Sub(p.full.at) > jitter(2*lastBackoff) {
 		p.budget.size++
-	}
-}
-
-// noteRoom takes a census. A node whose share is no more than it holds tries no further backend,
-// so nothing else tells it that the server has room again.
-func (p *Pool) noteRoom(server Connections, now time.Time) {
-	if server.InUse < server.Allowed && len(p.slots) >= p.ceiling() && !p.full.recent(now) {
-		p.full.refusal, p.full.contested = nil, false
 	}
 }
