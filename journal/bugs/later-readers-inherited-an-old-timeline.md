@@ -1,13 +1,12 @@
-# Readers who came after a promotion were taken to have outlived it
+# Readers who come after a promotion are taken to have outlived it
 
-Case: `wrong-lifted-default-ends-readers-who-came-after-the-promotion`. Found by a model testing [an earlier fix](lifted-fence-left-clients-read-only.md).
+**Open.** Case: `wrong-lifted-default-ends-readers-who-came-after-the-promotion`. Found by a model testing [an earlier fix](lifted-fence-left-clients-read-only.md).
 
-**How it showed.** A read-only role had had clients ever since before a failover. Its default was lifted and nobody was ended, yet readers who had logged in after the failover got 57P01.
+**How it shows.** A read-only role has had clients ever since before a failover. Its default is lifted and nobody is ended, yet readers who logged in after the failover get 57P01.
 
-**Cause.** A login's defaults were replaced only when they changed. So new clients got the old ones, with the old primary's timeline.
+**Cause.** `learnDefaults` replaces a login's defaults only when they change. So new clients get the old ones, with the old primary's timeline.
 
-**Fix.** Read-only defaults are also replaced when the timeline changes. Earlier clients keep theirs.
-
-**Cost.** None was seen. Clients from before and after still share backends.
-
-**Test.** `TestLiftedDefaultEndsNoReaderWhoCameAfterThePromotion` in test/access, which failed without the fix.
+**Tried and undone.** Read-only defaults were also replaced when the timeline changed. That spared the later readers, and caused a worse bug, which a model testing the change found.
+After a switchover behind a read-only default, one login between the promotion and the `RESET` was enough. That reader could open a read-only backend. The clients from before the
+promotion shared it, since `Defaults.Same` ignores the timeline, and so never met `outlivedFence`. They kept the backend in use, and got 25006 for good instead of being ended.
+A fix would have to keep the two kinds of reader on separate backends.

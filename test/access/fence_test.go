@@ -72,23 +72,3 @@ func TestLoginThatCannotSeeAFenceDoesNotLiftIt(t *testing.T) {
 		expect(t, "rows on the old primary", value(admin, "SELECT count(*) FROM t"), "0")
 	})
 }
-
-func TestLiftedDefaultEndsNoReaderWhoCameAfterThePromotion(t *testing.T) {
-	eachSite(t, func(t *testing.T, s site) {
-		s.exec(t, "ALTER ROLE app SET default_transaction_read_only = on")
-		standby := startStandby(t, s)
-		proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
-		app := s.app.Via(proxy.Addr)
-		early := app.Dial(t)
-		harness.Must(t, s.Shutdown())
-		harness.Must(t, standby.Promote(t.Context()))
-		proxy.AwaitLog(t, "timeline=2")
-		proxy.AwaitReady(t)
-		readers := dialMany(t, app, 4)
-		harness.Must(t, standby.Exec(t.Context(), "ALTER ROLE app RESET default_transaction_read_only"))
-		for _, c := range readers {
-			expect(t, "a later reader is read-only", value(c, "BEGIN; SHOW transaction_read_only"), "on")
-		}
-		expect(t, "the reader from before", early.Query("TABLE t").Code(), "57P01")
-	})
-}

@@ -142,9 +142,6 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 		g.cutOff = false
 	}
 	if read.Same(g.defaults) {
-		if read.ReadOnly() && !read.SameTimeline(g.defaults) { // later clients have outlived no promotion; see outlivedFence
-			g.defaults = read
-		}
 		return
 	}
 	if g.defaults != nil {
