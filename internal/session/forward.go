@@ -211,7 +211,7 @@ func (s *session) forwardSync() error {
 	if l.executed && l.runs && !s.inBlock() && !s.skipping {
 		l.raiseLevel()
 	}
-	if l.mixed && s.tx == wire.TxOpen { // without a Parse between them, PostgreSQL 18 fails to commit a Query at Sync
+	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.closes { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true})
 	}
 	s.midPipeline = false
