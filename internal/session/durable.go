@@ -70,8 +70,8 @@ func raiseSQL(targets, idle string) string {
 pg_catalog.texteq(pg_catalog.current_setting('client_min_messages'), 'error'), ` + backend.DurableCondition + ", " + idle
 }
 
-// raiseLevel queues the last statement of a transaction that is about to commit.
-func (l *link) raiseLevel() {
+// raiseLevel queues the last statement of a transaction that is about to commit. trails says that a Sync will do that.
+func (l *link) raiseLevel(trails bool) {
 	targets, idle := targetsSQL, "false"
 	switch unseen, skips := l.reach.RunsUnseen(), l.reach.Effects.Has(classify.Skips); {
 	case l.conn.HidesLocks: // the present role may lack the right to look, so the worst is assumed
@@ -81,7 +81,7 @@ func (l *link) raiseLevel() {
 	case skips:
 		idle = mixedSQL
 	}
-	l.runAs(raiseSQL(targets, idle), op{hidden: true, raises: true})
+	l.runAs(raiseSQL(targets, idle), op{hidden: true, raises: true, trails: trails})
 }
 
 // raiseForCommit is raiseLevel for a text that begins with the COMMIT of a block. last says that its request ends with it.
@@ -90,7 +90,7 @@ func (s *session) raiseForCommit(text *classify.Summary, last bool) error {
 	if !l.runs && l.open&unraised == 0 && !l.reach.MayWrite() {
 		return nil
 	}
-	if l.raiseLevel(); last && text.Count == 1 && !text.Opens || text.Commands[0].Prepares {
+	if l.raiseLevel(false); last && text.Count == 1 && !text.Opens || text.Commands[0].Prepares {
 		return nil
 	}
 	return s.seal()

@@ -30,6 +30,12 @@ func (s *session) failure(o *op, body []byte) error {
 		l.answer.err = e
 	case s.stoppedByKill(e):
 		return errKilled()
+	case o.trails && e.Code == wire.CodeCancelled && (l.fetched || !l.executed):
+		// The client waits only for ReadyForQuery. After any error here, even a FATAL one, drivers lose count of their replies.
+		s.m.log.Warn("disconnecting a client whose Sync was cancelled", "client", s.client.Raw.RemoteAddr())
+		return errReset
+	case o.trails && l.chained: // a COMMIT outside a block has stored what the error would deny
+		return l.lose(e)
 	default:
 		l.noteFailed()
 		l.thwarted = o.raises || o.notices && e.Code == wire.CodeCancelled

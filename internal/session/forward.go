@@ -209,10 +209,10 @@ func (s *session) forwardSync() error {
 		return s.endUnsent()
 	}
 	if l.executed && l.runs && !s.inBlock() && !s.skipping {
-		l.raiseLevel()
+		l.raiseLevel(true)
 	}
 	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.closes { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
-		l.parseAs(nil, nil, nil, op{hidden: true})
+		l.parseAs(nil, nil, nil, op{hidden: true, trails: true})
 	}
 	s.midPipeline = false
 	l.sync(op{})
@@ -237,6 +237,7 @@ func (s *session) forwardFlush() error {
 		} else if err := s.secureMidPipeline(); err != nil {
 			return err
 		}
+		l.fetched = true
 	}
 	return s.sendReplies()
 }
@@ -321,6 +322,7 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 		return err
 	}
 	l.pass(body, o)
+	l.fetched = false
 	l.unseal()
 	if lone := l.lone == nothingExecuted && s.tx == wire.TxIdle && !l.mixed && o.stmt != nil && s.inserts(o.stmt); lone {
 		l.lone, l.resumable = loneExecute, o.stmt
