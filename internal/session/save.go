@@ -133,7 +133,10 @@ func (s *session) collect(before hint.Moment) error {
 	if l.thorough {
 		var effects classify.Effects
 		effects, unasked = hint.Extensions(s.askCatalog)
-		r.Effects |= effects
+		if r.Effects |= effects; unasked == nil && !r.Effects.Has(classify.Taints) {
+			effects, unasked = hint.Origins(s.askCatalog)
+			r.Effects |= effects
+		}
 	}
 	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
 	s.lease.KeptTypes = s.lease.KeptTypes || r.Effects.Has(classify.KeepsTypes) || !l.unfit && l.thorough && s.mayKeepTypes()

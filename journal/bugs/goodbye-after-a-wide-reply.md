@@ -14,4 +14,4 @@ Case: `hang-asyncpg-pool-loses-its-slots-after-a-large-result`. Found by a model
 
 **Open.** `hang-asyncpg-pool-still-loses-slots-after-a-goodbye`: the close still comes late while the last reply is unacknowledged, and 100 ms late behind HAProxy.
 
-**Test.** `TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose` and `TestGoodbyeToALocksHolderIsNotHeldBack` in test/operation.
+**Test.** `TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose` and `TestGoodbyeToALocksHolderIsNotHeldBack` in test/operation, each seen to fail without its fix.
