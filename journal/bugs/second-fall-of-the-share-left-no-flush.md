@@ -11,3 +11,7 @@ Case: `hang-second-join-stops-inserts-on-a-blocked-node`. Found by a model testi
 **Cost.** A blocked node keeps up to two backends more, or three with prepared transactions. As before, one that has not flushed for a minute keeps no place for flushes.
 
 **Test.** `TestEachFallOfTheShareLeavesAFlushAPlace`, which failed without the fix.
+
+**Still open** for a node that has not flushed for a minute: `hang-first-insert-starves-after-two-falls-of-the-share`, found by a model testing this fix. `needs` counts the reserve for
+flushes, which is then 0. **Tried:** to count one place always. No reserve guards that place, so a session takes it. In a unit test of the budget under steady demand, the flush still had
+no place, and the budget stayed at 52 through 1,000 leases, where without the change it sank to its share of 29.

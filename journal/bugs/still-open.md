@@ -28,3 +28,7 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-logins-wait-behind-chained-commits-while-standby-is-away` | Each barrier first runs on a look-up backend, where it waits 5 s for the standby. Logins need those backends too |
 | `hang-lock-timeout-doubles-for-a-deferred-key` | A row that has waited alone for a deferred key gets no refusal from `verdict`, so its session replays it and waits a whole `lock_timeout` again |
 | `wrong-parse-fails-at-a-locked-sequence` | Caused by [a fix](stopped-row-confirmed-a-parse.md), which stays since the old bug came with every locked table. Any lock that the check of a flush or a study meets is taken for that of the table |
+| `wrong-lifted-fence-keeps-out-a-role-with-its-own-default` | Caused by [a fix](login-from-before-a-fence-lifted-it.md), which stays since the old bug lost rows. Such a login cannot see whether the fence is still there, and the proxy's own is refused |
+| `wrong-cached-login-with-a-custom-option-gets-no-backend` | What is left after [a fix](client-of-a-cached-login-had-no-backend.md). By reading: the login starts a trial in the background, whose dial `reserve` takes for a backend of the role, so it opens none with the options |
+| `hang-cancel-is-lost-after-a-certificate-that-go-refuses` | What is left after [a fix](prefer-gave-up-after-a-handshake.md). The cancel for a backend that was opened with TLS does not go on without it |
+| `wrong-cached-login-leaves-a-stale-connection-limit` | Caused by [a fix](client-of-a-cached-login-had-no-backend.md), which stays since the old bug ended sessions, and a direct login would have got this 53300. By reading: the refusal of the dial in `reserve` is repeated for up to a second |

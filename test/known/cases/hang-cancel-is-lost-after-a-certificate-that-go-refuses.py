@@ -1,0 +1,39 @@
+"""Under sslmode=prefer the server reloads a certificate with an RSA-PSS key; the node goes on without TLS, but cancels for its older backends are lost.
+
+Control: the new certificate has an RSA key.
+"""
+
+import os
+import subprocess
+import time
+
+from rig import CONTROL, HOST, Query, expect, main
+
+
+def case(site):
+    server = site.postgres()
+    key, certificate = f"{server.data}/server.key", f"{server.data}/server.crt"
+
+    def issue(kind):
+        subprocess.run(
+            ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=db", "-newkey", kind, "-keyout", key, "-out", certificate], check=True, capture_output=True
+        )
+        os.chown(key, os.stat(server.data).st_uid, -1)
+
+    issue("rsa:2048")
+    server.configure(ssl="on")
+    server.stop()
+    server.start()
+    client = site.proxy(f"postgres://postgres@{HOST}:{server.port}/postgres").wire()
+    client.must("SELECT now()")
+    issue("rsa:2048" if CONTROL else "rsa-pss")
+    server.sql("SELECT pg_reload_conf()")
+    time.sleep(1)
+    client.send(Query("SELECT pg_sleep(5)"))
+    time.sleep(0.5)
+    client.cancel()
+    reply = client.read()
+    expect(reply.code == "57014", f"the cancelled statement gave {reply}")
+
+
+main(case)

@@ -1,0 +1,36 @@
+"""A client's cached login meets its role's CONNECTION LIMIT; the place is freed, and its first statement 0.2 s later gets 53300 without a try.
+
+Control: the place is freed before the login.
+"""
+
+import time
+
+import psycopg
+
+from rig import CONTROL, expect, main
+
+HBA = "host all postgres 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n"
+
+
+def case(site):
+    server = site.postgres(hba=HBA)
+    server.sql("CREATE ROLE app LOGIN PASSWORD 'pw' CONNECTION LIMIT 1")
+    node = site.proxy(server, "--login-cache", "1m")
+    connect = lambda target: psycopg.connect(target.url("app", password="pw"), autocommit=True)
+    connect(node).close()
+    time.sleep(4)
+    other = connect(server)
+    if CONTROL:
+        other.close()
+        time.sleep(0.2)
+    client = connect(node)
+    other.close()
+    time.sleep(0.2)
+    used = server.value("SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'")
+    try:
+        client.execute("SELECT now()")
+    except psycopg.Error as error:
+        expect(False, f"the role has {used} connections, and its statement got {error.sqlstate} {error}")
+
+
+main(case)
