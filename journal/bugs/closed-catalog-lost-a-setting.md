@@ -13,8 +13,11 @@ needs anyway, and has them printed by `pg_get_functiondef`, if the role may call
 **Cost.** One more query before each survey. For such a role, one or two more in each transaction, and a survey on each new backend and after DDL. With 1,000 functions and `pg_proc` closed, on 18 and a
 loaded machine, one run each: a call took 6.7 ms against 6.0, and 31 against 24 where each needs a new backend. Beside three loops that made and dropped functions, four clients made 1,276 calls in 10 s against 3,105.
 
-**Still open.** A name that stands only in a closed view, policy, default, check or trigger, or in a parsed function body that uses a table. Policies and defaults cannot be printed without their tables,
+**A bug that it caused.** A model testing the fix locked a table whose row type stood in a parsed body, as `ROW(..)::t`. Printing that waited for the lock, so the survey failed, and each query of the role
+took 2 to 3 s and pinned its client. Now no function in SQL is printed that depends on a table's type. `pg_depend` does not tell the body from the signature, so that leaves out some string bodies too.
+
+**Still open.** A name that stands only in a closed view, policy, default, check or trigger, or in a parsed function body that uses a table, or in an SQL function with a table's type. Policies and defaults cannot be printed without their tables,
 and printing the rest waits for the locks of the tables in them. Only a pin would do. But the role's every statement is one that cannot be followed, so all of its clients would be pinned,
 and those beyond the cap ended. That was reasoned, not built: `TestHardenedCatalog` demands that such a role's ordinary work pins nothing.
 
-**Test.** `TestClosedCatalogLosesNoSettingOfAFunction` in test/sessions, which failed without the fix.
+**Test.** `TestClosedCatalogLosesNoSettingOfAFunction` in test/sessions, which failed without the fix, and also with its first form.

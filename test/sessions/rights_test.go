@@ -65,7 +65,12 @@ func TestClosedCatalogLosesNoSettingOfAFunction(t *testing.T) {
 		"outside CREATE OR REPLACE FUNCTION novel() RETURNS text RETURN set_config('app.newer', 'mine', false)",
 		"SELECT novel()", "SHOW app.newer",
 		"outside CREATE FUNCTION counted() RETURNS bigint RETURN (SELECT count(*) FROM keyless)",
-		"c: BEGIN", "c: LOCK keyless",
+		"outside CREATE TABLE typed (n int); GRANT ALL ON typed TO PUBLIC",
+		"outside CREATE FUNCTION blank() RETURNS typed RETURN ROW(0)::typed",
+		"outside CREATE FUNCTION blanks() RETURNS typed[] RETURN '{(0)}'::typed[]",
+		"outside CREATE FUNCTION none_typed() RETURNS SETOF typed LANGUAGE plpgsql AS $$BEGIN SET app.typed = 'mine'; END$$",
+		"SELECT count(*) FROM none_typed()", "SHOW app.typed",
+		"c: BEGIN", "c: LOCK keyless, typed",
 		"outside CREATE OR REPLACE FUNCTION novel() RETURNS text LANGUAGE plpgsql AS $$BEGIN SET app.newest = 'mine'; RETURN ''; END$$",
 		"SELECT novel()", "SHOW app.newest", "pins 0")
 	for name, sql := range map[string]string{

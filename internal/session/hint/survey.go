@@ -29,9 +29,15 @@ var sources = []struct{ table, sql string }{
 }
 
 // printedSQL stands in for pg_proc. Replacing a function renews its rows in pg_depend, which every role may read.
-// A parsed body that uses a table is not printed, since that waits for the table's lock.
+// A parsed body that uses a table or its row type is not printed, since that waits for the table's lock. Only a body in
+// SQL can be parsed, and a function in that language depends on none. The type may be inside an array or a domain.
 const printedSQL = `SELECT objid, xmin, CASE WHEN (pg_identify_object(classid, objid, 0)).type <> 'aggregate'
   AND NOT EXISTS (SELECT FROM pg_depend t WHERE t.classid = f.classid AND t.objid = f.objid AND t.refclassid = 'pg_class'::regclass OFFSET 0)
+  AND (EXISTS (SELECT FROM pg_depend l WHERE l.classid = f.classid AND l.objid = f.objid AND l.refclassid = 'pg_language'::regclass OFFSET 0)
+    OR NOT EXISTS (WITH RECURSIVE used (class, oid) AS (SELECT f.classid, f.objid
+      UNION SELECT d.* FROM used, LATERAL (SELECT refclassid, refobjid FROM pg_depend
+        WHERE classid = class AND objid = oid AND refclassid IN ('pg_type'::regclass, 'pg_class'::regclass) OFFSET 0) d)
+      SELECT FROM used WHERE class = 'pg_class'::regclass))
   THEN pg_get_functiondef(objid) END, ''
 FROM pg_depend f WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND refclassid = 'pg_namespace'::regclass`
 
