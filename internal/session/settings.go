@@ -216,17 +216,17 @@ func (s *session) probeSettings(f *classify.State) error {
 	return nil
 }
 
-// withoutConfigured drops the custom settings that f has set only locally, or has reset, and that have a value from the
+// withoutConfigured drops the custom settings that the client can only have set locally, and that have a value from the
 // server's configuration. Every backend has those, and as the client's own they would outrank the next reload.
-// An empty one stays, since it may be all that keeps the name from reading as NULL.
+// An empty one stays, since it may be all that keeps the name from reading as NULL. So does one that may have been
+// reset, since nothing tells whether the RESET has run.
 func (s *session) withoutConfigured(settings backend.Settings, f *classify.State) backend.Settings {
+	if r := &s.link.reach; r.Effects.Has(classify.AnySetting) || r.Unreadable() {
+		return settings
+	}
 	var names []string
-	for name, value := range settings.All() {
-		if !backend.IsCustom(name) || value == "" || s.link.conn.StartedWith(name) || s.hasSet(name, f) {
-			continue
-		}
-		// A RESET of its name is among f.Settings too. Beside a RESET ALL, that entry is a SET, which mostly comes second.
-		if !slices.Contains(f.Settings, name) || slices.Contains(f.Defaults, classify.Default{Name: name}) {
+	for _, name := range f.Locals {
+		if value, _ := settings.Get(name); value != "" && !s.knows(name) && !s.link.conn.StartedWith(name) && !slices.Contains(f.Settings, name) {
 			names = append(names, name)
 		}
 	}

@@ -33,3 +33,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-cancel-is-lost-after-a-certificate-that-go-refuses` | What is left after [a fix](prefer-gave-up-after-a-handshake.md). The cancel for a backend that was opened with TLS does not go on without it |
 | `wrong-cached-login-leaves-a-stale-connection-limit` | Caused by [a fix](client-of-a-cached-login-had-no-backend.md), which stays since the old bug ended sessions, and a direct login would have got this 53300. By reading: the refusal of the dial in `reserve` is repeated for up to a second |
 | `hang-locked-table-in-a-default-stalls-a-hardened-role` | Caused by [a fix](closed-catalog-lost-a-setting.md), which stays since the old bug lost settings. Printing the default opens the table, and `pg_depend` does not tell a default from a mere argument of that type |
+| `wrong-custom-setting-misses-a-reload-after-reset` | A fix was [tried and undone](custom-setting-missed-a-reload.md). Nothing tells whether a `RESET` has run, so the value is carried as the client's own |

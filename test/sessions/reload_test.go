@@ -57,11 +57,17 @@ func TestCustomSettingFollowsAReloadUnlessItIsSet(t *testing.T) {
 			harness.Eventually(t, "the reload", func() bool { return s.direct.Value(t, "SELECT concat(current_setting('app.release', true))") == value })
 		}
 		reload("old")
+		for _, db := range []harness.Target{s.direct, s.behind} {
+			db.Exec(t, `CREATE FUNCTION choose(r text) RETURNS void LANGUAGE plpgsql AS $$
+				BEGIN IF r IS NULL THEN RESET app.release; ELSE PERFORM set_config('app.release', r, false); END IF; END $$`)
+		}
 		const show, local = "SHOW app.release", "BEGIN; SET LOCAL app.release = trial; COMMIT"
 		var clients []pair
 		for _, statements := range [][]string{
-			{local}, {local, local}, {"SELECT set_config('app.release', 'trial', true), run('SELECT 2')"},
-			{"SET app.release = mine", "RESET app.release"}, {"SET app.release = old", "RESET ALL"}, {"SET app.release = mine", "DISCARD ALL"},
+			{local}, {local, local}, {"SELECT set_config('app.release', 'trial', true)"},
+			{"SELECT choose('old')"}, {"SET app.release = old", "SELECT choose('old')"}, {"SET app.release = old", "BEGIN; RESET app.release; ROLLBACK"},
+			{"RESET app.release; SET app.release = old"}, {"SET app.release = old; SET LOCAL app.release = trial"},
+			{"SELECT set_config('app.' || 'release', 'old', false), set_config('app.release', 'trial', true)"},
 			{"SET app.release = old"}, {"SET app.release = old", local, "SELECT run('SELECT 2')"}, {"RESET ALL; SET app.release = old"},
 			{"SET app.release = ''"}, {"SET app.release = mine", "BEGIN; RESET ALL; ROLLBACK"}, {"SET app.release = old", "RESET work_mem"},
 		} {

@@ -1,7 +1,6 @@
 """A custom setting is empty or absent in the server's configuration; a client that has once overridden it with `SET LOCAL` misses a value that a reload brings, and its rows store the empty one.
 
-A client may also miss a reload after a SET that is rolled back, or follow one though it has SET the configured value, if a RESET came in the same
-transaction or was rolled back. Control: the client has never set it.
+So it is for any configured value, if the transaction of the SET LOCAL runs code that cannot be read. Control: the client has never set it.
 """
 
 import time
