@@ -34,3 +34,5 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-cached-login-leaves-a-stale-connection-limit` | Caused by [a fix](client-of-a-cached-login-had-no-backend.md), which stays since the old bug ended sessions, and a direct login would have got this 53300. By reading: the refusal of the dial in `reserve` is repeated for up to a second |
 | `hang-locked-table-in-a-default-stalls-a-hardened-role` | Caused by [a fix](closed-catalog-lost-a-setting.md), which stays since the old bug lost settings. Printing the default opens the table, and `pg_depend` does not tell a default from a mere argument of that type |
 | `wrong-custom-setting-misses-a-reload-after-reset` | A fix was [tried and undone](custom-setting-missed-a-reload.md). Nothing tells whether a `RESET` has run, so the value is carried as the client's own |
+| `hang-explain-of-a-merge-waits-for-an-absent-standby` | Caused by [a fix](merge-skipped-unseen-in-a-function.md), which stays since the old bug lost rows. `mergeAction` counts a `MERGE` inside any other command as a skip, whether that runs it or not |
+| `loss-write-by-an-implied-domain-or-operator-is-not-durable` | What is left after [a fix](implied-code-wrote-unseen.md). The hint follows the domains of a table's columns only where its name stands as a type, and implies no operators in `COPY` |
