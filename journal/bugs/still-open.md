@@ -36,3 +36,6 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `wrong-custom-setting-misses-a-reload-after-reset` | A fix was [tried and undone](custom-setting-missed-a-reload.md). Nothing tells whether a `RESET` has run, so the value is carried as the client's own |
 | `hang-explain-of-a-merge-waits-for-an-absent-standby` | Caused by [a fix](merge-skipped-unseen-in-a-function.md), which stays since the old bug lost rows. `mergeAction` counts a `MERGE` inside any other command as a skip, whether that runs it or not |
 | `loss-write-by-an-implied-domain-or-operator-is-not-durable` | What is left after [a fix](implied-code-wrote-unseen.md). The hint follows the domains of a table's columns only where its name stands as a type, and implies no operators in `COPY` |
+| `loss-setting-is-lost-with-no-pin-taken-under-a-small-limit` | Caused by [a fix](spare-pins-filled-a-limit.md), which stays since the old bug refused all other clients of the role. `FewPins` allows no spare pin under a limit of 2 |
+| `loss-hardened-role-loses-a-setting-by-its-spelling` | What is left after [a fix](closed-catalog-lost-a-setting.md). The pattern in customs.sql knows only plain quotes |
+| `hang-column-named-like-a-table-costs-a-backend-for-each-read` | Caused by [a fix](implied-code-wrote-unseen.md), which stays since the old bug lost rows. The hint takes each word that names a table for its row type, and follows all operators of a name |

@@ -1,0 +1,25 @@
+"""A role has `CONNECTION LIMIT 2`, and its function makes a custom setting by SQL from a table; the next transaction lacks it, although no pin is taken at all.
+
+Control: the role has no limit.
+"""
+
+from rig import CONTROL, main, same
+
+
+def case(site):
+    server = site.postgres()
+    server.sql(
+        f"CREATE ROLE app LOGIN CONNECTION LIMIT {-1 if CONTROL else 2}",
+        "CREATE TABLE commands AS SELECT 'SET app.tenant = 7' AS sql; GRANT SELECT ON commands TO app",
+        "CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c text := (SELECT sql FROM commands); BEGIN EXECUTE c; END $$",
+    )
+    answers = []
+    for target in (server, site.proxy(server)):
+        client = target.wire(user="app")
+        client.must("SELECT run()")
+        answers.append(client.must("SELECT current_setting('app.tenant', true)"))
+        client.close()
+    same(*answers)
+
+
+main(case)
