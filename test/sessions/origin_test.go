@@ -14,12 +14,48 @@ func TestOriginThatNoTextNamesReachesNoOtherClient(t *testing.T) {
 		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
 		direct := pg.NewDatabase(t, `SELECT pg_replication_origin_create('loader');
 			CREATE TABLE steps AS SELECT 'pg_replication_origin_session_setup' AS step;
-			CREATE FUNCTION step() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$`)
+			CREATE FUNCTION step() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$;
+			CREATE FUNCTION pid() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN EXECUTE 'SELECT pg_backend_pid()' INTO n; RETURN n; END$$;
+			CREATE ROLE plain LOGIN`)
 		proxied := direct.Via(harness.StartProxy(t, direct.URL()).Addr)
+		hasOrigin := func(c *harness.Client) bool {
+			return c.MustQuery(t, "BEGIN; SELECT pg_replication_origin_session_is_setup()")[0] == "t"
+		}
+
+		plain, pids := proxied.As("plain", "").Dial(t), map[string]bool{}
+		const calls = 20
+		for range calls {
+			pids[plain.MustQuery(t, "SELECT pid()")[0]] = true
+		}
+		if len(pids) == calls {
+			t.Error("each call of a role that can set no origin had a new backend")
+		}
+
 		loader := proxied.Dial(t)
 		loader.MustQuery(t, "SELECT step()")
 		for range 8 { // each takes another backend
-			if has := proxied.Dial(t).MustQuery(t, "BEGIN; SELECT pg_replication_origin_session_is_setup()"); has[0] != "f" {
+			if hasOrigin(proxied.Dial(t)) {
+				t.Fatal("another client has the loader's origin")
+			}
+		}
+		if !hasOrigin(loader) {
+			t.Error("the loader has lost its origin")
+		}
+	})
+}
+
+func TestOriginThatADefinerSetsReachesNoOtherClient(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
+		direct := pg.NewDatabase(t, `SELECT pg_replication_origin_create('loader'); CREATE ROLE plain LOGIN;
+			CREATE TABLE steps AS SELECT 'pg_replication_origin_session_setup' AS step;
+			CREATE FUNCTION step() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$;
+			CREATE FUNCTION has_origin() RETURNS bool SECURITY DEFINER RETURN pg_replication_origin_session_is_setup()`)
+		proxied := direct.Via(harness.StartProxy(t, direct.URL()).Addr).As("plain", "")
+		proxied.Dial(t).MustQuery(t, "SELECT step()")
+		for range 8 {
+			if proxied.Dial(t).MustQuery(t, "BEGIN; SELECT has_origin()")[0] != "f" {
 				t.Fatal("another client has the loader's origin")
 			}
 		}
