@@ -7,6 +7,7 @@ import (
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -38,7 +39,6 @@ type Client struct {
 
 	// The current statement.
 	request  *Request
-	timeouts timeouts
 	template *template // nil if it is no insert that could merge
 	lexed    *lexed    // if it had to be lexed
 	literals []sqltext.Literal
@@ -67,8 +67,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
 	c.request, c.waiter.noBlock = r, !mayBlock
-	c.timeouts = timeouts{statement: r.StatementTimeout, transaction: r.TransactionTimeout}
-	timeout, _ := c.timeouts.first()
+	timeout, _ := r.timeout()
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, timeout)
 	t, err := c.findTemplate(r)
 	if err != nil {
@@ -116,14 +115,14 @@ func (c *Client) Finish() *Result {
 	if c.waiter.noBlock = false; c.template == nil {
 		return &c.result
 	}
-	for c.collect(); c.result.Outcome == replan || c.prolong(); c.collect() {
+	for c.collect(); c.result.Outcome == replan; c.collect() {
 		if !c.row.excused && c.row.setBack() {
 			c.runAlone(reasonChanging)
 			break
 		}
 		c.attempt()
 	}
-	if _, fatal := c.timeouts.first(); fatal && c.hasTimedOut() {
+	if _, fatal := c.request.timeout(); fatal && c.result.Outcome == Refused && c.result.Err.Code == wire.CodeCancelled && c.engine.now() >= c.row.deadline {
 		c.result.Err = ErrTransactionTimeout
 	}
 	c.engine.metrics.parked.Add(-1)

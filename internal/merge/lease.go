@@ -16,8 +16,6 @@ type server interface {
 	lease(ctx context.Context, class pool.Class, s scope) (lease, error)
 	// limit returns how many leases a class can hold at once.
 	limit(class pool.Class) int
-	// lastPaused returns when a pause last held leases back, or zero.
-	lastPaused() time.Time
 }
 
 // lease is the use of a backend that has been given a scope's settings.
@@ -44,7 +42,6 @@ func (p pooled) lease(ctx context.Context, class pool.Class, s scope) (lease, er
 }
 
 func (p pooled) limit(class pool.Class) int { return p.pool.Limit(class) }
-func (p pooled) lastPaused() time.Time      { return p.pool.LastPaused() }
 
 type pooledLease struct {
 	*flush.Backend

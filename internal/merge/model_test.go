@@ -125,8 +125,6 @@ type model struct {
 	free     map[pool.Class]chan struct{}
 }
 
-func (m *model) lastPaused() time.Time { return time.Time{} }
-
 func (m *model) limit(class pool.Class) int {
 	if class == pool.Waiter {
 		return max(1, m.backends/8)

@@ -32,6 +32,14 @@ var noParams wire.Bind
 
 func (r *Request) bind() *wire.Bind { return cmp.Or(r.Bind, &noParams) }
 
+// timeout returns how long the statement, which is its whole transaction, may take, and whether transaction_timeout sets that.
+func (r *Request) timeout() (limit time.Duration, ofTransaction bool) {
+	if r.TransactionTimeout > 0 && (r.StatementTimeout == 0 || r.TransactionTimeout <= r.StatementTimeout) {
+		return r.TransactionTimeout, true
+	}
+	return r.StatementTimeout, false
+}
+
 // Outcome is what became of a Request.
 type Outcome uint8
 

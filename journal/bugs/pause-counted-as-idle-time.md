@@ -8,4 +8,6 @@ Case: `wrong-pause-ends-clients-by-their-other-timeouts`. Found by a model testi
 
 **Fix.** It is sent a Flush, which stops that timer until the next Sync. **Cost.** One write for each transaction of a pinned client that has such a timeout.
 
+**Open.** `wrong-pause-ends-an-inserter-by-its-transaction-timeout`: a parked row's time [counts towards that timeout](pause-counted-as-transaction-time.md), in a pause too.
+
 **Test.** `TestPauseIsNoIdleTimeOfAPinnedClient` in test/operation, which failed without the fix.

@@ -1,13 +1,12 @@
-# A pause counted as an insert's transaction time
+# A pause counts as an insert's transaction time
 
-Case: `wrong-pause-ends-an-inserter-by-its-transaction-timeout`. Found by a model testing the operator's tools.
+Still open. Case: `wrong-pause-ends-an-inserter-by-its-transaction-timeout`. Found by a model testing the operator's tools.
 
-**How it showed.** A pause held a merged insert for longer than its client's `transaction_timeout`, which ended the session. A statement that passes through went on.
+**How it shows.** A pause holds a merged insert for longer than its client's `transaction_timeout`, which ends the session. A statement that passes through goes on.
 
-**Cause.** All of a parked row's time [counted towards that timeout](transaction-timeout-missed-parked-rows.md).
+**Cause.** All of a parked row's time [counts towards that timeout](transaction-timeout-missed-parked-rows.md).
 
-**Fix.** It counts from the end of the latest pause. `statement_timeout` and `park-timeout` run on.
+**Tried, and undone.** The timeout counted from the end of the latest pause, and a row that had timed out went again. A model testing that fix found two worse bugs, both for a row that was waiting for a lock before the pause:
 
-**Cost.** A row that was waiting for a lock before the pause also gets its whole time again, since the node cannot see meanwhile whether the lock has gone.
-
-**Test.** `TestPauseIsNoTransactionTimeOfAMergedInsert` in test/operation, seen to fail without the fix. It needs PostgreSQL 17 or later.
+- The pause held it without limit. Such a row is excused from `park-timeout`, and each timeout ended its wait for a backend before `backend-wait` had passed.
+- A brief pause gave it its whole time again. With a timeout of 2 s it was stored after 3 s, where an insert that passes through got 25P04.

@@ -22,25 +22,3 @@ func TestPauseIsNoIdleTimeOfAPinnedClient(t *testing.T) {
 		return sent == nil && len(client.Receive().Rows()) == 1
 	})
 }
-
-// The first insert is held while its form is studied, and the second while it is parked.
-func TestPauseIsNoTransactionTimeOfAMergedInsert(t *testing.T) {
-	t.Parallel()
-	if harness.Newest(t).Install.Major < 17 {
-		t.Skip("transaction_timeout came with PostgreSQL 17")
-	}
-	s := newSite(t)
-	console := s.console.Dial(t)
-	for range 2 {
-		harness.Eventually(t, "a held insert to outlast transaction_timeout", func() bool {
-			client := s.proxied.Dial(t)
-			defer client.Close()
-			set := client.Query("SET transaction_timeout = '2s'").Code() == ""
-			console.MustQuery(t, "PAUSE")
-			sent := client.Send(harness.Query(insertEvent))
-			s.direct.Exec(t, "SELECT pg_sleep(3)")
-			console.MustQuery(t, "RESUME")
-			return set && sent == nil && len(client.Receive().Rows()) == 1
-		})
-	}
-}

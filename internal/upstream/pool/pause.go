@@ -104,7 +104,7 @@ func (p *Pool) Resume() {
 	p.mu.Lock()
 	defer p.unlock()
 	if p.paused {
-		p.paused, p.resumedAt = false, time.Now()
+		p.paused = false
 		close(p.resumed)
 	}
 	p.dispatch()
@@ -226,14 +226,4 @@ func (p *Pool) Paused() bool {
 	p.mu.Lock()
 	defer p.unlock()
 	return p.paused
-}
-
-// LastPaused returns the latest time at which the pool was paused, which may be now, or zero.
-func (p *Pool) LastPaused() time.Time {
-	p.mu.Lock()
-	defer p.unlock()
-	if p.paused {
-		return time.Now()
-	}
-	return p.resumedAt
 }

@@ -71,7 +71,6 @@ type Pool struct {
 	paused     bool
 	settled    bool            // a call of Pause has returned since the pause began
 	resumed    chan struct{}   // closed when the latest pause ends
-	resumedAt  time.Time       // when that was
 	triggered  map[string]bool // the databases that had a login trigger at their latest Stamp
 	draining   bool            // no pause will end
 	closed     bool
