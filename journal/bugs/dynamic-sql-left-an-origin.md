@@ -10,7 +10,8 @@ Found by a model testing the operator's tools.
 | `leak-origin-started-through-a-helper-function`, found by a model testing those fixes | The same leak, with the name in a table, a variable or another function's literal | No text that the proxy examines has the name | If the cluster has an origin that is no subscription's, the session is asked after dynamic SQL. Where its role may not ask, but its login or some function could set one, the backend is closed |
 
 **Cost.** One more query after dynamic SQL, and a login too where the backend is closed. After a change of password that can [end the role's clients](no-backend-for-an-old-password.md)
-(`wrong-dynamic-sql-ends-clients-beside-an-origin`). At first it was closed for every role, as a model testing the fix found. Data that names such a function takes a spare pin, or closes a backend, if it is given to dynamic SQL or to code that cannot be read.
+(`wrong-dynamic-sql-ends-clients-beside-an-origin`). At first it was closed for every role, as a model testing the fix found.
+The narrower test then missed a right that a login has only by `SET LOCAL ROLE` (`leak-origin-set-under-set-local-role`), so it now reads the function's grants too. By reading, it still misses a superuser's role that is taken so. Data that names such a function takes a spare pin, or closes a backend, if it is given to dynamic SQL or to code that cannot be read.
 
 **Tried first.** Pinning for whatever a value that begins like a command may leave. By reading, prose such as "Select a file; load it" would then have used up pins.
 Then any pin for a value that names such a function. A model testing that used up all pins with stored text (`wrong-text-that-mentions-setseed-pins-its-writer`); `TestValueThatMentionsASeedTakesOnlyASparePin` fails on that build.

@@ -44,20 +44,30 @@ func TestOriginThatNoTextNamesReachesNoOtherClient(t *testing.T) {
 	})
 }
 
-func TestOriginThatADefinerSetsReachesNoOtherClient(t *testing.T) {
+func TestOriginThatIsSetWithBorrowedRightsReachesNoOtherClient(t *testing.T) {
 	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
-		direct := pg.NewDatabase(t, `SELECT pg_replication_origin_create('loader'); CREATE ROLE plain LOGIN;
-			CREATE TABLE steps AS SELECT 'pg_replication_origin_session_setup' AS step;
-			CREATE FUNCTION step() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$;
-			CREATE FUNCTION has_origin() RETURNS bool SECURITY DEFINER RETURN pg_replication_origin_session_is_setup()`)
-		proxied := direct.Via(harness.StartProxy(t, direct.URL()).Addr).As("plain", "")
-		proxied.Dial(t).MustQuery(t, "SELECT step()")
-		for range 8 {
-			if proxied.Dial(t).MustQuery(t, "BEGIN; SELECT has_origin()")[0] != "f" {
-				t.Fatal("another client has the loader's origin")
-			}
-		}
-	})
+	for name, c := range map[string]struct{ grant, call string }{
+		"a definer's": {"ALTER FUNCTION step SECURITY DEFINER", "SELECT step()"},
+		"a role's": {
+			"CREATE ROLE loading ROLE plain; GRANT EXECUTE ON FUNCTION pg_replication_origin_session_setup TO loading",
+			"BEGIN; SET LOCAL ROLE loading; SELECT step(); COMMIT",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+				pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
+				direct := pg.NewDatabase(t, `SELECT pg_replication_origin_create('loader'); CREATE ROLE plain LOGIN NOINHERIT;
+					CREATE TABLE steps AS SELECT 'pg_replication_origin_session_setup' AS step; GRANT SELECT ON steps TO PUBLIC;
+					CREATE FUNCTION step() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$;`+c.grant)
+				proxied := direct.Via(harness.StartProxy(t, direct.URL()).Addr).As("plain", "")
+				proxied.Dial(t).MustQuery(t, c.call)
+				// One session at a time can have an origin.
+				other := direct.Dial(t)
+				harness.Eventually(t, "the origin to be free", func() bool {
+					return !other.Query("SELECT pg_replication_origin_session_setup('loader')").Failed()
+				})
+			})
+		})
+	}
 }
