@@ -4,7 +4,8 @@ Each entry records one design decision or investigation: the problem, what was t
 wrong. Its figures are those of the time; [docs/](../README.md#documentation) describes the product as it is. Entries on
 [replaced designs](#replaced-designs) come last.
 
-[bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
+[bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test. A *case* is a script that shows a bug.
+Those of open bugs are in [test/known/cases](../test/known/cases). One that is named here and is not there is gone: its bug was fixed, the change that caused it was undone, or it has another name now.
 
 ## Merging
 

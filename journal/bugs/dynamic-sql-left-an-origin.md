@@ -22,4 +22,4 @@ So it does if the function's name comes from a table, a variable or another func
 if the role may not read `pg_replication_origin` or `pg_proc` (`leak-backup-whose-function-is-named-by-a-table`). No SQL shows that a session has a backup.
 Closing the backend after all dynamic SQL was judged on paper: it would cost a login for each call of every ordinary function that builds a query.
 
-**Tests,** each seen to fail without its fix: the two scripts on "a seed that dynamic SQL" makes, and "state that a parsed definition leaves" in test/sessions/testdata/settings.txt, and the two tests of origin_test.go there.
+**Tests,** each seen to fail without its fix: the two scripts on "a seed that dynamic SQL" makes, and "state that a parsed definition leaves" in test/sessions/testdata/settings.txt, and the two tests of test/sessions/origin_test.go.
