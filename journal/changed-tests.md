@@ -443,3 +443,21 @@ the section above made stricter were changed by that model. Another read those c
 | `TestStuckFlushIsEndedForAClientWhoseRoleMayNotSignalIt`, `TestUnaskedGoodbyeIsFollowedByTheClose` and `TestSkipOnAReplicationConnectionMakesTheRowThatItMetDurable` share their bodies with new tests | The same steps, limits and demands |
 | Five known issues have narrower plays: the deferred key, the busy parent, the closed catalog, the setting that misses a reload, and the `SELECT` in an outage | Rightly. On 18 each old play passes now, and each new one fails. The first four new ones fail on the build before these fixes too; the fifth was not run there. The first two fixes were then undone, and their old plays are back |
 | Fifteen known issues are gone | Thirteen of their cases were run again and pass, on 15 and 18 where they apply. `hang-limit-lowered-below-the-pins-stops-other-clients` can no longer run, since its reload is now refused. The case for HAProxy was not run |
+
+## Changed from `03a08eb` to `adbb1a0`
+
+Checked by reading, by a model that wrote none of these changes. **No Go test or script that `7425a8a` had is weaker, and none is gone.** All that lost a play or a demand here was added after that commit.
+
+| Change | Verdict |
+|---|---|
+| Gone with their fixes: `TestChildrenOfABusyParentDoNotTimeOut`, `TestLiftedDefaultEndsNoReaderWhoCameAfterThePromotion` and `TestPauseIsNoTransactionTimeOfAMergedInsert` | Rightly. Each bug is a known issue again, and its case is the same as at `7425a8a` |
+| Gone with their fixes: `TestLoginsWorkOnceAFullServerHasAFewPlaces` and `TestDrainClosesOnAClientThatGoesOnAfterItsRefusal` | Rightly. They are the known issues `wrong-logins-are-refused-after-a-full-server-has-room` and `wrong-drain-fails-every-statement-of-a-reader-for-30-seconds` |
+| `TestStatementTimeoutSparesAWaitForADeferredKey` is gone, and `TestStatementTimeoutEndsAWaitAheadOfADeferredKey` has its place | The two plays in which the wait is spared went with the fix; `wrong-deferred-key-wait-times-out` is as at `7425a8a`. A locked partition is new. **Lost with no case:** the play for `transaction_timeout`, and the demand that a row which timed out is not stored |
+| `TestCustomSettingFollowsAReloadUnlessItIsSet` lost three plays that reset the setting, and the dynamic SQL of a fourth | **Weaker than at `03a08eb`,** with the part of the fix that was undone. `wrong-custom-setting-misses-a-reload-after-reset` plays `RESET`. `RESET ALL`, `DISCARD ALL` and the dynamic SQL are named in the cases, and not played. It gained six plays in which the client must keep its value |
+| `TestDrainRefusesEachRequestOnceAndNoBareSync` sends a second request, and a Query and a Terminate behind its bare Sync | Stricter in that the second request needs its own error, and the Query no answer. The Terminate now brings the close, so it no longer shows that the node closes by itself after that Sync |
+| The script "a seed that dynamic SQL takes from a value" is two scripts | Each still demands its pin and its seed. **Weaker than at `03a08eb`** in that two clients need not have such a pin at once. That follows the product, and is the known issue `loss-backup-of-a-sql-runner-is-aborted-when-pins-are-scarce` |
+| `TestClosedCatalogLosesNoSettingOfAFunction` has more functions, and locks a second table | Stricter |
+| `leak-origin-whose-function-is-named-by-a-table` is gone | `TestOriginThatNoTextNamesReachesNoOtherClient` has its play, and asks other sessions for the origin in place of decoding their rows. What is left is `leak-backup-whose-function-is-named-by-a-table` |
+
+The 37 tests that are new since `7425a8a` were read for ways to fail by chance, and none was found. Thirty were also run on 18 while their nodes were stopped for 250 ms at a time, for most of the run:
+the 27 of test/sessions, test/access and test/merging twice, and three of test/operation/parting_test.go eight times. All passed.
