@@ -14,6 +14,6 @@ Reading the code showed a sibling: behind a `COMMIT` outside a block, the raise'
 **Reasoned, and not tried.** Leaving out the raise after a Flush would spare the session. But each such request would then have the limits of a simple Query:
 some reads wait for an absent standby, and some writes of hardened roles get 08007. Raising at the Flush would show the raised settings to the pipeline's later statements.
 
-**Cost.** A cancel in that moment ends the session, where a server ignores it. The client cannot tell that nothing was committed.
+**Cost.** A cancel in that moment ends the session, where a server ignores it. The client cannot tell that nothing was committed. That is open, as `wrong-cancel-at-a-closing-sync-resets-the-connection`.
 
 **Tests.** `TestCancelledSyncGivesNoErrorBehindAllResults` and `TestCancelledSyncDeniesNoCommitAheadOfIt` in test/sessions, which failed without the fix.

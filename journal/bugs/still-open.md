@@ -40,3 +40,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `loss-hardened-role-loses-a-setting-by-its-spelling` | What is left after [a fix](closed-catalog-lost-a-setting.md). The pattern in customs.sql knows only plain quotes |
 | `hang-column-named-like-a-table-costs-a-backend-for-each-read` | Caused by [a fix](implied-code-wrote-unseen.md), which stays since the old bug lost rows. The hint takes each word that names a table for its row type, and follows all operators of a name |
 | `hang-outage-refuses-blocked-inserts-a-few-at-a-time` | Each turn in the waiting room waits a whole `backend-wait` for its backend. Few rows have a turn at a time, and the rest are excused from `park-timeout` |
+| `wrong-sync-behind-a-query-commits-but-gets-08006` | PostgreSQL 18 reports an open block for the implicit one, so the Sync is not taken for a commit |
