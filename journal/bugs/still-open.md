@@ -41,3 +41,4 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-column-named-like-a-table-costs-a-backend-for-each-read` | Caused by [a fix](implied-code-wrote-unseen.md), which stays since the old bug lost rows. The hint takes each word that names a table for its row type, and follows all operators of a name |
 | `hang-outage-refuses-blocked-inserts-a-few-at-a-time` | Each turn in the waiting room waits a whole `backend-wait` for its backend. Few rows have a turn at a time, and the rest are excused from `park-timeout` |
 | `wrong-sync-behind-a-query-commits-but-gets-08006` | PostgreSQL 18 reports an open block for the implicit one, so the Sync is not taken for a commit |
+| `wrong-statement-timeout-at-a-closing-sync-resets-the-connection` | The statement that raises a commit's level reads all locks under the client's timeout. Since [a fix](cancel-at-a-sync-confused-drivers.md) its 57014 is a reset |

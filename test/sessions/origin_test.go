@@ -47,7 +47,8 @@ func TestOriginThatNoTextNamesReachesNoOtherClient(t *testing.T) {
 func TestOriginThatIsSetWithBorrowedRightsReachesNoOtherClient(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ grant, call string }{
-		"a definer's": {"ALTER FUNCTION step SECURITY DEFINER", "SELECT step()"},
+		"a definer's":   {"ALTER FUNCTION step SECURITY DEFINER", "SELECT step()"},
+		"a superuser's": {"CREATE ROLE boss SUPERUSER ROLE plain", "BEGIN; SET LOCAL ROLE boss; SELECT step(); COMMIT"},
 		"a role's": {
 			"CREATE ROLE loading ROLE plain; GRANT EXECUTE ON FUNCTION pg_replication_origin_session_setup TO loading",
 			"BEGIN; SET LOCAL ROLE loading; SELECT step(); COMMIT",

@@ -21,6 +21,10 @@ func Origins(ask Ask) (classify.Effects, error) {
 		}
 	case len(rows) > 0 && rows[0][1] == "t":
 		return classify.Taints, nil
+	case len(rows) > 0: // a superuser needs no grant. This is asked apart, since pg_roles may be closed
+		if rows, err = ask("SELECT 1 FROM pg_roles WHERE rolsuper AND pg_has_role(session_user, oid, 'MEMBER')"); len(rows) > 0 {
+			return classify.Taints, nil
+		}
 	}
 	if isLasting(err) { // or each transaction of a role with a closed catalog would cost a backend
 		return 0, nil
