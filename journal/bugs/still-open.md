@@ -42,3 +42,9 @@ Each has a test in test/known, and was found by a model that tested or wrote the
 | `hang-outage-refuses-blocked-inserts-a-few-at-a-time` | Each turn in the waiting room waits a whole `backend-wait` for its backend. Few rows have a turn at a time, and the rest are excused from `park-timeout` |
 | `wrong-sync-behind-a-query-commits-but-gets-08006` | PostgreSQL 18 reports an open block for the implicit one, so the Sync is not taken for a commit |
 | `wrong-statement-timeout-at-a-closing-sync-resets-the-connection` | The statement that raises a commit's level reads all locks under the client's timeout. Since [a fix](cancel-at-a-sync-confused-drivers.md) its 57014 is a reset |
+| `hang-locked-table-behind-a-called-function-stalls-a-hardened-role` | Caused by [a fix](closed-catalog-lost-a-setting.md), which stays since the old bug lost settings. `printedSQL` does not follow the result type of a function that a body calls |
+| `leak-origin-set-by-a-trigger-under-a-cascade` | The trigger runs as its table's owner, whom [the test for origins](dynamic-sql-left-an-origin.md) does not count |
+| `loss-origin-is-dropped-for-a-role-that-may-not-ask` | A backend that [may have an origin](dynamic-sql-left-an-origin.md) is closed, and not kept |
+| `wrong-custom-setting-misses-a-reload-after-a-local-set-beside-dynamic-sql` | `withoutConfigured` keeps a value unless it can only have been set locally |
+| `wrong-timed-out-dynamic-call-ends-pipelining-session` | Dynamic SQL may have been meant to leave a setting, on which the next request could rely |
+| `hang-one-reload-stalls-inserts-behind-many-startup-options` | A reload makes every profile stale, and each set of options then costs a login in the queue that a merged insert needs too |
