@@ -1,6 +1,31 @@
 # The final check
 
-A check of the promises by a model that wrote none of the code. The last full check is of commit `7498c77`. [Earlier checks](#earlier-checks) follow it.
+Checks of the promises by models that wrote none of the code, newest first.
+
+## The last check
+
+A primary, a synchronous standby and three nodes ran under 22 kinds of overlapping fault. An independent checker, whose self-test was run first, compared every request and reply with the tables.
+
+**No acknowledged row was lost, doubled or given a wrong ID, value, role or setting, and no refused row was stored,** with PostgreSQL 15 or 18. Each run was made once.
+
+| Commit | Mix of faults | Runs | Faults | Attempts | Acknowledged | Uncertain | Flagged replies |
+|---|---|---|---|---|---|---|---|
+| `ee0c45a` | All | 2 | 183 | 752,237 | 694,440 | 3,208 | 1 |
+| | Switchovers, fences, a full server, an absent standby | 2 | 72 | 325,954 | 309,076 | 268 | 0 |
+| | Crashes and failovers with `synchronous_commit=off` | 2 | 94 | 282,259 | 251,836 | 4,333 | 0 |
+| `24ea07b` | All, and all with TLS | 4 | 242 | 899,049 | 834,863 | 3,911 | 3 |
+| `adbb1a0` | The first three, 12 backends, and 900 clients | 10 | 492 | 2,480,426 | 2,292,291 | 11,796 | 9 |
+
+Of the flagged replies, two were [a bug that is now fixed](bugs/lost-parse-left-the-old-statement.md), and ten were known issues in which a refused statement ends its session. After `adbb1a0` the checker excused most of that kind, seven of them on `ee0c45a`.
+One was 08007 for a row that had not been sent, as a node left a frozen primary; it was not repeated. Up to five timeouts in a run came late, and not each was traced.
+The losses among the README's known issues all took scripts of their own.
+
+It did not check power loss, full disks, dropped packets, two-phase commit, replication connections, changes of password, login rules, budgets or real drivers.
+
+Also on `ee0c45a`, with 15 and 18: three nodes rolled from 0.1.0 under load, with 139,447 rows acknowledged and none lost or uncertain. Of 450 comparisons with 0.1.0's settings, console and metrics,
+each difference has its step in the changelog. From a clean clone `make demo` had a clean audit, and on 18 a model followed the README's first steps without a fault.
+
+## The check of `7498c77`
 
 **On that commit no run gave a wrong answer, with PostgreSQL 15 or 18, and each run was made once.** On the way to it the check found
 one wrong answer and one node that never recovered. Both are fixed.
@@ -10,7 +35,7 @@ The campaign (counter prepared, seed 55218, 30 faults) had a clean audit: 1,337,
 196,598 acknowledged, none uncertain and no failure on a new node. `make demo` from a clean clone on two cores took 35 s, with a clean audit.
 Not repeated: the recorder's 18 faults and its stalls, the other campaigns, PostgreSQL 15, the comparison of settings and metrics with 0.1.0, and the quick start.
 
-## The record on later builds
+## The record on builds between them
 
 Two models that wrote none of the code ran a primary, a synchronous standby and three nodes under faults, with 15 and 18, and checked what clients sent and got with their own checker.
 

@@ -91,6 +91,9 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 		defer s.dropLargeMessage()
 	}
 	if err := s.markForPipeline(typ, body); err != nil {
+		if s.noteUnparsed(typ, body) { // a later Bind must not find the statement that it was to replace
+			s.statements.Put(nil, nil)
+		}
 		return err
 	}
 	s.midPipeline = true

@@ -75,6 +75,17 @@ func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	})
 }
 
+func TestLossAheadOfAnUnnamedParseDropsTheOldStatement(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
+		cutReplies(r, "{on,remote_apply}", 'C', faultlink.Nothing)
+		expectEnding(t, c.Do(parseMessages(t, "P - DO 'BEGIN END' | S")), "08001", "I")
+		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
+		expectValues(t, c, "TABLE keyless", "a")
+	})
+}
+
 func TestCancelAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		for _, before := range []string{"LISTEN news", "SELECT pg_advisory_lock_shared(1)"} {
