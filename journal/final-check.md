@@ -10,20 +10,22 @@ A primary, a synchronous standby and three nodes ran under 22 kinds of overlappi
 
 | Commit | Mix of faults | Runs | Faults | Attempts | Acknowledged | Uncertain | Flagged replies |
 |---|---|---|---|---|---|---|---|
-| `ee0c45a` | All | 2 | 183 | 752,237 | 694,440 | 3,208 | 1 |
+| `59d9d0a`, the final code | All but a hung or stalled server | 2 | 154 | 612,536 | 568,172 | 2,878 | 3 |
+| `ee0c45a`, which lacks one fix | All | 2 | 183 | 752,237 | 694,440 | 3,208 | 1 |
 | | Switchovers, fences, a full server, an absent standby | 2 | 72 | 325,954 | 309,076 | 268 | 0 |
 | | Crashes and failovers with `synchronous_commit=off` | 2 | 94 | 282,259 | 251,836 | 4,333 | 0 |
 | `24ea07b` | All, and all with TLS | 4 | 242 | 899,049 | 834,863 | 3,911 | 3 |
 | `adbb1a0` | The first three, 12 backends, and 900 clients | 10 | 492 | 2,480,426 | 2,292,291 | 11,796 | 9 |
 
-Of the flagged replies, two were [a bug that is now fixed](bugs/lost-parse-left-the-old-statement.md), and ten were known issues in which a refused statement ends its session. After `adbb1a0` the checker excused most of that kind, seven of them on `ee0c45a`.
+On the final code, three logins got the server's own 53300 within a second, around a switchover; what had filled the server was not established.
+Of the other flagged replies, two were [a bug that is now fixed](bugs/lost-parse-left-the-old-statement.md), and ten were known issues in which a refused statement ends its session. After `adbb1a0` the checker excused most of that kind, seven of them on `ee0c45a`.
 One was 08007 for a row that had not been sent, as a node left a frozen primary; it was not repeated. Up to five timeouts in a run came late, and not each was traced.
 The losses among the README's known issues all took scripts of their own.
 
 It did not check power loss, full disks, dropped packets, two-phase commit, replication connections, changes of password, login rules, budgets or real drivers.
 
-Also on `ee0c45a`, with 15 and 18: three nodes rolled from 0.1.0 under load, with 139,447 rows acknowledged and none lost or uncertain. Of 450 comparisons with 0.1.0's settings, console and metrics,
-each difference has its step in the changelog. From a clean clone `make demo` had a clean audit, and on 18 a model followed the README's first steps without a fault.
+Also on `59d9d0a`, with 15 and 18: three nodes rolled from 0.1.0 under load, with 355,367 rows acknowledged and none lost or uncertain. Of 450 comparisons with 0.1.0's settings, console and metrics,
+each difference has its step in the changelog. From a clean clone `make demo` had a clean audit, and with `ee0c45a` and 18 a model followed the README's first steps without a fault.
 
 ## The check of `7498c77`
 

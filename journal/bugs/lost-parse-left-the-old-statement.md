@@ -9,3 +9,6 @@ Cases: `wrong-lost-parse-of-a-copy-leaves-the-old-unnamed-statement` and `crash-
 **Fix.** That loss drops it too, as a refused Parse does. It costs nothing.
 
 **Test.** `TestLossAheadOfAnUnnamedParseDropsTheOldStatement` in test/sessions, which failed without the fix.
+
+**Open.** `wrong-lost-parse-of-an-execute-leaves-the-old-unnamed-statement`, found by a model testing the fix: `forwardParse` also returns early if `leadUpToParse` loses the backend.
+The same fix should do there, and has not been tried. Nor have the other early returns of `forwardLeased`.
