@@ -28,7 +28,7 @@ test-packaging:
 	go mod download
 	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
 
-# Shows the README's known issues. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
+# Runs the cases of fixed and open bugs. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
 test-known: build
 	test/known/run
 
