@@ -56,7 +56,7 @@ func (e *Engine) NewClient(s Session) *Client {
 
 // SetSession says whose statements follow, and under which settings.
 func (c *Client) SetSession(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) {
-	c.scopes = newScopes(login, settings, dialect)
+	c.scopes = newScopes(login, settings, dialect, c.engine.config.Limits)
 }
 
 // Cancel withdraws the row of the current statement, unless it has been sent.

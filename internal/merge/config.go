@@ -11,11 +11,12 @@ type Config struct {
 	FlushTimeout     time.Duration `name:"flush-timeout" default:"0s" help:"Time that the database gets to answer a flush, after which the outcome of its rows is uncertain. With 0, clients wait for the true outcome for as long as the connection lives, as they would directly."`
 	MaxForms         int           `name:"max-insert-forms" default:"10000" help:"Most forms of INSERT whose plans are kept. Past it, the least recently used are planned again when they return."`
 	ShareTransaction []string      `name:"share-transaction" placeholder:"TABLE" help:"Tables, as name or schema.name, whose inserts merge although they store or return the transaction's ID, or cannot be given a time of their own. The rows of a flush then share those."`
+	Limits           Limits        `embed:""`
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{ParkTimeout: 30 * time.Second, MaxForms: 10000}
+	return Config{ParkTimeout: 30 * time.Second, MaxForms: 10000, Limits: defaultLimits()}
 }
 
 // Validate checks the settings.
@@ -28,5 +29,5 @@ func (c Config) Validate() error {
 	case c.MaxForms < 2:
 		return errors.New("max-insert-forms: must be at least 2")
 	}
-	return nil
+	return c.Limits.validate()
 }

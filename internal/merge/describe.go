@@ -3,14 +3,10 @@ package merge
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/pg/wire"
 )
-
-// Describe cannot be cancelled, so it soon leaves the waiting to the server.
-const describeWait = time.Second
 
 // Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,
 // so it rests on a check of the table that began after the call. Clients that ask together share one.
@@ -18,7 +14,7 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
 	e := c.engine
 	asked := e.now()
-	c.waiter.begin(asked, describeWait, 0)
+	c.waiter.begin(asked, e.config.Limits.StudyWait, 0) // it cannot be cancelled, so it soon leaves the waiting to the server
 	c.row.lockTimeout = 0
 	for {
 		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})

@@ -93,7 +93,10 @@ func newEngine(config Config, reg prometheus.Registerer, log *slog.Logger) *Engi
 	cancel()
 	e.noWait = noWait
 	e.cache.init(config.MaxForms)
-	e.patience = flush.Patience{Commit: config.FlushTimeout, Other: cmp.Or(config.FlushTimeout, config.ParkTimeout)}
+	e.patience = flush.Patience{
+		Commit: config.FlushTimeout, Other: cmp.Or(config.FlushTimeout, config.ParkTimeout),
+		Lock: config.Limits.LockWait, Statement: config.Limits.Statement,
+	}
 	e.planPanics, e.flushPanics = contain.At("plan", reg, log), contain.At("flush", reg, log)
 	e.studies.slots, e.waitingRoom.engine = make(chan struct{}, studiesAtOnce), e
 	e.spellings.seed = maphash.MakeSeed()

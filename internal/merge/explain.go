@@ -28,7 +28,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	if sqltext.HidesASCII(profile.Param("client_encoding")) {
 		return x, x.add(&plan.Refusal{Reason: sqltext.ErrHiddenASCII.Error(), Hint: "Use UTF8."})
 	}
-	in := newScopes(login, settings, sqltext.DialectOf(profile.Param)).plain.Value()
+	in := newScopes(login, settings, sqltext.DialectOf(profile.Param), e.config.Limits).plain.Value()
 	err = e.withBackend(ctx, in, func(b *flush.Backend) error {
 		if err := x.add(e.explainForm(&x, b, in, []byte(sql))); err != nil {
 			return err

@@ -371,9 +371,9 @@ func (f *flight) lockWait(rows []*row, now time.Duration) time.Duration {
 	case f.hurried:
 		return max(min(f.usual, maxQueueingWait), stretched(hurriedLockWait))
 	case f.serial || f.queue.key.part == largeRows:
-		return max(queueing, minQueueingWait)
+		return max(queueing, minQueueingWait, f.engine.config.Limits.LockWait)
 	default:
-		return max(queueing, stretched(flush.LockWait))
+		return max(queueing, stretched(f.engine.config.Limits.LockWait))
 	}
 }
 
@@ -426,7 +426,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	default:
 		report.Unguarded = true
 	}
-	if f.queue.key.table == 0 && (result.Worked > slowFlush || report.TooLong) {
+	if f.queue.key.table == 0 && (result.Worked > f.engine.config.Limits.SlowFlush || report.TooLong) {
 		for _, r := range rows {
 			r.shape.table.setApart(now)
 		}

@@ -57,6 +57,7 @@ func (e *Engine) queueFor(key queueKey) *queue {
 		all.byKey = map[queueKey]*queue{}
 	}
 	q := &queue{engine: e, key: key, scope: key.scope.Value(), timerAt: batch.Never}
+	q.rows.Slow = e.config.Limits.SlowFlush
 	if q.rows.Worth = smallRowsAFlush; key.part == largeRows {
 		q.rows.Worth = largeRowsAFlush
 	} else if key.part >= firstStripe {

@@ -34,8 +34,6 @@ const (
 	// A table is busy from so many rows in busyWindow. With fewer, its batches would be too small for a statement of their own.
 	busyRows   = 200
 	busyWindow = 200 * time.Millisecond
-	// slowFlush is the server's time from which the tables of a shared flush move out.
-	slowFlush = 25 * time.Millisecond
 	// apartLasts is how long a table stays out after the last reason.
 	apartLasts = 2 * time.Second
 

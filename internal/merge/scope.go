@@ -45,16 +45,12 @@ var inertSettings = []string{
 // flushSettings replace the client's own on a flush.
 var flushSettings = []backend.Param{
 	{Name: "TimeZone", Value: flush.BaseZone},
-	{Name: "lock_timeout", Value: flush.LockWait.String()},
-	// Below the default deadlock_timeout, so that a flush never makes an
-	// application's transaction the victim of a deadlock.
-	{Name: "statement_timeout", Value: "800ms"},
 	{Name: "plan_cache_mode", Value: "force_generic_plan"},
 	{Name: "jit", Value: "off"},
 	{Name: "enable_seqscan", Value: "off"}, // a plan made while a parent table is small must last
 }
 
-func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.Dialect) scopes {
+func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.Dialect, limits Limits) scopes {
 	// No merged statement resets a setting, so clients with different startup parameters can share a flush's backend.
 	var given backend.Settings
 	login.Startup, given = login.Startup.Split(backend.Movable)
@@ -68,7 +64,7 @@ func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.D
 	for _, name := range inertSettings {
 		settings = settings.Without(name)
 	}
-	settings = settings.WithAll(flushSettings...)
+	settings = settings.WithAll(flushSettings...).WithAll(limits.settings()...)
 	s.custom = unique.Make(scope{login: login, settings: settings, dialect: dialect})
 	for name, value := range settings.All() {
 		if backend.IsCustom(name) {

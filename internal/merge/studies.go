@@ -24,8 +24,6 @@ const (
 	studiesAtOnce = 3
 	maxBackground = 12 // that no row waits for
 	maxStudyQueue = 256
-	// studyWait is the longest that a row waits for a study while it could run alone. Most take a few milliseconds.
-	studyWait = time.Second
 	// The study of a table with so many partitions takes too long to wait for at all, unless the table is so busy that its rows would queue for longer to run alone.
 	manyPartitions = 64
 )
@@ -129,7 +127,7 @@ func (c *Client) verdict(t *template) (_ *verdict, stop *Result) {
 	case !waits && v == nil:
 		return nil, stopToPass
 	}
-	patience := studyWait
+	patience := e.config.Limits.StudyWait
 	if v != nil && len(v.plan.Table.Members) > manyPartitions && !v.shape.table.isApart(now) {
 		patience = 0
 	}

@@ -19,6 +19,9 @@ type Report struct {
 
 // meter holds what a queue has measured. All times are in seconds.
 type meter struct {
+	// Slow is the server's time from which a flush counts as slow.
+	Slow time.Duration
+
 	trip         float64 // a flush's mean time
 	cost         float64 // the server's mean time for a row, with its share of the fixed cost
 	worked, sent float64 // means for a flush
@@ -87,7 +90,7 @@ func (m *meter) record(r Report, worth float64, now time.Duration) {
 		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, leastStall)))
 		follow(&m.worked, r.Worked.Seconds())
 		follow(&m.sent, float64(r.Sent))
-		if m.untried++; float64(r.Sent) > max(1, longestWork/m.slowCost()) {
+		if m.untried++; float64(r.Sent) > max(1, longestWork*m.Slow.Seconds()/m.slowCost()) {
 			m.untried = 0
 		}
 		if perRow := r.Worked.Seconds() / float64(r.Sent); m.least == 0 || perRow < m.least*leastRise {
@@ -109,8 +112,8 @@ const (
 	// After cleanTime without a failure, the cause is taken to have passed.
 	cleanTime = 2 * time.Second
 	// No batch should take the server longer than longestWork, unless it is crowded, nor ever longer than safeWork. Rows that each
-	// take longer than slowRow gain nothing from company, and need all of the server's cores.
-	longestWork, safeWork, slowRow = 0.08, 0.25, 0.001
+	// take longer than slowRow gain nothing from company, and need all of the server's cores. All three are multiples of Slow.
+	longestWork, safeWork, slowRow = 3.2, 10, 0.04
 	// While rows go one by one, a flush's fixed cost looks like a slow row. So after so many small flushes one may be larger, to tell which it is.
 	trialAfter = 16
 )
@@ -124,7 +127,7 @@ func (m *meter) safeRows() float64 {
 }
 
 // slowCost is the time that a row counts for. It exceeds the row's own only if that is over slowRow.
-func (m *meter) slowCost() float64 { return m.least * m.least / slowRow }
+func (m *meter) slowCost() float64 { return m.least * m.least / (slowRow * m.Slow.Seconds()) }
 
 // quickRows is the largest batch that the server gets through in longestWork.
 func (m *meter) quickRows(crowding float64) float64 {
@@ -135,5 +138,5 @@ func (m *meter) quickRows(crowding float64) float64 {
 	if m.untried < trialAfter {
 		perRow = max(perRow, m.slowCost())
 	}
-	return max(1, min(longestWork*max(1, crowding), safeWork)/perRow)
+	return max(1, min(longestWork*max(1, crowding), safeWork)*m.Slow.Seconds()/perRow)
 }

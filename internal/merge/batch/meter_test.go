@@ -9,7 +9,7 @@ import (
 func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 	meanBatch := func(fixed, perRow time.Duration) float64 {
 		const flushes, parked = 200, 50
-		var m meter
+		m := meter{Slow: 25 * time.Millisecond}
 		var now time.Duration
 		rows, sum := 1, 0
 		for range flushes {
@@ -31,7 +31,7 @@ func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 
 func TestColdFirstRowDoesNotCutTheNextBatch(t *testing.T) {
 	const cold, parked = 20 * time.Millisecond, 100
-	q := Queue[int]{Worth: 15, Server: Server{Share: 1, Crowding: 1}, MaxFlights: 1}
+	q := Queue[int]{Worth: 15, Server: Server{Share: 1, Crowding: 1}, MaxFlights: 1, meter: meter{Slow: 25 * time.Millisecond}}
 	q.Add(Entry[int]{})
 	q.Take(nil, 0)
 	q.Finish(Report{Rows: 1, Sent: 1, Took: cold, Worked: cold}, cold)

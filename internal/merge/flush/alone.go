@@ -70,7 +70,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	}
 	p.prepare(&shape.currvals, step{}) // now, since a failure would skip that
 	p.call(&aloneSetUp, milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode))
-	if lockWait <= longestWaits {
+	if lockWait <= p.backend.patience.waits() {
 		p.limitTime()
 	}
 	if shape.Plan.DropsCache {
@@ -83,7 +83,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	timed := r.Own.Timeout > 0 && r.Own.Timeout < limit
 	if timed {
 		p.set("statement_timeout", milliseconds(r.Own.Timeout))
-	} else if lockWait > longestWaits || r.Own.Retried { // after a timeout it would wait in its session, out of sight
+	} else if lockWait > p.backend.patience.waits() || r.Own.Retried { // after a timeout it would wait in its session, out of sight
 		p.set("statement_timeout", milliseconds(limit))
 	}
 	if shape.short { // each attempt draws again
@@ -100,7 +100,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	bind := *r.Own.Bind
 	bind.Statement = nil
 	p.out = wire.AppendExecute(bind.Append(p.out), bind.Portal, 0)
-	if lockWait > longestWaits { // only now that its wait is over
+	if lockWait > p.backend.patience.waits() { // only now that its wait is over
 		p.limitTime()
 	}
 	if r.Own.SearchPath != "" { // or the check would be parsed again

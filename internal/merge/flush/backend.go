@@ -46,7 +46,15 @@ type prepared struct {
 type Patience struct {
 	Commit time.Duration // when giving up would make rows uncertain
 	Other  time.Duration
+	// The lock_timeout and statement_timeout that the connection has been given.
+	Lock, Statement time.Duration
 }
+
+// waits is how long a flush's waits for locks may add up to between two tests of its age.
+func (p Patience) waits() time.Duration { return p.Statement * 3 / 8 }
+
+// age is the oldest that a flush may be at such a test.
+func (p Patience) age() time.Duration { return p.Statement / 2 }
 
 // Backend is a connection that is kept for flushes, with what is prepared on it.
 //

@@ -58,9 +58,6 @@ func (r *Result) TimedOut() bool {
 	return r.End == batch.RolledBack && wire.HasCode(r.Err, codeTransactionTimeout)
 }
 
-// LockWait is the lock_timeout that a Backend must have been given. It is long enough for a table to be extended.
-const LockWait = 25 * time.Millisecond
-
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Result {
 	p := &b.program
@@ -109,7 +106,7 @@ func (p *program) setUp() {
 	if p.job.InTurn && len(p.rows) > 1 {
 		p.takeTurn()
 	}
-	if p.job.LockWait != LockWait {
+	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}
 	if needs(func(p *plan.Plan) bool { return hasPartitionedParent(p.Table) }) {

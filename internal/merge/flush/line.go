@@ -20,7 +20,7 @@ func (p *program) waitLong(wait time.Duration, queue func()) {
 	p.set("lock_timeout", milliseconds(wait))
 	queue()
 	p.set("statement_timeout", []byte(usual))
-	p.set("lock_timeout", milliseconds(LockWait))
+	p.set("lock_timeout", milliseconds(p.backend.patience.Lock))
 }
 
 // parseOnly queues a Parse. That locks the tables which sql names, and needs no right on them.

@@ -3,7 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"math"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -11,22 +10,17 @@ import (
 	"pgcarpool/internal/pg/wire"
 )
 
-// A flush that held its rows for the server's deadlock_timeout, a second by default, could make an application's
-// transaction the victim of a deadlock. statement_timeout bounds each statement, and this all of them together.
-const longestWaits = 300 * time.Millisecond
-
 var inTime = Statement{SQL: "SELECT WHERE " + failUnless(
 	"pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.<) $1",
 	"this batch is taking too long, so it will be sent again in parts"), Params: []uint32{pgtype.IntervalOID}}
 
-// oldest is the age up to which a flush passes inTime.
-const oldest = 400 * time.Millisecond
-
 // boundWaits queues the test of a flush's age, once enough statements have gone by for their waits to add up.
+// A flush that held its rows for the server's deadlock_timeout could make an application's transaction the victim of a
+// deadlock. statement_timeout bounds each statement, and this all of them together.
 func (p *program) boundWaits(first int) {
-	if p.waits += p.job.LockWait; p.waits > longestWaits && first > 0 {
+	if p.waits += p.job.LockWait; p.waits > p.backend.patience.waits() && first > 0 {
 		p.waits = 0
-		limit := binary.BigEndian.AppendUint64(nil, uint64((oldest + p.aged).Microseconds()))
+		limit := binary.BigEndian.AppendUint64(nil, uint64((p.backend.patience.age() + p.aged).Microseconds()))
 		p.query(&inTime, step{role: forAge, end: first}, appendInt32(appendInt32(limit, 0), 0)) // and no days or months
 	}
 }

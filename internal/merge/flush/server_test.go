@@ -25,7 +25,7 @@ func newRow(t *testing.T, db harness.Target, sql string) (*Backend, *Row) {
 	conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
 	harness.Must(t, err)
 	t.Cleanup(conn.Quit)
-	b, name := On(conn, Patience{Other: time.Hour}), sqltext.Name{Name: "t"}
+	b, name := On(conn, Patience{Other: time.Hour, Lock: 25 * time.Millisecond, Statement: 800 * time.Millisecond}), sqltext.Name{Name: "t"}
 	facts, err := catalog.ReadTable(b.Query, name)
 	harness.Must(t, err)
 	facts.Recoveries = b.Recoveries()
