@@ -58,6 +58,9 @@ type Client struct {
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
+	// MisreadsReset marks postgres.js, whose version 3 can confirm a statement that it never sent after a TCP reset.
+	MisreadsReset bool
+
 	leave   func()
 	revoked func(context.Context) bool
 	evicted atomic.Pointer[func()]
@@ -230,7 +233,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, err
 	}
 	login := backend.Login{Database: s.database, User: s.user, Defaults: found.defaults}
-	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered}
+	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, MisreadsReset: s.postgresJS}
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login

@@ -1,12 +1,8 @@
 package auth
 
 import (
-	"errors"
-	"fmt"
 	"net/netip"
-	"regexp"
 	"slices"
-	"strings"
 
 	"pgcarpool/internal/upstream/backend"
 )
@@ -100,83 +96,4 @@ func defaultRules(vouched bool) rules {
 	v4.network, v4.method = netip.MustParsePrefix("127.0.0.0/8"), byNearness
 	v6.network, v6.method = netip.MustParsePrefix("::1/128"), byNearness
 	return rules{v4, v6, anyone}
-}
-
-var (
-	fieldPattern = regexp.MustCompile(`#.*|(?:"[^"]*"|[^\s"#])+|"`)
-	namePattern  = regexp.MustCompile(`(?:"[^"]*"|[^,"])+`)
-)
-
-// parseRules reads a subset of pg_hba.conf. What it would misread, it refuses.
-func parseRules(text string) (rules, error) {
-	var parsed rules
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
-		fields := fieldPattern.FindAllString(line, -1)
-		fields = slices.DeleteFunc(fields, func(field string) bool { return field[0] == '#' })
-		if len(fields) == 0 {
-			continue
-		}
-		r, err := parseRule(fields)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
-		}
-		parsed = append(parsed, r)
-	}
-	if len(parsed) == 0 {
-		return nil, errors.New("it has no rule, so nobody could connect")
-	}
-	return parsed, nil
-}
-
-func parseRule(fields []string) (r rule, err error) {
-	if r.unix = fields[0] == "local"; r.unix {
-		if len(fields) != 4 {
-			return r, errors.New("want four fields: local DATABASE USER METHOD")
-		}
-		fields = slices.Insert(fields, 3, "all")
-	}
-	if len(fields) != 5 || slices.Contains(fields, `"`) {
-		return r, errors.New("want five fields: TYPE DATABASE USER ADDRESS METHOD")
-	}
-	r.plain = fields[0] == "host" || fields[0] == "hostnossl"
-	r.encrypted = fields[0] == "host" || fields[0] == "hostssl"
-	if !r.plain && !r.encrypted && !r.unix {
-		return r, fmt.Errorf("type %q is not local, host, hostssl or hostnossl", fields[0])
-	}
-	if r.databases, err = parseNames(fields[1], true); err != nil {
-		return r, err
-	}
-	if r.users, err = parseNames(fields[2], false); err != nil {
-		return r, err
-	}
-	if fields[3] != "all" {
-		if r.network, err = netip.ParsePrefix(fields[3]); err != nil || r.network.Addr().Is4In6() {
-			return r, fmt.Errorf("address %q is not all or a network such as 10.0.0.0/8", fields[3])
-		}
-	}
-	index := slices.Index(methodNames, fields[4])
-	if index < 0 {
-		return r, fmt.Errorf("method %q is not one of %s", fields[4], strings.Join(methodNames, ", "))
-	}
-	r.method = method(index)
-	return r, nil
-}
-
-func parseNames(field string, databases bool) (n names, err error) {
-	for _, name := range namePattern.FindAllString(field, -1) {
-		switch {
-		case name == "all":
-			n.all = true
-		case databases && name == "sameuser":
-			n.sameUser = true
-		case databases && name == "replication":
-			n.physical = true
-		case strings.ContainsAny(name[:1], "+@/") || strings.HasPrefix(name, `"/`) || strings.Contains(name, `""`) ||
-			databases && slices.Contains([]string{"samerole", "samegroup"}, name):
-			return n, fmt.Errorf("%s is not supported; list the names themselves", name)
-		default:
-			n.list = append(n.list, strings.ReplaceAll(name, `"`, ""))
-		}
-	}
-	return n, nil
 }

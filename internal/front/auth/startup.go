@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -107,7 +108,12 @@ type startup struct {
 	params         map[string]string // all others, but for protocol options
 	minor          int               // the version in force
 	counteroffer   []byte            // NegotiateProtocolVersion, if the client asked for more
+	postgresJS     bool
 }
+
+// postgresJS matches how that driver begins its parameters, whatever the application's name. lib/pq could
+// come in the same order, but always sets datestyle.
+var postgresJS = regexp.MustCompile(`^user\0[^\0]*\0(database\0[^\0]*\0)?client_encoding\0UTF8\0application_name\0`)
 
 func parseStartup(version uint32, body []byte) (*startup, error) {
 	major, minor := int(version>>16), int(version&0xffff)
@@ -123,7 +129,7 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 	cut := func(name string) string { return name[:min(len(name), maxName)] }
 	s := &startup{
 		database: cut(cmp.Or(params["database"], params["user"])), user: cut(params["user"]),
-		params: params, minor: min(minor, newestMinor),
+		params: params, minor: min(minor, newestMinor), postgresJS: postgresJS.Match(body) && params["datestyle"] == "",
 	}
 	if s.user == "" {
 		return nil, wire.Fatalf("28000", "no PostgreSQL user name specified in startup packet")

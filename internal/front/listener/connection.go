@@ -85,7 +85,7 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		// From here on, the death of this process must reach the client as a
 		// reset. Some drivers take an orderly close to mean that their insert
 		// was never read, and send it again.
-		_ = c.raw.ResetOnClose(true)
+		_ = c.raw.ResetOnClose(!client.MisreadsReset)
 		if client.Replication == backend.NoReplication {
 			c.handlers.Session(ctx, client)
 		} else if c.handlers.Replication(ctx, client) {

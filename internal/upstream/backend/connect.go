@@ -97,7 +97,12 @@ func (c *Conn) Cancel(ctx context.Context) error {
 			}
 		}
 	}
-	return c.cancelAt(ctx, h)
+	err := c.cancelAt(ctx, h)
+	if h.mayBePlain && isMismatch(err) { // as a new backend would
+		h.tls = nil
+		return c.cancelAt(ctx, h)
+	}
+	return err
 }
 
 func (c *Conn) cancelAt(ctx context.Context, h host) error {

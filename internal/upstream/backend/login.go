@@ -54,24 +54,17 @@ func (c *Conn) logIn(t *target, login Login, params map[string]string) error {
 		err = c.awaitReady()
 	}
 	if errors.Is(err, password.ErrUnfit) {
-		return &Refusal{Err: errUnfit(login, login == t.own), Method: c.Method, Unfit: true}
+		return &Refusal{Err: errUnfit(login), Method: c.Method, Unfit: true}
 	}
 	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us.
 	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() != "57" && e.Class() != "08" {
-		if e.Code == "28P01" && login == t.own && t.oddity != "" {
-			e = wire.Fatalf(e.Code, "%s; note that upstream-password-file %s", e.Message, t.oddity)
-		}
 		return &Refusal{Err: e, Method: c.Method, Late: authenticated}
 	}
 	return err
 }
 
 // errUnfit says why a login was given up before any password was sent.
-func errUnfit(login Login, own bool) *wire.Error {
-	if own && login.Secret.IsZero() {
-		return wire.Fatalf("28P01", `the database asks for the password of user "%s", and none is set; `+
-			"give it in the upstream URL or in upstream-password-file", login.User)
-	}
+func errUnfit(login Login) *wire.Error {
 	e := wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
 	e.Detail = "The proxy has no password for this role in the form that the database asks for."
 	return e

@@ -2,9 +2,73 @@ package backend
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
+
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/conninfo"
 )
+
+// ownPassword is that of the proxy's own login at one host.
+type ownPassword struct {
+	text     atomic.Pointer[string]
+	read     func() (string, error)
+	fromFile bool // from upstream-password-file
+}
+
+func newOwnPassword(file string, info *conninfo.Info, h conninfo.Host) (*ownPassword, error) {
+	p := &ownPassword{read: func() (string, error) { return info.Password(h) }, fromFile: file != ""}
+	source := "upstream"
+	if p.fromFile {
+		p.read, source = func() (string, error) { return readPassword(file) }, "upstream-password-file"
+	}
+	text, err := p.read()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	p.text.Store(&text)
+	return p, nil
+}
+
+// logIn dials with the password. If the server refuses it, its file may have a newer one: a mounted secret changes with no signal.
+func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn, error) {
+	try := func(text string) (*Conn, error) {
+		login.Secret = password.FromText(text)
+		c, err := dial(login)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Err.Code == "28P01" {
+			refusal.Err = p.explain(refusal.Err, login.User, text)
+		}
+		return c, err
+	}
+	old := p.text.Load()
+	c, err := try(*old)
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Err.Class() != "28" {
+		return c, err
+	}
+	text, unread := p.read()
+	if unread != nil || text == *old {
+		return nil, err
+	}
+	if c, err = try(text); err == nil {
+		p.text.Store(&text)
+	}
+	return c, err
+}
+
+// explain adds what the operator may have missed to the refusal of a password.
+func (p *ownPassword) explain(e *wire.Error, user, text string) *wire.Error {
+	if text == "" {
+		return wire.Fatalf(e.Code, `the database asks for the password of user "%s", and none is set; `+
+			"give it in the upstream URL or in upstream-password-file", user)
+	}
+	if oddity := oddityOf(text); p.fromFile && oddity != "" {
+		return wire.Fatalf(e.Code, "%s; note that upstream-password-file %s", e.Message, oddity)
+	}
+	return e
+}
 
 // readPassword takes a file byte for byte, but for the line breaks at its end.
 func readPassword(path string) (string, error) {
@@ -12,21 +76,21 @@ func readPassword(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	password := strings.TrimRight(string(text), "\r\n")
-	if strings.Contains(password, "\x00") {
+	secret := strings.TrimRight(string(text), "\r\n")
+	if strings.Contains(secret, "\x00") {
 		return "", errors.New("it has a zero byte, as text in UTF-16 does and no password can; save it as UTF-8")
 	}
-	return password, nil
+	return secret, nil
 }
 
 // oddityOf names what a password may have, but an editor does not show. It returns "" if there is nothing.
-func oddityOf(password string) string {
+func oddityOf(secret string) string {
 	switch {
-	case strings.HasPrefix(password, "\uFEFF"):
+	case strings.HasPrefix(secret, "\uFEFF"):
 		return "begins with a byte order mark"
-	case strings.ContainsAny(password, "\r\n"):
+	case strings.ContainsAny(secret, "\r\n"):
 		return "has more than one line"
-	case strings.TrimSpace(password) != password:
+	case strings.TrimSpace(secret) != secret:
 		return "begins or ends with white space"
 	}
 	return ""

@@ -149,7 +149,13 @@ func (u *Upstream) Scout(ctx context.Context) {
 }
 
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
-	return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+	dial := func(login Login) (*Conn, error) {
+		return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+	}
+	if kind == Own && login.User == t.own.User && login.Secret == t.own.Secret {
+		return h.password.logIn(login, dial)
+	}
+	return dial(login)
 }
 
 // tryRoutes logs in without TLS if the handshake finds no agreement or pg_hba.conf rejects a login with it, and sslmode allows, as libpq does.

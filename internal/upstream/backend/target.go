@@ -1,19 +1,11 @@
 package backend
 
 import (
-	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"maps"
-	"net/url"
-	"os"
-	"regexp"
-	"strings"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/upstream/conninfo"
 )
 
 // Secret is a password, an md5 hash or SCRAM keys. The zero Secret is none.
@@ -34,107 +26,36 @@ type host struct {
 	network, address string
 	tls              *tls.Config // nil: never encrypt
 	mayBePlain       bool
+	password         *ownPassword
 }
 
-// target is what the URL and the files that it names amount to. It is immutable.
+// target is what the URL and the files that it names amount to. Only its hosts' passwords change.
 type target struct {
 	hosts          []host
-	own            Login
-	oddity         string // of the password file, to be named if the server refuses the password
+	own            Login // its secret is the first that a host had, and stands for each host's own
 	params         map[string]string
 	directTLS      bool
 	channelBinding string
 }
 
-// wellFormed matches a URL whose password has a clear end, or keywords with values. pgconn would take a password
-// in any other text for a setting, a host or a database, which errors then name.
-var wellFormed = regexp.MustCompile(`^postgres(ql)?://([^@/?]*@)?[^@?]*(\?|$)|^\s*[\w.]+\s*=`)
-
-var errNotURL = errors.New("not a valid connection URL; begin it with postgres://, and percent-encode any special character in the password")
-
 func (c Config) resolve() (*target, error) {
-	if !wellFormed.MatchString(c.URL) {
-		return nil, fmt.Errorf("upstream: %w", errNotURL)
-	}
-	parsed, err := pgconn.ParseConfig(c.URL)
+	info, err := conninfo.Read(c.URL)
 	if err != nil {
-		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
+		return nil, fmt.Errorf("upstream: %w", err)
 	}
-	var oddity string
-	if c.PasswordFile != "" {
-		if parsed.Password, err = readPassword(c.PasswordFile); err != nil {
-			return nil, fmt.Errorf("upstream-password-file: %w", err)
+	t := &target{
+		own:    Login{Database: info.Database, User: info.User},
+		params: info.Settings, directTLS: info.DirectTLS, channelBinding: info.ChannelBinding,
+	}
+	for _, h := range info.Hosts {
+		own, err := newOwnPassword(c.PasswordFile, info, h)
+		if err != nil {
+			return nil, err
 		}
-		oddity = oddityOf(parsed.Password)
-	}
-	if parsed.RequireAuth != "" || parsed.SSLCertMode == "require" {
-		return nil, errors.New("upstream: require_auth and sslcertmode=require are not supported; use sslmode=verify-full or channel_binding=require")
-	}
-	certificates, err := clientCertificates(c.URL)
-	if err != nil {
-		return nil, fmt.Errorf("upstream: sslcert and sslkey: %w", err)
-	}
-	return &target{
-		hosts:          hostsOf(parsed, certificates),
-		own:            Login{Database: cmp.Or(parsed.Database, parsed.User), User: parsed.User, Secret: password.FromText(parsed.Password)},
-		oddity:         oddity,
-		params:         writtenIn(c.URL, parsed.RuntimeParams),
-		directTLS:      parsed.SSLNegotiation == "direct",
-		channelBinding: parsed.ChannelBinding,
-	}, nil
-}
-
-// writtenIn keeps the server's settings that the URL itself has. pgconn adds those of the node's environment, such as
-// PGOPTIONS and PGTZ, which would become every client's.
-func writtenIn(address string, params map[string]string) map[string]string {
-	if decoded, err := url.PathUnescape(address); err == nil {
-		address = decoded
-	}
-	maps.DeleteFunc(params, func(name, _ string) bool {
-		return !regexp.MustCompile(`(^|[?&\s])` + regexp.QuoteMeta(name) + `\s*=`).MatchString(address)
-	})
-	return params
-}
-
-// clientCertificates loads the certificate that the URL or the environment names, which pgconn keeps to itself.
-func clientCertificates(address string) ([]tls.Certificate, error) {
-	query := strings.ReplaceAll(address[strings.LastIndex(address, "?")+1:], "+", "%2B") // libpq takes a plus literally
-	options, _ := url.ParseQuery(query)                                                  // pgconn has judged its form
-	cert, key := cmp.Or(options.Get("sslcert"), os.Getenv("PGSSLCERT")), cmp.Or(options.Get("sslkey"), os.Getenv("PGSSLKEY"))
-	if cert == "" || options.Get("sslcertmode") == "disable" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(cert, key)
-	return []tls.Certificate{certificate}, err
-}
-
-// withoutURL drops the URL from a parse error: in a malformed one the password cannot be found and hidden.
-func withoutURL(err error) error {
-	text := err.Error()
-	if at := strings.LastIndex(text, "`: "); at >= 0 {
-		text = text[at+len("`: "):]
-	}
-	if strings.HasPrefix(text, "failed to parse as") {
-		return errNotURL
-	}
-	return errors.New(text)
-}
-
-// hostsOf folds pgconn's list, which names a host twice if TLS is optional.
-func hostsOf(parsed *pgconn.Config, certificates []tls.Certificate) []host {
-	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
-	var hosts []host
-	for _, route := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
-		network, address := pgconn.NetworkAddress(route.Host, route.Port)
-		if len(hosts) == 0 || hosts[len(hosts)-1].address != address {
-			hosts = append(hosts, host{network: network, address: address})
+		if t.own.Secret.IsZero() {
+			t.own.Secret = password.FromText(*own.text.Load())
 		}
-		if h := &hosts[len(hosts)-1]; route.TLSConfig == nil {
-			h.mayBePlain = true
-		} else {
-			h.tls = route.TLSConfig
-			h.tls.Certificates = certificates
-		}
+		t.hosts = append(t.hosts, host{network: h.Network, address: h.Address, tls: h.TLS, mayBePlain: h.MayBePlain, password: own})
 	}
-	return hosts
+	return t, nil
 }

@@ -1,7 +1,4 @@
-"""`.pgpass` has a line for each host of `upstream`, with different passwords; the node gives the first host's to both, and never moves to the new cluster.
-
-Control: both clusters have the same password.
-"""
+"""Each host of `upstream` gets the password of its own line in .pgpass."""
 
 import os
 

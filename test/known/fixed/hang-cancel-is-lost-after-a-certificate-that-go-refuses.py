@@ -1,7 +1,4 @@
-"""Under sslmode=prefer the server reloads a certificate with an RSA-PSS key; the node goes on without TLS, but cancels for its older backends are lost.
-
-Control: the new certificate has an RSA key.
-"""
+"""Under sslmode=prefer a cancel goes without TLS once the server has a certificate that Go refuses."""
 
 import os
 import subprocess

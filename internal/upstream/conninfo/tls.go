@@ -1,0 +1,102 @@
+package conninfo
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+)
+
+// tlsFor returns how to encrypt a connection to a host, and whether it may do without.
+func (o options) tlsFor(host string) (config *tls.Config, optional bool, err error) {
+	mode, rootFile := cmp.Or(o["sslmode"], "prefer"), cmp.Or(o["sslrootcert"], ifPresent(inHome(".postgresql/root.crt")))
+	switch {
+	case rootFile == "system":
+		mode = "verify-full"
+	case mode == "disable":
+		return nil, true, nil
+	}
+	// The standard check knows no Common Name, and cannot check a chain alone.
+	config = &tls.Config{InsecureSkipVerify: true}
+	optional = mode == "allow" || mode == "prefer"
+	if o["sslnegotiation"] == "direct" {
+		config.NextProtos, optional = []string{"postgresql"}, false
+	}
+	if o["sslsni"] != "0" {
+		config.ServerName = host
+	}
+	if o["ssl_min_protocol_version"] == "TLSv1.3" {
+		config.MinVersion = tls.VersionTLS13
+	}
+	if o["ssl_max_protocol_version"] == "TLSv1.2" {
+		config.MaxVersion = tls.VersionTLS12
+	}
+	if config.Certificates, err = o.clientCertificates(); err != nil {
+		return nil, false, fmt.Errorf("sslcert and sslkey: %w", err)
+	}
+	roots, err := readRoots(rootFile)
+	if err != nil {
+		return nil, false, fmt.Errorf("sslrootcert: %w", err)
+	}
+	if mode == "verify-full" || mode == "verify-ca" || !optional && roots != nil {
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if err := verifyChain(state.PeerCertificates, roots); err != nil || mode != "verify-full" {
+				return err
+			}
+			return verifyName(*state.PeerCertificates[0], host)
+		}
+	}
+	return config, optional, nil
+}
+
+func (o options) clientCertificates() ([]tls.Certificate, error) {
+	key := cmp.Or(o["sslkey"], inHome(".postgresql/postgresql.key"))
+	file := cmp.Or(o["sslcert"], ifPresent(inHome(".postgresql/postgresql.crt")))
+	if file == "" || o["sslcertmode"] == "disable" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(file, key)
+	return []tls.Certificate{certificate}, err
+}
+
+// readRoots returns nil for the system's.
+func readRoots(path string) (*x509.CertPool, error) {
+	if path == "" || path == "system" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, errors.New("it has no certificate in PEM form that Go can read")
+	}
+	return roots, nil
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
+	intermediates := x509.NewCertPool()
+	for _, c := range chain[1:] {
+		intermediates.AddCert(c)
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
+	return err
+}
+
+// verifyName follows libpq: the Common Name counts if the certificate has no other name of the host's kind,
+// and an address may be written as a DNS name.
+func verifyName(leaf x509.Certificate, host string) error {
+	isAddress := net.ParseIP(host) != nil
+	if isAddress && len(leaf.IPAddresses) == 0 || !isAddress && len(leaf.DNSNames) == 0 {
+		leaf.DNSNames = append(slices.Clip(leaf.DNSNames), leaf.Subject.CommonName)
+	}
+	if isAddress && slices.Contains(leaf.DNSNames, host) {
+		return nil
+	}
+	return leaf.VerifyHostname(host)
+}
