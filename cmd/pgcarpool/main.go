@@ -1,5 +1,9 @@
 // Command pgcarpool is a PostgreSQL proxy in which single-row inserts from many
 // clients share one statement and one commit.
+//
+// libpq takes a certificate with a negative serial number, so a node does too.
+//
+//go:debug x509negativeserial=1
 package main
 
 import (

@@ -1,0 +1,65 @@
+package conninfo
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
+	"strings"
+	"testing"
+
+	"pgcarpool/test/harness"
+)
+
+func TestHostLists(t *testing.T) {
+	for text, want := range map[string]string{
+		"postgres://a,[::1]:7,b:8/db":                "a:5432 [::1]:7 b:8",
+		"host=a,/run port=7":                         "a:7 /run/.s.PGSQL.7",
+		"host=a,b hostaddr=10.0.0.1, port=7,8":       "10.0.0.1:7 b:8",
+		"postgres://a:1/db?host=b,c&port=7&ssl=true": "b:7 c:7",
+	} {
+		info, err := Read(text)
+		harness.Must(t, err)
+		var got []string
+		for _, h := range info.Hosts {
+			got = append(got, h.Address)
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s gave %v", text, got)
+		}
+	}
+}
+
+func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
+	for pair, cause := range map[string]string{
+		"sslcrl=x": "sslcrl", "gssencmode=require": "gssencmode", "sslmode=verify_full": "sslmode", "port=1,2": "port", "port=0": "port",
+		"sslrootcert=/missing": "sslrootcert", "sslcert=/missing": "sslcert", "service=x servicefile=/missing": "service file",
+	} {
+		if _, err := Read("host=a " + pair); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s gave %v", pair, err)
+		}
+	}
+}
+
+func TestCommonNameCountsOnlyWithoutANameOfTheHostsKind(t *testing.T) {
+	address := []net.IP{net.ParseIP("10.0.0.2")}
+	for _, c := range []struct {
+		leaf         x509.Certificate
+		common, host string
+		matches      bool
+	}{
+		{x509.Certificate{}, "db", "db", true},
+		{x509.Certificate{}, "*.example", "db.example", true},
+		{x509.Certificate{}, "other", "db", false},
+		{x509.Certificate{}, "", "db", false},
+		{x509.Certificate{DNSNames: []string{"other"}}, "db", "db", false},
+		{x509.Certificate{IPAddresses: address}, "db", "db", true},
+		{x509.Certificate{DNSNames: []string{"db"}}, "10.0.0.1", "10.0.0.1", true},
+		{x509.Certificate{IPAddresses: address}, "10.0.0.1", "10.0.0.1", false},
+		{x509.Certificate{IPAddresses: address}, "db", "10.0.0.2", true},
+	} {
+		c.leaf.Subject = pkix.Name{CommonName: c.common}
+		if err := verifyName(c.leaf, c.host); (err == nil) != c.matches {
+			t.Errorf("%s with %v and %v, for %s: %v", c.common, c.leaf.DNSNames, c.leaf.IPAddresses, c.host, err)
+		}
+	}
+}
