@@ -49,8 +49,9 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planne
 	e.passed.found(s, insert.Table, facts.Schema)
 	p, err := planOn(b, recent, plan.Input{
 		Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts,
-		ISODates: strings.HasPrefix(b.Param("DateStyle"), "ISO"),
-		Shares:   isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
+		ISODates:  strings.HasPrefix(b.Param("DateStyle"), "ISO"),
+		Shares:    isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
+		SharesLSN: e.config.ShareLSN,
 	}, f, s.pathless)
 	if b.Lost() || isLockTimeout(err) {
 		return nil, err

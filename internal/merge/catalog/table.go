@@ -33,7 +33,14 @@ var tableTemplate string
 var tableSQL = expand(tableTemplate)
 
 // expand fills in the parts that several queries share.
-var expand = strings.NewReplacer("{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL).Replace
+var expand = strings.NewReplacer(
+	"{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
+	"{{decodable}}", decodableSQL,
+).Replace
+
+// decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:
+// it lacks the standbys' own. From 19 on, making a slot raises the level, but never in a transaction that has written.
+const decodableSQL = `(coalesce(pg_catalog.current_setting('effective_wal_level', true), pg_catalog.current_setting('wal_level')) NOT IN ('minimal', 'replica'))`
 
 // sequenceSQL gives a Sequence for a row of pg_sequence.
 const sequenceSQL = `pg_catalog.json_build_object(
@@ -61,6 +68,7 @@ type Table struct {
 	HasRowSecurity bool     // they may apply to some role
 	Deferred       bool     // a constraint is checked at the commit
 	Unlogged       bool     // it or one of its partitions is
+	Decodable      bool     // logical decoding may read its rows
 	Readable       bool     // the role sees all of its rows
 	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold
 	ColumnGrants   bool     // some role has rights on single columns
@@ -202,6 +210,9 @@ func (t *Table) SamePolicies() (conditions []string) {
 
 // SameCasts returns a condition that holds until a cast is created or dropped.
 func (t *Table) SameCasts() string { return castsSQL + " = " + sqltext.QuoteLiteral(t.Casts) }
+
+// SameDecoding returns a condition that holds while Decodable does. After a transaction's rows, it speaks of those.
+func (t *Table) SameDecoding() string { return fmt.Sprintf("%s = %t", decodableSQL, t.Decodable) }
 
 // Relations lists every relation whose change could change the table's facts.
 func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }

@@ -157,6 +157,7 @@ SELECT pg_catalog.json_build_object(
   'columnGrants', EXISTS (SELECT FROM columns WHERE attacl IS NOT NULL),
   'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
   'unlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relpersistence <> 'p'),
+  'decodable', {{decodable}},
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,
   'timescale', EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb'),

@@ -71,7 +71,8 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 		relations = append(relations, plan.Regclass(oid))
 	}
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
-	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s AND %s", name, table, facts.SameCasts(), cmp.Or(id.Condition, "true"))
+	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s AND %s AND %s",
+		name, table, facts.SameCasts(), facts.SameDecoding(), cmp.Or(id.Condition, "true"))
 	// Older servers keep a schema in the search path after the role has lost it with a group.
 	holds += fmt.Sprintf(" AND pg_catalog.has_schema_privilege(%s, 'USAGE')", sqltext.QuoteLiteral(facts.Schema))
 	// A role can gain or lose BYPASSRLS without DDL.

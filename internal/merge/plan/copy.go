@@ -27,6 +27,10 @@ type CopyColumn struct {
 // buildCopy sets the plan's Copy, if the statement suits one.
 func (b *builder) buildCopy() {
 	p := &b.plan
+	// COPY logs a page of rows as one record, and a reader that resumes behind an LSN would skip the rest of them.
+	if b.Table.Decodable && !b.SharesLSN {
+		return
+	}
 	if p.Conflict != NoClause || p.OwnOnly || b.Table.RowSecurity || b.rulesZoned ||
 		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return

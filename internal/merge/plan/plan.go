@@ -27,9 +27,11 @@ type Input struct {
 	ISODates     bool // DateStyle writes them so
 	// Shares says that the user accepts a shared transaction on this table, also where that shows.
 	Shares bool
-	Table  *catalog.Table
-	Bounds string         // what catalog.ReadBounds gave, if anything
-	Names  *catalog.Names // the answer to Ask
+	// SharesLSN says that the user accepts rows with one LSN in logical decoding.
+	SharesLSN bool
+	Table     *catalog.Table
+	Bounds    string         // what catalog.ReadBounds gave, if anything
+	Names     *catalog.Names // the answer to Ask
 }
 
 // Plan says how rows go together. Statements get equal plans if they differ only in how they
