@@ -13,13 +13,15 @@ func TestMoveToAnotherClusterEndsIdleClients(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		next := newSite(t, localpg.Options{Install: s.Install, HBA: passwordRules})
 		link, upstream := startRelay(t, s)
-		proxy := harness.StartProxy(t, upstream)
+		proxy := harness.StartProxy(t, upstream, "--admin-users=postgres")
 		idle := s.app.Via(proxy.Addr).Dial(t)
+		s.console(proxy).Exec(t, "PAUSE")
 		link.SetTarget(next.Addr)
 		link.CutAll()
 		if got := idle.Next(); !strings.Contains(got, "57P01") {
 			t.Fatalf("an idle client got %s", got)
 		}
+		s.console(proxy).Exec(t, "RESUME")
 		proxy.AwaitReady(t)
 		expect(t, "a new client", value(next.app.Via(proxy.Addr).Dial(t), insert), "app")
 	})

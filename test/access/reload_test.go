@@ -12,6 +12,10 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, `CREATE TABLE marks (k int PRIMARY KEY, at timestamptz, note text); GRANT ALL ON marks TO app;
 			INSERT INTO marks SELECT generate_series(0, 99)`)
+		lax, length := "off", "3"
+		if s.Install.Major >= 19 { // which has only standard strings
+			lax, length = "on", "4"
+		}
 		reload := func(zone, style, strings string) {
 			s.admin.Exec(t, "ALTER SYSTEM SET TimeZone = '"+zone+"'", "ALTER SYSTEM SET DateStyle = '"+style+"'",
 				"ALTER SYSTEM SET standard_conforming_strings = "+strings, "SELECT pg_reload_conf()")
@@ -25,7 +29,7 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 			knew := told(c)
 			replies := c.Query(fmt.Sprintf(`INSERT INTO marks (k) VALUES (%d) ON CONFLICT (k) DO UPDATE SET at = '01/02/2020 00:00', note = 'a\\b'%s`, k, returning))
 			expect(t, "the upsert's error", replies.Code(), "")
-			want := map[string]string{"UTC ISO, MDY on": "2020-01-02 00:00|4", "Asia/Tokyo ISO, DMY off": "2020-01-31 15:00|3"}
+			want := map[string]string{"UTC ISO, MDY on": "2020-01-02 00:00|4", "Asia/Tokyo ISO, DMY " + lax: "2020-01-31 15:00|" + length}
 			stored := fmt.Sprintf("SELECT to_char(at AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI'), length(note) FROM marks WHERE k = %d", k)
 			if got := s.admin.Value(t, stored); got != want[knew] || returning != "" {
 				expect(t, "stored for a client that was told "+told(c), got, want[told(c)])
@@ -41,8 +45,8 @@ func TestServerReloadReachesEveryClientAndItsInserts(t *testing.T) {
 			c.MustQuery(t, "SELECT count(*) FROM marks")
 		}
 		for _, next := range [][4]string{
-			{"Asia/Tokyo", "ISO, DMY", "off", ""}, {"UTC", "ISO, MDY", "on", ""},
-			{"Asia/Tokyo", "ISO, DMY", "off", " RETURNING k"}, {"UTC", "ISO, MDY", "on", " RETURNING k"},
+			{"Asia/Tokyo", "ISO, DMY", lax, ""}, {"UTC", "ISO, MDY", "on", ""},
+			{"Asia/Tokyo", "ISO, DMY", lax, " RETURNING k"}, {"UTC", "ISO, MDY", "on", " RETURNING k"},
 		} {
 			reload(next[0], next[1], next[2])
 			want := next[0] + " " + next[1] + " " + next[2]

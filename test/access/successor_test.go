@@ -11,7 +11,9 @@ import (
 func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		standby, stranger := startStandby(t, s), harness.StartPostgres(t, localpg.Options{Install: s.Install})
+		harness.Must(t, stranger.Shutdown())
 		proxy := harness.StartProxy(t, hostsURL(s.Addr, stranger.Addr, standby.Addr))
+		harness.Must(t, stranger.Restart(t.Context()))
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
 

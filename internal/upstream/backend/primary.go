@@ -26,6 +26,14 @@ func (l lineage) before(other lineage) bool {
 	return l.system == other.system && l.timeline < other.timeline
 }
 
+// succeeds reports whether l is known to have been promoted since other.
+func (l lineage) succeeds(other lineage) bool { return l.system != "" && other.before(l) }
+
+// mayBeOf reports whether the two are not known to be of different clusters.
+func (l lineage) mayBeOf(other lineage) bool {
+	return l.system == other.system || l.system == "" || other.system == ""
+}
+
 // lineageSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
 const lineageSQL = alike + `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
 FROM pg_catalog.pg_control_system()`
@@ -46,75 +54,6 @@ func (c *Conn) readLineage() error {
 	return err
 }
 
-// Dial logs in to the primary, with the login's present defaults.
-func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, error) {
-	c, err := u.DialWith(ctx, login, kind, Settings{})
-	if late, ok := errors.AsType[*Unanswered](err); ok {
-		late.conn.Close()
-	}
-	return c, err
-}
-
-// DialWith is Dial with further startup parameters. It tries each host once. The primary that it knows
-// ends the search. Any other is compared with the remaining hosts, and the highest timeline wins.
-//
-// If the error is an *Unanswered, the caller must await it.
-//
-// A primary that refuses the proxy's own login may have been fenced, so a successor is then looked for.
-func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, params Settings) (*Conn, error) {
-	t := u.target.Load()
-	u.mu.Lock()
-	first, generation, primary := u.first, u.Generation(), u.primary
-	u.mu.Unlock()
-
-	var best *Conn
-	var bestHost int
-	var refused, fenced, failures error
-	for n := range len(t.hosts) {
-		i := (first + n) % len(t.hosts)
-		c, err := u.dialHost(ctx, t, t.hosts[i], login, kind, params)
-		_, isRefusal := errors.AsType[*Refusal](err)
-		_, isLate := errors.AsType[*Unanswered](err)
-		if errors.Is(err, ErrNotPrimary) && t.hosts[i].address == primary.address {
-			err = demoted{err}
-		}
-		switch {
-		case isLate:
-			return nil, err
-		case err == nil && c.server == primary:
-			return u.enrol(c, i, generation)
-		case err == nil && fenced != nil && !u.succeeds(c) && (c.lineage.system != "" || wire.HasCode(fenced, "53300")): // a full server is not fenced
-			c.Quit()
-		case err == nil && best == nil:
-			best, bestHost = c, i
-		case err == nil && best.lineage.before(c.lineage):
-			best.Quit()
-			best, bestHost = c, i
-		case err == nil:
-			c.Quit()
-		case isRefusal && t.hosts[i].address == primary.address:
-			if fenced = err; kind != Own {
-				return nil, err
-			}
-		case isRefusal:
-			refused = err // perhaps by a standby, so look further
-		case failures == nil:
-			failures = fmt.Errorf("%s: %w", t.hosts[i].address, err)
-		default:
-			failures = fmt.Errorf("%w; %s: %w", failures, t.hosts[i].address, err)
-		}
-	}
-	switch {
-	case best != nil:
-		return u.enrol(best, bestHost, generation)
-	case fenced != nil:
-		return nil, fenced
-	case refused != nil && (primary == identity{} || failures == nil):
-		return nil, refused
-	}
-	return nil, failures
-}
-
 // ErrDemoted matches a dial's error if the known primary itself, and not just another host, has said that it is none.
 var ErrDemoted = errors.New("no longer the primary")
 
@@ -126,7 +65,7 @@ func (d demoted) Unwrap() []error { return []error{d.error, ErrDemoted} }
 func (u *Upstream) succeeds(c *Conn) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return c.lineage.system != "" && u.lineage.before(c.lineage)
+	return c.lineage.succeeds(u.lineage)
 }
 
 // Scout looks for a successor among the other hosts, if Check cannot see that the primary has been made read-only.
@@ -214,10 +153,14 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 		}
 		c.Hangup()
 	}
-	if (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)) && ctx.Err() == nil {
+	if isTimeout(err) && ctx.Err() == nil {
 		err = fmt.Errorf("no answer within connect-timeout (%s): %w", u.config.ConnectTimeout, err)
 	}
 	return nil, err
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (u *Upstream) knows(c *Conn) bool {
@@ -260,6 +203,10 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		c.Close()
 		return nil, errors.New("the primary changed during the login")
 	}
+	if u.primary.address != "" && u.primary.address != c.server.address {
+		u.endTenure()
+		u.tenure, u.endTenure = context.WithCancel(context.Background())
+	}
 	if isNew {
 		u.primary, u.first = c.server, hostIndex
 		if c.lineage.system != "" {
@@ -270,6 +217,7 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		}
 		u.generation.Add(1)
 	}
+	u.silent.Store(false)
 	u.noteReplayed(c)
 	c.Generation, c.Defaults.system, c.Defaults.timeline = u.Generation(), u.lineage.system, u.lineage.timeline
 	u.mu.Unlock()
@@ -313,6 +261,7 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	case err == nil:
 		err = writable(rows, len(u.target.Load().hosts) > 1)
 	case errors.Is(err, context.DeadlineExceeded):
+		u.silent.Store(true)
 		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)
 	}
 	if err != nil {

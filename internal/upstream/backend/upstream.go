@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"sync"
@@ -53,6 +54,7 @@ type Upstream struct {
 	generation atomic.Uint64 // written under mu
 	recoveries atomic.Uint64 // the same
 	blind      atomic.Bool   // a default of the proxy's own login hides whether the server is read-only
+	silent     atomic.Bool   // the primary has not answered that login in time, nor any since
 
 	mu       sync.Mutex
 	primary  identity // of the current generation
@@ -60,6 +62,10 @@ type Upstream struct {
 	left     []string // the clusters of earlier primaries; only appended to
 	replayed string   // where its last recovery ended
 	first    int      // the host to try first
+	split    error    // why no primary may be chosen at all
+
+	tenure    context.Context // ends when the primary is found at another host
+	endTenure context.CancelFunc
 }
 
 // NewUpstream reads the URL and the files that it names. It does not connect.
@@ -68,6 +74,7 @@ func NewUpstream(config Config, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	u := &Upstream{config: config, log: log}
+	u.tenure, u.endTenure = context.WithCancel(context.Background())
 	apply, err := u.Reread()
 	if err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ type dial struct {
 	number  uint64            // among the group's
 	first   bool              // the group had no other backend
 	probes  bool              // see move
+	paused  bool              // it began in a pause, which is the operator's word that the cluster may change
 
 	generation uint64 // the pool's, when it began
 }
@@ -42,7 +43,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
-		generation: p.generation,
+		generation: p.generation, paused: p.paused,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
@@ -63,7 +64,7 @@ func (p *Pool) run(d *dial) {
 	if d.victim != nil {
 		d.victim.conn.Quit()
 	}
-	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, d.params)
+	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, backend.DialOptions{Params: d.params, MayMove: d.paused})
 	if err == nil && d.slot.kind.ServesClients() {
 		p.callRoll(d.slot.group)
 		if conn.Method == backend.Trust { // or the server has judged, and the stored password may not be what it goes by

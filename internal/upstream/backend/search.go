@@ -1,0 +1,222 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgcarpool/internal/pg/wire"
+)
+
+// DialOptions are the particulars of one dial.
+type DialOptions struct {
+	Params  Settings // further startup parameters
+	MayMove bool     // the operator allows the node to leave its cluster for another
+}
+
+// Dial logs in to the primary, with the login's present defaults.
+func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, error) {
+	c, err := u.DialWith(ctx, login, kind, DialOptions{})
+	if late, ok := errors.AsType[*Unanswered](err); ok {
+		late.conn.Close()
+	}
+	return c, err
+}
+
+// DialWith tries each host once, and again if another dial meanwhile finds the primary at another host. The primary
+// that it knows ends the search. Otherwise the highest timeline of the node's cluster wins.
+//
+// If the error is an *Unanswered, the caller must await it.
+func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, options DialOptions) (*Conn, error) {
+	for {
+		u.mu.Lock()
+		tenure := u.tenure
+		u.mu.Unlock()
+		attempt, stop := context.WithCancel(ctx)
+		detach := context.AfterFunc(tenure, stop) // the old primary's host may never answer
+		c, err := u.dialOnce(attempt, login, kind, options)
+		detach()
+		stop()
+		if _, late := errors.AsType[*Unanswered](err); err == nil || late || tenure.Err() == nil || ctx.Err() != nil {
+			return c, err
+		}
+	}
+}
+
+func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options DialOptions) (*Conn, error) {
+	u.mu.Lock()
+	s := search{DialOptions: options, kind: kind, primary: u.primary, home: u.lineage, first: u.first}
+	generation, split := u.Generation(), u.split
+	u.mu.Unlock()
+	if split != nil {
+		return nil, split
+	}
+	answers := u.ask(ctx, &s, login)
+	best, err := s.choose(answers)
+	for _, a := range answers {
+		if a.conn != nil && a.conn != best.conn {
+			a.conn.Quit()
+		}
+	}
+	if errors.Is(err, errSplit) && s.primary == (identity{}) { // or the first of them to stop would decide
+		u.mu.Lock()
+		u.split = err
+		u.mu.Unlock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return u.enrol(best.conn, best.index, generation)
+}
+
+// search is what the node knew when a dial began.
+type search struct {
+	DialOptions
+	kind    Kind
+	primary identity
+	home    lineage
+	first   int // the primary's place among the hosts
+}
+
+// answer is what came of a login at one host.
+type answer struct {
+	index   int
+	address string
+	conn    *Conn
+	err     error
+}
+
+// ask logs in at the primary's host, and unless that settles the search, at all others at once.
+// A primary that has already been silent for connect-timeout gets no head start, and its successor does not wait for it.
+func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []answer) {
+	t := u.target.Load()
+	try := func(ctx context.Context, i int) answer {
+		c, err := u.dialHost(ctx, t, t.hosts[i], login, s.kind, s.Params)
+		a := answer{i, t.hosts[i].address, c, err}
+		if s.kind == Own && s.atPrimary(a) && isTimeout(err) {
+			u.silent.Store(true)
+		}
+		return a
+	}
+	first := s.first % len(t.hosts)
+	if s.primary != (identity{}) && (s.kind != Own || !u.silent.Load()) {
+		if answers = append(answers, try(ctx, first)); s.settledBy(answers[0]) {
+			return answers
+		}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	arrivals := make(chan answer)
+	for n := len(answers); n < len(t.hosts); n++ {
+		go func() { arrivals <- try(ctx, (first+n)%len(t.hosts)) }()
+	}
+	for len(answers) < len(t.hosts) {
+		a := <-arrivals
+		answers = append(answers, a)
+		onlyPrimaryIsLeft := len(answers) == len(t.hosts)-1 && !slices.ContainsFunc(answers, s.atPrimary)
+		if s.settledBy(a) || onlyPrimaryIsLeft && slices.ContainsFunc(answers, s.isSuccessor) {
+			stop()
+		}
+	}
+	turn := func(a answer) int { return (a.index + len(t.hosts) - first) % len(t.hosts) }
+	slices.SortFunc(answers, func(a, b answer) int { return turn(a) - turn(b) })
+	return answers
+}
+
+func (s *search) atPrimary(a answer) bool { return a.address == s.primary.address }
+
+func (s *search) isSuccessor(a answer) bool { return a.conn != nil && a.conn.lineage.succeeds(s.home) }
+
+// settledBy reports whether no other host matters. A primary that refuses the proxy's own login may have been fenced.
+func (s *search) settledBy(a answer) bool {
+	_, late := errors.AsType[*Unanswered](a.err)
+	return late || a.conn != nil && a.conn.server == s.primary || s.atPrimary(a) && isRefusal(a.err) && s.kind != Own
+}
+
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*Refusal](err)
+	return refused
+}
+
+var (
+	errSplit = errors.New("upstream lists writable servers of different clusters")
+	errAlien = errors.New("it is not known to be of this node's cluster; to move there on purpose, PAUSE the node or restart it")
+)
+
+// choose returns the answer of the host to use. The answers are in the order of preference.
+func (s *search) choose(answers []answer) (answer, error) {
+	if i := slices.IndexFunc(answers, s.settledBy); i >= 0 {
+		return answers[i], answers[i].err
+	}
+	var fenced error
+	if s.atPrimary(answers[0]) && isRefusal(answers[0].err) {
+		fenced = answers[0].err
+	}
+	var fit []answer
+	for i, a := range answers {
+		switch {
+		case a.conn == nil:
+		case fenced != nil && !s.isSuccessor(a) && (a.conn.lineage.system != "" || wire.HasCode(fenced, "53300")): // a full server is not fenced
+		case !s.atHome(a) && !s.MayMove:
+			answers[i].err = errAlien
+		default:
+			fit = append(fit, a)
+		}
+	}
+	if slices.ContainsFunc(fit, s.atHome) {
+		fit = slices.DeleteFunc(fit, func(a answer) bool { return !s.atHome(a) })
+	}
+	switch {
+	case len(fit) > 0:
+		return newest(fit)
+	case fenced != nil:
+		return answer{}, fenced
+	}
+	return answer{}, s.failure(answers)
+}
+
+// atHome reports whether a writable server is of the node's cluster, if the node knows which that is.
+// One that has ceased to tell is believed only at the primary's own address.
+func (s *search) atHome(a answer) bool {
+	system := a.conn.lineage.system
+	return s.home.system == "" || system == s.home.system || system == "" && s.atPrimary(a)
+}
+
+// newest returns the first of the writable servers that have the highest timeline.
+func newest(writable []answer) (answer, error) {
+	best := writable[0]
+	for i, a := range writable {
+		for _, other := range writable[:i] {
+			if !a.conn.lineage.mayBeOf(other.conn.lineage) {
+				return answer{}, fmt.Errorf("%w, %s and %s; take one out or make it read-only, and restart the node", errSplit, other.address, a.address)
+			}
+		}
+		if best.conn.lineage.before(a.conn.lineage) {
+			best = a
+		}
+	}
+	return best, nil
+}
+
+// failure says why no host can be used. A refusal may be a standby's, so it counts only if nothing else explains.
+func (s *search) failure(answers []answer) error {
+	var refused, failures error
+	for _, a := range answers {
+		if errors.Is(a.err, ErrNotPrimary) && s.atPrimary(a) {
+			a.err = demoted{a.err}
+		}
+		switch {
+		case isRefusal(a.err):
+			refused = a.err
+		case failures == nil:
+			failures = fmt.Errorf("%s: %w", a.address, a.err)
+		default:
+			failures = fmt.Errorf("%w; %s: %w", failures, a.address, a.err)
+		}
+	}
+	if refused != nil && (s.primary == identity{} || failures == nil) {
+		return refused
+	}
+	return failures
+}

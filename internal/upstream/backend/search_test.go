@@ -1,0 +1,63 @@
+package backend_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/test/harness"
+)
+
+// With a connect-timeout of an hour, a dial that waits for the silent host does not end.
+func TestSuccessorDoesNotWaitForASilentPrimary(t *testing.T) {
+	t.Parallel()
+	primary := harness.StartPostgres(t, localpg.Options{})
+	standby, err := primary.Standby(t.Context(), localpg.Options{})
+	harness.Must(t, err)
+	t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+	link, err := faultlink.Start(primary.Addr)
+	harness.Must(t, err)
+	t.Cleanup(link.Close)
+	config := backend.DefaultConfig("postgres://postgres@" + link.Addr() + "," + standby.Addr + "/postgres?sslmode=disable")
+	config.ConnectTimeout = time.Hour
+	upstream, err := backend.NewUpstream(config, slog.New(slog.DiscardHandler))
+	harness.Must(t, err)
+	old, err := upstream.Dial(t.Context(), upstream.Own(), backend.Own)
+	harness.Must(t, err)
+	defer old.Close()
+
+	mute, err := net.Listen("tcp", "127.0.0.1:0") // it accepts nothing
+	harness.Must(t, err)
+	defer mute.Close()
+	link.SetTarget(mute.Addr().String())
+	link.Links()[0].Freeze()
+	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if _, err := upstream.Check(brief, old); err == nil {
+		t.Fatal("the silent primary passed its check")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	earlier := make(chan error)
+	go func() {
+		c, err := upstream.Dial(ctx, upstream.Own(), backend.General)
+		if err == nil {
+			c.Close()
+		}
+		earlier <- err
+	}()
+	harness.Eventually(t, "a client's dial to wait at the old host", func() bool { return len(link.Links()) == 2 })
+	harness.Must(t, standby.Promote(t.Context()))
+	next, err := upstream.Dial(ctx, upstream.Own(), backend.Own)
+	harness.Must(t, err)
+	defer next.Close()
+	harness.Must(t, <-earlier)
+	if ctx.Err() != nil || upstream.Primary() != standby.Addr {
+		t.Errorf("the primary is %s, and the wait ended with %v", upstream.Primary(), ctx.Err())
+	}
+}
