@@ -83,27 +83,15 @@ func takeEveryPlace(t *testing.T, proxy *harness.Proxy, clients []*harness.Clien
 
 func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
 	t.Parallel()
-	var (
-		s               site
-		proxy           *harness.Proxy
-		others, clients []*harness.Client
-		login           string
-	)
-
-	// A new login gets the place of an idle backend, unless another dial competes for that or the backend is slow to exit.
-	harness.UnlessStalled(func() bool {
-		s = newSite(t, sized(30))
-		others = dialMany(t, s.app, 24)
-		proxy = harness.StartProxy(t, s.URL, "--max-backends", "24")
-		clients = dialMany(t, s.app.Via(proxy.Addr), 60)
-		for _, c := range takeEveryPlace(t, proxy, clients) {
-			c.MustQuery(t, "ROLLBACK")
-			c.MustQuery(t, ";") // answered once the backend is back
-		}
-		login = try(s.admin.Via(proxy.Addr))
-		return !strings.HasPrefix(login, "53300")
-	})
-	expect(t, "a new login", login, "ok")
+	s := newSite(t, sized(30))
+	others := dialMany(t, s.app, 24)
+	proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
+	clients := dialMany(t, s.app.Via(proxy.Addr), 60)
+	for _, c := range takeEveryPlace(t, proxy, clients) {
+		c.MustQuery(t, "ROLLBACK")
+		c.MustQuery(t, ";") // answered once the backend is back
+	}
+	expect(t, "a new login, in the place of an idle backend", try(s.admin.Via(proxy.Addr)), "ok")
 
 	before := dials(t, proxy, "full")
 	working := startCrowd(t, clients, work(t, asApp))

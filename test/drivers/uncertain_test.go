@@ -36,24 +36,19 @@ func TestLostReplyIsNotResent(t *testing.T) {
 	for _, way := range ways {
 		t.Run(way.name, func(t *testing.T) {
 			eachSetup(t, autocommitSetups, func(t *testing.T, s setup, sslmode string) {
-				var link *faultlink.Link
-				harness.UnlessStalled(func() bool {
-					site := startSite(t, pg, sslmode, way.schema...)
-					c := startClient(t, s, site.proxied)
-					if way.warmUp {
-						site.warmUp(t, c)
-					}
-					var doubtful row
-					doubtful, link = site.commitUnanswered(t, c)
-					link.Cut()
+				site := startSite(t, pg, sslmode, way.schema...)
+				c := startClient(t, s, site.proxied)
+				if way.warmUp {
+					site.warmUp(t, c)
+				}
+				doubtful, link := site.commitUnanswered(t, c)
+				link.Cut()
 
-					if got := c.receive(t); got.state != "08007" {
-						t.Errorf("the application got %+v, want SQLSTATE 08007", got)
-					}
-					site.requireRecovery(t, c)
-					site.requireCopies(t, doubtful, 1)
-					return way.warmUp || link.IsFlush()
-				})
+				if got := c.receive(t); got.state != "08007" {
+					t.Errorf("the application got %+v, want SQLSTATE 08007", got)
+				}
+				site.requireRecovery(t, c)
+				site.requireCopies(t, doubtful, 1)
 				if link.IsFlush() != way.merged {
 					t.Errorf("the row went over the backend of %q", link.Application())
 				}

@@ -3,7 +3,6 @@ package faults
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -67,7 +66,7 @@ func (r *rig) expectLastSentOn(a *attempt, link *faultlink.Link) {
 // The rows of a flush whose link breaks are uncertain and never sent again.
 // Rows that were parked, or in another flush, succeed.
 func TestFlushCutAtEveryBoundary(t *testing.T) {
-	eachCut(t, nil, func(r *rig, c cut) { r.cutEachMessage(c, 5, r.cutSharedFlush) })
+	eachCut(t, harness.OutwaitLocks, func(r *rig, c cut) { r.cutEachMessage(c, 5, r.cutSharedFlush) })
 }
 
 // cutSharedFlush breaks a flush of several rows at its nth message, or at its
@@ -81,11 +80,9 @@ func (r *rig) cutSharedFlush(c cut, n int) (last bool) {
 	return last
 }
 
-var givingUp = regexp.MustCompile("the table changed or was analyzed|\x00C(57014|55P03)\x00")
-
-// givesUp reports whether m is the error with which a flush notices an automatic ANALYZE, or times out in a stall.
+// givesUp reports whether m is the error with which a flush notices an automatic ANALYZE.
 func givesUp(m faultlink.Message) bool {
-	return m.Is(faultlink.ToClient, 'E') && givingUp.Match(m.Body)
+	return m.Is(faultlink.ToClient, 'E') && bytes.Contains(m.Body, []byte("the table changed or was analyzed"))
 }
 
 // cutNextSharedFlush also reports whether the flush had given up by itself.

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
@@ -213,18 +212,14 @@ func (r *rig) expectCode(a *attempt, codes ...string) {
 // insertMerged checks that a plain insert succeeds, and does so in a flush.
 func (r *rig) insertMerged(c *harness.Client) {
 	r.Helper()
-	sent, a := time.Now(), r.send(c, insertPlain)
+	a := r.send(c, insertPlain)
 	r.expect(a, acknowledged)
-	switch route := r.route(a); {
-	case len(route) > 0 && route[len(route)-1].IsFlush():
-	case time.Since(sent) >= time.Second && strings.Contains(fmt.Sprint(r.console().Rows(r, "SHOW SHAPES")), "not been studied"):
-		r.awaitMerging(c) // a row waits no longer for a study that the machine has stalled
-	default:
+	if route := r.route(a); len(route) == 0 || !route[len(route)-1].IsFlush() {
 		r.Fatalf("%s was not sent in a flush", a.token)
 	}
 }
 
-// study has the node study forms, and sends no row. A form's first row waits only a second for that.
+// study has the node study forms, and sends no row.
 func (r *rig) study(forms ...string) {
 	r.Helper()
 	client := r.dial()

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -77,7 +78,7 @@ func (p *Proxy) Start(t testing.TB) {
 	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	Must(t, err)
 	cmd := exec.Command(Binary(t), p.Args...)
-	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Env = slices.Concat(patientLimits, os.Environ(), p.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.Stderr != nil {
 		cmd.Stderr = p.Stderr

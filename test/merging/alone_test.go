@@ -73,7 +73,7 @@ func TestBadRowsNeedNoSession(t *testing.T) {
 		expectCodes(t, c.send(5000, row), badGet("23505"))
 		const replays = "pgcarpool_replay_seconds_count"
 		if _, exists := before[replays]; !exists || s.metrics().Since(before).Sum(replays) > 10 {
-			s.lacks("sessions replayed %v of 50 bad rows", s.metrics().Since(before).Sum(replays))
+			s.t.Errorf("sessions replayed %v of 50 bad rows", s.metrics().Since(before).Sum(replays))
 		}
 	})
 }

@@ -71,7 +71,7 @@ func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
 // play runs a test that demands merging on the case's stage.
 func (c testCase) play(t *testing.T, pg *harness.Postgres, test func(*stage)) {
 	t.Helper()
-	unstalled(t, func() *stage { return c.stage(t, pg) }, test)
+	test(c.stage(t, pg))
 }
 
 // anyCPU picks one of the CPUs that this process may use.

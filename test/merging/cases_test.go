@@ -27,12 +27,8 @@ const (
 
 func (e expectation) check(s *stage, r *round, gathered bool) {
 	s.t.Helper()
-	report := s.lacks
-	if e == passes { // no stall makes a row merge
-		report = s.t.Errorf
-	}
 	if !e.isMet(r, gathered) {
-		report("want %q (gathered: %v), got %s", e, gathered, r.summary())
+		s.t.Errorf("want %q (gathered: %v), got %s", e, gathered, r.summary())
 	}
 }
 

@@ -65,7 +65,7 @@ func (c *crowd) expectMerging(rows int, row rowMaker) {
 	before := c.s.metrics()
 	expectCodes(c.s.t, c.send(rows, row), nil)
 	if m := c.s.metrics().Since(before); m.Inserts("merged") < rows*95/100 || m.Flushes("committed") >= m.Inserts("merged") {
-		c.s.lacks("of %d good rows, %d merged in %d flushes, %d were replayed and %d passed through",
+		c.s.t.Errorf("of %d good rows, %d merged in %d flushes, %d were replayed and %d passed through",
 			rows, m.Inserts("merged"), m.Flushes("committed"), m.Inserts("replayed"), m.Inserts("passed"))
 	}
 }
@@ -157,7 +157,7 @@ func TestWorkingPlanOutlivesAFailedStudy(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if m := s.metrics().Since(before); m.Inserts("merged") != 8*64 {
-			s.lacks("%d rows were replayed and %d passed through", m.Inserts("replayed"), m.Inserts("passed"))
+			s.t.Errorf("%d rows were replayed and %d passed through", m.Inserts("replayed"), m.Inserts("passed"))
 		} else if m.Sum("pgcarpool_studies_total") == 0 {
 			t.Error("no study was tried")
 		}
@@ -234,7 +234,7 @@ func TestNoRowWaitsForAStudy(t *testing.T) {
 	}, func(t *testing.T, ddl string) {
 		schema := []string{"CREATE TABLE t (id bigserial, k int) PARTITION BY LIST (k); CREATE TABLE rest PARTITION OF t DEFAULT; CREATE TABLE spare (LIKE t)"}
 		eachStage(t, schema, func(t *testing.T, s *stage) {
-			reads := s.watchCatalogReads("--park-timeout", "10s")
+			reads := s.watchCatalogReads("--park-timeout", "10s", "--study-wait", "1s")
 			c, row := s.crowd(s.proxied(), 16), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
 			c.warm(row)
 			if reads.count.Load() == 0 {
@@ -328,7 +328,7 @@ func TestBatchesGrowAgainAfterBadRows(t *testing.T) {
 		before := s.metrics()
 		expectCodes(t, c.abreast(good), nil)
 		if m := s.metrics().Since(before); m.Inserts("merged") != len(c.clients) || m.Flushes("committed") > 10 {
-			s.lacks("of 100 rows, %d merged in %d flushes", m.Inserts("merged"), m.Flushes("committed"))
+			s.t.Errorf("of 100 rows, %d merged in %d flushes", m.Inserts("merged"), m.Flushes("committed"))
 		}
 	}, fewBackends...)
 }
@@ -373,7 +373,7 @@ func TestSkippedRowsAreNotRunTwice(t *testing.T) {
 			// After each rest, of three seconds in the end, the node tries a hundred rows, and each client may have one more.
 			rests := int(time.Since(began) / (3 * time.Second))
 			if drawn := s.count("SELECT last_value FROM t_id_seq") - before; drawn > rows*13/10+150*rests {
-				s.lacks("%d rows drew %d IDs in %v", rows, drawn, time.Since(began))
+				s.t.Errorf("%d rows drew %d IDs in %v", rows, drawn, time.Since(began))
 			}
 		})
 	})

@@ -168,7 +168,7 @@ func (s *stage) expectFewIDs() {
 	perRow, err := strconv.ParseFloat(s.admin("SELECT (max(id) - min(id) + 1.0) / count(*) FROM t")[0], 64)
 	harness.Must(s.t, err)
 	if s.t.Logf("a stored row cost %.2f IDs", perRow); perRow > 1.3 {
-		s.lacks("a stored row cost %.2f IDs, want at most 1.3", perRow)
+		s.t.Errorf("a stored row cost %.2f IDs, want at most 1.3", perRow)
 	}
 }
 

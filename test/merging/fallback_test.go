@@ -76,7 +76,7 @@ func TestLongLiteralMergesInEveryClause(t *testing.T) {
 		client.MustQuery(t, fmt.Sprintf(upsert, "short", long))
 		s.expectOnlyMerged(2)
 		if studies := s.studies(); studies != 1 { // a literal that stayed in the form would be kept with its plan
-			s.lacks("the two statements cost %d studies", studies)
+			s.t.Errorf("the two statements cost %d studies", studies)
 		}
 	})
 }

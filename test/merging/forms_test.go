@@ -18,7 +18,7 @@ func (s *stage) wantFewStudies(limit, rows int, row func(i int) (*harness.Client
 		expect(s.t, client, "")
 	}
 	if merged := s.metrics().Inserts("merged"); s.studies() > limit || merged < rows*9/10 {
-		s.lacks("%d rows cost %d studies, and %d were merged", rows, s.studies(), merged)
+		s.t.Errorf("%d rows cost %d studies, and %d were merged", rows, s.studies(), merged)
 	}
 }
 

@@ -42,7 +42,7 @@ func TestLastValuesOfASequenceAreNotWasted(t *testing.T) {
 			if codes[""] != stored || codes["2200H"] != len(made)-stored || stored < min(end.left, spared) || stored > end.left {
 				t.Errorf("with %d values left, %d rows are stored, and clients got %v", end.left, stored, codes)
 			} else if stored < end.left {
-				s.lacks("with %d values left, %d rows are stored", end.left, stored)
+				s.t.Errorf("with %d values left, %d rows are stored", end.left, stored)
 			}
 		})
 	})

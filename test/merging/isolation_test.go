@@ -73,7 +73,7 @@ func TestBadRowsAreIsolatedCheaply(t *testing.T) {
 				if refused != bad {
 					t.Errorf("%d of %d bad rows were refused", refused, bad)
 				} else if replayed > bad+1 || flushes > 2*bad+2 {
-					s.lacks("%d bad rows cost %d replays and %d flushes", bad, replayed, flushes)
+					s.t.Errorf("%d bad rows cost %d replays and %d flushes", bad, replayed, flushes)
 				}
 			}, fewBackends...)
 		})

@@ -132,7 +132,7 @@ func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 				expect(t, s.send(s.proxied(), upsert(c.nextKey, 100_000)), "")
 				expect(t, s.send(s.proxied(), upsert(c.nextKey, 20_000)), "")
 				if m := s.metrics().Since(before); m.Inserts("merged") != 2 || m.Inserts("replayed") != 1 {
-					s.lacks("%d merged and %d replayed, want all but the held row merged", m.Inserts("merged"), m.Inserts("replayed"))
+					s.t.Errorf("%d merged and %d replayed, want all but the held row merged", m.Inserts("merged"), m.Inserts("replayed"))
 				}
 			})
 		})

@@ -142,26 +142,23 @@ func TestTransactionTimeoutEndsAWaitingRow(t *testing.T) {
 			if pg.Install.Major < 17 {
 				t.Skip("transaction_timeout came with PostgreSQL 17")
 			}
-			unstalled(t, func() *stage {
-				return newStage(t, pg, []string{"CREATE TABLE t (k int PRIMARY KEY)"}, "--park-timeout", "1h")
-			}, func(s *stage) {
-				holder, target := s.hold(w.hold), s.proxied()
-				if s.admin(w.before); w.atLogin != "" {
-					target = target.With("transaction_timeout", w.atLogin)
-				}
-				client := target.Dial(t)
-				client.MustQuery(t, w.set)
-				if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" {
-					t.Errorf("want a timeout, got:\n%v", replies)
-				} else if !strings.Contains(fmt.Sprint(replies), "FATAL") { // as for a row that has outwaited its study, and then lost its session's backend
-					s.lacks("want a FATAL error, got:\n%v", replies)
-				}
-				if replies := client.Query("SELECT 2"); !replies.Broken() {
-					t.Errorf("the session goes on:\n%v", replies)
-				}
-				holder.MustQuery(t, "ROLLBACK")
-				s.expectNone("rows were stored", "t")
-			})
+			s := newStage(t, pg, []string{"CREATE TABLE t (k int PRIMARY KEY)"}, "--park-timeout", "1h")
+			holder, target := s.hold(w.hold), s.proxied()
+			if s.admin(w.before); w.atLogin != "" {
+				target = target.With("transaction_timeout", w.atLogin)
+			}
+			client := target.Dial(t)
+			client.MustQuery(t, w.set)
+			if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" {
+				t.Errorf("want a timeout, got:\n%v", replies)
+			} else if !strings.Contains(fmt.Sprint(replies), "FATAL") {
+				s.t.Errorf("want a FATAL error, got:\n%v", replies)
+			}
+			if replies := client.Query("SELECT 2"); !replies.Broken() {
+				t.Errorf("the session goes on:\n%v", replies)
+			}
+			holder.MustQuery(t, "ROLLBACK")
+			s.expectNone("rows were stored", "t")
 		})
 	})
 }

@@ -109,7 +109,7 @@ func (s *stage) expectMerged(m harness.Metrics, rows int) {
 	if merged := m.Inserts("merged"); merged > rows {
 		s.t.Errorf("%d rows were merged, want only %d", merged, rows)
 	} else if merged < rows {
-		s.lacks("of %d good rows, %d were merged, %d replayed and %d passed through", rows, merged, m.Inserts("replayed"), m.Inserts("passed"))
+		s.t.Errorf("of %d good rows, %d were merged, %d replayed and %d passed through", rows, merged, m.Inserts("replayed"), m.Inserts("passed"))
 	}
 }
 
@@ -120,7 +120,7 @@ func eachLoad(t *testing.T, schema []string, test func(*testing.T, *stage) int) 
 	t.Run("many flushes", func(t *testing.T) {
 		eachStage(t, schema, func(t *testing.T, s *stage) {
 			if rows, merged := test(t, s), s.metrics().Inserts("merged"); merged < rows*9/10 {
-				s.lacks("only %d of %d rows were merged", merged, rows)
+				s.t.Errorf("only %d of %d rows were merged", merged, rows)
 			}
 		})
 	})

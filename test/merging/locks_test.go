@@ -82,7 +82,7 @@ func (s *stage) block(sql, hold, end string, first, blocked int) {
 	s.check("beside a blocker", r, true, func(i int) harness.Transcript { return s.alone(inserts[i]) })
 	// Among blocked rows a flush waits so briefly that it may take one slow batch mate for another of them.
 	if r.counted.Inserts("merged") < len(inserts)-blocked-min(1, blocked-1) {
-		s.lacks("the batch mates did not merge: %s", r.summary())
+		s.t.Errorf("the batch mates did not merge: %s", r.summary())
 	}
 }
 
@@ -166,7 +166,7 @@ func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
 				}
 				// One flush meets the lock, and a second names the row. Halving would need five.
 				if lost := s.metrics().Since(before).Flushes("rolled_back"); lost > 2 {
-					s.lacks("one blocked row cost its batch %d flushes", lost)
+					s.t.Errorf("one blocked row cost its batch %d flushes", lost)
 				}
 				holder.MustQuery(t, "COMMIT")
 				expect(t, clients[blocked], "")

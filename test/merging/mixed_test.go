@@ -127,7 +127,7 @@ func TestMixedTablesShareACommit(t *testing.T) {
 		s.play(r, s.abreast)
 		s.check("abreast", r, false, func(i int) harness.Transcript { return s.alone(inserts[i]) })
 		if m := r.counted; m.Inserts("merged") != 5 || m.Inserts("replayed") != 1 || m.Flushes("committed") != 1 {
-			s.lacks("want five rows in one commit and one replay, got %s", r.summary())
+			s.t.Errorf("want five rows in one commit and one replay, got %s", r.summary())
 		}
 		s.compareAbreast(inserts) // on a node that has seen the bad row
 	})
@@ -143,7 +143,7 @@ func TestMixedRowsAreNotEachOthersParents(t *testing.T) {
 			if r.stores() != 1 {
 				t.Fatalf("want one row stored, got %s", r.summary())
 			} else if r.counted.Inserts("merged") != 1 {
-				s.lacks("want one row merged, got %s", r.summary())
+				s.t.Errorf("want one row merged, got %s", r.summary())
 			}
 			return s.hasRolledBack(len(inserts), "23503")
 		})

@@ -107,17 +107,12 @@ var literalScripts = []script{
 }
 
 func (s script) play(t *testing.T, pg *h.Postgres) {
-	var direct h.Target
-	unstalled(t, func() *stage {
-		var twin h.Target
-		direct, twin = pg.NewTwins(t, scriptTable)
-		return bareStage(t, twin)
-	}, func(twin *stage) {
-		alone, proxied := twin.dial(direct, ""), twin.dial(twin.proxied(), "")
-		h.Compare(t, alone, proxied, s.steps...)
-		h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
-		twin.expectOnlyMerged(s.merged)
-	})
+	direct, behind := pg.NewTwins(t, scriptTable)
+	twin := bareStage(t, behind)
+	alone, proxied := twin.dial(direct, ""), twin.dial(twin.proxied(), "")
+	h.Compare(t, alone, proxied, s.steps...)
+	h.Compare(t, alone, proxied, h.Query("SELECT * FROM t ORDER BY k"))
+	twin.expectOnlyMerged(s.merged)
 }
 
 func TestScripts(t *testing.T) {

@@ -25,24 +25,21 @@ func TestReloadThatForbidsEscapedQuotesStopsTheirMerging(t *testing.T) {
 	for name, flags := range map[string][]string{"own shape": nil, "mixed": {"--max-insert-forms", "2"}} {
 		t.Run(name, func(t *testing.T) {
 			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-				unstalled(t, func() *stage {
-					return newStage(t, harness.StartPostgres(t, localpg.Options{Install: install}), []string{"CREATE TABLE t (v text)"}, flags...)
-				}, func(s *stage) {
-					insert := func(literal, code string) {
-						t.Helper()
-						expect(t, s.send(s.proxied(), harness.Query("INSERT INTO t VALUES ("+literal+")")), code)
-					}
-					insert(`E'a\'b'`, "")
-					s.admin("ALTER SYSTEM SET backslash_quote = off")
-					s.admin("SELECT pg_reload_conf()")
-					// The server has signalled all of its backends before it starts another with the new value.
-					harness.Eventually(t, "the reload", func() bool {
-						return s.direct.Dial(t).MustQuery(t, "SHOW backslash_quote")[0] == "off"
-					})
-					insert(`E'a\'b'`, "22P06")
-					insert(`'a''b'`, "")
-					s.expectOnlyMerged(2) // the first and the last
+				s := newStage(t, harness.StartPostgres(t, localpg.Options{Install: install}), []string{"CREATE TABLE t (v text)"}, flags...)
+				insert := func(literal, code string) {
+					t.Helper()
+					expect(t, s.send(s.proxied(), harness.Query("INSERT INTO t VALUES ("+literal+")")), code)
+				}
+				insert(`E'a\'b'`, "")
+				s.admin("ALTER SYSTEM SET backslash_quote = off")
+				s.admin("SELECT pg_reload_conf()")
+				// The server has signalled all of its backends before it starts another with the new value.
+				harness.Eventually(t, "the reload", func() bool {
+					return s.direct.Dial(t).MustQuery(t, "SHOW backslash_quote")[0] == "off"
 				})
+				insert(`E'a\'b'`, "22P06")
+				insert(`'a''b'`, "")
+				s.expectOnlyMerged(2) // the first and the last
 			})
 		})
 	}

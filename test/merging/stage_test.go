@@ -26,7 +26,6 @@ type stage struct {
 	oracles map[string]*harness.Client // direct connections, by role
 
 	rowsMade atomic.Int64 // by crowds
-	lacking  []string     // see lacks
 }
 
 // With so few backends a shape has one flush at a time, so its rows stay together.
@@ -66,13 +65,7 @@ func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...
 // bareStage only puts a proxy in front of a database.
 func bareStage(t *testing.T, db harness.Target, proxyArgs ...string) *stage {
 	t.Helper()
-	s := &stage{t: t, direct: db, proxy: harness.StartProxy(t, db.URL(), proxyArgs...), oracles: map[string]*harness.Client{}}
-	t.Cleanup(func() {
-		for _, lack := range s.lacking {
-			t.Error(lack)
-		}
-	})
-	return s
+	return &stage{t: t, direct: db, proxy: harness.StartProxy(t, db.URL(), proxyArgs...), oracles: map[string]*harness.Client{}}
 }
 
 func (s *stage) admin(sql string) []string {
@@ -295,7 +288,7 @@ func (r *round) summary() string {
 func eachStage(t *testing.T, schema []string, test func(*testing.T, *stage), proxyArgs ...string) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		unstalled(t, func() *stage { return newStage(t, pg, schema, proxyArgs...) }, func(s *stage) { test(t, s) })
+		test(t, newStage(t, pg, schema, proxyArgs...))
 	})
 }
 

@@ -21,7 +21,7 @@ func (s *stage) expectSharedCommit(rows int) {
 	if stored != rows {
 		s.t.Errorf("%d rows are stored, want %d", stored, rows)
 	} else if commits >= rows {
-		s.lacks("%d rows took %d commits, want fewer", rows, commits)
+		s.t.Errorf("%d rows took %d commits, want fewer", rows, commits)
 	}
 }
 

@@ -64,7 +64,7 @@ func TestWaitersStopNoOtherRow(t *testing.T) {
 				return waiterRow(w.sql, n, 1, 0)
 			}), badGet("23514"))
 			if merged := s.metrics().Since(before).Inserts("merged"); merged < rows*9/10 {
-				s.lacks("only %d of %d rows merged", merged, rows)
+				s.t.Errorf("only %d of %d rows merged", merged, rows)
 			}
 			holder.MustQuery(t, "COMMIT")
 			for _, waiter := range waiters {
@@ -104,7 +104,7 @@ func TestReturningWaitersStopNoOtherUpsert(t *testing.T) {
 		expectCodes(t, waited, func(int) string { return "57014" })
 		expectCodes(t, stored, nil)
 		if merged := s.metrics().Since(before).Inserts("merged"); merged < len(stored)*9/10 {
-			s.lacks("only %d of %d upserts on free keys merged", merged, len(stored))
+			s.t.Errorf("only %d of %d upserts on free keys merged", merged, len(stored))
 		}
 	})
 }
@@ -161,7 +161,7 @@ func TestLockedPartitionOfAParentStopsNoOtherRow(t *testing.T) {
 		before := s.metrics()
 		expectCodes(t, c.send(300, row), nil)
 		if m := s.metrics().Since(before); m.Inserts("merged") < 270 {
-			s.lacks("%d of 300 rows merged, and %d flushes were rolled back", m.Inserts("merged"), m.Flushes("rolled_back"))
+			s.t.Errorf("%d of 300 rows merged, and %d flushes were rolled back", m.Inserts("merged"), m.Flushes("rolled_back"))
 		}
 	}, fewBackends...)
 }

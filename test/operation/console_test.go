@@ -49,23 +49,17 @@ func wantCode(t *testing.T, got harness.Transcript, code string) {
 func TestShowShapesSaysWhatMergedAndWhyNot(t *testing.T) {
 	t.Parallel()
 	want := []string{"public.audited|false|1|0", "public.events|false|2|0", "public.events|true|4|1"}
-	var s site
-	var shapes []string
-	var text string
-	harness.UnlessStalled(func() bool {
-		s = newSite(t)
-		client := s.proxied.Dial(t)
-		for range 3 {
-			client.MustQuery(t, "INSERT INTO events (n) VALUES (424242) RETURNING id")
-		}
-		wantCode(t, client.Query("INSERT INTO events (n) VALUES (-424242) RETURNING id"), "23514")
-		for _, sql := range []string{"INSERT INTO audited VALUES (424242)", "BEGIN", insertEvent, insertEvent, "COMMIT"} {
-			client.MustQuery(t, sql)
-		}
-		shapes = s.show(t, "SHAPES", "table", "merged", "inserts", "replayed")
-		text = strings.Join(s.show(t, "SHAPES", "reason", "statement"), "\n")
-		return slices.Equal(shapes, want) && strings.Contains(text, "audit_trail")
-	})
+	s := newSite(t)
+	client := s.proxied.Dial(t)
+	for range 3 {
+		client.MustQuery(t, "INSERT INTO events (n) VALUES (424242) RETURNING id")
+	}
+	wantCode(t, client.Query("INSERT INTO events (n) VALUES (-424242) RETURNING id"), "23514")
+	for _, sql := range []string{"INSERT INTO audited VALUES (424242)", "BEGIN", insertEvent, insertEvent, "COMMIT"} {
+		client.MustQuery(t, sql)
+	}
+	shapes := s.show(t, "SHAPES", "table", "merged", "inserts", "replayed")
+	text := strings.Join(s.show(t, "SHAPES", "reason", "statement"), "\n")
 
 	wantRows(t, shapes, want...)
 	wantMentions(t, text, "audit_trail", "explicit transaction", "$1")

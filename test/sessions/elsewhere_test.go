@@ -16,7 +16,7 @@ func TestDDLFromElsewhereOnAWarmBackend(t *testing.T) {
 			t.Run(sc.title+"/"+protocol, func(t *testing.T) {
 				t.Parallel()
 				harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-					playMerged(t, quietStage, sc.server(t, install), sc.lines, protocol == "extended")
+					play(t, quietStage(t, sc.server(t, install)), sc.lines, protocol == "extended")
 				})
 			})
 		}

@@ -96,25 +96,12 @@ func TestPingsAndResetsNeedNoBackend(t *testing.T) {
 			s.same(t, step, c.direct.Do(step), c.proxied.Do(step))
 		}
 
-		// A Parse whose study is slow goes to the server. Each attempt has a new table, so that it gains nothing by an earlier one.
-		var steps []harness.Step
-		var got harness.Transcript
-		attempt := 0
-		harness.UnlessStalled(func() bool {
-			attempt++
-			for _, db := range []harness.Target{s.direct, s.behind} {
-				db.Exec(t, fmt.Sprintf("CREATE TABLE new%d (id bigserial PRIMARY KEY, k int)", attempt))
-			}
-			steps = []harness.Step{
-				parseMessages(t, fmt.Sprintf("P pdo_stmt_%d INSERT INTO new%[1]d (k) VALUES ($1) | S", attempt)),
-				parseMessages(t, fmt.Sprintf("B pdo_stmt_%d 1 | Dp | E | S", attempt)),
-				harness.Query(fmt.Sprint("DEALLOCATE pdo_stmt_", attempt)),
-			}
-			got = c.proxied.Do(steps[0])
-			return got.Code() != "53300"
-		})
-		s.same(t, steps[0], c.direct.Do(steps[0]), got)
-		s.same(t, steps[1:], c.direct.Do(steps[1:]...), c.proxied.Do(steps[1:]...))
+		prepare := parseMessages(t, "P pdo_stmt_1 INSERT INTO unseen (k) VALUES ($1) | S")
+		steps := []harness.Step{prepare, parseMessages(t, "B pdo_stmt_1 1 | Dp | E | S"), harness.Query("DEALLOCATE pdo_stmt_1")}
+		for _, db := range []harness.Target{s.direct, s.behind} {
+			db.Exec(t, "CREATE TABLE unseen (id bigserial PRIMARY KEY, k int)")
+		}
+		s.same(t, steps, c.direct.Do(steps...), c.proxied.Do(steps...))
 	})
 }
 

@@ -15,7 +15,7 @@ func TestQuietScripts(t *testing.T) {
 		t.Run(sc.title, func(t *testing.T) {
 			t.Parallel()
 			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-				playMerged(t, quietStage, sc.server(t, install), sc.lines, true)
+				play(t, quietStage(t, sc.server(t, install)), sc.lines, true)
 			})
 		})
 	}

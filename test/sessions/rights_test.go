@@ -49,7 +49,7 @@ func TestHardenedCatalog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-				playMerged(t, hardenedStage(c.sql), pg, slices.Concat(ordinary, c.more), true)
+				play(t, hardenedStage(c.sql)(t, pg), slices.Concat(ordinary, c.more), true)
 			})
 		})
 	}
@@ -82,7 +82,7 @@ func TestClosedCatalogLosesNoSettingOfAFunction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-				playMerged(t, hardenedStage(sql), pg, script, true)
+				play(t, hardenedStage(sql)(t, pg), script, true)
 			})
 		})
 	}

@@ -44,7 +44,7 @@ func TestScripts(t *testing.T) {
 				t.Run(strings.TrimSuffix(filepath.Base(path), ".txt")+"/"+sc.title+"/"+protocol, func(t *testing.T) {
 					t.Parallel()
 					harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-						playMerged(t, busyStage, sc.server(t, install), sc.lines, protocol == "extended")
+						play(t, busyStage(t, sc.server(t, install)), sc.lines, protocol == "extended")
 					})
 				})
 			}
@@ -122,32 +122,11 @@ type player struct {
 	*stage
 	clients  map[string]pair
 	extended bool
-	unmerged *[]string // the lines that were to be merged and were not
 }
 
-// playMerged is play for a script with inserts that must be merged. A form's first row runs alone if its study is slow, and no
-// script can wait for that study. So such a play, whose replies must be right like any other's, is followed by one on a new stage.
-func playMerged(t *testing.T, newStage stageMaker, pg *harness.Postgres, lines []line, extended bool) {
-	const plays = 3
-	var unmerged []string
-	for range plays {
-		if unmerged = perform(t, newStage(t, pg), lines, extended); unmerged == nil || t.Failed() {
-			return
-		}
-		t.Log("not merged:", unmerged)
-	}
-	t.Errorf("none of %d plays merged all that it should", plays)
-}
-
+// play runs the lines with the crowd in between, and checks that the clients leave nothing behind.
 func play(t *testing.T, s *stage, lines []line, extended bool) {
-	if unmerged := perform(t, s, lines, extended); unmerged != nil {
-		t.Error("not merged:", unmerged)
-	}
-}
-
-// perform runs the lines with the crowd in between, and checks that the clients leave nothing behind.
-func perform(t *testing.T, s *stage, lines []line, extended bool) (unmerged []string) {
-	p := player{s, map[string]pair{}, extended, &unmerged}
+	p := player{s, map[string]pair{}, extended}
 	for _, l := range lines {
 		p.do(t, l)
 		if s.crowd != nil {
@@ -165,7 +144,6 @@ func perform(t *testing.T, s *stage, lines []line, extended bool) (unmerged []st
 		s.crowd.shuffle(t)
 		s.crowd.stopped.Store(true)
 	}
-	return unmerged
 }
 
 func (p player) do(t *testing.T, l line) {
@@ -243,8 +221,8 @@ func (p player) exchange(t *testing.T, l line, step harness.Step) {
 		before := p.proxy.Metrics(t)
 		p.same(t, l, want, c.proxied.Do(step))
 		if since := p.proxy.Metrics(t).Since(before); since.Inserts("merged") == 0 {
-			*p.unmerged = append(*p.unmerged, fmt.Sprintf("%v (%d passed, %d replayed, %d flushes rolled back)",
-				l, since.Inserts("passed"), since.Inserts("replayed"), since.Flushes("rolled_back")))
+			t.Errorf("%v: not merged (%d passed, %d replayed, %d flushes rolled back)",
+				l, since.Inserts("passed"), since.Inserts("replayed"), since.Flushes("rolled_back"))
 		}
 	})
 }

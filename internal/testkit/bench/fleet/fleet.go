@@ -179,14 +179,25 @@ func Report(ctx context.Context, p Plan, o Observer) (_ *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	victim := slices.Index(p.Proxy, o.Victim)
-	if o.Victim != "" && victim < 0 {
+	if o.Victim != "" && !slices.Contains(p.Proxy, o.Victim) {
 		return nil, errors.New("--victim must be one of the --proxy addresses")
 	}
 	if !o.Keep {
 		defer func() { err = errors.Join(err, w.Drop(context.WithoutCancel(ctx), p.Database)) }()
 	}
-	if err := p.prepare(ctx, w); err != nil {
+	makeTables := w.Create
+	if p.Reuse {
+		makeTables = w.Reuse
+	}
+	if err := makeTables(ctx, p.Database); err != nil {
+		return nil, fmt.Errorf("prepare the tables: %w", err)
+	}
+	return p.observe(ctx, w, o)
+}
+
+// observe is Report once the workload has its tables.
+func (p *Plan) observe(ctx context.Context, w *workload.Workload, o Observer) (*Result, error) {
+	if err := p.prepareRecords(ctx, w); err != nil {
 		return nil, fmt.Errorf("prepare the tables: %w", err)
 	}
 	watcher := probe.Probe{URL: p.Database, Postmaster: o.Postmaster, Metrics: o.Metrics}
@@ -204,20 +215,13 @@ func Report(ctx context.Context, p Plan, o Observer) (_ *Result, err error) {
 		return nil, err
 	}
 	r := &Result{Measurement: m}
-	if victim >= 0 {
+	if victim := slices.Index(p.Proxy, o.Victim); victim >= 0 {
 		r.Bystanders = bystanders(logs[mainLoad], victim, p.Timing)
 	}
 	return r, p.summarizeHops(r, logs)
 }
 
-func (p *Plan) prepare(ctx context.Context, w *workload.Workload) error {
-	makeTables := w.Create
-	if p.Reuse {
-		makeTables = w.Reuse
-	}
-	if err := makeTables(ctx, p.Database); err != nil {
-		return err
-	}
+func (p *Plan) prepareRecords(ctx context.Context, w *workload.Workload) error {
 	if err := workload.Exec(ctx, p.Database, "CREATE TABLE "+p.records()+" (part text, machine int, record bytea NOT NULL, PRIMARY KEY (part, machine))",
 		fmt.Sprintf("CREATE TABLE %s_base AS SELECT %d AS base", p.records(), w.Base)); err != nil {
 		return err

@@ -1,0 +1,20 @@
+package harness
+
+import "testing"
+
+// patientLimits are a Proxy's unless its test gives others. Under the defaults a node rightly merges less when the machine
+// stalls, so no test could demand that rows merge. Package merge tests the defaults on a fake clock.
+var patientLimits = []string{
+	"PGCARPOOL_STUDY_WAIT=25s", "PGCARPOOL_FLUSH_STATEMENT_TIMEOUT=25s", "PGCARPOOL_SLOW_FLUSH=10s",
+}
+
+// OutwaitLocks are the flags for a test that holds no lock and counts merged rows. Its flushes then outwait each other's locks.
+var OutwaitLocks = []string{"--flush-lock-wait", "20s"}
+
+// Merges reports whether a flush stores the one row that insert sends.
+func (p *Proxy) Merges(t testing.TB, insert func()) bool {
+	t.Helper()
+	before := p.Metrics(t)
+	insert()
+	return p.Metrics(t).Since(before).Inserts("merged") == 1
+}
