@@ -49,10 +49,12 @@ func (s *stage) spendStudyAllowance(reads *catalogReads) {
 	held, before := make(chan struct{}), reads.count.Load()
 	reads.held.Store(&held)
 	row := numbered("INSERT INTO slow VALUES ($1)")
-	harness.Eventually(s.t, "a study", func() bool { c.send(1, row); return reads.count.Load() > before })
+	first := s.send(s.proxied(), harness.Query("INSERT INTO slow VALUES (0)"))
+	harness.Eventually(s.t, "a study", func() bool { return reads.count.Load() > before })
 	time.Sleep(3200 * time.Millisecond) // the stimulus
 	reads.held.Store(nil)
 	close(held)
+	expect(s.t, first, "")
 	c.warm(row)
 	s.tables.restore(s.t)
 }
