@@ -51,12 +51,12 @@ func TestBlockedLoginStarvesNoOther(t *testing.T) {
 	})
 }
 
-func TestSessionsBorrowIdleReservesAndGiveThemBack(t *testing.T) {
+func TestInsertsMergeWhileSessionsFillTheirShare(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "24")
 		app := s.app.Via(proxy.Addr)
 		readers := startCrowd(t, dialMany(t, app, 40), func(_ int, c *harness.Client) bool { return !c.Query("SELECT pg_sleep(0.02)").Failed() })
-		harness.Eventually(t, "sessions to have 22 backends", func() bool { return gauge(t, proxy, "backends_leased", `class="session"`) == 22 })
+		harness.Eventually(t, "sessions to have 18 backends", func() bool { return gauge(t, proxy, "backends_leased", `class="session"`) == 18 })
 		startCrowd(t, dialMany(t, app, 40), func(_ int, c *harness.Client) bool { return !c.Query(insert).Failed() }).advance(t, 20)
 		readers.advance(t, 2)
 		expect(t, "rows were merged", proxy.Metrics(t).Inserts("merged") >= 700, true)

@@ -47,7 +47,10 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 			}
 			wait(updaters, update, "app")
 			if c.sql != "" {
+				stranger := s.admin.Via(proxy.Addr).Dial(t) // it takes the spare place, which app's own inserts may not
+				harness.Must(t, stranger.Send(harness.Query(update)))
 				wait(others, c.sql, "probe")
+				others = append(others, stranger)
 			} else {
 				others = nil
 			}

@@ -270,7 +270,7 @@ func TestReplicationConnectionGetsInWhileEveryBackendIsStuck(t *testing.T) {
 		harness.Must(t, c.Send(harness.Query("TABLE events")))
 	}
 	harness.Eventually(t, "all to wait", func() bool {
-		return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'") == "6"
+		return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'") == "5"
 	})
 	for range 2 {
 		logical.Dial(t).MustQuery(t, "IDENTIFY_SYSTEM")

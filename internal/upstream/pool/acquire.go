@@ -26,6 +26,12 @@ func (p *Pool) AcquirePinned(ctx context.Context, login backend.Login, want back
 	return p.acquire(ctx, use{class: Session, kind: backend.General, pins: true}, login, want)
 }
 
+// AcquireBarrier leases the oldest idle backend of the proxy's own login, for a commit that others wait for.
+// There is one such lease at a time. Neither a pause nor other leases hold it back.
+func (p *Pool) AcquireBarrier(ctx context.Context) (*Lease, error) {
+	return p.acquire(ctx, use{class: Barrier, kind: backend.Own}, p.Own(), backend.Settings{})
+}
+
 // AcquireNew leases a backend that logs in for this one session, and keeps what a login trigger leaves.
 // The error is a *backend.Refusal if the server said no.
 func (p *Pool) AcquireNew(ctx context.Context, login backend.Login) (*Lease, error) {
@@ -44,9 +50,6 @@ func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want bac
 	u.defaults, u.startup = login.Defaults, login.Startup
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
-	if u.class == Flush {
-		p.wantFlushes(p.budget.leased[Flush]+q.requests.Len()+1, now)
-	}
 	// After every dispatch no queued request can go on, so this overtakes none that could.
 	if q.requests.Len() == 0 && p.admits(q) {
 		if lease := p.takeIdle(q, want, now); lease != nil {
@@ -54,7 +57,7 @@ func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want bac
 			return lease, nil
 		}
 	}
-	return p.wait(ctx, &request{queue: q, want: want, urgent: u.class == Lookup, arrived: now})
+	return p.wait(ctx, &request{queue: q, want: want, urgent: u.class == Lookup || u.class == Barrier, arrived: now})
 }
 
 // wait queues r and waits for its answer. It is called with p.mu held, and releases it.
@@ -91,15 +94,31 @@ func (p *Pool) withholds(q *queue) bool {
 }
 
 func (p *Pool) admits(q *queue) bool {
-	if p.withholds(q) || (q.pins || q.class == Listen) && !p.budget.mayHold(q.group.pinned == 0) {
+	switch {
+	case p.withholds(q), q.pins && !p.mayPin(q.group), q.class == Listen && !p.budget.mayHold(q.group.pinned == 0):
 		return false
+	case q.kind == backend.Own && q.leases == 0: // trials that hang must not keep the node from checking the primary
+		return true
 	}
-	// Trials that hang must not keep the node from checking the primary.
-	own := q.kind == backend.Own && q.leases == 0
-	if q.finishesPrepared() && q.unserved() {
-		return p.budget.room(Session, 1)+p.budget.twoPhase() > 0
+	return p.budget.admits(q.class, another) || q.leases == 0 && p.budget.admits(q.class, p.needOf(q))
+}
+
+// needOf ranks a queue by the leases that it, its login and its database hold. Pinned ones serve nobody else.
+func (p *Pool) needOf(q *queue) need {
+	works := func(s *slot) bool {
+		return s.charged && !s.pinned && s.queue.class.ofClients() && s.queue.class != Listen
 	}
-	return own || p.budget.admits(q.class, !q.pins && q.unserved())
+	switch {
+	case !q.unserved(), q.pins && q.group.pinned > 0:
+		return another
+	case q.finishesPrepared():
+		return rescue
+	case q.class == Flush, q.group.has(func(s *slot) bool { return works(s) && (q.class != Session || s.queue.class == Session) }):
+		return firstOfUse
+	case p.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:
+		return firstOfLogin
+	}
+	return firstOfDatabase
 }
 
 // Patience returns how long a request of a class may wait. A client that is

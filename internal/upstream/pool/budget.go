@@ -2,53 +2,131 @@ package pool
 
 // budget counts leases, and decides whether a queue may have another. Idle backends do not count: any can be replaced.
 //
-// A lease may last as long as a lock does, and cannot be taken back. So three things are kept from those
-// that want more: a place for look-ups, as many for flushes as they have lately used, and a few spare
-// places. The spare ones go only to a queue that has no lease at all, so that a stuck login or table stops no other.
+// A lease may last as long as a lock does, and cannot be taken back. So some places are always kept from those that
+// want more, whether or not anybody has lately asked for them: for look-ups, for flushes, for the barrier, for work
+// that ends others' waits, and for a login or a database that has no backend. They depend on the size alone.
 type budget struct {
 	size      int
-	logins    int  // that have clients
-	flushes   int  // how many have lately been wanted at once
-	prepares  bool // the server allows prepared transactions
-	stretched bool // size is more than the node's share; see stretch
+	rescues   bool // all clients may come to wait for a prepared transaction, or for a standby that connects through the node
+	overdraws bool // the size may fall below what clients hold, and the reserves then lie beside that; see places
 
 	leased   [classes]int // with pinned backends, and discarded ones that have not yet ended
 	evicting [classes]int // leases that are still replacing an evicted backend
 	pinned   int
-	elders   int // leases from before the share last shrank
-	former   int // the size until then
-	least    int // what the leases have needed since then, elders or not; it only falls
+	lent     int // clients' leases that were given a kept place
 }
 
-// spare returns how many places are kept for queues without a lease.
-func (b *budget) spare() int {
-	if b.size < 6 {
-		return 0
-	}
-	return max(1, min(b.logins-1, b.size/8))
-}
+// need is how badly a queue needs a lease.
+type need uint8
 
-// twoPhase returns how many places are kept for TwoPhase.
-func (b *budget) twoPhase() int {
-	if !b.prepares {
-		return 0
-	}
-	return min(1, b.spare())
-}
+const (
+	another         need = iota // it has one
+	firstOfUse                  // its login has leases for other uses
+	firstOfLogin                // only other roles of its database have any
+	firstOfDatabase             // none has
+	rescue                      // those who hold all the rest may be waiting for it
+)
 
-// reserve returns how many places are kept for a class.
-func (b *budget) reserve(c Class) int {
-	// What pins and listeners leave must do for a look-up, a flush and one more.
-	switch open := b.size - b.pinned - b.leased[Listen]; {
-	case c == Lookup && b.size >= 2, c == Session && open >= 4, c == Flush && open >= 3 && b.spare() == 0:
+// The sizes from which a reserve is affordable.
+const (
+	sizeForSpare   = 6
+	sizeForBarrier = 12 // below it, flushes and the barrier take turns: both wait only for a commit
+)
+
+// one returns 1 if the condition holds, and else 0.
+func one(condition bool) int {
+	if condition {
 		return 1
-	case c == Flush && open >= 3:
-		return min(b.flushes, b.size/3, max(4, b.size/6))
 	}
 	return 0
 }
 
-// limit returns how many leases a class can hold at once, but for the first of each queue.
+func (b *budget) forLookups() int { return one(b.size >= 2) }
+func (b *budget) forBarrier() int { return one(b.size >= sizeForBarrier) }
+func (b *budget) forRescue() int  { return one(b.rescues && b.size >= sizeForSpare) }
+
+func (b *budget) forFlushes() int {
+	if b.size < 3 || b.size < sizeForSpare && b.size-b.held() < 3 { // the one open place serves all in turn
+		return 0
+	}
+	return max(1, min(b.size/12, 4))
+}
+
+// spare returns how many places are kept for logins without a lease. The last of several is for a database without one.
+func (b *budget) spare() int {
+	if b.size < sizeForSpare {
+		return 0
+	}
+	return max(1, b.size/12)
+}
+
+func (b *budget) reserves() int {
+	return b.forLookups() + b.forFlushes() + b.forBarrier() + b.forRescue() + b.spare()
+}
+
+// forClients returns how many places any clients may fill.
+func (b *budget) forClients() int { return max(1, b.size-b.reserves()) }
+
+// forPlain returns how many of those are kept from blocked rows, for statements that need no pin.
+func (b *budget) forPlain() int { return min(b.forClients()-1, max(1, b.forClients()/4)) }
+
+func (b *budget) clients() int {
+	return b.leased[Session] + b.leased[Replay] + b.leased[Waiter] + b.leased[Listen]
+}
+
+// held returns how many leases never end by themselves.
+func (b *budget) held() int { return b.pinned + b.leased[Listen] }
+
+// maxHeld bounds those. A login's first has a little more room.
+func (b *budget) maxHeld(first bool) int {
+	most, open := b.size*2/3-2, b.forClients()
+	if first {
+		most += b.size / 8
+	}
+	return max(1, min(most, open-max(1, open/8)))
+}
+
+func (b *budget) mayHold(first bool) bool { return b.held() < b.maxHeld(first) }
+
+// places returns how many backends there may be now. That is the size, unless clients hold more than it leaves them.
+// It then falls to the size as their leases end.
+func (b *budget) places() int {
+	taken := b.clients() - min(b.lent, b.spare()+b.forRescue())
+	if !b.overdraws {
+		return b.size
+	} else if b.held() > b.maxHeld(true) {
+		taken = max(taken, b.held()+max(1, b.forPlain()))
+	}
+	return max(b.size, taken+b.reserves())
+}
+
+// free returns how many places are neither leased, nor kept for look-ups, flushes and the barrier.
+func (b *budget) free() int {
+	commits := max(b.leased[Flush]+b.leased[Barrier], b.forFlushes())
+	if b.forBarrier() > 0 {
+		commits = max(b.leased[Flush], b.forFlushes()) + 1
+	}
+	return max(b.places(), 1) - max(b.leased[Lookup], b.forLookups()) - commits - b.clients()
+}
+
+// room returns how many of the free places a need may have.
+func (b *budget) room(n need) int {
+	kept := b.spare()
+	switch n {
+	case rescue:
+		return b.free()
+	case firstOfDatabase:
+		kept = 0
+	case firstOfLogin:
+		kept = min(1, max(0, kept-1))
+	case firstOfUse:
+		kept = min(kept, max(1, kept/2))
+	case another:
+	}
+	return b.free() - b.forRescue() - kept
+}
+
+// limit returns how many leases of a class one queue can hold at once.
 func (b *budget) limit(c Class) int {
 	switch n := b.size; c {
 	case Flush:
@@ -56,81 +134,41 @@ func (b *budget) limit(c Class) int {
 	case Replay:
 		return max(1, n/4)
 	case Waiter:
-		return max(1, min(2, n/4), n/6)
+		return max(1, min(b.mostBlocked(), b.forClients()-b.forPlain())*3/4)
 	case Lookup:
 		return max(2, n/8)
 	case Listen:
-		return b.maxHeld()
+		return b.maxHeld(false)
+	case Barrier:
+		return 1
 	}
-	return max(1, b.size-b.reserve(Lookup)-b.reserve(Flush)-b.spare()-b.twoPhase())
+	return b.forClients()
 }
 
-// maxHeld bounds pins and listeners together. They never end by themselves, so they leave a third to the rest.
-func (b *budget) maxHeld() int { return max(1, b.size*2/3-2) }
+func (b *budget) mostBlocked() int { return max(1, b.size/2) }
 
-// mayHold reports whether there is room for another pin or listener. A login's first has a little more.
-func (b *budget) mayHold(first bool) bool { return !b.stretched && b.held() < b.mostHeld(first) }
-
-func (b *budget) held() int { return b.pinned + b.leased[Listen] }
-
-func (b *budget) mostHeld(first bool) int {
-	if first {
-		return b.maxHeld() + b.size/8
-	}
-	return b.maxHeld()
-}
-
-// stretch returns the size that leaves a few places beside the pins and listeners, which a larger share may have allowed.
-func (b *budget) stretch(share int) int {
-	if within := (budget{size: share}); b.held() <= within.mostHeld(true) {
-		return share
-	}
-	return max(share, b.held()+max(4, min(share/3, 8)))
-}
-
-// withElders returns a size with room for the elders that a share has no place for.
-func (b *budget) withElders(share int) int {
-	within := *b
-	within.size, within.flushes = share, max(b.flushes, 1)
-	return max(share, min(share+b.elders-within.limit(Session), b.former), b.least)
-}
-
-// needs returns the size that leaves a flush and a look-up a place beside the other leases, and admits no more of those.
-func (b *budget) needs() int {
-	n := b.twoPhase()
-	for c := range classes {
-		kept := min(b.reserve(c), 1)
-		if c != Flush && c != Lookup {
-			kept = max(kept, b.leased[c])
+// admits reports whether a queue of a class may have another lease.
+func (b *budget) admits(c Class, n need) bool {
+	within := n != another || b.leased[c] < b.limit(c)
+	owed := max(0, b.forPlain()-max(0, b.leased[Session]-b.pinned))
+	switch c {
+	case Lookup:
+		return b.leased[c] == 0 || b.leased[c] < b.limit(c) && b.free() > 0
+	case Barrier:
+		return b.leased[c] == 0
+	case Listen: // the sessions that hold all the rest may be waiting for this very listener
+		return b.room(firstOfDatabase)+max(0, b.forFlushes()-one(b.spare() > 0)-b.leased[Flush]) > 0
+	case Waiter: // it will only wait, so it gets no spare place
+		return within && b.leased[c] < b.mostBlocked() && b.room(another) > owed*one(b.leased[c] > 0)
+	case Flush:
+		if b.leased[c]+b.leased[Barrier]*(1-b.forBarrier()) < b.forFlushes() {
+			return true
 		}
-		n += kept
+		fallthrough
+	case Replay:
+		return within && b.room(n) > min(owed, 1)*one(b.leased[c] > 0)
 	}
-	return n
-}
-
-// admits reports whether a queue of a class may have another lease. first says that it has none.
-func (b *budget) admits(c Class, first bool) bool {
-	switch {
-	case c == Lookup:
-		return b.leased[c] < b.limit(c) && (b.leased[c] == 0 || b.room(c, 0) > 0)
-	case c == Listen && b.spare() == 0:
-		// The sessions that hold all the rest may be waiting for this very listener.
-		return b.room(c, 0) > 0
-	case first || c == Listen:
-		return b.room(c, 1) > 0
-	}
-	return b.leased[c] < b.limit(c) && b.room(c, b.size) > b.spare()
-}
-
-// room returns how many more leases a class could have, if each other kept its reserve up to most.
-func (b *budget) room(c Class, most int) int {
-	room := max(b.size, 1) - b.leased[c] - b.twoPhase()
-	for other := range classes {
-		if other != c {
-			room -= max(b.leased[other], min(b.reserve(other), most))
-		}
-	}
-	return room
+	return b.room(n) > 0
 }
 
 // mayEvict reports whether a class may replace one more backend. A login costs

@@ -5,11 +5,16 @@ import (
 	"testing"
 )
 
-// fill gives one queue of a class all that it may have.
-func (b *budget) fill(c Class) {
-	for first := true; b.admits(c, first); first = false {
-		b.leased[c]++
+// fill gives one queue of a class all that it may have. Its first lease has the given need.
+func (b *budget) fill(c Class, n need) {
+	for ; b.admits(c, n); n = another {
+		b.take(c)
 	}
+}
+
+func (b *budget) take(c Class) {
+	b.lent += one(c.ofClients() && b.room(another) <= 0)
+	b.leased[c]++
 }
 
 func (b *budget) total() (n int) {
@@ -19,27 +24,31 @@ func (b *budget) total() (n int) {
 	return n
 }
 
-// Whatever the others hold, a look-up, a session and a flush each get a place, and the sum fits.
+// Whatever one database holds, each reserve is still there, and the sum fits.
 func TestBudgetKeepsEveryReserve(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for size := 4; size <= 100; size++ {
-		b := budget{size: size}
+		b := budget{size: size, rescues: size%2 == 0}
 		for range 2000 {
-			b.flushes, b.logins = 1+random.IntN(size), random.IntN(size)
-			class := []Class{Flush, Replay, Waiter, Session}[random.IntN(4)] // the others may borrow
+			class := []Class{Flush, Replay, Waiter, Session}[random.IntN(4)]
 			if random.IntN(3) == 0 && b.leased[class] > 0 {
 				b.leased[class]--
-			} else if b.admits(class, b.leased[class] == 0 || random.IntN(2) == 0) {
+			} else if b.admits(class, need(random.IntN(int(firstOfUse)+1))) {
 				b.leased[class]++
 			}
 			rest := b
-			for _, c := range []Class{Lookup, Session, Flush} {
-				if rest.leased[c] == 0 && !rest.admits(c, true) {
-					t.Fatalf("size %d: leases %v leave %s no place", size, b.leased, c)
+			wants := func(wanted bool, c Class, n need) {
+				if wanted && !rest.admits(c, n) {
+					t.Fatalf("size %d: leases %v leave %s no place for need %d", size, b.leased, c, n)
 				}
-				rest.leased[c] = max(rest.leased[c], 1)
+				rest.leased[c] += one(wanted)
 			}
-			if rest.total() > size {
+			wants(true, Lookup, another)
+			wants(rest.leased[Flush] == 0, Flush, firstOfUse)
+			wants(size >= sizeForBarrier, Barrier, another)
+			wants(size >= sizeForSpare, Session, firstOfDatabase)
+			wants(size >= sizeForSpare && b.rescues, Session, rescue)
+			if rest.total() > size || 2*b.leased[Waiter] > size {
 				t.Fatalf("size %d: leases %v", size, rest.leased)
 			}
 		}
@@ -49,9 +58,9 @@ func TestBudgetKeepsEveryReserve(t *testing.T) {
 func TestSmallestBudgetsServeEveryClassInTurn(t *testing.T) {
 	for size := 1; size <= 8; size++ {
 		for pins := 0; pins <= 1 && (pins == 0 || size >= leastAutomatic); pins++ {
-			for class := range Listen {
-				b := budget{size: size, flushes: 1, pinned: pins}
-				if b.leased[Session] = pins; !b.admits(class, true) {
+			for class := range classes {
+				b := budget{size: size, pinned: pins}
+				if b.leased[Session] = pins; !b.admits(class, another) {
 					t.Errorf("size %d with %d pins never admits %s", size, pins, class)
 				}
 			}
@@ -59,33 +68,42 @@ func TestSmallestBudgetsServeEveryClassInTurn(t *testing.T) {
 	}
 }
 
-func TestOneQueueLeavesEveryOtherAPlace(t *testing.T) {
-	for size := 6; size <= 100; size++ {
-		for greedy := range Lookup {
-			for other := range classes {
-				b := budget{size: size, flushes: size}
-				if b.fill(greedy); !b.admits(other, true) {
-					t.Fatalf("size %d: leases %v shut out %s", size, b.leased, other)
-				}
-			}
+func TestBlockedRolesLeaveAnotherDatabaseAPlace(t *testing.T) {
+	for size := 24; size <= 100; size++ {
+		b := budget{size: size}
+		if b.fill(Session, firstOfDatabase); !b.admits(Session, firstOfLogin) {
+			t.Fatalf("size %d: leases %v shut out another role", size, b.leased)
+		}
+		for range size {
+			b.fill(Session, firstOfLogin)
+			b.fill(Waiter, firstOfDatabase)
+		}
+		if !b.admits(Session, firstOfDatabase) {
+			t.Fatalf("size %d: leases %v shut out another database", size, b.leased)
 		}
 	}
 }
 
-func TestSessionsUseWhatFlushesDoNot(t *testing.T) {
-	for flushes, want := range map[int]int{0: 22, 1: 21, 3: 19, 12: 18} {
-		b := budget{size: 24, logins: 1, flushes: flushes}
-		if b.fill(Session); b.leased[Session] != want {
-			t.Errorf("beside %d flushes: %d sessions, want %d", flushes, b.leased[Session], want)
+func TestBlockedRowsLeaveRoomForAnotherTableAndForPlainWork(t *testing.T) {
+	for size := 6; size <= 100; size++ {
+		b := budget{size: size}
+		if b.fill(Waiter, firstOfUse); b.leased[Waiter] != b.limit(Waiter) || !b.admits(Waiter, firstOfUse) {
+			t.Fatalf("size %d: one table has %d, and shuts out another", size, b.leased[Waiter])
+		}
+		for range size {
+			b.fill(Waiter, firstOfUse)
+		}
+		if !b.admits(Session, another) {
+			t.Fatalf("size %d: leases %v shut out plain work", size, b.leased)
 		}
 	}
 }
 
 func TestPinsLeaveASessionAndListenersGetIn(t *testing.T) {
 	for size := 4; size <= 100; size++ {
-		b := budget{size: size, flushes: 1}
-		if b.fill(Session); b.maxHeld()+size/8 >= b.leased[Session] || !b.admits(Listen, true) {
-			t.Fatalf("size %d: %d pins, leases %v", size, b.maxHeld(), b.leased)
+		b := budget{size: size, rescues: size%2 == 0}
+		if b.fill(Session, another); b.maxHeld(true) >= b.leased[Session] || !b.admits(Listen, firstOfUse) {
+			t.Fatalf("size %d: %d pins, leases %v", size, b.maxHeld(true), b.leased)
 		}
 	}
 }
@@ -123,50 +141,35 @@ func TestNodesNeverClaimMoreThanTheServerHas(t *testing.T) {
 	}
 }
 
-func TestLeasesGrantedWhileTheBudgetShrinksAreNoElders(t *testing.T) {
-	p := &Pool{budget: budget{size: 50}, claim: claim{50, 50}}
-	lease := func() { p.slots = append(p.slots, &slot{charged: true, queue: &queue{use: use{class: Session}}}) }
-	for range 40 {
-		lease()
+// All sessions wait for a lock. After each fall of the share, further logins take the spare places.
+func TestReservesOutlastEachFallOfTheShare(t *testing.T) {
+	b := budget{size: 88, overdraws: true}
+	for range 45 {
+		b.take(Session)
 	}
-	for _, share := range []int{26, 25, 24} {
-		p.noteElders()
-		p.claim = claim{share, share}
-		p.budget.size = p.ceiling()
-		lease()
+	for _, share := range []int{44, 29, 22} {
+		before := b.places()
+		for b.size = share; b.admits(Session, firstOfDatabase); {
+			b.take(Session)
+		}
+		if !b.admits(Flush, another) || b.free() < 0 || b.places() > before+b.lent {
+			t.Fatalf("with a share of %d and %d places: %+v", share, b.places(), b)
+		}
 	}
-	if p.budget.elders != 40 {
-		t.Errorf("%d elders", p.budget.elders)
+	for b.leased[Session] > b.lent {
+		if b.leased[Session]--; b.admits(Session, another) && b.places() > b.size || b.free() < 0 {
+			t.Fatalf("as the leases end: %+v", b)
+		}
+	}
+	if b.places() != 22 {
+		t.Errorf("the budget stays at %d", b.places())
 	}
 }
 
-// All sessions wait for a lock. After each fall of the share, further logins take the spare places.
-func TestEachFallOfTheShareLeavesAFlushAPlace(t *testing.T) {
-	p := &Pool{budget: budget{size: 88, logins: 7, flushes: 1}, claim: claim{88, 88}}
-	lease := func() {
-		p.slots = append(p.slots, &slot{group: &group{}})
-		p.charge(p.slots[len(p.slots)-1], &queue{use: use{class: Session}})
-	}
-	for range 45 {
-		lease()
-	}
-	for _, share := range []int{44, 29, 22} {
-		before := p.budget.size
-		p.noteElders()
-		p.claim = claim{share, share}
-		for p.budget.size = p.ceiling(); p.budget.admits(Session, true); {
-			lease()
-		}
-		if !p.budget.admits(Flush, true) || p.budget.size > before {
-			t.Fatalf("with a share of %d: %+v", share, p.budget)
-		}
-	}
-	for _, s := range p.slots {
-		if p.refund(s); !p.budget.admits(Flush, true) {
-			t.Fatalf("as the leases end: %+v", p.budget)
-		}
-	}
-	if p.budget.size != 22 {
-		t.Errorf("the budget stays at %d", p.budget.size)
+func TestPinsBeyondAFallenShareLeavePlainWorkPlaces(t *testing.T) {
+	b := budget{size: 18, overdraws: true, pinned: 20}
+	b.leased[Session] = b.pinned
+	if b.fill(Session, another); b.leased[Session] != 23 || b.mayHold(true) {
+		t.Errorf("%d places: %+v", b.places(), b)
 	}
 }

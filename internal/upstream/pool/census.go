@@ -44,6 +44,7 @@ const (
 	nameSQL   = "SELECT pg_catalog.set_config('application_name', $1, false)"
 	censusSQL = `SELECT pg_catalog.json_build_object(` + ConnectionsSQL + `,
 'Prepares', pg_catalog.current_setting('max_prepared_transactions') <> '0',
+'Standbys', pg_catalog.current_setting('synchronous_standby_names') <> '',
 'Alive', pg_catalog.json_agg(pid) FILTER (WHERE pid = ANY ($1::int[])),
 'Nodes', pg_catalog.json_agg(pg_catalog.json_build_object('Name', application_name,
 	'Peer', usesysid = pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))))
@@ -54,6 +55,7 @@ FROM pg_catalog.pg_stat_get_activity(NULL)`
 type census struct {
 	Connections
 	Prepares bool
+	Standbys bool // commits wait for them
 	Alive    []uint32
 	Nodes    []struct {
 		Name string
@@ -173,7 +175,7 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 	defer p.unlock()
 	defer p.resize()
 	now, others := time.Now(), c.others(p.instance)
-	p.budget.prepares = c.Prepares
+	p.budget.rescues = c.Prepares || c.Standbys && p.config.MaxBackends != 0
 	for _, s := range asked {
 		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
 			p.missProcess(s, now)
@@ -187,11 +189,7 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 		return next
 	}
 	share, free := shareOf(c.Connections, len(c.Alive), others)
-	revised := p.claim.revised(min(share, free))
-	if revised.granted < p.claim.granted {
-		p.noteElders()
-	}
-	switch p.claim = revised; {
+	switch p.claim = p.claim.revised(min(share, free)); {
 	case p.claim.granted < p.claim.shown:
 		return 0
 	case free < share:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,8 +73,9 @@ func TestNothingLeaksUnderChaos(t *testing.T) {
 	callers.Wait()
 
 	// Every place can still be had.
-	held := []pool.Class{pool.Flush, pool.Replay, pool.Waiter}
-	for _, class := range append(slices.Repeat([]pool.Class{pool.Session}, size-len(held)-1), append(held, pool.Lookup)...) {
+	for _, class := range []pool.Class{pool.Flush, pool.Waiter, pool.Replay, pool.Session, pool.Session, pool.Session} {
 		acquire(t, p, class, login, none)
 	}
+	acquire(t, p, pool.Session, logins[1], none)
+	acquire(t, p, pool.Lookup, login, none)
 }

@@ -8,15 +8,16 @@ type Class uint8
 const (
 	Flush   Class = iota // flushes and their catalog look-ups
 	Replay               // a row that runs alone
-	Waiter               // a row that is known to wait for a lock
+	Waiter               // a row that is known to wait for a lock, on a backend of its session's
 	Session              // a client's statement or transaction
 	Lookup               // checks of logins and of the primary
 	Listen               // a shared listener, held for long
+	Barrier              // the durable commit that others wait for
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"flush", "replay", "waiter", "session", "lookup", "listen"}[c]
+	return [classes]string{"flush", "replay", "waiter", "session", "lookup", "listen", "barrier"}[c]
 }
 
 // Table identifies the table that a session's replay writes, so that a locked one holds up no other.
@@ -27,6 +28,9 @@ type Table uint64
 const TwoPhase Table = 1
 
 func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
+
+// ofClients reports whether the class's leases last for as long as clients and their locks have it.
+func (c Class) ofClients() bool { return c != Flush && c != Lookup && c != Barrier }
 
 // kind says which backends serve the class.
 func (c Class) kind(table Table) backend.Kind {

@@ -57,6 +57,14 @@ func replace(victim *slot) move {
 	return move{action: open, victim: victim}
 }
 
+// turnAway gives r its login's refusal. If that is older than r, the cause may have gone, so r waits for the next dial.
+func (r *request) turnAway() move {
+	if g := r.queue.group; !r.arrived.After(g.tried) {
+		return move{action: refuse, refusal: g.refusal}
+	}
+	return move{action: stay}
+}
+
 // plan decides what an admitted request can do now.
 func (p *Pool) plan(r *request, now time.Time) move {
 	g := r.queue.group
@@ -75,17 +83,14 @@ func (p *Pool) plan(r *request, now time.Time) move {
 			return m
 		}
 		if g.refusing(now) {
-			return move{action: refuse, refusal: g.refusal}
+			return r.turnAway()
 		}
 	case g.refusing(now) && !r.fresh:
 		if m, settled := p.planRefused(r); settled {
 			return m
 		}
-		if !g.limited() && r.arrived.After(g.tried) { // the cause may have gone before it came
-			return move{action: stay}
-		}
 		if !g.limited() {
-			return move{action: refuse, refusal: g.refusal}
+			return r.turnAway()
 		}
 	}
 	if g.limited() {
@@ -151,7 +156,7 @@ func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
 	case !g.refusing(now), len(g.slots) == 0 && !g.alone: // or the backends that filled the limit have gone since
 		return move{}, false
 	case g.contested:
-		return move{action: refuse, refusal: g.refusal}, true
+		return r.turnAway(), true
 	}
 	// First its own backends, then those that another login can spare, and only then another's last.
 	shares := func(s *slot) bool { return g.limits(s) && (!r.gentle || !s.wanted() || !s.isLast()) }
@@ -168,7 +173,7 @@ func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
 	if slices.ContainsFunc(p.slots, func(s *slot) bool { return shares(s) && back(s) }) {
 		return move{action: stay}, true
 	}
-	return move{action: refuse, refusal: g.refusal}, true
+	return r.turnAway(), true
 }
 
 // limits reports whether s counts against the connection limit that has refused g, and may make way.

@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
@@ -35,8 +36,8 @@ func unavailable() *wire.Error {
 
 // overdue counts a request of q that has waited too long, and explains why.
 func (p *Pool) overdue(q *queue) error {
-	if q.pins && !p.budget.mayHold(q.group.pinned == 0) {
-		return p.refusePin()
+	if q.pins && !p.mayPin(q.group) {
+		return p.refusePin(q.group)
 	}
 	p.metrics.refusals.WithLabelValues("timeout").Inc()
 	switch {
@@ -78,10 +79,12 @@ func relayed(r *backend.Refusal) *wire.Error {
 	return r.Err
 }
 
-func tooManyPins(limit int) error {
-	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", limit)
-	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --max-backends."
-	return e
+const tooManyPins = "too many sessions hold a database connection of their own in the proxy"
+
+// IsPinCap reports whether err is the refusal of a pin.
+func IsPinCap(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && e.Code == codeTooMany && strings.HasPrefix(e.Message, tooManyPins)
 }
 
 // refusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.

@@ -25,11 +25,14 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 	if q.finishesPrepared() && q.unserved() { // those who fill the limit may be waiting for it
 		limits.database, limits.role = 1, 1
 	}
-	free := len(p.slots) < p.budget.size && !limits.reached()
+	free := len(p.slots) < p.budget.places() && !limits.reached()
 	if free && q.kind != backend.Own && len(p.groups)*roomyShare <= p.budget.size {
 		return move{action: open}
 	}
 	if !free && q.class == Lookup && p.crowdsOutLookups() && !p.full.recent(now) {
+		return move{action: open}
+	}
+	if !limits.reached() && p.probesFull(r, now) {
 		return move{action: open}
 	}
 	own, waited := q.supply(now), now.Sub(r.arrived)
@@ -47,7 +50,7 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 		return move{action: stay}
 	case free:
 		return move{action: open}
-	case r.trial() && p.full.recent(now) && !slices.ContainsFunc(p.slots, mayTake):
+	case r.trial() && p.full.refused(r) && !slices.ContainsFunc(p.slots, mayTake):
 		return move{action: refuse, refusal: p.full.refusal}
 	case !p.budget.mayEvict(q.class):
 		return move{action: stay}
@@ -65,7 +68,7 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 // beyond it. Clients leave those a place otherwise, so this happens only after the budget has shrunk.
 func (p *Pool) crowdsOutLookups() bool {
 	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
-	return p.count(taken) >= p.budget.size && p.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
+	return p.count(taken) >= p.budget.places() && p.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
 }
 
 // planMove takes a backend from another use for one that already has some.

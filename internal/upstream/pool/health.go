@@ -66,7 +66,7 @@ func (p *Pool) starvationLimit() time.Duration { return min(starvedAfter, p.conf
 
 // noteStarvation extends the span for which statements have waited in vain, over the gaps between those that give up.
 func (p *Pool) noteStarvation(now time.Time) {
-	waiting := !p.paused && slices.ContainsFunc(p.queues, func(q *queue) bool { return q.kind.ServesClients() && !q.pins })
+	waiting := !p.paused && slices.ContainsFunc(p.queues, func(q *queue) bool { return q.kind.ServesClients() && !q.pins && q.class != Waiter })
 	if now.Sub(p.starved.end) > p.starvationLimit() {
 		p.starved = span{}
 	}

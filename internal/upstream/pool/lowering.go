@@ -8,8 +8,11 @@ func (p *Pool) Vet(config Config) error {
 	defer p.unlock()
 	lowers := func(from, to int) bool { return to > 0 && (from == 0 || to < from) }
 	if held := p.budget.held(); held > 0 && lowers(p.config.MaxBackends, config.MaxBackends) {
-		smallest := budget{size: held + leastAutomatic, prepares: p.budget.prepares}
-		if least := smallest.size + smallest.twoPhase() + p.senders; config.MaxBackends < least {
+		smallest := budget{size: held + leastAutomatic, rescues: p.budget.rescues}
+		for smallest.forClients()+smallest.spare() <= held {
+			smallest.size++
+		}
+		if least := smallest.size + p.senders; config.MaxBackends < least {
 			return fmt.Errorf("max-backends: must be at least %d while pinned clients and listeners hold %d backends; see SHOW PINS", least, held)
 		}
 	}

@@ -49,7 +49,7 @@ func (p *Pool) register(reg prometheus.Registerer) {
 	gauge("pgcarpool_backends", "Connections to the database.", nil, func() int { return len(p.slots) })
 	gauge("pgcarpool_backends_pinned", "Backends that one client keeps.", nil, func() int { return p.budget.pinned })
 	gauge("pgcarpool_backend_budget", "Backends allowed: max-backends or the node's share of the server, or fewer while the database is full.", nil,
-		func() int { return p.budget.size })
+		func() int { return p.budget.places() })
 	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.generation) })
 	gauge("pgcarpool_primary_up", "1 while a writable primary answers.", nil, func() int {
 		if p.outage.cause != nil || p.health != nil {

@@ -72,31 +72,3 @@ func (p *Pool) endOutage() {
 	}
 	p.outage = outage{}
 }
-
-// fullness is what the pool knows of a server that has reached max_connections.
-// It is zero once a backend has been opened without closing another.
-type fullness struct {
-	refusal   *backend.Refusal
-	at        time.Time
-	contested bool // another client took the place of an evicted backend
-}
-
-func (f *fullness) recent(now time.Time) bool {
-	return f.refusal != nil && now.Sub(f.at) < 2*lastBackoff
-}
-
-// shrink makes the budget what the server has granted. The sweep lets it grow back.
-func (p *Pool) shrink(refusal *backend.Refusal, evicted bool, now time.Time) {
-	if p.budget.size == p.ceiling() && now.Sub(p.full.at) > time.Minute {
-		p.note(slog.LevelWarn, "the database has reached max_connections; using fewer backends", "backends", len(p.slots))
-	}
-	p.budget.size = min(p.budget.size, len(p.slots))
-	p.full = fullness{refusal, now, p.full.contested || evicted}
-}
-
-// regrow tries one more backend, a while after the server last had no room.
-func (p *Pool) regrow(now time.Time) {
-	if p.budget.size < p.ceiling() && now.Sub(p.full.at) > jitter(2*lastBackoff) {
-		p.budget.size++
-	}
-}

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 )
 
 // pinWaiter is a lease that waits for room for a pin.
 type pinWaiter struct {
 	lease   *Lease
+	group   *group
 	granted chan struct{}
 }
 
@@ -21,7 +23,7 @@ func (l *Lease) Pin() error {
 	if l.tryPin() {
 		return nil
 	}
-	return l.pool.refusePin()
+	return l.pool.refusePin(l.slot.group)
 }
 
 // PinWait is Pin, but waits for room for at most Config.Wait. It may also return ctx's error.
@@ -32,7 +34,7 @@ func (l *Lease) PinWait(ctx context.Context) error {
 		p.unlock()
 		return nil
 	}
-	w := &pinWaiter{l, make(chan struct{})}
+	w := &pinWaiter{l, l.slot.group, make(chan struct{})}
 	p.pinning = append(p.pinning, w)
 	timeout := time.After(p.config.Wait)
 	p.unlock()
@@ -45,13 +47,13 @@ func (l *Lease) PinWait(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	if !slices.Contains(p.pinning, w) {
+	if p.grantPins(); !slices.Contains(p.pinning, w) {
 		return nil
 	}
 	if p.pinning = without(p.pinning, w); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return p.refusePin()
+	return p.refusePin(w.group)
 }
 
 // Unpin declares that the backend holds none of the state for which it was pinned.
@@ -78,14 +80,14 @@ func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
 	}
 	role := p.count(func(s *slot) bool { return s.pinned && s.group.key.user == login.User })
 	database := p.count(func(s *slot) bool { return s.pinned && s.group.key.database == login.Database })
-	return few(p.budget.held(), p.budget.maxHeld()) &&
+	return few(p.budget.held(), p.budget.maxHeld(false)) &&
 		under(role, p.config.RoleBackends, server.Role) && under(database, p.config.DatabaseBackends, server.Database)
 }
 
 // tryPin reports whether the lease needs no further pin.
 func (l *Lease) tryPin() bool {
 	s := l.slot
-	if s != nil && !s.pinned && l.pool.budget.mayHold(s.group.pinned == 0) {
+	if s != nil && !s.pinned && l.pool.mayPin(s.group) {
 		l.pool.setPinned(s, true)
 	}
 	return s == nil || s.pinned
@@ -116,7 +118,36 @@ func (p *Pool) setPinned(s *slot, pinned bool) {
 	s.queue.leases -= change
 }
 
-func (p *Pool) refusePin() error {
+// pinCap is a limit on pins, and the setting that it follows from.
+type pinCap struct {
+	most    int
+	setting string
+}
+
+// capReached returns the cap that keeps a login from another pin, if one does. Under the limit of a role or a database,
+// pins leave a quarter, unless it is one.
+func (p *Pool) capReached(g *group) (c pinCap, reached bool) {
+	if !p.budget.mayHold(g.pinned == 0) {
+		return pinCap{p.budget.maxHeld(false), "max-backends"}, true
+	}
+	fills := func(limit int, setting string, counts func(groupKey) bool) bool {
+		c = pinCap{max(1, limit-max(1, limit/4)), setting}
+		return limit > 0 && p.count(func(s *slot) bool { return s.pinned && counts(s.group.key) }) >= c.most
+	}
+	reached = fills(p.config.DatabaseBackends, "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||
+		fills(p.config.RoleBackends, "max-role-backends", func(k groupKey) bool { return k.user == g.key.user })
+	return c, reached
+}
+
+func (p *Pool) mayPin(g *group) bool {
+	_, reached := p.capReached(g)
+	return !reached
+}
+
+func (p *Pool) refusePin(g *group) error {
 	p.metrics.refusals.WithLabelValues("pin").Inc()
-	return tooManyPins(p.budget.maxHeld())
+	c, _ := p.capReached(g)
+	e := wire.Errorf(codeTooMany, "%s (limit %d)", tooManyPins, c.most)
+	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --" + c.setting + "."
+	return e
 }

@@ -52,7 +52,6 @@ type Pool struct {
 	claim    claim
 	senders  int             // replication connections, which have no slots
 	writers  []*backend.Conn // those of them that a pause waits for
-	demand   demand
 	slots    []*slot
 	groups   map[groupKey]*group
 	queues   []*queue     // those that are not empty
@@ -89,7 +88,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
 	p.profiles.MaxAge, p.profiles.Capacity, p.profiles.Load = config.LoginCache, maxProfiles, p.loadProfile
-	p.budget.size = p.ceiling()
+	p.resize()
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
 	p.workers.Go(p.healthLoop)
@@ -140,7 +139,7 @@ func (p *Pool) ceiling() int {
 	if limit := p.config.MaxBackends; limit > 0 {
 		return limit - min(p.senders, limit/4)
 	}
-	return p.budget.withElders(p.budget.stretch(p.claim.granted))
+	return p.claim.granted
 }
 
 // resize applies a new ceiling.
@@ -148,24 +147,8 @@ func (p *Pool) resize() {
 	if p.full.refusal == nil || p.ceiling() < p.budget.size {
 		p.budget.size = p.ceiling()
 	}
-	p.budget.stretched = p.config.MaxBackends == 0 && min(p.budget.size, p.budget.stretch(p.claim.granted)) > p.claim.granted
+	p.budget.overdraws = p.config.MaxBackends == 0 && p.full.refusal == nil
 	p.dispatch()
-}
-
-// noteElders is called when the node's share has shrunk. The leases that are out may wait for a lock, and cannot be taken
-// back. So the budget follows the share only as they end, and keeps its reserves beside them.
-func (p *Pool) noteElders() {
-	defer func() { p.budget.least = min(p.budget.size, p.budget.needs()) }()
-	if p.ceiling() > p.budget.stretch(p.claim.granted) { // the reserves are still beside earlier ones, and new elders would keep it so
-		return
-	}
-	p.budget.former = p.budget.size
-	for _, s := range p.slots {
-		if s.charged && !s.elder && s.queue.class != Flush && s.queue.class != Lookup {
-			s.elder = true
-			p.budget.elders++
-		}
-	}
 }
 
 // Limit returns how many leases of a class one login can hold at once. It changes with the budget.

@@ -145,13 +145,14 @@ func TestPinsAreCappedAndStarveNobody(t *testing.T) {
 			if code(err) != "53300" || len(pins) == 0 {
 				t.Fatalf("pin %d: %v", len(pins), err)
 			}
+			lease.Release()
 			break
 		}
 		pins = append(pins, lease)
 	}
-	var others []*pool.Lease
-	for _, class := range []pool.Class{pool.Flush, pool.Replay, pool.Waiter, pool.Lookup} {
-		others = append(others, acquire(t, p, class, login, none))
+	others := []*pool.Lease{acquire(t, p, pool.Flush, login, none), acquire(t, p, pool.Lookup, login, none)}
+	for _, class := range []pool.Class{pool.Session, pool.Replay, pool.Waiter} {
+		acquire(t, p, class, login, none).Release()
 	}
 	for _, lease := range others {
 		lease.Release()

@@ -57,8 +57,7 @@ func (p *Pool) countSenders(change int) {
 	p.resize()
 }
 
-// holdPlace takes a place out of a given max-backends, and waits until a backend has made way. If none does, all may
-// be waiting for this very standby, so it goes ahead.
+// holdPlace takes a place out of a given max-backends, and waits until a backend has made way.
 // The server has places of its own for WAL senders, so a budget that is sized from it is not touched.
 func (p *Pool) holdPlace(ctx context.Context) error {
 	p.countSenders(1)
@@ -66,13 +65,14 @@ func (p *Pool) holdPlace(ctx context.Context) error {
 		p.mu.Lock()
 		limit, senders, slots, patience := p.config.MaxBackends, p.senders, len(p.slots), p.patience(Lookup)
 		p.unlock()
-		if limit > 0 && senders > limit/4 {
-			break
-		} else if limit == 0 || senders+slots <= limit || time.Since(began) > patience {
+		allowed := senders <= limit/4
+		if limit == 0 || allowed && senders+slots <= limit {
 			return nil
+		} else if !allowed || time.Since(began) > patience {
+			break
 		}
 	}
 	e := wire.Errorf(codeTooMany, "the proxy has no room for another replication connection")
-	e.Hint = "A quarter of max-backends may be such. Raise it, or connect to the database directly."
+	e.Hint = "They count towards max-backends, and may take a quarter of it. Raise it, or connect to the database directly."
 	return e
 }

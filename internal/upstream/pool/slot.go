@@ -34,7 +34,7 @@ type slot struct {
 	since   time.Time // when it entered the state
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
-	elder   bool      // and among its elders
+	lent    bool      // and it was given a kept place
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
@@ -58,6 +58,10 @@ func (p *Pool) suitable(q *queue, want backend.Settings) (best *slot) {
 			continue
 		}
 		switch equal := s.conn.Settings() == want; {
+		case q.class == Barrier:
+			if best == nil || s.opened.Before(best.opened) {
+				best = s
+			}
 		case equal && (s.queue.class == q.class || q.kind != backend.Flushing):
 			return s
 		case best == nil, best.conn.Settings() != want && (equal || s.conn.Customs() > best.conn.Customs()):
@@ -109,6 +113,8 @@ func (p *Pool) count(match func(*slot) bool) (n int) {
 // charge counts a slot's lease, or the dial for it.
 func (p *Pool) charge(s *slot, q *queue) {
 	s.queue, s.charged = q, true
+	s.lent = q.class.ofClients() && p.budget.room(another) <= 0
+	p.budget.lent += one(s.lent)
 	p.budget.leased[q.class]++
 	q.leases++
 	p.setPinned(s, q.pins)
@@ -122,16 +128,9 @@ func (p *Pool) discharge(s *slot) {
 
 func (p *Pool) refund(s *slot) {
 	if s.charged {
-		s.charged = false
 		p.budget.leased[s.queue.class]--
-	}
-	if s.elder {
-		s.elder = false
-		p.budget.elders--
-	}
-	if p.budget.size > p.claim.granted && p.config.MaxBackends == 0 {
-		p.budget.least = min(p.budget.least, p.budget.needs())
-		p.budget.size = min(p.budget.size, p.ceiling())
+		p.budget.lent -= one(s.lent)
+		s.charged, s.lent = false, false
 	}
 }
 
@@ -152,7 +151,7 @@ func (p *Pool) surplus() int {
 	if len(p.slots) <= p.budget.size {
 		return 0
 	}
-	return p.count(func(s *slot) bool { return s.state != closing && s.state != lingering }) - max(p.budget.size, 1)
+	return p.count(func(s *slot) bool { return s.state != dialing && s.state != closing && s.state != lingering }) - max(p.budget.places(), 1)
 }
 
 func (p *Pool) current(s *slot) bool { return s.conn.Generation == p.generation }

@@ -41,7 +41,7 @@ type BackendInfo struct {
 func (p *Pool) Snapshot() Snapshot {
 	p.mu.Lock()
 	defer p.unlock()
-	snap := Snapshot{Max: p.ceiling(), Budget: p.budget.size, Paused: p.paused, Primary: p.upstream.Primary()}
+	snap := Snapshot{Max: max(p.ceiling(), p.budget.places()), Budget: p.budget.places(), Paused: p.paused, Primary: p.upstream.Primary()}
 	for _, g := range p.groups {
 		if info := g.describe(); len(g.slots) > 0 || info.Clients > 0 || info.Waiting > 0 {
 			snap.Logins = append(snap.Logins, info)

@@ -55,7 +55,7 @@ func TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast(t *testing.T) {
 }
 
 func TestGuardsMakeWayForAQueueWithoutALease(t *testing.T) {
-	p, busy, _ := start(t, 12)
+	p, busy, db := start(t, 12)
 	for range 3 {
 		rotated := busy
 		rotated.Database = harness.Newest(t).NewDatabase(t).Database
@@ -68,7 +68,9 @@ func TestGuardsMakeWayForAQueueWithoutALease(t *testing.T) {
 	for range 8 {
 		defer acquire(t, p, pool.Session, busy, none).Release()
 	}
-	acquire(t, p, pool.Replay, busy, none).Release()
+	busy.User = db.Database + "_other"
+	db.Exec(t, "CREATE ROLE "+busy.User+" LOGIN")
+	acquire(t, p, pool.Session, busy, none).Release()
 }
 
 func TestReplacingTheOnlyBackendIsATimeWithoutOne(t *testing.T) {

@@ -49,20 +49,16 @@ func (p *Pool) sweep(now time.Time) {
 		p.closeIdle(func(s *slot) bool { return s == victim })
 	}
 	p.sweepGroups(now)
-	p.forgetDemand(now)
 	p.regrow(now)
-	p.dispatch()
+	p.resize()
 }
 
 func (p *Pool) sweepGroups(now time.Time) {
-	p.budget.logins = 0
 	for key, g := range p.groups {
 		maps.DeleteFunc(g.queues, func(_ use, q *queue) bool {
 			return q.requests.Len() == 0 && !g.has(func(s *slot) bool { return s.queue == q })
 		})
-		if g.members.Len() > 0 {
-			p.budget.logins++
-		} else if len(g.queues) == 0 && len(g.slots) == 0 && now.Sub(g.active) > unusedFor {
+		if g.members.Len() == 0 && len(g.queues) == 0 && len(g.slots) == 0 && now.Sub(g.active) > unusedFor {
 			delete(p.groups, key)
 		}
 	}
@@ -70,6 +66,9 @@ func (p *Pool) sweepGroups(now time.Time) {
 
 func (p *Pool) expireRequests(now time.Time) {
 	for _, q := range slices.Backward(p.queues) {
+		if q.class == Waiter && p.budget.leased[Waiter] > 0 && !p.paused && p.outage.cause == nil { // its rows would wait for their lock in the server too
+			continue
+		}
 		for q.requests.Len() > 0 && now.Sub(q.head().arrived) > p.patience(q.class) {
 			p.reply(q.head(), nil, p.overdue(q))
 		}

@@ -1,7 +1,4 @@
-"""While statements that wait take every backend, a replication connection goes ahead after twice `connect-timeout`, and the node holds more than `max-backends`.
-
-Control: no statement waits.
-"""
+"""A replication connection gets in within `max-backends` while all other backends wait for a standby."""
 
 import time
 

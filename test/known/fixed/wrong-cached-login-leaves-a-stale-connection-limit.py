@@ -1,13 +1,10 @@
-"""A client's cached login meets its role's CONNECTION LIMIT; the place is freed, and its first statement 0.2 s later gets 53300 without a try.
-
-Control: the place is freed before the login.
-"""
+"""A statement runs once its role's CONNECTION LIMIT has room again, though the client's login met that limit."""
 
 import time
 
 import psycopg
 
-from rig import CONTROL, expect, main
+from rig import CONTROL, expect, main, until
 
 HBA = "host all postgres 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n"
 
@@ -20,12 +17,14 @@ def case(site):
     connect(node).close()
     time.sleep(4)
     other = connect(server)
+    pid = other.info.backend_pid
     if CONTROL:
         other.close()
         time.sleep(0.2)
     client = connect(node)
     other.close()
     time.sleep(0.2)
+    assert until(lambda: int(server.value("SELECT count(*) FROM pg_stat_activity WHERE pid = %d" % pid)) == 0)
     used = server.value("SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'")
     try:
         client.execute("SELECT now()")

@@ -1,7 +1,4 @@
-"""Statements of several roles wait for a lock while two more nodes join; the node has merged nothing for a minute, and an insert into a free table gets no backend.
-
-Control: one insert has merged shortly before.
-"""
+"""A node's first insert gets a backend while statements wait for a lock and two more nodes join."""
 
 import time
 

@@ -1,7 +1,4 @@
-"""A login is refused on a server at `max_connections`, and a few direct clients then leave; logins through the node go on getting 53300, though direct ones work.
-
-Control: all the direct clients leave.
-"""
+"""Logins through a node work again once a server at `max_connections` has a few free places."""
 
 import contextlib
 
