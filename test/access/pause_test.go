@@ -85,28 +85,30 @@ func TestPinnedClientHeldDuringARestartIsNotToldThatItsOutcomeIsUnknown(t *testi
 	})
 }
 
-func TestPauseLetsAPinnedClientReleaseTheLockThatOthersWaitFor(t *testing.T) {
+// The holder of the lock is held back, so the statements that wait for it would never end.
+func TestPauseEndsWhatOutlastsItsTimeoutAndKeepsIdleClients(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
-		proxy := harness.StartProxy(t, s.URL, "--admin-users", "postgres", "--backend-wait", "10m")
-		clients, console := dialMany(t, s.app.Via(proxy.Addr), 3), s.console(proxy).Dial(t)
-		clients[0].MustQuery(t, "SELECT pg_advisory_lock(1)")
-		for i, c := range clients[1:] {
-			harness.Must(t, c.Send(harness.Query("SELECT pg_advisory_lock(1)")))
-			harness.Eventually(t, "it to wait for the lock", func() bool {
-				return len(s.admin.Rows(t, "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")) == i+1
-			})
-		}
-		harness.Must(t, console.Send(harness.Query("PAUSE")))
-		harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
-		for i, c := range clients[1:] {
-			clients[i].MustQuery(t, "SELECT pg_advisory_unlock(1)")
-			expect(t, "the next in line failed", c.Receive().Failed(), false)
-		}
-		expect(t, "PAUSE failed", console.Receive().Failed(), false)
+		s.exec(t, "CREATE ROLE node LOGIN PASSWORD 'pw'") // which may not end the others' processes
+		for _, own := range []harness.Target{s.admin, s.admin.As("node", "pw")} {
+			proxy := harness.StartProxy(t, own.URL(), "--admin-users", "postgres", "--backend-wait", "10m", "--pause-timeout", "100ms")
+			clients, console := dialMany(t, s.app.Via(proxy.Addr), 4), s.console(proxy).Dial(t)
+			holder, waiter, open, idle := clients[0], clients[1], clients[2], clients[3]
+			idle.MustQuery(t, "SET work_mem = '5MB'")
+			holder.MustQuery(t, "SELECT pg_advisory_lock(1)")
+			holder.MustQuery(t, ";") // answered once the backend rests
+			open.MustQuery(t, "BEGIN; "+insert)
+			harness.Must(t, waiter.Send(harness.Query("SELECT pg_advisory_xact_lock(1); "+insert)))
+			harness.Eventually(t, "it to wait", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_locks WHERE NOT granted")) == 1 })
 
-		harness.Must(t, clients[2].Send(harness.Query(insert))) // nobody waits for its lock
-		s.awaitHeld(t, proxy)
-		expect(t, "rows during the pause", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+			expect(t, "PAUSE says what it has ended", strings.Contains(console.Query("PAUSE").String(), "pause-timeout: 2"), true)
+			expect(t, "open transactions", s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app' AND state <> 'idle'"), "0")
+			expect(t, "the waiter failed", waiter.Receive().Failed(), true)
+			console.MustQuery(t, "RESUME")
+			expect(t, "the late commit failed", open.Query("COMMIT").Failed(), true)
+			expect(t, "the holder has kept its lock", value(holder, "SELECT pg_advisory_unlock(1)"), "t")
+			expect(t, "the idle client's setting", value(idle, "SHOW work_mem"), "5MB")
+			expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
+		}
 	})
 }
 
@@ -150,20 +152,4 @@ func TestPauseWaitsForAStatementWhoseLinkIsDown(t *testing.T) {
 	expect(t, "PAUSE was still waiting", (<-answer).Code(), "57014")
 	link.SetTarget(s.Addr)
 	console.MustQuery(t, "PAUSE")
-}
-
-func TestPauseLetsAClientReleaseThePinThatATransactionWaitsFor(t *testing.T) {
-	s := oneSite(t)
-	proxy := harness.StartProxy(t, s.URL, "--max-backends", "6", "--backend-wait", "10m") // which allows two pins
-	clients, console := dialMany(t, s.app.Via(proxy.Addr), 3), s.console(proxy).Dial(t)
-	clients[0].MustQuery(t, "SELECT pg_advisory_lock(1)")
-	clients[1].MustQuery(t, "SELECT pg_advisory_lock(2)")
-	clients[2].MustQuery(t, "BEGIN; TABLE t")
-	harness.Must(t, clients[2].Send(harness.Query("SELECT pg_advisory_lock(3)")))
-	harness.Must(t, console.Send(harness.Query("PAUSE")))
-	harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
-	clients[0].MustQuery(t, "SELECT pg_advisory_unlock(1)")
-	expect(t, "the transaction failed", clients[2].Receive().Failed(), false)
-	clients[2].MustQuery(t, "COMMIT")
-	expect(t, "PAUSE failed", console.Receive().Failed(), false)
 }

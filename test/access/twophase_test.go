@@ -62,22 +62,16 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 	}
 }
 
-func TestPauseLetsThePreparedTransactionEndThatItWaitsFor(t *testing.T) {
+func TestPauseHoldsCommitPrepared(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, localpg.Options{Settings: map[string]string{"max_prepared_transactions": "2"}})
 	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "10m")
 	app, console := s.app.Via(proxy.Addr), s.console(proxy).Dial(t)
 	for _, first := range []string{"SELECT 1", "SELECT pg_advisory_lock(2)"} { // which pins it
-		owner, waiter := app.Dial(t), app.Dial(t)
+		owner := app.Dial(t)
 		owner.MustQuery(t, first)
-		owner.MustQuery(t, "BEGIN; SELECT pg_advisory_xact_lock(1); PREPARE TRANSACTION 'needed'")
 		owner.MustQuery(t, "BEGIN; "+insert+"; PREPARE TRANSACTION 'late'")
-		harness.Must(t, waiter.Send(harness.Query("SELECT pg_advisory_xact_lock(1)")))
-		harness.Eventually(t, "it to wait", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_locks WHERE NOT granted")) == 1 })
-		harness.Must(t, console.Send(harness.Query("PAUSE")))
-		harness.Eventually(t, "the pause to begin", func() bool { return !proxy.Ready() })
-		owner.MustQuery(t, "COMMIT PREPARED 'needed'")
-		expect(t, "PAUSE failed", console.Receive().Failed(), false)
+		console.MustQuery(t, "PAUSE")
 
 		harness.Must(t, owner.Send(harness.Query("COMMIT PREPARED 'late'")))
 		s.awaitHeld(t, proxy)

@@ -6,6 +6,7 @@ import "testing"
 // stalls, so no test could demand that rows merge. Package merge tests the defaults on a fake clock.
 var patientLimits = []string{
 	"PGCARPOOL_STUDY_WAIT=25s", "PGCARPOOL_FLUSH_STATEMENT_TIMEOUT=25s", "PGCARPOOL_SLOW_FLUSH=10s",
+	"PGCARPOOL_PAUSE_TIMEOUT=10m",
 }
 
 // OutwaitLocks are the flags for a test that holds no lock and counts merged rows. Its flushes then outwait each other's locks.

@@ -138,32 +138,16 @@ func TestPauseRefusesAWriteOnAReplicationConnectionInTheEnd(t *testing.T) {
 	wantRows(t, s.direct.Rows(t, "SELECT count(*) FROM events"), "0")
 }
 
-func TestPauseEndsAlthoughASelectOnAReplicationConnectionHasTakenALock(t *testing.T) {
+func TestPauseEndsATransactionOnAReplicationConnectionThatOutlastsIt(t *testing.T) {
 	t.Parallel()
-	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "10m")
-	client, open, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
-	open.MustQuery(t, "BEGIN; SELECT 2")
-	harness.Must(t, console.Send(harness.Query("PAUSE")))
-	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
-	harness.Must(t, client.Send(harness.Query("SELECT add()")))
-	harness.Eventually(t, "the select to have run", func() bool { return s.direct.Value(t, "SELECT count(*) FROM events") == "1" })
-	open.MustQuery(t, "LOCK events; COMMIT")
-	wantCode(t, console.Receive(), "")
-	wantCode(t, client.Receive(), "")
-}
-
-func TestPauseLetsThroughWhatAReplicationConnectionWaitsFor(t *testing.T) {
-	t.Parallel()
-	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "10m")
-	client, holder, console := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t)
-	holder.MustQuery(t, "SELECT pg_advisory_lock(1)")
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--pause-timeout", "100ms")
+	client, idle := logical.Dial(t), logical.Dial(t)
 	client.MustQuery(t, "BEGIN; "+insertEvent)
-	harness.Must(t, client.Send(harness.Query("SELECT pg_advisory_xact_lock(1); COMMIT")))
-	harness.Must(t, console.Send(harness.Query("PAUSE")))
-	harness.Eventually(t, "the pause to begin", func() bool { return !s.Ready() })
-	holder.MustQuery(t, "SELECT pg_advisory_unlock(1)")
-	wantCode(t, client.Receive(), "")
-	wantCode(t, console.Receive(), "")
+	s.console.Exec(t, "PAUSE", "RESUME")
+	if !client.Query("COMMIT").Failed() {
+		t.Error("the transaction has outlived the pause")
+	}
+	wantRows(t, idle.MustQuery(t, "SELECT count(*) FROM events"), "0")
 }
 
 func TestPauseWaitsForNoReplicationClientThatHasLeft(t *testing.T) {
@@ -189,9 +173,13 @@ func TestSubscriberCatchesUpThroughAPausedNode(t *testing.T) {
 		s, _, _ := logicalSite(t, install, map[string]string{"synchronous_commit": "local", "synchronous_standby_names": "heir"})
 		s.direct.Exec(t, insertEvent, "CREATE PUBLICATION news FOR TABLE events")
 		heir := harness.StartPostgres(t, localpg.Options{Install: install}).NewDatabase(t, createEvents)
-		s.console.Exec(t, "PAUSE")
 		heir.Exec(t, "CREATE SUBSCRIPTION heir CONNECTION '"+s.proxied.URL()+"' PUBLICATION news")
+		harness.Eventually(t, "the first copy", func() bool { return heir.Value(t, "SELECT srsubstate FROM pg_subscription_rel") == "r" })
+		heir.Exec(t, "ALTER SUBSCRIPTION heir DISABLE")
+		harness.Eventually(t, "it to leave", func() bool { return len(s.direct.Rows(t, "SELECT pid FROM pg_stat_replication")) == 0 })
+		s.console.Exec(t, "PAUSE")
 		s.direct.Exec(t, insertEvent)
+		heir.Exec(t, "ALTER SUBSCRIPTION heir ENABLE")
 		harness.Eventually(t, "both rows", func() bool { return heir.Value(t, "SELECT count(*) FROM events") == "2" })
 		s.console.Exec(t, "PAUSE", "RESUME")
 	})
@@ -239,23 +227,6 @@ func TestReplicationConnectionAnswersAsADirectOne(t *testing.T) {
 		proxied.MustQuery(t, "SELECT set_config('TimeZone', 'Asia/Tokyo', true)")
 		wantRows(t, proxied.MustQuery(t, "SHOW TimeZone"), proxied.Params["TimeZone"])
 	})
-}
-
-func TestPauseLetsAtMostOneWritingSelectOfAReplicationConnectionThrough(t *testing.T) {
-	t.Parallel()
-	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "2s")
-	client, open, console, watcher := logical.Dial(t), s.proxied.Dial(t), s.console.Dial(t), s.console.Dial(t)
-	harness.Eventually(t, "a backend", func() bool { return !open.Query("ROLLBACK; BEGIN; SELECT 2").Failed() })
-	harness.Must(t, console.Send(harness.Query("PAUSE")))
-	harness.Eventually(t, "the pause to begin", func() bool { // a stall too could make this node unready
-		return strings.Contains(watcher.MustQuery(t, "SHOW POOLS")[0], "|t|")
-	})
-	client.MustQuery(t, "SELECT add()")
-	wantCode(t, client.Query("SELECT add()"), "57P03")
-	open.MustQuery(t, "COMMIT")
-	wantCode(t, console.Receive(), "")
-	console.MustQuery(t, "RESUME")
-	client.MustQuery(t, "SELECT add()")
 }
 
 func TestReplicationConnectionGetsInWhileEveryBackendIsStuck(t *testing.T) {

@@ -42,8 +42,8 @@ type logical struct {
 	spoke    chan struct{} // closed when the server has, since it was last idle; nil if nobody is waiting for that
 	tx       byte
 	skipping bool   // the server has refused a message of the extended protocol, and waits for a Sync
-	endWrite func() // set from a transaction's first write to its end
-	slipped  bool   // one of its reads has written during this pause
+	leave    func() // set from a transaction's passing the gate to its end
+	wrote    bool   // the transaction may have
 	held     []byte // the latest CommandComplete, and what must follow it
 }
 
@@ -125,7 +125,7 @@ func (l *logical) take(runs bool) error {
 
 // serve answers the client until the server ends. It returns nil if the client has been sent all that there was to say.
 func (l *logical) serve(ctx context.Context) (err error) {
-	defer l.finishWrite()
+	defer l.finish()
 	for err == nil {
 		if l.spoke == nil {
 			spoke := make(chan struct{})

@@ -45,7 +45,7 @@ func (l *logical) answer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.endWrite != nil && succeeded && l.tx == wire.TxIdle && l.tag() != "ROLLBACK" {
+	if l.wrote && succeeded && l.tx == wire.TxIdle && l.tag() != "ROLLBACK" {
 		err = l.secure(backend.Barrier(func(sql string) error { _, err := l.ask(sql); return err }))
 	} else {
 		err = l.secureAside(ctx)
@@ -54,37 +54,30 @@ func (l *logical) answer(ctx context.Context) error {
 		return err
 	}
 	if l.tx == wire.TxIdle {
-		l.finishWrite()
+		l.finish()
 	}
 	return l.release(wire.AppendReadyForQuery(nil, l.tx))
 }
 
 // run takes a request up to its end, but for what it holds back.
 func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
-	if l.slipped = l.slipped && l.pool.Paused(); l.slipped && k == reads { // or the pause might never take hold
-		k = writes
+	if k != inert {
+		err = l.enter(ctx)
 	}
-	watched := k == reads && l.endWrite == nil
+	watched := err == nil && k == reads && !l.wrote
 	wrapped := watched && l.tx == wire.TxIdle
-	if wrapped {
+	if l.wrote = l.wrote || err == nil && k == writes; wrapped {
 		_, err = l.ask("BEGIN")
-	} else if k == writes {
-		err = l.beginWrite(ctx, false)
 	}
 	if failure := l.take(err == nil); failure != nil {
 		return false, failure
 	}
 	if err == nil {
-		succeeded, err = l.relayReplies(ctx, watched || l.endWrite != nil)
+		succeeded, err = l.relayReplies(ctx, watched || l.wrote)
 	}
 	if watched && succeeded {
-		var wrote bool
-		if wrote, err = l.ask(wroteSQL); !wrote && err == nil {
-			wrote, err = l.ask(skippedSQL)
-		}
-		if wrote && err == nil {
-			err = l.beginWrite(ctx, true)
-			l.slipped = err == nil && l.pool.Paused()
+		if l.wrote, err = l.ask(wroteSQL); !l.wrote && err == nil {
+			l.wrote, err = l.ask(skippedSQL)
 		}
 	}
 	if wrapped && succeeded && err == nil {
@@ -227,9 +220,9 @@ func (l *logical) fail(cause error) error {
 	return nil
 }
 
-// beginWrite waits out a pause, unless the transaction has written already.
-func (l *logical) beginWrite(ctx context.Context, hasRun bool) (err error) {
-	if l.endWrite != nil {
+// enter waits out a pause, unless the transaction has passed the gate already.
+func (l *logical) enter(ctx context.Context) (err error) {
+	if l.leave != nil {
 		return nil
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -241,22 +234,23 @@ func (l *logical) beginWrite(ctx context.Context, hasRun bool) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	if l.endWrite, err = l.pool.BeginWrite(ctx, l.conn, hasRun); err != nil && ctx.Err() != nil {
+	if l.leave, err = l.pool.Enter(ctx, l.client.Login, l.conn); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
 }
 
-func (l *logical) finishWrite() {
-	if l.endWrite != nil {
-		l.endWrite()
-		l.endWrite = nil
+// finish notes the end of a transaction.
+func (l *logical) finish() {
+	if l.wrote = false; l.leave != nil {
+		l.leave()
+		l.leave = nil
 	}
 }
 
 // secureAside makes the commit that is held back durable, if there is one, while the connection has gone on to other work.
 func (l *logical) secureAside(ctx context.Context) error {
-	if tag := l.tag(); l.endWrite == nil || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
+	if tag := l.tag(); !l.wrote || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
 		return nil
 	}
 	return l.secure(l.pool.BarrierFor(ctx, l.staying, l.client.Login, l.conn.PID))

@@ -63,7 +63,7 @@ type Setting struct {
 // Backends is what the console needs of the pool.
 type Backends interface {
 	Snapshot() pool.Snapshot
-	Pause(context.Context) error
+	Pause(context.Context) (ended int, err error)
 	Resume()
 }
 

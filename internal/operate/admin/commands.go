@@ -43,7 +43,7 @@ func commands() []command {
 		{name: "SHOW DISABLED", show: (*Admin).showDisabled, help: "Tables for which merging is off."},
 		{name: "SHOW VERSION", show: (*Admin).showVersion, help: "The version of pgcarpool."},
 		{name: "SHOW HELP", show: (*Admin).showHelp, help: "This list."},
-		{name: "PAUSE", act: (*console).pause, help: "Hold new statements back, and return when those under way have ended."},
+		{name: "PAUSE", act: (*console).pause, help: "Hold new statements back, and return when those under way have ended. After pause-timeout, end them."},
 		{name: "RESUME", act: (*console).resume, help: "End a pause."},
 		{name: "RELOAD", act: (*console).reload, help: "Read the config file, certificates, host rules and password again."},
 		{name: "KILL", takes: clientPID, act: (*console).kill, help: "End the client with this pid in SHOW CLIENTS, and roll its transaction back."},
@@ -63,7 +63,11 @@ func (c *console) pause(ctx context.Context, _ arguments) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	c.interrupt.Store(&stop)
-	err := c.admin.node.Backends.Pause(ctx)
+	ended, err := c.admin.node.Backends.Pause(ctx)
+	if ended > 0 {
+		warning := wire.Errorf("01000", "ended the statements and transactions that had outlasted pause-timeout: %d", ended)
+		c.out = warning.WithSeverity("WARNING").AppendNotice(c.out)
+	}
 	if err != nil && ctx.Err() != nil {
 		return wire.Errorf("57014", "stopped waiting for the statements under way; the node stays paused until RESUME")
 	}

@@ -88,9 +88,9 @@ func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
 // held reports whether a pause holds a kind of backend back. Logins go on, or nobody could resume.
 func (p *Pool) held(kind backend.Kind) bool { return p.paused && kind.ServesClients() }
 
-// withholds reports whether a queue gets no backend for now. What a pause waits for may itself wait for a prepared transaction.
+// withholds reports whether a queue gets no backend for now.
 func (p *Pool) withholds(q *queue) bool {
-	return p.held(q.kind) && (p.settled || !q.finishesPrepared()) || q.kind.ServesClients() && q.group.awaitsLeavers()
+	return p.held(q.kind) || q.kind.ServesClients() && q.group.awaitsLeavers()
 }
 
 func (p *Pool) admits(q *queue) bool {

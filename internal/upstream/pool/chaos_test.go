@@ -67,7 +67,7 @@ func TestNothingLeaksUnderChaos(t *testing.T) {
 	for goal := int64(100); goal <= 500; goal += 100 {
 		harness.Eventually(t, "progress", func() bool { return served.Load() >= goal })
 		db.Exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()")
-		harness.Must(t, p.Pause(t.Context()))
+		harness.Must(t, pause(t, p))
 		p.Resume()
 	}
 	callers.Wait()

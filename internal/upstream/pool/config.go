@@ -13,13 +13,14 @@ type Config struct {
 	DatabaseBackends int           `name:"max-database-backends" reload:"" help:"Most connections on which this node runs the statements of any one database. Without it, or at 0, only max-backends limits them."`
 	RoleBackends     int           `name:"max-role-backends" reload:"" help:"The same for any one role, in all databases together."`
 	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
+	PauseTimeout     time.Duration `name:"pause-timeout" default:"5s" reload:"" help:"Time that PAUSE waits for open statements and transactions before it ends their clients. At 0 it waits without limit."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
 	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"Time within which a changed password or right reaches new logins."`
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{Wait: 30 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
+	return Config{Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
 }
 
 // MostBackends returns the most that the budget can be.
@@ -37,6 +38,8 @@ func (c Config) Validate() error {
 		return errors.New("max-role-backends: must not be negative")
 	case c.Wait <= 0:
 		return errors.New("backend-wait: must be above zero")
+	case c.PauseTimeout < 0:
+		return errors.New("pause-timeout: must not be negative")
 	case c.IdleTimeout <= 0:
 		return errors.New("backend-idle: must be above zero")
 	case c.LoginCache <= 0:

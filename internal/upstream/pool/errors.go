@@ -21,6 +21,7 @@ const (
 var (
 	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
 	errPaused    = wire.Errorf(codeUnavailable, "the proxy is paused")
+	errDrained   = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
 	errFenced    = wire.Fatalf("57P01", "terminating connection because its role or database has been made read-only or writable, and its backends have ended")
 	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
 	errUnchecked = errors.New("the primary has not answered yet")

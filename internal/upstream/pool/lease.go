@@ -37,13 +37,20 @@ func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend
 		p.slots[i].ended = true // it is no sign of a purge
 	}
 	p.unlock()
-	if i < 0 {
-		return false
-	}
-	sql := fmt.Sprintf(terminateSQL, conn.PID, sqltext.QuoteLiteral(login.User))
+	return i >= 0 && p.terminate(ctx, process{login, conn})
+}
+
+// process is a server process of the node's.
+type process struct {
+	login backend.Login
+	conn  *backend.Conn
+}
+
+func (p *Pool) terminate(ctx context.Context, one process) bool {
+	sql := fmt.Sprintf(terminateSQL, one.conn.PID, sqltext.QuoteLiteral(one.login.User))
 	rows, _ := p.QueryOwn(ctx, sql+" AND pg_catalog.pg_has_role(usesysid, 'USAGE')")
 	if len(rows) == 0 { // the proxy's role lacks the right
-		rows, _ = p.ScriptAs(ctx, login, "SET LOCAL ROLE NONE; "+sql)
+		rows, _ = p.ScriptAs(ctx, one.login, "SET LOCAL ROLE NONE; "+sql)
 	}
 	return len(rows) == 1
 }

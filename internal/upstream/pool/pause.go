@@ -1,36 +1,39 @@
 package pool
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
 )
 
-// Pause holds back clients' requests and closes idle backends until Resume. It returns when
-// only resting leases, listeners and look-ups are left. If ctx ends first, the pool stays paused.
-func (p *Pool) Pause(ctx context.Context) error {
+// Pause closes the gate for all clients and closes idle backends, until Resume. It returns when no statement or
+// transaction is open. It ends those that outlast Config.PauseTimeout, and says how many. They may be waiting for a
+// client that this or another node holds back, and no node can see all such waits. If ctx ends first, the pool stays paused.
+func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
 	p.mu.Lock()
 	if !p.paused {
 		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
+	}
+	var overdue <-chan time.Time
+	if p.config.PauseTimeout > 0 {
+		overdue = time.After(p.config.PauseTimeout)
 	}
 	p.unlock()
 	poll := time.NewTicker(10 * time.Millisecond)
 	defer poll.Stop()
 	for {
 		if quiet, err := p.quiesce(); quiet || err != nil {
-			return err
+			return ended, err
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return ended, ctx.Err()
+		case <-overdue:
+			ended = p.endStragglers(ctx)
 		case <-poll.C:
-			p.excuseBlockers(ctx)
 		}
 	}
 }
@@ -42,12 +45,43 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 		return false, errResumed
 	}
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
-	quiet = len(p.writers) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
-		gone := s.state == lingering && p.outage.cause != nil && time.Since(s.since) >= s.conn.Afterlife() // no census can tell
-		return !s.resting && (s.kind.ServesClients() && s.state != idle && !gone || s.state == dialing && p.triggers(s.group))
+	quiet = len(p.entered) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
+		return p.mayCommit(s) || s.state == dialing && p.triggers(s.group)
 	})
 	p.settled = p.settled || quiet
 	return quiet, nil
+}
+
+// mayCommit reports whether a backend may be at a client's work.
+func (p *Pool) mayCommit(s *slot) bool {
+	presumedGone := s.state == lingering && p.outage.cause != nil && time.Since(s.since) >= s.conn.Afterlife() // no census can tell
+	return s.kind.ServesClients() && s.state != idle && !s.resting && s.missed.IsZero() && !presumedGone
+}
+
+// endStragglers has the server end the work that a pause still waits for. Where it cannot, it closes the link.
+func (p *Pool) endStragglers(ctx context.Context) int {
+	p.mu.Lock()
+	var late []process
+	if p.paused {
+		late = slices.Clone(p.entered)
+	}
+	for _, s := range p.slots {
+		if p.paused && p.mayCommit(s) && s.conn != nil && s.state != converting && p.current(s) {
+			s.ended, s.spent = true, true // it is no sign of a purge, and serves no other client
+			late = append(late, process{backend.Login{Database: s.group.key.database, User: s.group.key.user}, s.conn})
+		}
+	}
+	if len(late) > 0 {
+		p.note(slog.LevelWarn, "ending the statements and transactions that have outlasted pause-timeout", "backends", len(late))
+	}
+	p.unlock()
+	for _, one := range late {
+		if !p.terminate(ctx, one) {
+			one.conn.Close()
+		}
+	}
+	p.askForCensus()
+	return len(late)
 }
 
 // triggers reports whether a dial may write, and so must wait for a pause. In the proxy's own database the console needs dials.
@@ -57,68 +91,6 @@ func (p *Pool) triggers(g *group) bool {
 
 // holdsDials reports whether a pause keeps g from opening even a backend for look-ups.
 func (p *Pool) holdsDials(g *group) bool { return p.paused && p.settled && p.triggers(g) }
-
-// blockersSQL lists the processes for whose locks those of $1 wait, directly or through others. A prepared
-// transaction, which any client might end, is 0.
-const blockersSQL = `WITH RECURSIVE blockers (pid) AS (
-SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.unnest($1::pg_catalog.int4[]) pid
-UNION SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM blockers) TABLE blockers`
-
-// excuseBlockers lets each resting lease start one more transaction, if work that the pause waits for needs its locks or its pin.
-func (p *Pool) excuseBlockers(ctx context.Context) {
-	var working []string
-	p.mu.Lock()
-	for _, s := range p.slots {
-		if s.state == leased && s.kind.ServesClients() && !s.resting {
-			working = append(working, s.pid())
-		}
-	}
-	for _, conn := range p.writers {
-		working = append(working, fmt.Sprint(conn.PID))
-	}
-	held := slices.ContainsFunc(p.slots, func(s *slot) bool { return s.rousing && !s.excused })
-	p.unlock()
-	if !held || len(working) == 0 {
-		return
-	}
-	rows, _ := p.QueryOwn(ctx, blockersSQL, "{"+strings.Join(working, ",")+"}") // without an answer, none is excused
-	blockers := slices.Concat(rows...)
-	p.mu.Lock()
-	defer p.unlock()
-	for _, s := range p.slots {
-		s.excused = s.rousing && (slices.Contains(blockers, s.pid()) || slices.Contains(blockers, "0") || len(p.pinning) > 0)
-	}
-	p.wakeHeld()
-}
-
-// wakeHeld has those who wait for the end of a pause look again.
-func (p *Pool) wakeHeld() {
-	if p.paused {
-		close(p.resumed)
-		p.resumed = make(chan struct{})
-	}
-}
-
-// Resume ends a pause.
-func (p *Pool) Resume() {
-	p.mu.Lock()
-	defer p.unlock()
-	if p.paused {
-		p.paused = false
-		close(p.resumed)
-	}
-	p.dispatch()
-}
-
-// Drain says that the node is stopping. Nobody can resume it then, so what a pause holds back is refused.
-func (p *Pool) Drain() {
-	p.mu.Lock()
-	defer p.unlock()
-	p.draining = true
-	p.wakeHeld()
-}
-
-var errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
 
 // outlastsPause reports whether a backend stays open while paused: the last of clients whose password may have expired,
 // and the newest of the node's own, by which other nodes count it. None does once the server is going down, since a smart
@@ -149,76 +121,15 @@ func (p *Pool) sweepPause() {
 	})
 }
 
-// Rest declares that the backend has no transaction open, and starts none before Rouse. A pause does not wait for it.
-func (l *Lease) Rest() {
-	l.pool.mu.Lock()
-	defer l.pool.unlock()
-	if l.slot != nil {
-		l.slot.resting = true
-	}
-}
-
-// Rouse ends a rest. Like Acquire, it waits for the end of a pause or a fence for at most Config.Wait.
-// After an error, which is ctx's or a *wire.Error, the lease still rests.
-func (l *Lease) Rouse(ctx context.Context) error {
-	p := l.pool
+// Resume ends a pause.
+func (p *Pool) Resume() {
 	p.mu.Lock()
 	defer p.unlock()
-	s := cmp.Or(l.slot, &slot{})
-	s.rousing = true
-	err := p.awaitResume(ctx, func() bool { return p.outage.fenced || p.paused && (!s.excused || p.settled) })
-	s.resting, s.rousing, s.excused = s.resting && err != nil, false, false
-	return err
-}
-
-// BeginWrite is Rouse for a connection that has no lease. A pause waits until end is called.
-// A write that has run already holds locks, which other work may need to end. So it is held only once the pause has taken hold.
-func (p *Pool) BeginWrite(ctx context.Context, conn *backend.Conn, hasRun bool) (end func(), err error) {
-	p.mu.Lock()
-	defer p.unlock()
-	if err := p.awaitResume(ctx, func() bool { return p.outage.fenced || p.paused && (!hasRun || p.settled) }); err != nil {
-		return nil, err
+	if p.paused {
+		p.paused = false
+		close(p.resumed)
 	}
-	if conn.Generation != p.upstream.Generation() { // it is about to be closed
-		return nil, unavailable()
-	}
-	p.writers = append(p.writers, conn)
-	return func() {
-		p.mu.Lock()
-		defer p.unlock()
-		p.writers = without(p.writers, conn)
-	}, nil
-}
-
-// awaitResume releases p.mu while it waits.
-func (p *Pool) awaitResume(ctx context.Context, held func() bool) error {
-	for deadline := time.Now().Add(p.config.Wait); !p.closed && held(); {
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case p.draining && p.paused:
-			return errDrained
-		case time.Until(deadline) <= 0:
-			p.metrics.refusals.WithLabelValues("timeout").Inc()
-			if !p.paused {
-				return unavailable()
-			}
-			return errPaused
-		}
-		resumed, longest := p.resumed, time.Until(deadline)
-		if !p.paused { // nothing signals the end of a fence
-			resumed, longest = nil, min(longest, recoveryInterval)
-		}
-		p.unlock()
-		select {
-		case <-resumed:
-		case <-ctx.Done():
-		case <-p.ctx.Done():
-		case <-time.After(longest):
-		}
-		p.mu.Lock()
-	}
-	return nil
+	p.dispatch()
 }
 
 // Paused reports whether the pool is paused.
@@ -226,4 +137,14 @@ func (p *Pool) Paused() bool {
 	p.mu.Lock()
 	defer p.unlock()
 	return p.paused
+}
+
+// Drain says that the node is stopping. Nobody can resume it then, so what a pause holds back is refused.
+func (p *Pool) Drain() {
+	p.mu.Lock()
+	defer p.unlock()
+	if p.draining = true; p.paused { // those at the gate look again
+		close(p.resumed)
+		p.resumed = make(chan struct{})
+	}
 }

@@ -4,8 +4,14 @@ import (
 	"testing"
 
 	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/internal/upstream/pool"
 	"pgcarpool/test/harness"
 )
+
+func pause(t *testing.T, p *pool.Pool) error {
+	_, err := p.Pause(t.Context())
+	return err
+}
 
 // A look-up has just opened a second backend of the node's own, which no health check has named yet.
 func TestPauseKeepsTheBackendByWhichOthersCountTheNode(t *testing.T) {
@@ -35,7 +41,7 @@ func TestPauseKeepsTheBackendByWhichOthersCountTheNode(t *testing.T) {
 		}
 	}
 
-	harness.Must(t, p.Pause(t.Context()))
+	harness.Must(t, pause(t, p))
 	harness.Eventually(t, "the node to close the rest", func() bool {
 		if count(named) == 0 {
 			t.Fatal("no backend shows the node")

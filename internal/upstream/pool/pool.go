@@ -50,8 +50,8 @@ type Pool struct {
 	judge    Judge
 	budget   budget
 	claim    claim
-	senders  int             // replication connections, which have no slots
-	writers  []*backend.Conn // those of them that a pause waits for
+	senders  int       // replication connections, which have no slots
+	entered  []process // those of them that a pause waits for
 	slots    []*slot
 	groups   map[groupKey]*group
 	queues   []*queue     // those that are not empty

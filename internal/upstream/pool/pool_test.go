@@ -41,7 +41,7 @@ func startOn(t testing.TB, pg *harness.Postgres, size int) (*pool.Pool, backend.
 	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
 	harness.Must(t, err)
 	config := pool.DefaultConfig()
-	config.MaxBackends = size
+	config.MaxBackends, config.PauseTimeout = size, 0
 	p, err := pool.New(config, upstream, prometheus.NewRegistry(), log)
 	harness.Must(t, err)
 	t.Cleanup(p.Close)
@@ -168,7 +168,7 @@ func TestPause(t *testing.T) {
 	busy := acquire(t, p, pool.Session, login, none)
 	acquire(t, p, pool.Flush, login, none).Release()
 	paused, served := make(chan error, 1), make(chan error, 1)
-	go func() { paused <- p.Pause(t.Context()) }()
+	go func() { paused <- pause(t, p) }()
 	harness.Eventually(t, "the pause", p.Paused)
 	go func() {
 		_, err := p.Acquire(t.Context(), pool.Flush, login, none)

@@ -38,8 +38,6 @@ type slot struct {
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
-	rousing bool      // its holder waits for the end of a pause
-	excused bool      // and may go on; see excuseBlockers
 	ended   bool      // its loss has been noted, or was no termination by others
 	missed  time.Time // when a census first missed its process
 }

@@ -1,7 +1,4 @@
-"""After PAUSE has returned, a function that calls `setval` on a `replication=database` connection changes the sequence, although its answer is held.
-
-Control: an ordinary connection.
-"""
+"""After PAUSE has returned, a function that calls `setval` on a `replication=database` connection does not change the sequence."""
 
 from rig import CONTROL, expect, main
 

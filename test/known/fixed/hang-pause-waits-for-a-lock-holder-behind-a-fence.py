@@ -1,7 +1,4 @@
-"""A statement waits for a client's advisory lock, and the primary is fenced read-only; the holder's unlock is held, so that statement never ends and PAUSE does not return.
-
-Control: there is no fence.
-"""
+"""PAUSE returns although a statement waits for the advisory lock of a client that a fence holds back."""
 
 import time
 
@@ -22,7 +19,7 @@ def case(site):
         until(lambda: "read-only" in node.get("/readyz")[1])
     holder.send(Query("SELECT pg_advisory_unlock(1)"))
     time.sleep(0.5)
-    paused = console.query("PAUSE", timeout=10)
+    paused = console.query("PAUSE", timeout=60)
     expect(paused.ok, f"PAUSE: {paused}; the unlock: {holder.read(timeout=1)}; the waiter: {waiter.read(timeout=1)}")
 
 

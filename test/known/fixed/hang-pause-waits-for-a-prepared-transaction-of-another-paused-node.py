@@ -1,7 +1,4 @@
-"""Every node is paused while a statement on one waits for a row of a transaction that a client of another has prepared; that COMMIT PREPARED is held, and PAUSE does not return.
-
-Control: both clients are on one node.
-"""
+"""PAUSE returns although a statement waits for a transaction that a client of another paused node has prepared."""
 
 from rig import CONTROL, Query, expect, main, until
 
@@ -20,7 +17,7 @@ def case(site):
     console.send(Query("PAUSE"))
     until(lambda: not second.ready())
     manager.send(Query("COMMIT PREPARED 'x'"))
-    paused = console.read(timeout=10)
+    paused = console.read(timeout=60)
     expect(paused.ok, f"PAUSE: {paused}")
 
 

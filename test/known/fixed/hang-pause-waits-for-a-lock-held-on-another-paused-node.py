@@ -1,7 +1,4 @@
-"""A statement waits for the advisory lock of a client whose node is paused; PAUSE on its own node does not return until that node is resumed, or the holder is killed.
-
-Control: both clients are on one node.
-"""
+"""PAUSE returns although a statement waits for the advisory lock of a client whose node is paused."""
 
 from rig import CONTROL, Query, expect, main, until
 
@@ -19,7 +16,7 @@ def case(site):
     console.send(Query("PAUSE"))
     until(lambda: not second.ready())
     holder.send(Query("SELECT pg_advisory_unlock(1)"))
-    paused = console.read(timeout=10)
+    paused = console.read(timeout=60)
     expect(paused.ok, f"PAUSE: {paused}")
 
 
