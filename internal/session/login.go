@@ -28,6 +28,7 @@ func (s *session) login(key cancel.Key) (err error) {
 	}
 	s.catalog = s.m.catalog(s.client.Login.Database)
 	s.params = profile.Params
+	s.superuser = s.param("is_superuser") == "on"
 	s.watch(profile)
 	s.setSettings(s.named)
 

@@ -46,6 +46,7 @@ func (s *session) reachOf(summary *classify.Summary) *hint.Reach {
 func (s *session) account(summary *classify.Summary) {
 	l := s.link
 	l.reach.Add(&s.reached)
+	s.noteAssigned(summary, &s.reached.State)
 	s.catalog.NoteShown(summary.Shows)
 	if s.reached.Unread {
 		l.reach.Effects |= classify.Unknown
@@ -80,7 +81,7 @@ func (s *session) path() []string {
 	state := classify.State{Schemas: []string{s.client.Login.User}}
 	for _, settings := range []backend.Settings{s.settings, s.given} {
 		for name, value := range settings.All() {
-			state.AddPathOf(name, value)
+			state.AddPathOf(name, backend.RoleName(value))
 		}
 	}
 	if l := s.link; l != nil {

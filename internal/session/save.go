@@ -161,14 +161,10 @@ func (s *session) collect(before hint.Moment) error {
 	if err != nil {
 		return err
 	}
-	settings := s.settings
 	if l.thorough {
 		err = s.probeAllSettings()
 	} else {
 		err = s.probeSettings(&r.State)
-	}
-	if s.settings != settings {
-		s.holds &^= carry.Setting // the scrub finds out anew
 	}
 	if err = cmp.Or(err, unsettled, unasked); err != nil {
 		return err

@@ -42,7 +42,7 @@ func (s *session) test() lease.Test {
 	l := s.link
 	value := func(name, otherwise string) string {
 		if value, set := s.settings.Get(name); set {
-			return value
+			return backend.RoleName(value)
 		}
 		return otherwise
 	}

@@ -34,11 +34,13 @@ type environment struct {
 	given    backend.Settings // by startup
 	named    backend.Settings // the application_name of its login, which its backends are given later
 	settings backend.Settings // what its backends are given, as of the last transaction's end
-	unreset  backend.Settings // a value of settings that RESET ALL is known to leave as it is
+	valued   backend.Settings // settings, less those that are Unset
+	assigned backend.Settings // the custom ones that have values of their own, by the statements so far
 	params   []backend.Param  // what the client has been told; shared, so copied to be changed
 
 	dialect          sqltext.Dialect
 	asciiSafe        bool             // no byte of a multibyte character looks like ASCII
+	superuser        bool             // at its login
 	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
@@ -112,7 +114,6 @@ func (s *session) reportReload(behindRow bool) {
 
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *pool.Profile) {
-	e.unreset = backend.Settings{}
 	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
 }
 
@@ -127,7 +128,12 @@ func (s *session) readDefaults() error {
 
 // setSettings replaces the settings and all that follows from them and from the reported parameters.
 func (s *session) setSettings(settings backend.Settings) {
-	s.settings = settings
+	s.settings, s.valued = settings, settings
+	for name, value := range settings.All() {
+		if value == backend.Unset {
+			s.valued = s.valued.Without(name)
+		}
+	}
 	encoding, name := s.param("client_encoding"), s.param(applicationName)
 	s.dialect = sqltext.DialectOf(s.param)
 	s.asciiSafe = !sqltext.HidesASCII(encoding)
@@ -144,10 +150,31 @@ func (s *session) setSettings(settings backend.Settings) {
 	s.merger.SetSession(s.fullLogin(), backend.AsReported(settings, s.params), s.dialect)
 }
 
+// roleSQL takes a setting that names a role, and the function that gives the present name of that role. The server
+// remembers the role itself, so the row has its OID too.
+const roleSQL = `SELECT '%[1]s', CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('%[1]s'), 'none') THEN 'none' ELSE %[2]s::pg_catalog.text END,
+pg_catalog.quote_ident(%[2]s)::pg_catalog.regrole::pg_catalog.oid;`
+
+var roleFunctions = map[string]string{roleSetting: "CURRENT_USER", userSetting: "SESSION_USER"}
+
+// A row of settingsByName has a name, a value, and for a role its OID. One of listedSettings goes on with these.
+const (
+	columnSource = 2 + iota
+	columnReset
+	columnType
+	columnContext
+)
+
+func isListed(row []string) bool { return len(row) > columnContext }
+
 // settingsByName returns queries for the name and value of each of the settings that exists. One with a FROM takes four times as long to plan.
 func settingsByName(names []string) string {
 	var sql []byte
 	for _, name := range names {
+		if function, ok := roleFunctions[name]; ok {
+			sql = fmt.Appendf(sql, roleSQL, name, function)
+			continue
+		}
 		sql = fmt.Appendf(sql, "SELECT %s, pg_catalog.current_setting(%[1]s, true) WHERE pg_catalog.current_setting(%[1]s, true) IS NOT NULL;", sqltext.QuoteLiteral(name))
 	}
 	return string(sql)
@@ -165,7 +192,7 @@ func textArray(texts []string) string {
 // It has the named ones too, if the role may see them.
 func listedSettings(named []string) string {
 	return `SET LOCAL statement_timeout = 0;
-SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val, vartype FROM pg_catalog.pg_show_all_settings()
+SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val, vartype, context FROM pg_catalog.pg_show_all_settings()
 WHERE source = 'session' OR name LIKE '%.%' OR pg_catalog.lower(name) = ANY (` + textArray(append(watchedSettings(), named...)) + `)`
 }
 
@@ -179,7 +206,7 @@ func (s *session) probeSettings(f *classify.State) error {
 	}
 	// Listing costs a millisecond, but only the list tells a setting that was made from one left at its
 	// default. That matters where the role could not make it again.
-	listing := f.Effects.Has(classify.AnySetting|classify.Precise) || s.link.failed && len(names) > 0 ||
+	listing := f.Effects.Has(classify.AnySetting|classify.Precise) || (s.link.failed || s.holds&carry.Setting != 0) && len(names) > 0 ||
 		slices.ContainsFunc(names, func(name string) bool { return !isHarmless(name) })
 	if !listing && len(names) == 0 {
 		return nil
@@ -201,57 +228,61 @@ func (s *session) probeSettings(f *classify.State) error {
 	for _, row := range rows {
 		next = s.applySetting(next, row, f)
 	}
-	next = s.withoutConfigured(next, f)
+	if next, err = s.withUnset(next, names, listing); err != nil {
+		return err
+	}
 	_, hasUser := next.Get(userSetting) // which unsets the role
-	if role, _ := next.Get(roleSetting); role == s.link.defaultRole && !hasUser {
+	if role, _ := next.Get(roleSetting); backend.RoleName(role) == s.link.defaultRole && !hasUser {
 		next = next.Without(roleSetting)
 	}
 	s.link.conn.Adopt(next)
 	if next != s.settings {
 		s.setSettings(next)
 	}
-	if slices.Contains(f.Defaults, classify.Default{}) {
-		s.noteUnreset()
-	}
+	s.assigned = s.valued
 	return nil
 }
 
-// withoutConfigured drops the custom settings that the client can only have set locally, and that have a value from the
-// server's configuration. Every backend has those, and as the client's own they would outrank the next reload.
-// An empty one stays, since it may be all that keeps the name from reading as NULL. So does one that may have been
-// reset, since nothing tells whether the RESET has run.
-func (s *session) withoutConfigured(settings backend.Settings, f *classify.State) backend.Settings {
-	if r := &s.link.reach; r.Effects.Has(classify.AnySetting) || r.Unreadable() {
-		return settings
+// noteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
+func (s *session) noteAssigned(summary *classify.Summary, f *classify.State) {
+	if summary.Has(classify.Rollback, classify.RollbackTo) && (summary.Count == 1 || !summary.Has(classify.Commit)) {
+		s.assigned = s.valued
+		return
 	}
+	resets := func(name string) bool {
+		return slices.ContainsFunc(f.Defaults, func(d classify.Default) bool { return d.Covers(name) && !d.Local })
+	}
+	for name := range s.assigned.All() {
+		if resets(name) {
+			s.assigned = s.assigned.Without(name)
+		}
+	}
+	for _, name := range f.Settings {
+		if onlyResets := summary.Count == 1 && !summary.Runs && resets(name); backend.IsCustom(name) && !onlyResets {
+			s.assigned = s.assigned.With(name, "")
+		}
+	}
+}
+
+// withUnset marks the custom settings that have just been read, and whose values are not the client's own. As its own
+// they would outrank the next reload. The server does not give their source, so the statements and the value must tell.
+func (s *session) withUnset(settings backend.Settings, read []string, all bool) (backend.Settings, error) {
 	var names []string
-	for _, name := range f.Locals {
-		if value, _ := settings.Get(name); value != "" && !s.knows(name) && !s.link.conn.StartedWith(name) && !slices.Contains(f.Settings, name) {
+	if s.link.failed {
+		s.assigned = s.valued
+	}
+	for name := range settings.All() {
+		if _, own := s.assigned.Get(name); backend.IsCustom(name) && (all || slices.Contains(read, name)) && !own {
 			names = append(names, name)
 		}
 	}
-	configured, _ := s.unlistedWhere(names, "pg_catalog.texteq(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))") // or they stay
-	for _, name := range configured {
-		settings = settings.Without(name)
-	}
-	return settings
-}
-
-// noteUnreset follows a RESET ALL. No reset removes a custom setting, but if the client has no others, and each has its
-// default, the next one needs no backend. Pools send it within the call that has just stored a row.
-func (s *session) noteUnreset() {
-	var tests []string
-	for name, value := range s.settings.All() {
-		if named, ok := s.named.Get(name); ok && named == value {
-			continue
-		} else if !backend.IsCustom(name) {
-			return
+	unset, err := s.unlistedWhere(names, "pg_catalog.texteq(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))")
+	for _, name := range unset {
+		if settings = settings.With(name, backend.Unset); s.link.conn.StartedWith(name) {
+			settings = settings.Without(name)
 		}
-		tests = append(tests, "pg_catalog.texteq(pg_catalog.set_config("+sqltext.QuoteLiteral(name)+", NULL, true), "+sqltext.QuoteLiteral(value)+")")
 	}
-	if len(tests) > 0 && s.settings != s.unreset && s.settings == s.named.Overlay(s.settings) && holds(s.ask, strings.Join(tests, " AND ")) {
-		s.unreset = s.settings
-	}
+	return settings, err
 }
 
 // listSettings returns the rows of all settings that can be listed, and of the custom ones that the client has or has
@@ -292,7 +323,7 @@ func (s *session) listSettings(named []string, f *classify.State) ([][]string, e
 	}
 
 	rounded := slices.ContainsFunc(rows, func(row []string) bool {
-		return len(row) > 2 && row[2] == "session" && row[4] == "real" &&
+		return isListed(row) && row[columnSource] == "session" && row[columnType] == "real" &&
 			(f.Effects.Has(classify.Precise) && slices.Contains(named, row[0]) || classify.Digits([]byte(row[1])) == classify.PrintedDigits)
 	})
 	var hidden [][]string
@@ -302,7 +333,26 @@ func (s *session) listSettings(named []string, f *classify.State) ([][]string, e
 	if rounded || len(hidden) > 0 {
 		s.holds |= carry.Opaque
 	}
+	kept := s.holds&carry.Setting != 0
+	if s.holds &^= carry.Setting; slices.ContainsFunc(rows, s.mayBeRefused) && (kept || s.takeSparePin()) {
+		s.holds |= carry.Setting
+	}
 	return rows, err
+}
+
+// mayBeRefused reports whether a row is of a setting that needs a right which may be revoked, or an object which may be
+// dropped. A session that has it then goes on, but no other could be given it.
+func (s *session) mayBeRefused(row []string) bool {
+	if !isListed(row) || row[columnSource] != "session" {
+		return false
+	}
+	switch value := row[1]; row[0] {
+	case "default_text_search_config":
+		return !strings.HasPrefix(value, "pg_catalog.")
+	case "default_tablespace", "temp_tablespaces", "default_table_access_method":
+		return !slices.Contains([]string{"", `""`, "pg_default", "heap"}, value)
+	}
+	return row[columnContext] != "user" && !s.superuser
 }
 
 // probeAllSettings reads every setting that the server lists, and the custom ones whose names can be guessed.
@@ -323,7 +373,7 @@ func (s *session) probeAllSettings() error {
 	if err != nil {
 		return err
 	}
-	state.Settings = append(state.Settings, made...)
+	state.Locals = append(state.Locals, made...)
 	if err := s.probeSettings(&state); err != nil {
 		return err
 	}
@@ -380,15 +430,15 @@ func isHarmless(name string) bool {
 // applySetting applies a row of settingsByName or of listedSettings, after statements that have done f.
 func (s *session) applySetting(settings backend.Settings, row []string, f *classify.State) backend.Settings {
 	name, value := row[0], row[1]
-	switch listed := len(row) > 2; {
+	switch listed := isListed(row); {
 	case classify.PerTransaction(name):
 		return settings
 	case listed && name == statementTimeout: // the listing has overwritten its source
-		if reset, _ := backend.ParseDuration(row[3] + "ms"); reset != s.statementTimeout || s.hasSet(name, f) {
+		if reset, _ := backend.ParseDuration(row[columnReset] + "ms"); reset != s.statementTimeout || s.hasSet(name, f) {
 			return settings
 		}
 		return settings.Without(name)
-	case listed && row[2] != "session":
+	case listed && row[columnSource] != "session":
 		return settings.Without(name)
 	}
 	given, isGiven := s.given.Get(name)
@@ -405,6 +455,8 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *class
 	}
 	if isDefault {
 		return settings.Without(name)
+	} else if roleFunctions[name] != "" && value != "none" {
+		value = backend.RoleValue(row[2], value)
 	}
 	return settings.With(name, value)
 }
@@ -412,9 +464,10 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *class
 // hasSet reports whether the client has made a setting, earlier or by f, and f has not reset it. A value cannot
 // tell that: one that equals the default still outranks the next reload.
 func (s *session) hasSet(name string, f *classify.State) bool {
-	_, earlier := s.settings.Get(name)
+	_, earlier := s.valued.Get(name)
 	resets := func(d classify.Default) bool { return d.Covers(name) && !d.Local }
-	return (earlier || !s.link.failed && slices.Contains(f.Settings, name)) && !slices.ContainsFunc(f.Defaults, resets)
+	surely := !s.link.failed && slices.Contains(f.Settings, name)
+	return (earlier || surely) && !slices.ContainsFunc(f.Defaults, resets)
 }
 
 // leftBy returns the client's settings less those that a request's first statement resets, if it does nothing else.
@@ -435,8 +488,7 @@ func (s *session) leftBy(n need) backend.Settings {
 
 // isPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (s *session) isPristine(discards bool) bool {
-	unreset := s.unreset != (backend.Settings{}) && s.settings == s.unreset && !s.watched.Stale()
-	return s.settings == s.named || unreset || !discards && s.settings.Without(roleSetting).Without(userSetting) == s.named
+	return s.valued == s.named || !discards && s.valued.Without(roleSetting).Without(userSetting) == s.named
 }
 
 // A backend has not logged in with the client's application_name, so a RESET of that one setting must be completed.

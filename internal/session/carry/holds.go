@@ -19,7 +19,7 @@ const (
 	Prepared
 	Opaque  // lasts until DISCARD ALL
 	Unread  // a probe failed
-	Setting // the login cannot make one of its settings again; lasts until they change
+	Setting // another backend might refuse one of its settings; lasts until they change
 	Frozen  // a prepared statement has the time of its Parse
 )
 
@@ -27,7 +27,7 @@ func (h Holds) String() string {
 	var reasons []string
 	for i, reason := range [...]string{
 		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
-		"state that cannot be read back", "a failed probe", "a setting that its login may not make", "a time fixed by a prepared statement",
+		"state that cannot be read back", "a failed probe", "a setting that another backend might refuse", "a time fixed by a prepared statement",
 	} {
 		if h&(1<<i) != 0 {
 			reasons = append(reasons, reason)

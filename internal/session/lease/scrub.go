@@ -75,7 +75,8 @@ func (l *Lease) Scrub(test *Test, settings backend.Settings, to Sender) {
 	}
 	for name, value := range settings.InOrder() {
 		l.giving++
-		send("SELECT WHERE pg_catalog.set_config($1, $2, false) IS NULL", name, value)
+		sql, args := backend.Assignment(name, value)
+		send(sql, args...)
 	}
 }
 
@@ -106,7 +107,7 @@ THEN pg_catalog.int4eq(0, pg_catalog.strpos($7, pg_catalog.format('<%s=%s>', pg_
 
 func (t *Test) send(seed string, send func(string, ...string)) {
 	for name, value := range t.Given.Overlay(t.Made).All() {
-		if backend.IsCustom(name) {
+		if backend.IsCustom(name) && value != backend.Unset {
 			send(customSQL, name, value)
 		}
 	}

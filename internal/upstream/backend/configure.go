@@ -96,9 +96,17 @@ func (c *Conn) configuring(want Settings) []byte {
 	run("SET SESSION AUTHORIZATION DEFAULT")
 	run("RESET ROLE")
 	run("RESET ALL")
-	dst = wire.AppendParse(dst, "", "SELECT pg_catalog.set_config($1, $2, false)", nil)
+	parsed := ""
 	for name, value := range want.Overlay(c.fixed).InOrder() {
-		dst = appendRun(dst, []byte(name), append([]byte{}, value...))
+		sql, args := Assignment(name, value)
+		if sql != parsed {
+			dst, parsed = wire.AppendParse(dst, "", sql, nil), sql
+		}
+		values := make([][]byte, len(args))
+		for i, arg := range args {
+			values[i] = []byte(arg)
+		}
+		dst = appendRun(dst, values...)
 	}
 	return wire.AppendSync(dst)
 }

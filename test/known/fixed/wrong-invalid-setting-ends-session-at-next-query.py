@@ -1,7 +1,4 @@
-"""A client's `default_text_search_config` names a configuration that is then dropped, and its next query ends the session, where a direct client goes on.
-
-Control: the configuration is not dropped.
-"""
+"""A client goes on after the text search configuration that it has made its default is dropped."""
 
 import time
 

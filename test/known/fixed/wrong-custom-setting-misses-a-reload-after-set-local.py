@@ -1,7 +1,4 @@
-"""A custom setting has its value from the server's configuration; a client that has once given it a `SET` and a `RESET` keeps the old value after a reload, and its rows store that.
-
-So it is after RESET ALL, DISCARD ALL or a SET that is rolled back. Control: the client has never set it.
-"""
+"""A custom setting that a client has only set locally follows a reload of the configuration, also in its merged rows."""
 
 import time
 
@@ -9,11 +6,11 @@ from rig import CONTROL, main, same
 
 
 def case(site):
-    server = site.postgres(**{"app.release": "old"})
+    server = site.postgres(**{"app.release": ""})
     server.sql("CREATE TABLE history (n int, release text DEFAULT current_setting('app.release'))")
     clients = [target.wire() for target in (server, site.proxy(server))]
     for client in clients:
-        for query in ("SELECT 2",) if CONTROL else ("SET app.release = 'trial'", "RESET app.release"):
+        for query in ("BEGIN", "SELECT 2" if CONTROL else "SET LOCAL app.release = 'trial'", "COMMIT"):
             client.must(query)
     server.configure(**{"app.release": "new"})
     server.sql("SELECT pg_reload_conf()")
