@@ -23,6 +23,7 @@ import (
 //
 //	== NAME        starts a case
 //	since 18       only on this version and later ones
+//	until 18       only on this version and earlier ones
 //	schema SQL     sets the database up; roles "writer" and "other" exist
 //	table COLUMNS  short for a table t of these columns, after an identity key "id"
 //	serial         the server gets one CPU, so that no two transactions start in the same microsecond
@@ -52,6 +53,7 @@ import (
 type testCase struct {
 	name    string
 	since   int
+	until   int
 	schema  []string
 	serial  bool
 	change  string
@@ -104,7 +106,7 @@ func casesIn(t *testing.T, folder string) []testCase {
 func eachOfCases(t *testing.T, cases []testCase, test func(*testing.T, *harness.Postgres, testCase)) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		for _, c := range cases {
-			if c.since <= pg.Install.Major {
+			if major := pg.Install.Major; c.since <= major && (c.until == 0 || major <= c.until) {
 				t.Run(c.name, func(t *testing.T) {
 					t.Parallel()
 					test(t, pg, c)
@@ -140,6 +142,8 @@ func parseCase(body string) (c testCase, err error) {
 		case "", "--":
 		case "since":
 			c.since, err = strconv.Atoi(text)
+		case "until":
+			c.until, err = strconv.Atoi(text)
 		case "schema":
 			c.schema = append(c.schema, text)
 		case "table":

@@ -27,10 +27,14 @@ var (
 	freshFunctions       = regexp.MustCompile(`^(nextval|clock_timestamp|random|random_normal|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4))$`)
 	// These may send a notice, which in a batch has no owner.
 	noisyFunctions = regexp.MustCompile(`to_tsquery$|^ts_(headline|rewrite)$`)
-	// Functions that are not immutable only because a setting or a type's output affects them.
-	settingFunctions = regexp.MustCompile(`^(time|date|interval|json|enum_|cash_|convert|quote_|concat|array_to_|row_to_json|` +
-		`to_(char|date|timestamp|number|json|tsvector)|(extract|make_timestamptz|overlaps|format|textanycat|anytextcat|` +
-		`length|money|numeric|(current|session)_user|current_(database|schema|setting))$)`)
+	// Built-in functions that are not immutable only because a setting or a type's output affects them. None reads a
+	// value from text as a type's input does, which could take the word "now" or run a domain's checks.
+	settingFunctions = regexp.MustCompile(`^(` +
+		`(date|timestamp|timestamptz)_(eq|ne|lt|le|gt|ge|cmp)_(date|timestamp|timestamptz)|timestamptz_(pl|mi)_interval|interval_pl_timestamptz|` +
+		`date|time|timetz|timestamp|timestamptz|timezone|date_(add|subtract|part|trunc)|extract|make_timestamptz|overlaps|` +
+		`to_(char|date|timestamp|number|jsonb?|tsvector)|jsonb?_(build_array|build_object|to_tsvector)|(array|row)_to_json|` +
+		`jsonb_path_(exists|match|query_array|query_first)_tz|array_to_string|concat|concat_ws|format|textanycat|anytextcat|quote_(literal|nullable)|` +
+		`convert|convert_(from|to)|length|money|numeric|enum_(first|last|range)|(current|session)_user|current_(database|schema|setting))$`)
 )
 
 // Effect classifies f.
@@ -46,8 +50,24 @@ func (f Function) Effect() Effect {
 		return Transaction
 	case freshFunctions.MatchString(f.Name):
 		return Fresh
-	case f.Volatility == Immutable, f.Volatility == Stable && settingFunctions.MatchString(f.Name):
+	case f.Volatility == Immutable, f.Volatility == Stable && f.BuiltIn && settingFunctions.MatchString(f.Name):
 		return Pure
 	}
 	return Unsafe
+}
+
+// Zoneless reports whether f is known to give the same in every TimeZone.
+func (f Function) Zoneless() bool {
+	switch f.Effect() {
+	case Pure:
+		return f.Volatility == Immutable && !f.Timed || f.Name == "current_setting"
+	case Clock:
+		return true
+	case Fresh:
+		return f.Name != "uuidv7" || f.Arguments == 0 // it adds an interval to the time, and a day's length depends on the zone
+	case Transaction:
+		return f.Name != "age"
+	default:
+		return false
+	}
 }

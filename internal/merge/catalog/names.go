@@ -4,6 +4,7 @@ import (
 	_ "embed" // for the queries
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"pgcarpool/internal/pg/sqltext"
 )
@@ -82,12 +83,13 @@ type Function struct {
 	// Asked is the name or decimal OID that led to it. It is empty for one
 	// behind a user's operator or cast.
 	Asked      string
+	Stored     bool // a stored expression calls it, so Asked is its OID
 	Name       string
 	Volatility string // pg_proc.provolatile
 	Arguments  int
 	Scalar     bool
 	BuiltIn    bool
-	Native     bool     // built in, or written in C
+	Native     bool     // built in, or written in C with only constants as its default arguments
 	Types      []uint32 // of its result and arguments
 
 	// Of a user's IMMUTABLE function that a stored expression calls:
@@ -125,5 +127,12 @@ func resolve(query Query, ask *Ask) (*Names, error) {
 		return nil, fmt.Errorf("resolving names: %w", err)
 	}
 	names := &Names{}
-	return names, decode(text, names)
+	err = decode(text, names)
+	for i := range names.Functions {
+		// IMMUTABLE is only a promise here too: LANGUAGE internal can give timestamptz_date a new name.
+		if f := &names.Functions[i]; f.Native && !f.BuiltIn && f.Volatility == Immutable && f.Stored {
+			f.Timed = slices.ContainsFunc(f.Types, func(oid uint32) bool { return oid < FirstUserOID && !slices.Contains(timeless, oid) })
+		}
+	}
+	return names, err
 }

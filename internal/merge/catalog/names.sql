@@ -37,6 +37,10 @@ WITH RECURSIVE ask AS (
     -- What one call or operator hands to the next can be of any built-in type.
     OR castcontext = 'i' AND castsource < 16384 AND casttarget < 16384 AND (functions IS NOT NULL OR operators IS NOT NULL))
   UNION ALL
+  -- A range compares its bounds.
+  SELECT '', amproc FROM pg_catalog.pg_amproc WHERE amprocnum = 1 AND amproc::oid >= 16384 AND amprocfamily = ANY (ARRAY(
+    SELECT (SELECT opcfamily FROM pg_catalog.pg_opclass WHERE oid = rngsubopc) FROM pg_catalog.pg_range WHERE rngtypid = ANY (ARRAY(SELECT oid FROM types))))
+  UNION ALL
   SELECT m[1], m[1]::oid FROM pg_catalog.pg_constraint, pg_catalog.regexp_matches(conbin::text, ':(?:op)?funcid ([1-9][0-9]*)', 'g') m
   WHERE contypid = ANY (ARRAY(SELECT oid FROM types WHERE oid <> 0))
 )
@@ -64,14 +68,15 @@ SELECT pg_catalog.json_build_object(
     FROM pg_catalog.pg_type t WHERE t.oid = ANY (ARRAY(SELECT oid FROM types))),
   'functions', ARRAY(
     SELECT pg_catalog.json_build_object(
-      'asked', asked, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
+      'asked', asked, 'stored', asked = p.oid::text, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
       'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
       -- Only of those that a stored expression calls. Printing a body that names a table would wait for its lock.
       'body', CASE WHEN p.oid >= 16384 AND asked = p.oid::text AND provolatile = 'i' AND proconfig IS NULL AND pronargdefaults = 0
                     AND (SELECT lanname IN ('sql', 'plpgsql') FROM pg_catalog.pg_language WHERE oid = prolang) THEN
         CASE WHEN prosqlbody IS NULL THEN prosrc
              WHEN prosqlbody::text NOT LIKE '%{RANGETBLENTRY %' THEN pg_catalog.pg_get_function_sqlbody(p.oid) END END,
-      'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang))
+      'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
+        AND coalesce(proargdefaults::text !~ '[{](?!CONST )', true))
     -- OFFSET keeps the planner from hashing every function there is.
     FROM calls, LATERAL (SELECT * FROM pg_catalog.pg_proc WHERE oid = calls.oid OFFSET 0) p),
   'sequences', (

@@ -35,7 +35,7 @@ var tableSQL = expand(tableTemplate)
 // expand fills in the parts that several queries share.
 var expand = strings.NewReplacer(
 	"{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
-	"{{decodable}}", decodableSQL,
+	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL,
 ).Replace
 
 // decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:
@@ -73,7 +73,7 @@ type Table struct {
 	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold
 	ColumnGrants   bool     // some role has rights on single columns
 	Members        []uint32 // the table and its partitions
-	Related        []uint32 // its sequences, and the parents of its foreign keys
+	Related        []uint32 // its sequences, the tables that it is a partition of, and the parents of its foreign keys
 	PolicyRoles    []Role   // that its policies name, if they apply
 	Casts          string   // see SameCasts
 
@@ -160,6 +160,7 @@ func ReadTable(query Query, name sqltext.Name) (*Table, error) {
 	}
 	var read struct {
 		Table
+		Major     int
 		Timescale bool // the extension is installed
 	}
 	if err := decode(text, &read); err != nil {
@@ -167,6 +168,7 @@ func ReadTable(query Query, name sqltext.Name) (*Table, error) {
 	}
 	t := &read.Table
 	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
+	vetMajor(read.Major, t)
 	if read.Timescale {
 		return t, vetHypertable(query, t)
 	}

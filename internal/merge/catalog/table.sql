@@ -27,6 +27,15 @@ WITH RECURSIVE target AS (
   FROM levels WHERE oids <> '{}'
 ), members AS (
   SELECT ARRAY(SELECT pg_catalog.unnest(oids) FROM levels WHERE top = (SELECT oid FROM target) ORDER BY 1) AS oids
+), lineage(oid) AS (
+  -- A row must also fit the partition keys above the table.
+  SELECT oid FROM target WHERE relispartition
+  UNION ALL
+  SELECT (SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = lineage.oid) FROM lineage
+  WHERE (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = lineage.oid)
+), partition_keys AS (
+  SELECT partexprs, partclass FROM pg_catalog.pg_partitioned_table
+  WHERE partrelid = ANY ((SELECT oids FROM members) || ARRAY(SELECT oid FROM lineage))
 ), columns AS (
   SELECT attrelid, attname, attnum, atttypid, atttypmod, attcollation, attnotnull, attidentity, attgenerated, attacl,
     (SELECT adbin FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
@@ -44,7 +53,7 @@ WITH RECURSIVE target AS (
   FROM pg_catalog.pg_attribute a WHERE attrelid = (SELECT oid FROM target) AND attnum > 0 AND NOT attisdropped
 ), constraints AS (
   SELECT conname, contype, conrelid, confrelid, conindid, conexclop || conpfeqop AS operators, conparentid, coninhcount, condeferrable, condeferred, conbin,
-         conrelid = (SELECT oid FROM target) AS own
+         oid, conrelid = (SELECT oid FROM target) AS own
   FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM members)::oid[]) AND contype <> 'n'
 ), indexes AS (
   -- Without the copies that an index has in each partition.
@@ -62,6 +71,7 @@ WITH RECURSIVE target AS (
 ), related AS (
   SELECT ARRAY(
     SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid = ANY (ARRAY(SELECT pg_catalog.unnest(draws) FROM columns))
+    UNION SELECT oid FROM lineage WHERE oid <> (SELECT oid FROM target)
     UNION SELECT confrelid FROM own_constraints WHERE contype = 'f' ORDER BY 1) AS oids
 ), expressions(place, attnum, tree, text) AS (
   -- Those with an attnum run only when that column takes its default. Printing with a relation waits for its lock.
@@ -85,8 +95,7 @@ WITH RECURSIVE target AS (
   SELECT 'index ' || indexrelid::regclass::text, NULL, pg_catalog.concat(indexprs::text, indpred::text), ''
   FROM indexes WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
   UNION ALL
-  SELECT DISTINCT 'the partition key', NULL::int2, partexprs::text, '' FROM pg_catalog.pg_partitioned_table
-  WHERE partrelid = ANY ((SELECT oids FROM members)::oid[]) AND partexprs IS NOT NULL
+  SELECT DISTINCT 'the partition key', NULL::int2, partexprs::text, '' FROM partition_keys WHERE partexprs IS NOT NULL
   UNION ALL
   SELECT 'policy ' || polname, NULL, pg_catalog.concat(polqual::text, polwithcheck::text),
          pg_catalog.concat(pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
@@ -111,6 +120,11 @@ WITH RECURSIVE target AS (
   SELECT 'foreign key ' || conname || ' has a PERIOD and points back at the table', false FROM own_constraints
   WHERE period AND coalesce(pg_catalog.pg_partition_root(confrelid)::oid, confrelid) = (SELECT root FROM target)
   UNION ALL
+  -- The keys that foreignKeys leaves out must not compare a local time with an absolute one.
+  SELECT 'foreign key ' || pg_catalog.min(conname::text) || ' compares times of different types', false FROM constraints
+  WHERE contype = 'f' AND (NOT own AND conparentid = 0 OR oid = ANY (ARRAY(SELECT oid FROM own_constraints WHERE period))) AND EXISTS (
+    SELECT FROM pg_catalog.pg_operator o WHERE o.oid = ANY (operators) AND (SELECT provolatile <> 'i' FROM pg_catalog.pg_proc WHERE oid = oprcode))
+  UNION ALL
   -- No expression shows what an operator class or a constraint's operators call.
   SELECT 'a key compares values with function ' || pg_catalog.min(proname::text), false FROM pg_catalog.pg_proc
   WHERE oid = ANY (ARRAY(
@@ -118,8 +132,11 @@ WITH RECURSIVE target AS (
       UNION ALL
       SELECT amproc::oid FROM pg_catalog.pg_amproc WHERE amprocfamily = ANY (ARRAY(
         SELECT opcfamily FROM pg_catalog.pg_opclass
-        WHERE oid = ANY (ARRAY(SELECT c FROM indexes, pg_catalog.unnest(indclass) c WHERE c >= 16384))))))
+        WHERE oid = ANY (ARRAY(
+          SELECT c FROM (SELECT indclass FROM indexes UNION ALL SELECT partclass FROM partition_keys) k, pg_catalog.unnest(indclass) c WHERE c >= 16384))))))
     AND oid >= 16384 AND NOT (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
+  UNION ALL
+  {{unknown columns}}
   UNION ALL
   VALUES (CASE WHEN pg_catalog.current_setting('default_transaction_isolation') = 'serializable' THEN 'transactions are SERIALIZABLE' END, false),
          (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END, false),
@@ -142,6 +159,7 @@ WITH RECURSIVE target AS (
 )
 SELECT pg_catalog.json_build_object(
   'oid', t.oid::int8,
+  'major', pg_catalog.current_setting('server_version_num')::int / 10000,
   'name', t.relname,
   'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = t.relnamespace),
   'version', (SELECT {{version of r}} FROM (SELECT t.oid || (SELECT oids FROM members) || (SELECT oids FROM related) AS r OFFSET 0) relations),

@@ -38,6 +38,8 @@ var obstacleHints = [][2]string{
 	{" is deferred", "Make the foreign key INITIALLY IMMEDIATE, or use a plain insert or DO NOTHING."},
 	{" points back at the table", "Declare a plain foreign key on the whole table, or drop it."},
 	{" compares values with ", "Use an index on an expression, with built-in operators."},
+	{" compares times of ", "Give the key's columns the types of those that they point to."},
+	{" pgcarpool does not know", "Upgrade pgcarpool."},
 	{" hypertable", "Use PostgreSQL's own partitioning for this table."},
 	{" are SERIALIZABLE", "Set default_transaction_isolation to a lower level for the clients that insert."},
 	{"array_nulls", "Turn it on."},

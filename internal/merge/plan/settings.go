@@ -38,7 +38,8 @@ var comparisons = []string{"=", "<>", "<", ">", "<=", ">="}
 func (b *builder) zoned(e sqltext.Expr, target *column) bool {
 	var types []uint32
 	for _, f := range e.Funcs {
-		if !b.hasEffect(catalog.Clock, f.Name) && !b.hasEffect(catalog.Fresh, f.Name) {
+		shifted := f.Name == "uuidv7" && len(e.Params) > 0 // see Function.Zoneless
+		if shifted || !b.hasEffect(catalog.Clock, f.Name) && !b.hasEffect(catalog.Fresh, f.Name) {
 			return true
 		}
 	}
@@ -81,8 +82,7 @@ func (b *builder) zoned(e sqltext.Expr, target *column) bool {
 // storedZoned is zoned for an expression of the table.
 func (b *builder) storedZoned(e *catalog.Expression) bool {
 	for _, f := range b.Names.Functions {
-		settled := f.Volatility == catalog.Immutable && !f.Timed || f.Effect() > catalog.Pure || f.Name == "current_setting"
-		if oid, _ := strconv.ParseUint(f.Asked, 10, 32); !settled && slices.Contains(e.Calls, uint32(oid)) {
+		if oid, _ := strconv.ParseUint(f.Asked, 10, 32); !f.Zoneless() && slices.Contains(e.Calls, uint32(oid)) {
 			return true
 		}
 	}

@@ -134,6 +134,8 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 		return refuse("Compare the columns one by one.", "%s compares rows with an operator that is not built in", e.Place)
 	case e.Subquery:
 		return refuse("A subquery would not see the batch's earlier rows. Remove it.", "%s has a subquery", e.Place)
+	case e.Unknown != "":
+		return refuse("Write it with functions, operators, casts and CASE.", "%s has syntax that pgcarpool does not know: %s", e.Place, e.Unknown)
 	case b.calls(e, "current_setting") != len(customSetting.FindAllString(e.Text, -1)):
 		return refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
 	case draws != sequences || draws > 1 || draws > 0 && e.Lazy:

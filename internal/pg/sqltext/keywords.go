@@ -2,7 +2,7 @@ package sqltext
 
 import "strings"
 
-// wordClass says where a word may be used without quotes. The lists cover PostgreSQL 15 to 18; where
+// wordClass says where a word may be used without quotes. The lists cover PostgreSQL 15 to 19; where
 // versions differ, the stricter class is used.
 type wordClass uint8
 
@@ -17,7 +17,7 @@ const (
 var wordClasses = func() map[string]wordClass {
 	table := map[string]wordClass{}
 	for class, words := range map[wordClass]string{
-		notLabel: `day filter hour minute month over second varying within without year escape operator`,
+		notLabel: `day filter hour minute month over second varying within without year escape operator ignore respect`,
 		columnOnly: `between bigint bit boolean char character coalesce dec decimal exists extract float greatest
 			grouping inout int integer interval json json_array json_arrayagg json_exists json_object
 			json_objectagg json_query json_scalar json_serialize json_table json_value least merge_action
