@@ -51,7 +51,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planne
 		Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts,
 		ISODates:  strings.HasPrefix(b.Param("DateStyle"), "ISO"),
 		Shares:    isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
-		SharesLSN: e.config.ShareLSN,
+		SharesLSN: e.config.ShareLSN, QuietExtensions: e.config.QuietExtensions,
 	}, f, s.pathless)
 	if b.Lost() || isLockTimeout(err) {
 		return nil, err

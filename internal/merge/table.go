@@ -33,6 +33,8 @@ func (t *table) record(err error, now time.Duration) {
 		if t.stale.Store(true); !t.lent {
 			t.Retire()
 		}
+	case errors.Is(err, flush.ErrUnplaced): // only the rows that are in flight run alone
+		t.nearEndTill.store(now)
 	case errors.Is(err, flush.ErrNearEnd):
 		t.nearEndTill.store(now + nearEndLasts)
 	}

@@ -12,4 +12,4 @@ Case: `wrong-merged-insert-loses-text-search-notice`. Found by a model in an ear
 
 **Test.** "a word that is made too long to index draws a notice" in test/merging/testdata/cases/refusals.txt.
 
-The notices of extensions are [still lost](extensions-notice-was-lost.md).
+The notices of extensions have [their own entry](extensions-notice-was-lost.md).

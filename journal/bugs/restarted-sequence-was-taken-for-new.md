@@ -10,8 +10,12 @@ Case: `wrong-restarted-sequence-loses-its-last-values`. Found by a model that re
 
 **Cost.** One query in a sequence's first flush, and a longer expression in each. Not measured.
 
-**Test.** `TestLastValuesOfARestartedSequenceAreNotWasted` in test/merging, whose `setval` part was seen to fail without the fix. `TestUnusedSequenceThatItsRoleMayNotQueryMerges` guards the other roles.
+**Second fix.** That query needs `SELECT` on the sequence, which an insert does not, and for other roles the sequence was still taken to be at its start. Now the test fails for them, and
+the rows of that one batch run alone. The first of them makes the position visible. So such a role's first batch into a new table is split, and leaves an error in the server's log.
 
-**Left.** That query needs `SELECT` on the sequence, which an insert does not. The case now uses a role without it. Drawing once to find out would waste the first ID of every new table,
-and running rows alone until the first draw would split every new table's first batch.
-On PostgreSQL 18, `pg_get_sequence_data` and `pg_sequences` were tried too, and give such a role NULL.
+Drawing once to find out would waste the first ID of every new table. On PostgreSQL 18, `pg_get_sequence_data` and `pg_sequences` were tried too, and give such a role NULL.
+
+**Tests.** `TestLastValuesOfARestartedSequenceAreNotWasted` and `TestRestartedSequenceThatItsRoleMayNotQuery` in test/merging.
+
+**Left.** A role with no right at all on a sequence, as for an identity column, never sees its position. Its rows merge if the sequence has a million values or more, and
+the batch that meets the end wastes the last ones, as any batch that is sent again leaves a gap.

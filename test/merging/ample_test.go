@@ -26,7 +26,9 @@ func TestLastValuesOfARestartedSequenceAreNotWasted(t *testing.T) {
 	})
 }
 
-func TestUnusedSequenceThatItsRoleMayNotQueryMerges(t *testing.T) {
+// For such a role it shows nothing at all, so its rows run alone until one has drawn.
+func TestRestartedSequenceThatItsRoleMayNotQuery(t *testing.T) {
+	const left, end = 30, 1<<63 - 1
 	const schema = `CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; CREATE TABLE t (k int, id bigint DEFAULT nextval('hidden.s')); GRANT INSERT ON t TO writer`
 	eachNamed(t, map[string]string{
 		"no SELECT":               "GRANT USAGE ON hidden.s TO writer; GRANT USAGE ON SCHEMA hidden TO writer",
@@ -34,13 +36,24 @@ func TestUnusedSequenceThatItsRoleMayNotQueryMerges(t *testing.T) {
 		"no right to run queries": "GRANT ALL ON hidden.s TO writer; GRANT USAGE ON SCHEMA hidden TO writer; REVOKE EXECUTE ON FUNCTION query_to_xml FROM PUBLIC",
 	}, func(t *testing.T, grants string) {
 		eachStage(t, []string{schema, grants}, func(t *testing.T, s *stage) {
-			c, row := s.crowd(s.proxied().As("writer", ""), 1), numbered("INSERT INTO t (k) VALUES ($1)")
-			harness.Eventually(t, "the sequence's first value to go to a merged row", func() bool {
-				s.admin("SELECT setval('hidden.s', 1, false)")
-				expectCodes(t, c.send(1, row), nil)
-				return s.metrics().Inserts("merged") > 0
-			})
-		})
+			c, row := s.crowd(s.proxied().As("writer", ""), 2*left), numbered("INSERT INTO t (k) VALUES ($1)")
+			c.warm(row)
+
+			s.admin("ALTER SEQUENCE hidden.s RESTART WITH 1")
+			before := s.metrics()
+			for range 2 {
+				expectCodes(t, []exchange{c.exchange(0, row)}, nil)
+			}
+			if merged, last := s.metrics().Since(before).Inserts("merged"), s.count("SELECT last_value FROM hidden.s"); merged != 1 || last != 2 {
+				t.Errorf("of the first two rows after a restart, %d merged, and they took %d IDs", merged, last)
+			}
+
+			s.admin(fmt.Sprint("DELETE FROM t; ALTER SEQUENCE hidden.s RESTART WITH ", end-left+1))
+			c.abreast(row)
+			if stored := s.count("SELECT count(*) FROM t"); stored != left {
+				t.Errorf("with %d values left, %d rows are stored", left, stored)
+			}
+		}, fewBackends...)
 	})
 }
 

@@ -137,6 +137,7 @@ func withExtension(t *testing.T, name string) *harness.Postgres {
 func TestPostGIS(t *testing.T) {
 	t.Parallel()
 	c, err := parseCase(`schema CREATE SCHEMA gis; CREATE EXTENSION postgis SCHEMA gis; TRUNCATE gis.spatial_ref_sys
+flags --quiet-extensions postgis
 table v gis.geometry(Point, 4326)
 schema CREATE INDEX ON t USING gist (v)
 params SRID=4326;POINT(1 2) ;; POINT(3 4) ;; 0101000020E6100000000000000000F03F0000000000000040 ;; NULL

@@ -26,7 +26,7 @@ var (
 	transactionFunctions = regexp.MustCompile(`^(txid_current|pg_current_xact_id)$`)
 	freshFunctions       = regexp.MustCompile(`^(nextval|clock_timestamp|random|random_normal|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4))$`)
 	// These may send a notice, which in a batch has no owner.
-	noisyFunctions = regexp.MustCompile(`to_tsquery$|^ts_(headline|rewrite)$`)
+	noisyFunctions = regexp.MustCompile(`to_tsquery$|^ts_(headline|rewrite)$|^crypt$|^pgp_`)
 	// Built-in functions that are not immutable only because a setting or a type's output affects them. None reads a
 	// value from text as a type's input does, which could take the word "now" or run a domain's checks.
 	settingFunctions = regexp.MustCompile(`^(` +

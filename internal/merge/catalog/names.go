@@ -14,6 +14,11 @@ var namesTemplate string
 
 var namesSQL = expand(namesTemplate)
 
+// extensionSQL gives Function.Extension for a row of pg_proc called p.
+const extensionSQL = `CASE WHEN p.oid >= 16384 AND p.probin IS NOT NULL THEN coalesce((
+  SELECT (SELECT extname::text FROM pg_catalog.pg_extension WHERE oid = refobjid) FROM pg_catalog.pg_depend
+  WHERE classid = 'pg_catalog.pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), p.probin) END`
+
 // Ask lists what one statement and its table mention.
 type Ask struct {
 	Types     []uint32       `json:"types"`
@@ -55,6 +60,7 @@ type Type struct {
 	CastFromText bool // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
 	CastFromChar bool // there is a cast from char
 	Labels       []string
+	Extension    string // of its input function; see Function.Extension
 
 	// Of a domain:
 	Base     uint32
@@ -90,6 +96,7 @@ type Function struct {
 	Scalar     bool
 	BuiltIn    bool
 	Native     bool     // built in, or written in C with only constants as its default arguments
+	Extension  string   // that has it, if it is written in C; or else its library
 	Types      []uint32 // of its result and arguments
 
 	// Of a user's IMMUTABLE function that a stored expression calls:

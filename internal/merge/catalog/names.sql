@@ -52,6 +52,7 @@ SELECT pg_catalog.json_build_object(
       'kind', typtype, 'category', typcategory, 'length', typlen, 'array', typarray::int8,
       'element', CASE WHEN typcategory = 'A' THEN typelem::int8 END,
       'base', typbasetype::int8, 'modifier', typtypmod, 'notNull', typnotnull,
+      'extension', CASE WHEN t.oid >= 16384 THEN (SELECT {{extension of p}} FROM pg_catalog.pg_proc p WHERE p.oid = typinput) END,
       'receives', typreceive <> 0::oid,
       'usable', pg_catalog.has_schema_privilege(typnamespace, 'USAGE'),
       'castFromText', EXISTS (
@@ -69,6 +70,7 @@ SELECT pg_catalog.json_build_object(
   'functions', ARRAY(
     SELECT pg_catalog.json_build_object(
       'asked', asked, 'stored', asked = p.oid::text, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
+      'extension', {{extension of p}},
       'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
       -- Only of those that a stored expression calls. Printing a body that names a table would wait for its lock.
       'body', CASE WHEN p.oid >= 16384 AND asked = p.oid::text AND provolatile = 'i' AND proconfig IS NULL AND pronargdefaults = 0

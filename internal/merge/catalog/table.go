@@ -35,7 +35,7 @@ var tableSQL = expand(tableTemplate)
 // expand fills in the parts that several queries share.
 var expand = strings.NewReplacer(
 	"{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
-	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL,
+	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL, "{{extension of p}}", extensionSQL,
 ).Replace
 
 // decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:

@@ -20,15 +20,15 @@ func ampleStatement(p *plan.Plan) (ample Statement, short bool) {
 		if !s.Readable || s.Cycles {
 			continue
 		}
-		start, end := s.Min, s.Max
+		end := s.Max
 		if s.Increment < 0 {
-			start, end = end, start
+			end = s.Min
 		}
 		short = short || float64(s.Max)-float64(s.Min) < 1<<33
 		terms = append(terms, fmt.Sprintf(
 			"CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN "+
 				"('%[2]d'::pg_catalog.numeric - COALESCE(pg_catalog.pg_sequence_last_value(%[1]s), %[3]s)) / (%[4]d) > %[5]d ELSE true END",
-			plan.Regclass(s.OID), end, firstValue(p.Table, s.OID, start), s.Increment, lastValues))
+			plan.Regclass(s.OID), end, firstValue(p.Table, s.OID), s.Increment, lastValues))
 	}
 	if terms == nil {
 		return Statement{}, false
@@ -36,15 +36,18 @@ func ampleStatement(p *plan.Plan) (ample Statement, short bool) {
 	return Statement{SQL: "SELECT WHERE " + failUnless(strings.Join(terms, " AND "), "a sequence is near its end, so these rows will run alone"), light: true}, short
 }
 
+// codeUnplaced is the SQLSTATE of firstValue's deliberate look-up of a setting that does not exist.
+const codeUnplaced = "42704"
+
 // firstValue returns SQL for where a sequence stands that is new or restarted, and so has no last value. Only
-// a query of the sequence itself tells. If the role may not run that, the sequence is taken to be at its start.
-func firstValue(t *catalog.Table, sequence uint32, start int64) string {
-	assumed := fmt.Sprintf("'%d'::pg_catalog.int8", start)
+// a query of the sequence itself tells. If the role may not run that, it fails with codeUnplaced.
+func firstValue(t *catalog.Table, sequence uint32) string {
+	const unknown = "pg_catalog.current_setting('pgcarpool: a sequence is new or restarted, so these rows will run alone')::pg_catalog.int8"
 	if !t.RunsQueries {
-		return assumed
+		return unknown
 	}
 	return fmt.Sprintf(`CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'SELECT')
   AND pg_catalog.has_schema_privilege((pg_catalog.pg_identify_object_as_address('pg_catalog.pg_class'::pg_catalog.regclass, %[1]s, 0)).object_names[1], 'USAGE')
 THEN pg_catalog.substring(pg_catalog.query_to_xml(pg_catalog.format('SELECT last_value AS v FROM %%s', %[1]s), false, true, '')::pg_catalog.text, '<v>(.*)</v>')::pg_catalog.int8
-ELSE %[2]s END`, plan.Regclass(sequence), assumed)
+ELSE %[2]s END`, plan.Regclass(sequence), unknown)
 }

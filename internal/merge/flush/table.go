@@ -27,6 +27,8 @@ var (
 	ErrChanging = errors.New("the table's check failed as soon as it was stamped")
 	// ErrNearEnd means that one of the table's sequences has few values left, which a rollback must not waste.
 	ErrNearEnd = errors.New("a sequence is near its end")
+	// ErrUnplaced is ErrNearEnd for a sequence whose position will show only once a row has drawn from it.
+	ErrUnplaced = fmt.Errorf("it is unknown whether %w", ErrNearEnd)
 )
 
 // Table is a table's facts, with the statement that checks that they still hold. It is safe for concurrent use.
@@ -233,6 +235,8 @@ func (b *Backend) Verify(t *Table, now time.Duration) error {
 // checkFailed explains the failure of a table's check.
 func (b *Backend) checkFailed(at *step, err error) error {
 	switch {
+	case at.testsSequences && wire.HasCode(err, codeUnplaced):
+		return ErrUnplaced
 	case !wire.HasCode(err, codeCheckFailed):
 		return err
 	case at.testsSequences:

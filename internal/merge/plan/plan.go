@@ -29,9 +29,12 @@ type Input struct {
 	Shares bool
 	// SharesLSN says that the user accepts rows with one LSN in logical decoding.
 	SharesLSN bool
-	Table     *catalog.Table
-	Bounds    string         // what catalog.ReadBounds gave, if anything
-	Names     *catalog.Names // the answer to Ask
+	// QuietExtensions are those whose notices the user can do without.
+	QuietExtensions []string
+
+	Table  *catalog.Table
+	Bounds string         // what catalog.ReadBounds gave, if anything
+	Names  *catalog.Names // the answer to Ask
 }
 
 // Plan says how rows go together. Statements get equal plans if they differ only in how they
@@ -157,7 +160,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if err := b.vetFacts(); err != nil {
 		return nil, nil, err
 	}
-	for _, step := range []func(){b.vetTable, b.vetStatement, b.vetClock, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
+	for _, step := range []func(){b.vetTable, b.vetExtensions, b.vetStatement, b.vetClock, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
 		step()
 	}
 	if len(b.refusals) > 0 {

@@ -93,10 +93,3 @@ func (b *builder) temporalOID(oid uint32) bool {
 	t := b.Names.Types[oid]
 	return oid == timestamptzOID || t != nil && (b.temporal(t) || b.innermost(t).Kind == catalog.KindComposite)
 }
-
-// noteNotices finds the plans whose rows may draw a notice, which has an owner only in a statement of the row's own.
-func (b *builder) noteNotices() {
-	b.plan.OwnOnly = b.plan.OwnOnly || slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return warnsOfLongWords(f.Name) })
-}
-
-func warnsOfLongWords(function string) bool { return strings.HasSuffix(function, "to_tsvector") }

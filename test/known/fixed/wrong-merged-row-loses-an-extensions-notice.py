@@ -1,6 +1,6 @@
-"""Clients insert a point whose coordinates PostGIS coerces into range, and those whose rows merge get no notice of it.
+"""Clients insert a point whose coordinates PostGIS coerces into range, and each gets the notice of it.
 
-Control: each insert is in a transaction block, so it passes through. Found by a model that read the manual's limits.
+Control: each insert is in a transaction block.
 """
 
 from rig import CONTROL, Query, Skip, main, same

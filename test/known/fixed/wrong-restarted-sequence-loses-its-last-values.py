@@ -1,6 +1,6 @@
-"""A sequence is restarted 30 values before its end, and of 60 concurrent inserts by a role that has only USAGE on it, fewer than 30 get an ID.
+"""A sequence is restarted 30 values before its end, and 30 of 60 concurrent inserts by a role that has only USAGE on it get an ID.
 
-Control: the role has SELECT on it too. Found by a model that read the journal's limits.
+Control: the role has SELECT on it too.
 """
 
 from rig import CONTROL, Query, main, same
