@@ -60,56 +60,74 @@ var timeless = []uint32{
 // typeFields give the types of the nodes at which a value can enter an expression, or change its type.
 var typeFields = []string{":vartype", ":consttype", ":funcresulttype", ":opresulttype", ":resulttype", ":refrestype", ":typeId", ":typid"}
 
-// readTree finds e's facts in the text of a pg_node_tree, where a node is {KIND :field value ..}.
-// The server escapes braces in names, so a name can only add facts, and never hide one.
+// words is the text of a pg_node_tree from some word on. A node there is {KIND :field value ..}.
+type words []string
+
+// number returns a later word as a number, or zero.
+func (w words) number(ahead int) uint32 {
+	if ahead >= len(w) {
+		return 0
+	}
+	n, _ := strconv.ParseUint(strings.TrimRight(w[ahead], ")}"), 10, 32)
+	return uint32(n)
+}
+
+// readTree finds e's facts. The server escapes the braces and spaces in a name, which can therefore only add facts, and never hide one.
 func (e *Expression) readTree(tree string) {
-	words := append(strings.Fields(tree), "", "")
 	var all traits
-	hasTimes, returnsTimes := false, false
-	for i, word := range words[:len(words)-2] {
-		number := func(ahead int) uint32 {
-			n, _ := strconv.ParseUint(strings.TrimRight(words[i+ahead], ")}"), 10, 32)
-			return uint32(n)
+	hasTimes := false
+	for w := words(strings.Fields(tree)); len(w) > 0; w = w[1:] {
+		if brace := strings.LastIndexByte(w[0], '{'); brace >= 0 {
+			all |= e.readNode(w[0][brace+1:], w)
+			continue
 		}
-		if slices.Contains(typeFields, word) && !slices.Contains(timeless, number(1)) {
-			hasTimes, returnsTimes = true, returnsTimes || word == ":typid"
-		}
-		if brace := strings.LastIndexByte(word, '{'); brace >= 0 {
-			word = word[brace+1:]
-			its, known := nodes[word]
-			if all |= its; !known || word == "SQLVALUEFUNCTION" && number(2) > schemaOperation {
-				e.Unknown = cmp.Or(e.Unknown, "{"+word+"}")
-			}
-		}
-		switch word {
-		case ":opnos": // (o 1 2)
-			for ahead := 2; number(ahead) != 0; ahead++ {
-				e.RowOperator = e.RowOperator || number(ahead) >= FirstUserOID
-			}
-		case "SQLVALUEFUNCTION":
-			e.Clock, e.Schema = e.Clock || number(2) <= lastClockOperation, e.Schema || number(2) == schemaOperation
-			hasTimes = hasTimes || e.Clock
-		case ":funcid", ":opfuncid":
-			if number(1) != 0 {
-				e.Calls = append(e.Calls, number(1))
-			}
-		case ":consttype", ":typid":
-			if e.Constant == 0 && word == ":consttype" {
-				e.Constant = number(1)
-			}
-			if number(1) >= FirstUserOID {
-				e.Casts = append(e.Casts, number(1))
-			}
-		case ":resulttype":
-			e.Casts = append(e.Casts, number(1))
-			if words[i+2] == ":resultcollid" { // only COERCEVIAIO has no modifier between them
-				e.ClockText = e.ClockText || !slices.Contains(timeless, number(1))
-			}
-		}
+		e.readField(w)
+		hasTimes = hasTimes || slices.Contains(typeFields, w[0]) && !slices.Contains(timeless, w.number(1))
 	}
 	e.Subquery, e.Lazy = all&subquery != 0, all&lazy != 0
-	e.Zoned = all&zoned != 0 || all&converts != 0 && hasTimes
-	e.ClockText = e.ClockText || returnsTimes // SQL/JSON's RETURNING reads text too
+	e.Zoned = all&zoned != 0 || all&converts != 0 && (hasTimes || e.Clock)
+}
+
+func (e *Expression) readNode(kind string, w words) traits {
+	its, known := nodes[kind]
+	if operation := w.number(2); kind == "SQLVALUEFUNCTION" {
+		e.Clock, e.Schema = e.Clock || operation <= lastClockOperation, e.Schema || operation == schemaOperation
+		known = operation <= schemaOperation
+	}
+	if !known {
+		e.Unknown = cmp.Or(e.Unknown, "{"+kind+"}")
+	}
+	return its
+}
+
+func (e *Expression) readField(w words) {
+	switch value := w.number(1); w[0] {
+	case ":opnos": // (o 1 2)
+		for ahead := 2; w.number(ahead) != 0; ahead++ {
+			e.RowOperator = e.RowOperator || w.number(ahead) >= FirstUserOID
+		}
+	case ":funcid", ":opfuncid":
+		if value != 0 {
+			e.Calls = append(e.Calls, value)
+		}
+	case ":consttype":
+		e.Constant = cmp.Or(e.Constant, value)
+		e.addUsersType(value)
+	case ":typid": // SQL/JSON's RETURNING, which reads text
+		e.ClockText = e.ClockText || !slices.Contains(timeless, value)
+		e.addUsersType(value)
+	case ":resulttype":
+		e.Casts = append(e.Casts, value)
+		if len(w) > 2 && w[2] == ":resultcollid" { // only COERCEVIAIO has no modifier between them
+			e.ClockText = e.ClockText || !slices.Contains(timeless, value)
+		}
+	}
+}
+
+func (e *Expression) addUsersType(oid uint32) {
+	if oid >= FirstUserOID {
+		e.Casts = append(e.Casts, oid)
+	}
 }
 
 // distinct drops the expressions that have no text and say nothing new, as those of partitions do.
