@@ -6,7 +6,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo test test-drivers test-packaging test-known lint dist clean
+.PHONY: build demo test test-long test-race test-drivers test-packaging test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -16,9 +16,23 @@ demo: build
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
 # Each runs a server, a node and many clients, which together keep about three cores busy.
-PARALLEL ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 3 + 2 )))
+PARALLEL ?= $(shell echo $$(( $$(nproc) / 3 + 2 )))
+GO_TEST = scripts/with-postgres go test -p 3 -parallel $(PARALLEL) -count=1 -timeout=60m
+LONG = ^($(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|'))$$
 test:
-	scripts/with-postgres go test -p 2 -parallel $(PARALLEL) -count=1 -timeout=60m ./...
+	$(GO_TEST) -skip '$(LONG)' ./...
+
+test-long:
+	$(GO_TEST) -run '$(LONG)' ./...
+
+# Needs a C compiler. A node that finds a race goes on, and leaves a report.
+RACE = $(CURDIR)/bin/race
+test-race:
+	$(GO_TEST) -race ./internal/... ./cmd/...
+	rm -rf $(RACE)
+	go build -race -o $(RACE)/ ./cmd/pgcarpool
+	PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/faults
+	! grep -r --include='report.*' '' $(RACE)
 
 test-drivers:
 	scripts/with-postgres test/drivers/run -parallel $(PARALLEL)
