@@ -24,7 +24,7 @@ def case(site):
     client = connect(node)
     other.close()
     time.sleep(0.2)
-    assert until(lambda: int(server.value("SELECT count(*) FROM pg_stat_activity WHERE pid = %d" % pid)) == 0)
+    assert until(lambda: int(server.value(f"SELECT count(*) FROM pg_stat_activity WHERE pid = {pid}")) == 0)
     used = server.value("SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'")
     try:
         client.execute("SELECT now()")
