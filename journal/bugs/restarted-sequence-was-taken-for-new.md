@@ -13,6 +13,7 @@ Case: `wrong-restarted-sequence-loses-its-last-values`. Found by a model that re
 **Second fix.** That query needs `SELECT` on the sequence, which an insert does not, and for other roles the sequence was still taken to be at its start. Now the test fails for them, and
 the rows of that one batch run alone. The first of them makes the position visible. So such a role's first batch into a new table is split, and leaves an error in the server's log.
 
+Exempting a flush of one row was tried, to spare every new table that error. The case then stored 29 rows of 30: such a flush can draw and still roll back.
 Drawing once to find out would waste the first ID of every new table. On PostgreSQL 18, `pg_get_sequence_data` and `pg_sequences` were tried too, and give such a role NULL.
 
 **Tests.** `TestLastValuesOfARestartedSequenceAreNotWasted` and `TestRestartedSequenceThatItsRoleMayNotQuery` in test/merging.

@@ -24,7 +24,8 @@ CREATE TABLE history (
 	tags        text[],
 	created_at  timestamptz NOT NULL DEFAULT now());
 GRANT INSERT, SELECT ON history TO app;
-GRANT USAGE ON history_id_seq TO app`
+GRANT USAGE ON history_id_seq TO app;
+SELECT nextval('history_id_seq') -- until then its position is hidden from app, whose rows would run alone`
 
 // A row is what a client inserts. Payload is written as jsonb prints it.
 type row struct {
