@@ -51,9 +51,6 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	if n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers() {
 		return errAborted()
 	}
-	if s.relies(n.first) {
-		return errMissed()
-	}
 	s.lease.End()
 	e := s.acquire(n)
 	if e == nil {
@@ -71,8 +68,7 @@ func (s *session) failOnBackend(n need) *wire.Error {
 func (s *session) endLocally(st *prepared.Statement) (done bool, err error) {
 	r, summary := &s.current, s.summaryOf(st)
 	verb := summary.Only()
-	if verb != classify.Commit && verb != classify.Rollback || !summary.Commands[0].Bare || len(st.Declared) > 0 || !s.bindFits(r, noResult) ||
-		r.runs() && s.relies(st) {
+	if verb != classify.Commit && verb != classify.Rollback || !summary.Commands[0].Bare || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
 		s.forget(st)
 		return false, nil
 	}

@@ -96,8 +96,7 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 		refusal = s.listenToAll(summary.Commands)
 	}
 	if refusal != nil {
-		s.intent = intent{}
-		s.addIntent(st, nil)
+		s.weigh(st, nil)
 		s.acknowledge(r, st, desc)
 		return true, s.turnAway(refusal, true)
 	}
@@ -133,7 +132,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.UnlockAll: // every login may call it, but not every role
 		return !s.knows(roleSetting) && !s.knows(userSetting)
 	case classify.Deallocate:
-		return only && (s.statements.Get(c.Name.Bytes()) != nil || s.statements.Refused(c.Name) != nil)
+		return only && s.statements.Get(c.Name.Bytes()) != nil
 	case classify.DefaultMode:
 		_, set := s.settings.Get(c.Name.String())
 		return !set

@@ -17,7 +17,8 @@ var (
 	errSeenOff  = errors.New("the client has been told of the drain")
 )
 
-// A client is taken to read at least slowReader bytes a second, and to be at most mostBehind behind.
+// Behind a balancer the node cannot see what a client has received, and its close may come as a reset that discards the
+// rest. There a client is taken to read at least slowReader bytes a second, and to be at most mostBehind behind.
 const (
 	slowReader = 128 << 10
 	mostBehind = time.Minute
@@ -26,6 +27,9 @@ const (
 // noteWritten moves the time by which a slow client has read its replies.
 func (s *session) noteWritten(bytes int) {
 	now := time.Now()
+	if !s.client.Balanced {
+		bytes = 0
+	}
 	behind := max(0, s.readBy.Sub(now)) + time.Duration(bytes)*time.Second/slowReader
 	s.wroteAt, s.readBy = now, now.Add(min(behind, mostBehind))
 }

@@ -13,9 +13,9 @@ import (
 const (
 	parting   = time.Second
 	lastWords = 30 * time.Second // where it must learn of an outcome
-	// asyncpg loses a pool's slot for good if it uses a connection between an unasked goodbye and the close. This is
+	// asyncpg loses a pool's slot for good if it uses a connection between a goodbye and the close. This is
 	// just long enough for a balancer to pass the goodbye on by itself.
-	unaskedParting = 10 * time.Millisecond
+	promptParting = 10 * time.Millisecond
 )
 
 // end gives up all that the session holds, and says goodbye in the way that its cause calls for. The socket
@@ -32,16 +32,16 @@ func (s *session) end(cause error) {
 		return
 	}
 	owed := len(s.out) > 0 || s.socket.Undelivered() > 0 // a goodbye alone is not worth waiting for
-	stay := parting
-	if e, ok := errors.AsType[*wire.Error](cause); ok {
-		if state := s.state(); !owed && (state == IdleInTransaction || state == Idle) {
-			if stay = unaskedParting; state == Idle && !pinned {
-				s.letRead()
-			}
-		}
-		s.out = withSeverity(e, "FATAL").Append(s.out)
+	goodbye, isFatal := errors.AsType[*wire.Error](cause)
+	// As a server would, unless a driver could see the close along with a success, or a balancer cut a long reply short.
+	prompt := isFatal && len(s.out) == 0 && (!s.client.Balanced || s.socket.Undelivered() < chunk)
+	if prompt && s.state() == Idle && !pinned {
+		s.letRead()
 	}
-	if s.part(cause, stay) != nil {
+	if isFatal {
+		s.out = withSeverity(goodbye, "FATAL").Append(s.out)
+	}
+	if s.part(cause, prompt) != nil {
 		return
 	}
 	_ = s.socket.ResetOnClose(false)
@@ -55,7 +55,7 @@ func (s *session) end(cause error) {
 // letRead holds back an unasked goodbye for a client that may be behind, and could drop the reply to a commit for the close.
 // A request ends the wait, and the goodbye answers it.
 func (s *session) letRead() {
-	if wait := min(time.Until(s.readBy)+unaskedParting, time.Until(s.wroteAt)+parting); wait > 0 {
+	if wait := min(time.Until(s.readBy)+promptParting, time.Until(s.wroteAt)+parting); wait > 0 {
 		s.client.Raw.SetReadDeadline(time.Now().Add(wait))
 		if _, _, err := s.in.Next(); err == nil {
 			s.in.Discard(len(s.in.Buffered())) // or the rest of it would bring the close at once
@@ -94,16 +94,19 @@ func (s *session) letGo() {
 // part sends the last replies, and gives the client time to read them: some drivers drop an error if they see the close
 // along with it, and so does the firewall rule for HAProxy. After an error that leaves the connection open in the client's
 // eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
-func (s *session) part(cause error, stay time.Duration) error {
+func (s *session) part(cause error, prompt bool) error {
 	if s.client.Raw.SetWriteDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
 		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
-	s.client.Raw.SetReadDeadline(time.Now().Add(stay))
+	s.client.Raw.SetReadDeadline(time.Now().Add(parting))
 	for begun := false; ; {
 		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err
 		}
 		if s.out = s.out[:0]; errors.Is(cause, errClientLeft) {
+			break
+		} else if prompt {
+			time.Sleep(promptParting)
 			break
 		}
 		typ, body, err := s.in.Next()

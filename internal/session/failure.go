@@ -5,6 +5,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/pipeline"
 )
 
@@ -17,7 +18,7 @@ func (s *session) failure(o *op, body []byte) error {
 		return l.lose(e)
 	case e.Fatal():
 		if l.aborted = !pipeline.EndsInReady(o.typ); isStatementsOwn(e) {
-			l.stopped = true
+			l.stopped, l.inFailed = true, s.failsBlock()
 			s.relayError(o, e, e.WithSeverity("ERROR").Append(nil)[wire.HeaderLen:])
 		}
 		if err := l.lose(e); !s.terminatedByKill(o) {
@@ -37,7 +38,7 @@ func (s *session) failure(o *op, body []byte) error {
 	case o.trails && l.chained: // a COMMIT outside a block has stored what the error would deny
 		return l.lose(e)
 	default:
-		l.noteFailed()
+		s.noteFailed()
 		l.thwarted = o.raises || o.notices && e.Code == wire.CodeCancelled
 		s.relayError(o, e, body)
 	}
@@ -47,7 +48,9 @@ func (s *session) failure(o *op, body []byte) error {
 }
 
 // noteFailed records that the client is being given an error.
-func (l *link) noteFailed() {
+func (s *session) noteFailed() {
+	l := s.link
+	l.inFailed = s.failsBlock()
 	l.failed, l.stopped, l.rolledBack, l.completed, l.channel.Answered = true, true, true, false, true
 }
 
@@ -65,6 +68,29 @@ func (s *session) endThwarted() error {
 		l.answer = ofScrub
 	}
 	return nil
+}
+
+// failsBlock reports whether an error for the next message leaves a failed transaction block. The server skips the
+// statements behind it, and a COMMIT that fails has ended its block.
+func (s *session) failsBlock() bool {
+	for i, o := range s.link.ops.Pending() {
+		switch {
+		case o.hidden || o.stmt == nil || s.link.converted:
+		case o.typ == wire.MsgExecute:
+			return !o.splits && (i > 0 || o.stmt.Summary.Only() != classify.Commit)
+		case o.typ == wire.MsgQuery:
+			open := s.tx != wire.TxIdle
+			for _, c := range o.stmt.Summary.Commands {
+				if ends := c.Verb == classify.Commit || c.Verb == classify.Rollback; ends && c.Index <= o.done {
+					open = open && c.Index < o.done && !c.Bare && !c.Prepares // it chains
+				} else if c.Index < o.done {
+					open = open || c.Verb == classify.Begin || c.Verb == classify.Start
+				}
+			}
+			return open
+		}
+	}
+	return s.inBlock()
 }
 
 // isStatementsOwn reports whether an error is FATAL only because of exit_on_error.

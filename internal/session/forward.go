@@ -35,10 +35,8 @@ func (s *session) passMessage() error {
 
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
-	s.followRefused(typ, body)
-	s.noteIntent(typ, body)
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
-		return nil
+		return s.skip(typ, body)
 	}
 	if e, err := s.catchUpNotifications(); err != nil {
 		return err
@@ -62,6 +60,7 @@ func (s *session) forward(typ byte, body []byte) error {
 	err := s.forwardLeased(typ, body, simple)
 	if err != nil && !s.skipping {
 		s.midPipeline = !simple // which says whether a Sync will follow
+		s.weighMessage(typ, body)
 	} else if err == nil && s.link != nil {
 		s.link.asked = false
 	}
@@ -91,9 +90,6 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 		defer s.dropLargeMessage()
 	}
 	if err := s.markForPipeline(typ, body); err != nil {
-		if s.noteUnparsed(typ, body) { // a later Bind must not find the statement that it was to replace
-			s.statements.Put(nil, nil)
-		}
 		return err
 	}
 	s.midPipeline = true
@@ -217,7 +213,7 @@ func (s *session) forwardSync() error {
 	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.closes { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true, trails: true})
 	}
-	s.midPipeline = false
+	s.midPipeline, l.atSync = false, true
 	l.sync(op{})
 	return s.conclude()
 }

@@ -71,6 +71,8 @@ type inFlight struct {
 	commits   bool // commit before the request's end
 	ends      bool // and that end, which may commit, has been queued
 	stopped   bool // the server has failed one of them, and the client has been given that error
+	inFailed  bool // and that has left a failed transaction block
+	atSync    bool // the client's Sync has been taken
 	aborted   bool // the server has ended the backend before it came to the request's end
 	closes    bool // end a transaction, one way or the other
 	opens     bool // leave a new transaction open

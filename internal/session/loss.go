@@ -36,6 +36,8 @@ func (l *link) fate() fate {
 		return rolledBack
 	case l.commits || l.ends && !l.aborted:
 		return uncertain
+	case l.mixed && l.atSync && !l.aborted: // PostgreSQL 18 reports a block after a Query in a pipeline, and yet commits at the Sync
+		return uncertain
 	}
 	return rolledBack
 }
@@ -67,31 +69,34 @@ func (s *session) reportLoss() error {
 	}
 	if fate != uncertain && l.stopped { // the client has its error
 		if s.holds == 0 && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
-			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(s.inBlock())
+			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(l.inFailed)
 			return s.surviveLoss(nil)
 		}
-		return s.endLost(nil)
+		return s.endLost(nil, l.inFailed)
 	}
 	// No success that is still here leaves, since a driver may take it for the commit.
 	before := beforeSuccess(s.out)
 	withheld := len(before) < len(s.out)
 	s.out = trimReplies(before, wire.MsgDataRow)
 	// A driver drops an error that answers nothing, and would take the ReadyForQuery behind it for a commit.
-	if !withheld && !l.owesReply() {
+	// One that has all its results loses count of them at an error for its Sync.
+	switch answered := !withheld && len(s.out) == 0 && l.owesOnlyReady(); {
+	case answered && fate == uncertain:
+		return errReset
+	case answered, !withheld && !l.owesReply():
 		return cause
 	}
 	if !withheld {
 		s.appendOwed()
 	}
 	if fate == uncertain {
-		return s.endLost(errUncertain())
+		return s.endLost(errUncertain(), s.inBlock())
 	}
-	return s.endLost(cause.WithSeverity("ERROR"))
+	return s.endLost(cause.WithSeverity("ERROR"), s.inBlock())
 }
 
 // endLost closes the lost backend, and ends its request with e.
-func (s *session) endLost(e *wire.Error) error {
-	inBlock := s.inBlock()
+func (s *session) endLost(e *wire.Error, inBlock bool) error {
 	s.discard()
 	return s.tellLoss(e, inBlock)
 }
@@ -99,6 +104,11 @@ func (s *session) endLost(e *wire.Error) error {
 // owesReply reports whether the client waits for the answer to a message.
 func (l *link) owesReply() bool {
 	return l.asked || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden || o.reason != nil })
+}
+
+// owesOnlyReady reports whether the server has answered all of the client's messages ahead of its Sync.
+func (l *link) owesOnlyReady() bool {
+	return l.atSync && !slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden && o.typ != wire.MsgSync || o.reason != nil })
 }
 
 // beforeSuccess cuts out off at the first end of a statement.
@@ -131,6 +141,11 @@ func (s *session) surviveLoss(e *wire.Error) error {
 	l := s.link
 	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
 	ops, stopped, owed := l.ops.Pending(), l.stopped, l.owesReply()
+	for _, o := range ops {
+		if o.typ == wire.MsgParse && !o.hidden && o.stmt != nil && owed {
+			s.weighParse(o.name, o.stmt, nil)
+		}
+	}
 	for i := range slices.Backward(ops) {
 		s.undo(&ops[i], owed && !stopped) // a later Bind must not find the unnamed statement that a Parse was to replace
 	}
@@ -191,8 +206,6 @@ func statusAfterLoss(inBlock bool) byte {
 	return wire.TxIdle
 }
 
-const notRun = "This statement has not run."
-
 // tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client
 // in place of that answer, and leave it in doubt about a statement that never ran.
 func (s *session) tellDoom() error {
@@ -201,12 +214,12 @@ func (s *session) tellDoom() error {
 		return errClientLeft
 	} else if s.answerAftermath(typ, body) {
 		return s.sendReplies()
+	} else if s.refusal.cause != nil {
+		return s.endRefused()
 	}
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")
-	if e.Detail != notRun {
-		e.Detail = notRun + " The session's backend was lost after the one before it, perhaps with some of its state."
-	}
+	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
 	return s.tellLoss(e, s.tx != wire.TxIdle || s.opensBlock(typ, body))
 }
 

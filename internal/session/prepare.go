@@ -197,7 +197,9 @@ func (s *session) provide(name []byte, st *prepared.Statement) error {
 		return nil
 	case s.tx == wire.TxFailed && !l.recovers && !st.Summary.Recovers():
 		// The server would parse nothing now. It refuses to bind an empty statement as it would the real one.
-		s.parseAgain(name, st, nil, prepared.StandIn, nil)
+		if s.parseAgain(name, st, nil, prepared.StandIn, nil); st.Desc == nil && st.Summary.Params { // but it would miscount the parameters
+			l.fail(errAborted())
+		}
 		return nil
 	}
 	// The settings that a dated one needs must not begin the client's transaction.

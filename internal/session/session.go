@@ -54,7 +54,7 @@ type session struct {
 	skipping    bool              // after an error, messages are dropped until Sync
 	tidying     *classify.Command // the unnamed statement, if a session that is about to end has accepted it
 	doom        error             // its state is lost, so its next request gets this and ends it
-	intent      intent
+	refusal     refusal
 
 	// State that follows the client from one backend to the next.
 	environment

@@ -103,7 +103,7 @@ func (s *session) askAhead(sql string, byItself bool) ([][]string, error) {
 	err := s.catchUp()
 	a := l.answer
 	if l.answer = (answer{}); a.err != nil {
-		l.noteFailed()
+		s.noteFailed()
 		s.out = a.err.Append(s.out)
 	}
 	if err != nil || s.skipping {

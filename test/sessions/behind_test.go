@@ -19,16 +19,18 @@ func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
 			{"BEGIN", "Q SELECT 2", "Q RESET ALL | Q COMMIT; SELECT 2", true},
 			{"BEGIN", "Q SELECT become_other()", "Q COMMIT", true},
 			{"", "Q BEGIN; SELECT pg_advisory_lock(1)", "Q COMMIT", true},
-			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK", false},
-			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK; SELECT 2", false},
-			{"BEGIN", "Q SET LOCAL search_path = extra", "Q COMMIT", false},
+			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK", true},
+			{"BEGIN", "Q SAVEPOINT a", "Q ROLLBACK", true},
+			{"", "Q SELECT stateless(1)", "Q SELECT 1", true}, // which the node has not looked up
+			{"", "Q SELECT count(*) FROM stamped", "Q SELECT 1", false},
 			{"BEGIN", "Q SELECT count(*) FROM stamped", "Q COMMIT", false},
-			{"", "Q SELECT stateless(1)", "Q SELECT 1", false}, // which the node has not looked up
+			{"BEGIN", "Q SELECT count(*) FROM stamped", "Q ROLLBACK; SELECT 2", false},
 		}
 		clients := make([]*harness.Client, len(cases))
 		for i := range clients {
 			clients[i] = s.proxied.Dial(t)
 		}
+		s.proxied.Exec(t, "SELECT count(*) FROM stamped") // so that it is proved
 		holders := fillPool(t, s)
 		for i, c := range cases {
 			clients[i].MustQuery(t, c.before)
@@ -59,8 +61,9 @@ func TestRequestBehindARefusedLockLearnsThatItHasNotRun(t *testing.T) {
 			harness.Eventually(t, "the wait", func() bool { return s.gauge(t, "pgcarpool_backend_waiters", `class="session"`) == 1 })
 			harness.Must(t, c.Cancel(s.proxy.Addr))
 			replies := c.Receive()
-			expectEnding(t, replies, "57014", "I")
-			expectEnding(t, replies[2:], "08006", "I")
+			if expectFatal(t, replies, canceled); !strings.Contains(replies.String(), "nor any behind it has run") {
+				t.Errorf("got:\n%v", replies)
+			}
 			for _, holder := range holders {
 				holder.MustQuery(t, "COMMIT")
 			}

@@ -1,12 +1,21 @@
 package sessions
 
 import (
-	"cmp"
+	"strings"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/test/harness"
 )
+
+// expectFatal requires that a request was told of its session's end, and that nothing has succeeded.
+func expectFatal(t *testing.T, replies harness.Transcript, code string) {
+	t.Helper()
+	told := len(replies) > 1 && strings.Contains(replies[len(replies)-2], `Severity="FATAL"`)
+	if !told || !replies.Broken() || replies.Code() != code || replies.Lines("CommandComplete") != nil {
+		t.Fatalf("want FATAL %s and the close, got:\n%v", code, replies)
+	}
+}
 
 // Each client has run something as the unnamed statement, and then has a request refused.
 func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
@@ -27,31 +36,34 @@ func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
 			{"P - DELETE FROM keyless | B | E | S", "P - TABLE keyless | S", "I", "26000"},
 			{tenant, "Q EXECUTE tenant('extra')", ended, ""},
 			{tenant, "P - EXECUTE tenant('extra') | B | E | S", ended, ""},
-			{"Q PREPARE r AS TABLE keyless", "Q EXECUTE r", "I", "26000"},
+			{commit, "P r TABLE keyless | Ds r | S", "I", ""},
+			{commit, "P r TABLE keyless | B r | E | S", ended, ""}, // which a driver may count as prepared
+			{"P r TABLE keyless | S", read + " | P - DEALLOCATE r | B | E | S", ended, ""},
 		}
 		clients := make([]*harness.Client, len(cases))
 		for i, c := range cases {
 			clients[i] = s.proxied.Dial(t)
 			harness.Must(t, clients[i].Send(parseMessages(t, c.before)))
-			expectEnding(t, clients[i].Receive(), "", "I")
+			if replies := clients[i].Receive(); replies.Failed() {
+				t.Fatalf("%s:\n%v", c.before, replies)
+			}
 		}
 		holders := fillPool(t, s)
 		for i, c := range cases {
 			harness.Must(t, clients[i].Send(parseMessages(t, c.refused)))
 		}
 		for i, c := range cases {
-			expectEnding(t, clients[i].Receive(), "53300", cmp.Or(c.status, "I"))
+			if replies := clients[i].Receive(); c.status == ended {
+				expectFatal(t, replies, "53300")
+			} else {
+				expectEnding(t, replies, "53300", c.status)
+			}
 		}
 		for _, holder := range holders {
 			holder.MustQuery(t, "COMMIT")
 		}
 		for i, c := range cases {
-			switch c.status {
-			case ended:
-				if replies := clients[i].Query("TABLE keyless"); !replies.Broken() {
-					t.Errorf("%s did not end the session:\n%v", c.refused, replies)
-				}
-			case "I":
+			if c.status == "I" {
 				harness.Must(t, clients[i].Send(parseMessages(t, "B | E | S")))
 				expectEnding(t, clients[i].Receive(), c.bindAfter, "I")
 			}
@@ -68,78 +80,5 @@ func TestLostParseLeavesNoUnnamedStatement(t *testing.T) {
 			t.Fatalf("got:\n%v", replies)
 		}
 		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
-	})
-}
-
-// Some drivers count a statement as prepared once they have sent its Parse, and others prepare it again.
-func TestRefusedStatementCanBeUsedOrPreparedAgain(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
-		const refused = "P a SELECT 1 / count(*) FROM pg_am WHERE false | B a | E | P b TABLE keyless | B b | E | " +
-			"P i INSERT INTO keyless DEFAULT VALUES | P z selec | S"
-		type step struct{ messages, code string }
-		cases := [][]step{
-			{{"B a | E | S", "22012"}, {"B b | E | S", ""}, {"B b | E | B b | E | S", ""}, {"B i | E | S", ""}, {"B i | E | S", ""}},
-			{{"B z | E | S", "42601"}, {"B b | E | S", ""}},
-			{{"P a TABLE keyless | B a | E | S", ""}, {"B a | E | S", ""}, {"P a TABLE keyless | S", "42P05"}},
-			{{"B a | E | S", "22012"}, {"P a TABLE keyless | B a | E | S", ""}},
-			{{"P b TABLE missing | S", "42P01"}, {"B b | E | S", "26000"}},
-			{{"P - TABLE missing | P b SELECT 2 | S", "42P01"}, {"B b | E | S", "26000"}},
-			{{"Q PREPARE a AS SELECT 2", ""}, {"B a | E | S", ""}},
-			{{"Q DEALLOCATE b", ""}, {"B b | E | S", "26000"}},
-			{{"P - DEALLOCATE b | B | E | S", ""}, {"B b | E | S", "26000"}},
-			{{"Q DEALLOCATE ALL", ""}, {"B b | E | S", "26000"}},
-			{{"Q TABLE keyless; DEALLOCATE ALL", ""}, {"B b | E | S", "26000"}},
-			{{"Q DISCARD ALL", ""}, {"B b | E | S", "26000"}},
-		}
-		clients := make([]*harness.Client, len(cases))
-		for i := range clients {
-			clients[i] = s.proxied.Dial(t)
-		}
-		holders := fillPool(t, s)
-		for _, c := range clients {
-			harness.Must(t, c.Send(parseMessages(t, refused)))
-		}
-		for _, c := range clients {
-			expectEnding(t, c.Receive(), "53300", "I")
-		}
-		// psycopg evicts a statement within a call that has stored its row, so that must need no backend.
-		expectEnding(t, clients[0].Query("DEALLOCATE z"), "", "I")
-		expectEnding(t, clients[2].Do(harness.Extended("DEALLOCATE z")), "", "I")
-		for _, holder := range holders {
-			holder.MustQuery(t, "COMMIT")
-		}
-		for i, steps := range cases {
-			for _, step := range steps {
-				if replies := clients[i].Do(parseMessages(t, step.messages)); replies.Code() != step.code || replies.Broken() {
-					t.Errorf("case %d, %s: want %q, got:\n%v", i, step.messages, step.code, replies)
-				}
-			}
-		}
-	})
-}
-
-func TestRefusedPipelineThatEvictsAStatementEndsNoSession(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "2s"}, func(t *testing.T, s *stage) {
-		next := map[string]string{"B a | E | S": "22012", "P a TABLE keyless | B a | E | S": "", "Q DEALLOCATE a": ""}
-		clients := map[string]*harness.Client{}
-		for messages := range next {
-			clients[messages] = s.proxied.Dial(t)
-			expectEnding(t, clients[messages].Do(parseMessages(t, "P a SELECT 1 / count(*) FROM pg_am WHERE false | S")), "", "I")
-		}
-		holders := fillPool(t, s)
-		for _, c := range clients {
-			harness.Must(t, c.Send(parseMessages(t, "P - TABLE keyless | B | E | P - DEALLOCATE a | B | E | S | S")))
-		}
-		for _, c := range clients {
-			if replies := c.Receive(); replies.Code() != "53300" || replies.Broken() {
-				t.Fatalf("got:\n%v", replies)
-			}
-		}
-		for _, holder := range holders {
-			holder.MustQuery(t, "COMMIT")
-		}
-		for messages, code := range next {
-			expectEnding(t, clients[messages].Do(parseMessages(t, messages)), code, "I")
-		}
 	})
 }

@@ -51,6 +51,7 @@ func (a *attempt) readOpening() (code uint32, body []byte, err error) {
 	case named && !balancer:
 		return 0, nil, wire.Fatalf("08P01", "a PROXY header came from %s, which proxy-protocol-from does not list", a.origin.host())
 	case named:
+		a.balanced = true
 		if err := a.readHeader(head); err != nil {
 			return 0, nil, err
 		}

@@ -58,8 +58,8 @@ type Client struct {
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
-	// MisreadsReset marks postgres.js, whose version 3 can confirm a statement that it never sent after a TCP reset.
-	MisreadsReset bool
+	PostgresJS bool // it has logged in as that driver does
+	Balanced   bool // a balancer may stand between it and the node
 
 	leave   func()
 	revoked func(context.Context) bool
@@ -156,6 +156,8 @@ type attempt struct {
 	origin  origin
 	arrived time.Time // when its first packet had come
 	pending []byte    // goes out with the next message
+
+	balanced bool // a PROXY header has come
 }
 
 // Admit returns a client, a cancel request or an error, which it has already
@@ -233,7 +235,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, err
 	}
 	login := backend.Login{Database: s.database, User: s.user, Defaults: found.defaults}
-	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, MisreadsReset: s.postgresJS}
+	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login

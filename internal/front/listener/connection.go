@@ -84,8 +84,10 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		defer c.clients.give()
 		// From here on, the death of this process must reach the client as a
 		// reset. Some drivers take an orderly close to mean that their insert
-		// was never read, and send it again.
-		_ = c.raw.ResetOnClose(!client.MisreadsReset)
+		// was never read, and send it again. But after a reset, postgres.js 3
+		// can confirm a statement that it never sent.
+		_ = c.raw.ResetOnClose(!client.PostgresJS)
+		client.Balanced = client.Balanced || c.cfg.Load().DrainDelay > 0
 		if client.Replication == backend.NoReplication {
 			c.handlers.Session(ctx, client)
 		} else if c.handlers.Replication(ctx, client) {

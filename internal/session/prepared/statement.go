@@ -27,7 +27,6 @@ type Statement struct {
 	Bound      bool   // a backend has been given a Bind of it
 	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
 	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
-	Refused    bool   // its Parse or DEALLOCATE was refused, so the client may parse its name again
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease
@@ -90,7 +89,6 @@ type Statements struct {
 	size    int        // of the named ones
 	lease   uint64     // counts calls of Leave
 	spare   *Statement // for drivers that prepare anew for each row
-	refused []refusedStatement
 }
 
 // maxSpare is the size of the largest statement whose memory is kept for reuse.
@@ -111,7 +109,6 @@ func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 		return old
 	}
 	key := classify.NameOf(name)
-	all.ForgetRefused(key)
 	if old = all.Named[key]; old != nil {
 		all.size, old.size = all.size-old.size, 0
 		delete(all.Named, key)
@@ -160,7 +157,7 @@ func (all *Statements) DropNamed() {
 	for _, st := range all.Named {
 		st.size = 0
 	}
-	all.Named, all.size, all.refused = nil, 0, nil
+	all.Named, all.size = nil, 0
 }
 
 // Size returns the memory that the named statements keep.

@@ -1,7 +1,4 @@
-"""An asyncpg pool gives its connections a `SET`, and transactions hold all backends; an insert merges and is stored, but the call raises the 53300 of the pool's `RESET ALL`.
-
-Control: the pool makes no setting.
-"""
+"""An asyncpg pool's reset that gets no backend does not fail the call whose row is stored."""
 
 import asyncio
 

@@ -1,7 +1,4 @@
-"""On PostgreSQL 18, a client sends a Query inside a pipeline, and the link to the server breaks as its Sync commits; it gets 08006 and a failed transaction, though its row is stored.
-
-Control: the insert comes by Execute, not as a Query, and gets 08007.
-"""
+"""A link that breaks as a Sync commits a Query inside a pipeline leaves the outcome uncertain."""
 
 from rig import CONTROL, FLUSH, SYNC, Bind, Execute, Parse, Query, Skip, expect, main, until
 

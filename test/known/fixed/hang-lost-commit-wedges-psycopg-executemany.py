@@ -1,7 +1,4 @@
-"""The link to the server breaks in the commit of psycopg 3's executemany(returning=True); the application never sees 08007, and its connection is stuck in pipeline mode and never shows as closed.
-
-Control: the call has no returning=True. The same cut of direct connections is played first, and those show as closed.
-"""
+"""A link that breaks in the commit of psycopg 3's executemany(returning=True) leaves its connection closed, as directly."""
 
 import os
 import subprocess
@@ -31,7 +28,7 @@ def case(site):
     server = site.postgres()
     server.sql(  # a slow commit, so that the cut can be aimed
         "CREATE TABLE history (n int)",
-        "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1.5); RETURN NEW; END'",
+        "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); RETURN NEW; END'",
         "CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON history INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()",
     )
     link = site.relay(server)
@@ -40,7 +37,8 @@ def case(site):
         workers = site.spawn([PYTHON, "-c", WORKERS, end.url(), "no" if CONTROL else "yes"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
         assert until(lambda: server.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "5")
         link.cut()
-        return workers.communicate(timeout=20)[0].splitlines()
+        server.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+        return workers.communicate(timeout=120)[0].splitlines()
 
     assert not play(link)
     stuck = play(site.proxy(link))

@@ -1,7 +1,4 @@
-"""A request prepares and runs an insert, and times out in a pause; when that statement is later used in a failed transaction, it gets 08P01 (protocol violation) in place of 25P02.
-
-Control: no pause.
-"""
+"""A prepared insert whose first run timed out in a pause gets 25P02 in a failed transaction."""
 
 from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 
