@@ -12,7 +12,7 @@ import (
 type Config struct {
 	Listen       Addresses     `name:"listen" default:"127.0.0.1:6432" placeholder:"HOST:PORT,..." help:"Addresses on which clients connect. A directory in place of the host, as in /run/pgcarpool:6432, makes a Unix socket there."`
 	MaxClients   int           `name:"max-clients" default:"50000" reload:"" help:"Most clients connected at once; further ones get error 53300. Lowered to fit the limit on open files."`
-	DrainDelay   time.Duration `name:"drain-delay" default:"0s" reload:"" help:"How long to go on serving after SIGTERM while /readyz fails, so that a balancer can notice."`
+	DrainDelay   time.Duration `name:"drain-delay" default:"0s" reload:"" help:"How long to go on serving after SIGTERM while /readyz fails, so that a balancer can notice. Above zero, it also gives slow readers more time before a close."`
 	DrainTimeout time.Duration `name:"drain-timeout" default:"30s" reload:"" help:"How long a drain waits for statements and transactions under way before it cuts their connections."`
 }
 
