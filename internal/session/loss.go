@@ -210,11 +210,12 @@ func statusAfterLoss(inBlock bool) byte {
 // in place of that answer, and leave it in doubt about a statement that never ran.
 func (s *session) tellDoom() error {
 	typ, body, err := s.in.Next()
-	if err != nil || typ == wire.MsgTerminate {
+	switch {
+	case err != nil || typ == wire.MsgTerminate:
 		return errClientLeft
-	} else if s.answerAftermath(typ, body) {
+	case s.answerAftermath(typ, body):
 		return s.sendReplies()
-	} else if s.refusal.cause != nil {
+	case s.refusal.cause != nil:
 		return s.endRefused()
 	}
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
