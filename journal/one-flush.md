@@ -39,6 +39,8 @@ suspects leaves the batch. A guard is dropped after 16,000 rows without a catch.
 
 ## Rows that wait for a lock
 
+This was replaced by [a simpler design](blocked-rows.md).
+
 A row that waits for an application's lock must not hold up its batch, nor take a backend for as long as it waits. Such rows go to a waiting room and run alone, in turns.
 Polls of 3 ms find a freed lock soon, but a row that only polls can starve behind those that queue. So there are long turns too, which double from 50 ms to 16 s.
 

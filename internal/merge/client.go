@@ -7,8 +7,8 @@ import (
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
 )
 
 // keepText is the longest statement whose buffers a client keeps.
@@ -67,8 +67,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
 	c.request, c.waiter.noBlock = r, !mayBlock
-	timeout, _ := r.timeout()
-	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited, timeout)
+	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)
 	t, err := c.findTemplate(r)
 	if err != nil {
 		if !errors.Is(err, sqltext.ErrNotInsert) {
@@ -77,10 +76,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		c.result.reset(Pass)
 		return
 	}
-	c.row.arrived, c.row.pause, c.row.lockTimeout, c.row.parses = now, c.pace.Arrive(now), r.LockTimeout, r.Parses
-	if c.row.deadline = batch.Never; timeout > 0 {
-		c.row.deadline = now + timeout
-	}
+	c.row.arrived, c.row.pause = now, c.pace.Arrive(now)
 	c.engine.metrics.parked.Add(1)
 	c.template = t
 	c.attempt()
@@ -110,28 +106,18 @@ func (c *Client) Progress() Progress {
 }
 
 // Finish waits for the outcome of the statement that was started.
-func (c *Client) Finish() *Result {
+func (c *Client) Finish(await AwaitBackend) *Result {
 	defer c.release()
 	if c.waiter.noBlock = false; c.template == nil {
 		return &c.result
 	}
-	for c.collect(); c.result.Outcome == replan; c.collect() {
-		if !c.row.excused && c.row.setBack() {
-			c.runAlone(reasonChanging)
-			break
-		}
+	for c.collect(); c.isUndecided(await); c.collect() {
 		c.attempt()
-	}
-	if _, fatal := c.request.timeout(); fatal && c.result.Outcome == Refused && c.result.Err.Code == wire.CodeCancelled && c.engine.now() >= c.row.deadline {
-		c.result.Err = ErrTransactionTimeout
 	}
 	c.engine.metrics.parked.Add(-1)
 	c.engine.metrics.countInsert(c.result.Outcome, c.row.ranAlone)
 	if c.result.Outcome == Replay {
-		c.result.Table = c.template.lane(c.engine.spellings.seed, c.row.bytes > hugeRow)
-		if !c.waiter.excused.Load() {
-			c.result.Deadline = time.Now().Add(c.waiter.limitAt - c.engine.now())
-		}
+		c.result.Table, c.result.Deadline = c.lane(), time.Now().Add(c.waiter.deadline-c.engine.now())
 	}
 	c.pace.Answered(c.engine.now())
 	if cap(c.result.Row) > keepText { // only the caller holds it, so that an idle client does not
@@ -140,6 +126,21 @@ func (c *Client) Finish() *Result {
 		return &result
 	}
 	return &c.result
+}
+
+// isUndecided reports whether the statement needs another attempt.
+func (c *Client) isUndecided(await AwaitBackend) bool {
+	switch {
+	case c.result.Outcome == Blocked:
+		return c.handBack(await)
+	case c.result.Outcome == replan && c.row.setBack():
+		c.runAlone(reasonChanging)
+	}
+	return c.result.Outcome == replan
+}
+
+func (c *Client) lane() pool.Table {
+	return c.template.lane(c.engine.spellings.seed, c.row.bytes > hugeRow)
 }
 
 const (
@@ -166,7 +167,7 @@ func (c *Client) attempt() {
 	case stop == stopToPass:
 		c.pass(reasonUnstudied)
 	case stop != nil:
-		c.result = c.row.stopped(stop)
+		c.result = *stop
 	case v == nil:
 		c.runAlone(reasonUnstudied)
 	case c.outline != nil && !c.outline.learn(t, v, &c.lexed.Lifted, c.waiter.began):
@@ -205,10 +206,6 @@ func (c *Client) offer(under *template, v *verdict) {
 	c.parked, row.outcome = v, Gone
 	row.abandoned.Store(false)
 	row.returned.Store(false)
-	if v.shape.table.blocks(row, row.arrived) {
-		c.engine.waitingRoom.admit(row)
-		return
-	}
 	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key {
 		c.queue = c.engine.queueFor(key)
 	}
@@ -222,69 +219,39 @@ func (c *Client) collect() {
 		return
 	}
 	c.parked = nil
-	if stop := c.waiter.waitFor(row); stop != nil {
-		if c.takeBack(stop); row.outcome == Gone && c.extend(stop) {
-			if stop = c.waiter.interrupted(); stop == nil {
-				c.result.reset(replan)
-				return
-			}
-		}
-		if row.outcome != Committed && row.outcome != Uncertain && row.outcome != Refused {
-			c.result, row.ranAlone = row.stopped(stop), false
-			c.result.Description = v.description
-			return
-		}
+	stop := c.waiter.waitFor(row)
+	if stop != nil {
+		c.takeBack()
 	}
-	if c.result.reset(row.outcome); row.ranAlone || row.outcome == Replay {
+	if stop == stopOverdue && row.stalled && row.outcome == Gone { // it was sent in time, and alone it would have outlasted the stall
+		c.waiter.restart(c.engine.now(), c.engine.config.ParkTimeout)
+		stop, row.outcome = c.waiter.interrupted(), replan
+	} else if stop == nil && row.outcome == Replay {
+		stop = c.waiter.interrupted()
+	}
+	if c.result.reset(row.outcome); row.blockedAt == 0 && (row.ranAlone || row.outcome == Replay || row.outcome == Blocked) {
 		v.shape.stats.replayed.Add(1)
 	}
-	switch row.outcome {
-	case Committed, Refused:
+	switch c.result.Description = v.description; {
+	case row.outcome == Committed, row.outcome == Refused:
 		c.result.setAnswer(v, row)
-	case Uncertain:
+	case row.outcome == Uncertain:
 		c.result.Err = errUncertain
-	case Replay:
-		if stop := c.waiter.interrupted(); stop != nil {
-			c.result, row.ranAlone = row.stopped(stop), false
-		}
+	case stop != nil:
+		c.stop(stop)
 	}
 }
 
-// A row behind blocked ones may need the same lock, which may show only when it is tried. So such rows cannot excuse each other for longer than this.
-const maxLockExcuse = 500 * time.Millisecond
-
-// extend gives more time to a row that is not stored, if alone it would not have run out, and reports whether it did.
-func (c *Client) extend(stop *Result) bool {
-	w, row := &c.waiter, &c.row
-	now := c.engine.now()
-	// The flush ahead of it may be waiting for another row's lock, which shows only when that ends.
-	if q := row.queue.Load(); stop == stopTimedOut && row.lost+row.heldUp == 0 && row.blockedAt == 0 && row.lockedOutAt == 0 && !row.reprieved && q != nil {
-		row.heldUp, row.reprieved = max(0, q.waitsTill.load()-now), true
-	}
-	switch {
-	case row.blockedAt != 0 && now >= row.blockedAt+row.heldFor, row.shape.table.parents.hold(row, now): // alone it would have waited too
-		row.heldUp = 0
-	case row.behindLock:
-		row.heldUp = max(0, min(row.heldUp, maxLockExcuse-row.extended))
-	}
-	switch more := row.lost + row.heldUp; {
-	case stop == stopOverdue && row.stalled: // it was sent in time, and alone it would have outlasted the stall
-		w.limit(now + c.engine.config.ParkTimeout)
-	case stop == stopTimedOut && more > 0:
-		w.timeout, row.deadline = w.timeout+more, row.deadline+more
-		row.extended, row.excused = row.extended+row.heldUp, row.behindLock
-		w.limit(w.limitAt)
-	default:
-		return false
-	}
-	return true
+// stop ends a statement whose row is not stored.
+func (c *Client) stop(why *Result) {
+	c.result.Outcome, c.result.Err, c.row.ranAlone = why.Outcome, why.Err, false
 }
 
 // takeBack makes the client its row's owner again. If the row has been sent, it waits for the outcome.
-func (c *Client) takeBack(why *Result) {
+func (c *Client) takeBack() {
 	r := &c.row
 	r.abandoned.Store(true)
-	if q := r.queue.Load(); q != nil && q.withdraw(r) || c.engine.waitingRoom.withdraw(r, why != stopTimedOut) {
+	if q := r.queue.Load(); q != nil && q.withdraw(r) {
 		return
 	}
 	for !r.returned.Load() {

@@ -14,8 +14,7 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	defer c.release()
 	e := c.engine
 	asked := e.now()
-	c.waiter.begin(asked, e.config.Limits.StudyWait, 0) // it cannot be cancelled, so it soon leaves the waiting to the server
-	c.row.lockTimeout = 0
+	c.waiter.begin(asked, e.config.Limits.StudyWait) // it cannot be cancelled, so it soon leaves the waiting to the server
 	for {
 		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
 		if err != nil || e.switches.offByName(t.form.table) {

@@ -11,11 +11,11 @@
 //  4. A flight (flight.go) takes a batch from the queue, flushes it on a backend,
 //     recovers if that rolls back, and wakes each row's client.
 //  5. A row that may be bad runs alone behind the flush (suspects.go), and one that
-//     waits for a lock does so in the waiting room (waitingroom.go).
+//     needs a lock goes back to its session (blocked.go).
 //
 // The promises rest on four rules.
 //
-//   - A row has one owner at a time: its client, a queue, a flight or the waiting room.
+//   - A row has one owner at a time: its client, a queue or a flight.
 //     A client can take it back only while it is parked, so a row that was sent always gets its
 //     true outcome.
 //   - A row is sent again only if it is certainly not stored. If it may be, its
@@ -38,6 +38,7 @@ import (
 
 	"pgcarpool/internal/contain"
 	"pgcarpool/internal/merge/flush"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -58,17 +59,15 @@ type Engine struct {
 	patience                flush.Patience
 	planPanics, flushPanics *contain.Place
 
-	cache       cache
-	spellings   spellings
-	studies     studies
-	queues      queues
-	waitingRoom waitingRoom
-	line        line
-	searching   sync.Map // the logins that are looking for stuck flushes
-	load        load
-	stats       statsLog
-	passed      passedLog
-	switches    switches
+	cache     cache
+	spellings spellings
+	studies   studies
+	queues    queues
+	searches  searches
+	load      load
+	stats     statsLog
+	passed    passedLog
+	switches  switches
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant
 }
@@ -98,7 +97,8 @@ func newEngine(config Config, reg prometheus.Registerer, log *slog.Logger) *Engi
 		Lock: config.Limits.LockWait, Statement: config.Limits.Statement,
 	}
 	e.planPanics, e.flushPanics = contain.At("plan", reg, log), contain.At("flush", reg, log)
-	e.studies.slots, e.waitingRoom.engine = make(chan struct{}, studiesAtOnce), e
+	e.studies.init()
+	e.searches.renewed = map[backend.Login]bool{}
 	e.spellings.seed = maphash.MakeSeed()
 	return e
 }

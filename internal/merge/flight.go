@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -13,22 +12,22 @@ import (
 	"pgcarpool/internal/pg/wire"
 )
 
-// flight takes one batch from a queue, and sees each of its rows to an outcome,
-// back to a queue, or to the waiting room. Until then it owns them, and one backend.
+// flight takes one batch from a queue, and sees each of its rows to an outcome
+// or back to a queue. Until then it owns them, and one backend.
 type flight struct {
 	engine  *Engine
 	queue   *queue
 	backend lease
 
-	began     time.Duration
-	usual     time.Duration // how long a flush of its queue takes
-	usualWork time.Duration // and the server's part of that
-	careful   bool          // its queue asks for a statement for each row
-	serial    bool          // its queue's rows share hot keys
-	hurried   bool          // it has met a blocked row, and others are likely
-	faulted   bool          // a row has rolled back one of its flushes
-	repeats   int           // of the most frequent key
-	report    batch.Report
+	began        time.Duration
+	usual        time.Duration // how long a flush of its queue takes
+	usualWork    time.Duration // and the server's part of that
+	careful      bool          // its queue asks for a statement for each row
+	serial       bool          // its queue's rows share hot keys
+	hurried      bool          // it has met a blocked row, and others are likely
+	waitedInFull bool          // for that lock
+	repeats      int           // of the most frequent key
+	report       batch.Report
 
 	groups   []batch.Group[*row] // still to be flushed, last first
 	inFlight []*row              // that the server may be storing just now
@@ -46,7 +45,7 @@ var flights = sync.Pool{New: func() any { return new(flight) }}
 // board gives the flight that the queue has reserved its backend, if there is one, and its batch.
 func (q *queue) board(l lease) *flight {
 	f := flights.Get().(*flight)
-	f.engine, f.queue, f.backend, f.hurried, f.faulted, f.repeats = q.engine, q, l, false, false, 0
+	f.engine, f.queue, f.backend, f.hurried, f.waitedInFull, f.repeats = q.engine, q, l, false, false, 0
 	f.takeBatch()
 	return f
 }
@@ -138,7 +137,11 @@ func (f *flight) takeBatch() {
 
 // flushAll flushes the batch, and then each group that a recovery leaves.
 func (f *flight) flushAll() {
-	f.groups = append(f.groups[:0], batch.Group[*row]{Rows: slices.Clone(f.rows)})
+	if f.queue.key.part == retries {
+		f.groups = f.retryGroups()
+	} else {
+		f.groups = append(f.groups[:0], batch.Group[*row]{Rows: slices.Clone(f.rows)})
+	}
 	for len(f.groups) > 0 {
 		f.wake()
 		last := len(f.groups) - 1
@@ -163,8 +166,6 @@ func (f *flight) dropsOut(r *row) bool {
 		f.answer([]*row{r}, replan)
 	case r.shape.table.nearEnd(f.began):
 		f.answer([]*row{r}, Replay)
-	case r.shape.table.blocks(r, f.began):
-		f.wait([]*row{r})
 	case r.suspect, !r.passesScreen():
 		f.suspects = append(f.suspects, r)
 	default:
@@ -176,8 +177,9 @@ func (f *flight) dropsOut(r *row) bool {
 // flush sends one group, and acts on the outcome.
 func (f *flight) flush(group batch.Group[*row]) {
 	e, job, began := f.engine, &f.job, f.engine.now()
+	wait, full := f.lockWait(group.Rows, began)
 	*job = flush.Job{
-		Rows: job.Rows[:0], Now: began, LockWait: f.lockWait(group.Rows, began),
+		Rows: job.Rows[:0], Now: began, LockWait: wait,
 		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
 	for _, r := range group.Rows {
@@ -188,41 +190,20 @@ func (f *flight) flush(group batch.Group[*row]) {
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
 
-	f.queue.waitsTill.store(began + 2*job.LockWait)
 	f.inFlight = group.Rows
 	result := f.backend.Flush(job)
 	f.inFlight = nil
 	for i, r := range job.Rows {
-		if group.Rows[i] = r.Owner.(*row); result.Cause != batch.TableLocked {
-			group.Rows[i].lockedOutAt, group.Rows[i].atTable = 0, false
-		}
+		group.Rows[i] = r.Owner.(*row)
 	}
 	left := group.Rows[result.Sent:]
 	group.Rows = group.Rows[:result.Sent]
 	f.measure(group.Rows, &result, e.now()-began)
-	f.excuse(group.Rows, &result, began)
+	if result.End == batch.RolledBack && (result.Cause == batch.BlockedRow || result.Cause == batch.TableLocked) {
+		f.hurried, f.waitedInFull = true, f.waitedInFull || full
+	}
 	f.recover(batch.Recover(group, result.Outcome), &result)
 	f.settle(left)
-}
-
-// excuse notes the time that rows have lost to a flush which one of them has rolled back, or which makes up for that.
-// Those are the flight's own, but for one that is known to be at fault, and those that are parked behind it.
-func (f *flight) excuse(sent []*row, result *flush.Result, began time.Duration) {
-	atFault := result.End == batch.RolledBack &&
-		(result.NoTurn || slices.Contains([]batch.Cause{batch.TooLong, batch.BadRow, batch.BlockedRow}, result.Cause))
-	if f.faulted = f.faulted || atFault; !f.faulted {
-		return
-	}
-	now, toLock := f.engine.now(), f.hurried
-	if atFault {
-		toLock = result.Cause == batch.BlockedRow || f.hurried && result.NoTurn
-	}
-	for _, r := range f.rows {
-		if r.flight.Load() == f && (!result.Named || r != sent[result.First]) {
-			r.lose(began, now, toLock)
-		}
-	}
-	f.queue.excuse(began, now, toLock)
 }
 
 // recover does what the recovery of a flush says.
@@ -250,26 +231,18 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		r.Guard = 0
 	}
 	f.suspects = append(f.suspects, next.Alone...)
-	f.hurried = f.hurried || result.End == batch.RolledBack && result.Cause == batch.BlockedRow
-	for _, r := range next.Blocked {
-		if result.Named {
-			r.noteWait(result.Err, f.engine.now())
-			r.shape.table.parents.note(r, f.engine.now())
-		}
-		if now := f.engine.now(); !f.serial || r.shape.table.isBlocked(now) { // a hot key is likely another flush's
-			r.shape.table.noteKey(r, true, now)
-		}
-	}
-	f.wait(next.Blocked)
+	f.block(next.Blocked)
 	f.answer(next.Passed, Replay)
 	for _, r := range next.Later {
-		r.stalled = result.TimedOut() && f.engine.now() >= r.waiter.limitAt
+		r.stalled = result.TimedOut() && f.engine.now() >= r.waiter.deadline
 	}
 	f.putBack(next.Later, atOnce)
-	f.outwait(next.Locked, result.Err)
 	f.recheck(next.Changed, result.Err)
 	for _, group := range slices.Backward(next.Again) {
 		f.groups = append(f.groups, group)
+	}
+	if result.Named && len(next.Blocked) == 1 {
+		f.setAsideAlike(next.Blocked[0])
 	}
 }
 
@@ -293,36 +266,6 @@ func (f *flight) settle(rows []*row) {
 	f.putBack(contested, withNextRows)
 }
 
-// outwait parks rows until their table can be had, or their clients' lock timeouts pass. cause is the flush's error.
-func (f *flight) outwait(rows []*row, cause error) {
-	now, line := f.engine.now(), &f.engine.line
-	rows = slices.DeleteFunc(rows, func(r *row) bool {
-		r.shape.table.setApart(now)
-		r.lockedOutAt, r.atTable = cmp.Or(r.lockedOutAt, f.began), true
-		switch timeout, refused := wire.Refusal(cause); {
-		case refused && timeout.Code == wire.CodeLockTimeout && f.began >= line.timesOut(r): // the reply may be old
-			r.refuseAtTable(timeout)
-			f.answer([]*row{r}, Refused)
-		case r.bytes > hugeRow: // it waits alone, so as not to be sent over and over
-			f.answer([]*row{r}, Replay)
-		default:
-			return false
-		}
-		return true
-	})
-	if len(rows) == 0 {
-		return
-	}
-	f.putBack(slices.DeleteFunc(f.useTicket(rows), func(r *row) bool {
-		// If no ticket will show that its time is up, the server must.
-		alone := r.lockTimeout > 0 && now > r.lockedOutAt+max(r.lockTimeout, ticketAfter) && line.timesOut(r) == batch.Never
-		if alone {
-			f.answer([]*row{r}, Replay)
-		}
-		return alone
-	}), afterLock)
-}
-
 // recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.
 func (f *flight) recheck(rows []*row, cause error) {
 	rows = slices.DeleteFunc(rows, func(r *row) bool {
@@ -335,45 +278,6 @@ func (f *flight) recheck(rows []*row, cause error) {
 	})
 	if len(rows) > 0 {
 		f.groups = append(f.groups, batch.Group[*row]{Rows: rows})
-	}
-}
-
-const (
-	// Flushes queue behind each other, for keys and to extend the table. So they wait for queueingFlights
-	// times the usual flush, and at least minQueueingWait if their keys are hot or their rows large.
-	queueingFlights = 4
-	minQueueingWait = 100 * time.Millisecond
-	maxQueueingWait = 400 * time.Millisecond
-	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
-	hurriedLockWait = 2 * time.Millisecond
-)
-
-// A lock that is held for heldFlights times the usual flush is an application's.
-const heldFlights = 8
-
-// lockWait returns how long a flush of rows may wait for each lock.
-func (f *flight) lockWait(rows []*row, now time.Duration) time.Duration {
-	var last *shape
-	blocked := false
-	for _, r := range rows {
-		if r.shape != last {
-			last, blocked = r.shape, blocked || r.shape.table.isBlocked(now)
-		}
-	}
-	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.
-	crowding := max(1, f.engine.load.server.Load().Crowding)
-	stretched := func(wait time.Duration) time.Duration { return time.Duration(float64(wait) * crowding) }
-	switch queueing := min(queueingFlights*f.usual, maxQueueingWait); {
-	case f.serial && (blocked || f.hurried):
-		return max(queueing, hurriedLockWait)
-	case blocked:
-		return stretched(hurriedLockWait)
-	case f.hurried:
-		return max(min(f.usual, maxQueueingWait), stretched(hurriedLockWait))
-	case f.serial || f.queue.key.part == largeRows:
-		return max(queueing, minQueueingWait, f.engine.config.Limits.LockWait)
-	default:
-		return max(queueing, stretched(f.engine.config.Limits.LockWait))
 	}
 }
 
@@ -419,7 +323,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 		report.Sent, report.Took, report.TooLong = len(rows), took, true
 	case result.Cause != batch.BadRow && result.Cause != batch.BlockedRow:
 	case f.metLooseKeys(rows[result.First].shape, result, now):
-	case result.Remedied:
+	case result.Remedied, f.queue.key.part == retries:
 	case result.Cause == batch.BlockedRow && !rows[result.First].shape.table.isBlocked(now): // smaller batches are no cure for a crowd
 	case result.Named:
 		report.Named++
@@ -431,7 +335,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 			r.shape.table.setApart(now)
 		}
 	}
-	if f.repeats = max(f.repeats, result.Repeats); result.Repeats >= hotKeyRepeats && f.queue.key.table != 0 {
+	if f.repeats = max(f.repeats, result.Repeats); result.Repeats >= hotKeyRepeats && f.queue.key.table != 0 && f.queue.key.part != retries {
 		size := len(f.rows)
 		if f.queue.key.part >= firstStripe {
 			size *= stripeCount
@@ -448,15 +352,6 @@ func (f *flight) putBack(rows []*row, how again) {
 		r.flight.Store(nil)
 	}
 	f.engine.putBack(rows, how)
-}
-
-// wait hands rows over to the waiting room.
-func (f *flight) wait(rows []*row) {
-	for _, r := range rows {
-		r.flight.Store(nil)
-		r.heldFor = max(firstTurn, heldFlights*f.usual, time.Duration(float64(firstTurn)*f.engine.load.server.Load().Crowding))
-		f.engine.waitingRoom.admit(r)
-	}
 }
 
 // answer sets the outcome of rows, whose clients get them back at wake.

@@ -10,26 +10,23 @@ import (
 	"pgcarpool/internal/upstream/pool"
 )
 
-// server is what queues, flights and the waiting room need of the database. Tests stand in for it.
+// server is what queues and flights need of the database. Tests stand in for it.
 type server interface {
-	// lease waits for a backend until ctx ends.
-	lease(ctx context.Context, class pool.Class, s scope) (lease, error)
-	// limit returns how many leases a class can hold at once.
-	limit(class pool.Class) int
+	// lease waits for a flush backend until ctx ends.
+	lease(ctx context.Context, s scope) (lease, error)
+	// limit returns how many of those the node can have at once.
+	limit() int
 }
 
 // lease is the use of a backend that has been given a scope's settings.
 type lease interface {
 	Flush(*flush.Job) flush.Result
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
-	AwaitLock(s *flush.Shape, wait, now time.Duration) error
+	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
 	ServerEndsStuckFlushes() bool
-	EndStuckFlushes() int
-	Rest()
+	EndStuckFlushes() (ended int, waiting bool)
 	Lost() bool
 	readLoad() (reading, error)
-	// cancel stops what it is running. It may be called from any goroutine, and discard must follow.
-	cancel()
 	release()
 	discard()
 }
@@ -37,19 +34,19 @@ type lease interface {
 // pooled is the real server.
 type pooled struct{ *Engine }
 
-func (p pooled) lease(ctx context.Context, class pool.Class, s scope) (lease, error) {
-	return p.acquire(ctx, class, s)
+func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
+	return p.acquire(ctx, s)
 }
 
-func (p pooled) limit(class pool.Class) int { return p.pool.Limit(class) }
+func (p pooled) limit() int { return p.pool.Limit(pool.Flush) }
 
 type pooledLease struct {
 	*flush.Backend
 	pooled *pool.Lease
 }
 
-func (e *Engine) acquire(ctx context.Context, class pool.Class, s scope) (pooledLease, error) {
-	pooled, err := e.pool.Acquire(ctx, class, s.login, s.settings)
+func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
+	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
 	if err != nil {
 		return pooledLease{}, err
 	}
@@ -70,15 +67,10 @@ func (e *Engine) acquire(ctx context.Context, class pool.Class, s scope) (pooled
 
 // withBackend runs work that stores nothing on a flush backend. After a panic its error is contain.ErrPanic.
 func (e *Engine) withBackend(ctx context.Context, s scope, work func(*flush.Backend) error) error {
-	l, err := e.acquire(ctx, pool.Flush, s)
+	l, err := e.acquire(ctx, s)
 	if err != nil {
 		return err
 	}
-	return e.workOn(l, work)
-}
-
-// workOn is withBackend for one that is leased already, and ends that lease.
-func (e *Engine) workOn(l pooledLease, work func(*flush.Backend) error) (err error) {
 	if panicked := e.planPanics.Run(func() { err = work(l.Backend) }); panicked != nil {
 		l.discard()
 		return panicked
@@ -96,27 +88,6 @@ func (l pooledLease) release() {
 }
 
 func (l pooledLease) discard() { l.pooled.Discard() }
-
-func (l pooledLease) cancel() {
-	_ = l.pooled.Conn.Cancel(context.Background()) // if it fails, the statement runs its course
-}
-
-// runCancellable runs work on a backend, and has the server stop it if ctx ends. After that or a panic, it discards the backend and reports false.
-func (e *Engine) runCancellable(ctx context.Context, l lease, work func()) (kept bool) {
-	cancelled := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(cancelled)
-		l.cancel()
-	})
-	if kept = e.flushPanics.Run(work) == nil; !stop() {
-		<-cancelled
-		kept = false // the cancel may yet land
-	}
-	if !kept {
-		l.discard()
-	}
-	return kept
-}
 
 // isFatal reports whether the database no longer admits a login.
 func isFatal(err error) bool {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/upstream/pool"
 )
 
 const (
@@ -65,7 +64,7 @@ func (l *load) init(s server) {
 // fit follows the size of the pool. Claims take slots of the server's lock table. A node keeps within the part that its own
 // flush backends stand for or, once it knows its share of the rows, within that share of half of the table.
 func (l *load) fit(s server, now time.Duration) {
-	backends := s.limit(pool.Flush)
+	backends := s.limit()
 	l.flights.Store(int32(max(1, backends*3/4))) // one queue leaves some to the others
 	if read := l.read.load(); read > l.since+loadTime && now < read+loadTime/2 {
 		backends = max(backends, int(l.share()*float64(l.connections)/2))

@@ -18,7 +18,7 @@ func TestShareFollowsTheServersCountOrElseIsWhole(t *testing.T) {
 		"count reset":     {first: 1 << 40, step: -own, want: 1},
 	} {
 		var l load
-		l.init(&model{backends: 8})
+		l.init(&model{flushing: make(chan struct{}, 6)})
 		for i := range int64(20) {
 			l.own.Add(own)
 			l.record(time.Duration(i+1)*time.Second, reading{written: c.first + i*c.step})

@@ -45,7 +45,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		m.flushedRows[encoding] = flushedRows.WithLabelValues(encoding.String())
 	}
 	for outcome, label := range map[Outcome]string{
-		Pass: "passed", Committed: "merged", Replay: "replayed",
+		Pass: "passed", Committed: "merged", Replay: "replayed", Blocked: "replayed",
 		Refused: "refused", Gone: "refused", Uncertain: "uncertain",
 	} {
 		m.inserts[outcome] = inserts.WithLabelValues(label)

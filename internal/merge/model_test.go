@@ -31,6 +31,7 @@ type database struct {
 	fixed, perRow   time.Duration // of a core
 	commit, perRead time.Duration // spent waiting
 	upserts         bool          // a row's number is its key
+	children        bool          // a row's number is its parent
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -38,7 +39,10 @@ type database struct {
 	stored  map[int]int
 	written int64
 	flushes int
+	blocked int // sessions that wait for a lock
 	waits   batch.Waits
+	// lockedOut is the time that flushes have waited for a locked table.
+	lockedOut time.Duration
 	// searches are the times of those for stuck flushes.
 	searches []time.Time
 	// bad says whether a row fails, and lockedTill until when it must wait.
@@ -121,28 +125,22 @@ func numberOf(r *flush.Row) int {
 // model is one node's backends on a database.
 type model struct {
 	*database
-	backends int
-	free     map[pool.Class]chan struct{}
+	flushing, waiting chan struct{} // have an element for each lease
 }
 
-func (m *model) limit(class pool.Class) int {
-	if class == pool.Waiter {
-		return max(1, m.backends/8)
-	}
-	return m.backends * 3 / 4
-}
+func (m *model) limit() int { return cap(m.flushing) }
 
-func (m *model) lease(ctx context.Context, class pool.Class, _ scope) (lease, error) {
+func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	select {
-	case m.free[class] <- struct{}{}:
+	case m.flushing <- struct{}{}:
 	default:
 		select {
-		case m.free[class] <- struct{}{}:
+		case m.flushing <- struct{}{}:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return &modelLease{database: m.database, free: m.free[class], cancelled: make(chan struct{})}, nil
+	return &modelLease{database: m.database, free: m.flushing}, nil
 }
 
 func (d *database) readLoad() (reading, error) {
@@ -153,27 +151,26 @@ func (d *database) readLoad() (reading, error) {
 
 type modelLease struct {
 	*database
-	free      chan struct{}
-	cancelled chan struct{}
-	lost      bool
+	free chan struct{}
+	lost bool
 }
 
 func (l *modelLease) Lost() bool { return l.lost }
-func (l *modelLease) cancel()    { close(l.cancelled) }
 func (l *modelLease) release()   { <-l.free }
 func (l *modelLease) discard()   { <-l.free }
 
-func (l *modelLease) Rest()                        {}
 func (l *modelLease) ServerEndsStuckFlushes() bool { return false }
 
-func (l *modelLease) EndStuckFlushes() int {
+func (l *modelLease) EndStuckFlushes() (ended int, waiting bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.searches = append(l.searches, time.Now())
-	return 0
+	return 0, l.blocked > 0
 }
 
-func (l *modelLease) AwaitLock(*flush.Shape, time.Duration, time.Duration) error { return nil }
+func (l *modelLease) ParentIsLocked(*flush.Shape, time.Duration) bool {
+	return l.fault("parent locked") != ""
+}
 
 var errModelLost = errors.New("backend lost")
 
@@ -187,6 +184,9 @@ func (l *modelLease) Flush(job *flush.Job) flush.Result {
 	all := batch.Failure{End: len(job.Rows)}
 	if l.tableLocked != nil && l.tableLocked(numberOf(job.Rows[0])) {
 		time.Sleep(job.LockWait)
+		l.mu.Lock()
+		l.lockedOut += job.LockWait
+		l.mu.Unlock()
 		all.Cause = batch.TableLocked
 		return rolledBack(wire.Errorf(wire.CodeLockTimeout, ""), all)
 	}
@@ -269,28 +269,22 @@ func (l *modelLease) RunAlone(r *flush.Row, lockWait, _ time.Duration) flush.Ver
 		l.lost = true
 		return flush.Verdict{End: batch.Uncertain, Err: errModelLost}
 	}
-	refusal := func(code string, waited bool) flush.Verdict {
+	refusal := func(code string) flush.Verdict {
 		e := wire.Errorf(code, "%d", n)
-		return flush.Verdict{End: batch.RolledBack, Err: e, Refusal: e, Waited: waited}
+		return flush.Verdict{End: batch.RolledBack, Err: e, Refusal: e}
 	}
 	if wait := time.Until(l.lockedTill(n)); wait > 0 {
 		l.mark("waited")
-		select {
-		case <-l.cancelled:
-			l.mark("cancelled")
-			return refusal(wire.CodeCancelled, true)
-		case <-time.After(min(wait, lockWait)):
-		}
-		if wait > lockWait {
-			return refusal(wire.CodeLockTimeout, true)
+		if time.Sleep(min(wait, lockWait)); wait > lockWait {
+			return refusal(wire.CodeLockTimeout)
 		}
 	}
 	if n == l.slow {
 		time.Sleep(800 * time.Millisecond)
-		return refusal(wire.CodeCancelled, true)
+		return refusal(wire.CodeCancelled)
 	}
 	if l.bad(n) {
-		return refusal("23514", false)
+		return refusal("23514")
 	}
 	l.store(r)
 	return flush.Verdict{End: batch.Committed}
@@ -300,10 +294,7 @@ const modelSQL = "INSERT INTO t (n) VALUES ($1) RETURNING n"
 
 // newNode returns a real engine on the model, with a verdict on modelSQL.
 func newNode(t *testing.T, d *database, backends int) *Engine {
-	m := &model{database: d, backends: backends, free: map[pool.Class]chan struct{}{}}
-	for _, class := range []pool.Class{pool.Flush, pool.Waiter} {
-		m.free[class] = make(chan struct{}, m.limit(class))
-	}
+	m := &model{database: d, flushing: make(chan struct{}, backends*3/4), waiting: make(chan struct{}, backends/2)}
 	e := newEngine(DefaultConfig(), prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
 	e.connect(m)
 	t.Cleanup(e.Close)
@@ -324,6 +315,9 @@ func (d *database) plan(t *testing.T, c *Client) {
 		binding:     &plan.Binding{Sources: []plan.Source{{Codec: value.Codec{From: text.OID, To: text}}}},
 		description: new(Description),
 	}}
+	if d.children {
+		v.plan.ParentSlots = []int{0}
+	}
 	if d.upserts {
 		v.plan.Conflict, v.plan.Keys = plan.DoUpdate, [][]int{{0}}
 	}
@@ -342,7 +336,45 @@ func newModelClient(e *Engine) *Client {
 	return c
 }
 
+// insertNumber plays a session. If the outcome is Blocked, that has run the row, and Err is the server's answer.
 func (c *Client) insertNumber(n int, timeout time.Duration) *Result {
+	m := c.engine.server.(*model)
 	c.Start(&Request{SQL: []byte(modelSQL), Bind: &wire.Bind{Params: [][]byte{fmt.Append(nil, n)}}, StatementTimeout: timeout}, true)
-	return c.Finish()
+	result := c.Finish(func(_ pool.Table, patience time.Duration) bool {
+		select {
+		case m.waiting <- struct{}{}:
+			return true
+		case <-time.After(patience):
+			m.mark("retried")
+			return false
+		}
+	})
+	if result.Outcome == Blocked {
+		result.Err = m.outwait(n, timeout)
+		<-m.waiting
+	}
+	return result
+}
+
+// outwait waits for a row's locks as its session's backend would.
+func (d *database) outwait(n int, timeout time.Duration) *wire.Error {
+	count := func(more int) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.blocked += more
+	}
+	count(1)
+	defer count(-1)
+	for began := time.Now(); time.Now().Before(d.lockedTill(n)) || d.tableLocked != nil && d.tableLocked(n); time.Sleep(5 * time.Millisecond) {
+		if timeout > 0 && time.Since(began) >= timeout {
+			return wire.Errorf(wire.CodeCancelled, "")
+		}
+	}
+	time.Sleep(5 * time.Millisecond) // its set-up, its commit and its reset
+	return nil
+}
+
+// succeeded is for the result of insertNumber.
+func (r *Result) succeeded() bool {
+	return r.Outcome == Committed || r.Outcome == Blocked && r.Err == nil
 }

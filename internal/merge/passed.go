@@ -85,18 +85,12 @@ func (l *passedLog) report() (list []ShapeInfo) {
 	return list
 }
 
-// atTarget returns a lexer that is behind a statement's first INSERT INTO.
-func atTarget(sql []byte, dialect sqltext.Dialect) sqltext.Lexer {
+// targetOf returns the name behind a statement's first INSERT INTO.
+func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
 	lexer := sqltext.NewLexer(sql, dialect)
 	for last, t := lexer.Next(), lexer.Next(); t.Kind != sqltext.EOF && (!lexer.Is(last, "insert") || !lexer.Is(t, "into")); {
 		last, t = t, lexer.Next()
 	}
-	return lexer
-}
-
-// targetOf returns the table's name there.
-func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
-	lexer := atTarget(sql, dialect)
 	name.Name, _ = lexer.Ident(lexer.Next())
 	for lexer.Is(lexer.Next(), ".") {
 		name.Schema = name.Name

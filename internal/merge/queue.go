@@ -7,7 +7,6 @@ import (
 	"unique"
 
 	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/upstream/pool"
 )
 
 // queue is the parked rows that may share a commit, and what starts their flights.
@@ -15,14 +14,10 @@ type queue struct {
 	engine *Engine
 	key    queueKey
 	scope  scope
-	// waitsTill is when its latest flush will have given up a lock, should it meet one.
-	waitsTill instant
 
 	mu         sync.Mutex // guards the rest
 	rows       batch.Queue[*row]
 	serialTill time.Duration // until then, its flushes would only wait for each other
-	locked     bool          // its last flush could not lock its table
-	ticket     *ticket       // its place in the server's queue for that lock, if it has one
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -80,7 +75,7 @@ func (q *queue) park(r *row, mayBlock bool) {
 		return
 	}
 	if alone && mayBlock {
-		if l, err := q.engine.server.lease(q.engine.noWait, pool.Flush, q.scope); err == nil {
+		if l, err := q.engine.server.lease(q.engine.noWait, q.scope); err == nil {
 			if f := q.board(l); len(f.rows) == 1 && f.rows[0] == r {
 				f.fly(nil)
 			} else {
@@ -101,15 +96,6 @@ func (q *queue) withdraw(r *row) bool {
 	return q.rows.Withdraw(r)
 }
 
-// excuse notes that the parked rows have lost the given span to another row's fault.
-func (q *queue) excuse(from, till time.Duration, toLock bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, e := range q.rows.Parked() {
-		e.Row.lose(from, till, toLock)
-	}
-}
-
 // take cuts the batch of the flight that was reserved.
 func (q *queue) take(f *flight) {
 	q.mu.Lock()
@@ -126,9 +112,6 @@ func (q *queue) finish(f *flight) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.engine.now()
-	if f.report.Sent > 0 {
-		q.locked = false
-	}
 	if f.repeats >= hotKeyRepeats && q.key.table != 0 && q.key.part != largeRows {
 		q.serialTill = max(q.serialTill, now+hotKeysLast)
 	}
@@ -142,7 +125,6 @@ type again uint8
 const (
 	atOnce again = iota
 	afterPause
-	afterLock    // their table is locked
 	withNextRows // they are in no hurry
 )
 
@@ -185,9 +167,6 @@ func (q *queue) putBack(rows []*row, how again) (abandoned []*row) {
 		q.rows.Return(entries, now)
 	case afterPause:
 		q.rows.Return(entries, now+maxRetryPause)
-	case afterLock:
-		q.locked = true
-		q.rows.Return(entries, now+retryPause)
 	}
 	q.advance(now)
 	return abandoned
@@ -202,7 +181,7 @@ func (q *queue) advance(now time.Duration) {
 
 func (q *queue) launch() {
 	q.engine.spawn(func() {
-		l, err := q.engine.server.lease(q.engine.ctx, pool.Flush, q.scope)
+		l, err := q.engine.server.lease(q.engine.ctx, q.scope)
 		q.board(l).fly(err)
 	})
 }
@@ -211,7 +190,7 @@ func (q *queue) launch() {
 // otherwise sets the timer. The caller holds q.mu.
 func (q *queue) reserve(now time.Duration) bool {
 	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights()
-	if q.locked || now < q.serialTill {
+	if q.key.part == retries || now < q.serialTill {
 		q.rows.MaxFlights = 1
 	}
 	start, askAt := q.rows.Start(now)

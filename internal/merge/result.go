@@ -18,12 +18,12 @@ type Request struct {
 	// Params holds the types that an earlier Parse fixed, or those declared in this pipeline's.
 	Params []uint32
 	Bind   *wire.Bind // nil for a simple Query
-	Parses bool       // the request has the statement's Parse
 	// Described is what an earlier Parse fixed, or nil. If the result's type has
 	// changed since, the outcome is Replay, and the session must fail as the server would.
 	Described *Description
-	// The client's own timeouts; zero is none.
-	StatementTimeout, LockTimeout, TransactionTimeout time.Duration
+	// StatementTimeout is the client's own, or zero. It bounds a blocked row's wait for a backend. Time spent parked counts
+	// towards no timeout of the client's, as time on the network does not.
+	StatementTimeout time.Duration
 	// Waited is how much of the park timeout has passed before the request could be read.
 	Waited time.Duration
 }
@@ -31,14 +31,6 @@ type Request struct {
 var noParams wire.Bind
 
 func (r *Request) bind() *wire.Bind { return cmp.Or(r.Bind, &noParams) }
-
-// timeout returns how long the statement, which is its whole transaction, may take, and whether transaction_timeout sets that.
-func (r *Request) timeout() (limit time.Duration, ofTransaction bool) {
-	if r.TransactionTimeout > 0 && (r.StatementTimeout == 0 || r.TransactionTimeout <= r.StatementTimeout) {
-		return r.TransactionTimeout, true
-	}
-	return r.StatementTimeout, false
-}
 
 // Outcome is what became of a Request.
 type Outcome uint8
@@ -51,8 +43,9 @@ const (
 	// Replay means that the row is certainly not stored. Run the client's own
 	// messages alone, and acknowledge only a flushed commit.
 	Replay
+	// Blocked is Replay for a row that needs a lock. Its session's AwaitBackend has ended the wait for a backend.
+	Blocked
 	// Refused means that the row is certainly not stored. Send Err, which may be the server's.
-	// If that is ErrTransactionTimeout, end the connection too.
 	Refused
 	// Uncertain means that the row may be stored. Send Err and end the connection.
 	Uncertain
@@ -70,12 +63,10 @@ type Result struct {
 	Notices []byte // whole NoticeResponse messages, to be sent before the outcome
 	// Unbound says of Refused that the server gave Err for the Bind, so that nothing from there on is acknowledged.
 	Unbound bool
-	// Unparsed says the same of the request's Parse.
-	Unparsed bool
 
 	// Set if Replay:
 	Table    pool.Table
-	Deadline time.Time // at which park-timeout passes. It is zero if the row has been waiting for a lock.
+	Deadline time.Time // at which park-timeout passes
 
 	// Set if Committed, or Refused by the server:
 	Description *Description
@@ -90,7 +81,6 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 // setAnswer fills in what the server has said to a row.
 func (r *Result) setAnswer(v *verdict, row *row) {
 	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
-	r.Unparsed = row.unparsed
 	if !row.ranAlone {
 		r.Batch = row.batch
 	}
@@ -122,22 +112,19 @@ var errUncertain = &wire.Error{
 // ErrOverdue refuses a row that is still unsent when park-timeout has passed.
 var ErrOverdue = &wire.Error{
 	Severity: "ERROR", Code: "53000", Message: "the insert was not run because the database did not take it in time",
-	Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded, or the table locked. The limit is park-timeout.",
+	Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded. The limit is park-timeout.",
 }
-
-// ErrTransactionTimeout is the server's error for a transaction that has outlasted its client's transaction_timeout.
-var ErrTransactionTimeout = wire.Fatalf("25P04", "terminating connection due to transaction timeout")
 
 // The results of a statement that stops waiting. They are shared, and never change.
 var (
-	stopCancelled  = refused(wire.Errorf("57014", "canceling statement due to user request"))
-	stopTimedOut   = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
-	stopClosing    = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
-	stopOverdue    = refused(ErrOverdue)
-	stopGone       = &Result{Outcome: Gone}
-	stopToPass     = &Result{Outcome: Pass}
-	stopToRunAlone = &Result{Outcome: Replay}
-	stopToReplan   = &Result{Outcome: replan}
+	stopCancelled = refused(wire.Errorf("57014", "canceling statement due to user request"))
+	stopTimedOut  = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
+	stopClosing   = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
+	stopOverdue   = refused(ErrOverdue)
+	stopGone      = &Result{Outcome: Gone}
+	stopToPass    = &Result{Outcome: Pass}
+	stopBlocked   = &Result{Outcome: Blocked}
+	stopToReplan  = &Result{Outcome: replan}
 )
 
 func refused(e *wire.Error) *Result { return &Result{Outcome: Refused, Err: e} }

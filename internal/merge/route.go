@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,8 @@ type part uint8
 const (
 	// largeRows park by themselves, so that no small row waits for them to be stored.
 	largeRows part = iota + 1
+	// retries are the rows that have been blocked, or are likely to be; see blocked.go. They have one flight at a time.
+	retries
 	// A flush holds its keys until it commits. So upserts whose batches all have the same hot keys run one at a
 	// time, on all nodes together, and use one of the server's cores. When that is not enough, they are divided by
 	// key into stripes. Every node divides them alike, and a flush waits only for those of its own stripe.
@@ -43,10 +44,6 @@ const (
 	stripeCount   = 4
 	// Batches grow to this size only if flushes can hardly keep up. Smaller ones are not worth dividing.
 	minStripedRows = 128
-
-	// blockedLasts is how long a table or a key counts as blocked after a row has waited for it in vain.
-	blockedLasts   = time.Second
-	maxBlockedKeys = 4096
 )
 
 // traffic is what a table's rows have lately met.
@@ -56,12 +53,6 @@ type traffic struct {
 	apartTill   instant
 	stripedTill instant
 	blockedTill instant
-	keysTill    instant // blockedKeys may have some until then
-
-	mu          sync.Mutex
-	blockedKeys map[uint64]time.Duration
-
-	parents lockedParents
 }
 
 // count notes rows that a flight has taken.
@@ -78,50 +69,13 @@ func (t *traffic) count(rows int, now time.Duration) {
 func (t *traffic) isApart(now time.Duration) bool { return now < t.apartTill.load() }
 func (t *traffic) setApart(now time.Duration)     { t.apartTill.store(now + apartLasts) }
 
-// noteBlocked records that a row has waited for a lock in vain, alone.
+// noteBlocked records that a row has waited for a lock in vain.
 func (t *traffic) noteBlocked(now time.Duration) {
 	t.blockedTill.store(now + blockedLasts)
 	t.setApart(now)
 }
 
-// lockedKey returns the hash of the key that an upsert locks, or zero.
-func (r *row) lockedKey() uint64 {
-	if r.shape.Plan.Conflict != plan.DoUpdate || r.suspect {
-		return 0
-	}
-	return r.Key()
-}
-
-// noteKey records whether an upsert's key is locked.
-func (t *traffic) noteKey(r *row, blocked bool, now time.Duration) {
-	if r.lockedKey() == 0 {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.blockedKeys == nil || len(t.blockedKeys) >= maxBlockedKeys {
-		t.blockedKeys = map[uint64]time.Duration{}
-	}
-	if delete(t.blockedKeys, r.Key()); blocked {
-		t.blockedKeys[r.Key()] = now + blockedLasts
-		t.keysTill.store(now + blockedLasts)
-	}
-}
-
 func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill.load() }
-
-// blocks reports whether a row would wait for a key or a parent that another row is waiting for.
-func (t *traffic) blocks(r *row, now time.Duration) bool {
-	if t.isBlocked(now) && t.parents.hold(r, now) { // a brief lock is sooner waited out in a flush
-		return true
-	}
-	if r.suspect || now >= t.keysTill.load() {
-		return false
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return now < t.blockedKeys[r.Key()]
-}
 
 // route returns the key of the queue in which a row should park now.
 func (r *row) route(now time.Duration) queueKey {
@@ -129,6 +83,8 @@ func (r *row) route(now time.Duration) queueKey {
 	switch loose := r.shape.looseKeys.Load(); {
 	case now < r.shape.inTurnTill.load():
 		key.part = firstStripe
+	case r.blockedAt != 0, r.likelyBlocked:
+		key.part = retries
 	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
 		key.part = firstStripe + part(r.Key()%stripeCount)
 	case r.bytes > largeRow:

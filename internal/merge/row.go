@@ -19,27 +19,14 @@ type row struct {
 	arena     []byte
 	waiter    *waiter // the client's; it never changes
 
-	scope       unique.Handle[scope]
-	shape       *shape
-	binding     *plan.Binding
-	bytes       int
-	parses      bool // see Request
-	arrived     time.Duration
-	pause       time.Duration // that its client usually makes between inserts
-	deadline    time.Duration // of its client's statement_timeout or transaction_timeout
-	lockTimeout time.Duration
-	heldFor     time.Duration // a lock that it waits for this long is no other flush's
-	lockedOutAt time.Duration // when it began to wait for its table; zero once a flush has got past that
-	atTable     bool          // its latest wait was for its table, which a Parse or a Bind locks
-	blockedAt   time.Duration // when it began to wait alone for a lock; zero if it has not
-	blockedIn   string        // the server's context for its latest wait
-	locks       []string      // for which it has waited alone; see noteWait
-	lockAt      time.Duration // when it began to wait for the last of those
-	lostTill    time.Duration // see lose
-	reprieved   bool          // see Client.extend
-	behindLock  bool          // it has lost time to a blocked row
-	extended    time.Duration // what has been added to its client's timeout for that
-	setbacks    int           // see maxSetbacks
+	scope     unique.Handle[scope]
+	shape     *shape
+	binding   *plan.Binding
+	bytes     int
+	arrived   time.Duration
+	pause     time.Duration // that its client usually makes between inserts
+	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
+	setbacks  int           // see maxSetbacks
 
 	attempt
 
@@ -51,33 +38,19 @@ type row struct {
 
 // attempt is what becomes of a row under one plan.
 type attempt struct {
-	suspect  bool // it goes in no flush, and its cells mean nothing
-	screened bool
-	stalled  bool          // its client's time ran out in a flush that a stalled server has then rolled back
-	lost     time.Duration // to other rows' faults, which does not count towards its client's timeout
-	heldUp   time.Duration // the same for other rows' waits for locks, up to maxLockExcuse
-	excused  bool          // it ended only for its timeout to be extended, which is no setback
-	accuser  plan.Guards   // that has turned it away
-	contests int
-	turns    turns
+	suspect       bool // it goes in no flush, and its cells mean nothing
+	screened      bool
+	stalled       bool        // its client's time ran out in a flush that a stalled server has then rolled back
+	likelyBlocked bool        // it resembles a blocked row
+	accuser       plan.Guards // that has turned it away
+	contests      int
 
 	outcome  Outcome
 	ranAlone bool
 	refusal  *wire.Error // if it is Refused
 	unbound  bool
-	unparsed bool
 	batch    int // how many rows left the queue with it
 	parked   time.Duration
-}
-
-// lose adds a span to the row's lost time, as far as that has not been counted.
-func (r *row) lose(from, till time.Duration, toLock bool) {
-	if span := max(0, till-max(from, r.arrived, r.lostTill)); toLock {
-		r.heldUp, r.behindLock = r.heldUp+span, true
-	} else {
-		r.lost += span
-	}
-	r.lostTill = max(r.lostTill, till)
 }
 
 // giveBack returns the row, whose outcome is set, to its client.
@@ -159,8 +132,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
-	r.lockedOutAt, r.atTable, r.reprieved, r.behindLock, r.extended = 0, false, false, false, 0
-	r.forgetWaits()
+	r.blockedAt = 0
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

@@ -30,9 +30,7 @@ type shape struct {
 const (
 	firstCredit, nextCredit, maxCredit = 1000, 100, 8000
 	aloneCost                          = 2
-	// A row that has timed out a flush, and then finds no lock, has waited for another flush. That has cost all of its batch mates.
-	falseAlarmCost   = 100
-	minRest, maxRest = 500 * time.Millisecond, 3 * time.Second
+	minRest, maxRest                   = 500 * time.Millisecond, 3 * time.Second
 )
 
 // count notes rows that a flight has taken.
@@ -44,7 +42,7 @@ func (s *shape) count(rows int, now time.Duration) {
 }
 
 func (s *shape) spend(cost int64, now time.Duration) {
-	// Rows that wait for a lock cost nothing in the waiting room, whereas each would hold a session's backend.
+	// Rows that pass through could wait for a lock on all of the sessions' backends, and blocked ones only on their share.
 	if s.isResting(now) || s.table.isBlocked(now) || s.credit.Add(-cost) >= -firstCredit {
 		return
 	}

@@ -12,10 +12,9 @@ import (
 	"time"
 
 	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/pool"
 )
 
-// TestPromisesHoldThroughEveryRecovery runs the real queues, flights and waiting room against a server
+// TestPromisesHoldThroughEveryRecovery runs the real queues and flights against a server
 // that fails in every way, with clients that cancel and time out, and checks each answer against what is stored.
 func TestPromisesHoldThroughEveryRecovery(t *testing.T) {
 	reached := map[string]int{}
@@ -48,7 +47,7 @@ func TestPromisesHoldThroughEveryRecovery(t *testing.T) {
 	}
 	for _, branch := range []string{
 		"lost before", "lost after", "lost unstored", "lost alone", "panic", "too long", "table locked", "analyzed", "guarded", "contested",
-		"named", "waited", "cancelled", fmt.Sprint("outcome ", Committed), fmt.Sprint("outcome ", Refused), fmt.Sprint("outcome ", Replay),
+		"named", "waited", "retried", "parent locked", fmt.Sprint("outcome ", Blocked), fmt.Sprint("outcome ", Committed), fmt.Sprint("outcome ", Refused), fmt.Sprint("outcome ", Replay),
 	} {
 		if reached[branch] == 0 {
 			t.Errorf("no run reached %q", branch)
@@ -115,8 +114,8 @@ func TestSlowRowTimesOutNoBatchMate(t *testing.T) {
 			d.slow = rows / 2
 			e := newNode(t, d, 8)
 			var taken []lease // so that the rows leave together
-			for range e.server.limit(pool.Flush) {
-				l, _ := e.server.lease(t.Context(), pool.Flush, scope{})
+			for range e.server.limit() {
+				l, _ := e.server.lease(t.Context(), scope{})
 				taken = append(taken, l)
 			}
 			var wg sync.WaitGroup
@@ -144,6 +143,9 @@ func TestCancelIsNotHeldUpByAnotherRowsCommit(t *testing.T) {
 		e := newNode(t, d, 8)
 		mate, blocked := newModelClient(e), newModelClient(e)
 		mate.insertNumber(1, 0)
+		for waiting := e.server.(*model).waiting; len(waiting) < cap(waiting); { // so that the row stays the engine's
+			waiting <- struct{}{}
+		}
 		free := time.Now().Add(time.Minute)
 		d.commit, d.lockedTill = time.Hour, func(n int) time.Time { return map[int]time.Time{3: free}[n] }
 		q := mate.queue

@@ -1,54 +1,71 @@
 package merge
 
 import (
-	"context"
+	"sync"
 	"time"
 
 	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/upstream/pool"
+	"pgcarpool/internal/upstream/backend"
 )
 
-// searchInterval is how often a login looks for stuck flushes while it waits.
+// A paused node's flush keeps its locks, and older servers do not end it. So a login that has blocked rows looks for such flushes.
+
 const searchInterval = time.Second
 
-// watchWait looks for a paused node's flush behind the lock that l is about to wait for, and that has been waited for so long
-// already. It does so on another backend, since l's wait may be long. The caller must call stop when that is over.
-func (e *Engine) watchWait(l lease, s scope, waited time.Duration) (stop func()) {
-	if l.ServerEndsStuckFlushes() {
-		return func() {}
-	}
-	ctx, stop := context.WithCancel(e.ctx)
-	e.spawn(func() {
-		for delay := flush.StuckAfter - waited; ; delay = searchInterval {
-			if delay > 0 {
-				select {
-				case <-time.After(delay):
-				case <-ctx.Done():
-					return
-				}
-			}
-			e.endStuckFlushes(s)
-		}
-	})
-	return stop
+// searches holds the logins that are looking, and whether each has had a blocked row since it last did.
+type searches struct {
+	mu      sync.Mutex
+	renewed map[backend.Login]bool
 }
 
-// endStuckFlushes does nothing while a search of the login's is under way or just over.
-func (e *Engine) endStuckFlushes(s scope) {
-	if _, searching := e.searching.LoadOrStore(s.login, nil); searching {
+// watchForStuckFlushes looks for them once one could count as stuck, and then for as long as the login waits for a lock.
+func (e *Engine) watchForStuckFlushes(s scope) {
+	all := &e.searches
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	_, running := all.renewed[s.login]
+	if all.renewed[s.login] = running; running {
 		return
 	}
-	defer func() { time.AfterFunc(searchInterval/2, func() { e.searching.Delete(s.login) }) }()
+	e.spawn(func() {
+		for delay := flush.StuckAfter; ; delay = searchInterval {
+			select {
+			case <-time.After(delay):
+			case <-e.ctx.Done():
+				return
+			}
+			if !all.goesOn(s.login, e.endStuckFlushes(s)) {
+				return
+			}
+		}
+	})
+}
+
+func (all *searches) goesOn(login backend.Login, waiting bool) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !waiting && !all.renewed[login] {
+		delete(all.renewed, login)
+		return false
+	}
+	all.renewed[login] = false
+	return true
+}
+
+// endStuckFlushes searches once, and reports whether the login may still wait for a lock.
+func (e *Engine) endStuckFlushes(s scope) (waiting bool) {
 	s.settings = s.settings.Without("session_authorization") // only the login may signal its backends
-	l, err := e.server.lease(e.ctx, pool.Flush, s)
+	l, err := e.server.lease(e.ctx, s)
 	if err != nil {
-		return
+		return !isFatal(err)
 	}
 	ended := 0
-	if e.runCancellable(e.ctx, l, func() { ended = l.EndStuckFlushes() }) {
-		l.release()
+	if e.flushPanics.Run(func() { ended, waiting = l.EndStuckFlushes() }) != nil {
+		l.discard()
+		return false
 	}
-	if ended > 0 {
+	if l.release(); ended > 0 {
 		e.log.Warn("ended flushes that a node had left half sent", "backends", ended)
 	}
+	return waiting
 }

@@ -9,6 +9,7 @@ import (
 	"pgcarpool/internal/contain"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // A study costs the database as much as a few dozen inserts. That is nothing for a few forms, but ruinous for
@@ -22,8 +23,11 @@ const (
 	worthAStudy   = 3
 	worthItsOwn   = 1024
 	studiesAtOnce = 3
+	studiesALogin = 2
 	maxBackground = 12 // that no row waits for
 	maxStudyQueue = 256
+	// No study asks about a table for this long after one has found it locked.
+	lockedLasts = 40 * time.Millisecond
 	// The study of a table with so many partitions takes too long to wait for at all, unless the table is so busy that its rows would queue for longer to run alone.
 	manyPartitions = 64
 )
@@ -36,6 +40,44 @@ type studies struct {
 
 	mu        sync.Mutex
 	spentTill time.Duration // the allowance is whole again at this time
+	logins    map[backend.Login]*loginStudies
+}
+
+// loginStudies is what the studies of one login share, for as long as it has any.
+type loginStudies struct {
+	users int // guarded by studies.mu
+	slots chan struct{}
+	locks sync.Map // of the latest lock at each pool.Table
+}
+
+// lock is a study's wait for a table that has timed out.
+type lock struct {
+	at  time.Duration
+	err error
+}
+
+func (s *studies) init() {
+	s.slots, s.logins = make(chan struct{}, studiesAtOnce), map[backend.Login]*loginStudies{}
+}
+
+// enter waits for one of a login's slots.
+func (s *studies) enter(login backend.Login) (own *loginStudies, leave func()) {
+	s.mu.Lock()
+	if own = s.logins[login]; own == nil {
+		own = &loginStudies{slots: make(chan struct{}, studiesALogin)}
+		s.logins[login] = own
+	}
+	own.users++
+	s.mu.Unlock()
+	own.slots <- struct{}{}
+	return own, func() {
+		<-own.slots
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if own.users--; own.users == 0 {
+			delete(s.logins, login)
+		}
+	}
 }
 
 func (s *studies) affordable(now time.Duration) bool {
@@ -46,16 +88,29 @@ func (s *studies) affordable(now time.Duration) bool {
 
 var errPlannerFailed = &plan.Refusal{Reason: "the proxy failed to plan it", Hint: "The proxy's log has the cause."}
 
-// run runs one attempt at a study, after its table has been locked for so long.
-func (s *studies) run(e *Engine, t *template, lockedFor time.Duration, attempt func(*flush.Backend) error) error {
-	err := e.withTable(t, lockedFor, func(b *flush.Backend) error {
-		// A scope that has no backend must not hold a slot, so others' backends may wait here, for a few milliseconds.
+// run runs one attempt at a study. It takes a slot of its login's before a backend, so that studies leave those to flushes.
+// One of the node's slots comes last, so that a login which can have no backend holds up no other.
+func (s *studies) run(e *Engine, t *template, study *study, attempt func(*flush.Backend) error) error {
+	in, table := t.key.scope.Value(), t.lane(e.spellings.seed, false)
+	own, leave := s.enter(in.login)
+	defer leave()
+	if last, ok := own.locks.Load(table); ok && e.now() < last.(lock).at+lockedLasts {
+		return last.(lock).err
+	}
+	study.asked.store(0)
+	err := e.withBackend(e.ctx, in, func(b *flush.Backend) error {
+		study.asked.store(e.now())
 		s.slots <- struct{}{}
 		defer func() { <-s.slots }()
 		e.metrics.studies.Inc()
 		began := e.now()
 		err := attempt(b)
-		if now := e.now(); !isLockTimeout(err) {
+		if now := e.now(); isLockTimeout(err) {
+			own.locks.Store(table, lock{now, err})
+			if !b.ServerEndsStuckFlushes() {
+				e.watchForStuckFlushes(in)
+			}
+		} else {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.spentTill = min(max(s.spentTill, now)+studyShare*(now-began), now+studyShare*studyAllowance+time.Second)
@@ -66,26 +121,6 @@ func (s *studies) run(e *Engine, t *template, lockedFor time.Duration, attempt f
 		return errPlannerFailed
 	}
 	return err
-}
-
-// withTable is withBackend for a study. Once polling has failed for a while it queues for the table's lock, as a ticket does, and keeps that.
-func (e *Engine) withTable(t *template, lockedFor time.Duration, work func(*flush.Backend) error) error {
-	in := t.key.scope.Value()
-	hold := func(l lease, turn time.Duration) (err error) {
-		b, f := l.(pooledLease).Backend, t.form
-		if in.pathless {
-			if f, err = qualified(b, f); err != nil {
-				return err
-			}
-		}
-		return b.HoldLock(targetOf([]byte(f.sql), in.dialect), turn)
-	}
-	if lockedFor >= ticketAfter {
-		if l, err := e.standInLine(e.ctx, in, lockedFor, leastInLine, hold); err == nil {
-			return e.workOn(l.(pooledLease), work)
-		}
-	}
-	return e.withBackend(e.ctx, in, work)
 }
 
 // family is a form in all the scopes that differ only in their role.
@@ -144,18 +179,18 @@ func (c *Client) verdict(t *template) (_ *verdict, stop *Result) {
 func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity }
 
 // await waits for a study while the row could not run alone, and otherwise for at most patience. It returns nil unless
-// the statement must stop. Planning waits for the table's lock, so a client whose lock timeout has passed gets its error alone.
+// the statement must stop.
 func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
-	if limit := c.row.lockTimeout; limit > 0 {
-		defer c.waiter.shorten(c.waiter.began+limit, stopToRunAlone)()
-	}
 	stop = c.waiter.wait(s.done, func() bool {
 		asked := s.asked.load()
 		return asked != 0 && c.engine.now() >= asked+patience
 	})
-	if stop == stopTimedOut && s.asked.load() != 0 { // the time went to the study, which a direct client is spared
-		return stopToRunAlone
+	select {
+	case <-s.done:
+		if stop == nil && s.locked {
+			return stopBlocked
+		}
+	default:
 	}
-	c.row.atTable = s.locked.Load()
 	return stop
 }

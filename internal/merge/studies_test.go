@@ -31,7 +31,7 @@ func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
 		t.Cleanup(p.Join(in.login, func() {}))
 
 		for range studiesAtOnce + 1 {
-			err = e.studies.run(e, &template{key: templateKey{scope: unique.Make(in)}}, 0, func(*flush.Backend) error { panic("a bug") })
+			err = e.studies.run(e, &template{key: templateKey{scope: unique.Make(in)}}, new(study), func(*flush.Backend) error { panic("a bug") })
 			if _, refused := errors.AsType[*plan.Refusal](err); !refused {
 				t.Fatalf("got %v, want a refusal", err)
 			}
@@ -39,7 +39,7 @@ func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
 		if n := strings.Count(log.String(), `place=plan panic="a bug"`); n != studiesAtOnce+1 {
 			t.Errorf("%d panics were logged", n)
 		}
-		harness.Must(t, e.studies.run(e, &template{key: templateKey{scope: unique.Make(in)}}, 0, func(b *flush.Backend) error {
+		harness.Must(t, e.studies.run(e, &template{key: templateKey{scope: unique.Make(in)}}, new(study), func(b *flush.Backend) error {
 			_, err := b.Evaluate("1")
 			return err
 		}))

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"errors"
-	"time"
 
 	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/flush"
@@ -24,13 +23,14 @@ func (f *flight) runSuspects() {
 			continue
 		}
 		r.accuser, f.inFlight = r.Guard, row
-		wait := f.lockWait(row, now)
+		wait, full := f.lockWait(row, now)
 		verdict := f.backend.RunAlone(&r.Row, wait, now)
 		f.inFlight = nil
-		switch outcome, waits := f.engine.judge(r, verdict, wait); {
-		case waits:
-			f.wait(row)
-		case outcome == Committed:
+		switch outcome := f.engine.judge(r, verdict); outcome {
+		case Blocked:
+			f.hurried, f.waitedInFull = true, f.waitedInFull || full
+			f.block(row)
+		case Committed:
 			innocent++
 			f.answer(row, outcome)
 		default:
@@ -41,34 +41,31 @@ func (f *flight) runSuspects() {
 	}
 }
 
-// judge returns the outcome of a row that has run alone, unless it must go on waiting for a lock. lockWait is how long it could wait for each.
-func (e *Engine) judge(r *row, v flush.Verdict, lockWait time.Duration) (outcome Outcome, waits bool) {
+// judge returns the outcome of a row that has run alone.
+func (e *Engine) judge(r *row, v flush.Verdict) Outcome {
 	now := e.now()
 	r.ranAlone = true
-	if r.noteWait(v.Err, now-lockWait); isLockTimeout(v.Err) {
-		r.atTable = v.AtTable
-	}
 	switch {
 	case v.End == batch.Uncertain:
 		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", v.Err)
-		return Uncertain, false
+		return Uncertain
 	case v.End == batch.Committed:
 		r.shape.Guards.Judge(r.accuser, false, now)
-		return Committed, false
+		return Committed
 	case errors.Is(v.Err, flush.ErrStale), errors.Is(v.Err, flush.ErrRecheck), errors.Is(v.Err, flush.ErrChanging), errors.Is(v.Err, flush.ErrNearEnd):
 		r.shape.table.record(v.Err, now)
-		return replan, false
-	case wire.HasCode(v.Err, wire.CodeLockTimeout) && now < r.lockDeadline():
-		return 0, true
-	case wire.HasCode(v.Err, wire.CodeCancelled) && !r.abandoned.Load() && now < r.deadline: // not for its client's reasons
-		return Replay, false
+		return replan
+	case isLockTimeout(v.Err), wire.HasCode(v.Err, wire.CodeDeadlock):
+		return Blocked
+	case wire.HasCode(v.Err, wire.CodeCancelled): // by the flush's timeout, which is not its client's
+		return Replay
 	}
-	if _, refused := wire.Refusal(v.Err); refused && !v.Waited {
+	if _, refused := wire.Refusal(v.Err); refused {
 		r.shape.Guards.Judge(r.accuser, true, now)
 	}
 	if v.Refusal == nil {
-		return Replay, false
+		return Replay
 	}
 	r.refusal, r.unbound = v.Refusal, v.Unbound
-	return Refused, false
+	return Refused
 }

@@ -25,7 +25,7 @@ const (
 	refusalAfterDDL = 100 * time.Millisecond
 	// A study that has failed for a passing reason is not begun again for this long.
 	failedStudyLasts = 250 * time.Millisecond
-	// A pause follows an attempt that found the table locked or the database away.
+	// A pause follows an attempt that found the database away.
 	retryPause    = 10 * time.Millisecond
 	maxRetryPause = 100 * time.Millisecond
 	// A single change of a table undoes one study. After this many, its rows run alone for a while.
@@ -70,9 +70,9 @@ type verdict struct {
 // study is the work on a template's next verdict.
 type study struct {
 	done chan struct{}
-	// asked is when the server was last asked. It is zero while that cannot be done, or the table is locked, when no row could run alone either.
+	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
 	asked  instant
-	locked atomic.Bool // its last attempt met a lock
+	locked bool // it has given up, since its table is locked. This is set before done is closed.
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.
@@ -121,6 +121,7 @@ func (e *Engine) startStudy(t *template, now time.Duration) *study {
 		return t.study
 	}
 	s := &study{done: make(chan struct{})}
+	s.asked.store(now)
 	t.study = s
 	e.studies.pending.Add(1)
 	e.spawn(func() {
@@ -128,34 +129,30 @@ func (e *Engine) startStudy(t *template, now time.Duration) *study {
 		v := e.decide(t, s)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.study = nil; v == nil {
+		switch t.study = nil; {
+		case v != nil:
+			if t.verdict.Store(v); v.shape != nil {
+				t.family.lender.Store(v)
+			}
+		case !s.locked, t.verdict.Load().usable():
 			t.failedTill = e.now() + failedStudyLasts
-		} else if t.verdict.Store(v); v.shape != nil {
-			t.family.lender.Store(v)
 		}
 		close(s.done)
 	})
 	return s
 }
 
-// decide returns a verdict on t, or nil if there is none to be had just now. While the table
-// is locked or the database is away, it keeps trying for as long as a client may be waiting.
+// decide returns a verdict on t, or nil if there is none to be had just now. While the database
+// is away, it keeps trying for as long as a client may be waiting.
 func (e *Engine) decide(t *template, s *study) *verdict {
-	undone, locked, began := 0, false, e.now()
+	undone := 0
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
-		var lockedFor time.Duration
-		if locked {
-			lockedFor = v.born - began
-		}
-		err := e.studies.run(e, t, lockedFor, func(b *flush.Backend) (err error) {
-			if asked = true; !locked {
-				s.asked.store(e.now())
-			}
+		err := e.studies.run(e, t, s, func(b *flush.Backend) (err error) {
+			asked = true
 			v.planned, err = e.study(b, t.key.scope.Value(), t.form, pause == retryPause && t.verdict.Load() == nil)
 			return err
 		})
-		s.asked.store(0)
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {
 			v.refusal, v.lifetime = refusal, firstRefusal
 			if old := t.verdict.Load(); old != nil && old.refusal != nil {
@@ -163,16 +160,12 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 			}
 			return v
 		}
-		locked = isLockTimeout(err)
-		s.locked.Store(locked)
-		switch {
+		switch s.locked = isLockTimeout(err); {
 		case err == nil:
 			e.cache.complete(e, t, v)
 			return v
-		case e.ctx.Err() != nil, isFatal(err), e.now() > t.used.load()+time.Second+e.config.ParkTimeout, t.verdict.Load().usable():
+		case s.locked, e.ctx.Err() != nil, isFatal(err), e.now() > t.used.load()+time.Second+e.config.ParkTimeout, t.verdict.Load().usable():
 			return nil
-		case locked:
-			e.metrics.rolledBack.Inc()
 		case errors.Is(err, catalog.ErrChanging), asked:
 			if undone++; undone == maxUndoneStudies {
 				return nil

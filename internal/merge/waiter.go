@@ -3,8 +3,6 @@ package merge
 import (
 	"sync/atomic"
 	"time"
-
-	"pgcarpool/internal/merge/batch"
 )
 
 // A waiting client's socket is looked at after firstLook, and then ever less often, up to maxLook.
@@ -14,7 +12,7 @@ const (
 )
 
 // waiter blocks a client until what it waits for happens, or until its
-// statement is cancelled, times out or is abandoned. Every such event rings one
+// statement is cancelled, overdue or abandoned. Every such event rings one
 // bell, because a plain receive costs much less than a select.
 type waiter struct {
 	engine    *Engine
@@ -23,13 +21,8 @@ type waiter struct {
 	alarm     time.Duration // when it will, if stayAlert set it
 	noBlock   bool          // the client must not block
 	cancelled atomic.Bool
-	excused   atomic.Bool // its row waits for a lock, as it would alone, so park-timeout does not apply
 
-	began    time.Duration
-	limitAt  time.Duration // when the node's own limit passes
-	deadline time.Duration
-	overdue  *Result       // at the deadline
-	timeout  time.Duration // the client's own
+	began, deadline time.Duration
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
@@ -54,21 +47,14 @@ func (w *waiter) init(e *Engine, s Session) {
 	w.timer.Stop()
 }
 
-// begin starts a statement that may wait for limit, or for the client's own timeout if that is shorter.
-func (w *waiter) begin(now, limit, timeout time.Duration) {
-	w.began, w.timeout = now, timeout
-	w.excused.Store(false)
-	w.limit(now + limit)
+// begin starts a statement that may wait for limit.
+func (w *waiter) begin(now, limit time.Duration) {
+	w.restart(now, limit)
 	w.cancelled.Store(false) // one that came between statements means nothing
 }
 
-// limit lets the statement wait until the given time, or until the client's own timeout.
-func (w *waiter) limit(at time.Duration) {
-	w.limitAt, w.deadline, w.overdue = at, at, stopOverdue
-	if w.timeout > 0 && w.began+w.timeout < at {
-		w.deadline, w.overdue = w.began+w.timeout, stopTimedOut
-	}
-}
+// restart gives the statement a new time to wait.
+func (w *waiter) restart(now, limit time.Duration) { w.began, w.deadline = now, now+limit }
 
 func (w *waiter) cancel() {
 	w.cancelled.Store(true)
@@ -87,15 +73,6 @@ func (w *waiter) stayAlert() bool {
 		w.timer.Reset(w.deadline - now)
 	}
 	return true
-}
-
-// shorten has waits end at the given time and in the given way, if they would last longer, until restore is called.
-func (w *waiter) shorten(deadline time.Duration, overdue *Result) (restore func()) {
-	oldDeadline, oldOverdue := w.deadline, w.overdue
-	if deadline < w.deadline {
-		w.deadline, w.overdue = deadline, overdue
-	}
-	return func() { w.deadline, w.overdue = oldDeadline, oldOverdue }
 }
 
 // wait waits until done is closed and returns nil, or returns why the statement must stop.
@@ -152,16 +129,11 @@ func (w *waiter) until(sleep func() bool) (stop *Result) {
 
 // interrupted returns why the statement must stop, or nil.
 func (w *waiter) interrupted() (stop *Result) {
-	if w.overdue == stopOverdue && w.excused.Load() {
-		if w.deadline, w.overdue = batch.Never, stopTimedOut; w.timeout > 0 {
-			w.deadline = w.began + w.timeout
-		}
-	}
 	switch {
 	case w.cancelled.Load():
 		return stopCancelled
 	case w.engine.now() >= w.deadline:
-		return w.overdue
+		return stopOverdue
 	case w.engine.ctx.Err() != nil:
 		return stopClosing
 	case w.bell.session.Gone():

@@ -8,7 +8,6 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
-	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -26,8 +25,8 @@ func (s *session) offer(st *prepared.Statement) bool {
 		return false
 	}
 	s.request = merge.Request{
-		SQL: st.SQL, Params: st.Params(), Described: st.Desc, Parses: r.parses,
-		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, TransactionTimeout: s.transactionTimeout(), Waited: s.readDelay.take(),
+		SQL: st.SQL, Params: st.Params(), Described: st.Desc,
+		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(),
 	}
 	if r.binds {
 		s.request.Bind = &s.bind
@@ -38,18 +37,16 @@ func (s *session) offer(st *prepared.Statement) bool {
 	return true
 }
 
-// transactionTimeout returns the client's transaction_timeout, which older servers lack.
-func (s *session) transactionTimeout() time.Duration {
-	if value, set := s.settings.Get("transaction_timeout"); set {
-		limit, _ := backend.ParseDuration(value)
-		return limit
-	}
-	return s.watched.TransactionTimeout
-}
-
 // answerInsert waits for the merge engine, and answers the request unless it must pass through.
 func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, err error) {
-	result := s.merger.Finish()
+	var refusal *wire.Error
+	result := s.merger.Finish(func(table pool.Table, patience time.Duration) (over bool) {
+		refusal = s.acquireAlone(r, st, need{class: pool.Waiter, table: table, limit: patience})
+		if over = refusal == nil || refusal.Code != wire.CodeCancelled; !over {
+			s.setState(Merging)
+		}
+		return over
+	})
 	if len(result.Sequences) > 0 {
 		s.sequences.Drew(result.Sequences)
 	}
@@ -68,19 +65,15 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		r.returned = len(result.Row) > 0
 		return true, s.finish(r)
 	case merge.Replay:
-		return s.replay(r, st, result)
+		return s.replay(r, st, s.acquireAlone(r, st, need{class: pool.Replay, table: result.Table, deadline: result.Deadline}))
+	case merge.Blocked:
+		return s.replay(r, st, refusal)
 	case merge.Refused:
-		if result.Unparsed {
-			s.failParse(r, st)
-		}
 		if result.Unbound {
 			r.binds, r.describePortal = false, false
 		}
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
-		if result.Err == merge.ErrTransactionTimeout {
-			return true, result.Err
-		}
 		return true, s.refuse(withSeverity(result.Err, "ERROR"), true)
 	case merge.Uncertain:
 		s.m.metrics.ended.uncertain.Inc()
@@ -91,26 +84,26 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 	return true, errClientLeft
 }
 
-// failParse keeps a request's Parse from being acknowledged. As on a server, it leaves no unnamed statement.
-func (s *session) failParse(r *request, st *prepared.Statement) {
-	if s.forget(st); len(s.parse.Name) == 0 {
-		s.statements.Recycle(s.statements.Put(nil, nil))
-	}
-	r.parses, r.describeStatement = false, false
-}
-
-// replay leases a backend for a row that the engine hands back. The request then passes through like any lone insert.
-func (s *session) replay(r *request, st *prepared.Statement, result *merge.Result) (done bool, err error) {
-	n, start := need{class: pool.Replay, table: result.Table, deadline: result.Deadline, first: st, runs: true}, time.Now()
-	if r.binds {
+// acquireAlone leases a backend for a row that the engine hands back.
+func (s *session) acquireAlone(r *request, st *prepared.Statement, n need) *wire.Error {
+	start := time.Now()
+	if n.first, n.runs = st, true; r.binds {
 		n.params = s.bind.Params
 	}
-	if e := s.acquire(n); e != nil {
-		s.acknowledge(r, st, st.Desc)
-		return true, s.refuse(e, true)
+	e := s.acquire(n)
+	if e == nil {
+		s.link.replaySince = start
 	}
-	s.link.replaySince = start
-	return false, nil
+	return e
+}
+
+// replay lets a request pass through like any lone insert, unless it was refused a backend.
+func (s *session) replay(r *request, st *prepared.Statement, refusal *wire.Error) (done bool, err error) {
+	if refusal == nil {
+		return false, nil
+	}
+	s.acknowledge(r, st, st.Desc)
+	return true, s.refuse(refusal, true)
 }
 
 // inserts reports whether a text is one INSERT, or one EXECUTE of an INSERT.

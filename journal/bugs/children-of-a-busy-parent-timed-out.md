@@ -1,6 +1,6 @@
 # Children of a busy parent time out
 
-Still open. Case: `wrong-children-of-a-busy-parent-time-out`. Found by a model testing locks.
+Fixed since, when [the waiting room went](../blocked-rows.md). Case: `wrong-children-of-a-busy-parent-time-out`. Found by a model testing locks.
 
 **How it shows.** Three workers locked one parent row in turn, for 100 ms each. Its children waited 0.3 s directly. Through a node, 75 of 280 and 113 of 248 got 55P03 from a `lock_timeout` of 1 s.
 

@@ -19,7 +19,7 @@ func TestInserts(t *testing.T) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := startServer(t, install)
 		eachSetup(t, setups, func(t *testing.T, s setup, sslmode string) {
-			site := startSite(t, pg, sslmode, "ALTER TABLE history ADD UNIQUE (workflow_id, seq)")
+			site := startSiteWith(t, pg, sslmode, append([]string{"--max-backends", "8"}, harness.OutwaitLocks...), "ALTER TABLE history ADD UNIQUE (workflow_id, seq)")
 			site.network.SetDelay(time.Millisecond) // rows gather behind a running flush
 			alone := startClient(t, s, site.direct)
 			clients := make([]*client, 4)
@@ -58,15 +58,18 @@ func (s *site) requireMerged(t *testing.T, since harness.Metrics, want int) {
 // requireSharedCommit inserts until every client has shared a commit with another.
 func (s *site) requireSharedCommit(t *testing.T, clients []*client) {
 	t.Helper()
-	shared := make([]bool, len(clients))
+	shared := map[*client]bool{}
 	harness.Eventually(t, "each client to share a commit", func() bool {
+		clients = append(slices.Clone(clients[1:]), clients[0]) // the first may go alone
 		ids := s.insertGathered(t, clients)
 		commits := s.commits(t, ids)
 		for i := range ids {
 			others := slices.Delete(slices.Clone(ids), i, i+1)
-			shared[i] = shared[i] || s.commits(t, others) == commits
+			if s.commits(t, others) == commits {
+				shared[clients[i]] = true
+			}
 		}
-		return !slices.Contains(shared, false)
+		return len(shared) == len(clients)
 	})
 }
 

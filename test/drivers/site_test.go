@@ -41,6 +41,10 @@ type site struct {
 }
 
 func startSite(t *testing.T, pg *harness.Postgres, sslmode string, moreSchema ...string) *site {
+	return startSiteWith(t, pg, sslmode, []string{"--max-backends", "12"}, moreSchema...)
+}
+
+func startSiteWith(t *testing.T, pg *harness.Postgres, sslmode string, flags []string, moreSchema ...string) *site {
 	db := pg.NewDatabase(t, append([]string{schema}, moreSchema...)...)
 	network, err := faultlink.Start(pg.Addr)
 	harness.Must(t, err)
@@ -52,7 +56,6 @@ func startSite(t *testing.T, pg *harness.Postgres, sslmode string, moreSchema ..
 		direct:  db.As("app", password).With("sslmode", "disable"),
 	}
 	s.proxied = s.direct.With("sslmode", sslmode)
-	flags := []string{"--max-backends", "12"}
 	if sslmode != "disable" {
 		cert, key := newCertificate(t)
 		flags = append(flags, "--tls-cert", cert, "--tls-key", key)
@@ -82,6 +85,7 @@ func (s *site) insertTogether(t *testing.T, clients ...*client) []int64 {
 }
 
 // insertGathered is insertTogether, but locks the table until all of the rows have reached the proxy.
+// If that has one flush at a time, which outwaits the lock, all but the first then share a batch.
 func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
 	t.Helper()
 	exec := func(sql string) {

@@ -155,7 +155,6 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	r := newRig(t, harness.Newest(t), "--park-timeout", parkTimeout.String())
 	client := r.dial()
 	r.insertMerged(client)
-	r.db.Dial(t).MustQuery(t, "BEGIN; LOCK TABLE plain IN SHARE MODE")
 	var probing *faultlink.Link
 	harness.Eventually(t, "an answer that does not wait for the probes", func() bool {
 		var queried atomic.Pointer[faultlink.Link]
@@ -180,7 +179,9 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 
 	start := time.Now()
 	a := r.send(client, insertPlain)
-	time.Sleep(parkTimeout) // the stimulus
+	time.Sleep(parkTimeout)                                           // the stimulus
+	harness.Must(t, r.console().Dial(t).Send(harness.Query("PAUSE"))) // so that the row stays parked
+	harness.Eventually(t, "the pause", func() bool { return !r.proxy.Ready() })
 	probing.Resume()
 	if r.expectCode(a, "53000"); time.Since(start) >= 2*parkTimeout {
 		t.Errorf("the row was refused after %v", time.Since(start))

@@ -8,8 +8,8 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// Eleven tables is what docs/backends.md promises for 24 backends.
-func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
+// Their rows take half of the backends, and no more.
+func TestRowsOfManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 	const tables, each = 11, 8
 	r := newRig(t, harness.Newest(t), "--max-backends", "24")
 	holder := r.db.Dial(t)
@@ -28,9 +28,8 @@ func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 			harness.Must(t, c.Send(harness.Extended(fmt.Sprintf("INSERT INTO hot%d VALUES ($1)", i), strings.Repeat("x", 70<<10))))
 			clients = append(clients, c)
 		}
-		harness.Eventually(t, "the large rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") >= len(clients) })
-		r.awaitBackends(6+i, "wait_event = 'relation'")
 	}
+	r.awaitBlocked(len(clients), 12)
 	r.expectServed()
 
 	holder.MustQuery(t, "COMMIT")
@@ -39,6 +38,15 @@ func TestReplaysOnManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 			t.Error(replies)
 		}
 	}
+}
+
+// awaitBlocked waits until so many rows need a lock, and just so many of those have backends on which to wait for it.
+func (r *rig) awaitBlocked(rows, backends int) {
+	r.Helper()
+	harness.Eventually(r, "the rows to be blocked", func() bool {
+		m := r.proxy.Metrics(r)
+		return m.Parked() == rows-backends && int(m.Sum("pgcarpool_backends_leased", `class="waiter"`)) == backends
+	})
 }
 
 // awaitTurn waits until a row of the table has run alone, as its client's own text.
@@ -61,7 +69,7 @@ func TestRowsBlockedOnOneTableHoldUpNoOthers(t *testing.T) {
 	for k := range blocked {
 		harness.Must(t, r.dial().Send(harness.Extended("INSERT INTO hot VALUES ($1)", k+1)))
 	}
-	harness.Eventually(t, "the blocked rows to wait alone", func() bool { return r.proxy.Metrics(t).Parked() == blocked })
+	r.awaitBlocked(blocked, 9)
 	r.awaitTurn("hot")
 	other := r.send(r.dial(), insertKeyed, 1)
 	r.awaitTurn("keyed")

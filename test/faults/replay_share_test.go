@@ -7,10 +7,10 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// Rows too large to merge are replayed, and wait on backends for their locked table.
-func TestReplaysOnLockedTableLeaveRoomForOthers(t *testing.T) {
+// Large rows have a queue and a lane of their own.
+func TestLargeRowsOfALockedTableLeaveRoomForOthers(t *testing.T) {
 	const sql, waiting = "INSERT INTO hot (v) VALUES ($1)", 40
-	r := newRig(t, harness.Newest(t))
+	r := newRig(t, harness.Newest(t), "--max-backends", "24")
 	r.db.Exec(t, "CREATE TABLE hot (v text)")
 	if replies := r.dial().Do(harness.Extended(sql, "small")); replies.Failed() {
 		t.Fatal(replies)
@@ -23,7 +23,7 @@ func TestReplaysOnLockedTableLeaveRoomForOthers(t *testing.T) {
 		harness.Must(t, c.Send(harness.Extended(sql, strings.Repeat("x", 70<<10))))
 		clients = append(clients, c)
 	}
-	harness.Eventually(t, "the large rows to be replayed", func() bool { return r.proxy.Metrics(t).Inserts("replayed") >= waiting })
+	r.awaitBlocked(waiting, 9)
 	r.expectServed()
 
 	holder.MustQuery(t, "COMMIT")

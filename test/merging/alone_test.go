@@ -26,7 +26,7 @@ func TestSuspectRowMeetsAChangedTable(t *testing.T) {
 	})
 }
 
-// The row gets its turns on backends of the node's own, and none of that may show.
+// The row is tried in a flush before its session runs it, and none of that may show.
 func TestWaiterGetsWhatItWouldDirectly(t *testing.T) {
 	const schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2);
 		CREATE TABLE t (id bigserial, k int UNIQUE, p int REFERENCES parent, at timestamptz DEFAULT '2020-01-01', words tsvector); INSERT INTO t (k) VALUES (1);
@@ -78,31 +78,31 @@ func TestBadRowsNeedNoSession(t *testing.T) {
 	})
 }
 
-// Each of a waiting row's turns tests a short sequence. One that locked it before the table would deadlock with the migration.
-func TestWaiterLocksItsTableBeforeItsSequence(t *testing.T) {
-	const schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
-		CREATE TABLE t (id serial, k int, p int REFERENCES parent)`
-	eachNamed(t, map[string]string{"a rewrite": "ALTER TABLE t ALTER id TYPE bigint", "an index": "CREATE INDEX ON t (k)"}, func(t *testing.T, change string) {
-		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
-			row := numbered("INSERT INTO t (k, p) VALUES ($1, 1)")
-			s.crowd(s.proxied(), 1).warm(row)
-			holder := s.hold("SELECT FROM parent FOR UPDATE")
-			client := s.send(s.proxied(), row(0))
-			harness.Eventually(t, "the row to wait alone", func() bool { return s.waiters() > 0 })
+// A row that runs alone tests a short sequence. One that locked it before the table would deadlock with the migration.
+func TestSuspectLocksItsTableBeforeItsSequence(t *testing.T) {
+	eachNamed(t, map[string]string{"a rewrite": "ALTER TABLE t ALTER id TYPE bigint", "an index": "CREATE INDEX ON t (at)"}, func(t *testing.T, change string) {
+		eachStage(t, []string{"CREATE TABLE t (id serial, at timestamptz)"}, func(t *testing.T, s *stage) {
+			const insert = "INSERT INTO t (at) VALUES ($1)"
+			s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return harness.Extended(insert, "2020-01-01") })
 			migration := s.hold(change)
-			var sequenceLocks []string
-			harness.Eventually(t, "a wait for the table that is longer than a batch's", func() bool {
-				sequenceLocks = s.watcher.MustQuery(t, `WITH l AS (SELECT l.* FROM pg_locks l JOIN pg_database d ON d.oid = database AND datname = current_database())
-					SELECT (SELECT count(*) FROM l WHERE pid = w.pid AND relation = 't_id_seq'::regclass) FROM l w
-					WHERE relation = 't'::regclass AND mode = 'RowExclusiveLock' AND waitstart < now() - interval '500 ms'`)
-				return len(sequenceLocks) > 0
-			})
-			if sequenceLocks[0] != "0" {
-				t.Fatal("the row holds the sequence while it waits for the table")
-			}
+			client := s.send(s.proxied(), harness.Extended(insert, "now")) // no batch can have this word
+			s.expectWaitWithoutSequence()
 			migration.MustQuery(t, "ALTER SEQUENCE t_id_seq AS bigint; COMMIT")
-			holder.MustQuery(t, "COMMIT")
 			expect(t, client, "")
-		})
+		}, harness.OutwaitLocks...)
 	})
+}
+
+// expectWaitWithoutSequence waits until a backend waits for t, and checks that it does not hold t's sequence.
+func (s *stage) expectWaitWithoutSequence() {
+	s.t.Helper()
+	var sequenceLocks []string
+	harness.Eventually(s.t, "a wait for the table", func() bool {
+		sequenceLocks = s.watcher.MustQuery(s.t, `WITH l AS (SELECT l.* FROM pg_locks l JOIN pg_database d ON d.oid = database AND datname = current_database())
+			SELECT (SELECT count(*) FROM l WHERE pid = w.pid AND relation = 't_id_seq'::regclass) FROM l w WHERE relation = 't'::regclass AND NOT granted`)
+		return len(sequenceLocks) > 0
+	})
+	if sequenceLocks[0] != "0" {
+		s.t.Fatal("the sequence is held during the wait for the table")
+	}
 }

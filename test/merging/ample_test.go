@@ -64,19 +64,8 @@ func TestBatchLocksItsTableBeforeItsSequence(t *testing.T) {
 		s.crowd(s.proxied(), 1).warm(row)
 		migration := s.hold("LOCK t IN SHARE MODE")
 		client := s.send(s.proxied(), row(0))
-		waits := map[string]bool{}
-		harness.Eventually(t, "several waits for the table", func() bool {
-			for _, began := range s.watcher.MustQuery(t, `WITH l AS (SELECT l.* FROM pg_locks l JOIN pg_database d ON d.oid = database AND datname = current_database())
-				SELECT CASE WHEN EXISTS (SELECT FROM l WHERE virtualtransaction = w.virtualtransaction AND relation = 't_id_seq'::regclass) THEN 'held' ELSE waitstart::text END
-				FROM l w WHERE relation = 't'::regclass AND waitstart IS NOT NULL`) {
-				waits[began] = true
-			}
-			return len(waits) >= 5 || waits["held"]
-		})
-		if waits["held"] {
-			t.Error("a batch holds the sequence while it waits for the table")
-		}
+		s.expectWaitWithoutSequence()
 		migration.MustQuery(t, "COMMIT")
 		expect(t, client, "")
-	})
+	}, harness.OutwaitLocks...)
 }

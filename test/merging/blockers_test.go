@@ -30,7 +30,7 @@ func TestRowBehindASpeculativeInsertionWaitsAlone(t *testing.T) {
 	}, "--park-timeout", "10m")
 }
 
-// If each form polled the table by itself, they would take every flush backend from the other tables.
+// If each form waited for the table by itself, they would take every flush backend from the other tables.
 func TestFormsOfALockedTableWaitTogether(t *testing.T) {
 	const columns, forms = 6, 60
 	eachStage(t, []string{"CREATE TABLE t (c0 int, c1 int, c2 int, c3 int, c4 int, c5 int); CREATE TABLE other (k int)"}, func(t *testing.T, s *stage) {
@@ -58,15 +58,15 @@ func TestFormsOfALockedTableWaitTogether(t *testing.T) {
 		for i, client := range clients {
 			harness.Must(t, client.Send(steps[i]))
 		}
-		harness.Eventually(t, "the rows to be parked", func() bool { return s.metrics().Parked() == forms })
+		s.awaitBlocked(forms)
 
 		calm := 0
 		harness.Eventually(t, "the rows to hold one flush backend at most, at 20 looks in a row", func() bool {
 			other.MustQuery(t, "INSERT INTO other VALUES (1)")
-			if calm++; s.count("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") > 2 { // and a ticket
+			if calm++; s.flushWaiters() > 1 {
 				calm = 0
 			}
-			return calm == 20 && s.metrics().Parked() == forms
+			return calm == 20
 		})
 		holder.MustQuery(t, "COMMIT")
 		for _, client := range clients {
@@ -75,42 +75,22 @@ func TestFormsOfALockedTableWaitTogether(t *testing.T) {
 	}, "--park-timeout", "10m")
 }
 
-// On a busy machine the time may be up before the row has its turn, so each try has a table that the node has never seen blocked.
+// The shorter timeout ends while the row's flush still waits. That time does not count, so the error is the server's.
 func TestShortTimeoutOfABlockedUpsertHasTheServersContext(t *testing.T) {
-	// The shorter one ends while the row's flush still waits, so the node must make the error.
-	eachNamed(t, map[string]shortTimeout{"before its turn": {"10", true}, "in its turn": {"90", false}}, testShortTimeout)
-}
-
-type shortTimeout struct {
-	length string
-	byNode bool
-}
-
-func testShortTimeout(t *testing.T, timeout shortTimeout) {
-	eachStage(t, nil, func(t *testing.T, s *stage) {
-		holder, tries := s.direct.Dial(t), 0
-		harness.Eventually(t, "a timeout that names the row", func() bool {
-			tries++
-			table := fmt.Sprint("t", tries)
-			upsert := "INSERT INTO " + table + " VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = 2"
-			holder.MustQuery(t, "CREATE TABLE "+table+" (k int PRIMARY KEY, n int)")
-			client := s.proxied().Dial(t)
-			defer client.Close()
-			client.MustQuery(t, upsert)
-			holder.MustQuery(t, "BEGIN; UPDATE "+table+" SET n = 0")
-			defer holder.MustQuery(t, "ROLLBACK")
-			before := s.metrics()
-			if client.Query("SET statement_timeout = " + timeout.length).Failed() {
-				return false
-			}
-			replies := client.Query(upsert)
-			if replies.Code() != "57014" {
-				t.Fatalf("got:\n%v", replies)
-			}
-			if timeout.byNode && strings.Contains(replies.String(), "Routine=") { // the row did reach the server again
-				return false
-			}
-			return s.metrics().Since(before).Flushes("rolled_back") > 0 && strings.Contains(replies.String(), "Where=")
+	eachNamed(t, map[string]string{"within its flush": "10", "after that": "90"}, func(t *testing.T, timeout string) {
+		eachStage(t, []string{"CREATE TABLE t (k int PRIMARY KEY, n int)"}, func(t *testing.T, s *stage) {
+			const upsert = "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = 2"
+			s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return harness.Query(upsert) })
+			s.hold("UPDATE t SET n = 0")
+			client := s.proxied().With("statement_timeout", timeout).Dial(t)
+			// On a busy machine the time may be up before the row has a backend, or before that has reached the lock.
+			harness.Eventually(t, "a timeout that names the row", func() bool {
+				replies := client.Query(upsert)
+				if replies.Code() != "57014" {
+					t.Fatalf("got:\n%v", replies)
+				}
+				return strings.Contains(replies.String(), "Routine=") && strings.Contains(replies.String(), "Where=")
+			})
 		})
 	})
 }

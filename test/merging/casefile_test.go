@@ -69,7 +69,7 @@ func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
 	if c.serial {
 		pg = harness.StartPostgres(t, localpg.Options{Install: pg.Install, CPUs: anyCPU(t), Settings: map[string]string{"fsync": "off"}})
 	}
-	return newStage(t, pg, c.schema, slices.Concat(fewBackends, c.flags)...)
+	return newStage(t, pg, c.schema, slices.Concat(fewBackends, harness.OutwaitLocks, c.flags)...)
 }
 
 // play runs a test that demands merging on the case's stage.

@@ -38,10 +38,10 @@ func TestDDL(t *testing.T) {
 func (s *stage) meetChange(inserts []insert, change string, during bool) *round {
 	s.t.Helper()
 	r, direct := s.connect(s.proxied(), inserts), s.connect(s.direct, inserts)
-	send := s.together
+	send := s.abreast
 	if during {
 		s.tables.lock(s.t)
-		send = s.gatherAndCommit
+		send = s.abreastIntoLock
 	}
 	s.admin(change)
 	s.tables.save(s.t)

@@ -45,22 +45,20 @@ func TestBadRowsAreIsolatedCheaply(t *testing.T) {
 			eachStage(t, schema, func(t *testing.T, s *stage) {
 				row := func(k int) []any { return []any{k, 1, 1, 1, "ok", "{}", "2020-01-01", "ok", "{1}"} }
 				expect(t, s.send(s.proxied(), harness.Extended(insert, row(999)...)), "")
-				s.tables.lock(t)
-				var clients []*harness.Client
+				clients, resume := s.crowd(s.proxied(), rows).clients, s.paused()
 				for k := 1; k <= rows; k++ {
 					args := row(k)
 					if k%(rows/bad) == 5 {
 						args[kind.column] = kind.value
 					}
-					clients = append(clients, s.send(s.proxied(), harness.Extended(insert, args...)))
+					harness.Must(t, clients[k-1].Send(harness.Extended(insert, args...)))
 				}
 				harness.Eventually(t, "the rows to be parked or replayed", func() bool {
 					m := s.metrics()
 					return m.Parked()+m.Inserts("replayed") >= rows
 				})
-				s.regroup()
-				s.admin("COMMIT")
 				before, refused := s.metrics(), 0
+				resume()
 				for _, client := range clients {
 					if replies := client.Receive(); replies.Code() == kind.code {
 						refused++

@@ -49,7 +49,7 @@ func TestBlockedLargeRowsHoldUpNoSmallOne(t *testing.T) {
 				}
 				harness.Eventually(t, "all to wait alone", func() bool {
 					m := s.metrics()
-					return m.Inserts("replayed") == len(blocked) || m.Parked() == len(blocked) && s.waiters() > 0
+					return m.Inserts("replayed") == len(blocked) || m.Parked()+s.waiters() == len(blocked) && s.waiters() > 0
 				})
 				s.expectSmallOnesServed("t")
 				holder.MustQuery(t, "ROLLBACK")
@@ -63,25 +63,17 @@ func TestBlockedLargeRowsHoldUpNoSmallOne(t *testing.T) {
 
 func TestLargeRowsOfALockedTableHoldUpNoOtherTable(t *testing.T) {
 	const rows = 20
-	for _, c := range []struct {
-		name    string
-		size    int
-		waiting func(harness.Metrics) int
-	}{
-		{"parked", 50_000, harness.Metrics.Parked},
-		{"replayed", 100_000, func(m harness.Metrics) int { return m.Inserts("replayed") }},
-	} {
-		t.Run(c.name, func(t *testing.T) {
+	for _, size := range []int{50_000, 100_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
 				expect(t, s.send(s.proxied(), sized("t", -1, 100_000)), "")
 				holder := s.direct.Dial(t)
 				holder.MustQuery(t, "BEGIN; LOCK t")
 				var blocked []*harness.Client
 				for k := range rows {
-					blocked = append(blocked, s.send(s.proxied(), sized("t", k, c.size)))
+					blocked = append(blocked, s.send(s.proxied(), sized("t", k, size)))
 				}
-				harness.Eventually(t, "all to be "+c.name, func() bool { return c.waiting(s.metrics()) >= rows })
-				s.regroup()
+				s.awaitBlocked(rows)
 				s.expectSmallOnesServed("u")
 				expect(t, s.send(s.proxied(), sized("u", 1, 100_000)), "")
 				holder.MustQuery(t, "COMMIT")

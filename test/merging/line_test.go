@@ -66,7 +66,7 @@ func TestRowsThatWaitForAParentTableDrawNoMoreIDs(t *testing.T) {
 		for k := range rows {
 			clients = append(clients, s.send(s.proxied(), waiterRow(waiterInsert, 1000+k, 1, 0)))
 		}
-		harness.Eventually(t, "the rows to wait", func() bool { return s.metrics().Parked() == rows && s.waiters() > 0 })
+		s.awaitBlocked(rows)
 		harness.Eventually(t, "two seconds in which no ID is drawn", func() bool {
 			const lastID = "SELECT last_value FROM t_id_seq"
 			before := s.count(lastID)
@@ -151,8 +151,6 @@ func TestTransactionTimeoutEndsAWaitingRow(t *testing.T) {
 			client.MustQuery(t, w.set)
 			if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" {
 				t.Errorf("want a timeout, got:\n%v", replies)
-			} else if !strings.Contains(fmt.Sprint(replies), "FATAL") {
-				s.t.Errorf("want a FATAL error, got:\n%v", replies)
 			}
 			if replies := client.Query("SELECT 2"); !replies.Broken() {
 				t.Errorf("the session goes on:\n%v", replies)

@@ -148,22 +148,22 @@ func TestAnalyzeCausesNoReplays(t *testing.T) {
 	})
 }
 
-func TestWaitingAlterTableCausesNoReplays(t *testing.T) {
-	eachLoad(t, []string{loadTable}, func(t *testing.T, s *stage) int {
+func TestRowsMergeAgainAfterAWaitingAlterTable(t *testing.T) {
+	eachStage(t, []string{loadTable}, func(t *testing.T, s *stage) {
 		const clients = 32
 		l := s.startLoad(clients, loadInsert, s.proxied())
 		reader := s.direct.Dial(t)
 		reader.MustQuery(t, "BEGIN; SELECT FROM t LIMIT 1")
 		alter := s.send(s.direct, harness.Query("ALTER TABLE t ADD extra int"))
-		harness.Eventually(t, "every client to queue behind ALTER TABLE", func() bool {
-			return s.lockWaiters() > 0 && s.metrics().Parked() == clients
-		})
+		s.awaitBlocked(clients)
 		time.Sleep(2 * time.Second) // the stimulus: many times as long as a flush waits for a lock
 		reader.MustQuery(t, "COMMIT")
 		expect(t, alter, "")
 		l.advance(500)
-		return l.finish()
-	})
+		if rows, merged := l.finish(), s.metrics().Inserts("merged"); merged < rows-clients {
+			t.Errorf("%d of %d rows merged, want all but one of each client", merged, rows)
+		}
+	}, fewBackends...)
 }
 
 // changeUnderLoad runs each change with the table's era column raised in the same

@@ -160,7 +160,7 @@ func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
 				for k := range rows {
 					steps = append(steps, harness.Extended(upsert, 500+k, 0))
 				}
-				before, clients := s.metrics(), s.sendAbreast(steps...)
+				before, clients := s.metrics(), s.gather(s.proxied(), steps...)
 				for _, client := range slices.Concat(clients[:blocked], clients[blocked+1:]) {
 					expect(t, client, "")
 				}
@@ -238,7 +238,6 @@ func TestBlockedRowKeepsItsClientsTimeouts(t *testing.T) {
 	})
 }
 
-// The table's check then fails behind the row's last turn, as it also does when much DDL elsewhere resets a backend's caches.
 func TestBlockedRowsTimeoutOutlastsAChangeOfItsTable(t *testing.T) {
 	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
 		s.direct.Dial(t).MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
@@ -276,14 +275,15 @@ func TestDuplicateCommittedMeanwhile(t *testing.T) {
 	eachStage(t, lockSchema, func(t *testing.T, s *stage) {
 		target := s.proxied().With("default_transaction_isolation", "repeatable read")
 		for k := 1; k < 30; k += 3 { // later rounds meet a shape that has been failing
-			s.admin(fmt.Sprintf("BEGIN; LOCK TABLE t IN SHARE MODE; INSERT INTO t (k) VALUES (%d)", k))
-			clients := s.park(target, harness.Extended(lockInsert, k, 0), harness.Extended(lockInsert, k+1, 0), harness.Extended(lockInsert, k+2, 0))
+			s.admin(fmt.Sprintf("BEGIN; INSERT INTO t (k) VALUES (%d)", k))
+			clients := s.gather(target, harness.Extended(lockInsert, k, 0), harness.Extended(lockInsert, k+1, 0), harness.Extended(lockInsert, k+2, 0))
+			harness.Eventually(t, "the flush to wait for the key", func() bool { return s.flushWaiters() > 0 })
 			s.admin("COMMIT")
 			for i, code := range []string{"23505", "", ""} {
 				expect(t, clients[i], code)
 			}
 		}
-	})
+	}, harness.OutwaitLocks...)
 }
 
 // TestSerializableIsKept builds a read/write cycle that only a serializable

@@ -57,13 +57,6 @@ func TestDDLInPairs(t *testing.T) {
 	})
 }
 
-// abreast sends the inserts so that they wait in the proxy for one flush. Their forms must be known.
-func (s *stage) abreast(r *round) {
-	s.t.Helper()
-	s.console().Exec(s.t, "PAUSE")
-	s.sendHeld(r, func() { s.console().Exec(s.t, "RESUME") })
-}
-
 // compareAbreast runs the inserts one by one and then abreast, and checks both outcomes.
 func (s *stage) compareAbreast(inserts []insert) *round {
 	s.t.Helper()
@@ -197,8 +190,8 @@ func TestMixedParseNeedsTheRolesOwnRights(t *testing.T) {
 	})
 }
 
-// More tables are locked than replays could wait for.
-func TestMixedRowsOfLockedTablesStayParked(t *testing.T) {
+// More tables are locked than backends may wait for.
+func TestMixedRowsOfLockedTablesLeaveRoomForOthers(t *testing.T) {
 	const locked = 12
 	var schema []string
 	for i := range locked + 1 {
@@ -220,15 +213,16 @@ func TestMixedRowsOfLockedTablesStayParked(t *testing.T) {
 			expect(t, s.send(s.proxied(), step(locked, k)), "")
 			expect(t, s.send(s.proxied(), step(locked, k)), "23505")
 		}
-		if m := s.metrics(); m.Parked() != len(waiting) || s.lockWaiters() > 0 {
-			t.Errorf("%d of %d rows are parked, and %d wait on backends", m.Parked(), len(waiting), s.lockWaiters())
+		s.awaitBlocked(len(waiting))
+		if s.lockWaiters() > locked/2 {
+			t.Errorf("%d of %d backends wait for locks", s.lockWaiters(), locked)
 		}
-		expect(t, s.send(s.proxied().With("lock_timeout", "50ms"), step(0, 3)), "55P03")
+		expect(t, s.send(s.proxied().With("statement_timeout", "50ms"), step(0, 3)), "57014")
 		holder.MustQuery(t, "COMMIT")
 		for _, client := range waiting {
 			expect(t, client, "")
 		}
-	})
+	}, "--max-backends", fmt.Sprint(locked))
 }
 
 // The application holds a key of b and then wants one of a. Run alone, neither row holds one key and waits for another.

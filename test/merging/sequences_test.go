@@ -35,12 +35,9 @@ func TestSerialKeyCollides(t *testing.T) {
 func TestLastvalAfterAFailedInsert(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (id bigserial, v int CHECK (v > 0))"}, func(t *testing.T, s *stage) {
 		const insert = "INSERT INTO t (v) VALUES ($1)"
-		client := s.send(s.proxied(), harness.Extended(insert, 1))
-		expect(t, client, "")
-		s.tables.lock(t)
-		harness.Must(t, client.Send(harness.Extended(insert, 0)))
-		mates := s.park(s.proxied(), harness.Extended(insert, 2), harness.Extended(insert, 3))
-		s.admin("COMMIT")
+		expect(t, s.send(s.proxied(), harness.Extended(insert, 1)), "")
+		clients := s.gather(s.proxied(), harness.Extended(insert, 0), harness.Extended(insert, 2), harness.Extended(insert, 3))
+		client, mates := clients[0], clients[1:]
 		expect(t, client, "23514")
 		for _, mate := range mates {
 			expect(t, mate, "")

@@ -3,12 +3,10 @@ package merging
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"pgcarpool/test/harness"
 )
@@ -30,8 +28,6 @@ type stage struct {
 
 // With so few backends a shape has one flush at a time, so its rows stay together.
 var fewBackends = []string{"--max-backends", "8"}
-
-const flushBackends = 2 // of those
 
 var rolesMu sync.Mutex // roles belong to the server, which stages share
 
@@ -99,7 +95,7 @@ func (s *stage) lockWaiters() int {
 		AND wait_event_type = 'Lock' AND application_name <> 'pgcarpool flush'`))
 }
 
-// waiters counts the rows that have a turn at waiting for a lock.
+// waiters counts the rows that have a backend on which to wait for a lock.
 func (s *stage) waiters() int {
 	return int(s.metrics().Sum("pgcarpool_backends_leased", `class="waiter"`))
 }
@@ -145,21 +141,42 @@ func (s *stage) oneByOne(r *round) {
 	}
 }
 
-// together locks the tables until the proxy holds all of the inserts.
-func (s *stage) together(r *round) {
+// paused holds the node's flushes back until resume is called.
+func (s *stage) paused() (resume func()) {
 	s.t.Helper()
-	s.tables.lock(s.t)
-	s.gatherAndCommit(r)
+	console := s.console().Dial(s.t)
+	console.MustQuery(s.t, "PAUSE")
+	return func() {
+		defer console.Close()
+		console.MustQuery(s.t, "RESUME")
+	}
 }
 
-// gatherAndCommit lets the inserts gather behind a lock of the administrator's
-// open transaction, and then commits that.
-func (s *stage) gatherAndCommit(r *round) {
+// abreast sends the inserts so that they wait in the proxy for one flush, or for the studies of their forms.
+func (s *stage) abreast(r *round) {
 	s.t.Helper()
+	s.sendHeld(r, s.paused())
+}
+
+// abreastIntoLock is abreast, but the flush then meets a lock of the administrator's open transaction, which commits
+// while it waits. The node needs harness.OutwaitLocks.
+func (s *stage) abreastIntoLock(r *round) {
+	s.t.Helper()
+	resume := s.paused()
 	s.sendHeld(r, func() {
-		s.regroup()
+		resume()
+		harness.Eventually(s.t, "the rows to meet the lock, or to fail before it", func() bool {
+			m := s.metrics()
+			return s.flushWaiters()+s.lockWaiters() > 0 || m.Parked()+int(m.Sum("pgcarpool_backend_waiters")) == 0
+		})
 		s.admin("COMMIT")
 	})
+}
+
+// flushWaiters counts the flush backends that wait for a lock.
+func (s *stage) flushWaiters() int {
+	return len(s.watcher.MustQuery(s.t, `SELECT pid FROM pg_stat_activity WHERE datname = current_database()
+		AND wait_event_type = 'Lock' AND application_name = 'pgcarpool flush'`))
 }
 
 // sendHeld sends the inserts in order while something holds them back, then
@@ -180,42 +197,12 @@ func (s *stage) sendHeld(r *round, release func()) {
 			if now.Parked()+int(now.Since(before).Sum("pgcarpool_inserts_total")) > i {
 				return true
 			}
-			queued := int(now.Sum("pgcarpool_backend_waiters") - now.Sum("pgcarpool_backend_waiters", `class="flush"`))
+			queued := strings.Count(strings.Join(s.console().Rows(s.t, "SHOW CLIENTS"), "\n"), "|waiting|")
 			return now.Parked()+queued+int(answered.Load())+s.lockWaiters() > i
 		})
 	}
 	release()
 	receivers.Wait()
-}
-
-// regroup waits until the flushes that left before the last row came have given
-// up on the lock. Their rows then go again, together with the later ones.
-func (s *stage) regroup() {
-	s.t.Helper()
-	before, began := s.metrics(), time.Now()
-	harness.Eventually(s.t, "flushes to give up on the lock", func() bool {
-		now := s.metrics()
-		// One backend may give up several times while another is held up.
-		gaveUp := now.Since(before).Flushes("rolled_back")
-		allAlone := gaveUp == 0 && s.waiters() > 0 // no row is fit for a flush
-		return now.Parked() < 2 || (gaveUp > flushBackends || allAlone) && !s.flushingSince(began)
-	})
-}
-
-// flushingSince reports whether a flush backend may have been in use ever since the given time.
-func (s *stage) flushingSince(then time.Time) bool {
-	const rounding = 0.05
-	elapsed := time.Since(then).Seconds()
-	return slices.ContainsFunc(s.console().Rows(s.t, "SHOW SERVERS"), func(row string) bool {
-		_, age, flushing := strings.Cut(row, "|flush|busy|")
-		if !flushing {
-			return false
-		}
-		age, _, _ = strings.Cut(age, "|")
-		seconds, err := strconv.ParseFloat(age, 64)
-		harness.Must(s.t, err)
-		return seconds+rounding >= elapsed
-	})
 }
 
 // alone runs an insert directly, as the first thing in a session.
@@ -246,7 +233,7 @@ func (s *stage) compare(inserts []insert, together bool) *round {
 	s.t.Helper()
 	how, send := "one by one", s.oneByOne
 	if together {
-		how, send = "together", s.together
+		how, send = "together", s.abreast
 	}
 	r := s.connect(s.proxied(), inserts)
 	s.play(r, send)
@@ -306,22 +293,11 @@ func (s *stage) awaitStudies() {
 	harness.Eventually(s.t, "studies to end", func() bool { return s.metrics().Sum("pgcarpool_backends_leased", `class="flush"`) == 0 })
 }
 
-// gather starts the steps through the proxy so that they go into one batch.
-// No open transaction may have written to a table.
+// gather starts the steps while the node is paused, so that they go into one batch.
 func (s *stage) gather(target harness.Target, steps ...harness.Step) []*harness.Client {
 	s.t.Helper()
-	s.awaitStudies()
-	s.tables.lock(s.t)
-	defer s.admin("COMMIT")
-	return s.park(target, steps...)
-}
-
-// sendAbreast starts the steps while the node is paused, so that they go into one batch that has met no lock. Their forms must be known.
-func (s *stage) sendAbreast(steps ...harness.Step) []*harness.Client {
-	s.t.Helper()
-	clients := s.crowd(s.proxied(), len(steps)).clients
-	s.console().Exec(s.t, "PAUSE")
-	defer s.console().Exec(s.t, "RESUME")
+	clients := s.crowd(target, len(steps)).clients
+	defer s.paused()()
 	for i, client := range clients {
 		harness.Must(s.t, client.Send(steps[i]))
 		harness.Eventually(s.t, "the row to be parked", func() bool { return s.metrics().Parked() > i })
@@ -329,16 +305,10 @@ func (s *stage) sendAbreast(steps ...harness.Step) []*harness.Client {
 	return clients
 }
 
-// park starts the steps through the proxy, and waits until a lock has kept them all there.
-func (s *stage) park(target harness.Target, steps ...harness.Step) []*harness.Client {
+// awaitBlocked waits until so many rows need a lock, and some have a backend on which to wait for it.
+func (s *stage) awaitBlocked(rows int) {
 	s.t.Helper()
-	var clients []*harness.Client
-	for _, step := range steps {
-		clients = append(clients, s.send(target, step))
-	}
-	harness.Eventually(s.t, "the rows to be parked", func() bool { return s.metrics().Parked() >= len(steps) })
-	s.regroup()
-	return clients
+	harness.Eventually(s.t, "the rows to be blocked", func() bool { return s.lockWaiters() > 0 && s.metrics().Parked()+s.waiters() == rows })
 }
 
 // expect reads a client's replies and checks their SQLSTATE, which is "" for success.

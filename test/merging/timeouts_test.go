@@ -10,7 +10,6 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// The node makes this error itself, from that of a flush.
 func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (id bigserial, k int)"}, func(t *testing.T, s *stage) {
 		const insert = "/* é */ INSERT INTO\n public.t (k) VALUES (1)"
@@ -38,20 +37,15 @@ func TestLockTimeoutAtATableIsTheServers(t *testing.T) {
 		for _, step := range append(steps, named, named) { // a Parse that has failed leaves its name free
 			// The server's error for a Bind has a position only if it must parse again, as after a replay or DDL in any database.
 			_, binds := step[0].(*pgproto3.Bind)
-			var position int32
 			direct.Rewrite = func(m pgproto3.BackendMessage) {
 				if e, ok := m.(*pgproto3.ErrorResponse); ok && binds {
-					position, e.Position = e.Position, 0
+					e.Position = 0
 				}
 			}
-			proxied.Rewrite = direct.Rewrite // so position ends up as the node's
-			harness.Eventually(t, "an error for which the row was not replayed", func() bool {
-				before := s.metrics()
-				if replies := harness.Compare(t, direct, proxied, step); replies.Code() != "55P03" {
-					t.Fatal(replies)
-				}
-				return s.metrics().Since(before).Inserts("replayed") == 0 && position == 0
-			})
+			proxied.Rewrite = direct.Rewrite
+			if replies := harness.Compare(t, direct, proxied, step); replies.Code() != "55P03" {
+				t.Fatal(replies)
+			}
 		}
 		harness.Compare(t, direct, proxied, harness.Step{harness.Bind(""), harness.Execute(0), harness.Sync()})
 	})
@@ -83,7 +77,7 @@ func TestCancelOfAWaitForATableFailsTheFirstMessage(t *testing.T) {
 				harness.Eventually(t, "the node to be idle", func() bool { return s.metrics().Sum("pgcarpool_backends_leased") == 0 })
 				holder := s.hold("LOCK t")
 				harness.Must(t, client.Send(step))
-				s.awaitRetry()
+				s.awaitBlocked(1)
 				harness.Must(t, client.Cancel(s.proxy.Addr))
 				if replies := client.Receive(); replies.Code() != "57014" || strings.Contains(fmt.Sprint(replies), "Complete") {
 					t.Errorf("want only a cancel, got:\n%v", replies)
@@ -94,19 +88,6 @@ func TestCancelOfAWaitForATableFailsTheFirstMessage(t *testing.T) {
 				}
 			}
 		})
-	})
-}
-
-// awaitRetry returns once the node has given up a wait for a lock, and waits again. One attempt may have two transactions.
-func (s *stage) awaitRetry() {
-	s.t.Helper()
-	seen := map[string]bool{}
-	harness.Eventually(s.t, "a third transaction to wait for a lock", func() bool {
-		for _, transaction := range s.watcher.MustQuery(s.t, `SELECT virtualtransaction FROM pg_locks JOIN pg_stat_activity USING (pid)
-			WHERE datname = current_database() AND NOT granted`) {
-			seen[transaction] = true
-		}
-		return len(seen) > 2
 	})
 }
 

@@ -29,12 +29,10 @@ func (s *stage) expectSharedCommit(rows int) {
 func (s *stage) whileGathering(clients int, run func(*sync.WaitGroup)) {
 	s.t.Helper()
 	var running sync.WaitGroup
-	s.tables.lock(s.t)
 	defer running.Wait()
-	defer s.admin("COMMIT")
+	defer s.paused()()
 	run(&running)
 	harness.Eventually(s.t, "a row from each client", func() bool { return s.metrics().Parked() >= clients })
-	s.regroup()
 }
 
 func TestPsql(t *testing.T) {

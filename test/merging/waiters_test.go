@@ -119,8 +119,8 @@ func TestRowsBehindALockedParentTableWasteNothing(t *testing.T) {
 		harness.Must(t, s.hold("LOCK TABLE parent").Send(harness.Query("SELECT pg_sleep(4); COMMIT"))) // the stimulus
 		expectCodes(t, c.send(rows, row), nil)
 		drawn := s.count(lastID) - before // each attempt also leaves a dead row
-		if t.Logf("%d rows cost %d IDs", rows, drawn); drawn > 15*rows {
-			t.Error("want a few for each")
+		if t.Logf("%d rows cost %d IDs", rows, drawn); drawn > 4*rows {
+			t.Error("want one each for a bulk flush, a careful one, a retry and its session")
 		}
 	})
 }
@@ -136,7 +136,7 @@ func TestDuplicatesWaitForNoParent(t *testing.T) {
 			for k := range rows {
 				clients = append(clients, s.send(s.proxied(), waiterRow(waiterInsert, k+1, 1, 0)))
 			}
-			harness.Eventually(t, "the rows to wait", func() bool { return s.metrics().Parked() == rows && s.waiters() > 0 })
+			s.awaitBlocked(rows)
 			rival.MustQuery(t, "COMMIT")
 			for _, client := range clients {
 				expect(t, client, "23505")
@@ -178,7 +178,7 @@ func TestEachWaiterGetsItsTurn(t *testing.T) {
 			waiters = append(waiters, s.send(s.proxied(), waiterRow(waiterUpsert, k, 1, 0)))
 		}
 		time.Sleep(2 * time.Second) // the stimulus: every row has long been found to be blocked
-		if waiting := s.count("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'"); waiting > 6 {
+		if waiting := s.lockWaiters(); waiting > 6 {
 			t.Errorf("%d of 12 backends wait for locks", waiting)
 		}
 		brief.MustQuery(t, "COMMIT")

@@ -78,24 +78,17 @@ func TestDockedClientCanCancelOrLeave(t *testing.T) {
 	c.clients[0].MustQuery(t, insertEvent)
 }
 
+// Time spent parked counts towards park-timeout, and not towards the client's own.
 func TestDockedClientsTimeOut(t *testing.T) {
 	t.Parallel()
-	for code, limited := range map[string]func(*testing.T) dockedCrowd{
-		"57014": func(t *testing.T) dockedCrowd { return dock(t, newSite(t), "SET statement_timeout = '5s'") },
-		"53000": func(t *testing.T) dockedCrowd { return dock(t, newSite(t, "--park-timeout", "5s")) },
-	} {
-		t.Run(code, func(t *testing.T) {
-			t.Parallel()
-			c := limited(t)
-			c.park(t)
-			for _, client := range c.clients {
-				wantCode(t, client.Receive(), code)
-			}
-			c.console.Exec(t, "RESUME")
-			c.clients[0].MustQuery(t, insertEvent)
-			c.wantStored(t, 1)
-		})
+	c := dock(t, newSite(t, "--park-timeout", "5s"), "SET statement_timeout = '3s'")
+	c.park(t)
+	for _, client := range c.clients {
+		wantCode(t, client.Receive(), "53000")
 	}
+	c.console.Exec(t, "RESUME")
+	c.clients[0].MustQuery(t, insertEvent)
+	c.wantStored(t, 1)
 }
 
 func TestDrainAnswersDockedClientsAndEndsThem(t *testing.T) {

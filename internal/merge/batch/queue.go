@@ -77,9 +77,6 @@ type Queue[R comparable] struct {
 // Len returns the number of parked rows.
 func (q *Queue[R]) Len() int { return len(q.entries) }
 
-// Parked returns the parked rows. The result lasts until the next change.
-func (q *Queue[R]) Parked() []Entry[R] { return q.entries }
-
 // Usual returns how long a flush usually takes, and how long the server works on one.
 func (q *Queue[R]) Usual() (took, worked time.Duration) { return seconds(q.trip), seconds(q.worked) }
 

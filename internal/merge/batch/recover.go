@@ -79,11 +79,10 @@ type Recovery[R any] struct {
 	Uncertain []R
 	Again     []Group[R] // flush these now, in this order
 	Later     []R        // park these again
-	Locked    []R        // park these until their table can be had
 	Changed   []R        // see what has become of their table
 	Alone     []R
 	Passed    []R // leave these to their sessions
-	Blocked   []R // run these alone too, expecting them to wait
+	Blocked   []R // these need a lock that another transaction holds
 }
 
 const (
@@ -121,7 +120,7 @@ func Recover[R any](g Group[R], o Outcome) (r Recovery[R]) {
 	before, blamed, after := g.Rows[:o.First], g.Rows[o.First:o.Failure.End], g.Rows[o.Failure.End:]
 	switch {
 	case o.Cause == TableLocked:
-		r.Locked = blamed
+		r.Blocked = blamed
 	case o.Cause == TableChanged:
 		r.Changed = blamed
 	case o.Remedied && !o.Named && g.Tries < maxTries:
@@ -148,12 +147,16 @@ func Recover[R any](g Group[R], o Outcome) (r Recovery[R]) {
 	return r
 }
 
-func (r *Recovery[R]) again(rows []R, care Care) {
+func (r *Recovery[R]) again(rows []R, care Care) { r.Again = append(r.Again, Cut(rows, care)...) }
+
+// Cut divides rows into groups of a size that suits care.
+func Cut[R any](rows []R, care Care) (groups []Group[R]) {
 	size := max(1, len(rows))
 	if care != Bulk {
 		size = maxCareful
 	}
 	for part := range slices.Chunk(rows, size) {
-		r.Again = append(r.Again, Group[R]{Rows: part, Care: care})
+		groups = append(groups, Group[R]{Rows: part, Care: care})
 	}
+	return groups
 }

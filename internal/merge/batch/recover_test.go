@@ -16,13 +16,13 @@ func TestRecoveryPlacesEachRowOnceAndEnds(t *testing.T) {
 			g := groups[0]
 			o := randomOutcome(random, g)
 			r := Recover(g, o)
-			if again := len(r.Again) + len(r.Later) + len(r.Locked) + len(r.Changed) + len(r.Alone) + len(r.Blocked) + len(r.Passed); o.End != RolledBack && again > 0 {
+			if again := len(r.Again) + len(r.Later) + len(r.Changed) + len(r.Alone) + len(r.Blocked) + len(r.Passed); o.End != RolledBack && again > 0 {
 				t.Fatalf("seed %d: rows may run again after %+v", seed, o)
 			}
 			if len(r.Done) > 0 && o.End != Committed || flushes > 20*len(rows) {
 				t.Fatalf("seed %d: %d rows are done after %+v, in flush %d", seed, len(r.Done), o, flushes)
 			}
-			placed = slices.Concat(placed, r.Done, r.Uncertain, r.Later, r.Locked, r.Changed, r.Alone, r.Blocked, r.Passed)
+			placed = slices.Concat(placed, r.Done, r.Uncertain, r.Later, r.Changed, r.Alone, r.Blocked, r.Passed)
 			groups = append(groups[1:], r.Again...)
 		}
 		if !slices.Equal(slices.Sorted(slices.Values(placed)), slices.Sorted(slices.Values(rows))) {

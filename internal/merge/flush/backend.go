@@ -66,9 +66,6 @@ type Backend struct {
 	limited  bool // the connection has a deadline
 	lost     bool
 	loaded   int64 // when it had last read the server's configuration
-	// A transaction that holds a table's lock may be open; see line.go.
-	lockedSince time.Time
-	inBlock     bool
 
 	prepared map[*Statement]*prepared
 	queries  map[string]*Statement // by text, those that mean the same under any settings
@@ -93,9 +90,8 @@ func On(conn *backend.Conn, patience Patience) *Backend {
 // Lost reports whether the connection must be discarded.
 func (b *Backend) Lost() bool { return b.lost }
 
-// Rest readies b to stand idle, so that it holds no lock, and keeps no client's row and no large read buffer alive.
+// Rest readies b to stand idle, so that it keeps no client's row and no large read buffer alive.
 func (b *Backend) Rest() {
-	b.letGo()
 	p := &b.program
 	clear(p.values[:cap(p.values)])
 	clear(p.steps)

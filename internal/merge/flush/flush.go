@@ -61,9 +61,6 @@ func (r *Result) TimedOut() bool {
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Result {
 	p := &b.program
-	if p.aged = 0; !b.lockedSince.IsZero() {
-		p.aged, b.lockedSince = time.Since(b.lockedSince), time.Time{}
-	}
 	p.arrange(job)
 	if failure := b.stamp(p.tables, job.Now); failure != nil {
 		return p.rolledBack(failure)
@@ -176,5 +173,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked-p.aged), Rows: p.sent, Repeats: p.repeats}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Rows: p.sent, Repeats: p.repeats}
 }

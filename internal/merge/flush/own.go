@@ -20,7 +20,7 @@ var inTime = Statement{SQL: "SELECT WHERE " + failUnless(
 func (p *program) boundWaits(first int) {
 	if p.waits += p.job.LockWait; p.waits > p.backend.patience.waits() && first > 0 {
 		p.waits = 0
-		limit := binary.BigEndian.AppendUint64(nil, uint64((p.backend.patience.age() + p.aged).Microseconds()))
+		limit := binary.BigEndian.AppendUint64(nil, uint64(p.backend.patience.age().Microseconds()))
 		p.query(&inTime, step{role: forAge, end: first}, appendInt32(appendInt32(limit, 0), 0)) // and no days or months
 	}
 }

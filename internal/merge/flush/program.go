@@ -39,7 +39,6 @@ type program struct {
 	seen        map[uint64]struct{}
 	clock       clock
 	waits       time.Duration // that the statements since the last test of its age could add up to
-	aged        time.Duration // its transaction, before it had any rows
 	preludeTook time.Duration
 	bind        wire.Bind
 	scratch     []byte

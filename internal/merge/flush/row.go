@@ -3,7 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -45,12 +44,6 @@ type Original struct {
 	PlanMode string
 	// SearchPath is its client's, if the backend has NeutralPath.
 	SearchPath string
-	// Timeout is what is left of its client's statement_timeout, or zero.
-	Timeout time.Duration
-	// Retried says that the row will run again if it waits for a lock in vain.
-	Retried bool
-	// AwaitsParents says that it should not draw an ID while a parent table is locked.
-	AwaitsParents bool
 }
 
 // NeutralPath is the search_path of flushes whose clients have different ones.
@@ -123,8 +116,14 @@ func (r *Row) Key() uint64 {
 	return r.Keys[0]
 }
 
-// ParentKey returns a hash of the rows that the row needs in one of its plan's Parents. It is zero if a value is NULL.
-func (r *Row) ParentKey(parent plan.Parent) uint64 { return r.hash(parent.OID, parent.Slots) }
+// ParentKey returns a hash of the row's foreign keys. It is zero if it has none, or a value is NULL.
+func (r *Row) ParentKey() uint64 {
+	p := r.Form.Shape.Plan
+	if len(p.ParentSlots) == 0 {
+		return 0
+	}
+	return r.hash(^p.Table.OID, p.ParentSlots)
+}
 
 // reset gives the row the fate that it has unless the server says otherwise.
 func (r *Row) reset(fate Fate) {

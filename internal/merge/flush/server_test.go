@@ -3,11 +3,9 @@ package flush
 import (
 	"fmt"
 	"log/slog"
-	"strconv"
 	"testing"
 	"time"
 
-	"pgcarpool/internal/merge/batch"
 	"pgcarpool/internal/merge/catalog"
 	"pgcarpool/internal/merge/plan"
 	"pgcarpool/internal/pg/sqltext"
@@ -34,29 +32,6 @@ func newRow(t *testing.T, db harness.Target, sql string) (*Backend, *Row) {
 		lock: Statement{SQL: "INSERT INTO t DEFAULT VALUES"}, ample: Statement{SQL: "SELECT"}, currvals: Statement{SQL: "SELECT"},
 	}
 	return b, &Row{Form: &Form{Shape: shape}, Own: Original{SQL: []byte(sql), Bind: new(wire.Bind)}}
-}
-
-func TestWaitForItsTableCountsTowardsARowsTimeout(t *testing.T) {
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		const timeout, waited = time.Hour, 300 * time.Millisecond
-		db := pg.NewDatabase(t, "CREATE TABLE t (timeout text)")
-		b, row := newRow(t, db, "INSERT INTO t SELECT setting FROM pg_settings WHERE name = 'statement_timeout'")
-		row.Own.Timeout = timeout
-		migration, verdict := db.Dial(t), make(chan Verdict, 1)
-		migration.MustQuery(t, "BEGIN; LOCK t IN SHARE MODE")
-		go func() { verdict <- b.RunAlone(row, timeout, 0) }()
-		harness.Eventually(t, "the row to wait for its table", func() bool {
-			return len(verdict) > 0 || len(migration.MustQuery(t, fmt.Sprintf("SELECT pid FROM pg_locks WHERE pid = %d AND waitstart < clock_timestamp() - interval '%v'", b.conn.PID, waited))) > 0
-		})
-		migration.MustQuery(t, "COMMIT")
-		if v := <-verdict; v.End != batch.Committed {
-			t.Fatal(v.Err)
-		}
-		ms, err := strconv.Atoi(db.Value(t, "TABLE t"))
-		if left := time.Duration(ms) * time.Millisecond; err != nil || left > timeout-waited || left < timeout/2 {
-			t.Errorf("after a wait of %v, the insert got %v of its %v (%v)", waited, left, timeout, err)
-		}
-	})
 }
 
 // A locked catalog holds the barrier up. The cancel stands in for the statement_timeout that a stall brings about, whose error has the same code.

@@ -51,8 +51,8 @@ type Plan struct {
 	Conflict Conflict
 	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
 	Keys [][]int
-	// Parents lists the tables in which every valid row locks rows that its slots alone decide.
-	Parents []Parent
+	// ParentSlots lists the slots of a plain insert's foreign keys.
+	ParentSlots []int
 	// LooseKeys says that the conflict clause may find two keys equal whose values differ, as under lower().
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.

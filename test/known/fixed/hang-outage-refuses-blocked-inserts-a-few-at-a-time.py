@@ -1,4 +1,4 @@
-"""Twenty inserts wait for a locked parent row, and the server stops; they are refused three at a time, one group for each `backend-wait` (3 s), so the last waits for over 20 s.
+"""Twenty inserts wait for a locked parent row, and the server stops. All are answered within a few times `backend-wait` (3 s).
 
 Control: the server stops first, so that they never wait for the lock.
 """

@@ -1,6 +1,6 @@
-"""Three workers lock one parent row in turn, for 100 ms each. Its children wait 0.3 s directly; through a node many get 55P03 from a lock_timeout of 1 s.
+"""Three workers lock one parent row in turn, for 100 ms each. Its children, with a lock_timeout of 1 s, are all stored.
 
-SETTING=statement_timeout gives 57014 instead. Control: the workers lock another row.
+Control: the workers lock another row.
 """
 
 import collections

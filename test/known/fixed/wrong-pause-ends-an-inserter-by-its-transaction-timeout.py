@@ -1,4 +1,4 @@
-"""On PostgreSQL 17 and later, a pause that holds a merged insert for longer than its client's `transaction_timeout` ends that session, where a statement that passes through goes on.
+"""A pause holds a merged insert for longer than its client's `transaction_timeout`, and the insert is then stored.
 
 Control: there is no pause.
 """

@@ -1,4 +1,4 @@
-"""A request parses a named insert and runs it, and its `statement_timeout` passes while a migration has altered the table's sequence; the Parse is not acknowledged and the next Bind gets 26000, where a direct client keeps its statement.
+"""A request parses a named insert and runs it, and times out at the table's locked sequence. Its client keeps the statement.
 
 Control: it is the table that is locked, so that both lose the statement.
 """

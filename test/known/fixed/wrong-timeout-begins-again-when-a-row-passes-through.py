@@ -1,4 +1,4 @@
-"""An insert waits 2 s for a migration that gives its table a trigger, which takes 2 s; it outlives its statement_timeout of 3 s and is stored.
+"""An insert waits 2 s for a migration that gives its table a trigger, which takes 2 s. Its statement_timeout of 3 s covers both.
 
 Control: the table has had the trigger all along.
 """

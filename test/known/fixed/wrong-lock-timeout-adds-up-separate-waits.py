@@ -1,4 +1,4 @@
-"""An insert waits 1.4 s for each of two parent tables, and gets 55P03 from a lock_timeout of 2 s, where a direct client's is stored.
+"""An insert waits 1.4 s for each of two parent tables, and is stored under a lock_timeout of 2 s.
 
 Control: only the parents' rows are locked.
 """

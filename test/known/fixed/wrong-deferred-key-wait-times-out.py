@@ -1,5 +1,4 @@
-"""A deferred foreign key, as Django makes them, waits 1.5 s for its parent row. Directly that wait is part of the commit, which
-statement_timeout (500 ms) does not cover, and the row is stored. Through a node it gets 57014.
+"""A deferred foreign key waits 1.5 s for its parent row. That wait is part of the commit, which statement_timeout (500 ms) does not cover.
 
 Control: the key is not deferred, and both time out.
 """

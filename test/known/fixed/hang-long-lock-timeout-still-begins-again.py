@@ -1,6 +1,6 @@
-"""An insert of a known form waits for a locked table with a lock_timeout of 20 s. It is stored after 27 s, where a direct client gets 55P03 at 20 s.
+"""An insert with a lock_timeout of 20 s gets 55P03 while its table is locked for 27 s.
 
-SMALL=1 shows the same with 2 s on a node with 7 backends. Control: a timeout of 2 s with the default budget.
+SMALL=1 checks 2 s on a node with 7 backends. Control: a timeout of 2 s with the default budget.
 """
 
 import os

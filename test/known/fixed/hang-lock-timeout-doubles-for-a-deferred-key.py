@@ -1,4 +1,4 @@
-"""An insert with a `lock_timeout` of 2 s waits 3.3 s for the locked parent of a deferred key, and is stored where a direct client gets 55P03.
+"""An insert with a `lock_timeout` of 2 s gets 55P03 while the parent of its deferred key is locked for 3.3 s.
 
 Control: the key is not deferred.
 """

@@ -1,5 +1,4 @@
-"""A parent row is locked, and 300 of its children wait. Forty more repeat a stored key, which the server sees before it looks at the parent:
-directly they get 23505 at once. Through a node they join the waiting ones untried, and get 57014.
+"""A parent row is locked, and 300 of its children wait. Forty more repeat a stored key, and get 23505 as they do directly.
 
 Control: the duplicates have another parent.
 """

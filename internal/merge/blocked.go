@@ -1,0 +1,164 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/merge/batch"
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// A flush waits only briefly for a lock. A row that needs longer goes back to its session, and runs there once, as its client
+// wrote it. The server then keeps its place in the lock's queue, and its timeouts.
+//
+// Few backends may wait for locks, so in a crowd a row gets none at first, and those that have one may wait for another lock
+// than its own. So it is retried now and then, apart from the table's other rows. That also lets a crowd merge once its lock has gone.
+
+const (
+	// A row waits for a backend for twice as long as it has been blocked, within these limits. Each retry may waste an ID.
+	firstRetry, lastRetry = 50 * time.Millisecond, 8 * time.Second
+	// blockedLasts is how long a table counts as blocked after a row has waited for a lock in vain.
+	blockedLasts = time.Second
+)
+
+// AwaitBackend has a session wait for a backend on which to run its blocked row. It reports false if patience has run out first,
+// or the statement was cancelled.
+type AwaitBackend func(table pool.Table, patience time.Duration) (over bool)
+
+// handBack offers a blocked row to its session. It reports whether the row should be retried, and otherwise sets c.result.
+// The client's statement_timeout can end only a row that has just been seen to wait, so never one that waits for others' backends.
+func (c *Client) handBack(await AwaitBackend) (retry bool) {
+	e, r := c.engine, &c.row
+	now := e.now()
+	if r.blockedAt == 0 {
+		r.blockedAt = now
+	}
+	patience := min(max(2*(now-r.blockedAt), firstRetry), lastRetry)
+	if timeout := c.request.StatementTimeout; timeout > 0 {
+		patience = min(patience, r.blockedAt+timeout-now)
+	}
+	r.ranAlone = false
+	if patience <= 0 {
+		c.stop(stopTimedOut)
+		return false
+	}
+	if await(c.lane(), patience) {
+		return false
+	}
+	r.arrived = e.now()
+	c.waiter.restart(r.arrived, e.config.ParkTimeout)
+	stop := c.waiter.interrupted()
+	if stop != nil {
+		c.stop(stop)
+	}
+	return stop == nil
+}
+
+// block gives rows that have waited for a lock in vain back to their clients.
+func (f *flight) block(rows []*row) {
+	for _, r := range rows {
+		// A hurried wait may have been for another flush, and must not make the next ones hurry.
+		if f.waitedInFull || r.blockedAt != 0 {
+			r.shape.table.noteBlocked(f.engine.now())
+		}
+	}
+	if len(rows) > 0 && !f.backend.ServerEndsStuckFlushes() {
+		f.engine.watchForStuckFlushes(f.queue.scope)
+	}
+	f.answer(rows, Blocked)
+}
+
+// setAsideAlike takes the rows that are likely to need the same lock as a blocked one out of the flight, so that the others
+// need not stand by while each is tried. Among retries, those with its key go with it.
+func (f *flight) setAsideAlike(blocked *row) {
+	key, retrying := blocked.lockKey(), f.queue.key.part == retries
+	if key == 0 || retrying && blocked.shape.Plan.Conflict != plan.DoUpdate { // a child may fail before it needs its parent
+		return
+	}
+	var alike []*row
+	for i := range f.groups {
+		f.groups[i].Rows = slices.DeleteFunc(f.groups[i].Rows, func(r *row) bool {
+			same := r.lockKey() == key
+			if same {
+				r.likelyBlocked, alike = true, append(alike, r)
+			}
+			return same
+		})
+	}
+	if retrying {
+		f.block(alike)
+	} else {
+		f.putBack(alike, atOnce)
+	}
+}
+
+// lockKey returns a hash of the rows that a row locks: an upsert's own, or a plain insert's parents. It is zero if that is not known.
+func (r *row) lockKey() uint64 {
+	switch {
+	case r.suspect:
+		return 0
+	case r.shape.Plan.Conflict == plan.DoUpdate:
+		return r.Key()
+	}
+	return r.ParentKey()
+}
+
+// retryGroups returns the groups in which a flight sends retries. A row meets a parent table's lock only after it has drawn
+// its ID and been written, so it is not sent while that is locked.
+func (f *flight) retryGroups() []batch.Group[*row] {
+	var blocked []*row
+	locked := map[*shape]bool{}
+	free := slices.DeleteFunc(slices.Clone(f.rows), func(r *row) bool {
+		if r.blockedAt == 0 {
+			return false
+		}
+		if _, asked := locked[r.shape]; !asked && !f.backend.Lost() {
+			locked[r.shape] = f.backend.ParentIsLocked(r.shape.Shape, hurriedLockWait)
+		}
+		if locked[r.shape] {
+			blocked = append(blocked, r)
+		}
+		return locked[r.shape]
+	})
+	f.block(blocked)
+	groups := batch.Cut(free, batch.Careful)
+	slices.Reverse(groups)
+	return groups
+}
+
+const (
+	// Flushes queue behind each other, for keys and to extend the table. So they wait for queueingFlights
+	// times the usual flush, and at least minQueueingWait if their keys are hot or their rows large.
+	queueingFlights = 4
+	minQueueingWait = 100 * time.Millisecond
+	maxQueueingWait = 400 * time.Millisecond
+	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
+	hurriedLockWait = 2 * time.Millisecond
+)
+
+// lockWait returns how long a flush of rows may wait for each lock, and whether that is the full time.
+func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, full bool) {
+	var last *shape
+	blocked := f.queue.key.part == retries
+	for _, r := range rows {
+		if r.shape != last {
+			last, blocked = r.shape, blocked || r.shape.table.isBlocked(now)
+		}
+	}
+	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.
+	crowding := max(1, f.engine.load.server.Load().Crowding)
+	stretched := func(wait time.Duration) time.Duration { return time.Duration(float64(wait) * crowding) }
+	switch queueing, usual := min(queueingFlights*f.usual, maxQueueingWait), f.engine.config.Limits.LockWait; {
+	case f.serial && (blocked || f.hurried):
+		return max(queueing, hurriedLockWait), false
+	case blocked:
+		return stretched(hurriedLockWait), false
+	case f.hurried:
+		return max(min(f.usual, maxQueueingWait), stretched(hurriedLockWait)), false
+	case f.serial || f.queue.key.part == largeRows:
+		return max(queueing, minQueueingWait, usual), true
+	default:
+		return max(queueing, stretched(usual)), true
+	}
+}

@@ -1,0 +1,81 @@
+package flush
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"pgcarpool/internal/merge/plan"
+	"pgcarpool/internal/pg/wire"
+)
+
+// parseOnly queues a Parse. That locks the tables which sql names, and needs no right on them.
+func (p *program) parseOnly(sql string) {
+	p.out, p.steps = wire.AppendParse(p.out, "", sql, nil), append(p.steps, step{role: forLock, parses: &unnamed})
+}
+
+// ParentIsLocked reports whether a parent table that a shape's rows would need, after they have drawn an ID, stays locked for so long.
+// Each gets a transaction of its own, since a lock that is taken earlier than alone could close a deadlock.
+func (b *Backend) ParentIsLocked(s *Shape, wait time.Duration) bool {
+	if s.Plan.Conflict != plan.NoClause { // a row with a conflict may not need them
+		return false
+	}
+	p := &b.program
+	p.tables = append(p.tables[:0], s.Table) // see patience
+	for _, key := range s.Plan.Table.ForeignKeys {
+		if !key.Nameable {
+			continue
+		}
+		p.begin()
+		p.set("lock_timeout", milliseconds(wait))
+		p.parseOnly("SELECT FROM " + key.ParentSQL + " FOR KEY SHARE")
+		if failure := p.runHarmless(); failure != nil {
+			return wire.HasCode(failure.err, wire.CodeLockTimeout)
+		}
+	}
+	return false
+}
+
+// turnWait is how long a flush waits for its turn. With its rows' own waits it must stay below Patience.age.
+const turnWait = 200 * time.Millisecond
+
+var turnStatement = Statement{SQL: "SELECT FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
+
+// takeTurn queues a wait for all nodes' other flushes that take turns at the first row's table.
+func (p *program) takeTurn() {
+	const prefix = "pgcp"
+	key := appendInt32([]byte(prefix), int(p.rows[0].table().facts.OID))
+	p.set("lock_timeout", milliseconds(turnWait))
+	p.query(&turnStatement, step{role: forTurn}, key)
+	p.set("lock_timeout", milliseconds(p.backend.patience.Lock))
+}
+
+// StuckAfter is how long a flush may wait for the rest of its messages before others end it.
+const StuckAfter = 5 * time.Second
+
+const endStuckSQL = `SELECT pg_catalog.concat_ws(' ',
+  pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FILTER (WHERE application_name = 'pgcarpool flush' AND wait_event = 'ClientRead'
+    AND query_start < pg_catalog.now() - $1::pg_catalog.interval),
+  pg_catalog.count(*) FILTER (WHERE wait_event_type = 'Lock') > 0)
+FROM pg_catalog.pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND pg_catalog.pg_has_role(usesysid, 'USAGE')
+  AND datid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
+
+// ServerEndsStuckFlushes reports whether there is no need for EndStuckFlushes.
+func (b *Backend) ServerEndsStuckFlushes() bool { return b.conn.TransactionLimit() > 0 }
+
+// EndStuckFlushes ends this role's flushes whose nodes have stopped in the middle of them.
+// It returns how many there were, and whether a backend of the role waits for a lock. A node that resumes learns the true
+// outcome, or that it is uncertain.
+func (b *Backend) EndStuckFlushes() (ended int, waiting bool) {
+	var found []byte
+	p := &b.program
+	p.beginLookUp()
+	p.set("role", []byte("none")) // only the login may signal its backends
+	p.query(b.constant(endStuckSQL, pgtype.TextOID), keepValue(step{}, &found), []byte(StuckAfter.String()))
+	if p.runHarmless() != nil {
+		return 0, b.lost // without the right, rows wait on
+	}
+	_, _ = fmt.Sscan(string(found), &ended, &waiting) // it has that form
+	return ended, waiting
+}
