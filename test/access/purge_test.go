@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"regexp"
@@ -110,12 +109,7 @@ func TestPinnedLeaverEndsNoOtherClientAfterAChangeOfPassword(t *testing.T) {
 
 func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
 	eachChecker(t, func(t *testing.T, s site) {
-		link, upstream := startRelay(t, s)
-		rule, reviewed := faultlink.Once(func(m faultlink.Message) bool {
-			return bytes.Contains(m.Body, []byte("SELECT pid FROM pg_catalog.pg_stat_get_activity(NULL)"))
-		}, faultlink.Action{})
-		link.SetRule(rule)
-		app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
+		app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
 		busy, idle := app.Dial(t), app.Dial(t)
 		busy.MustQuery(t, "BEGIN; "+insert)
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
@@ -123,7 +117,7 @@ func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
 		s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0])
 		expect(t, "the terminated client failed", stuck.Query("SELECT 1").Failed(), true)
 
-		harness.Eventually(t, "the node to ask which backends are left", func() bool { return len(reviewed) > 0 })
+		s.awaitSweep(t, app)
 		expect(t, "an idle client", value(idle, insert), "app")
 		busy.MustQuery(t, "COMMIT")
 		expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "2")

@@ -42,6 +42,7 @@ type Database interface {
 	Verify(context.Context, backend.Login, pool.Stamp) (pool.Admission, error)
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
 	SetJudge(pool.Judge)
+	Prove(ctx context.Context, login backend.Login, asked backend.Method) error
 	Join(login backend.Login, evict func()) (leave func())
 	OpenReplication(context.Context, backend.Login, backend.Replication, map[string]string) (conn *backend.Conn, end func(), err error)
 }
@@ -240,6 +241,9 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login
 	} else if s.database != ConsoleDatabase {
+		if err := a.gate.db.Prove(ctx, login, found.asked); err != nil {
+			return nil, nil, err
+		}
 		a.queue(&pgproto3.AuthenticationOk{})
 		login.Startup, _ = backend.ReadStartup(s.params)
 		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, client.evict)

@@ -58,6 +58,9 @@ type Process struct {
 	blind     bool    // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte
 
+	resumed       position // see history.go
+	hidesProgress bool
+
 	replayed   string // see recovery.go
 	recoveries *atomic.Uint64
 }

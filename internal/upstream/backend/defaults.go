@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 )
@@ -12,7 +13,7 @@ type Defaults struct {
 	role      string // its OID
 	database  string // its OID
 	system    string // the cluster's identifier, or ""
-	timeline  uint64 // of the primary, or 0
+	rewinds   uint64 // how often the node had seen it lose commits
 	superuser bool
 	set       Settings // by ALTER ROLE and ALTER DATABASE
 	values    atomic.Pointer[values]
@@ -50,9 +51,9 @@ func (d *Defaults) SameLogin(other *Defaults) bool {
 	return d.role == other.role && d.database == other.database && d.SameCluster(other)
 }
 
-// SameCluster reports whether the two are not known to be of different clusters.
+// SameCluster reports whether the two are not known to be of different clusters, or from before and after a loss of commits.
 func (d *Defaults) SameCluster(other *Defaults) bool {
-	return d.system == other.system || d.system == "" || other.system == ""
+	return d.rewinds == other.rewinds && (d.system == other.system || d.system == "" || other.system == "")
 }
 
 // Identity is a map key that is equal only for defaults of the SameLogin.
@@ -60,7 +61,7 @@ func (d *Defaults) Identity() string {
 	if d == nil {
 		return ""
 	}
-	return d.role + " " + d.database + " " + d.system
+	return d.role + " " + d.database + " " + d.system + " " + strconv.FormatUint(d.rewinds, 10)
 }
 
 // AnyoneMaySet reports whether the settings are known to need no right.
@@ -105,9 +106,6 @@ func (d *Defaults) Learn(c *Conn) {
 func (d *Defaults) FencedBy(current *Defaults) bool {
 	return d != nil && current != nil && d.set != current.set && current.ReadOnly() && !d.ReadOnly()
 }
-
-// SameTimeline reports whether no standby is known to have been promoted between the two.
-func (d *Defaults) SameTimeline(other *Defaults) bool { return d.timeline == other.timeline }
 
 // ReadOnly reports whether the role or the database makes transactions read-only.
 func (d *Defaults) ReadOnly() bool {

@@ -191,7 +191,7 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if slices.Contains(left, c.lineage.system) {
 		return fmt.Errorf("%w: this node has left its cluster for another; if it is the primary after all, restart the node", ErrNotPrimary)
 	}
-	return nil
+	return c.readResumed()
 }
 
 // enrol gives c its generation. began is the generation at which its dial began.
@@ -207,11 +207,13 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		u.endTenure()
 		u.tenure, u.endTenure = context.WithCancel(context.Background())
 	}
+	rewound := isNew && u.history.resume(c) && c.lineage.mayBeOf(u.lineage)
 	if isNew {
 		u.primary, u.first = c.server, hostIndex
 		if c.lineage.system != "" {
 			if u.lineage.system != "" && u.lineage.system != c.lineage.system {
 				u.left = append(u.left, u.lineage.system)
+				u.history.kept = position{}
 			}
 			u.lineage = c.lineage
 		}
@@ -219,11 +221,14 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 	}
 	u.silent.Store(false)
 	u.noteReplayed(c)
-	c.Generation, c.Defaults.system, c.Defaults.timeline = u.Generation(), u.lineage.system, u.lineage.timeline
+	c.Generation, c.Defaults.system, c.Defaults.rewinds = u.Generation(), u.lineage.system, u.history.rewinds
 	u.mu.Unlock()
 	if isNew {
 		u.log.Info("found the primary", "address", c.server.address, "version", c.Param("server_version"),
 			"timeline", c.lineage.timeline, "generation", c.Generation)
+	}
+	if rewound {
+		u.log.Warn("the primary lacks commits that its predecessor had, so all clients are disconnected")
 	}
 	return c, nil
 }
@@ -255,6 +260,9 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	defer cancel()
 	u.blind.Store(c.blind)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
+	if err == nil {
+		err = u.followHistory(ctx, c)
+	}
 	switch {
 	case err == nil && c.Generation != u.Generation():
 		err = fmt.Errorf("%w: another has taken over", ErrNotPrimary)

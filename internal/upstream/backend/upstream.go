@@ -61,8 +61,9 @@ type Upstream struct {
 	lineage  lineage  // of the last primary that told it
 	left     []string // the clusters of earlier primaries; only appended to
 	replayed string   // where its last recovery ended
-	first    int      // the host to try first
-	split    error    // why no primary may be chosen at all
+	history  history
+	first    int   // the host to try first
+	split    error // why no primary may be chosen at all
 
 	tenure    context.Context // ends when the primary is found at another host
 	endTenure context.CancelFunc

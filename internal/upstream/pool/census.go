@@ -210,7 +210,7 @@ func (p *Pool) missProcess(s *slot, now time.Time) {
 	case s.state == leased && now.Sub(s.missed) > missedFor:
 		conn := s.conn
 		p.workers.Go(func() {
-			p.noteUnreadEnds(map[*slot]*backend.Conn{s: conn})
+			p.noteUnreadEnd(s, conn)
 			conn.Close()
 		})
 	}

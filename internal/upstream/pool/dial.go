@@ -40,7 +40,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 	p.outage.trying = true
 	g.dials, g.dialled = g.dials+1, now
 	d := &dial{
-		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
+		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
 		generation: p.generation, paused: p.paused,
@@ -52,9 +52,10 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		p.metrics.evictions.Inc()
 		p.budget.evicting[q.class]++
 		victim.group.removeIdle(victim)
+		victim.conn.ReadFarewell()
+		p.noteEnd(victim, victim.conn.Terminated())
 		p.removeSlot(victim)
 	}
-	g.noteGap(true) // the victim ends before the dial begins
 	p.slots, g.slots = append(p.slots, d.slot), append(g.slots, d.slot)
 	p.charge(d.slot, q)
 	p.workers.Go(func() { p.run(d) })
@@ -65,10 +66,13 @@ func (p *Pool) run(d *dial) {
 		d.victim.conn.Quit()
 	}
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, backend.DialOptions{Params: d.params, MayMove: d.paused})
+	opened := time.Now()
 	if err == nil && d.slot.kind.ServesClients() {
-		p.callRoll(d.slot.group)
-		if conn.Method == backend.Trust { // or the server has judged, and the stored password may not be what it goes by
-			p.judgeGap(d.slot.group)
+		p.mu.Lock()
+		d.slot.group.checked = conn.Method != backend.Trust
+		p.unlock()
+		if err = p.vet(d.slot.group); err != nil {
+			conn.Quit()
 		}
 	}
 	p.mu.Lock()
@@ -78,6 +82,7 @@ func (p *Pool) run(d *dial) {
 		p.budget.evicting[d.request.queue.class]--
 	}
 	if err == nil {
+		d.slot.opened = opened
 		p.opened(d, conn)
 		return
 	}
@@ -106,7 +111,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		return
 	}
 	p.endOutage()
-	s.opened, g.unanswered = now, backoff{}
+	g.unanswered = backoff{}
 	conn.NoteLoaded = p.noteLoaded
 	if conn.Generation > p.generation {
 		p.generation, p.loaded = conn.Generation, 0
@@ -117,9 +122,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 			p.evict(other, func(m *member) bool { return m.defaults != nil && !m.defaults.SameCluster(conn.Defaults) })
 		}
 	}
-	if conn.Method != backend.Trust {
-		p.learnSecret(d)
-	}
+	p.learnLogin(d)
 	if !g.limited() || now.Sub(g.retry) > limitMemory {
 		g.refusal = nil
 	}
@@ -136,7 +139,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.retry(r)
 		return
 	}
-	if r.queue.defaults.FencedBy(conn.Defaults) || g.outlivedFence(r.queue.defaults, conn.Defaults) {
+	if r.queue.defaults.FencedBy(conn.Defaults) {
 		p.discharge(s)
 		if p.closeSlot(s); d.probes {
 			p.retry(r)
@@ -224,8 +227,8 @@ func (p *Pool) convert(r *request, s *slot, now time.Time) {
 	p.charge(s, r.queue)
 	p.workers.Go(func() {
 		conn, err := p.upstream.Become(p.ctx, s.conn, r.queue.kind)
-		if r.queue.kind.ServesClients() {
-			p.judgeGap(s.group)
+		if err == nil && r.queue.kind.ServesClients() {
+			err = p.vet(s.group)
 		}
 		p.mu.Lock()
 		defer p.unlock()

@@ -22,7 +22,7 @@ var (
 	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
 	errPaused    = wire.Errorf(codeUnavailable, "the proxy is paused")
 	errDrained   = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
-	errFenced    = wire.Fatalf("57P01", "terminating connection because its role or database has been made read-only or writable, and its backends have ended")
+	errFenced    = wire.Fatalf("57P01", "terminating connection because its role or database has been made read-only, and its backends have ended")
 	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
 	errUnchecked = errors.New("the primary has not answered yet")
 	errBusy      = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
@@ -62,7 +62,7 @@ func (p *Pool) overdue(q *queue) error {
 }
 
 func loginReplaced(key groupKey) error {
-	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped`, key.user, key.database)
+	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped, or the server replaced or restored`, key.user, key.database)
 }
 
 // defaultsLost is what a client hears when the server no longer accepts a default that it logged in with.

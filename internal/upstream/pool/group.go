@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
+	logins "pgcarpool/internal/upstream/login"
 )
 
 type groupKey struct {
@@ -25,7 +26,6 @@ type group struct {
 	members  list.List                 // of *member
 	clients  map[*backend.Defaults]int // how many members have each
 	startups map[backend.Startup]int   // the same
-	secrets  map[backend.Secret]int    // the same
 	active   time.Time                 // when it last had a client or a request
 
 	leaving   int // members that have been evicted
@@ -39,19 +39,26 @@ type group struct {
 	dials     uint64           // how many have begun
 	dialled   time.Time        // when the latest did
 
-	cutOff bool // the server has ended a backend, outside a pause, since one last read a read-only default
-
 	lapsed   backend.Secret // the last that Irreplaceable has found refused
 	lapsedAt time.Time
 
 	unanswered backoff
-	standing
+
+	standing logins.Standing
+	checked  bool      // the server asks for a secret
+	lost     time.Time // when it last terminated one of the group's backends
+	judged   time.Time // when the latest answer of the judge was asked for
+	vetting  bool      // see vetSoon
+	unvetted bool
+	vetted   time.Time
+
+	replacing bool // see replacePinned
 }
 
 // member is a connected client.
 type member struct {
+	logins.Client
 	defaults *backend.Defaults
-	secret   backend.Secret // that it has proved
 	evict    func()
 	evicted  bool
 }
@@ -69,7 +76,7 @@ func (p *Pool) groupFor(login backend.Login, kind backend.Kind) *group {
 	if g == nil {
 		g = &group{
 			key: key, active: time.Now(), queues: map[use]*queue{},
-			clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{}, secrets: map[backend.Secret]int{},
+			clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{},
 		}
 		p.groups[key] = g
 	}
@@ -91,24 +98,29 @@ func (g *group) limited() bool { return g.refusal != nil && g.refusal.Err.Code =
 // Join records a client of a login whose secret has been verified, until leave
 // is called. While a login has clients, the pool keeps its secret and at least
 // one backend. evict is called, and must not block, if the role or the database is
-// replaced by another of the same name, or if the client's secret may no longer be used; see standing.
+// replaced by another of the same name, or if the client's secret may no longer be used; see login.Standing.
 func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.group(login)
-	m := &member{defaults: login.Defaults, secret: login.Secret, evict: evict}
+	m := &member{defaults: login.Defaults, evict: evict}
+	m.Secret, m.ReadOnly = login.Secret, login.Defaults != nil && login.Defaults.ReadOnly()
 	place := g.members.PushBack(m)
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
-	g.secrets[login.Secret]++
-	g.proved = login.Secret
+	if g.standing.Join(m.Client, time.Now()); g.checked && m.Secret != g.secret {
+		g.standing.Require(g.secret)
+	}
+	if g.standing.Fallen(m.Client, p.oldest(g, anySlot)) {
+		p.evictFallen(g)
+	}
 	return func() {
 		p.mu.Lock()
 		defer p.unlock()
 		g.members.Remove(place)
 		countDown(g.clients, login.Defaults)
 		countDown(g.startups, login.Startup)
-		countDown(g.secrets, login.Secret)
+		g.standing.Leave(m.Client)
 		if g.active = time.Now(); m.evicted {
 			g.leaving--
 			p.dispatch()
@@ -138,9 +150,6 @@ func (s *slot) wanted() bool {
 
 // learnDefaults records what a new backend has read. Clients of a former role or database of the same name are sent away.
 func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
-	if read.ReadOnly() {
-		g.cutOff = false
-	}
 	if read.Same(g.defaults) {
 		return
 	}
@@ -149,12 +158,6 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
 	}
 	g.defaults = read
 	p.evict(g, func(m *member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
-}
-
-// outlivedFence reports whether clients with the defaults d are read-only by a default that has been lifted, and would
-// have lost a direct connection by now. They must connect again, or they would stay read-only for good.
-func (g *group) outlivedFence(d, current *backend.Defaults) bool {
-	return current.FencedBy(d) && (g.cutOff || !d.SameTimeline(current))
 }
 
 // evict disconnects the clients that match.
@@ -172,5 +175,5 @@ const leaveWithin = time.Second
 
 // awaitsLeavers reports whether g's statements get no backend for now, since some may be those of clients who must go.
 func (g *group) awaitsLeavers() bool {
-	return (g.leaving > 0 || g.judging) && time.Since(g.heldSince) < leaveWithin
+	return (g.leaving > 0 || g.vetting) && time.Since(g.heldSince) < leaveWithin
 }

@@ -34,7 +34,7 @@ func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend
 	p.mu.Lock()
 	i := slices.IndexFunc(p.slots, func(s *slot) bool { return s.conn == conn && p.current(s) })
 	if i >= 0 {
-		p.slots[i].ended = true // it is no sign of a purge
+		p.noteEnd(p.slots[i], false) // it is no sign of a purge
 	}
 	p.unlock()
 	return i >= 0 && p.terminate(ctx, process{login, conn})

@@ -67,7 +67,8 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 	}
 	for _, s := range p.slots {
 		if p.paused && p.mayCommit(s) && s.conn != nil && s.state != converting && p.current(s) {
-			s.ended, s.spent = true, true // it is no sign of a purge, and serves no other client
+			p.noteEnd(s, false) // it is no sign of a purge
+			s.spent = true
 			late = append(late, process{backend.Login{Database: s.group.key.database, User: s.group.key.user}, s.conn})
 		}
 	}

@@ -93,30 +93,6 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 	return &renamed, nil
 }
 
-// reserve opens a backend with all of a client's parameters while its password still works, unless half the budget is taken.
-// One may be missing since the profile was read without its custom settings, or since all about its login was cached.
-func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool) {
-	p.mu.Lock()
-	g := p.group(login)
-	bare := g.members.Len() > 0 && !g.secret.IsZero() && !g.has(func(s *slot) bool { return s.state != closing && s.state != lingering })
-	if !bare && (!hasCustoms || !g.checked) || g.refusal != nil || 2*(len(p.slots)+p.waiting(Lookup)) >= p.budget.size ||
-		g.has(func(s *slot) bool {
-			return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
-		}) {
-		p.unlock()
-		return
-	}
-	q := g.queue(use{class: Lookup, kind: backend.Internal, defaults: login.Defaults, startup: login.Startup})
-	lease, err := p.wait(ctx, &request{queue: q, fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
-	if err != nil {
-		return
-	}
-	trusted := lease.Conn.Method == backend.Trust
-	if lease.Release(); trusted { // now, while the password is still the client's
-		p.judgeGap(g)
-	}
-}
-
 // reportedAsIs reports whether the server neither cuts nor escapes an application_name.
 func reportedAsIs(name string) bool {
 	const maxLen = 63

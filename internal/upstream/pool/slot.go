@@ -26,9 +26,8 @@ type slot struct {
 	conn     *backend.Conn     // nil while dialing
 	defaults *backend.Defaults // that the backend started with; nil while dialing
 	startup  backend.Startup
-	secret   backend.Secret // that the server has checked, if any
-	dialled  time.Time      // when its login began
-	opened   time.Time      // and ended
+	opened   time.Time // when its login ended
+	seen     time.Time // when a roll call last found it
 
 	state   slotState
 	since   time.Time // when it entered the state
@@ -38,7 +37,7 @@ type slot struct {
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
-	ended   bool      // its loss has been noted, or was no termination by others
+	ended   bool      // see noteEnd
 	missed  time.Time // when a census first missed its process
 }
 
@@ -177,9 +176,8 @@ func (p *Pool) hangUp(s *slot, hangup func() (ended bool)) {
 	if s.state == idle {
 		s.conn.ReadFarewell()
 	}
-	if s.state = closing; s.conn.Terminated() {
-		p.noteLoss(s)
-	}
+	p.noteEnd(s, s.conn.Terminated())
+	s.state = closing
 	p.workers.Go(func() {
 		ended := hangup()
 		p.mu.Lock()

@@ -14,7 +14,7 @@ type Stamp struct {
 	role       string // backend.RoleHashSQL
 	database   string // its OID and version
 	reloads    uint64
-	lost       time.Time // see standing
+	lost       time.Time // when the server last terminated one of the login's backends
 	Iterations int       // scram_iterations, or 0 if the server has no such setting
 	Triggered  bool      // the database may have a login trigger
 }

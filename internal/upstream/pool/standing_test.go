@@ -13,26 +13,29 @@ import (
 	"pgcarpool/test/harness"
 )
 
-// A login's statements wait for the judge, so no loss may wait for the review of an earlier one.
-func TestLossIsJudgedWhileAnEarlierOneIsUnderReview(t *testing.T) {
+// Where the server checks no password, a login's statements wait for the judge after each loss.
+func TestEachLossIsJudged(t *testing.T) {
 	p, login, db := start(t, 8)
+	var changed, evicted atomic.Bool
 	var calls atomic.Int32
-	p.SetJudge(func(ctx context.Context, _ backend.Login) (func(backend.Secret) bool, error) {
-		if calls.Add(1) == 2 { // the review of the first loss
-			<-ctx.Done()
-		}
-		return func(backend.Secret) bool { return true }, nil
+	p.SetJudge(func(context.Context, backend.Login) (func(backend.Secret) bool, error) {
+		defer calls.Add(1)
+		valid := !changed.Load()
+		return func(backend.Secret) bool { return valid }, nil
 	})
 	login.Secret = password.FromText("unchecked")
-	t.Cleanup(p.Join(login, func() { t.Error("a client was evicted") }))
-	for _, want := range []int32{2, 3} {
+	t.Cleanup(p.Join(login, func() { evicted.Store(true) }))
+	for _, change := range []bool{false, false, true} {
 		lease := acquire(t, p, pool.Session, login, none)
-		pid := lease.Conn.PID
-		lease.Release()
+		pid, before := lease.Conn.PID, calls.Load()
+		if lease.Release(); evicted.Load() {
+			t.Fatal("a client with a valid secret was evicted")
+		}
+		changed.Store(change)
 		db.Exec(t, fmt.Sprintf("SELECT pg_terminate_backend(%d)", pid))
-		harness.Eventually(t, "the judge to be asked", func() bool { return calls.Load() >= want })
+		harness.Eventually(t, "the judge to be asked", func() bool { return calls.Load() > before })
 	}
-	acquire(t, p, pool.Session, login, none).Release()
+	harness.Eventually(t, "the client to be evicted", evicted.Load)
 }
 
 func TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast(t *testing.T) {

@@ -58,6 +58,8 @@ func (p *Pool) sweepGroups(now time.Time) {
 		maps.DeleteFunc(g.queues, func(_ use, q *queue) bool {
 			return q.requests.Len() == 0 && !g.has(func(s *slot) bool { return s.queue == q })
 		})
+		p.tend(g, now)
+		p.replacePinned(g)
 		if g.members.Len() == 0 && len(g.queues) == 0 && len(g.slots) == 0 && now.Sub(g.active) > unusedFor {
 			delete(p.groups, key)
 		}

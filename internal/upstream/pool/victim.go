@@ -15,6 +15,8 @@ func (p *Pool) mayLose(r *request, s *slot) bool {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
 		return r.queue.class == Lookup && p.full.refusal == nil
+	case r.trial() && r.queue.class == Lookup && s.group == r.queue.group && !s.group.secret.IsZero() && s.wanted() && s.isLast():
+		return false // the trial may be refused, or bring a secret for which its clients need a backend that vouches
 	case s.kind != backend.Own && s.group.members.Len() == 0, p.full.refusal == nil:
 		return true
 	}
@@ -81,5 +83,5 @@ func (s *slot) standsIn() bool {
 			others++
 		}
 	}
-	return (s.group.checked || !s.group.proved.IsZero()) && !s.group.limited() && s.startup == backend.Startup{} && others < 2
+	return !s.group.secret.IsZero() && !s.group.limited() && s.startup == backend.Startup{} && others < 2
 }

@@ -1,4 +1,4 @@
-"""A server is restored to before a migration, which is then run again; an asyncpg client stays connected, and its insert into an enum column fails with XX000 from then on.
+"""A server is restored to before a migration, which is then run again; an asyncpg pool's insert into an enum column works again.
 
 Control: the client connects directly, is disconnected by the restore, and connects again.
 """

@@ -1,4 +1,4 @@
-"""During a pause a role's read-only default is lifted and its sessions are ended; a client that logged in under it stays connected, and gets 25006.
+"""A client that logged in under a read-only default is ended if that is lifted, and its role's sessions are ended, during a pause.
 
 Control: the node is not paused.
 """

@@ -1,4 +1,4 @@
-"""A role's read-only default is lifted and nobody is ended; a reader that logged in after the last promotion still gets FATAL 57P01 when it needs a new backend.
+"""After a promotion, a role's read-only default is lifted and nobody is ended; the readers that logged in under it still get backends.
 
 Control: no client of that role stayed connected across the promotion.
 """

@@ -1,4 +1,4 @@
-"""A client with a custom setting in its options logs in 3.6 s after its role's last client left; after a change of password its first query can get FATAL 28P01, on an empty node.
+"""A client with a custom setting in its options, whose login is cached but has no backend left, outlasts a change of password.
 
 Control: it logs in after 6 s, when the earlier login is no longer cached.
 """

@@ -1,4 +1,4 @@
-"""One role's transactions fill a node. A quiet role's password is changed; the first login with the new one takes that role's only backend, and its older clients are ended.
+"""On a node that another role fills, the first login with a quiet role's new password ends none of that role's older clients.
 
 Control: the node is not full. TRUST=1: the database trusts the node.
 """

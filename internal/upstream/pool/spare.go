@@ -1,0 +1,62 @@
+package pool
+
+import (
+	"context"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// A login can open backends only while its password works. So the pool opens one early for clients that have none.
+
+// hasRoomForSpare reports whether g may open a backend that no request needs.
+func (p *Pool) hasRoomForSpare(g *group) bool {
+	return g.members.Len() > 0 && !g.secret.IsZero() && g.refusal == nil && 2*(len(p.slots)+p.waiting(Lookup)) < p.budget.size
+}
+
+// reserve opens a backend with all of a client's parameters. One may be missing since the profile was read without its
+// custom settings, or since all about its login was cached.
+func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool) {
+	p.mu.Lock()
+	g := p.group(login)
+	serves := func(s *slot) bool {
+		return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
+	}
+	needed := !g.has(func(s *slot) bool { return s.state == dialing && s.queue.defaults != nil || p.lives(s) }) || hasCustoms && g.checked && !g.has(serves)
+	room := p.hasRoomForSpare(g)
+	p.unlock()
+	if needed && room {
+		p.openSpare(ctx, g, use{defaults: login.Defaults, startup: login.Startup})
+	}
+}
+
+// replacePinned is the sweep's part. A pinned backend does not come back, so it is no longer the other clients'.
+func (p *Pool) replacePinned(g *group) {
+	if g.pinned == 0 || g.members.Len() <= g.pinned || g.replacing || p.paused || p.closed || !p.hasRoomForSpare(g) || g.has((*slot).works) {
+		return
+	}
+	g.replacing = true
+	p.workers.Go(func() {
+		p.openSpare(p.ctx, g, use{})
+		select { // the server may go on refusing
+		case <-p.ctx.Done():
+		case <-time.After(lastBackoff):
+		}
+		p.mu.Lock()
+		defer p.unlock()
+		g.replacing = false
+	})
+}
+
+func (p *Pool) openSpare(ctx context.Context, g *group, u use) {
+	u.class, u.kind = Lookup, backend.Internal
+	p.mu.Lock()
+	if u.defaults == nil { // or its secret would count as the newest
+		u.defaults = g.defaults
+	}
+	lease, err := p.wait(ctx, &request{queue: g.queue(u), fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
+	if err == nil {
+		lease.Release()
+		_ = p.vet(g) // now, while the password is still its clients'; after an error, its first use asks again
+	}
+}

@@ -1,0 +1,35 @@
+# Clients with an old password
+
+**The problem.** Directly, a session outlasts a change of its password until the operator terminates the role's backends (a purge). Here a client
+has no backend, and needs new ones for as long as it lives. So the node must lend it the newest password, and yet end it at a purge.
+
+The first design inferred purges: any terminated backend counted as one unless an older backend survived, and any time without a backend counted too.
+That took ten fields, a review a second after each loss, and three kinds of background work. Ten open bugs were about passwords.
+
+| Option | Outcome |
+|---|---|
+| A client uses only backends that were open when its own password last worked | Rejected on paper. A batch holds rows of many clients, so merging would split by password. And the old backends would be the old clients' only ones for good, so a rotation would end in errors once pins had used them up |
+| Count `sessions_killed` in `pg_stat_database` | Rejected. A purge that finds no backend of ours moves no counter |
+| Log in with no client's password (`trust`), and never evict | All ten cases were right in an earlier trial, but only `KILL` would throw an intruder out |
+| **A client stays while its login has a backend that was open when its password last worked, and may use any** | Chosen. A purge after the change ends all of those, whatever is opened meanwhile |
+
+The rule is `login.Standing`, which does no I/O. Two things move a password's date forward, so that the oldest backend is not precious for ever:
+
+- A backend that outlives another's opening by a minute shows that no purge missed that other.
+- When the node itself closes the last backend that vouches, the others take over, unless the server has terminated one in the last minute.
+  Without this, a full node would evict the one idle old backend first, and end all clients with tokens.
+
+The second is the weak spot. A slow purge can miss an intruder if the node closes every backend that the purge has listed before the first is hit, and opens another
+meanwhile. The node keeps an idle backend for older clients while it has room, which makes that a matter for full nodes. The first design had the same gap.
+
+An idle backend's end is seen on its socket. While only leased ones vouch, the node asks the server for its processes before each new backend serves, and twice a second.
+Where the server trusts the node, the stored password is looked up when no idle backend vouches.
+
+A lifted read-only default follows the same rule. The proposal was to give those readers no new backend, but then four readers that each open a transaction would wait for one.
+A default that is turned *on* stays stricter, since a backend opened during the purge would write behind the fence.
+
+**What became of the cases.** Two about passwords and two about lifted defaults are right. Five are one stated limit, a client that can get no backend:
+after a restart (which ends direct clients too), after its role's only backend is terminated, when pins hold all, when its options have none, and when other roles have taken all.
+In the last, the node could open a backend with the newer password. But a purge in that gap leaves no trace, so it cannot tell the client from an intruder.
+
+**Tests.** internal/upstream/login, and standing_test.go and purge_test.go in test/access.
