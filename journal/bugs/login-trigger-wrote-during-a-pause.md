@@ -10,6 +10,8 @@ Case: `wrong-login-trigger-commits-after-pause`. Found by a model that tested a 
 
 **Cost.** A client that logs in there meanwhile gets 57P03 after twice `connect-timeout`.
 
-**Open.** The case now shows the upstream URL's own database. The console needs logins there, and so does the check that notices a smart shutdown. Nor is a replication login held, since subscribers must catch up.
+**The upstream URL's own database.** There the health check logged in twice a second, to notice a smart shutdown. It now first tries a login with an unknown parameter,
+which a server that is shutting down refuses differently, and which fails before any trigger. `event_triggers=off` would need a superuser. A console login still fires the trigger, since
+serving it from memory would take an old password while the database is up. Nor is a replication login held, since subscribers must catch up.
 
-**Test.** `TestNoLoginTriggerFiresDuringAPause` in test/access, which failed without the fix.
+**Test.** `TestNoLoginTriggerFiresDuringAPause` in test/access, which failed without the fix, and `TestPausedNodeNoticesASmartShutdownWithoutFiringALoginTrigger`.

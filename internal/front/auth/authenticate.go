@@ -53,7 +53,7 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 // examine decides on a login, and returns what the decision rested on.
 func (a *attempt) examine(ctx context.Context, judge authority, login backend.Login, allowed method) (found findings, err error) {
 	admission, err := judge.try(ctx, login)
-	found.asked, found.defaults = admission.Method, admission.Defaults
+	found.asked, found.defaults, found.warnings = admission.Method, admission.Defaults, admission.Warnings
 	var withheld error
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
 		// The database trusts the proxy and has said more than a stranger may hear yet.
@@ -80,7 +80,8 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 	if err == nil {
 		login.Secret = found.secret
 		admission, err = judge.try(ctx, login)
-		if found.defaults = admission.Defaults; admission.Method == backend.Trust && (!found.stored.available || found.asked == backend.Cleartext) {
+		found.defaults, found.warnings = admission.Defaults, admission.Warnings
+		if admission.Method == backend.Trust && (!found.stored.available || found.asked == backend.Cleartext) {
 			err = password.ErrWrong // the database has begun to trust the proxy, so nobody checked it
 		}
 	}

@@ -15,14 +15,14 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/recent"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	logins "pgcarpool/internal/upstream/login"
 )
 
 // authority answers the questions on which a login depends.
 type authority interface {
 	// try returns how the database admits a login. For a login
 	// without a secret, that may be only the method which it asks for.
-	try(context.Context, backend.Login) (pool.Admission, error)
+	try(context.Context, backend.Login) (logins.Admission, error)
 	lookUp(ctx context.Context, user string) (storedPassword, error)
 	// doubt says that a password was wrong, perhaps because an answer was out of date.
 	doubt(user string)
@@ -60,8 +60,8 @@ const (
 type liveAuthority struct {
 	db      Database
 	query   string // the operator's, or ""
-	stamps  recent.Cache[backend.Login, pool.Stamp]
-	logins  recent.Cache[stamped[backend.Login], pool.Admission]
+	stamps  recent.Cache[backend.Login, logins.Stamp]
+	logins  recent.Cache[stamped[backend.Login], logins.Admission]
 	stored  recent.Cache[stamped[string], entry]
 	mayRead recent.Cache[struct{}, bool]
 	warned  atomic.Bool
@@ -72,13 +72,13 @@ type liveAuthority struct {
 // stamped is the key of an answer that holds only while its role has the stamp.
 type stamped[K comparable] struct {
 	key   K
-	stamp pool.Stamp
+	stamp logins.Stamp
 }
 
 // stampedAuthority is a liveAuthority for one attempt.
 type stampedAuthority struct {
 	*liveAuthority
-	stamp pool.Stamp
+	stamp logins.Stamp
 }
 
 func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log *slog.Logger) *liveAuthority {
@@ -102,7 +102,7 @@ func (l *liveAuthority) since(ctx context.Context, login backend.Login, arrived 
 	return stampedAuthority{l, stamp}, err
 }
 
-func (l *liveAuthority) loadStamp(login backend.Login) (pool.Stamp, error) {
+func (l *liveAuthority) loadStamp(login backend.Login) (logins.Stamp, error) {
 	l.checks.WithLabelValues("stamp").Inc()
 	stamp, err := l.db.Stamp(context.Background(), login.Database, login.User)
 	if e, ok := errors.AsType[*wire.Error](err); err == nil || ok && (e.Code == "53300" || e.Code == "57P03") {
@@ -112,20 +112,20 @@ func (l *liveAuthority) loadStamp(login backend.Login) (pool.Stamp, error) {
 	return stamp, wire.Fatalf("57P03", "the proxy could not look up the role; its log gives the cause")
 }
 
-func (l stampedAuthority) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+func (l stampedAuthority) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
 	return l.logins.Get(ctx, stamped[backend.Login]{login, l.stamp})
 }
 
-func (l *liveAuthority) loadLogin(login stamped[backend.Login]) (pool.Admission, error) {
+func (l *liveAuthority) loadLogin(login stamped[backend.Login]) (logins.Admission, error) {
 	l.checks.WithLabelValues("login").Inc()
 	admission, err := l.db.Verify(context.Background(), login.key, login.stamp)
 	return orAsked(admission, err, login.key)
 }
 
 // orAsked turns the end of a trial that had no secret to give into the method that the database asked for.
-func orAsked(admission pool.Admission, err error, login backend.Login) (pool.Admission, error) {
+func orAsked(admission logins.Admission, err error, login backend.Login) (logins.Admission, error) {
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Unfit && login.Secret.IsZero() {
-		return pool.Admission{Method: refusal.Method}, nil
+		return logins.Admission{Method: refusal.Method}, nil
 	}
 	return admission, err
 }
@@ -170,7 +170,7 @@ func (l *liveAuthority) loadStored(user stamped[string]) (entry, error) {
 func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 	l.checks.WithLabelValues("lookup").Inc()
 	rows, err := l.db.QueryOwn(context.Background(), sql, args...)
-	if wire.HasCode(err, pool.CodeBadEncoding) {
+	if wire.HasCode(err, logins.CodeBadEncoding) {
 		return "", nil // no role has a name that is not valid text
 	}
 	if err != nil {

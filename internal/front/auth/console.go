@@ -9,7 +9,7 @@ import (
 	"pgcarpool/internal/pg/password"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	logins "pgcarpool/internal/upstream/login"
 )
 
 // consoleGrace is how long after a console login the same one works without
@@ -22,15 +22,16 @@ type findings struct {
 	stored    storedPassword
 	secret    backend.Secret
 	defaults  *backend.Defaults
+	warnings  string
 	triggered bool
 	at        time.Time
 }
 
-func (f *findings) try(_ context.Context, login backend.Login) (pool.Admission, error) {
+func (f *findings) try(_ context.Context, login backend.Login) (logins.Admission, error) {
 	if !login.Secret.IsZero() && login.Secret != f.secret {
-		return pool.Admission{}, password.ErrWrong
+		return logins.Admission{}, password.ErrWrong
 	}
-	return pool.Admission{Method: f.asked}, nil
+	return logins.Admission{Method: f.asked}, nil
 }
 
 func (f *findings) lookUp(context.Context, string) (storedPassword, error) { return f.stored, nil }
@@ -44,12 +45,12 @@ type secondOpinion struct {
 	failure error // of the look-up
 }
 
-func (o secondOpinion) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+func (o secondOpinion) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
 	remembered, err := o.findings.try(ctx, login)
 	if err != nil || login.Secret != o.secret {
 		return remembered, err
 	}
-	admission, err := o.gate.db.Verify(ctx, login, pool.Stamp{})
+	admission, err := o.gate.db.Verify(ctx, login, logins.Stamp{})
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Err.Code != "53300" {
 		o.gate.console.byUser.CompareAndDelete(login.User, o.findings)
 		return admission, err
@@ -74,7 +75,7 @@ func (o orRemembered) lookUp(ctx context.Context, user string) (storedPassword, 
 	return stored, err
 }
 
-func (o orRemembered) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+func (o orRemembered) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
 	admission, err := o.authority.try(ctx, login)
 	if wire.HasCode(err, "57P03") && (login.Secret.IsZero() || login.Secret == o.remembered.secret) {
 		return o.remembered.try(ctx, login)
@@ -94,12 +95,12 @@ func (g *Gate) revoked(ctx context.Context, login backend.Login) bool {
 	ctx, cancel := context.WithTimeout(ctx, recheckWait)
 	defer cancel()
 	login = backend.Login{Database: g.db.Own().Database, User: login.User, Secret: login.Secret}
-	var admission pool.Admission
+	var admission logins.Admission
 	live, err := g.live.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now())
 	if err == nil {
 		admission, err = live.try(ctx, login)
 	} else { // the proxy's own password may be the one that has changed
-		admission, err = g.db.Verify(ctx, login, pool.Stamp{})
+		admission, err = g.db.Verify(ctx, login, logins.Stamp{})
 	}
 	if err == nil && admission.Method == backend.Trust {
 		valid, err := g.live.judge(ctx, backend.Login{Database: login.Database, User: login.User})

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	logins "pgcarpool/internal/upstream/login"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -38,8 +40,8 @@ type Database interface {
 	Down() bool
 	LoginCache() time.Duration
 	System() string
-	Stamp(ctx context.Context, database, user string) (pool.Stamp, error)
-	Verify(context.Context, backend.Login, pool.Stamp) (pool.Admission, error)
+	Stamp(ctx context.Context, database, user string) (logins.Stamp, error)
+	Verify(context.Context, backend.Login, logins.Stamp) (logins.Admission, error)
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
 	SetJudge(pool.Judge)
 	Prove(ctx context.Context, login backend.Login, asked backend.Method) error
@@ -54,7 +56,7 @@ type Client struct {
 	Login   backend.Login     // without its secret, which the pool keeps, unless for replication
 	Startup map[string]string // all but user and database
 	Minor   int               // of the protocol's version
-	Unsent  []byte            // only of a session: up to AuthenticationOk, which shares a packet with what follows
+	Unsent  []byte            // only of a session: up to AuthenticationOk and its warnings, which share a packet with what follows
 
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
@@ -62,6 +64,7 @@ type Client struct {
 	PostgresJS bool // it has logged in as that driver does
 	Balanced   bool // a balancer may stand between it and the node
 
+	okAt    int // in Unsent
 	leave   func()
 	revoked func(context.Context) bool
 	evicted atomic.Pointer[func()]
@@ -78,11 +81,8 @@ func (c *Client) evict() {
 	}
 }
 
-// UnsentBeforeOk returns Unsent without its AuthenticationOk.
-func (c *Client) UnsentBeforeOk() []byte {
-	const okLen = wire.HeaderLen + 4
-	return c.Unsent[:max(0, len(c.Unsent)-okLen)]
-}
+// UnsentBeforeOk returns Unsent up to its AuthenticationOk.
+func (c *Client) UnsentBeforeOk() []byte { return c.Unsent[:c.okAt] }
 
 // IsConsole reports whether the client has asked for the console.
 func (c *Client) IsConsole() bool {
@@ -244,8 +244,12 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		if err := a.gate.db.Prove(ctx, login, found.asked); err != nil {
 			return nil, nil, err
 		}
+		client.okAt = len(a.pending)
 		a.queue(&pgproto3.AuthenticationOk{})
 		login.Startup, _ = backend.ReadStartup(s.params)
+		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
+			a.pending = append(a.pending, found.warnings...)
+		}
 		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, client.evict)
 		return client, nil, nil
 	} else {

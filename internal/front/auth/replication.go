@@ -6,7 +6,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	logins "pgcarpool/internal/upstream/login"
 )
 
 // maxReplicationTrials keeps strangers from taking the server's few WAL senders.
@@ -34,19 +34,19 @@ type replicationAuthority struct {
 	trials chan struct{} // one element for each trial under way
 }
 
-func (r replicationAuthority) try(ctx context.Context, login backend.Login) (pool.Admission, error) {
+func (r replicationAuthority) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
 	select {
 	case r.trials <- struct{}{}:
 		defer func() { <-r.trials }()
 	case <-ctx.Done():
-		return pool.Admission{}, ctx.Err()
+		return logins.Admission{}, ctx.Err()
 	}
 	r.checks.WithLabelValues("login").Inc()
 	conn, end, err := r.db.OpenReplication(ctx, login, r.kind, nil)
 	if err != nil {
-		return orAsked(pool.Admission{}, err, login)
+		return orAsked(logins.Admission{}, err, login)
 	}
 	defer end()
 	conn.Quit()
-	return pool.Admission{Method: conn.Method}, nil
+	return logins.Admission{Method: conn.Method}, nil
 }

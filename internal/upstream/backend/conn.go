@@ -48,6 +48,7 @@ type Process struct {
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
 	HidesLocks bool      // not every role could call pg_lock_status at that moment
+	Warnings   string    // the NoticeResponse messages of its admission
 	Compiled   Compiled
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.

@@ -176,6 +176,10 @@ func (c *Conn) awaitReady() error {
 		switch typ {
 		case wire.MsgErrorResponse:
 			return wire.DecodeError(body)
+		case wire.MsgNoticeResponse:
+			if c.PID == 0 { // later ones are a login trigger's, and about this login alone
+				c.Warnings += string(wire.Append(nil, typ, body))
+			}
 		case wire.MsgBackendKeyData:
 			var key pgproto3.BackendKeyData
 			if err := key.Decode(body); err != nil {

@@ -87,6 +87,21 @@ func (u *Upstream) Scout(ctx context.Context) {
 	}
 }
 
+// TakesLogins reports whether the primary lets a login begin, as it does not in a smart shutdown. The login is one that
+// fails before any trigger could fire.
+func (u *Upstream) TakesLogins(ctx context.Context) bool {
+	t := u.target.Load()
+	h, known := t.hostAt(u.Primary())
+	if !known {
+		return false
+	}
+	c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{}.With("pgcarpool_probe", "on"))
+	if err == nil {
+		c.Quit()
+	}
+	return err == nil || isRefusal(err)
+}
+
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	dial := func(login Login) (*Conn, error) {
 		return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })

@@ -115,12 +115,7 @@ func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
 	return n, err
 }
 
-func (p *Pool) askForCensus() {
-	select {
-	case p.recount <- struct{}{}:
-	default:
-	}
-}
+func (p *Pool) askForCensus() { p.monitor.Hurry() }
 
 // takeCensus shows this node's figures, reads the others', and returns when to do so again.
 func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
@@ -128,7 +123,7 @@ func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 	defer cancel()
 	for range 2 { // a new claim is shown at once, and is then granted
 		name, asked, pids := p.describe()
-		if conn.Param(applicationName) != name {
+		if conn.Param(backend.ApplicationName) != name {
 			_, err = conn.QueryPrepared(ctx, nameSQL, name)
 		}
 		var rows [][]string

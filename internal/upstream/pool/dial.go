@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // limitMemory is how long a login is treated as limited, though its dials succeed.
@@ -37,7 +38,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		p.reply(r, nil, loginReplaced(g.key))
 		return
 	}
-	p.outage.trying = true
+	p.outage.NoteDial()
 	g.dials, g.dialled = g.dials+1, now
 	d := &dial{
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
@@ -97,7 +98,7 @@ func (p *Pool) run(d *dial) {
 
 func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	now, r, s, g := time.Now(), d.request, d.slot, d.slot.group
-	if s.conn = conn; p.outage.fenced && conn.Blind() && !g.key.own && conn.Generation <= p.generation {
+	if s.conn = conn; p.outage.Fenced && conn.Blind() && !g.key.own && conn.Generation <= p.generation {
 		p.discharge(s)
 		p.closeSlot(s)
 		p.failed(d, errBlind)
@@ -112,10 +113,10 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	}
 	p.endOutage()
 	g.unanswered = backoff{}
-	conn.NoteLoaded = p.noteLoaded
+	conn.NoteLoaded = p.reloads.Note
 	if conn.Generation > p.generation {
-		p.generation, p.loaded = conn.Generation, 0
-		p.reloads.Add(1)
+		p.generation = conn.Generation
+		p.reloads.NoteNewServer()
 		p.dropAbandoned()
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })
 		for _, other := range p.groups {
@@ -169,7 +170,7 @@ func (d *dial) raced(conn *backend.Conn) bool {
 
 // deliver gives r the backend that was made ready for it, if it may still have it.
 func (p *Pool) deliver(r *request, s *slot, now time.Time) {
-	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.outage.fenced && !p.closed {
+	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.outage.Fenced && !p.closed {
 		p.reply(r, p.lease(s, now), nil)
 		return
 	}
@@ -194,9 +195,9 @@ func (p *Pool) failed(d *dial, err error) {
 		p.extendOutage(err, now)
 		return
 	}
-	fenced := p.outage.fenced // a refusal does not show that the host takes writes again
+	fenced := p.outage.Fenced // a refusal does not show that the host takes writes again
 	p.endOutage()
-	p.outage.fenced, g.unanswered = fenced, backoff{}
+	p.outage.Fenced, g.unanswered = fenced, backoff{}
 	outcome := "refused"
 	switch class := refusal.Err.Class(); {
 	case serverFull(refusal):
@@ -212,7 +213,7 @@ func (p *Pool) failed(d *dial, err error) {
 		if g.refusal == nil {
 			p.note(slog.LevelWarn, "the database refuses new backends for a login", "database", g.key.database, "user", g.key.user, "error", refusal)
 		}
-		g.refusal, g.retry, g.alone = refusal, now.Add(jitter(lastBackoff)), d.first && d.number == g.dials
+		g.refusal, g.retry, g.alone = refusal, now.Add(primary.Jitter(lastBackoff)), d.first && d.number == g.dials
 		g.tried = d.slot.since
 		g.contested = g.contested || d.victim != nil && g.limits(d.victim) && d.number == g.dials
 	}

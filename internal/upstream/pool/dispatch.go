@@ -71,7 +71,7 @@ func (p *Pool) plan(r *request, now time.Time) move {
 	switch {
 	case !r.fresh && p.suitable(r.queue, r.want) != nil:
 		return move{action: reuse}
-	case !p.outage.allowsDial(r, now), p.holdsDials(g), r.fresh && g.holdsBack(now):
+	case !p.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), p.holdsDials(g), r.fresh && g.holdsBack(now):
 		return move{action: stay}
 	case g.holdsBack(now):
 		m, _ := p.planRefused(r)

@@ -19,13 +19,12 @@ const (
 )
 
 var (
-	errClosed    = wire.Errorf(codeUnavailable, "the proxy is shutting down")
-	errPaused    = wire.Errorf(codeUnavailable, "the proxy is paused")
-	errDrained   = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
-	errFenced    = wire.Fatalf("57P01", "terminating connection because its role or database has been made read-only, and its backends have ended")
-	errResumed   = wire.Errorf("57014", "the pause was ended before all statements had finished")
-	errUnchecked = errors.New("the primary has not answered yet")
-	errBusy      = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
+	errClosed  = wire.Errorf(codeUnavailable, "the proxy is shutting down")
+	errPaused  = wire.Errorf(codeUnavailable, "the proxy is paused")
+	errDrained = wire.Fatalf("57P01", "terminating connection due to administrator command: the proxy is paused, and shutting down")
+	errFenced  = wire.Fatalf("57P01", "terminating connection because its role or database has been made read-only, and its backends have ended")
+	errResumed = wire.Errorf("57014", "the pause was ended before all statements had finished")
+	errBusy    = wire.Errorf(codeTooMany, "too many different logins are being checked; try again")
 )
 
 // unavailable is what a client hears of an outage. The cause names hosts, so it stays in the log.
@@ -44,7 +43,7 @@ func (p *Pool) overdue(q *queue) error {
 	switch {
 	case p.held(q.kind), p.holdsDials(q.group):
 		return errPaused
-	case p.outage.cause != nil, q.group.unanswered.length > 0:
+	case p.outage.Cause != nil, q.group.unanswered.length > 0:
 		return unavailable()
 	}
 	e := wire.Errorf(codeTooMany, "no database connection became free in the proxy within %s", p.patience(q.class))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // fullness is what the pool knows of a server that has reached max_connections.
@@ -41,7 +42,7 @@ func (p *Pool) shrink(refusal *backend.Refusal, evicted bool, now time.Time) {
 
 // regrow tries one more backend, a while after the server last had no room.
 func (p *Pool) regrow(now time.Time) {
-	if p.budget.size < p.ceiling() && now.Sub(p.full.at) > jitter(2*lastBackoff) {
+	if p.budget.size < p.ceiling() && now.Sub(p.full.at) > primary.Jitter(2*lastBackoff) {
 		p.budget.size++
 	}
 }

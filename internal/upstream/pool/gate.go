@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // A pause or a fence stops every client before its next transaction. Most wait in Acquire. Those that keep their
@@ -52,7 +53,7 @@ func (p *Pool) Enter(ctx context.Context, login backend.Login, conn *backend.Con
 
 // awaitGate releases p.mu while it waits.
 func (p *Pool) awaitGate(ctx context.Context) error {
-	for deadline := time.Now().Add(p.config.Wait); !p.closed && (p.paused || p.outage.fenced); {
+	for deadline := time.Now().Add(p.config.Wait); !p.closed && (p.paused || p.outage.Fenced); {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -67,7 +68,7 @@ func (p *Pool) awaitGate(ctx context.Context) error {
 		}
 		resumed, longest := p.resumed, time.Until(deadline)
 		if !p.paused { // nothing signals the end of a fence
-			resumed, longest = nil, min(longest, recoveryInterval)
+			resumed, longest = nil, min(longest, primary.RecoveryInterval)
 		}
 		p.unlock()
 		select {

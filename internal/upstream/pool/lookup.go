@@ -13,51 +13,6 @@ import (
 // maxUnknown bounds the logins that wait to be tried for the first time.
 const maxUnknown = 1000
 
-// Admission is how the server admitted a login.
-type Admission struct {
-	Method   backend.Method
-	Defaults *backend.Defaults // for the client's backend.Login
-}
-
-// Verify opens a new backend with exactly this login, whose role had the stamp before.
-// The error is a *backend.Refusal if the server said no.
-func (p *Pool) Verify(ctx context.Context, login backend.Login, before Stamp) (Admission, error) {
-	lease, err := p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.role, gentle: true})
-	if wire.HasCode(err, codeTooMany) && p.mayMakeRoom(ctx, login) {
-		lease, err = p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.role})
-	}
-	if err != nil {
-		return Admission{}, err
-	}
-	defer lease.Release()
-	if own := p.Own(); login.User == own.User && login.Database == own.Database && lease.Conn.Param("is_superuser") == "off" && p.unused(login) {
-		lease.Conn.Quit() // mostly for the console, and all nodes share this role's connection limit
-	}
-	return Admission{lease.Conn.Method, lease.slot.defaults}, nil
-}
-
-func (p *Pool) unused(login backend.Login) bool {
-	p.mu.Lock()
-	defer p.unlock()
-	return p.group(login).members.Len() == 0
-}
-
-const shutSQL = `SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolconnlimit = 0
-UNION ALL SELECT 1 FROM pg_catalog.pg_database WHERE datname = $2 AND datconnlimit = 0`
-
-// mayMakeRoom reports whether a login is at a connection limit under which a new backend could take an old one's place.
-func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
-	p.mu.Lock()
-	g := p.groups[keyOf(login, backend.Internal)]
-	limited := g != nil && g.limited()
-	p.unlock()
-	if !limited {
-		return false
-	}
-	shut, _ := p.QueryOwn(ctx, shutSQL, login.User, login.Database) // if the catalogs are withheld, only a trial tells
-	return len(shut) == 0
-}
-
 // acquireFresh leases a new backend, for a request of which r has the particulars. Logins that
 // have clients go first, so that a flood of wrong names or passwords does not hold them up.
 func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, r request) (*Lease, error) {
@@ -102,6 +57,10 @@ func isRefusal(err error) bool {
 // QueryOwn runs a query as the proxy's own user, in the upstream URL's database.
 func (p *Pool) QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error) {
 	return p.queryOwn(ctx, (*backend.Conn).Query, sql, args...)
+}
+
+func (p *Pool) queryOwnPrepared(ctx context.Context, sql string, args ...string) ([][]string, error) {
+	return p.queryOwn(ctx, (*backend.Conn).QueryPrepared, sql, args...)
 }
 
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)

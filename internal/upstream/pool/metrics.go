@@ -52,7 +52,7 @@ func (p *Pool) register(reg prometheus.Registerer) {
 		func() int { return p.budget.places() })
 	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.generation) })
 	gauge("pgcarpool_primary_up", "1 while a writable primary answers.", nil, func() int {
-		if p.outage.cause != nil || p.health != nil {
+		if p.outage.Cause != nil || p.monitor.Health() != nil {
 			return 0
 		}
 		return 1

@@ -1,45 +1,74 @@
 package pool
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
-const (
-	firstBackoff = 50 * time.Millisecond
-	lastBackoff  = time.Second // also the pause after a refused login or a full server
-)
+// lastBackoff is the pause after a refused login or a full server.
+const lastBackoff = primary.LastBackoff
 
-// jitter returns from half of d to all of it, so that nodes do not move in step.
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+// monitored is the pool as a primary.Node.
+type monitored struct{ *Pool }
 
-// outage paces dials while no primary answers: only of the proxy's own login, one at a time, ever more slowly.
-type outage struct {
-	cause   error // nil while the primary answers
-	backoff time.Duration
-	retry   time.Time
-	trying  bool
+func (p monitored) OwnLoginWrites() bool { return p.stamps.Triggered(p.Own().Database) }
 
-	// stalled says that the server answers nothing, but holds its sockets open. Work sent there
-	// would hang, whereas work that waits here is safe. Its backends are kept, in case it recovers.
-	stalled bool
-	fenced  bool // the server has said that it is no longer the primary
+func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error {
+	lease, err := p.acquireOwn(ctx, fresh)
+	if err != nil {
+		return p.unchecked(err)
+	}
+	if err = check(lease.Conn); err == nil {
+		lease.Release()
+		return nil
+	}
+	lease.Discard()
+	p.mu.Lock()
+	defer p.unlock()
+	if lease.Conn.Generation == p.generation {
+		if errors.Is(err, context.DeadlineExceeded) {
+			p.outage.Stalled = true
+		} else if errors.Is(err, backend.ErrNotPrimary) {
+			p.noteFence()
+		}
+		p.extendOutage(err, time.Now())
+	}
+	return err
+}
+
+// Checked takes a census if one is due. Other nodes know this one by its Own backend's name, so a new one gets that at once.
+func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (time.Time, error) {
+	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
+		return due, nil
+	}
+	next, err := p.takeCensus(conn)
+	return time.Now().Add(next), err
+}
+
+// unchecked judges a check that got no backend. A node whose backends are all busy is still serving.
+func (p *Pool) unchecked(err error) error {
+	p.mu.Lock()
+	defer p.unlock()
+	if wire.HasCode(err, codeTooMany) && len(p.slots) > 0 {
+		return nil
+	}
+	return fmt.Errorf("log in as the upstream URL's user: %w", err)
 }
 
 // noteFence keeps new transactions from a demoted server, which keeps its sockets open. It goes before extendOutage.
 func (p *Pool) noteFence() {
-	p.outage.fenced = true
+	p.outage.Fenced = true
 	p.closeIdle(anySlot)
 	for _, s := range p.slots {
 		s.spent = true
 	}
-}
-
-func (o *outage) allowsDial(r *request, now time.Time) bool {
-	return o.cause == nil || r.queue.kind == backend.Own && (r.fresh || !o.stalled) && !o.trying && !now.Before(o.retry)
 }
 
 // extendOutage puts off the next dial. Statements wait for it; logins fail now.
@@ -47,14 +76,12 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 	if p.closed {
 		return
 	}
-	if p.outage.cause == nil || p.outage.cause.Error() != cause.Error() && p.outage.backoff < lastBackoff {
-		p.note(slog.LevelError, "cannot reach a writable database", "error", cause)
-	}
-	if p.outage.cause == nil {
+	if p.outage.Cause == nil {
 		p.dropAbandoned()
 	}
-	pause := min(max(firstBackoff, 2*p.outage.backoff), lastBackoff)
-	p.outage = outage{cause: cause, backoff: pause, retry: now.Add(jitter(pause)), stalled: p.outage.stalled, fenced: p.outage.fenced}
+	if p.outage.Extend(cause, now) {
+		p.note(slog.LevelError, "cannot reach a writable database", "error", cause)
+	}
 	p.refuseQueued(func(q *queue) error {
 		if q.class != Lookup {
 			return nil
@@ -64,11 +91,11 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 }
 
 func (p *Pool) endOutage() {
-	if p.outage.cause != nil {
+	if p.outage.Cause != nil {
 		p.note(slog.LevelInfo, "the database answers again")
 		for _, g := range p.groups {
 			g.unanswered = backoff{}
 		}
 	}
-	p.outage = outage{}
+	p.outage = primary.Outage{}
 }

@@ -54,7 +54,7 @@ func (p *Pool) quiesce() (quiet bool, err error) {
 
 // mayCommit reports whether a backend may be at a client's work.
 func (p *Pool) mayCommit(s *slot) bool {
-	presumedGone := s.state == lingering && p.outage.cause != nil && time.Since(s.since) >= s.conn.Afterlife() // no census can tell
+	presumedGone := s.state == lingering && p.outage.Cause != nil && time.Since(s.since) >= s.conn.Afterlife() // no census can tell
 	return s.kind.ServesClients() && s.state != idle && !s.resting && s.missed.IsZero() && !presumedGone
 }
 
@@ -87,7 +87,7 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 
 // triggers reports whether a dial may write, and so must wait for a pause. In the proxy's own database the console needs dials.
 func (p *Pool) triggers(g *group) bool {
-	return p.triggered[g.key.database] && g.key.database != p.Own().Database
+	return p.stamps.Triggered(g.key.database) && g.key.database != p.Own().Database
 }
 
 // holdsDials reports whether a pause keeps g from opening even a backend for look-ups.
@@ -98,10 +98,10 @@ func (p *Pool) holdsDials(g *group) bool { return p.paused && p.settled && p.tri
 // shutdown waits for each.
 func (p *Pool) outlastsPause(s *slot) bool {
 	switch {
-	case p.outage.cause != nil:
+	case p.outage.Cause != nil:
 		return false
 	case s.kind == backend.Own:
-		named := func(s *slot) bool { return isNodeName(s.conn.Param(applicationName)) } // one that a look-up opened is not
+		named := func(s *slot) bool { return isNodeName(s.conn.Param(backend.ApplicationName)) } // one that a look-up opened is not
 		return !slices.ContainsFunc(p.slots[slices.Index(p.slots, s)+1:], func(newer *slot) bool {
 			return newer.kind == backend.Own && newer.state == idle && (named(newer) || !named(s))
 		})

@@ -10,13 +10,13 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/recent"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/login"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // Pool is a node's backends. It is safe for concurrent use.
@@ -30,14 +30,15 @@ import (
 // on. One queue for all would let a login that cannot open backends, after its
 // password has changed, stop everyone behind it.
 type Pool struct {
-	upstream *backend.Upstream
-	log      *slog.Logger
-	metrics  metrics
-	profiles recent.Cache[profileKey, *Profile]
-	reloads  atomic.Uint64 // rises when the server's configuration may have changed
-	denied   atomic.Int64  // the minute in which the Own login was last denied pg_database
-	instance string        // tells this process from all other nodes
-	recount  chan struct{} // asks for a census
+	upstream   *backend.Upstream
+	log        *slog.Logger
+	metrics    metrics
+	monitor    *primary.Monitor
+	reloads    login.Reloads
+	stamps     login.Stamps
+	profiles   *login.Profiles
+	loginCache time.Duration
+	instance   string // tells this process from all other nodes
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -60,18 +61,14 @@ type Pool struct {
 	generation uint64          // slots of older ones have been closed
 	calm       context.Context // ends with that generation, and when an outage begins
 	endCalm    context.CancelFunc
-	doubted    bool  // a client's dial has got no answer, so the next check dials too
-	loaded     int64 // the latest time at which a backend is known to have read the configuration
-	outage     outage
+	outage     primary.Outage
 	full       fullness
-	health     error     // of the last check
 	starved    span      // for which statements have waited and none has got a backend
 	rebalanced time.Time // see planMove
 	paused     bool
-	settled    bool            // a call of Pause has returned since the pause began
-	resumed    chan struct{}   // closed when the latest pause ends
-	triggered  map[string]bool // the databases that had a login trigger at their latest Stamp
-	draining   bool            // no pause will end
+	settled    bool          // a call of Pause has returned since the pause began
+	resumed    chan struct{} // closed when the latest pause ends
+	draining   bool          // no pause will end
 	closed     bool
 }
 
@@ -81,18 +78,18 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 		return nil, err
 	}
 	p := &Pool{
-		config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, health: errUnchecked,
-		instance: rand.Text()[:10], recount: make(chan struct{}, 1), claim: claim{leastAutomatic, leastAutomatic},
-		triggered: map[string]bool{},
+		config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, loginCache: config.LoginCache,
+		instance: rand.Text()[:10], claim: claim{leastAutomatic, leastAutomatic},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
-	p.profiles.MaxAge, p.profiles.Capacity, p.profiles.Load = config.LoginCache, maxProfiles, p.loadProfile
+	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
+	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryOwnPrepared, &p.reloads, log
+	p.profiles = login.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
 	p.resize()
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
-	p.workers.Go(p.healthLoop)
-	p.workers.Go(p.scoutLoop)
+	p.workers.Go(func() { p.monitor.Run(p.ctx) })
 	return p, nil
 }
 
@@ -171,4 +168,4 @@ func (p *Pool) Vouches() bool { return p.upstream.Vouches() }
 func (p *Pool) System() string { return p.upstream.System() }
 
 // LoginCache returns how long an answer about a login may be reused.
-func (p *Pool) LoginCache() time.Duration { return p.profiles.MaxAge }
+func (p *Pool) LoginCache() time.Duration { return p.loginCache }

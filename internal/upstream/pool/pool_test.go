@@ -16,6 +16,7 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/internal/upstream/backend"
+	logins "pgcarpool/internal/upstream/login"
 	"pgcarpool/internal/upstream/pool"
 	"pgcarpool/test/harness"
 )
@@ -183,7 +184,7 @@ func TestPause(t *testing.T) {
 	if n := db.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'"); n != "1" {
 		t.Errorf("%s connections to the database, counting this one", n)
 	}
-	_, err := p.Verify(t.Context(), login, pool.Stamp{})
+	_, err := p.Verify(t.Context(), login, logins.Stamp{})
 	harness.Must(t, err)
 	p.Resume()
 	harness.Must(t, <-served)

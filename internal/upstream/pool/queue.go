@@ -35,6 +35,8 @@ func (r *request) before(other *request) bool {
 	switch {
 	case r.urgent != other.urgent:
 		return r.urgent
+	case r.urgent && r.queue.isRare() != other.queue.isRare():
+		return other.queue.isRare()
 	case r.queue.leases != other.queue.leases:
 		return r.queue.leases < other.queue.leases
 	}
@@ -66,6 +68,12 @@ func (g *group) queue(u use) *queue {
 		g.queues[u] = q
 	}
 	return q
+}
+
+// isRare reports whether q has options that no other client shares. Each such set takes a login for its look-up, and
+// after a reload of the server thousands may want one at once.
+func (q *queue) isRare() bool {
+	return q.startup != backend.Startup{} && q.group.startups[q.startup] < 2
 }
 
 func (q *queue) head() *request { return q.requests.Front().Value.(*request) }

@@ -7,6 +7,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // OpenReplication opens a replication connection, which the pool does not keep, but closes once it meets another primary.
@@ -40,7 +41,7 @@ func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind ba
 
 // closeWhenReplaced keeps a consumer from waiting for ever on a demoted server, which keeps its sockets open.
 func (p *Pool) closeWhenReplaced(ctx context.Context, conn *backend.Conn, generation uint64) {
-	for tick := time.Tick(healthInterval); p.upstream.Generation() == generation; {
+	for tick := time.Tick(primary.CheckInterval); p.upstream.Generation() == generation; {
 		select {
 		case <-ctx.Done():
 			return

@@ -47,7 +47,7 @@ const trustedIdle = 100 * time.Microsecond
 // suitable returns the idle slot that serves a request best, or nil. Short of
 // equal settings it prefers one that has had the custom ones, and spares those that can serve anyone.
 func (p *Pool) suitable(q *queue, want backend.Settings) (best *slot) {
-	if p.outage.stalled {
+	if p.outage.Stalled {
 		return nil
 	}
 	for _, s := range slices.Backward(q.group.idle) {

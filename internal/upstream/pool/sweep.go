@@ -68,7 +68,7 @@ func (p *Pool) sweepGroups(now time.Time) {
 
 func (p *Pool) expireRequests(now time.Time) {
 	for _, q := range slices.Backward(p.queues) {
-		if q.class == Waiter && p.budget.leased[Waiter] > 0 && !p.paused && p.outage.cause == nil { // its rows would wait for their lock in the server too
+		if q.class == Waiter && p.budget.leased[Waiter] > 0 && !p.paused && p.outage.Cause == nil { // its rows would wait for their lock in the server too
 			continue
 		}
 		for q.requests.Len() > 0 && now.Sub(q.head().arrived) > p.patience(q.class) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
 )
 
 // A client's dial may end without an answer for a reason of its own: its database is locked, or its timeouts are too
@@ -29,7 +30,7 @@ const longestAbandoned = 10 * time.Minute
 // gotNoAnswer takes a client's dial that has neither opened a backend nor been refused.
 func (p *Pool) gotNoAnswer(d *dial, err error, now time.Time) {
 	r, g := d.request, d.slot.group
-	least, most := firstBackoff, lastBackoff
+	least, most := primary.FirstBackoff, lastBackoff
 	if _, late := errors.AsType[*backend.Unanswered](err); late {
 		least, most = p.upstream.Config().ConnectTimeout, longestAbandoned
 	} else if r.queue.class == Lookup && (r.fresh || r.queue.startup != backend.Startup{}) {
@@ -38,7 +39,7 @@ func (p *Pool) gotNoAnswer(d *dial, err error, now time.Time) {
 		p.reply(r, nil, unavailable())
 		return
 	}
-	if p.retry(r); p.outage.cause != nil || p.closed {
+	if p.retry(r); p.outage.Cause != nil || p.closed {
 		return
 	}
 	if g.unanswered.length == 0 {
@@ -46,10 +47,9 @@ func (p *Pool) gotNoAnswer(d *dial, err error, now time.Time) {
 	}
 	if d.slot.since.After(g.unanswered.retry) { // those that failed together count once
 		length := min(max(least, 2*g.unanswered.length), most)
-		g.unanswered = backoff{length, now.Add(jitter(length))}
+		g.unanswered = backoff{length, now.Add(primary.Jitter(length))}
 	}
-	p.doubted = true
-	p.askForCensus()
+	p.monitor.Doubt()
 }
 
 // abandon keeps the slot of a dial until its process has ended. Its lock has then been granted, so the login may dial again.
@@ -59,7 +59,7 @@ func (p *Pool) abandon(s *slot, late *backend.Unanswered) {
 		p.refund(s)
 	}
 	ctx, cancel := context.WithTimeout(p.calm, longestAbandoned)
-	if p.outage.cause != nil {
+	if p.outage.Cause != nil {
 		cancel()
 	}
 	p.workers.Go(func() {

@@ -10,6 +10,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	logins "pgcarpool/internal/upstream/login"
 )
 
 // This file tells a group's login.Standing which backends live, and evicts the clients for whom none vouches.
@@ -42,7 +43,7 @@ func (p *Pool) Prove(ctx context.Context, login backend.Login, asked backend.Met
 	if settled {
 		return nil
 	} else if asked != backend.Trust {
-		_, err := p.Verify(ctx, backend.Login{Database: login.Database, User: login.User, Secret: login.Secret}, Stamp{})
+		_, err := p.Verify(ctx, backend.Login{Database: login.Database, User: login.User, Secret: login.Secret}, logins.Stamp{})
 		return err
 	}
 	if valid, err := p.askJudge(ctx, g); err == nil && !valid(login.Secret) { // after an error, vet asks again

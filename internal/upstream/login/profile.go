@@ -1,16 +1,14 @@
-package pool
+package login
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/recent"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -27,19 +25,18 @@ type Profile struct {
 	// TransactionTimeout is what RESET would give. It is zero on servers that have no such setting.
 	TransactionTimeout time.Duration
 
-	reloads *atomic.Uint64 // the pool's
-	read    uint64         // its value before the profile was read
+	reloads *Reloads
+	read    uint64 // its count before the profile was read
 }
 
 // Stale reports whether the server has since reloaded its configuration, or is another. It is cheap.
-func (p *Profile) Stale() bool { return p.reloads != nil && p.reloads.Load() != p.read }
+func (p *Profile) Stale() bool { return p.reloads != nil && p.reloads.count.Load() != p.read }
 
 // Param returns one of Params, or "".
 func (p *Profile) Param(name string) string { return backend.FindParam(p.Params, name) }
 
 const (
-	maxProfiles     = 4096
-	applicationName = backend.ApplicationName
+	maxProfiles = 4096
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
 		"SHOW idle_session_timeout; SHOW synchronous_commit; "
@@ -47,50 +44,63 @@ const (
 		"WHERE name OPERATOR(pg_catalog.=) 'transaction_timeout'), '0')"
 )
 
+// LookUp runs an exchange on a backend of a login that has the given settings.
+type LookUp func(login backend.Login, settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error
+
+// Profiles is a cache of profiles. It is safe for concurrent use.
+type Profiles struct {
+	cache   recent.Cache[profileKey, *Profile]
+	reloads *Reloads
+	lookUp  LookUp
+}
+
 type profileKey struct {
-	login    groupKey
+	login    backend.Login // without its secret
 	settings backend.Settings
-	defaults *backend.Defaults
-	startup  backend.Startup
 	reloads  uint64
 }
 
-// Profile returns the profile of a login, at most Config.LoginCache old. An
-// error is ctx's or a *wire.Error, such as the server's refusal of a setting.
+// NewProfiles returns a cache whose profiles are at most maxAge old, and from after the latest known reload.
+func NewProfiles(maxAge time.Duration, reloads *Reloads, lookUp LookUp) *Profiles {
+	p := &Profiles{reloads: reloads, lookUp: lookUp}
+	p.cache.MaxAge, p.cache.Capacity, p.cache.Load = maxAge, maxProfiles, p.load
+	return p
+}
+
+// Get returns the profile of a login. An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
 //
 // Clients often differ in application_name or a custom setting alone. These
 // change nothing else in a profile, so such clients share one look-up.
-func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
-	startup, _ := login.Startup.Split(func(name, _ string) bool { return backend.IsCustom(name) })
-	key := profileKey{keyOf(login, backend.Internal), settings, login.Defaults, startup, p.reloads.Load()}
+func (p *Profiles) Get(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+	login.Secret, login.Startup = backend.Secret{}, WithoutCustoms(login.Startup)
+	key := profileKey{login, settings, p.reloads.count.Load()}
 	var rename *string
 	for name, value := range settings.All() {
-		if name == applicationName && reportedAsIs(value) {
+		if name == backend.ApplicationName && reportedAsIs(value) {
 			rename = &value
 		} else if !backend.IsCustom(name) {
 			continue
 		}
 		key.settings = key.settings.Without(name)
 	}
-	p.mu.Lock()
-	key.defaults = cmp.Or(key.defaults, p.group(login).defaults)
-	p.unlock()
-
-	profile, err := p.profiles.Get(ctx, key)
-	if err == nil {
-		p.reserve(ctx, login, startup != login.Startup)
-	}
+	profile, err := p.cache.Get(ctx, key)
 	if err != nil || rename == nil {
 		return profile, err
 	}
 	renamed := *profile
 	renamed.Params = slices.Clone(profile.Params)
 	for i := range renamed.Params {
-		if renamed.Params[i].Name == applicationName {
+		if renamed.Params[i].Name == backend.ApplicationName {
 			renamed.Params[i].Value = *rename
 		}
 	}
 	return &renamed, nil
+}
+
+// WithoutCustoms returns the startup parameters with which a profile is read.
+func WithoutCustoms(startup backend.Startup) backend.Startup {
+	rest, _ := startup.Split(func(name, _ string) bool { return backend.IsCustom(name) })
+	return rest
 }
 
 // reportedAsIs reports whether the server neither cuts nor escapes an application_name.
@@ -99,16 +109,10 @@ func reportedAsIs(name string) bool {
 	return len(name) <= maxLen && !strings.ContainsFunc(name, func(r rune) bool { return r < ' ' || r > '~' })
 }
 
-// loadProfile uses a look-up backend, which is free even when sessions hold all of theirs.
-func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
-	login := backend.Login{Database: key.login.database, User: key.login.user, Defaults: key.defaults, Startup: key.startup}
-	if err := p.retryOptions(login); err != nil {
-		return nil, err
-	}
-	acquire := func() (*Lease, error) { return p.Acquire(p.ctx, Lookup, login, key.settings) }
-	err = p.lookUp(p.ctx, acquire, key.settings, func(ctx context.Context, conn *backend.Conn) error {
+func (p *Profiles) load(key profileKey) (profile *Profile, err error) {
+	err = p.lookUp(key.login, key.settings, func(ctx context.Context, conn *backend.Conn) error {
 		if profile, err = readProfile(ctx, conn); err == nil {
-			profile.reloads, profile.read = &p.reloads, key.reloads
+			profile.reloads, profile.read = p.reloads, key.reloads
 		}
 		return err
 	})
@@ -116,21 +120,6 @@ func (p *Pool) loadProfile(key profileKey) (profile *Profile, err error) {
 		return nil, backend.ExplainRights(e)
 	}
 	return profile, err
-}
-
-// retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only
-// when a backend starts, so one that is open proves nothing.
-func (p *Pool) retryOptions(login backend.Login) error {
-	if login.Defaults == nil || login.Defaults.AnyoneMaySet(login.Startup.Settings()) {
-		return nil
-	}
-	lease, err := p.acquireNew(p.ctx, Lookup, login)
-	if err == nil {
-		lease.Release()
-	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusesOptions(refusal) {
-		return err
-	}
-	return nil // any other refusal is for the trial login to find
 }
 
 func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {

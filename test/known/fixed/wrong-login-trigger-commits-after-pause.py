@@ -1,4 +1,4 @@
-"""The database of the upstream URL has a login trigger that writes an audit row; after PAUSE has returned, the node's own logins commit such rows.
+"""The database of the upstream URL has a login trigger that writes an audit row; after PAUSE has returned, the node commits no such row.
 
 Needs PostgreSQL 17 or later. Control: the trigger is in another database.
 """

@@ -1,0 +1,38 @@
+package login
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// Reloads counts the times that the server's configuration may have changed. Its zero value is ready, and safe for concurrent use.
+type Reloads struct {
+	count  atomic.Uint64
+	mu     sync.Mutex
+	loaded int64 // the latest time at which a backend is known to have read the configuration
+}
+
+// Note takes a value of backend.LoadedSQL.
+func (r *Reloads) Note(loaded int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if loaded > r.loaded {
+		r.loaded = loaded
+		r.count.Add(1)
+	}
+}
+
+// NoteText is Note for the value as the server prints it.
+func (r *Reloads) NoteText(text string) {
+	loaded, _ := strconv.ParseInt(text, 10, 64) // the server has cast it to an integer
+	r.Note(loaded)
+}
+
+// NoteNewServer is for a primary that has another configuration, and another clock.
+func (r *Reloads) NoteNewServer() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.loaded = 0
+	r.count.Add(1)
+}

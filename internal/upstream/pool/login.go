@@ -1,0 +1,131 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	logins "pgcarpool/internal/upstream/login"
+)
+
+// This file lends backends to package login, which judges what they answer.
+
+// Profile is what Pool.Profile returns.
+type Profile = logins.Profile
+
+// Stamp reads a login's stamp, by one cheap query.
+func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, error) {
+	stamp, err := p.stamps.Read(ctx, database, user)
+	p.mu.Lock()
+	defer p.unlock()
+	if g := p.groups[groupKey{database: database, user: user}]; g != nil {
+		stamp.Lost = g.lost
+	}
+	return stamp, err
+}
+
+// Verify opens a new backend with exactly this login, whose role had the stamp before.
+// The error is a *backend.Refusal if the server said no.
+func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.Stamp) (logins.Admission, error) {
+	lease, err := p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role, gentle: true})
+	if wire.HasCode(err, codeTooMany) && p.mayMakeRoom(ctx, login) {
+		lease, err = p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role})
+	}
+	if err != nil {
+		return logins.Admission{}, err
+	}
+	defer lease.Release()
+	if own := p.Own(); login.User == own.User && login.Database == own.Database && lease.Conn.Param("is_superuser") == "off" && p.unused(login) {
+		lease.Conn.Quit() // mostly for the console, and all nodes share this role's connection limit
+	}
+	return logins.Admission{Method: lease.Conn.Method, Defaults: lease.slot.defaults, Warnings: lease.Conn.Warnings}, nil
+}
+
+func (p *Pool) unused(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.group(login).members.Len() == 0
+}
+
+const shutSQL = `SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolconnlimit = 0
+UNION ALL SELECT 1 FROM pg_catalog.pg_database WHERE datname = $2 AND datconnlimit = 0`
+
+// mayMakeRoom reports whether a login is at a connection limit under which a new backend could take an old one's place.
+func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
+	p.mu.Lock()
+	g := p.groups[keyOf(login, backend.Internal)]
+	limited := g != nil && g.limited()
+	p.unlock()
+	if !limited {
+		return false
+	}
+	shut, _ := p.QueryOwn(ctx, shutSQL, login.User, login.Database) // if the catalogs are withheld, only a trial tells
+	return len(shut) == 0
+}
+
+// Profile returns the profile of a client that is logging in, at most Config.LoginCache old.
+// An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
+func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+	profile, err := p.profile(ctx, login, settings)
+	if err == nil {
+		p.reserve(ctx, login, logins.WithoutCustoms(login.Startup) != login.Startup)
+	}
+	return profile, err
+}
+
+func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+	p.mu.Lock()
+	login.Defaults = cmp.Or(login.Defaults, p.group(login).defaults)
+	p.unlock()
+	return p.profiles.Get(ctx, login, settings)
+}
+
+// lookUpAs is a login.LookUp. It uses a look-up backend, which is free even when sessions hold all of theirs.
+func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
+	if err := p.retryOptions(login); err != nil {
+		return err
+	}
+	return p.lookUp(p.ctx, func() (*Lease, error) { return p.Acquire(p.ctx, Lookup, login, settings) }, settings, exchange)
+}
+
+// retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only
+// when a backend starts, so one that is open proves nothing.
+func (p *Pool) retryOptions(login backend.Login) error {
+	if login.Defaults == nil || login.Defaults.AnyoneMaySet(login.Startup.Settings()) {
+		return nil
+	}
+	lease, err := p.acquireNew(p.ctx, Lookup, login)
+	if err == nil {
+		lease.Release()
+	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusesOptions(refusal) {
+		return err
+	}
+	return nil // any other refusal is for the trial login to find
+}
+
+// ProfileUnlessHeld is Profile for a client that can go on without it. It does not wait while clients hold all the
+// backends that a connection limit allows, since their transactions may last. The look-up goes on, for a later call.
+func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+	for {
+		wait := 100 * time.Millisecond
+		if p.allHeld(login) {
+			wait = 0
+		}
+		limited, stop := context.WithTimeout(ctx, wait)
+		profile, err := p.profile(limited, login, settings)
+		timedOut := limited.Err() != nil && errors.Is(err, context.DeadlineExceeded)
+		if stop(); !timedOut || wait == 0 || ctx.Err() != nil {
+			return profile, err
+		}
+	}
+}
+
+func (p *Pool) allHeld(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	g := p.group(login)
+	return g.limited() && !g.has(func(s *slot) bool { return s.state != leased || s.kind != backend.General })
+}

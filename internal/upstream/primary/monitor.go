@@ -1,0 +1,124 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+const (
+	CheckInterval    = 500 * time.Millisecond // also how soon a reload of the server is noticed
+	RecoveryInterval = 100 * time.Millisecond // the outage's backoff paces the dials
+
+	scoutInterval = 2 * time.Second
+	leastInterval = 10 * time.Millisecond // between checks, however often one is asked for
+)
+
+// Node is what a Monitor needs of the pool.
+type Node interface {
+	Down() bool
+	Paused() bool
+	// OwnLoginWrites reports whether a login of the proxy's own may fire a trigger.
+	OwnLoginWrites() bool
+	// WithOwn runs check on a backend of the proxy's own login, which is new if fresh. An error of check starts or extends an outage.
+	WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error
+	// Checked takes a backend that has passed, and its value of backend.LoadedSQL. It does the node's own chores if they
+	// are due, and returns when they next are.
+	Checked(conn *backend.Conn, loaded string, due time.Time) (next time.Time, err error)
+}
+
+// Monitor checks the primary. It is safe for concurrent use.
+type Monitor struct {
+	upstream *backend.Upstream
+	node     Node
+	log      *slog.Logger
+	hurry    chan struct{}
+	doubted  atomic.Bool
+	health   atomic.Pointer[error]
+}
+
+// NewMonitor returns a monitor that has yet to Run.
+func NewMonitor(upstream *backend.Upstream, node Node, log *slog.Logger) *Monitor {
+	m := &Monitor{upstream: upstream, node: node, log: log, hurry: make(chan struct{}, 1)}
+	m.health.Store(new(errors.New("the primary has not answered yet")))
+	return m
+}
+
+// Health returns why the last check failed, or nil.
+func (m *Monitor) Health() error { return *m.health.Load() }
+
+// Hurry asks for a check now, with the node's chores.
+func (m *Monitor) Hurry() {
+	select {
+	case m.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// Doubt says that a client's dial has got no answer. A backend that is open may still pass the check, so that is followed by a dial.
+func (m *Monitor) Doubt() {
+	m.doubted.Store(true)
+	m.Hurry()
+}
+
+// Run returns when ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var scout sync.WaitGroup
+	defer scout.Wait()
+	scout.Go(func() { m.scout(ctx) })
+	for due := (time.Time{}); ; {
+		err := m.check(ctx, &due)
+		if m.doubted.Swap(false) && err == nil {
+			_ = m.node.WithOwn(ctx, true, func(*backend.Conn) error { return nil }) // no answer starts an outage
+		}
+		interval := CheckInterval
+		switch last := m.Health(); {
+		case m.node.Down():
+			interval = RecoveryInterval
+		case err == nil && time.Until(due) > 0:
+			interval = min(interval, time.Until(due))
+		case err != nil && ctx.Err() == nil && (last == nil || last.Error() != err.Error()):
+			m.log.Error("the health check failed", "error", err)
+		}
+		m.health.Store(&err)
+
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		case <-m.hurry:
+			due = time.Time{}
+			time.Sleep(leastInterval)
+		}
+	}
+}
+
+// check asks the primary whether it still is one. In a pause it logs in anew, since a smart shutdown shows only to a
+// new login. If that would fire a trigger, it first tries one that cannot succeed.
+func (m *Monitor) check(ctx context.Context, due *time.Time) error {
+	fresh := m.node.Down() || m.node.Paused() && (!m.node.OwnLoginWrites() || !m.upstream.TakesLogins(ctx))
+	return m.node.WithOwn(ctx, fresh, func(conn *backend.Conn) error {
+		loaded, err := m.upstream.Check(ctx, conn)
+		if err == nil {
+			*due, err = m.node.Checked(conn, loaded, *due)
+		}
+		return err
+	})
+}
+
+// scout is apart from the checks, which a host that does not answer would hold up.
+func (m *Monitor) scout(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(scoutInterval):
+			m.upstream.Scout(ctx)
+		}
+	}
+}
