@@ -1,0 +1,79 @@
+package catalog
+
+// Definition is all that a Key stood for in one snapshot.
+type Definition struct {
+	Version int64 // differs once any of the parts does, and after a restart of the server
+	Parts   []Part
+}
+
+// Kind is what a Part describes. Each says which of the Part's fields it fills.
+type Kind string
+
+// The kinds.
+const (
+	Many     Kind = "many"     // the name is in so many schemas that none has been read
+	Relation Kind = "relation" // OID, Name, its row Type, and pg_class.relkind as Sort
+	Column   Kind = "column"   // its Type, unless that is built in
+	Policy   Kind = "policy"   // Tree
+	View     Kind = "view"     // Tree
+	Refresh  Kind = "refresh"  // the Tree of a materialized view
+	Rule     Kind = "rule"     // Tree, and pg_rewrite.ev_type as Sort
+	Default  Kind = "default"  // Tree
+	Check    Kind = "check"    // a Tree that is run for each row that is stored
+	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
+	Identity Kind = "identity" // the OID of its sequence
+	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree and Words; its table's Schema and Name if there is but one
+	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
+	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
+	Routine  Kind = "function" // Function
+	Type     Kind = "type"     // a Type with the Types inside it and its Calls, or the Tree of a default or check
+	Operator Kind = "operator" // its function's OID
+	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, and a Name that alone reaches it
+	Event    Kind = "event"    // an event trigger's Tags, and its function's OID
+	Server   Kind = "server"   // Major
+)
+
+// Part is one piece of a Definition. A relation's include those of its partitions and children.
+type Part struct {
+	Kind         Kind
+	OID, Type    uint32
+	Schema, Name string
+	Sort         string
+	Tree         string // in the form of pg_node_tree
+	Types, Calls []uint32
+	Leads        []uint32 // the types and operators that it brings in
+	Always       bool     // it needs no type that is not built in
+	Events       int      // pg_trigger.tgtype
+	Arguments    string   // in hexadecimal, each ending in a zero
+	Words        bool     // the names of the table and its schema have only letters, digits and underscores
+	Tags         []string
+	Major        int
+	Function     *Function
+}
+
+// Function is a function, procedure or aggregate. One that is BuiltIn has only its Name, Volatility and Internal.
+type Function struct {
+	Schema, Name string
+	BuiltIn      bool
+	Volatility   string // pg_proc.provolatile
+	Internal     bool   // it takes the type internal, so only the server can call it
+	Sort         string // pg_proc.prokind
+	Language     string
+	Source       string
+	Library      string
+	Tree         string   // of a body that is not a string
+	Defaults     string   // a list of trees, for the last of its inputs
+	Settings     []string // as name=value
+	Definer      string   // the role as which it runs, if that is not the caller
+	Result       uint32
+	Required     int      // inputs without a default
+	Types        []uint32 // of all arguments
+	Names, Modes []string // likewise, or empty
+	Calls        []uint32 // the functions of an aggregate, or the built-in ones of which this is an alias
+}
+
+// Values of Function.Volatility.
+const (
+	Immutable = "i"
+	Volatile  = "v"
+)

@@ -1,0 +1,97 @@
+// Package catalog reads the definitions of a database's objects, and tells whether they have changed.
+//
+// One query lists the parts of an object, and both its description and its version are made from that list, so a version
+// covers all that was read. No query locks a table of the user's. The package keeps nothing and judges nothing.
+package catalog
+
+import (
+	_ "embed"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"regexp"
+	"strconv"
+
+	"pgcarpool/internal/upstream/backend"
+)
+
+// Ask runs the statements of Shield and then sql, in a transaction of their own, and returns the rows.
+type Ask func(sql string, args ...string) ([][]string, error)
+
+// Shield returns statements that guard a transaction from the settings of the client whose backend it borrows.
+func Shield() []string {
+	return []string{backend.Undeferred, `SELECT WHERE pg_catalog.concat(pg_catalog.set_config('statement_timeout', '0', true),
+pg_catalog.set_config('lock_timeout', '1s', true), ` + backend.UntimedSQL + `,
+pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), pg_catalog.set_config('jit', 'off', true),
+pg_catalog.set_config('enable_seqscan', 'off', true), pg_catalog.set_config('enable_indexscan', 'on', true),
+pg_catalog.set_config('enable_nestloop', 'on', true), pg_catalog.set_config('plan_cache_mode', 'force_generic_plan', true)) IS NULL`}
+}
+
+// Tables lists what the queries read. A role that lacks one of them can read no definition.
+const Tables = "pg_aggregate, pg_amop, pg_amproc, pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_depend, pg_event_trigger, " +
+	"pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table, pg_index, pg_inherits, pg_language, pg_namespace, pg_operator, " +
+	"pg_partitioned_table, pg_policy, pg_proc, pg_range, pg_rewrite, pg_sequence, pg_statistic_ext, pg_trigger, pg_type"
+
+var (
+	//go:embed keys.sql
+	keysSQL string
+	//go:embed parts.sql
+	partsSQL string
+	//go:embed ambient.sql
+	ambientSQL string
+
+	description = regexp.MustCompile(`(?s)\{\{(.*?)\}\}`)
+	comment     = regexp.MustCompile(`(?m)^\s*--.*\n`)
+
+	versionsSQL    = query("NULL", "")
+	definitionsSQL = query("$1", ", encode(convert_to(jsonb_agg(DISTINCT jsonb_strip_nulls(about) || jsonb_build_object('Kind', kind))::text, 'UTF8'), 'hex')")
+)
+
+// query returns SQL for a row for each key: its version, and any more columns. Hexadecimal means the same in every client's encoding.
+func query(described, more string) string {
+	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
+	return comment.ReplaceAllString("SELECT d.* FROM\n"+keysSQL+", LATERAL (SELECT coalesce(sum(hashint8extended(id::int8 # (made::text::int8 << 31), (SELECT "+
+		backend.StartedSQL+")) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, id, made, about)) d ORDER BY k.n", "")
+}
+
+var errShape = errors.New("unexpected answer to a look-up in the catalog")
+
+// Versions returns each key's Definition without its Parts, which is much cheaper than Read.
+func Versions(ask Ask, keys []Key) ([]Definition, error) { return read(ask, versionsSQL, keys) }
+
+// Read returns each key's Definition.
+func Read(ask Ask, keys []Key) ([]Definition, error) { return read(ask, definitionsSQL, keys) }
+
+func read(ask Ask, sql string, keys []Key) ([]Definition, error) {
+	list, err := json.Marshal(keys)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := ask(sql, hex.EncodeToString(list))
+	if err != nil {
+		return nil, err
+	} else if len(rows) != len(keys) {
+		return nil, errShape
+	}
+	definitions := make([]Definition, len(keys))
+	for i, row := range rows {
+		if err := definitions[i].decode(row); err != nil {
+			return nil, errors.Join(errShape, err)
+		}
+	}
+	return definitions, nil
+}
+
+func (d *Definition) decode(row []string) (err error) {
+	if len(row) == 0 {
+		return errShape
+	}
+	if d.Version, err = strconv.ParseInt(row[0], 10, 64); err != nil || len(row) == 1 || row[1] == "" {
+		return err
+	}
+	text, err := hex.DecodeString(row[1])
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, &d.Parts)
+}

@@ -1,0 +1,7 @@
+package sqltext
+
+// IsReserved reports whether a word in lower case can name nothing unless it is quoted or follows a dot, in any version.
+func IsReserved(word string) bool { return wordClasses[word] == reservedUse && word != "system_user" }
+
+// IsKeyword reports whether a word in lower case needs quotes to name a table.
+func IsKeyword(word string) bool { return wordClasses[word] >= typeOrFunc }

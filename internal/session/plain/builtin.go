@@ -1,0 +1,144 @@
+package plain
+
+import (
+	_ "embed"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// The major versions of PostgreSQL whose functions, commands and catalogs the proof knows.
+const oldestMajor, newestMajor = 15, 19
+
+//go:embed builtins.txt
+var builtinsText string
+
+// conduct is what a function does to a session.
+type conduct struct {
+	kinds Kinds
+	why   string // it makes an Owner
+}
+
+var (
+	leavesState = conduct{Unlistable, "leaves state that can be neither read nor reset"}
+	runsUnseen  = conduct{Unseen, "runs code that its arguments name"}
+	notKnown    = conduct{0, "is not known to leave nothing"}
+)
+
+var builtins = func() map[string]conduct {
+	sections := map[string]conduct{
+		"[steady]": {}, "[varies]": {kinds: varies}, "[writes]": {kinds: varies | Writes}, "[locks]": {kinds: varies | Locks | Keeps},
+		"[releases]": {kinds: varies | Releases}, "[statements]": {kinds: varies | ReadsStatements},
+		"[unlistable]": leavesState, "[unseen]": runsUnseen, "[other]": notKnown,
+	}
+	table := map[string]conduct{
+		"currval": {kinds: varies | ReadsDraws}, "lastval": {kinds: varies | ReadsDraws},
+		"nextval": {kinds: varies | Draws}, "setval": {kinds: varies | Draws}, "set_config": {kinds: varies},
+	}
+	var section conduct
+	for line := range strings.Lines(builtinsText) {
+		if line[0] == '[' {
+			section = sections[strings.TrimSpace(line)]
+		} else if line[0] != '#' {
+			for name := range strings.FieldsSeq(line) {
+				table[name] = section
+			}
+		}
+	}
+	return table
+}()
+
+// builtin follows a call of a built-in function, if its name is on the list.
+func (w *walk) builtin(name string, args []argument) (known bool) {
+	c, known := builtins[name]
+	w.behave("function "+name, c)
+	switch name {
+	case "set_config":
+		w.setConfig(args)
+	case "nextval", "setval":
+		w.drawFrom(args)
+	}
+	return known
+}
+
+func (w *walk) setConfig(args []argument) {
+	var f facts
+	f.Kinds = w.Kinds & RunsCode
+	if len(args) != 3 || args[0].name+args[1].name+args[2].name != "" {
+		args = []argument{{value: unknown}, {value: unknown}, {value: unknown}}
+	}
+	flag, _ := w.valueOf(args[2]).constant()
+	mayBeNull := w.valueOf(args[2]).null // which counts as false
+	for _, name := range w.valueOf(args[0]).scalar().alts {
+		name = backend.FoldName(name)
+		for _, local := range []bool{true, false} {
+			switch {
+			case local && isFalse(flag), !local && isTrue(flag) && !mayBeNull:
+			case args[1].value.isNull():
+				f.reset(name, local)
+			default:
+				f.set(name, local, func() value { return w.valueOf(args[1]).scalar() })
+			}
+		}
+	}
+	w.add(&f)
+}
+
+func (w *walk) drawFrom(args []argument) {
+	if len(args) == 0 || args[0].name != "" {
+		w.Kinds |= DrawsAny
+		return
+	}
+	for _, name := range w.valueOf(args[0]).scalar().alts {
+		c := newCursor([]byte(name), standard)
+		if oid, err := strconv.ParseUint(name, 10, 32); err == nil {
+			w.visit(catalog.ByOID(uint32(oid)), draw)
+		} else if parts := c.takeName(); parts != nil && c.done() && !hasHole(name) {
+			w.visit(keyOf(parts), draw)
+		} else {
+			w.Kinds |= DrawsAny
+		}
+	}
+}
+
+// statelessLibraries are those whose volatile functions keep nothing that a later client could see, but for libraryExceptions.
+const statelessLibraries = `pgcrypto|uuid-ossp|pg_uuidv7|pgx_ulid|postgis.*|rtpostgis.*|vector|timescaledb.*|citus.*|` +
+	`pg_stat_statements|pgstattuple|pg_buffercache|pg_prewarm|pageinspect|amcheck|pg_visibility|pg_freespacemap|pgrowlocks|pg_walinspect|` +
+	`hstore|ltree|citext|cube|_int|pg_trgm|unaccent|tablefunc|moddatetime|insert_username|tcn|lo|temporal_tables`
+
+var (
+	statelessLibrary = regexp.MustCompile(`^(` + statelessLibraries + `)(\.so)?$`)
+	knownExtension   = regexp.MustCompile(`^(` + statelessLibraries + `|plpgsql|intarray|btree_gin|btree_gist|bloom|fuzzystrmatch|earthdistance|seg|tsm_system_\w+)$`)
+
+	// libraryExceptions go by a function's symbol, and hold whatever it declares.
+	libraryExceptions = []struct {
+		symbol *regexp.Regexp
+		conduct
+	}{
+		{regexp.MustCompile(`^(dblink_connect|accept_weak_input)$`), leavesState},
+		{regexp.MustCompile(`^(crosstab|connectby|xpath_table|dblink_)`), runsUnseen},
+		{regexp.MustCompile(`^set_limit$`), notKnown},
+	}
+)
+
+func isKnownExtension(name string) bool { return knownExtension.MatchString(name) }
+
+// conductOfC takes a function in C at its word, unless more is known.
+func conductOfC(f *catalog.Function) conduct {
+	for _, exception := range libraryExceptions {
+		if exception.symbol.MatchString(f.Source) {
+			return exception.conduct
+		}
+	}
+	switch {
+	case f.Volatility != catalog.Volatile || f.Internal:
+		return conduct{}
+	case statelessLibrary.MatchString(path.Base(f.Library)):
+		return conduct{kinds: varies}
+	}
+	return conduct{Unseen, "is a volatile function in C"}
+}

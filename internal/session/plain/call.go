@@ -1,0 +1,127 @@
+package plain
+
+import (
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+)
+
+// maxScans bounds how often one proof scans a body again with its arguments.
+const maxScans = 512
+
+// call follows each function that a key stands for. Its arguments are nil if they are not known.
+func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
+	mayBeBuiltIn := key.Form != catalog.Fields && (key.Schema == "" || key.Schema == "pg_catalog")
+	listed := mayBeBuiltIn && (u.has(invoke) || key.Name != "set_config") && w.builtin(key.Name, args) // before any definition is read
+	if key.Schema == "pg_temp" {
+		w.Kinds |= unseenWork
+	}
+	o := w.find(key)
+	if o == nil {
+		return
+	}
+	if o.many {
+		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
+	}
+	for _, f := range o.functions {
+		switch {
+		case !u.has(invoke) && (!f.takesOne() || f.Name == "set_config" && f.BuiltIn):
+		case !f.BuiltIn:
+			w.function(f, args, t)
+		case listed, w.builtin(f.Name, args), f.Volatility == catalog.Immutable, f.Internal:
+		default:
+			w.behave("function "+f.Name, notKnown)
+		}
+	}
+}
+
+// unseenWork is what a function may do that is taken to be plain without being read.
+const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | varies
+
+func (w *walk) function(f *function, args []argument, t *trigger) {
+	outer, folded := w.where, w.folded
+	defer func() { w.where, w.folded = outer, folded }()
+	if w.where, w.folded = f.String(), folded || f.Volatility == catalog.Immutable; w.vouches(f) {
+		w.behave(w.where, conduct{kinds: unseenWork})
+		return
+	}
+	include(&w.searched, f.schemas.Schemas...)
+	w.once(&f.frame)
+	switch {
+	case f.Language == "c":
+		w.behave(w.where, conductOfC(f.Function))
+	case f.Language == "internal" && f.Sort != "a" && len(f.Calls) == 0 && !f.Internal && !isConstructor(f.Source):
+		w.behave(w.where, notKnown)
+	case f.body == nil:
+	case !w.claim.dialect.StandardStrings && strings.Contains(f.Source, `\`):
+		w.behave(w.where, conduct{Unseen, "has a backslash, while standard_conforming_strings is off"})
+	case w.needs(f) && w.scans < maxScans && w.depth < 4*maxDepth && (t != nil || f.bind(args) != nil):
+		w.add(w.specialize(f, f.bind(args), t))
+	default:
+		w.once(f.body)
+	}
+}
+
+func isConstructor(symbol string) bool { return strings.Contains(symbol, "range_constructor") }
+
+// needs reports whether a function cannot be proved without its arguments.
+func (w *walk) needs(f *function) bool {
+	needy, known := w.needy[f]
+	if !known && f.body != nil && len(w.needy) < maxReached {
+		w.needy[f] = false
+		needy = w.unsettled(f.body)
+		w.needy[f] = needy
+	}
+	return needy
+}
+
+// unsettled reports whether more knowledge of values could prove more of some facts.
+func (w *walk) unsettled(body *facts) bool {
+	return body.why != "" || slices.ContainsFunc(body.calls, func(c call) bool {
+		partly := func(a argument) bool { return slices.ContainsFunc(a.value.alts, hasHole) }
+		if c.key.Name == "set_config" && len(c.args) == 3 {
+			return partly(c.args[0]) || partly(c.args[2])
+		}
+		o := w.Prover.objects[c.key]
+		return o != nil && slices.ContainsFunc(c.args, partly) && (o.many || slices.ContainsFunc(o.functions, w.needs))
+	})
+}
+
+// specialize scans a body with its arguments. A verdict is shared by all statements that agree in the values which it has asked
+// for, so it asks for as few as it can.
+func (w *walk) specialize(f *function, args []argument, t *trigger) *facts {
+	var given []value
+	for _, arg := range args {
+		given = append(given, w.claim.valueOf(arg))
+	}
+	scan := func() *facts {
+		w.scans++
+		return f.scan(standard, given, t)
+	}
+	body := scan()
+	for i, arg := range args {
+		if arg.input.kind == noInput {
+			continue
+		}
+		whole := given[i]
+		if given[i] = unknown; !whole.isUnknown() && w.scans < maxScans && !w.unsettled(body) {
+			if less := scan(); !w.unsettled(less) {
+				body = less
+				continue
+			}
+		}
+		given[i] = whole
+		w.valueOf(arg)
+	}
+	return body
+}
+
+// valueOf returns an argument's value, and notes that the verdict depends on it.
+func (w *walk) valueOf(arg argument) value {
+	v := w.claim.valueOf(arg)
+	if arg.input.kind != noInput {
+		include(&w.asked, arg.input)
+	}
+	return v
+}

@@ -1,0 +1,165 @@
+package plain
+
+import (
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// definition scans DDL, and refuses any other command.
+func (s *scanner) definition(c cursor) {
+	head, verb := c, c.word()
+	c.advance()
+	switch s.untagged = true; verb {
+	case "create":
+		s.create(c)
+	case "alter":
+		s.Kinds |= Definitions | Releases | Writes
+		s.object(c)
+	case "drop":
+		if s.Kinds |= Releases | Writes; !c.is("function") || !c.has("pg_temp", ".") || c.has(",") {
+			s.Kinds |= Definitions
+		}
+	case "grant", "revoke", "reassign", "comment", "security":
+		s.Kinds |= Definitions | Writes
+	case "refresh", "reindex", "cluster", "vacuum", "analyze", "analyse", "repack":
+		s.maintenance(verb, c)
+	default:
+		s.refuse("has a command that is not known", Unseen)
+		return
+	}
+	var words []string
+	for ; !head.done() && len(words) < 8; head.advance() {
+		words = append(words, head.word())
+	}
+	s.event(words...)
+}
+
+func (s *scanner) event(words ...string) {
+	if len(s.events) == maxCalls {
+		s.tooLarge()
+	} else if !slices.ContainsFunc(s.events, func(other []string) bool { return slices.Equal(words, other) }) {
+		s.events = append(s.events, words)
+	}
+}
+
+// maintenance scans a command that computes the indexes of some tables. An index's name does not tell its table.
+func (s *scanner) maintenance(verb string, c cursor) {
+	s.Kinds |= Writes
+	c.takeBrackets("(", ")")
+	for c.takeAny("full", "freeze", "verbose", "analyze", "analyse") {
+	}
+	if c.done() || verb == "reindex" && !c.is("table") {
+		s.use([]string{anyText}, maintain)
+	}
+	s.names(c, read|maintain)
+}
+
+func (s *scanner) create(c cursor) {
+	s.Kinds |= Temporary | Writes // the search path may begin with pg_temp
+	c.take("or", "replace")
+	c.takeAny("global", "local")
+	temporary := c.takeAny("temp", "temporary") || c.has("pg_temp", ".")
+	for c.takeAny("unlogged", "unique", "recursive", "constraint", "default") {
+	}
+	if !temporary {
+		s.Kinds |= Definitions
+	} else if !c.has("on", "commit", "drop") {
+		s.Kinds |= Keeps
+	}
+	if s.object(c); temporary { // no later proof sees it, so it counts as run
+		s.Kinds |= DrawsAny
+		s.stored(c, s.facts)
+	}
+}
+
+// object scans a CREATE or ALTER from the word that tells the sort of object.
+func (s *scanner) object(c cursor) {
+	switch c.word() {
+	case "table", "materialized", "index", "schema", "statistics", "domain", "type":
+		s.computed(c)
+	case "foreign":
+		if c.next().is("table") {
+			s.computed(c)
+		}
+	case "extension":
+		c.advance()
+		c.take("if", "not", "exists")
+		if name := s.nameOrString(&c); !isKnownExtension(name) {
+			s.refuse("runs the script of an extension that is not known", Unseen)
+		}
+		return
+	case "function", "procedure", "routine":
+		if language := s.language(c); language != "sql" && language != "plpgsql" {
+			s.refuse("defines a function in "+language, 0)
+		}
+		s.clauses(c)
+	case "role", "user", "group", "database", "system":
+		s.clauses(c)
+		return
+	case "view", "trigger", "rule", "policy", "sequence", "aggregate", "operator", "cast", "collation", "conversion", "text",
+		"publication", "event", "server", "tablespace", "default", "large":
+	default:
+		s.refuse("has a command that is not known", Unseen)
+	}
+	if s.defines == nil {
+		s.defines = new(facts)
+	}
+	s.stored(c, s.defines)
+}
+
+// computed scans DDL that may compute what it names, for rows that exist or for those of its query.
+func (s *scanner) computed(c cursor) {
+	if ahead := c; c.is("table", "materialized") {
+		for header := ahead.takeUntil("as"); ahead.take("as"); ahead.takeUntil("as") {
+			if ahead.is("execute") || ahead.startsQuery() && !header.has("generated") {
+				s.wide(header, read|typed|maintain)
+				s.nested(ahead)
+				return
+			}
+		}
+	}
+	s.wide(c, read|typed|maintain)
+}
+
+// stored adds to some facts what a definition would do if it were run.
+func (s *scanner) stored(c cursor, to *facts) {
+	outer := s.facts
+	s.facts = to
+	if !c.is("function", "procedure") {
+		s.wide(c, read|typed)
+	} else {
+		language := s.language(c)
+		for s.wide(c, typed); !c.done(); c.advance() {
+			if body := c.next(); c.is("as") && body.tok.Kind == sqltext.String {
+				s.block(language, s.literal(body), true)
+			}
+		}
+	}
+	if s.facts = outer; to != outer {
+		s.inputs, to.inputs = append(s.inputs, to.inputs...), nil
+	}
+}
+
+// language returns that of a function's definition.
+func (s *scanner) language(c cursor) string {
+	for language := "sql"; ; {
+		if c.takeUntil("language", "return", "begin"); !c.take("language") {
+			return language
+		} else if language = strings.ToLower(s.nameOrString(&c)); language != "sql" && language != "plpgsql" {
+			return language
+		}
+	}
+}
+
+// clauses notes the custom settings that a definition names, since the server then knows them as empty.
+func (s *scanner) clauses(c cursor) {
+	for !c.done() {
+		if !c.takeAny("set", "reset") {
+			c.advance()
+		} else if name := settingName(&c); strings.Contains(name, ".") || hasHole(name) {
+			s.mention(name)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package plain
+
+import (
+	"strings"
+
+	"pgcarpool/internal/catalog"
+)
+
+// use is a set of things that are done with an object.
+type use uint16
+
+const (
+	read         use = 1 << iota // selects from it
+	insert                       // these four fire its triggers and rules
+	update                       //
+	remove                       //
+	truncate                     //
+	truncateTree                 // truncates the tables that refer to it too
+	fill                         // computes its defaults
+	maintain                     // runs DDL on it that may compute its indexes and checks
+	draw                         // takes a sequence's next value
+	invoke                       // calls it
+	field                        // names it after a dot, where a function of one argument may stand
+	coerce                       // casts to it in the form of a call, which a row type does not allow
+	typed                        // makes values of its type
+	declare                      // gives it to a variable as its type
+	native                       // relies on its being the built-in one
+
+	write = insert | update | remove | truncate
+)
+
+func (u use) has(some use) bool { return u&some != 0 }
+
+// facts is what some code does by itself, and what it names.
+type facts struct {
+	State
+	why       string // the first thing that makes it an Owner
+	refs      map[catalog.Key]use
+	keys      []catalog.Key // of refs, in the order of the text
+	calls     []call
+	operators []string
+	events    [][]string // the first words of each of its DDL statements
+	defines   *facts     // of the code that it stores, which does not run now
+	inputs    []input    // the client's literals that all this depends on
+}
+
+// call is a call whose arguments are known in part.
+type call struct {
+	key  catalog.Key
+	args []argument
+}
+
+type argument struct {
+	name  string // if it is passed by name
+	value value
+	input input // where the client gives the value, if it does
+}
+
+// Limits past which code is not proved, or arguments are not known.
+const (
+	maxRefs  = 4096
+	maxCalls = 1024
+)
+
+// refuse makes the code an Owner.
+func (f *facts) refuse(why string, kinds Kinds) {
+	if f.Kinds |= kinds; f.why == "" {
+		f.why = why
+	}
+}
+
+func (f *facts) unreadable() { f.refuse("has syntax that is not understood", Unseen) }
+
+func (f *facts) tooLarge() { f.refuse("is too large to be proved", Unseen) }
+
+func (f *facts) refer(key catalog.Key, u use) {
+	old, known := f.refs[key]
+	switch {
+	case known:
+	case len(f.keys) == maxRefs:
+		f.tooLarge()
+		return
+	case f.refs == nil:
+		f.refs = map[catalog.Key]use{}
+		fallthrough
+	default:
+		f.keys = append(f.keys, key)
+	}
+	f.refs[key] = old | u
+}
+
+func (f *facts) call(key catalog.Key, args []argument) {
+	if len(f.calls) < maxCalls {
+		f.calls = append(f.calls, call{key, args})
+	} else {
+		f.refer(key, invoke)
+	}
+}
+
+// referOID refers to an object unless it is built in.
+func (f *facts) referOID(oid uint32, u use) {
+	if oid >= catalog.FirstUserOID {
+		f.refer(catalog.ByOID(oid), u)
+	}
+}
+
+var likeHoles = strings.NewReplacer(identHole, "", wordHole, "%", numberHole, "%", inertHole, "%", anyText, "%", `\`, "_")
+
+// keyOf returns the key of a name whose parts may have holes.
+func keyOf(parts []string) catalog.Key {
+	key := catalog.ByName("", parts[len(parts)-1])
+	if len(parts) > 1 {
+		if key.Schema = parts[len(parts)-2]; hasHole(key.Schema) {
+			key.Form, key.Schema = catalog.Everywhere, ""
+		}
+	}
+	if hasHole(key.Name) {
+		key.Form, key.Name = catalog.Like, likeHoles.Replace(key.Name)
+	}
+	return key
+}

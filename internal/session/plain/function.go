@@ -1,0 +1,167 @@
+package plain
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
+)
+
+// function is one overload of a name.
+type function struct {
+	*catalog.Function
+	frame    facts   // of its types, defaults, settings and parsed body
+	schemas  State   // that it searches while it runs
+	body     *facts  // of its source, whatever its arguments; nil if it has none
+	defaults []value // of its last inputs
+}
+
+func newFunction(d *catalog.Function) *function {
+	f := &function{Function: d}
+	if d.BuiltIn {
+		return f
+	}
+	for _, oid := range append(slices.Clone(d.Types), d.Result) {
+		f.frame.referOID(oid, typed)
+	}
+	for _, oid := range d.Calls {
+		if oid != 0 {
+			f.frame.refer(catalog.ByOID(oid), invoke)
+		}
+	}
+	f.frame.addTree(d.Defaults + " " + d.Tree)
+	if root, ok := catalog.ParseTree(d.Defaults); ok && len(root.Items) == 1 {
+		for _, n := range root.Items[0].Items {
+			f.defaults = append(f.defaults, treeValue(n))
+		}
+	}
+	f.addSettings()
+	switch {
+	case d.Sort == "a":
+	case d.Tree != "":
+		f.frame.Kinds |= RunsCode
+	case d.Language != "c" && d.Language != "internal":
+		f.body = f.scan(standard, nil, nil)
+	}
+	return f
+}
+
+// addSettings notes the SET clauses, whose values end with the call.
+func (f *function) addSettings() {
+	var own facts
+	own.Kinds = RunsCode
+	for _, setting := range f.Settings {
+		name, text, _ := strings.Cut(setting, "=")
+		if name = backend.FoldName(name); backend.IsCustom(name) {
+			f.frame.mention(name)
+		}
+		own.set(name, true, func() value { return constant(text, standard) })
+	}
+	if f.Definer != "" {
+		own.becomes(constant(f.Definer, standard))
+	}
+	f.schemas.Schemas = own.Schemas
+	if f.frame.Kinds |= own.Kinds & (Relaxes | Unseen | Unlistable); own.why != "" {
+		f.frame.refuse(own.why, 0)
+	}
+}
+
+func (f *function) String() string { return "function " + f.Schema + "." + f.Name }
+
+// takesOne reports whether f can be written as a field of its argument.
+func (f *function) takesOne() bool {
+	return f.BuiltIn || f.Required <= 1 && len(f.Types) > 0 && f.Sort != "p"
+}
+
+func (f *function) mode(i int) string {
+	if i < len(f.Modes) {
+		return f.Modes[i]
+	}
+	return "i"
+}
+
+func (f *function) name(i int) string {
+	if i < len(f.Names) {
+		return f.Names[i]
+	}
+	return ""
+}
+
+// bind returns for each of f's parameters the argument that it gets, or nil if that is in doubt.
+func (f *function) bind(args []argument) []argument {
+	var inputs []int
+	for i := range f.Types {
+		switch mode := f.mode(i); {
+		case mode == "v", mode == "o" && f.Sort == "p":
+			return nil
+		case mode == "i", mode == "b":
+			inputs = append(inputs, i)
+		}
+	}
+	if args == nil || len(args) > len(inputs) || len(f.defaults) > len(inputs) {
+		return nil
+	}
+	bound := slices.Repeat([]argument{{value: unknown}}, len(f.Types))
+	for n, v := range f.defaults {
+		bound[inputs[len(inputs)-len(f.defaults)+n]].value = v
+	}
+	for n, arg := range args {
+		i := inputs[n]
+		if arg.name != "" {
+			i = slices.Index(f.Names, arg.name)
+		}
+		if i < 0 {
+			return nil
+		}
+		bound[i] = arg
+	}
+	return bound
+}
+
+// scan returns the facts of f's source, given the values of its parameters or its trigger, if those are known.
+func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
+	vars := new(scope)
+	for i, n := 0, 0; i < len(f.Types); i++ {
+		held, datatype := unknown, datatypeOf(f.Types[i])
+		if given != nil {
+			held = given[i]
+		}
+		if output := f.mode(i) == "o" || f.mode(i) == "t"; !output || f.Language != "sql" {
+			n++
+			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i))
+		}
+	}
+	if f.Result == triggerOID {
+		declareTrigger(vars, t)
+	}
+	s := newScanner(d, fromBody)
+	s.kept = true
+	s.code(f.Language, f.Source, vars)
+	return s.facts
+}
+
+const triggerOID = 2279
+
+func declareTrigger(vars *scope, t *trigger) {
+	arguments := unknown
+	if t == nil {
+		t = &trigger{schema: unknown, table: unknown}
+	} else {
+		arguments = arrayOf(texts(t.arguments...))
+		arguments.items = t.arguments
+	}
+	vars.declare(rowType, someRow, "new", "old")
+	vars.declare(textType, texts("INSERT", "UPDATE", "DELETE", "TRUNCATE"), "tg_op")
+	vars.declare(textType, texts("BEFORE", "AFTER", "INSTEAD OF"), "tg_when")
+	vars.declare(textType, texts("ROW", "STATEMENT"), "tg_level")
+	vars.declare(nameType, t.schema, "tg_table_schema")
+	vars.declare(nameType, t.table, "tg_table_name")
+	vars.declare(nameType, t.table, "tg_relname")
+	vars.declare(textArrayType, arguments, "tg_argv")
+	vars.declare(numberType, number, "tg_nargs")
+	vars.declare(numberType, number, "tg_relid")
+	vars.declare(relationType, qualified(t.schema, t.table), ownTable)
+}

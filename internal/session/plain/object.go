@@ -1,0 +1,189 @@
+package plain
+
+import (
+	"encoding/hex"
+	"strings"
+	"sync/atomic"
+
+	"pgcarpool/internal/catalog"
+)
+
+// object is all that one key stands for. Only verified changes.
+type object struct {
+	key      catalog.Key
+	version  int64
+	read     Moment       // by when this version had been read
+	verified atomic.Int64 // the latest Moment since which the server has shown it; zero once it has shown another
+
+	many      bool // the search path must decide
+	namesakes int  // relations and types
+	own       bool // it has a function or type that is not built in
+	effects   []effect
+	functions []*function
+	types     []uint32       // that its values have
+	global    []catalog.Part // of the ambient object
+}
+
+// effect is what follows from some uses of an object.
+type effect struct {
+	when    use
+	about   string // the relation, for a Cause
+	facts   *facts
+	passes  bool // it is a view, so writes go on to the relations that it reads
+	trigger *trigger
+}
+
+type trigger struct {
+	function      uint32
+	schema, table value
+	arguments     []string
+}
+
+var ambient = catalog.Key{Form: catalog.Ambient}
+
+// named is the uses of a relation as such.
+const named = read | write | maintain
+
+func newObject(key catalog.Key, d catalog.Definition) *object {
+	o := &object{key: key, version: d.Version}
+	shared := map[use]*facts{}
+	on := func(when use) *facts {
+		if shared[when] == nil {
+			shared[when] = new(facts)
+			o.effects = append(o.effects, effect{when: when, facts: shared[when]})
+		}
+		return shared[when]
+	}
+	for _, part := range d.Parts {
+		o.add(part, on)
+	}
+	return o
+}
+
+func (o *object) add(p catalog.Part, on func(use) *facts) {
+	switch p.Kind {
+	case catalog.Many:
+		o.many = true
+	case catalog.Relation:
+		o.addRelation(p, on)
+	case catalog.Column:
+		on(named|typed).referOID(p.Type, typed)
+	case catalog.Policy, catalog.Planned:
+		on(named).addTree(p.Tree)
+	case catalog.View:
+		view := new(facts)
+		view.addTree(p.Tree)
+		o.effects = append(o.effects, effect{when: named, facts: view, passes: true})
+	case catalog.Refresh:
+		on(maintain).addTree(p.Tree)
+	case catalog.Rule:
+		on(map[string]use{"2": update, "3": insert, "4": remove}[p.Sort]).addTree(p.Tree)
+	case catalog.Default:
+		on(fill).addTree(p.Tree)
+	case catalog.Check:
+		on(insert | update | maintain).addTree(p.Tree)
+	case catalog.Identity:
+		on(fill).referOID(p.OID, draw)
+	case catalog.Trigger:
+		o.addTrigger(p)
+	case catalog.Referrer:
+		addReferrer(p, on)
+	case catalog.Foreign:
+		if p.Sort == "postgres_fdw_handler" {
+			on(named).Kinds |= Remote
+		} else if p.Sort != "file_fdw_handler" {
+			on(named).refuse("reaches the foreign table "+p.Name+", whose wrapper is not known", Unseen)
+		}
+	case catalog.Routine:
+		o.functions, o.own = append(o.functions, newFunction(p.Function)), o.own || !p.Function.BuiltIn
+	case catalog.Type:
+		o.addType(p, on(typed|coerce), on(declare))
+	case catalog.Operator:
+		on(invoke).refer(catalog.ByOID(p.OID), invoke)
+	default:
+		o.global = append(o.global, p)
+	}
+}
+
+func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
+	o.namesakes++
+	on(named).Kinds |= varies
+	on(write).Kinds |= Writes
+	if p.OID >= catalog.FirstUserOID {
+		o.types = append(o.types, p.Type)
+		on(declare).Kinds |= KeepsTypes
+	} else if p.Sort != "v" {
+		on(write).Kinds |= Definitions
+	}
+	switch p.Sort {
+	case "r", "p", "v", "m", "c", "f":
+	case "S":
+		on(draw).draw(p.OID)
+		on(draw).Kinds |= Draws
+	default:
+		on(named).refuse("reaches "+p.Name+", a sort of relation that is not known", Unseen)
+	}
+}
+
+func (o *object) addType(p catalog.Part, made, declared *facts) {
+	if p.Type != 0 {
+		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
+	}
+	declared.Kinds |= KeepsTypes
+	made.addTree(p.Tree)
+	for _, oid := range p.Types {
+		made.referOID(oid, typed)
+	}
+	for _, oid := range p.Calls {
+		made.referOID(oid, invoke)
+	}
+}
+
+// addTrigger adds a trigger. An update may move a row to another partition, which deletes and inserts it.
+func (o *object) addTrigger(p catalog.Part) {
+	var when use
+	for event, u := range map[int]use{4: insert, 8: remove, 16: update, 32: truncate} {
+		if p.Events&event != 0 {
+			when |= u
+		}
+	}
+	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}}
+	if p.Name == "" {
+		if t.schema, t.table = unknown, unknown; p.Words {
+			t.schema, t.table = someWord, someWord
+		}
+		if when.has(insert | remove) {
+			when |= update
+		}
+	}
+	arguments, _ := hex.DecodeString(p.Arguments)
+	for rest := string(arguments); rest != ""; {
+		var argument string
+		if argument, rest, _ = strings.Cut(rest, "\x00"); strings.ContainsFunc(argument, func(r rune) bool { return r >= 0x80 }) {
+			argument = anyText // it is in the server's encoding
+		}
+		t.arguments = append(t.arguments, argument)
+	}
+	condition := new(facts)
+	condition.addTree(p.Tree)
+	o.effects = append(o.effects, effect{when: when, facts: condition, trigger: t})
+}
+
+// addReferrer adds what a foreign key does to the table that has it.
+func addReferrer(p catalog.Part, on func(use) *facts) {
+	action, event, _ := strings.Cut(strings.TrimPrefix(strings.Trim(p.Sort, `"`), "RI_FKey_"), "_")
+	when, does := update, update
+	if event == "del" {
+		on(truncateTree).referOID(p.OID, truncate|truncateTree|maintain)
+		if when = remove; action == "cascade" {
+			does = remove
+		}
+	}
+	switch action {
+	case "check", "noaction", "restrict":
+	case "cascade", "setnull":
+		on(when).referOID(p.OID, does)
+	default:
+		on(when).referOID(p.OID, does|fill)
+	}
+}

@@ -1,0 +1,487 @@
+package plain
+
+import (
+	"slices"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// program follows a body in PL/pgSQL from its start, with all that each variable may hold. It finds the end of each
+// expression as the server does, and hands the SQL to its scanner.
+type program struct {
+	*scanner
+	c      cursor
+	source []byte
+	loops  int // that enclose the cursor
+	blocks int // likewise, of any sort
+	failed bool
+}
+
+// Limits past which a body is not proved.
+const (
+	maxBlocks    = 100
+	maxVariables = 1024
+)
+
+func (s *scanner) plpgsql(source []byte) {
+	p := program{scanner: s, c: newCursor(source, s.dialect), source: source}
+	for s.untagged = true; p.c.take("#"); { // an option and its value
+		p.c = *p.c.next().next()
+	}
+	p.block(p.label())
+	if p.c.take(";"); !p.c.done() {
+		p.fail()
+	}
+}
+
+func (p *program) fail() {
+	p.failed, p.c.limit = true, 0
+	p.c.settle()
+	p.unreadable()
+}
+
+func (p *program) expect(texts ...string) {
+	if !p.c.take(texts...) {
+		p.fail()
+	}
+}
+
+func (p *program) label() bool {
+	if !p.c.take("<<") {
+		return false
+	}
+	p.c.advance()
+	p.expect(">>")
+	return true
+}
+
+// end passes an END with the given words and its label.
+func (p *program) end(words ...string) {
+	if p.expect(append([]string{"end"}, words...)...); p.c.atName() {
+		p.c.advance()
+	}
+}
+
+func (p *program) block(labelled bool) {
+	p.vars.enter()
+	defer p.vars.leave()
+	for declares := p.c.take("declare"); declares && !p.c.done() && !p.c.is("begin"); {
+		if !p.c.take("declare") {
+			p.declaration(p.c.takeStatement())
+		}
+	}
+	p.expect("begin")
+	whole := p.vars.watch(func() {
+		anywhere := p.vars.watch(p.sequence)
+		ends := p.vars.state
+		for handles := p.c.take("exception"); handles && p.c.take("when"); {
+			p.c.takeUntil("then")
+			p.expect("then")
+			p.vars.state = anywhere
+			p.vars.state = p.vars.copyState()
+			p.vars.enter()
+			p.vars.declare(textType, unknown, "sqlstate", "sqlerrm")
+			p.sequence()
+			p.vars.leave()
+			ends.widen(p.vars.state)
+		}
+		p.vars.state = ends
+	})
+	if p.end(); labelled { // an EXIT may leave it
+		p.vars.state = whole
+	}
+}
+
+func (p *program) declaration(c cursor) {
+	name := c.takeName()
+	if len(name) != 1 || len(p.vars.state) > maxVariables || !p.step() {
+		p.fail()
+		return
+	}
+	if c.take("alias", "for") {
+		other := p.vars.find(string(c.text()))
+		if parts := c.takeName(); len(parts) == 1 {
+			other = p.vars.find(parts[0])
+		} else if len(parts) > 1 {
+			p.fail()
+		}
+		if p.vars.declare(otherType, unknown, name[0]); other != nil {
+			p.vars.names[len(p.vars.names)-1][name[0]] = other
+		}
+		return
+	}
+	if ahead := c; ahead.takeAny("no", "scroll", "cursor") && c.has("cursor") {
+		p.declaredType(c.takeUntil("for", "is"))
+		p.later(*c.next())
+		p.vars.declare(otherType, unknown, name[0])
+		return
+	}
+	c.take("constant")
+	spelt := c.takeUntil(":=", "=", "default", "not", "collate")
+	p.declaredType(spelt)
+	t, held := p.takeType(&spelt), null
+	if !spelt.done() {
+		t = otherType
+	}
+	if c.takeUntil(":=", "=", "default"); !c.done() {
+		held = p.value(*c.next())
+	}
+	p.vars.declare(t, t.hold(held), name[0])
+}
+
+// declaredType refers to the types in a declaration. That of a column stands for its table.
+func (p *program) declaredType(c cursor) {
+	for !c.done() {
+		parts := c.takeName()
+		if parts == nil {
+			c.advance()
+			continue
+		}
+		if c.take("%", "type") && len(parts) > 1 {
+			p.use(parts[:len(parts)-1], typed|declare)
+		} else {
+			c.take("%", "rowtype")
+			p.use(parts, typed|declare)
+		}
+	}
+}
+
+// later scans a cursor's query, which sees the variables as they are when it is opened.
+func (p *program) later(c cursor) {
+	vars := p.vars
+	p.vars = nil
+	p.command(c)
+	p.vars = vars
+}
+
+// value scans an expression and returns what it may yield.
+func (p *program) value(c cursor) value {
+	p.scan(c)
+	p.columns = false
+	return p.evaluate(c)
+}
+
+func (p *program) scan(c cursor) {
+	p.columns = c.has("from")
+	p.expression(c)
+}
+
+// sequence follows statements up to the word that ends them.
+func (p *program) sequence() {
+	if p.blocks++; p.blocks > maxBlocks {
+		p.fail()
+	}
+	for !p.c.done() && (p.atAssignment() || !p.c.is("end", "exception", "when", "else", "elsif", "elseif")) {
+		if !p.step() {
+			p.fail()
+		}
+		p.statement()
+	}
+	p.blocks--
+}
+
+func (p *program) atAssignment() bool {
+	return (p.c.atName() || p.c.tok.Kind == sqltext.Param) && p.c.next().is(":=", "=", "[", ".")
+}
+
+func (p *program) statement() {
+	labelled := p.label()
+	switch {
+	case p.atAssignment():
+		p.assignment(p.c.takeStatement())
+		return
+	case p.c.is("declare", "begin"):
+		p.block(labelled)
+	case p.c.take("if"):
+		p.branches("if", "elsif", "elseif")
+	case p.c.take("case"):
+		subject := p.c.takeUntil("when")
+		p.scan(subject)
+		p.expect("when")
+		p.branches("case", "when")
+	case p.c.is("loop", "while", "for", "foreach"):
+		p.loop()
+	default:
+		p.simple(p.c.takeStatement())
+		return
+	}
+	p.expect(";")
+}
+
+// branches follows an IF or CASE from its first condition.
+func (p *program) branches(word string, next ...string) {
+	before := p.vars.state
+	var after state
+	follow := func(dead bool) {
+		p.vars.state = before
+		p.vars.state = p.vars.copyState()
+		if dead {
+			p.skip()
+		} else if p.sequence(); after == nil {
+			after = p.vars.state
+		} else {
+			after.widen(p.vars.state)
+		}
+	}
+	settled := false // some earlier condition holds
+	for more := true; more; more = p.c.takeAny(next...) {
+		p.vars.state = before
+		holds, known := p.condition(p.c.takeUntil("then"))
+		known = known && word == "if"
+		p.expect("then")
+		follow(settled || known && !holds)
+		settled = settled || known && holds
+	}
+	p.c.take("else")
+	follow(settled)
+	p.vars.state = after
+	p.end(word)
+}
+
+// skip passes statements that cannot run. The server still looks up the types of their variables.
+func (p *program) skip() {
+	outer, watches := p.facts, p.vars.watches
+	p.facts, p.vars.watches = new(facts), nil
+	p.sequence()
+	skipped := p.facts
+	if p.facts, p.vars.watches = outer, watches; p.failed || *p.steps < 0 {
+		p.unreadable()
+	}
+	for _, key := range skipped.keys {
+		if skipped.refs[key].has(declare) {
+			p.refer(key, declare)
+		}
+	}
+}
+
+// condition scans a condition, and tells its value if it only tests what is known to be NULL.
+func (p *program) condition(c cursor) (holds, known bool) {
+	p.scan(c)
+	p.columns = false
+	if v, ok := p.term(&c); !ok || !v.isNull() {
+		return false, false
+	}
+	holds = c.take("is", "null")
+	return holds, (holds || c.take("is", "not", "null")) && c.done()
+}
+
+// loop follows a loop until its variables can hold nothing new.
+func (p *program) loop() {
+	const patience = 3 // passes after which a variable that still changes may hold anything
+	start := p.c
+	p.loops++
+	for pass := 0; !p.failed; pass++ {
+		p.c = start
+		head := p.vars.copyState()
+		anywhere := p.vars.watch(func() {
+			p.vars.enter()
+			p.loopHead(p.c.takeUntil("loop"))
+			p.expect("loop")
+			p.sequence()
+			p.vars.leave()
+		})
+		changed := head.widen(anywhere)
+		if p.vars.state = head; len(changed) == 0 {
+			break
+		} else if !p.step() {
+			p.fail()
+		}
+		for _, v := range changed {
+			if pass >= patience {
+				p.vars.store(v, unknown)
+			}
+		}
+	}
+	p.loops--
+	p.end("loop")
+}
+
+func (p *program) loopHead(c cursor) {
+	switch {
+	case c.take("while"):
+		p.scan(c)
+	case c.take("foreach"):
+		targets := c.takeUntil("in")
+		if !c.take("in", "array") {
+			p.fail()
+		}
+		p.receive(targets, []value{p.value(c).elements()})
+	case c.take("for"):
+		targets := c.takeUntil("in")
+		c.advance()
+		ahead := c
+		switch ahead.takeUntil(".."); {
+		case c.take("execute"):
+			p.dynamic(c)
+			p.receive(targets, nil)
+		case ahead.is(".."):
+			p.scan(c)
+			p.vars.declare(numberType, value{alts: number.alts}, targets.takeName()...)
+		case c.atName() && !c.startsQuery() && p.vars.find(c.word()) != nil && (c.next().done() || c.next().is("(")): // a cursor
+			p.scan(c)
+			p.vars.declare(rowType, someRow, targets.takeName()...)
+		default:
+			p.command(c)
+			p.receiveRow(targets, c)
+		}
+	}
+}
+
+func (p *program) receiveRow(targets, query cursor) {
+	list, _ := targets.split(",")
+	p.columns = false
+	p.receive(targets, p.selected(query, len(list)))
+}
+
+// receive gives values to a list of variables. Those that get none may hold anything.
+func (p *program) receive(targets cursor, values []value) {
+	list, _ := targets.split(",")
+	for i, target := range list {
+		if name := variableAt(&target); i < len(values) && target.next().done() {
+			p.vars.assign(name, values[i])
+		} else {
+			p.forget(target)
+		}
+	}
+}
+
+func variableAt(c *cursor) string {
+	if name, ok := c.lexer.Ident(c.tok); ok {
+		return name
+	}
+	return string(c.text())
+}
+
+// forget gives any value to each variable that c names.
+func (p *program) forget(c cursor) {
+	for ; !c.done(); c.advance() {
+		if c.atName() || c.tok.Kind == sqltext.Param {
+			p.vars.forget(variableAt(&c))
+		}
+	}
+}
+
+func (p *program) assignment(c cursor) {
+	target := c.takeUntil(":=", "=")
+	if !c.takeAny(":=", "=") {
+		p.fail()
+	}
+	name, held := variableAt(&target), p.value(c)
+	old, rest := p.vars.valueOf(name), *target.next()
+	if target.has("[") {
+		p.scan(target)
+	}
+	switch index, element := rest.takeBrackets("[", "]"); {
+	case target.next().done():
+		if parts, ok := p.operands(c); ok && p.loops > 0 && !old.array && variableAt(&c) == name && c.next().is("||") {
+			held = old.repeated(concat(parts[1:]...))
+		}
+		p.vars.assign(name, held)
+	case element && rest.done() && !index.has(":"):
+		p.vars.assign(name, arrayOf(old.elements().or(held.scalar())))
+	default:
+		p.forget(target)
+	}
+}
+
+// simple follows a statement that holds no other.
+func (p *program) simple(c cursor) {
+	rest := *c.next()
+	switch c.word() {
+	case "null", "commit", "rollback", "close":
+	case "perform", "assert":
+		p.scan(rest)
+	case "exit", "continue":
+		rest.takeUntil("when")
+		p.scan(rest)
+	case "raise":
+		if rest.takeAny("debug", "log", "info", "notice", "warning", "exception"); rest.tok.Kind == sqltext.String {
+			rest.advance()
+		}
+		p.scan(rest)
+	case "get":
+		p.forget(rest)
+	case "fetch", "move":
+		p.Kinds |= varies
+		p.scan(rest.takeUntil("into"))
+		p.forget(rest)
+	case "call":
+		p.scan(rest)
+		p.forget(rest)
+	case "execute":
+		p.dynamic(rest)
+	case "return":
+		if rest.take("query") {
+			p.cursorQuery(rest)
+		} else {
+			rest.take("next")
+			p.scan(rest)
+		}
+	case "open":
+		if p.scan(rest.takeUntil("for")); rest.take("for") {
+			p.cursorQuery(rest)
+		}
+	default:
+		p.sql(c)
+	}
+}
+
+func (p *program) cursorQuery(c cursor) {
+	if c.take("execute") {
+		p.dynamic(c)
+	} else {
+		p.command(c)
+	}
+}
+
+// dynamic follows what comes after EXECUTE.
+func (p *program) dynamic(c cursor) {
+	command := p.value(c.takeUntil("into", "using"))
+	var rows []bool
+	var targets []cursor
+	for !c.done() {
+		switch {
+		case c.take("into"):
+			targets = append(targets, c.takeUntil("using"))
+		case c.take("using"):
+			list, _ := c.takeUntil("into").split(",")
+			for _, item := range list {
+				rows = append(rows, p.value(item).row)
+			}
+			if len(list) == 0 {
+				p.fail()
+			}
+		default:
+			p.fail()
+			return
+		}
+	}
+	p.execute(command, rows)
+	for _, target := range targets {
+		p.forget(target)
+	}
+}
+
+// sql follows a statement in SQL. The server cuts out its INTO clause, wherever that stands, and so joins the tokens around it.
+func (p *program) sql(c cursor) {
+	into := c
+	for previous := false; !into.done() && (previous || !into.is("into")); into.advance() {
+		previous = into.is("insert", "merge", ".")
+	}
+	if into.done() {
+		p.command(c)
+		return
+	}
+	after := *into.next()
+	after.take("strict")
+	targets := after
+	for more := true; more; more = after.take(",") {
+		if after.takeName() == nil {
+			after.advance()
+		}
+	}
+	end := min(c.limit, len(p.source))
+	rest := newCursor(slices.Concat(p.source[c.tok.Start:into.tok.Start], []byte(" "), p.source[min(after.tok.Start, end):end]), p.dialect)
+	p.command(rest)
+	p.receiveRow(targets.upTo(&after), rest)
+}

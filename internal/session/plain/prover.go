@@ -1,0 +1,232 @@
+package plain
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pgcarpool/internal/catalog"
+)
+
+// Prover proves statements against what is known of one database. It is safe for concurrent use, and its zero value knows nothing.
+type Prover struct {
+	Blind bool // no statement is proved; tests set this to show that a failed proof costs only sharing
+
+	verdicts   atomic.Pointer[cache]
+	generation atomic.Uint64 // rises when verdicts must be made again
+	changes    atomic.Uint64
+
+	mu      sync.RWMutex
+	objects map[catalog.Key]*object
+	vouched []string
+}
+
+// maxObjects bounds a Prover, which then starts afresh. Most objects say that a word names nothing.
+const maxObjects = 200_000
+
+var blind = &Verdict{State: State{Kinds: Unseen}, Level: Owner, Cause: Cause{"the proof", "is blind"}}
+
+// Prove returns the verdict on a statement with these parameters. It reads nothing: see Verdict.Unread.
+func (p *Prover) Prove(st *Statement, params [][]byte, path Path) *Verdict {
+	if p.Blind {
+		return blind
+	}
+	verdicts, r := p.verdicts.Load(), request{st, params, path}
+	if verdicts == nil {
+		p.verdicts.CompareAndSwap(nil, new(cache))
+		verdicts = p.verdicts.Load()
+	}
+	if v := verdicts.find(r, p.generation.Load()); v != nil {
+		return v
+	}
+	v, asked := p.judge(st.claim(params, path))
+	if !v.Unread { // other statements will share it
+		maps.DeleteFunc(v.claim.values, func(in input, _ value) bool { return !slices.Contains(asked, in) })
+		if !slices.Contains(asked, input{kind: pathInput}) {
+			v.claim.schemas = nil
+		}
+		verdicts.keep(r, v, append(asked, v.claim.facts.inputs...))
+	}
+	return v
+}
+
+// judge returns the verdict on a claim, and the inputs that it depends on.
+func (p *Prover) judge(c claim) (*Verdict, []input) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	w := (&survey{Prover: p, claim: c, met: map[catalog.Key]bool{}, needy: map[*function]bool{}}).newWalk()
+	w.all(c.facts)
+	if w.Kinds.Has(DrawsAny) {
+		w.Kinds |= Draws
+	}
+	v := &Verdict{State: w.State, Level: w.level(), Cause: w.cause, claim: c, objects: w.survey.objects, missing: w.missing, generation: p.generation.Load()}
+	if v.Kinds &^= queries | varies; len(w.missing) > 0 {
+		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
+		if v.Cause.Why == "" {
+			v.Cause.Why = "names what has not been looked up"
+		}
+	}
+	return v, w.asked
+}
+
+// Changes returns a count that rises whenever a definition that was known is found to have changed.
+func (p *Prover) Changes() uint64 { return p.changes.Load() }
+
+// Vouch replaces the list of functions that are plain whatever they seem to do. Each is a name, or a schema, a dot and a name.
+func (p *Prover) Vouch(functions []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Equal(p.vouched, functions) {
+		p.vouched = slices.Clone(functions)
+		p.generation.Add(1)
+	}
+}
+
+func (p *Prover) vouches(f *function) bool {
+	return slices.Contains(p.vouched, f.Name) || slices.Contains(p.vouched, f.Schema+"."+f.Name)
+}
+
+// maxRounds bounds the queries of one Refresh. Each reads what the last has named.
+const maxRounds = 64
+
+var errTooDeep = errors.New("its definitions are nested too deeply, or keep changing")
+
+// Refresh reads what the verdicts lack, verifies what has not been verified since a Moment, and replaces each verdict that
+// is then out of date. It reports whether a definition behind any of them had changed. After an error, those that it could not settle
+// are Owners.
+func (p *Prover) Refresh(ask catalog.Ask, since Moment, verdicts []*Verdict) (changed bool, err error) {
+	first := slices.Clone(verdicts)
+	for round := 0; err == nil; round++ {
+		var missing []catalog.Key
+		var doubted []*object
+		for i, v := range verdicts {
+			if v.claim.facts != nil && (v.Unread || v.generation != p.generation.Load()) {
+				verdicts[i], _ = p.judge(v.claim)
+			}
+			missing = append(missing, verdicts[i].missing...)
+			for _, o := range verdicts[i].objects {
+				if Moment(o.verified.Load()) < since {
+					doubted = append(doubted, o)
+				}
+			}
+		}
+		if len(missing)+len(doubted) == 0 {
+			break
+		} else if err = p.learn(ask, distinct(missing), distinct(doubted)); err == nil && round == maxRounds {
+			err = errTooDeep
+		}
+	}
+	for i, v := range verdicts {
+		changed = changed || slices.ContainsFunc(first[i].objects, func(o *object) bool { return o.verified.Load() == 0 })
+		if err != nil && (v.Unread || v.Verified() < max(since, 1)) {
+			failed := *v
+			failed.Level, failed.Kinds, failed.Cause = Owner, v.Kinds|Unseen, Cause{"the catalog", "cannot be read: " + err.Error()}
+			verdicts[i] = &failed
+		}
+	}
+	return changed, err
+}
+
+func distinct[T comparable](items []T) []T {
+	seen := map[T]bool{}
+	return slices.DeleteFunc(items, func(item T) bool {
+		repeated := seen[item]
+		seen[item] = true
+		return repeated
+	})
+}
+
+// learn reads the missing keys, and those of the doubted objects whose versions have changed.
+func (p *Prover) learn(ask catalog.Ask, missing []catalog.Key, doubted []*object) error {
+	if began := Now(); len(doubted) > 0 {
+		keys := make([]catalog.Key, len(doubted))
+		for i, o := range doubted {
+			keys[i] = o.key
+		}
+		versions, err := catalog.Versions(ask, keys)
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		for i, o := range doubted {
+			if versions[i].Version == o.version {
+				o.verify(began)
+			} else if p.forget(o) {
+				missing = append(missing, o.key)
+			}
+		}
+		p.mu.Unlock()
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	began := Now()
+	definitions, err := catalog.Read(ask, missing)
+	if err != nil {
+		return err
+	}
+	objects := make([]*object, len(missing))
+	for i, key := range missing {
+		objects[i] = newObject(key, definitions[i])
+	}
+	p.store(objects, began)
+	return nil
+}
+
+// verify is called with the Prover locked. An object that has been forgotten stays so.
+func (o *object) verify(at Moment) {
+	if old := o.verified.Load(); old != 0 && old < int64(at) {
+		o.verified.Store(int64(at))
+	}
+}
+
+// forget drops an object that has changed, and reports whether it was still in use.
+func (p *Prover) forget(o *object) bool {
+	if p.objects[o.key] != o {
+		return false
+	}
+	p.changes.Add(1)
+	p.drop(o)
+	return true
+}
+
+func (p *Prover) drop(o *object) {
+	o.verified.Store(0)
+	delete(p.objects, o.key)
+	p.generation.Add(1)
+}
+
+func (p *Prover) store(objects []*object, began Moment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.objects == nil {
+		p.objects = map[catalog.Key]*object{}
+	}
+	p.makeRoom()
+	for _, o := range objects {
+		switch old := p.objects[o.key]; {
+		case old == nil:
+		case old.version == o.version:
+			old.verify(began)
+			continue
+		case Moment(old.verified.Load()) > began: // this answer is the older
+			continue
+		default:
+			p.forget(old)
+		}
+		o.read, p.objects[o.key] = Now(), o
+		o.verified.Store(int64(began))
+	}
+}
+
+// makeRoom counts as a change, since a plan may rest on what it drops.
+func (p *Prover) makeRoom() {
+	if len(p.objects) < maxObjects {
+		return
+	}
+	for _, o := range p.objects {
+		p.forget(o)
+	}
+}

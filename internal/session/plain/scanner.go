@@ -1,0 +1,116 @@
+package plain
+
+import (
+	"strings"
+
+	"pgcarpool/internal/pg/sqltext"
+)
+
+// scanner gathers the facts of one text.
+type scanner struct {
+	*facts
+	dialect sqltext.Dialect
+	origin  origin
+	kept    bool   // the server may keep its plans
+	depth   int    // of texts within texts
+	steps   *int   // what is left of maxSteps
+	vars    *scope // nil unless it is a body
+	rows    []bool // for each parameter of a template, whether it is a row
+
+	columns  bool     // a word may be a column, and so is no variable for certain
+	untagged bool     // the client does not see the statement's command tag
+	nesting  int      // of the expression that is being evaluated
+	assumed  []string // the built-in names that values have been computed from
+}
+
+// origin is where a text comes from.
+type origin uint8
+
+const (
+	fromClient origin = iota
+	fromBody
+	fromTemplate
+)
+
+// Limits past which code is not proved.
+const (
+	maxDepth = 6
+	maxSteps = 50_000 // statements of bodies and templates; loops are passed several times
+)
+
+func newScanner(d sqltext.Dialect, o origin) *scanner {
+	steps := maxSteps
+	return &scanner{facts: new(facts), dialect: d, origin: o, steps: &steps}
+}
+
+// inner returns a scanner for a text within s's, or nil if that is too deep.
+func (s *scanner) inner(o origin) *scanner {
+	if s.depth == maxDepth {
+		s.tooLarge()
+		return nil
+	}
+	return &scanner{facts: s.facts, dialect: s.dialect, origin: o, depth: s.depth + 1, steps: s.steps}
+}
+
+// step reports whether there is time for one more statement.
+func (s *scanner) step() bool {
+	if *s.steps--; *s.steps < 0 {
+		s.tooLarge()
+	}
+	return *s.steps >= 0
+}
+
+// statements scans a text in SQL. A semicolon inside a rule or BEGIN ATOMIC ends a statement too, so what follows counts as run.
+func (s *scanner) statements(sql []byte) {
+	for c := newCursor(sql, s.dialect); !c.done() && (s.origin == fromClient || s.step()); {
+		s.untagged = s.origin != fromClient
+		s.command(c.takeStatement())
+	}
+}
+
+// code scans the body of a function or DO.
+func (s *scanner) code(language, source string, vars *scope) {
+	s.vars, s.Kinds = vars, s.Kinds|RunsCode
+	switch {
+	case hasHole(source):
+		s.unreadable()
+	case language == "sql":
+		s.statements([]byte(source))
+	case language == "plpgsql":
+		s.plpgsql([]byte(source))
+	default:
+		s.refuse("is written in "+language, Unseen)
+	}
+}
+
+// literal returns the value of the string or number at c, and notes that the facts depend on it.
+func (s *scanner) literal(c *cursor) value {
+	if s.origin == fromClient {
+		s.inputs = append(s.inputs, input{literalInput, c.literals})
+	}
+	return literalValue(c, s.dialect, s.origin == fromTemplate)
+}
+
+func literalValue(c *cursor, d sqltext.Dialect, template bool) value {
+	text, ok := string(c.text()), true
+	if c.tok.Kind == sqltext.String {
+		text, ok = c.lexer.StringValue(c.tok)
+	}
+	switch {
+	case !ok || template && strings.Contains(text, literalHole):
+		return unknown
+	case template && hasHole(string(c.text())):
+		return texts(text)
+	}
+	return constant(text, d)
+}
+
+// use refers to a name. The catalog is read in UTF-8.
+func (s *scanner) use(parts []string, u use) {
+	key := keyOf(parts)
+	if !s.dialect.UTF8 && s.origin == fromClient && !sqltext.IsASCII([]byte(key.Schema+key.Name)) {
+		s.refuse("has a name beyond ASCII, in an encoding other than UTF8", Unseen)
+		return
+	}
+	s.refer(key, u)
+}

@@ -1,0 +1,211 @@
+package plain
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/upstream/backend"
+)
+
+const (
+	pathSetting = "search_path"
+	roleSetting = "role"
+	userSetting = "session_authorization"
+)
+
+var (
+	// perTransaction settings end with their transaction, however they are set.
+	perTransaction = []string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}
+
+	// unplanned settings change no plan, or have the server plan again.
+	unplanned = []string{
+		roleSetting, pathSetting, "application_name", "statement_timeout", "lock_timeout", "transaction_timeout",
+		"idle_in_transaction_session_timeout", "idle_session_timeout", "synchronous_commit", "client_min_messages",
+	}
+
+	// realSetting matches those whose values the server prints to six digits.
+	realSetting = regexp.MustCompile(`^(\w+_(cost|fraction|rate|factor|multiplier)|geqo_(seed|selection_bias)|vacuum_cost_delay|min_eager_agg_group_size|` +
+		`pg_trgm\.\w+|auto_explain\.sample_rate|hnsw\.scan_mem_multiplier)$`)
+	shortNumber = regexp.MustCompile(`^[\s+-]*[0.]*([0-9]\.?){0,6}[0.]*([eE][-+]?[0-9]+)?\s*[a-z]{0,3}$`)
+)
+
+// set notes that a setting is given a value, which is asked for only where it matters.
+func (f *facts) set(name string, local bool, given func() value) {
+	switch {
+	case name == "seed":
+		f.refuse("sets the seed", Unlistable)
+		return
+	case slices.Contains(perTransaction, name):
+		return
+	case name == pathSetting:
+		f.searches(given())
+	case name == roleSetting || name == userSetting:
+		f.becomes(given())
+	case name == "standard_conforming_strings":
+		if text, _ := given().constant(); text != "on" && text != "true" && f.Kinds.Has(RunsCode) {
+			f.refuse("changes how strings are read", Unseen)
+		}
+	case !local && realSetting.MatchString(name):
+		if text, known := given().constant(); !known || len(text) > 64 || !shortNumber.MatchString(text) {
+			f.refuse("gives "+name+" a value that the server may not print in full", 0)
+		}
+	}
+	f.touch(name, local)
+}
+
+func (f *facts) touch(name string, local bool) {
+	if name == "synchronous_commit" || name == "client_min_messages" {
+		f.Kinds |= Relaxes
+	}
+	if strings.HasPrefix(name, "plpgsql.") {
+		f.Kinds |= Compiles
+	}
+	switch {
+	case local:
+		if f.mention(name); !backend.IsCustom(name) && !slices.Contains(unplanned, name) {
+			f.Kinds |= Plans
+		}
+	default:
+		f.Kinds |= Settings
+		f.list(&f.Settings, name)
+	}
+}
+
+// mention notes a setting that keeps no value.
+func (f *facts) mention(name string) { f.list(&f.Locals, name) }
+
+func (f *facts) list(names *[]string, name string) {
+	switch {
+	case name == "" || hasHole(name):
+		f.refuse("sets a setting whose name is not known", Relaxes)
+	case len(*names) >= maxNames:
+		f.tooLarge()
+	default:
+		include(names, name)
+	}
+}
+
+func (f *facts) reset(name string, local bool) {
+	if name == "seed" || slices.Contains(perTransaction, name) {
+		return
+	}
+	if f.touch(name, local); f.why == "" {
+		include(&f.Defaults, Default{name, local})
+	}
+	if name == userSetting {
+		f.reset(roleSetting, local)
+	}
+}
+
+func (f *facts) resetAll() {
+	f.Kinds |= AnySetting
+	include(&f.Defaults, Default{})
+}
+
+// searches notes the schemas in a value of search_path.
+func (f *facts) searches(path value) {
+	for _, text := range path.alts {
+		for c := newCursor([]byte(text), standard); !c.done(); c.advance() {
+			name, ok := c.lexer.Ident(c.tok)
+			if !ok || hasHole(name) || !c.next().done() && !c.next().is(",") {
+				name = Unknown
+			}
+			if len(f.Schemas) >= maxNames {
+				name = Unknown
+			}
+			include(&f.Schemas, name)
+			c.advance()
+		}
+	}
+}
+
+// becomes notes a role, which "$user" puts on the search path.
+func (f *facts) becomes(role value) {
+	for _, name := range role.alts {
+		if hasHole(name) || len(f.Roles) >= maxNames {
+			name = Unknown
+		}
+		if name != "none" {
+			include(&f.Roles, name)
+			include(&f.Schemas, name)
+		}
+	}
+}
+
+func settingName(c *cursor) string { return backend.FoldName(strings.Join(c.takeName(), ".")) }
+
+// phrases are the settings that SET and RESET spell in words of their own.
+var phrases = []struct {
+	words []string
+	name  string
+}{
+	{[]string{"time", "zone"}, "timezone"},
+	{[]string{"session", "authorization"}, userSetting},
+	{[]string{"xml", "option"}, "xmloption"},
+	{[]string{"transaction", "isolation", "level"}, "transaction_isolation"},
+	{[]string{"names"}, "client_encoding"},
+	{[]string{"schema"}, pathSetting},
+}
+
+func takeSetting(c *cursor) string {
+	for _, phrase := range phrases {
+		if ahead := *c; ahead.take(phrase.words...) && !ahead.is(".") {
+			*c = ahead
+			return phrase.name
+		}
+	}
+	return settingName(c)
+}
+
+func (s *scanner) setCommand(c cursor) {
+	local := false
+	if c.is("local", "session") && !c.next().is(".", "=", "to", "authorization", "characteristics") {
+		local = c.is("local")
+		c.advance()
+	}
+	if c.is("transaction", "constraints") && !c.next().is(".") {
+		return
+	}
+	if c.take("session", "characteristics") {
+		for i, word := range []string{"isolation", "read", "deferrable"} {
+			if c.has(word) && (word != "read" || c.has("read", "only") || c.has("read", "write")) || s.origin == fromTemplate {
+				s.touch("default_"+perTransaction[i], local)
+			}
+		}
+		return
+	}
+	name := takeSetting(&c)
+	if c.takeAny("to", "="); c.done() || c.is("default") || name == "timezone" && c.is("local") {
+		s.reset(name, local)
+		return
+	}
+	s.set(name, local, func() value { return s.settingValue(name, c) })
+}
+
+// settingValue returns the value of a SET as set_config would take it.
+func (s *scanner) settingValue(name string, c cursor) value {
+	var items []string
+	for ; !c.done(); c.advance() {
+		if c.is("from") {
+			return unknown
+		} else if c.is(",", "+", "-") {
+			continue
+		}
+		item := s.nameOrString(&c)
+		if name == pathSetting {
+			item = sqltext.QuoteIdent(item)
+		}
+		items = append(items, item)
+	}
+	return texts(strings.Join(items, ","))
+}
+
+func (s *scanner) resetCommand(c cursor) {
+	if c.is("all") {
+		s.resetAll()
+	} else {
+		s.reset(takeSetting(&c), false)
+	}
+}

@@ -1,0 +1,118 @@
+package plain
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+)
+
+// addTree adds the facts of parsed definitions. Any number that is large enough counts as an OID, unless its field is known to hold none.
+func (f *facts) addTree(text string) {
+	root, ok := catalog.ParseTree(text)
+	if !ok {
+		f.unreadable()
+		return
+	}
+	t := treeReader{facts: f}
+	for todo := []*catalog.Node{root}; len(todo) > 0; {
+		n := todo[len(todo)-1]
+		todo = append(todo[:len(todo)-1], n.Items...)
+		t.node(n)
+	}
+	for _, oid := range t.written {
+		f.refer(catalog.ByOID(oid), t.alsoDone)
+	}
+}
+
+type treeReader struct {
+	*facts
+	written  []uint32
+	alsoDone use
+}
+
+func (t *treeReader) node(n *catalog.Node) {
+	if len(n.Items) == 0 {
+		t.leaf(n)
+		return
+	}
+	switch n.Word {
+	case "FUNCEXPR":
+		var args []argument
+		for _, arg := range n.Get("args").Items {
+			args = append(args, argument{value: treeValue(arg)})
+			if arg.Word == "NAMEDARGEXPR" {
+				args = nil
+				break
+			}
+		}
+		t.call(catalog.ByOID(n.Get("funcid").Number()), args)
+	case "RANGETBLENTRY", "RTEPERMISSIONINFO":
+		t.relation(n.Get("relid").Number(), n.Get("requiredPerms").Number())
+	case "SETTODEFAULT":
+		t.alsoDone |= fill
+	case "FORPORTIONOFEXPR":
+		t.alsoDone |= insert | fill
+	case "SQLVALUEFUNCTION":
+		t.Kinds |= varies
+	case "ONCONFLICTEXPR":
+		if n.Get("action").Word != "2" { // DO UPDATE
+			t.Kinds |= SkipsWithin
+		}
+	case "MERGEACTION":
+		t.Kinds |= SkipsWithin
+	}
+}
+
+func (t *treeReader) leaf(n *catalog.Node) {
+	switch oid := n.Number(); {
+	case oid == 0, n.Field == "funcid", n.Field == "relid":
+	case n.Field == "opfuncid", n.Field == "aggfnoid", n.Field == "winfnoid":
+		t.referOID(oid, invoke)
+	case strings.HasSuffix(n.Field, "location"), strings.Contains(n.Field, "typmod"), n.Field == "stmt_len", n.Field == "constvalue":
+	default:
+		t.referOID(oid, invoke|typed)
+	}
+}
+
+// relation takes the rights that a query needs as what it does.
+func (t *treeReader) relation(oid, rights uint32) {
+	if oid == 0 {
+		return
+	}
+	u := read
+	for right, does := range map[uint32]use{1: insert | fill, 4: update, 8: remove} {
+		if rights&right != 0 {
+			u |= does
+		}
+	}
+	if t.refer(catalog.ByOID(oid), u); u != read {
+		include(&t.written, oid)
+	}
+}
+
+// treeValue returns the value of a node that is a constant text, truth value or relation.
+func treeValue(n *catalog.Node) value {
+	for n.Word == "RELABELTYPE" && datatypeOf(n.Get("resulttype").Number()) == textType {
+		n = n.Get("arg")
+	}
+	const header = 4
+	datum := n.Datum()
+	switch t := datatypeOf(n.Get("consttype").Number()); {
+	case n.Word != "CONST":
+	case n.Get("constisnull").Word == "true":
+		return null
+	case t == truthType:
+		return texts(strconv.FormatBool(strings.Trim(string(datum), "\x00") != ""))
+	case t == textType && len(datum) >= header && int(binary.LittleEndian.Uint32(datum)>>2) == len(datum):
+		text := string(datum[header:])
+		if strings.ContainsFunc(text, func(r rune) bool { return r >= 0x80 }) { // it is in the server's encoding
+			return unknown
+		}
+		return texts(text)
+	case t == relationType && len(datum) == 8 && binary.LittleEndian.Uint32(datum[4:]) == 0:
+		return texts(strconv.FormatUint(uint64(binary.LittleEndian.Uint32(datum)), 10))
+	}
+	return unknown
+}

@@ -1,0 +1,184 @@
+package plain
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"pgcarpool/internal/catalog"
+)
+
+// Level says what must happen when a statement's transaction ends.
+type Level uint8
+
+// The levels, from the most harmless up.
+const (
+	Plain  Level = iota // nothing of the session has changed
+	Listed              // only what the server can list has changed, and Kinds says which lists to read
+	Owner               // anything may have changed
+)
+
+func (l Level) String() string { return [...]string{"plain", "listed", "owner"}[l] }
+
+// Kinds is a set of things that a statement may do.
+type Kinds uint32
+
+// These make a statement Listed.
+const (
+	Settings    Kinds = 1 << iota // sets or resets, for the session, the settings that the Verdict names
+	AnySetting                    // may do so to any in pg_settings, and may reset any other
+	Locks                         // takes advisory locks for the session
+	Channels                      // LISTEN and UNLISTEN
+	Cursors                       // declares a cursor WITH HOLD
+	Statements                    // PREPARE, EXECUTE and DEALLOCATE in the client's own text. What EXECUTE runs needs its own proof
+	Temporary                     // may make temporary objects
+	Definitions                   // DDL
+	Releases                      // may end locks or held cursors, or drop temporary objects
+	Remote                        // uses postgres_fdw
+	Plans                         // may leave a plan that is wrong for the next client, or meet one that is wrong for itself
+	Compiles                      // sets how PL/pgSQL compiles, which no reset undoes
+
+	listed = Compiles<<1 - 1
+)
+
+// These do not change a statement's Level.
+const (
+	Draws           Kinds = (listed + 1) << iota // from the Verdict's Sequences, or from any with DrawsAny
+	DrawsAny                                     // from sequences that it does not name
+	ReadsDraws                                   // calls currval or lastval
+	ReadsStatements                              // reads pg_prepared_statements
+	KeepsTypes                                   // runs PL/pgSQL that remembers what a type's name stood for, until the backend closes
+	Latent                                       // defines code that is not Plain. On a temporary object no later proof will see it
+	Writes                                       // may store something
+	Relaxes                                      // names synchronous_commit or client_min_messages
+	Skips                                        // is an INSERT with DO NOTHING, or a MERGE that inserts, so that its tag shows a skip
+	SkipsWithin                                  // may skip an insert where no tag shows it
+	RunsCode                                     // runs a function or block in SQL or PL/pgSQL
+	KeepsPath                                    // has KeepsTypes, and such a name stands for another type under another search path
+	Keeps                                        // is meant to leave a lock, a held cursor or a temporary object
+	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
+	Unseen                                       // on an Owner: it runs code that could not be read
+
+	queries // has an expression
+	varies  // gives a result that can differ between clients of one profile, or over time
+)
+
+// Has reports whether any of the given kinds is in k.
+func (k Kinds) Has(some Kinds) bool { return k&some != 0 }
+
+// Unknown stands in a Verdict's Roles or Schemas for one whose name is not known.
+const Unknown = "\x00"
+
+// State is what statements do to a session. The names of settings are in lower case.
+type State struct {
+	Kinds     Kinds
+	Settings  []string  // set or reset for the session
+	Locals    []string  // set for the transaction. A custom one reads as '' afterwards, not as NULL
+	Defaults  []Default // those of both that are spelt as resets
+	Roles     []string  // taken, for the transaction or the session
+	Schemas   []string  // put on the search path, for either
+	Sequences []uint32
+}
+
+// Limits on the lists. Past the first, DrawsAny stands in; past the second, the statement is an Owner.
+const (
+	MaxSequences = 64
+	maxNames     = 1024
+)
+
+// Add widens s to cover other.
+func (s *State) Add(other *State) {
+	s.Kinds |= other.Kinds
+	include(&s.Settings, other.Settings...)
+	include(&s.Locals, other.Locals...)
+	include(&s.Defaults, other.Defaults...)
+	include(&s.Roles, other.Roles...)
+	include(&s.Schemas, other.Schemas...)
+	s.draw(other.Sequences...)
+}
+
+// Reset empties s and keeps its memory.
+func (s *State) Reset() {
+	*s = State{0, s.Settings[:0], s.Locals[:0], s.Defaults[:0], s.Roles[:0], s.Schemas[:0], s.Sequences[:0]}
+}
+
+func (s *State) draw(sequences ...uint32) {
+	if include(&s.Sequences, sequences...); len(s.Sequences) > MaxSequences {
+		s.Sequences, s.Kinds = s.Sequences[:MaxSequences], s.Kinds|DrawsAny
+	}
+}
+
+func include[T comparable](list *[]T, items ...T) {
+	for _, item := range items {
+		if !slices.Contains(*list, item) {
+			*list = append(*list, item)
+		}
+	}
+}
+
+// Default is a setting that returns to its default.
+type Default struct {
+	Name  string // empty for all that RESET ALL covers
+	Local bool
+}
+
+// Cause says what makes an Owner.
+type Cause struct {
+	Object string // such as "function public.run"; empty for the statement itself
+	Why    string // such as "runs SQL that is not known"
+}
+
+func (c Cause) String() string {
+	if c.Object == "" {
+		return "the statement " + c.Why
+	}
+	return c.Object + " " + c.Why
+}
+
+// Verdict is the result of a proof. It never changes, and sessions share it. An Owner's State is not complete.
+type Verdict struct {
+	State
+	Level Level
+	Cause Cause // of an Owner
+
+	// Unread is set on an Owner only for want of definitions, which Refresh reads.
+	Unread bool
+
+	claim      claim     // what was to be proved
+	objects    []*object // all that it rests on
+	missing    []catalog.Key
+	generation uint64
+}
+
+// Barrier reports whether the statement's commit may be less durable than its backend's login has asked for, or not say so.
+// An insert that may have skipped needs the barrier too: see Skips and SkipsWithin.
+func (v *Verdict) Barrier() bool { return v.Level == Owner || v.Kinds.Has(Relaxes) }
+
+// Moment orders reads of the catalog and the ends of transactions. Zero is before all others.
+type Moment time.Duration
+
+var epoch = time.Now()
+
+// Now returns the present Moment.
+func Now() Moment { return Moment(time.Since(epoch)) }
+
+// Proved returns the Moment by which all the definitions behind v had been read.
+func (v *Verdict) Proved() (latest Moment) {
+	for _, o := range v.objects {
+		latest = max(latest, o.read)
+	}
+	return latest
+}
+
+// Verified returns the latest Moment since which the server has shown each of those definitions unchanged.
+// It is zero once one is known to have changed, and for a Verdict that is Unread.
+func (v *Verdict) Verified() Moment {
+	if v.Unread {
+		return 0
+	}
+	earliest := int64(math.MaxInt64)
+	for _, o := range v.objects {
+		earliest = min(earliest, o.verified.Load())
+	}
+	return Moment(earliest)
+}

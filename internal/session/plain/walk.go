@@ -1,0 +1,292 @@
+package plain
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgcarpool/internal/catalog"
+)
+
+// walk gathers all that a claim reaches.
+type walk struct {
+	*survey
+	State
+	cause Cause
+
+	where  string // the object whose definition is being followed
+	folded bool   // that is under an IMMUTABLE function, whose result a plan may keep
+
+	seen      map[visit]use
+	done      map[step]bool
+	types     map[uint32]bool
+	operators map[string]bool
+	events    [][]string
+	searched  []string  // schemas that functions search
+	ambiguous []pending // names that the search path must decide
+	depth     int
+}
+
+// survey is what the walks of one proof share.
+type survey struct {
+	*Prover
+	claim   claim
+	objects []*object
+	missing []catalog.Key
+	met     map[catalog.Key]bool
+	asked   []input
+	needy   map[*function]bool
+	scans   int // of bodies with their arguments
+}
+
+type visit struct {
+	key    catalog.Key
+	folded bool
+}
+
+// step is facts that have been followed.
+type step struct {
+	facts  *facts
+	folded bool
+}
+
+type pending struct {
+	name   string
+	follow func(catalog.Key)
+}
+
+// Limits past which a statement is not proved.
+const (
+	maxReached = 8192
+	maxWalk    = 2048 // definitions inside each other
+)
+
+func (s *survey) newWalk() *walk {
+	return &walk{survey: s, seen: map[visit]use{}, done: map[step]bool{}, types: map[uint32]bool{}, operators: map[string]bool{}}
+}
+
+func (w *walk) level() Level {
+	switch {
+	case w.cause.Why != "":
+		return Owner
+	case w.Kinds.Has(listed):
+		return Listed
+	}
+	return Plain
+}
+
+func (w *walk) behave(object string, c conduct) {
+	if w.Kinds |= c.kinds; w.folded && c.kinds.Has(varies) {
+		w.Kinds |= Plans
+	}
+	if c.why != "" && w.cause.Why == "" {
+		w.cause = Cause{object, c.why}
+		if w.where != "" && w.where != object {
+			w.cause = Cause{w.where, "reaches " + object + ", which " + c.why}
+		}
+	}
+}
+
+// find returns an object, or nil if it has not been read.
+func (s *survey) find(key catalog.Key) *object {
+	o := s.Prover.objects[key]
+	if !s.met[key] {
+		if s.met[key] = true; o == nil {
+			s.missing = append(s.missing, key)
+		} else if key.Form != catalog.Numbered || key.OID >= catalog.FirstUserOID { // what is built in does not change
+			s.objects = append(s.objects, o)
+		}
+	}
+	return o
+}
+
+// all follows a statement's facts, and then what only the whole of its reach can tell.
+func (w *walk) all(f *facts) {
+	w.add(f)
+	for reached := -1; reached != len(w.seen)+len(w.done); {
+		reached = len(w.seen) + len(w.done)
+		w.decide()
+		if f.Kinds.Has(queries) || reached > 0 || len(w.events) > 0 {
+			w.ambient()
+		}
+	}
+}
+
+// add follows some facts.
+func (w *walk) add(f *facts) {
+	w.State.Add(&f.State)
+	w.behave(w.where, conduct{f.Kinds, f.why})
+	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
+		w.behave("", conduct{Unseen, "reaches too much to be proved"})
+	} else {
+		for _, c := range f.calls {
+			w.call(c.key, invoke, c.args, nil)
+		}
+		for _, key := range f.keys {
+			w.visit(key, f.refs[key])
+		}
+	}
+	w.depth--
+	for _, name := range f.operators {
+		w.operators[name] = true
+	}
+	if w.events = append(w.events, f.events...); f.defines != nil {
+		w.stored(f.defines)
+	}
+}
+
+// once follows facts that do not depend on how they are reached.
+func (w *walk) once(f *facts) {
+	if s := (step{f, w.folded}); !w.done[s] {
+		w.done[s] = true
+		w.add(f)
+	}
+}
+
+// stored follows code that is defined and not run. The backend that makes a function also compiles it.
+func (w *walk) stored(f *facts) {
+	if w.depth > maxDepth {
+		w.Kinds |= Latent | KeepsTypes | KeepsPath
+		return
+	}
+	apart := w.newWalk()
+	apart.depth = w.depth + 1
+	if apart.all(f); apart.level() != Plain {
+		w.Kinds |= Latent
+	}
+	w.Kinds |= apart.Kinds & (KeepsTypes | KeepsPath)
+}
+
+// visit follows some uses of all that a key stands for.
+func (w *walk) visit(key catalog.Key, u use) {
+	at := visit{key, w.folded}
+	if u &^= w.seen[at]; u == 0 {
+		return
+	}
+	if w.seen[at] |= u; u.has(invoke | field) {
+		w.call(key, u, nil, nil)
+	}
+	o := w.find(key)
+	switch {
+	case o == nil:
+		return
+	case u.has(declare) && key.Schema == "" && (o.many || o.namesakes > 1):
+		w.Kinds |= KeepsTypes | KeepsPath
+	}
+	if o.many {
+		w.postpone(key, func(key catalog.Key) { w.visit(key, u) })
+	}
+	if u.has(native) && (o.own || o.many || slices.ContainsFunc(o.global, redefinesConcatenation)) {
+		w.behave(w.where, conduct{Unseen, "builds SQL with " + cmp.Or(key.Name, "||") + ", which has a namesake"})
+	}
+	if u.has(named | typed | coerce) {
+		for _, oid := range o.types {
+			w.types[oid] = true
+		}
+	}
+	outer := w.where
+	if key.Name != "" && key.Form != catalog.Like {
+		w.where = strings.TrimPrefix(key.Schema+"."+key.Name, ".")
+	}
+	for i := range o.effects {
+		if e := &o.effects[i]; e.when.has(u) {
+			w.effect(e, u)
+		}
+	}
+	w.where = outer
+}
+
+func (w *walk) effect(e *effect, u use) {
+	if w.once(e.facts); e.passes && u.has(write) {
+		for _, key := range e.facts.keys {
+			if e.facts.refs[key].has(read) {
+				w.visit(key, u&write|fill)
+			}
+		}
+	}
+	if e.trigger != nil {
+		w.call(catalog.ByOID(e.trigger.function), invoke, nil, e.trigger)
+	}
+}
+
+// postpone keeps a name until the schemas that may be searched are known.
+func (w *walk) postpone(key catalog.Key, follow func(catalog.Key)) {
+	where, folded, done := w.where, w.folded, map[catalog.Key]bool{}
+	w.ambiguous = append(w.ambiguous, pending{key.Name, func(key catalog.Key) {
+		if !done[key] {
+			done[key], w.where, w.folded = true, where, folded
+			follow(key)
+			w.where, w.folded = "", false
+		}
+	}})
+}
+
+func (w *walk) decide() {
+	for i := 0; i < len(w.ambiguous); i++ {
+		include(&w.asked, input{kind: pathInput})
+		p, schemas := w.ambiguous[i], slices.Concat(w.claim.path(), w.Schemas, w.searched, []string{"pg_catalog"})
+		if slices.Contains(schemas, Unknown) {
+			p.follow(catalog.Key{Form: catalog.Everywhere, Name: p.name})
+			continue
+		}
+		for _, schema := range schemas {
+			if schema != "" {
+				p.follow(catalog.ByName(schema, p.name))
+			}
+		}
+	}
+}
+
+// implied are the operators that keywords such as IN and LIKE stand for.
+var implied = []string{"=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"}
+
+// ambient follows the casts, operators and event triggers that the walk so far may set off.
+func (w *walk) ambient() {
+	o := w.find(ambient)
+	if o == nil {
+		return
+	}
+	for _, p := range o.global {
+		switch p.Kind {
+		case catalog.Server:
+			if p.Major < oldestMajor || p.Major > newestMajor {
+				w.behave("PostgreSQL "+strconv.Itoa(p.Major), conduct{Unseen, "is a version that is not known"})
+			}
+		case catalog.Event:
+			if slices.ContainsFunc(w.events, func(words []string) bool { return fires(p.Tags, words) }) {
+				w.visit(catalog.ByOID(p.OID), invoke)
+			}
+		case catalog.Hook:
+			w.hook(p)
+		default:
+			w.behave("the catalog", conduct{Unseen, "has a part that is not known"})
+		}
+	}
+}
+
+func (w *walk) hook(p catalog.Part) {
+	if !p.Always && !w.operators[p.Name] && !slices.Contains(implied, p.Name) && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
+		return
+	}
+	if p.OID != 0 {
+		w.visit(catalog.ByOID(p.OID), invoke)
+	}
+	for _, oid := range p.Leads {
+		if oid >= catalog.FirstUserOID {
+			w.visit(catalog.ByOID(oid), invoke|typed)
+		}
+	}
+}
+
+func redefinesConcatenation(p catalog.Part) bool {
+	return p.Name == "||" && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return oid >= catalog.FirstUserOID })
+}
+
+// fires reports whether an event trigger with some tags may fire for a statement that begins with some words.
+func fires(tags, words []string) bool {
+	return tags == nil || slices.Contains(words, "extension") || slices.ContainsFunc(tags, func(tag string) bool {
+		parts := append(strings.Fields(strings.ToLower(tag)), words[0], words[0])
+		return parts[0] == words[0] && (slices.Contains(words, parts[1]) || slices.Contains(words, "routine"))
+	})
+}
