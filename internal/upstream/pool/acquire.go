@@ -57,30 +57,35 @@ func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want bac
 			return lease, nil
 		}
 	}
-	return p.wait(ctx, &request{queue: q, want: want, urgent: u.class == Lookup || u.class == Barrier, arrived: now})
+	r := spareRequests.Get().(*request)
+	r.queue, r.want, r.urgent, r.arrived = q, want, u.class == Lookup || u.class == Barrier, now
+	return p.wait(ctx, r)
 }
 
 // wait queues r and waits for its answer. It is called with p.mu held, and releases it.
 func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
-	r.answer = make(chan answer, 1)
+	if r.done == nil {
+		r.done = make(chan struct{}, 1)
+	}
 	r.queue.group.active = r.arrived
 	p.enqueue(r)
-	p.dispatch()
+	p.dispatchAt(r.arrived)
 	p.unlock()
 
 	select {
-	case a := <-r.answer:
+	case <-r.done:
 		p.metrics.waits[r.queue.class].Observe(time.Since(r.arrived).Seconds())
-		return a.lease, a.err
+		return r.outcome()
 	case <-ctx.Done():
 	}
 	p.mu.Lock()
 	p.reply(r, nil, ctx.Err())
 	p.dispatch()
 	p.unlock()
-	if a := <-r.answer; a.lease != nil {
-		a.lease.Unpin()
-		a.lease.Release()
+	<-r.done
+	if lease, _ := r.outcome(); lease != nil {
+		lease.Unpin()
+		lease.Release()
 	}
 	return nil, ctx.Err()
 }
@@ -96,6 +101,8 @@ func (p *Pool) withholds(q *queue) bool {
 func (p *Pool) admits(q *queue) bool {
 	switch {
 	case p.withholds(q), q.pins && !p.mayPin(q.group), q.class == Listen && !p.budget.mayHold(q.group.pinned == 0):
+		return false
+	case q.class == Session && !q.pins && q.leases > 0 && p.crowd.full():
 		return false
 	case q.kind == backend.Own && q.leases == 0: // trials that hang must not keep the node from checking the primary
 		return true

@@ -12,6 +12,7 @@ type Config struct {
 	MaxBackends      int           `name:"max-backends" reload:"" help:"Most connections that this node holds to PostgreSQL, of all kinds together. Without it, or at 0, the nodes share what the server has free, up to 100 each."`
 	DatabaseBackends int           `name:"max-database-backends" reload:"" help:"Most connections on which this node runs the statements of any one database. Without it, or at 0, only max-backends limits them."`
 	RoleBackends     int           `name:"max-role-backends" reload:"" help:"The same for any one role, in all databases together."`
+	BusyBackends     int           `name:"busy-backends" default:"16" reload:"" help:"Brief transactions that a node always runs at once. It runs more only while the server gains from that. To always run as many as there are backends, give max-backends or more."`
 	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
 	PauseTimeout     time.Duration `name:"pause-timeout" default:"5s" reload:"" help:"Time that PAUSE waits for open statements and transactions before it ends their clients. At 0 it waits without limit."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
@@ -20,7 +21,7 @@ type Config struct {
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
+	return Config{BusyBackends: 16, Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
 }
 
 // MostBackends returns the most that the budget can be.
@@ -36,6 +37,8 @@ func (c Config) Validate() error {
 		return errors.New("max-database-backends: must not be negative")
 	case c.RoleBackends < 0:
 		return errors.New("max-role-backends: must not be negative")
+	case c.BusyBackends < 1:
+		return errors.New("busy-backends: must be above zero")
 	case c.Wait <= 0:
 		return errors.New("backend-wait: must be above zero")
 	case c.PauseTimeout < 0:

@@ -9,12 +9,10 @@ import (
 )
 
 // dispatch moves on every request that can be moved.
-func (p *Pool) dispatch() {
+func (p *Pool) dispatch() { p.dispatchAt(time.Now()) }
+
+func (p *Pool) dispatchAt(now time.Time) {
 	p.grantPins()
-	if len(p.queues) == 0 {
-		return
-	}
-	now := time.Now()
 	for {
 		var next *request
 		var step move
@@ -207,6 +205,7 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 		if m.rebalances {
 			p.rebalanced = now
 		}
+		r.shared = true
 		if p.dequeue(r); m.victim != nil && r.mayConvert(m.victim) {
 			p.convert(r, m.victim, now)
 		} else {

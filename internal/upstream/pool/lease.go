@@ -75,6 +75,9 @@ func (l *Lease) end(reuse bool) {
 	}
 	reuse = reuse && !s.pinned && s.queue.class != Listen && s.conn.Recycle()
 	l.slot, s.resting = nil, false
+	if p.crowd.advance(now); s.busy {
+		p.crowd.observe(now, now.Sub(s.since))
+	}
 	p.discharge(s)
 	if reuse {
 		p.served(s)
@@ -82,5 +85,5 @@ func (l *Lease) end(reuse bool) {
 	} else {
 		p.discardSlot(s)
 	}
-	p.dispatch()
+	p.dispatchAt(now)
 }

@@ -50,6 +50,8 @@ func (p *Pool) register(reg prometheus.Registerer) {
 	gauge("pgcarpool_backends_pinned", "Backends that one client keeps.", nil, func() int { return p.budget.pinned })
 	gauge("pgcarpool_backend_budget", "Backends allowed: max-backends or the node's share of the server, or fewer while the database is full.", nil,
 		func() int { return p.budget.places() })
+	gauge("pgcarpool_backends_busy_limit", "Brief transactions that may run at once while the server gains from no more, or 0 for no limit.", nil,
+		func() int { return int(p.crowd.limit) })
 	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.generation) })
 	gauge("pgcarpool_primary_up", "1 while a writable primary answers.", nil, func() int {
 		if p.outage.Cause != nil || p.monitor.Health() != nil {

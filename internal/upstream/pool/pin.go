@@ -111,6 +111,7 @@ func (p *Pool) setPinned(s *slot, pinned bool) {
 	change := -1
 	if pinned {
 		change = 1
+		p.crowd.count(s, false)
 	}
 	s.pinned = pinned
 	p.budget.pinned += change

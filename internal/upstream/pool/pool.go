@@ -46,11 +46,13 @@ type Pool struct {
 
 	mu       sync.Mutex // guards the rest, and all groups, queues, slots and requests
 	deferred []func()   // what unlock runs
+	answered *request   // whom unlock wakes
 	config   Config
 	nodeID   int
 	judge    Judge
 	budget   budget
 	claim    claim
+	crowd    crowd
 	senders  int       // replication connections, which have no slots
 	entered  []process // those of them that a pause waits for
 	slots    []*slot
@@ -95,9 +97,14 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 
 // unlock releases p.mu, and then does what might have blocked under it.
 func (p *Pool) unlock() {
-	deferred := p.deferred
-	p.deferred = nil
+	deferred, answered := p.deferred, p.answered
+	p.deferred, p.answered = nil, nil
 	p.mu.Unlock()
+	for answered != nil {
+		r := answered
+		answered, r.behind = r.behind, nil
+		r.done <- struct{}{}
+	}
 	for _, do := range deferred {
 		do()
 	}
@@ -144,6 +151,7 @@ func (p *Pool) resize() {
 	if p.full.refusal == nil || p.ceiling() < p.budget.size {
 		p.budget.size = p.ceiling()
 	}
+	p.crowd.least = float64(p.config.BusyBackends)
 	p.budget.overdraws = p.config.MaxBackends == 0 && p.full.refusal == nil
 	p.dispatch()
 }

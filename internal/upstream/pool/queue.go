@@ -1,8 +1,8 @@
 package pool
 
 import (
-	"container/list"
 	"slices"
+	"sync"
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
@@ -18,14 +18,28 @@ type request struct {
 	gentle   bool           // under a connection limit, it takes the place of no client's last backend
 	urgent   bool           // it goes before all that are not
 	arrived  time.Time
-	place    *list.Element // nil while it is not queued
-	answered bool          // or abandoned
-	answer   chan answer   // has room for the one answer
+
+	queued        bool
+	ahead, behind *request // its neighbours in its queue, or among Pool.answered
+	shared        bool     // a dial has had it, and may go on after the answer
+
+	answered bool // or abandoned
+	lease    *Lease
+	err      error
+	done     chan struct{} // has room for the one signal that lease and err are set
 }
 
-type answer struct {
-	lease *Lease
-	err   error
+// spareRequests saves a busy node two allocations for each transaction.
+var spareRequests = sync.Pool{New: func() any { return &request{done: make(chan struct{}, 1)} }}
+
+// outcome returns the answer, once done has been received from. r must not be used again.
+func (r *request) outcome() (*Lease, error) {
+	lease, err := r.lease, r.err
+	if !r.shared {
+		*r = request{done: r.done}
+		spareRequests.Put(r)
+	}
+	return lease, err
 }
 
 // trial reports whether r tries a login that a client chose.
@@ -57,7 +71,7 @@ type use struct {
 type queue struct {
 	use
 	group    *group
-	requests list.List
+	requests line
 	leases   int // that it holds or is opening, but for pinned ones
 }
 
@@ -76,7 +90,7 @@ func (q *queue) isRare() bool {
 	return q.startup != backend.Startup{} && q.group.startups[q.startup] < 2
 }
 
-func (q *queue) head() *request { return q.requests.Front().Value.(*request) }
+func (q *queue) head() *request { return q.requests.first }
 
 // unserved reports whether q's login has no lease for q's use, whatever its clients' startup parameters.
 func (q *queue) unserved() bool {
@@ -104,28 +118,18 @@ func (p *Pool) enqueue(r *request) {
 		p.reply(r, nil, errClosed)
 		return
 	}
-	switch q := r.queue; {
-	case q.requests.Len() == 0:
-		p.queues = append(p.queues, q)
-		r.place = q.requests.PushBack(r)
-	case r.before(q.head()):
-		r.place = q.requests.PushFront(r)
-	default:
-		ahead := q.requests.Back()
-		for r.before(ahead.Value.(*request)) {
-			ahead = ahead.Prev()
-		}
-		r.place = q.requests.InsertAfter(r, ahead)
+	if r.queue.requests.Len() == 0 {
+		p.queues = append(p.queues, r.queue)
 	}
+	r.queue.requests.insert(r)
 }
 
 func (p *Pool) dequeue(r *request) {
-	if r.place == nil {
+	if !r.queued {
 		return
 	}
 	q := r.queue
-	q.requests.Remove(r.place)
-	r.place = nil
+	q.requests.remove(r)
 	if q.requests.Len() == 0 {
 		p.queues = without(p.queues, q)
 	}
@@ -142,8 +146,8 @@ func (p *Pool) retry(r *request) {
 func (p *Pool) reply(r *request, lease *Lease, err error) {
 	if !r.answered {
 		p.dequeue(r)
-		r.answered = true
-		r.answer <- answer{lease, err}
+		r.answered, r.lease, r.err = true, lease, err
+		r.behind, p.answered = p.answered, r
 	}
 }
 

@@ -34,6 +34,7 @@ type slot struct {
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
 	lent    bool      // and it was given a kept place
+	busy    bool      // see crowd
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
@@ -51,7 +52,7 @@ func (p *Pool) suitable(q *queue, want backend.Settings) (best *slot) {
 		return nil
 	}
 	for _, s := range slices.Backward(q.group.idle) {
-		if s.kind != q.kind || !q.starts(s) || !s.conn.Suits(want) {
+		if s.kind != q.kind || !q.starts(s) || s.conn.Customs() > 0 && !s.conn.Suits(want) {
 			continue
 		}
 		switch equal := s.conn.Settings() == want; {
@@ -114,12 +115,14 @@ func (p *Pool) charge(s *slot, q *queue) {
 	p.budget.lent += one(s.lent)
 	p.budget.leased[q.class]++
 	q.leases++
+	p.crowd.count(s, q.class == Session)
 	p.setPinned(s, q.pins)
 }
 
 // discharge ends a lease for its queue. The class goes on paying until refund.
 func (p *Pool) discharge(s *slot) {
 	p.setPinned(s, false)
+	p.crowd.count(s, false)
 	s.queue.leases--
 }
 

@@ -42,6 +42,9 @@ func (p *Pool) sweep(now time.Time) {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
 			p.deferred = append(p.deferred, s.conn.Tend)
 		}
+		if now.Sub(s.since) > briefLease {
+			p.crowd.count(s, false)
+		}
 	}
 	p.closeIdle(func(s *slot) bool { return p.spare(s, now) || !s.conn.Alive() })
 	for range p.surplus() {
@@ -49,6 +52,7 @@ func (p *Pool) sweep(now time.Time) {
 		p.closeIdle(func(s *slot) bool { return s == victim })
 	}
 	p.sweepGroups(now)
+	p.crowd.advance(now)
 	p.regrow(now)
 	p.resize()
 }

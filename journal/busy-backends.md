@@ -1,0 +1,42 @@
+# How many backends to keep busy
+
+## The problem
+
+With the default budget of 100, mixed loads ran at about a third of their rate with 24. Direct connections show the server's side of it:
+prepared selects on two cores ran at 62,000, 47,000, 32,000 and 16,000 a second with 8, 32, 100 and 300 connections (one run each; the one
+pgbench thread may account for part of that). But a small budget fails transactions that wait for the network, their client or a lock.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A fixed limit on young leases | On paper: with 1 ms to the server, 16 transactions of six round trips give 2,700 a second, whatever the server could do |
+| Count the processes that want a core, in `pg_stat_activity` | Built, and deleted. A process that has been woken and waits for a core still shows `ClientRead`. Of 300 connections that each had a select to run, it showed none as running in three samples. It also needs a right, and the number of cores |
+| Limit by latency over its lowest value | On paper: a load that starts at full strength has no lowest value, and the mix changes |
+| Try fewer and more, and compare throughput | On paper: completions lag by a transaction's time, so slow clients look like a saturated server, and the limit collapses |
+| **Try fewer and more, and compare the leases' time** | Chosen. By Little's law the gain is 1 less the rise in time over the rise in number. Lag makes it look larger, so a wrong reading limits too little |
+
+One node among three always finds that it gains, by two thirds, at the others' cost. So the turns follow the wall clock, and all try together.
+Clocks that disagree again limit too little. For the same reason a node does not yield to direct clients.
+
+**What failed.** With turns of 100 ms and leases of 60 ms, the limit was lifted again and again: most leases of a turn had begun in the one before.
+Turns now last 200 ms, and only their second half is measured. On a machine whose other load moves times by a third, the limit still wanders at first.
+
+## In a model
+
+`TestBusyBackendsComeNearTheBestNumber`, as a part of the best rate that any fixed number gives:
+
+| Server | All backends busy | With the limit |
+|---|---|---|
+| 4 cores, one node of 100 | 0.86 | 0.99 |
+| 8 cores, three nodes | 0.69 | 0.98 |
+| 96 cores, one node of 300 | 0.73 | 0.92 |
+| 4 cores, 4 ms away, three nodes | 0.72 | 0.93 |
+| 5 ms away, or clients that think for 50 ms | 1.00 | 1.00 |
+
+The loss near a knee is the price of the swing. The floor of 16 is about what a budget of 24 gives, so the limit cannot do much worse than that.
+
+## The cost of a lease
+
+`BenchmarkHandOver` has 1,000 goroutines queue for 32 backends, on three cores of a busy machine. It took 4.0 µs and five allocations. With requests that are
+reused and linked to each other, and waiters woken after the lock is released, it takes 2.9 µs and one. With no queue, an acquire and release takes 0.4 to 0.5 µs.
