@@ -1,52 +1,67 @@
 # Every commit is durable
 
-**Problem.** The first promise has no exception, but only merged rows and lone inserts kept it. A commit can come from a Sync, a
-`COMMIT`, the end of a simple Query, a procedure, or DDL that commits by itself. The level can be lowered by the server, the role, the
-client, a function, or a reload between any two messages. And a read must not wait for a standby that is away.
+**Problem.** The first promise has no exception. A commit can come from a Sync, a `COMMIT`, the end of a simple Query, a procedure, or DDL
+that commits by itself. The level can be lowered by the server, the role, the client, a function, or a reload between any two messages.
+An insert that skips its row vouches for another commit, which may not have waited. And a read should not wait for a standby that is away.
+
+## What we tried
 
 | Option | Why not, or why |
 |---|---|
-| Log backends in with `synchronous_commit=on` | `SET` and `SET LOCAL` override it, it lowers a server's `remote_apply`, and `SHOW` would lie |
 | A second, durable commit after each request that may write | Covers all, but doubles the waits for the disk at the default level, and reads hang without the standby |
 | Send each Query in the extended protocol, or add a statement to its text | The first is not possible for several statements, and changes `statement_timestamp()` and `pg_cursors`. The second changes `current_query()` and the logs |
 | `SET CONSTRAINTS ALL IMMEDIATE` ahead of the commit, so that no trigger runs later | Changes when the checks of a trigger's own writes run |
 | Ask the backend afterwards whether it wrote | Its counters are by table, and are zeroed at any idle moment. Only 18 counts a backend's log |
 | Compare log positions | Exact for the disk. A standby's position needs `pg_read_all_stats` |
-| Trust the hint on what writes and what lowers the level | Our first design. Each tester found another gap, on both sides: lost rows, and reads that hung |
-| **Raise the level where a statement fits in. Otherwise assume the worst, until the server shows that no barrier is needed** | Chosen |
+| Trust a list of what writes and what lowers the level | The first design. Each tester found another gap, on both sides: lost rows, and reads that hung |
+| Raise the level by a statement ahead of each commit, which also reads the lock table; seal a commit that goes on by a held cursor; else a barrier on the client's backend or a second one of its login | The second design: 647 lines, nine deeds and five doubts. The hidden statement could be cancelled, time out or lack a right, and the second backend could be lacking. It had 17 open bugs, two of them losses |
+| **Log in with a durable level. What is not proved to keep it waits for one barrier on the node's own connection** | Chosen |
+| The same, but read the level behind each transaction in place of fixing it at login | `SHOW` would be exact. But on a server whose level is low every write would hang on the node's one connection and its rights. Not built |
 
-Before a Sync that commits, and before a `COMMIT` that comes first in its message, a statement sets the level for the transaction, and says
-whether that has an ID. All else leaves a doubt, and replies are held until one of these ends it:
+## The level at login
 
-| Doubt | The server ends it if |
+A startup parameter outranks the role, the database, a reload and `RESET ALL`. We had once rejected it, since it lowers a server's `remote_apply`
+and a backend cannot see the default that it overrides. The role's and the database's default are in the catalog, which a login reads anyway.
+The server's is read by the node's own backend, which logs in without the parameter, at each health check. A wrong guess costs a second login.
+If the own role has a default that hides the server's, each backend first logs in without the parameter.
+
+After a reload to or from `remote_apply`, each old backend serves one more lease and is closed.
+
+The plan was to send a client's own `SET synchronous_commit = off` as `on`. We leave it: that needs no rewriting, `SHOW` gives what the client set,
+and such a client simply is not proved. The price of the design is that `SHOW` gives `on` where a *default* is lower.
+
+`client_min_messages = error` hides the warning of a cancelled wait, so it counts as a low level. If a reload sets it, the node knows within half a second.
+
+## The barrier
+
+A commit waits only if its transaction has an ID and has written to the log. The barrier emits a logical message in a subtransaction that
+it rolls back, so no decoder sees it and no catalog grows. Callers join the next round, so one commit serves all who came during the last.
+
+Its word counts only if the server has not crashed since the client's commit. We first meant to demand a connection older than the commit's *reply*.
+That is not enough: a reply may lie unread in a socket across a restart. So it must be older than the request, or show the same end of recovery
+(`pg_last_wal_replay_lsn()`) in the same generation. That needs no standing connection and no look for the client's process.
+A primary that has been made read-only gets no backend from the pool, so there a round logs in by itself.
+
+A shared look comes first, on a look-up backend, since the barrier's own may be stuck behind a standby:
+
+| Server | No barrier if |
 |---|---|
-| The session's level was low | The level is high, and `pg_conf_load_time()` is what it was before the request |
-| That, or code may have lowered the level | Without a synchronous standby: the log is flushed to its end. With one: no transaction has committed since the request began |
-| A deferred trigger may have lowered it after the raise | The database has no such trigger, and the backend no held cursor |
-| An insert may have skipped a row | Never |
-| Code that cannot be read may have skipped one | There is no synchronous standby, and the log is flushed to its end |
+| No synchronous standby | The log is flushed to its end |
+| One is named | No transaction has committed since a snapshot taken before the request, and no row may have been skipped |
 
-A commit that waits for a standby counts as in progress. So while the standby is away, a server at the default level commits next to
-nothing, and a statement that wrote nothing passes. We had thought that this could not be told, since we looked only for a backend's own writes.
+A commit that waits for a standby counts as in progress, so while that is away next to nothing commits. The whole snapshot is used, not only its `xmax`.
+Then it may be taken at any time before the commit and on any backend, and it covers `COMMIT PREPARED`. Each health check takes one, for doubts that
+arise late; work that is known to need one takes its own.
 
-The hint only says which doubts there are. If the raise finds no ID and no table locked for writing, there is [no skip](bugs/skip-went-unseen.md) whatever the hint says.
-Before any success that rests on it, the hint is compared with the server's definitions: by the scrub's test, or else by a look-up.
-A `COMMIT` whose request goes on is [sealed](bugs/commit-that-goes-on.md) instead.
+## Reads that still wait
 
-A doubt that remains costs a *barrier*: a durable commit that changes nothing. A commit waits only if its transaction has an ID and has
-written to the log. The barrier emits a logical message in a subtransaction that
-it rolls back, so no decoder sees it and no catalog grows. It runs on the client's own backend, which proves that the server has not crashed
-in between. If that backend is already in its next transaction, another runs it, and checks that the first still exists. If there is no other,
-the questions are asked inside the client's transaction.
+Code that cannot be read may hold a `DO NOTHING`. Once it has committed, nothing tells that from a read: no ID, no log, and the same index scan.
+The promise and the wish that reads never wait conflict here, and the promise wins. Before the commit, the transaction's locks do tell. So while the standby is
+away, the node looks at them from its own connection, where the commit is a message of its own. A lone `SELECT` is sent in the extended protocol for that,
+which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits.
 
-**Costs,** counted, and timed only where a figure is given:
+We also weighed sparing such code if nothing has committed since the last *barrier*, which is sound even for a skip. But a standby that fails under load always
+leaves later commits, so it would help only an idle server.
 
-- One more statement in each transaction, without a round trip.
-- A write, and any simple Query, is answered only after the scrub behind it. Where none follows, as for a pinned client, it costs a look-up in the catalog:
-  on a busy machine, the median of a pinned client's simple `SELECT` went from 0.1 to 4.2 ms, and of its insert from 0.5 to 5.2 ms.
-- Two more round trips for a simple Query that may write, a `CALL`, a `DO` or DDL. One for a simple Query that calls a user's function.
-- One more commit after an insert that stored nothing, or a `DO NOTHING` whose outcome no tag shows, as in a trigger or a Query of several statements.
-- On a busy server, one more commit after a simple Query that runs unreadable code or names either setting.
-- `off`, `local` and `remote_write` no longer make a commit faster.
-
-**Left.** See [hint-decided-what-was-durable](bugs/hint-decided-what-was-durable.md).
+A `replication=database` connection may be the standby itself, so no read there may wait. With a standby named, its reads run inside a transaction, and the
+connection is asked whether it wrote.

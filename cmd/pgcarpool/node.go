@@ -28,6 +28,7 @@ import (
 	"pgcarpool/internal/session"
 	"pgcarpool/internal/session/notify"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/barrier"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -39,6 +40,7 @@ type node struct {
 	gate     *auth.Gate
 	memory   *memory.Budget
 	ballast  []byte
+	barrier  *barrier.Barrier
 	engine   *merge.Engine
 	hub      *notify.Hub
 	cancels  *cancel.Registry
@@ -98,7 +100,8 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 	n.engine = merge.New(cfg.Merge, n.pool, n.metrics, n.log)
 	n.hub = notify.New(n.pool, n.metrics, n.log)
 	n.cancels = cancel.New(cfg.Cancel, n.metrics, n.log)
-	n.sessions = session.New(cfg.Session, n.pool, n.engine, n.hub, n.cancels, n.memory, n.metrics, n.log)
+	n.barrier = barrier.New(n.pool, n.upstream, n.metrics)
+	n.sessions = session.New(cfg.Session, n.pool, n.barrier, n.engine, n.hub, n.cancels, n.memory, n.metrics, n.log)
 	n.admin = admin.New(cfg.Admin, admin.Node{
 		Version:  release(),
 		User:     n.upstream.Own().User,
@@ -125,7 +128,7 @@ func (n *node) listen(cfg *config.Config) error {
 		Cancel:      n.cancels.Cancel,
 		Console:     n.admin.Console,
 		Session:     n.sessions.Serve,
-		Replication: replication.New(n.pool, n.cancels, n.metrics, n.log).Serve,
+		Replication: replication.New(n.pool, n.barrier, n.cancels, n.metrics, n.log).Serve,
 		Drain: func(ctx context.Context) error {
 			n.pool.Drain()
 			return n.sessions.Drain(ctx)

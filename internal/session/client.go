@@ -175,8 +175,10 @@ func (s *session) sendReplies() error {
 	if len(s.out) == 0 {
 		return nil
 	}
-	if err := s.secureAside(); err != nil {
-		return err
+	if s.link != nil {
+		if err := s.secure(false); err != nil {
+			return err
+		}
 	}
 	_, err := s.Write(s.out)
 	if s.out = s.out[:0]; s.link != nil {

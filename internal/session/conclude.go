@@ -19,18 +19,12 @@ func (s *session) conclude() error {
 	if err := s.exchangeBut(s.scrubAhead()); err != nil {
 		return err
 	}
-	if l.sealed { // by a Query, or by a COMMIT that has failed
-		l.unseal()
-		l.sync(op{hidden: true})
-		if err := s.exchange(); err != nil {
-			return err
-		}
-	}
 	if err := s.endThwarted(); err != nil {
 		return err
 	}
 	l.noteReady(s.tx)
-	if err := s.secure(); err != nil {
+	s.widen()
+	if err := s.secure(s.checked()); err != nil {
 		return err
 	}
 	if !l.replaySince.IsZero() {

@@ -31,15 +31,13 @@ func (s *session) failure(o *op, body []byte) error {
 		l.answer.err = e
 	case s.stoppedByKill(e):
 		return errKilled()
-	case o.trails && e.Code == wire.CodeCancelled && (l.fetched || !l.executed):
+	case o.trails && e.Code == wire.CodeCancelled:
 		// The client waits only for ReadyForQuery. After any error here, even a FATAL one, drivers lose count of their replies.
 		s.m.log.Warn("disconnecting a client whose Sync was cancelled", "client", s.client.Raw.RemoteAddr())
 		return errReset
-	case o.trails && l.chained: // a COMMIT outside a block has stored what the error would deny
-		return l.lose(e)
 	default:
 		s.noteFailed()
-		l.thwarted = o.raises || o.notices && e.Code == wire.CodeCancelled
+		l.thwarted = o.notices && e.Code == wire.CodeCancelled
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)

@@ -80,17 +80,15 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 	}
 
 	if typ == wire.MsgFunctionCall {
+		s.noteAdmitted(nil)
 		s.noteRun(nil)
-		s.link.open |= commanded
+		s.link.open |= ran
 	}
 	if simple {
 		return s.forwardSimple(typ, body)
 	}
 	if len(body) > wire.Unmetered {
 		defer s.dropLargeMessage()
-	}
-	if err := s.markForPipeline(typ, body); err != nil {
-		return err
 	}
 	s.midPipeline = true
 	admitted := s.link.admitted
@@ -109,17 +107,6 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 		return s.forwardDescribe(body)
 	}
 	s.forwardClose(body)
-	return nil
-}
-
-// markForPipeline is markAhead for the first message in the extended protocol, where a raise follows any query.
-func (s *session) markForPipeline(typ byte, body []byte) error {
-	if !s.between() {
-		return nil
-	}
-	if n := s.needOf(typ, body); n.first != nil && !s.summaryOf(n.first).Plannable {
-		return s.markAhead(n.first, n.params)
-	}
 	return nil
 }
 
@@ -208,7 +195,9 @@ func (s *session) forwardSync() error {
 		return s.endUnsent()
 	}
 	if l.executed && l.runs && !s.inBlock() && !s.skipping {
-		l.raiseLevel(true)
+		if err := s.beforeCommit(); err != nil {
+			return err
+		}
 	}
 	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.closes { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true, trails: true})
@@ -231,12 +220,6 @@ func (s *session) forwardFlush() error {
 		if err := s.catchUp(); err != nil {
 			return err
 		}
-		if l.inDoubt() && s.nextIs(wire.MsgSync) { // the backend is about to be idle, and can then end the doubt itself
-			return nil
-		} else if err := s.secureMidPipeline(); err != nil {
-			return err
-		}
-		l.fetched = true
 	}
 	return s.sendReplies()
 }
@@ -286,7 +269,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		return err
 	}
 	s.account(summary)
-	l.noteSkips(summary)
+	s.noteAdmitted(st)
 	s.notePassed(st)
 	s.noteShownPID(summary)
 	if err := s.refreshParsing(st); err != nil {
@@ -317,12 +300,10 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	} else if admitted != nil && admitted.Summary.Plannable {
 		summary = admitted.Summary
 	}
-	if err := s.leadUpToExecute(summary, s.nextIs(wire.MsgSync)); err != nil {
+	if err := s.leadUpToExecute(summary); err != nil {
 		return err
 	}
 	l.pass(body, o)
-	l.fetched = false
-	l.unseal()
 	if lone := l.lone == nothingExecuted && s.tx == wire.TxIdle && !l.mixed && o.stmt != nil && s.inserts(o.stmt); lone {
 		l.lone, l.resumable = loneExecute, o.stmt
 	} else if o.stmt == nil || o.stmt != l.resumable {
@@ -361,13 +342,12 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 func (s *session) inBlock() bool { return s.link.opens || s.tx != wire.TxIdle && !s.link.closes }
 
 // leadUpToExecute must come just before the Execute of a client's statement, whose summary is nil if it is not known.
-// last says that a Sync follows.
-func (s *session) leadUpToExecute(summary *classify.Summary, last bool) (err error) {
+func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
 	l := s.link
 	if !s.inBlock() { // a procedure and some DDL commit by themselves
 		l.commits = l.commits || summary == nil || !summary.Plannable && !summary.Opens
 	} else if summary != nil && summary.Only() == classify.Commit && s.tx != wire.TxFailed {
-		err = s.raiseForCommit(summary, last)
+		err = s.beforeCommit()
 	}
 	s.noteRun(summary)
 	return err

@@ -33,8 +33,6 @@ type link struct {
 	unfit  bool   // it works, but must not serve another lease
 	asked  bool   // a message of the client's is being forwarded
 
-	mark mark
-
 	earlier classify.Footprint // of the transactions since it was pinned
 	transaction
 }
@@ -81,7 +79,6 @@ type inFlight struct {
 	synced    bool // a Sync has come during a COPY that had failed already
 	resets    bool // reset settings
 	converted bool // they are a Query, sent in the extended protocol
-	fetched   bool // a Flush has given the client the replies to its last Execute
 	thwarted  bool // a message of the proxy's own has failed just ahead of a COMMIT
 
 	inText []int // the statements of the Query before which the PREPARE of what they execute is added

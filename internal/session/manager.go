@@ -19,6 +19,7 @@ import (
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/upstream/barrier"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -49,6 +50,7 @@ func (c Config) maxMessage() int { return c.MaxMessageMB << 20 }
 type Manager struct {
 	cfg       Config
 	pool      *pool.Pool
+	barrier   *barrier.Barrier
 	engine    *merge.Engine
 	hub       *notify.Hub
 	keys      *cancel.Registry
@@ -74,11 +76,11 @@ type database struct {
 }
 
 // New returns a Manager with no sessions.
-func New(cfg Config, p *pool.Pool, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry, budget *memory.Budget,
+func New(cfg Config, p *pool.Pool, b *barrier.Barrier, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry, budget *memory.Budget,
 	reg prometheus.Registerer, log *slog.Logger,
 ) *Manager {
 	return &Manager{
-		cfg: cfg, pool: p, engine: engine, hub: hub, keys: keys, log: log, memory: budget,
+		cfg: cfg, pool: p, barrier: b, engine: engine, hub: hub, keys: keys, log: log, memory: budget,
 		contained: contain.At("session", reg, log),
 		metrics:   newMetrics(reg),
 		scratch:   sync.Pool{New: func() any { return new(scratch) }},

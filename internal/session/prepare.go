@@ -33,6 +33,12 @@ func (s *session) forwardParse(body []byte) error {
 		}
 	}
 	st := s.statements.Create(p, s.parsing)
+	if len(p.Name) == 0 && s.needsLeadUp(st) { // if that fails, a later Bind must not find the statement that st was to replace
+		if err := s.catchUp(); err != nil || s.skipping {
+			return err
+		}
+		s.statements.Put(nil, nil)
+	}
 	if err := s.leadUpToParse(st); err != nil {
 		return err
 	}
@@ -275,7 +281,7 @@ func (s *session) forwardBind(body []byte) error {
 		}
 		st.Bound = true
 	} else { // a function may have prepared it
-		l.reach.Effects |= classify.Merges
+		l.risks |= skipsUnseen
 	}
 	if err := s.provide(name, st); err != nil || s.skipping {
 		return err
@@ -382,9 +388,6 @@ func (s *session) forwardClose(body []byte) {
 
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
-	if o.unseals { // a commit may fail once it has filled the cursor
-		s.link.sealed = true
-	}
 	l := s.link
 	if st := o.copies; st != nil {
 		left := prepared.Absent

@@ -57,13 +57,9 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.lone = loneQuery
 		return s.forwardConverted()
 	}
-	if first {
-		if err := s.markAhead(&s.query, nil); err != nil {
-			return err
-		} else if st == &s.query && s.needsRaise(st) {
-			l.lone = notLone
-			return s.forwardConverted()
-		}
+	if first && st == &s.query && s.needsBeforeCommit(st) {
+		l.lone = notLone
+		return s.forwardConverted()
 	}
 	inBlock := s.inBlock()
 	if runs, err := s.leadUpToQuery(implicit); err != nil {
@@ -74,11 +70,10 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	sql, edits := s.rewrite(st)
 	if s.tx == wire.TxOpen && st.Summary.Only() == classify.Commit { // so that the scrub can share its Sync
 		l.bindUnnamed(sql, edits)
-		if err := s.leadUpToExecute(st.Summary, true); err != nil {
+		if err := s.leadUpToExecute(st.Summary); err != nil {
 			return err
 		}
 		l.executeUnnamed(st)
-		l.unseal()
 		return s.forwardSync()
 	}
 	l.query(sql, op{stmt: st, edited: edits, splits: !inBlock && st.Summary.Count == 1})
@@ -86,8 +81,8 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	return s.conclude()
 }
 
-// forwardConverted sends a Query of one statement in the extended protocol. Only there can the commit be made durable
-// without changing the text, and only there does an error prove that nothing was committed.
+// forwardConverted sends a Query of one statement in the extended protocol. Only there does its commit
+// have a message of its own, so that an error ahead of it proves that nothing was committed.
 func (s *session) forwardConverted() error {
 	l := s.link
 	if err := s.admit(&s.query, nil); err != nil {
@@ -96,7 +91,7 @@ func (s *session) forwardConverted() error {
 	l.converted = true
 	l.bindUnnamed(s.rewrite(&s.query))
 	l.describe(wire.KindPortal, nil, op{})
-	if err := s.leadUpToExecute(s.query.Summary, true); err != nil {
+	if err := s.leadUpToExecute(s.query.Summary); err != nil {
 		return err
 	}
 	l.executeUnnamed(nil)
@@ -149,8 +144,8 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 		return false, err
 	}
 	if summary := s.query.Summary; s.tx != wire.TxOpen || summary.Only() != classify.Commit { // forwardQuery sends that by Execute
-		if s.tx == wire.TxOpen && summary.Recovers() && summary.Commands[0].Verb == classify.Commit {
-			if err := s.raiseForCommit(summary, true); err != nil {
+		if s.tx == wire.TxOpen && summary.Recovers() && summary.Has(classify.Commit) && !summary.Runs && !summary.Has(classify.Execute, classify.Copy) {
+			if err := s.beforeCommit(); err != nil {
 				return false, err
 			}
 		}

@@ -177,8 +177,6 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 		s.tx, s.skipping = body[0], false
 		return nil
-	case typ == wire.MsgDataRow && o.raises && !o.tells:
-		return l.levelRaised(body)
 	case typ == wire.MsgDataRow && (o.refreshes || o.swallows > 0):
 		s.takeParsing(body)
 		return nil
@@ -199,7 +197,6 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 			l.noteResult(o, body)
 		case wire.MsgPortalSuspended:
 			l.noteResult(o, []byte("SELECT"))
-			l.open |= commanded // it may be an EXPLAIN
 		}
 	}
 
@@ -222,7 +219,7 @@ func (a *answer) add(o *op, typ byte, body []byte) (err error) {
 		a.params, err = wire.DecodeParameterDescription(body)
 	case o.learns && typ == wire.MsgRowDescription:
 		a.fields, err = wire.DecodeRowDescription(body)
-	case (o.asked || o.tells) && typ == wire.MsgDataRow:
+	case o.asked && typ == wire.MsgDataRow:
 		var row []string
 		row, err = backend.TextRow(body)
 		a.rows = append(a.rows, row)
@@ -276,8 +273,7 @@ func (s *session) notice(o *op, body []byte) {
 	l := s.link
 	switch {
 	case backend.UndurableNotice(wire.DecodeError(body)) && (o == nil || !o.asked || l.committed != 0):
-		l.committed, l.interrupted = l.committed|vouched, true
-	case l.muted && wire.DecodeError(body).Severity == "WARNING":
+		l.interrupted = true
 	case o != nil && o.asked:
 		if e := wire.DecodeError(body); e.Severity == "INFO" {
 			l.answer.rows = append(l.answer.rows, []string{e.Message})

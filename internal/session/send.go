@@ -19,7 +19,7 @@ func newName() string { return "pgcarpool_" + rand.Text() }
 func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
 
 func (l *link) runAs(sql string, o op) {
-	closing := op{hidden: true, begins: o.begins, raises: o.raises, trails: o.trails}
+	closing := op{hidden: true, begins: o.begins}
 	l.close(wire.KindStatement, ownName, closing) // which a failure may have left
 	l.parseAs(ownName, []byte(sql), nil, o)
 	l.bindAndExecute(ownName, ownName, o, nil)
@@ -61,10 +61,7 @@ type op struct {
 	scrubs    bool // it is part of a scrub
 	begins    bool // the BEGIN that the client has been answered for
 	learns    bool // a Describe that fills in its statement's description
-	raises    bool // it raises the level of the commit that follows
 	trails    bool // it stands just ahead of the client's Sync
-	tells     bool // its rows go to link.answer, though an error is the client's
-	unseals   bool // it closes the cursor of a seal
 	splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
 	refreshes bool // its row is for session.parsing
 

@@ -195,6 +195,10 @@ func (s *session) runLead(text *prepared.Statement, effects classify.Effects) (e
 	return len(lead) == 0
 }
 
+func (s *session) needsLeadUp(st *prepared.Statement) bool {
+	return s.link.parsing == parsingStale || s.summaryOf(st).Has(classify.Execute)
+}
+
 // leadUpToParse does what must come before a statement is parsed. An EXECUTE takes its result from the statement
 // that it names.
 func (s *session) leadUpToParse(st *prepared.Statement) error {

@@ -70,8 +70,8 @@ func (r *rig) crashAfter(send func(*rig, *harness.Client) *attempt, setInSession
 	}
 	a := send(r, client)
 	r.expect(a, acknowledged)
-	if got := client.MustQuery(r, "SELECT current_setting('synchronous_commit')"); got[0] != "off" {
-		r.Errorf("pass-through runs with synchronous_commit = %s, want the client's off", got[0])
+	if got := client.MustQuery(r, "SELECT current_setting('synchronous_commit')"); (got[0] == "off") != setInSession {
+		r.Errorf("pass-through runs with synchronous_commit = %s, want off only if the client has set it", got[0])
 	}
 	control := "control for " + a.token
 	direct.MustQuery(r, "INSERT INTO plain (token) VALUES ('"+control+"')")

@@ -134,7 +134,6 @@ func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
 		}
 
 		for object, warning := range map[string]string{
-			"FUNCTION pg_current_xact_id_if_assigned": "by shop may fail; there, grant the use of pg_current_xact_id_if_assigned\n",
 			"TABLE pg_cast": "for shop may be lost; there, grant the use of pg_cast\n",
 		} {
 			db := pg.NewDatabase(t, "REVOKE ALL ON "+object+" FROM PUBLIC", "GRANT ALL ON "+object+" TO proxy")

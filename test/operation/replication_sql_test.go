@@ -266,23 +266,19 @@ func TestCommitAmidAReplicationQueryWaitsAsLongAsItsClient(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s, pg, logical := logicalSite(t, install, map[string]string{"synchronous_commit": "local", "synchronous_standby_names": "standby", "autovacuum": "off"})
-		waiting := func() string {
-			return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		waiting := func(longerThan string) string {
+			return s.direct.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start < now() - interval '"+longerThan+"'")
 		}
-		outlastLookUps := func() *harness.Client {
-			givenUp := func() int { return strings.Count(s.Log(t), "a look-up lost its backend") }
-			client, before := logical.Dial(t), givenUp()
+		await := func(longerThan string) *harness.Client {
+			client := logical.Dial(t)
 			harness.Must(t, client.Send(harness.Query("BEGIN; "+insertEvent+"; COMMIT; SELECT 2")))
-			harness.Eventually(t, "the end of both look-ups", func() bool { return givenUp() >= before+2 })
-			harness.Eventually(t, "a further wait", func() bool {
-				return waiting() == "1" && s.Metrics(t).Sum("pgcarpool_backends_leased", `class="session"`) == 1
-			})
+			harness.Eventually(t, "a wait", func() bool { return waiting(longerThan) == "1" })
 			return client
 		}
-		outlastLookUps().Close()
-		harness.Eventually(t, "the end of all waits", func() bool { return waiting() == "0" })
+		await("0").Close()
+		harness.Eventually(t, "the end of all waits", func() bool { return waiting("0") == "0" })
 
-		client := outlastLookUps()
+		client := await("11 s") // which no look-up would
 		standby, err := pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
 		t.Cleanup(func() { harness.Must(t, standby.Stop()) })

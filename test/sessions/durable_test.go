@@ -35,7 +35,6 @@ CREATE TABLE obeying (); CREATE CONSTRAINT TRIGGER relax AFTER INSERT ON obeying
 CREATE FUNCTION store_with(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, 'off', true); RETURN store(); END $$;
 CREATE FUNCTION skip_instead() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM skip(); RETURN NEW; END $$;
 CREATE VIEW skipping AS SELECT 1 k; CREATE TRIGGER skip INSTEAD OF INSERT ON skipping FOR EACH ROW EXECUTE FUNCTION skip_instead();
-CREATE TABLE jobs (n int); CREATE TRIGGER skip AFTER UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION skip_instead(); CREATE INDEX ON jobs (n);
 CREATE TABLE again (k int PRIMARY KEY); INSERT INTO again VALUES (1);
 CREATE FUNCTION skip_again() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.again VALUES (1) ON CONFLICT DO NOTHING; RETURN NULL; END $$;
 CREATE TRIGGER skip AFTER UPDATE ON again EXECUTE FUNCTION skip_again();
@@ -135,7 +134,7 @@ func stageWithoutStandby(t *testing.T, install localpg.Install) standbyStage {
 	}})
 	s := quietStage(t, pg)
 	s.behind.Exec(t, dropAmbient, writers)
-	return standbyStage{s, pg, s.behind.Dial(t)}
+	return standbyStage{s, pg, s.behind.As("postgres", "").Dial(t)}
 }
 
 // expectWait checks that a step waits for the standby, and is no success once that wait is cancelled.
@@ -185,7 +184,7 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 		} {
 			reader.MustQuery(t, sql)
 		}
-		for _, sql := range []string{"UPDATE keyless SET v = v WHERE false", "UPDATE jobs SET n = 1", "DO 'BEGIN END'", "SELECT obey('read')"} {
+		for _, sql := range []string{"UPDATE keyless SET v = v WHERE false", "DO 'BEGIN END'", "SELECT obey('read')"} {
 			expectEnding(t, reader.Do(harness.Extended(sql)), "", "I")
 		}
 		expectEnding(t, reader.Do(harness.Query("SELECT skip(); SELECT 1/0")), "22012", "I")
@@ -206,7 +205,8 @@ func TestNoSuccessLeavesBeforeItsCommitIsDurable(t *testing.T) {
 				t.Errorf("%s:\n%v", name, replies)
 			}
 		})
-		expectValues(t, reader, "SHOW synchronous_commit", "off")
+		expectValues(t, reader, "SHOW synchronous_commit", "on")
+		expectValues(t, s.proxied.With("synchronous_commit", "local").Dial(t), "SHOW synchronous_commit", "local")
 	})
 }
 
@@ -265,6 +265,8 @@ func TestReplacedCodeCommitsDurably(t *testing.T) {
 		harness.Must(t, standby.Stop())
 		expectEnding(t, replies, "", "I")
 		expectWait(t, s, c, harness.Query("TABLE own"), "a temporary view")
+		s.watcher.MustQuery(t, "ALTER SYSTEM SET synchronous_standby_names = ''") // or its backend could not drop the view and end
+		s.watcher.MustQuery(t, "SELECT pg_reload_conf()")
 	})
 }
 
@@ -332,14 +334,14 @@ func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 		c.MustQuery(t, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; ROLLBACK")
 
 		for _, messages := range []string{"Q COMMIT; BEGIN; TABLE keyless", "P - COMMIT AND CHAIN | B | E | P - TABLE keyless | B | E | S"} {
-			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a wait
+			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false ON CONFLICT DO NOTHING") // which calls for a wait
 			expectEnding(t, c.Do(parseMessages(t, messages)), "", "T")
 			expectValues(t, c, "SELECT name FROM pg_cursors")
 			c.MustQuery(t, "ROLLBACK")
 		}
 
 		for _, messages := range []string{"P - COMMIT | B | E | H | S", "P - COMMIT | B | E | H"} {
-			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false") // which calls for a barrier
+			c.MustQuery(t, "BEGIN; INSERT INTO keyless SELECT 'a' WHERE false ON CONFLICT DO NOTHING") // which calls for a barrier
 			if replies := c.Do(parseMessages(t, messages)); replies.Failed() || replies.Lines("CommandComplete") == nil {
 				t.Fatalf("%s:\n%v", messages, replies)
 			}
@@ -349,7 +351,7 @@ func TestCommitInTheMiddleOfARequestNeedsNoSecondBackend(t *testing.T) {
 	})
 }
 
-func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T) {
+func TestChainedCommitIsDurableAndKeepsItsModes(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s"}})
@@ -387,28 +389,23 @@ func TestChainedCommitHasItsBarrierOnItsOwnBackendIfThereIsNoOther(t *testing.T)
 	})
 }
 
-// No statement fits in ahead of this commit, so another backend waits for it.
-func TestBarrierOnAnotherBackendLastsAsLongAsItsClient(t *testing.T) {
+func TestBarrierLastsAsLongAsItsClient(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := stageWithoutStandby(t, install)
-		waiting := func() []string {
-			return s.watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+		waiting := func(longerThan string) int {
+			return len(s.watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start < now() - interval '"+longerThan+"'"))
 		}
-		outlastLookUps := func() *harness.Client {
-			givenUp := func() int { return strings.Count(s.proxy.Log(t), "a look-up lost its backend") }
-			c, before := s.proxied.Dial(t), givenUp()
-			harness.Must(t, c.Send(harness.Query("BEGIN; SELECT store(); COMMIT; BEGIN; SELECT 2")))
-			harness.Eventually(t, "the end of both look-ups", func() bool { return givenUp() >= before+2 })
-			harness.Eventually(t, "a further wait", func() bool {
-				return len(waiting()) == 1 && s.gauge(t, "pgcarpool_backends_leased", `class="session"`) == 2
-			})
+		await := func(longerThan string) *harness.Client {
+			c := s.proxied.Dial(t)
+			harness.Must(t, c.Send(harness.Query("BEGIN; SELECT skip(); COMMIT; BEGIN; SELECT 2")))
+			harness.Eventually(t, "a wait", func() bool { return waiting(longerThan) == 1 })
 			return c
 		}
-		outlastLookUps().Close()
-		harness.Eventually(t, "the end of all waits", func() bool { return waiting() == nil })
+		await("0").Close()
+		harness.Eventually(t, "the end of all waits", func() bool { return waiting("0") == 0 })
 
-		c := outlastLookUps()
+		c := await("11 s") // which no look-up would
 		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
 		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
@@ -438,7 +435,7 @@ func TestBarrierOutwaitsItsClientsLockTimeout(t *testing.T) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		db := script{undisturbed: true}.server(t, install).NewDatabase(t, "CREATE TABLE t (n int)")
 		c, locker := db.Via(harness.StartProxy(t, db.URL()).Addr).With("lock_timeout", "20ms").Dial(t), db.Dial(t)
-		c.MustQuery(t, "BEGIN; INSERT INTO t SELECT 1 WHERE false")
+		c.MustQuery(t, "BEGIN; INSERT INTO t SELECT 1 WHERE false ON CONFLICT DO NOTHING")
 		locker.MustQuery(t, "BEGIN; LOCK pg_language") // as VACUUM FULL does
 		answer := make(chan harness.Transcript, 1)
 		go func() { answer <- c.Query("COMMIT") }()
@@ -450,18 +447,19 @@ func TestBarrierOutwaitsItsClientsLockTimeout(t *testing.T) {
 	})
 }
 
-// A cancel can make the statement ahead of a COMMIT fail. A missing right does so each time.
-func TestCommitThatFailsEndsItsTransaction(t *testing.T) {
+func TestCommitNeedsNoRight(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		createRoles(t, pg)
-		db := pg.NewDatabase(t, "CREATE TABLE t (n int); GRANT ALL ON t TO app", "REVOKE ALL ON FUNCTION pg_current_xact_id_if_assigned FROM PUBLIC")
-		c := db.Via(harness.StartProxy(t, db.URL()).Addr).As("app", "").Dial(t)
-		for _, messages := range []string{"Q COMMIT", "P - COMMIT | B | E | S", "Q COMMIT AND CHAIN", "Q COMMIT; BEGIN"} {
+		db := pg.NewDatabase(t, "CREATE TABLE t (n int); GRANT ALL ON t TO app",
+			"REVOKE ALL ON FUNCTION pg_current_xact_id_if_assigned, pg_current_snapshot, pg_stat_get_activity, lo_create FROM PUBLIC; REVOKE ALL ON LANGUAGE plpgsql FROM PUBLIC")
+		c := db.Via(harness.StartProxy(t, db.URL()).Addr).As("app", "").With("synchronous_commit", "off").Dial(t)
+		for messages, status := range map[string]string{"Q COMMIT": "I", "P - COMMIT | B | E | S": "I", "Q COMMIT AND CHAIN": "T", "Q COMMIT; BEGIN": "T"} {
 			c.MustQuery(t, "BEGIN; INSERT INTO t VALUES (1)")
-			expectEnding(t, c.Do(parseMessages(t, messages)), "42501", "I")
-			expectValues(t, c, "TABLE t")
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", status)
+			c.MustQuery(t, "ROLLBACK")
 		}
+		expectValues(t, c, "SELECT count(*) FROM t", "4")
 	})
 }
 
@@ -536,7 +534,7 @@ func TestReloadJustBeforeACommitLeavesItDurable(t *testing.T) {
 			answer, c := make(chan harness.Transcript, 1), proxied.Dial(t)
 			go func() { answer <- c.Do(harness.Extended(sql, "precious")) }()
 			harness.Eventually(t, "all but the Sync to have run", func() bool {
-				return len(hit) > 0 && admin.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'ClientRead' AND backend_xid IS NOT NULL AND query ~ 'synchronous_commit'") != nil
+				return len(hit) > 0 && admin.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'ClientRead' AND backend_xid IS NOT NULL AND query ~ 'synchronous_commit|more'") != nil
 			})
 			reload("off")
 			carrier.Load().Resume()

@@ -64,11 +64,15 @@ func TestLostTransactionStaysFailedUntilItsRollback(t *testing.T) {
 	})
 }
 
+// aheadOfCurrval is in a question that the proxy asks before a statement that calls currval.
+const aheadOfCurrval = "plpgsql_inline_handler"
+
 func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
-		for _, messages := range []string{"Q UPDATE keyless SET v = v", "P - DO 'BEGIN END' | B | E | S"} {
-			cutReplies(r, "{on,remote_apply}", 'C', faultlink.Nothing)
+		c.MustQuery(t, "CREATE SEQUENCE drawn; SELECT nextval('drawn')")
+		for _, messages := range []string{"Q UPDATE keyless SET v = currval('drawn')", "P - DO 'BEGIN PERFORM currval(''drawn''); END' | B | E | S"} {
+			cutReplies(r, aheadOfCurrval, 'C', faultlink.Nothing)
 			expectEnding(t, c.Do(parseMessages(t, messages)), "08001", "I")
 			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
 		}
@@ -78,22 +82,30 @@ func TestBackendLostAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 func TestLossAheadOfAnUnnamedParseDropsTheOldStatement(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
+		c.MustQuery(t, "CREATE TABLE brief (); PREPARE q AS SELECT 'doomed' FROM brief")
 		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
-		cutReplies(r, "{on,remote_apply}", 'C', faultlink.Nothing)
-		expectEnding(t, c.Do(parseMessages(t, "P - DO 'BEGIN END' | S")), "08001", "I")
+		s.behind.Exec(t, "DROP TABLE brief")
+		expectEnding(t, c.Do(parseMessages(t, "P - EXECUTE q | S")), "42P01", "I")
 		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
-		expectValues(t, c, "TABLE keyless", "a")
+
+		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
+		cutReplies(r, "doomed", 'E', faultlink.Nothing)
+		if replies := c.Do(parseMessages(t, "P - EXECUTE q | S | B | E | S")); replies.Code() != "08001" || replies.Lines("CommandComplete") != nil {
+			t.Errorf("got:\n%v", replies)
+		}
+		expectValues(t, s.proxied.Dial(t), "TABLE keyless", "a", "a")
 	})
 }
 
 func TestCancelAheadOfARequestCostsOnlyThatRequest(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		for _, before := range []string{"LISTEN news", "SELECT pg_advisory_lock_shared(1)"} {
-			for _, messages := range []string{"Q UPDATE keyless SET v = v", "Q RESET ALL; TABLE keyless", "P - DO 'BEGIN END' | B | E | S"} {
+			for _, messages := range []string{"Q UPDATE keyless SET v = currval('drawn')", "Q RESET ALL; SELECT currval('drawn')", "P - SELECT currval('drawn') | B | E | S"} {
 				c := s.proxied.Dial(t)
+				c.MustQuery(t, "CREATE SEQUENCE IF NOT EXISTS drawn; SELECT nextval('drawn')")
 				c.MustQuery(t, before)
 				held, release := holdMessage(t, r, func(m faultlink.Message) bool {
-					return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("{on,remote_apply}"))
+					return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte(aheadOfCurrval))
 				})
 				harness.Must(t, c.Send(parseMessages(t, messages)))
 				harness.Eventually(t, "the proxy's question", held)
@@ -443,7 +455,7 @@ func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
 				return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
 			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 			r.SetRule(rule)
-			c.MustQuery(t, "SELECT 2")
+			c.MustQuery(t, "SHOW work_mem") // whose answer does not wait for the scrub
 			harness.Eventually(t, "the scrub to be held", func() bool { return slices.ContainsFunc(r.Links(), (*faultlink.Link).Frozen) })
 			if code == "" {
 				harness.Must(t, c.Cancel(s.proxy.Addr))

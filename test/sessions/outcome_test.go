@@ -33,7 +33,7 @@ func TestEveryLoneInsertCommitsDurably(t *testing.T) {
 		s := quietStage(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{
 			"synchronous_standby_names": "standby", "synchronous_commit": "off", "fsync": "off",
 		}}))
-		watcher := s.behind.Dial(t)
+		watcher := s.behind.As("postgres", "").Dial(t)
 		for _, insert := range loneInserts {
 			c := s.proxied.With("client_min_messages", "error").Dial(t)
 			c.MustQuery(t, insert.before)
@@ -58,28 +58,28 @@ func TestOwnCancelLeavesALoneInsertWaitingForItsStandby(t *testing.T) {
 			"synchronous_standby_names": "standby", "synchronous_commit": "off", "fsync": "off",
 		}})
 		s := quietStage(t, pg)
-		watcher := s.behind.Dial(t)
+		watcher := s.behind.As("postgres", "").Dial(t)
 		var clients []*harness.Client
 		var answers []chan harness.Transcript
 		for _, insert := range loneInserts {
 			c := s.proxied.With("client_min_messages", "error").Dial(t)
 			c.MustQuery(t, insert.before)
 			answer, step := make(chan harness.Transcript, 1), parseMessages(t, insert.messages)
-			since := watcher.MustQuery(t, "SELECT now()")[0]
 			go func() { answer <- c.Do(step) }()
-			for cancels := range 3 {
-				if cancels > 0 {
-					since = watcher.MustQuery(t, "SELECT now()")[0]
-					harness.Must(t, c.Cancel(s.proxy.Addr))
-				}
-				harness.Eventually(t, "a new wait for the standby", func() bool {
-					if len(answer) > 0 {
-						t.Fatalf("%v, after %d cancels:\n%v", insert, cancels, <-answer)
-					}
-					return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query_start > '"+since+"'") != nil
-				})
+			waiting := func(role string) bool {
+				return watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = '"+role+"'") != nil
+			}
+			harness.Eventually(t, "a wait for the standby", func() bool { return len(answer) > 0 || waiting(s.proxied.User) })
+			for range 2 {
+				harness.Must(t, c.Cancel(s.proxy.Addr))
+				harness.Eventually(t, "the barrier to take over", func() bool { return len(answer) > 0 || !waiting(s.proxied.User) && waiting("postgres") })
 			}
 			clients, answers = append(clients, c), append(answers, answer)
+		}
+		for i, answer := range answers {
+			if len(answer) > 0 {
+				t.Fatalf("%v, with no standby:\n%v", loneInserts[i], <-answer)
+			}
 		}
 		standby, err := pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
@@ -89,7 +89,7 @@ func TestOwnCancelLeavesALoneInsertWaitingForItsStandby(t *testing.T) {
 			if expectEnding(t, replies, "", "I"); len(replies.Lines("CommandComplete")) != 1 || replies.Lines("NoticeResponse") != nil {
 				t.Errorf("%v:\n%v", loneInserts[i], replies)
 			}
-			expectValues(t, c, "SELECT count(*), current_setting('synchronous_commit') FROM pg_largeobject_metadata", "0|off")
+			expectValues(t, c, "SELECT count(*), current_setting('synchronous_commit') FROM pg_largeobject_metadata", "0|on")
 		}
 	})
 }

@@ -2,7 +2,7 @@ package sessions
 
 import (
 	"bytes"
-	"strings"
+	"sync/atomic"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
@@ -34,51 +34,44 @@ func TestNoCancelFailsAStatementBehindAMixedBegin(t *testing.T) {
 	})
 }
 
-// cancelRaises has each statement that raises a commit's level fail as if a cancel had hit it.
-func cancelRaises(r *faultlink.Relay) {
-	r.SetRule(func(m faultlink.Message) faultlink.Action {
-		if at := bytes.Index(m.Body, []byte("SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned")); m.Is(faultlink.ToServer, 'P') && at >= 0 {
-			overwrite(faultlink.Message{Body: m.Body[at : len(m.Body)-2]}, cancelledQuery)
-		}
-		return faultlink.Action{}
-	})
-}
-
 // psycopg and postgres.js 3 lose count of their replies at an error for a Sync whose results they have.
 func TestCancelledSyncGivesNoErrorBehindAllResults(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		const insert = "P - INSERT INTO keyless SELECT 'a' | B | E"
-		expectClose := func(c *harness.Client) {
-			t.Helper()
-			if replies := c.Do(harness.Step{harness.Sync()}); len(replies) != 1 || !replies.Broken() {
-				t.Errorf("want only the close, got:\n%v", replies)
-			}
-		}
-		fetched := func() *harness.Client {
-			c := s.proxied.Dial(t)
-			harness.Must(t, c.Send(parseMessages(t, insert+" | H")))
-			for _, want := range []string{"ParseComplete", "BindComplete", "CommandComplete"} {
-				if got := c.Next(); !strings.HasPrefix(got, want) {
-					t.Fatalf("want %s, got %s", want, got)
-				}
-			}
-			return c
-		}
-		cancelRaises(r)
-		expectClose(fetched())
-		c := fetched()
-		expectEnding(t, c.Do(parseMessages(t, insert+" | S")), canceled, "I") // this client still waits for a result
-
+		c := s.proxied.Dial(t)
 		cancelEmptyParses(r)
 		expectEnding(t, c.Do(parseMessages(t, queryBehindBegin)), "", "T")
-		expectClose(c)
-		expectValues(t, s.proxied.Dial(t), "TABLE keyless")
+		if replies := c.Do(harness.Step{harness.Sync()}); len(replies) != 1 || !replies.Broken() {
+			t.Errorf("want only the close, got:\n%v", replies)
+		}
 	})
 }
 
-func TestCancelledSyncDeniesNoCommitAheadOfIt(t *testing.T) {
+// A statement of the proxy's own there could be cancelled, time out, or lack a right.
+func TestNothingRunsBetweenTheLastStatementAndItsCommit(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
-		cancelRaises(r)
-		expectEnding(t, s.proxied.Dial(t).Do(parseMessages(t, "P - INSERT INTO keyless SELECT 'a' | B | E | P - COMMIT | B | E | S")), "08007", "I")
+		var last atomic.Pointer[faultlink.Link]
+		next := make(chan string, 1)
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			switch {
+			case m.Is(faultlink.ToServer, 'B') && bytes.Contains(m.Body, []byte("precious")):
+				last.Store(m.Link)
+			case m.Is(faultlink.ToServer, 'P') && last.CompareAndSwap(m.Link, nil):
+				next <- string(bytes.Trim(m.Body, "\x00"))
+			case m.Is(faultlink.ToServer, 'S') && last.CompareAndSwap(m.Link, nil):
+				next <- "Sync"
+			}
+			return faultlink.Action{}
+		})
+		const insert = "P - INSERT INTO keyless SELECT $1 FROM generate_series(1, 1) | B - precious | E | "
+		for messages, want := range map[string]string{insert + "S": "Sync", insert + "H | S": "Sync", insert + "P - COMMIT | B | E | S": "COMMIT"} {
+			c := s.proxied.With("synchronous_commit", "off").Dial(t)
+			if want == "COMMIT" {
+				c.MustQuery(t, "BEGIN")
+			}
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
+			if got := <-next; got != want {
+				t.Errorf("%s: the insert was followed by %q", messages, got)
+			}
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"pgcarpool/internal/front/auth"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/barrier"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -24,9 +25,10 @@ import (
 //
 // Requests go to the server one at a time, so that the proxy's own fit in between. COPY data flows both ways meanwhile.
 type logical struct {
-	pool   *pool.Pool
-	conn   *backend.Conn
-	client *auth.Client
+	pool    *pool.Pool
+	barrier *barrier.Barrier
+	conn    *backend.Conn
+	client  *auth.Client
 
 	in       *wire.Reader  // listen's, but serve's from a receive on requests until a send on taken
 	requests chan struct{} // a request is next in the input
@@ -39,7 +41,8 @@ type logical struct {
 
 	// The rest is serve's.
 	out      *bufio.Writer
-	spoke    chan struct{} // closed when the server has, since it was last idle; nil if nobody is waiting for that
+	spoke    chan struct{}  // closed when the server has, since it was last idle; nil if nobody is waiting for that
+	ticket   barrier.Ticket // from before the request
 	tx       byte
 	skipping bool   // the server has refused a message of the extended protocol, and waits for a Sync
 	leave    func() // set from a transaction's passing the gate to its end
@@ -56,9 +59,9 @@ const (
 // errTold ends a connection whose client has been given the reason.
 var errTold = errors.New("the connection cannot go on")
 
-func newLogical(staying context.Context, p *pool.Pool, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
+func newLogical(staying context.Context, r *Relay, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
 	return &logical{
-		pool: p, conn: conn, client: client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
+		pool: r.pool, barrier: r.barrier, conn: conn, client: client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
 		in: wire.NewReader(client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(client.Conn, buffer),
 		requests: make(chan struct{}), taken: make(chan struct{}, 1),
 	}

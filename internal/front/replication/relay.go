@@ -18,21 +18,23 @@ import (
 	"pgcarpool/internal/front/cancel"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/barrier"
 	"pgcarpool/internal/upstream/pool"
 )
 
 // Relay serves a node's replication connections.
 type Relay struct {
-	pool  *pool.Pool
-	keys  *cancel.Registry
-	open  prometheus.Gauge
-	place *contain.Place
-	log   *slog.Logger
+	pool    *pool.Pool
+	barrier *barrier.Barrier
+	keys    *cancel.Registry
+	open    prometheus.Gauge
+	place   *contain.Place
+	log     *slog.Logger
 }
 
 // New returns a Relay.
-func New(p *pool.Pool, keys *cancel.Registry, reg prometheus.Registerer, log *slog.Logger) *Relay {
-	return &Relay{pool: p, keys: keys, log: log, place: contain.At("session", reg, log), open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
+func New(p *pool.Pool, b *barrier.Barrier, keys *cancel.Registry, reg prometheus.Registerer, log *slog.Logger) *Relay {
+	return &Relay{pool: p, barrier: b, keys: keys, log: log, place: contain.At("session", reg, log), open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
 		Name: "pgcarpool_replication_connections", Help: "Replication connections that pass through the node.",
 	})}
 }
@@ -77,7 +79,7 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	listen := func(context.Context) { _, _ = io.Copy(sender{conn}, client.Conn) }
 	serve := func(context.Context) error { _, err := conn.R.WriteTo(client.Conn); return err }
 	if client.Replication == backend.Logical {
-		l := newLogical(staying, r.pool, conn, client, cancelled)
+		l := newLogical(staying, r, conn, client, cancelled)
 		listen, serve = l.listen, l.serve
 	}
 	var up sync.WaitGroup

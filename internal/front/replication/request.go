@@ -7,6 +7,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/barrier"
 )
 
 const (
@@ -41,14 +42,15 @@ func (l *logical) answer(ctx context.Context) error {
 	case err == nil:
 		k = kindOf(body)
 	}
+	l.ticket = barrier.TicketFor(l.conn)
 	succeeded, err := l.run(ctx, k)
 	if err != nil {
 		return err
 	}
 	if l.wrote && succeeded && l.tx == wire.TxIdle && l.tag() != "ROLLBACK" {
-		err = l.secure(backend.Barrier(func(sql string) error { _, err := l.ask(sql); return err }))
+		err = l.secure()
 	} else {
-		err = l.secureAside(ctx)
+		err = l.secureCommit()
 	}
 	if err != nil {
 		return err
@@ -64,6 +66,9 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 	if k != inert {
 		err = l.enter(ctx)
 	}
+	if k == reads && l.tx == wire.TxIdle && !l.barrier.StandbyNamed(ctx, l.conn) { // then a barrier waits for nobody
+		k = writes
+	}
 	watched := err == nil && k == reads && !l.wrote
 	wrapped := watched && l.tx == wire.TxIdle
 	if l.wrote = l.wrote || err == nil && k == writes; wrapped {
@@ -73,7 +78,7 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 		return false, failure
 	}
 	if err == nil {
-		succeeded, err = l.relayReplies(ctx, watched || l.wrote)
+		succeeded, err = l.relayReplies(watched || l.wrote)
 	}
 	if watched && succeeded {
 		if l.wrote, err = l.ask(wroteSQL); !l.wrote && err == nil {
@@ -95,12 +100,12 @@ func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
 }
 
 // relayReplies passes a request's replies on, but for its ReadyForQuery. It holds the last success back if asked to.
-func (l *logical) relayReplies(ctx context.Context, holds bool) (succeeded bool, err error) {
+func (l *logical) relayReplies(holds bool) (succeeded bool, err error) {
 	for succeeded = true; ; {
 		typ, err := l.next()
 		trails := typ == wire.MsgParameterStatus || typ == wire.MsgNotificationResponse
 		if err == nil && len(l.held) > 0 && !trails && typ != wire.MsgReadyForQuery && (typ != wire.MsgNoticeResponse || l.isStatementsNotice()) {
-			if err = l.secureAside(ctx); err == nil { // another statement follows
+			if err = l.secureCommit(); err == nil { // another statement follows
 				err = l.release(nil)
 			}
 		}
@@ -202,7 +207,7 @@ var errUnreplicated = errors.New("the commit stopped waiting for a standby")
 func (l *logical) fail(cause error) error {
 	e, ok := errors.AsType[*wire.Error](cause)
 	if errors.Is(cause, errUnreplicated) {
-		return l.secure(cause)
+		return l.tellUncertain()
 	} else if !ok {
 		return cause
 	}
@@ -248,19 +253,23 @@ func (l *logical) finish() {
 	}
 }
 
-// secureAside makes the commit that is held back durable, if there is one, while the connection has gone on to other work.
-func (l *logical) secureAside(ctx context.Context) error {
+// secureCommit makes the commit that is held back durable, if there is one, while the connection goes on to other work.
+func (l *logical) secureCommit() error {
 	if tag := l.tag(); !l.wrote || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
 		return nil
 	}
-	return l.secure(l.pool.BarrierFor(ctx, l.staying, l.client.Login, l.conn.PID))
+	return l.secure()
 }
 
-// secure takes the outcome of a barrier. Without one, the client cannot be told of its success.
-func (l *logical) secure(failure error) error {
-	if failure == nil {
-		return nil
+// secure waits for a barrier. Without one, the client cannot be told of its success.
+func (l *logical) secure() error {
+	if l.barrier.Secure(l.staying, l.conn, l.ticket, func() bool { return false }) != nil {
+		return l.tellUncertain()
 	}
+	return nil
+}
+
+func (l *logical) tellUncertain() error {
 	l.held = wire.Uncertain().Append(l.held[:0])
 	return errors.Join(errTold, l.release(wire.AppendReadyForQuery(nil, wire.TxIdle)))
 }

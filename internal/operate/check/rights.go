@@ -31,10 +31,6 @@ const rolesRights subject = "roles' rights"
 var needs = []struct{ tables, functions, warning string }{
 	{tables: backend.NeededTables, functions: backend.NeededFunctions, warning: "logins to database %q by %s will be refused"},
 	{
-		functions: "pg_current_xact_id_if_assigned, pg_index_has_property, pg_relation_filenode, pg_relation_is_publishable, pg_relation_is_updatable",
-		warning:   "commits in database %q by %s may fail",
-	},
-	{
 		tables: "pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_event_trigger, pg_index, pg_inherits, pg_language, " +
 			"pg_namespace, pg_operator, pg_policy, pg_proc, pg_rewrite, pg_trigger, pg_type",
 		functions: "pg_is_other_temp_schema",

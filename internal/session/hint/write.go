@@ -50,14 +50,3 @@ func (r *Reach) SkipsWithin() bool {
 		return false
 	})
 }
-
-// FillsWhatItChanges reports whether they may insert into a table that they also update or delete from.
-func (r *Reach) FillsWhatItChanges() bool {
-	kinds := map[string]uint16{}
-	return slices.ContainsFunc(r.objects, func(o *object) bool {
-		const both = 1<<classify.Fill | 1<<classify.Change
-		name := string(classify.Key(o.key).Name())
-		kinds[name] |= r.done[o]
-		return kinds[name]&both == both
-	})
-}

@@ -47,7 +47,6 @@ type Process struct {
 	Defaults   *Defaults // the login's, as the catalog had them just after it
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
-	HidesLocks bool      // not every role could call pg_lock_status at that moment
 	Warnings   string    // the NoticeResponse messages of its admission
 	Compiled   Compiled
 
@@ -64,6 +63,14 @@ type Process struct {
 
 	replayed   string // see recovery.go
 	recoveries *atomic.Uint64
+
+	own           bool      // its kind is Own
+	opened        time.Time // see mark.go
+	lastReplayed  string    // as any backend had shown it by then
+	commits       *commitNews
+	atLogin       commitSettings // see level.go
+	levelFixed    bool           // by a startup parameter
+	followsServer bool           // and that stands for the server's default
 }
 
 // Compiled is what the functions that a backend has run may have assumed. Sessions keep it up to date.
@@ -176,7 +183,7 @@ func (c *Conn) within(ctx context.Context, exchange func() error) error {
 
 // Recycle prepares c for its next user, and reports whether it is fit for one.
 func (c *Conn) Recycle() bool {
-	if c.broken.Load() || c.raw.in.stalled.Load() || len(c.R.Buffered()) > 0 {
+	if c.broken.Load() || c.raw.in.stalled.Load() || len(c.R.Buffered()) > 0 || c.levelOutdated() {
 		return false
 	}
 	c.R.Shrink(1 << 20)

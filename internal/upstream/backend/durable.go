@@ -24,12 +24,6 @@ RAISE EXCEPTION ''undone''; END IF; EXCEPTION WHEN raise_exception THEN END'`,
 	`SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0)) WHERE NOT pg_catalog.pg_is_in_recovery()`,
 }
 
-// EmitSQL writes to the log, and leaves no trace if it is rolled back. MayEmitSQL is true if the role may run it.
-const (
-	EmitSQL    = `SELECT WHERE pg_catalog.pg_logical_emit_message(true, 'pgcarpool', ''::pg_catalog.text) IS NULL`
-	MayEmitSQL = `pg_catalog.has_function_privilege(3577::pg_catalog.oid, 'EXECUTE')`
-)
-
 // Barrier makes all earlier commits on a server durable, by a durable commit that changes nothing: the disk and the
 // standbys take the log in order. run must send a simple Query to an idle backend, and watch for an UndurableNotice.
 func Barrier(run func(sql string) error) (err error) {

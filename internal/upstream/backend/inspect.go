@@ -43,13 +43,13 @@ const inspectSQL = alike + `SELECT ` + writableSQL + `,
 pg_catalog.current_setting('server_version_num'), pg_catalog.pg_backend_pid(),
 pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric,
 r.objid, d.objid, entry, ` + RoleHashSQL + `, pg_catalog.current_setting('is_superuser'),
-pg_catalog.has_function_privilege('public', 'pg_catalog.pg_lock_status()', 'EXECUTE')
+` + commitSettingsSQL + `
 FROM pg_catalog.pg_get_object_address('role', ARRAY[SESSION_USER], '{}') r
 CROSS JOIN pg_catalog.pg_get_object_address('database', ARRAY[pg_catalog.current_database()], '{}') d
 LEFT JOIN pg_catalog.pg_db_role_setting s ON s.setrole IN (0, r.objid) AND s.setdatabase IN (0, d.objid)
 LEFT JOIN pg_catalog.unnest(s.setconfig) entry ON ` + inEffectSQL + ` ORDER BY s.setrole, s.setdatabase`
 
-const inspectColumns, valuesColumns = 11, 3
+const inspectColumns, valuesColumns = 12, 3
 
 // errPooler is fatal because a pooler would hand each backend's settings and statements to other clients.
 var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the process ID of the login differs from pg_backend_pid(); " +
@@ -91,7 +91,7 @@ func (c *Conn) inspect(amongSeveral, withValues, keepsState bool) error {
 		return errPooler
 	}
 	c.server.started, c.RoleHash, c.Defaults = row[4], row[8], &Defaults{role: row[5], database: row[6], superuser: row[9] == "on"}
-	c.HidesLocks = row[10] == "f"
+	c.atLogin = readCommitSettings(row[10:])
 	for ; len(rows) > 0 && len(rows[0]) == inspectColumns; rows = rows[1:] {
 		if name, value, ok := strings.Cut(rows[0][7], "="); ok {
 			c.Defaults.set = c.Defaults.set.With(name, value)

@@ -290,5 +290,6 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", c.server.address, err)
 	}
+	c.readCommitNews(ctx)
 	return rows[0][len(rows[0])-1], nil
 }

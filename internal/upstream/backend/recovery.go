@@ -1,6 +1,10 @@
 package backend
 
-import "pgcarpool/internal/pg/wire"
+import (
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+)
 
 // A server that recovers from the crash of one process keeps its start time. Yet it hands out the IDs of transactions that
 // had not reached the disk again, so a catalog row's xmin may then stand for other DDL than before.
@@ -23,6 +27,9 @@ func (u *Upstream) noteReplayed(c *Conn) {
 	if c.recoveries = &u.recoveries; c.replayed != "" && c.replayed != u.replayed {
 		u.replayed = c.replayed
 		u.recoveries.Add(1)
+	}
+	if c.opened, c.lastReplayed, c.commits = time.Now(), u.replayed, &u.commits; c.own {
+		u.commits.noteSettings(c, c.atLogin)
 	}
 }
 

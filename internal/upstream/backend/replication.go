@@ -41,6 +41,9 @@ func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replic
 			c.Hangup()
 			return nil, err
 		}
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.noteReplayed(c)
 		return c, nil
 	})
 }

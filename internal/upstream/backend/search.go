@@ -92,7 +92,9 @@ type answer struct {
 func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []answer) {
 	t := u.target.Load()
 	try := func(ctx context.Context, i int) answer {
-		c, err := u.dialHost(ctx, t, t.hosts[i], login, s.kind, s.Params)
+		c, err := u.dialDurably(login, s.kind, s.Params, func(params Settings) (*Conn, error) {
+			return u.dialHost(ctx, t, t.hosts[i], login, s.kind, params)
+		})
 		a := answer{i, t.hosts[i].address, c, err}
 		if s.kind == Own && s.atPrimary(a) && isTimeout(err) {
 			u.silent.Store(true)

@@ -55,6 +55,7 @@ type Upstream struct {
 	recoveries atomic.Uint64 // the same
 	blind      atomic.Bool   // a default of the proxy's own login hides whether the server is read-only
 	silent     atomic.Bool   // the primary has not answered that login in time, nor any since
+	commits    commitNews
 
 	mu       sync.Mutex
 	primary  identity // of the current generation

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
@@ -63,11 +62,15 @@ func (p *Pool) queryOwnPrepared(ctx context.Context, sql string, args ...string)
 	return p.queryOwn(ctx, (*backend.Conn).QueryPrepared, sql, args...)
 }
 
+// WithOwn runs a harmless exchange as the proxy's own user, in the upstream URL's database.
+func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *backend.Conn) error) error {
+	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, false) }, backend.Settings{}, exchange)
+}
+
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
 
 func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args ...string) (rows [][]string, err error) {
-	acquire := func() (*Lease, error) { return p.acquireOwn(ctx, false) }
-	err = p.lookUp(ctx, acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
+	err = p.WithOwn(ctx, func(ctx context.Context, conn *backend.Conn) error {
 		rows, err = query(conn, ctx, sql, args...)
 		return err
 	})
@@ -90,47 +93,11 @@ func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (r
 	return rows, err
 }
 
-// Outlasted reports whether ScriptAs has failed for want of time, as it does while a commit waits for a standby.
-func (p *Pool) Outlasted(err error) bool { return wire.HasCode(err, "57P03") && !p.Down() }
-
-// ScriptAsSession is ScriptAs on a backend that a client could have had, where only ctx bounds the statements' time.
-func (p *Pool) ScriptAsSession(ctx context.Context, login backend.Login, sql string) ([][]string, error) {
-	held, err := p.Acquire(ctx, Session, login, backend.Settings{})
-	if err != nil {
-		return nil, err
-	}
-	defer held.Release()
-	if err := held.Conn.Configure(ctx, backend.Settings{}); err != nil {
-		return nil, err
-	}
-	rows, err := held.Conn.Script(ctx, sql)
-	if ctx.Err() != nil { // a process that waits for a standby does not notice the close
-		_ = held.Conn.Cancel(context.WithoutCancel(ctx))
-	}
-	return rows, err
-}
-
 // stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.
 func (p *Pool) stopAbandoned(conn *backend.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.upstream.Config().ConnectTimeout)
 	defer cancel()
 	_ = conn.Cancel(ctx) // the server may be gone
-}
-
-// BarrierFor makes the commits of a server process durable, from another of its login. That counts only if the server
-// still has the first, and so has not lost them in a crash. It waits for a standby until stay ends, which must derive from ctx.
-func (p *Pool) BarrierFor(ctx, stay context.Context, login backend.Login, pid uint32) error {
-	return backend.Barrier(func(sql string) error {
-		sql = fmt.Sprintf("%s; SELECT 1, 2 FROM pg_catalog.pg_stat_get_activity(%d)", sql, pid)
-		rows, err := p.ScriptAs(ctx, login, sql)
-		if p.Outlasted(err) && stay.Err() == nil {
-			rows, err = p.ScriptAsSession(stay, login, sql)
-		}
-		if err == nil && len(rows[len(rows)-1]) != 2 {
-			return errors.New("the backend is lost")
-		}
-		return err
-	})
 }
 
 // whenLimited looks each second, until ctx ends, whether a login is at its connection limit, and if so calls do.

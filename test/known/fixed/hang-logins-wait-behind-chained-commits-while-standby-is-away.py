@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, a dozen clients each skip a row with DO NOTHING and COMMIT AND CHAIN; a new client, which only wants to read, waits some 15 s to log in, or gets 53300.
+"""Chained commits that wait for a synchronous standby hold up no login.
 
 Control: they end with a plain COMMIT, which waits for the standby too.
 """

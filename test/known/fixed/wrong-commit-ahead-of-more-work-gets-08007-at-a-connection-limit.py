@@ -1,4 +1,4 @@
-"""One query skips a row with `DO NOTHING`, commits, and goes on to work in its next transaction; it gets 08007 if its role is at its `CONNECTION LIMIT` or may not call `pg_stat_get_activity`.
+"""A query skips a row, commits and goes on, though its role is at its `CONNECTION LIMIT`.
 
 Control: there is no limit.
 """

@@ -1,4 +1,4 @@
-"""With synchronous_commit off, a query writes through the check of a `%TYPE` variable's domain, a row or array that it builds from a column, or an `IN` inside `COPY (..)`; it succeeds while the standby is away, and a failover loses the row.
+"""With synchronous_commit off, a query that writes through a domain or an operator that it only implies waits for the standby.
 
 Control: each query names the domain or the operator, and waits for the standby.
 """

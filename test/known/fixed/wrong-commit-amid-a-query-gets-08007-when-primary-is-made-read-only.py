@@ -1,4 +1,4 @@
-"""The primary is made read-only while one query inserts, commits and goes on to a long result; the row is stored and no backend fails, but the client gets 08007 and is disconnected.
+"""A query that inserts, commits and goes on to a long result succeeds, though the primary is made read-only meanwhile.
 
 Control: the primary stays writable.
 """

@@ -1,4 +1,4 @@
-"""Another session holds 100,000 locks, and a client with a statement_timeout of 50 ms fetches a result by Flush and then sends Sync; its connection is reset, where a direct client succeeds.
+"""A client with a short statement_timeout fetches a result by Flush and then sends Sync, while another holds 100,000 locks.
 
 Control: nobody holds locks.
 """

@@ -1,4 +1,4 @@
-"""With synchronous_commit off, a simple SELECT writes through the function by which an operator class sorts; it succeeds while the standby is away, and a failover loses the row.
+"""With synchronous_commit off, a SELECT that writes through an operator class waits for the standby.
 
 Control: it is sent in the extended protocol, and waits for the standby.
 """

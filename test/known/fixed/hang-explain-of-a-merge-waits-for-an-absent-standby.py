@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, a plain `EXPLAIN` of a `MERGE` that may insert waits for it, though nothing runs; so does a transaction that only prepares such a `MERGE` and reads.
+"""A `MERGE` that is only explained or prepared does not wait for a synchronous standby that is away.
 
 Control: the MERGE only updates.
 """

@@ -1,4 +1,4 @@
-"""A role is at its CONNECTION LIMIT; each `COMMIT AND CHAIN` behind an UPDATE that finds no row takes a second.
+"""`COMMIT AND CHAIN` behind an UPDATE that finds no row needs no second backend of its role.
 
 Control: the role has no limit.
 """

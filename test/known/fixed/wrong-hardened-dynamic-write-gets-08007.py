@@ -1,5 +1,4 @@
-"""`pg_logical_emit_message` and `lo_create` are revoked, and the synchronous standby is healthy; each call of a function that stores a row
-by dynamic SQL gets 08007 and ends the session, although its commit was durable. So does each write of a role that may not read `pg_proc`.
+"""A role that may call neither `pg_logical_emit_message` nor `lo_create` stores a row by dynamic SQL.
 
 Control: the function's INSERT is not dynamic.
 """

@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, several queries each skip a row, commit and go on to other work; those for which no second backend comes free get 08007.
+"""While the synchronous standby is away, queries that skip a row, commit and go on all wait, and none gets 08007.
 
 Control: there is one such client.
 """

@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, an insert of no rows waits for it. So can a statement whose trigger or function has a `DO NOTHING` that does not run, or dynamic SQL in anything but a single `SELECT`; and so can another that writes nothing, if the commit level is low and somebody commits meanwhile.
+"""An insert of no rows does not wait for a synchronous standby that is away.
 
 Control: the statement is an UPDATE of no rows, and nobody commits.
 """

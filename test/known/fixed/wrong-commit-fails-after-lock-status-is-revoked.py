@@ -1,4 +1,4 @@
-"""`pg_lock_status` is revoked from PUBLIC while a node runs; on its older backends, a COMMIT under `SET LOCAL ROLE` fails with 42501.
+"""A COMMIT under `SET LOCAL ROLE` succeeds after `pg_lock_status` has been revoked from PUBLIC.
 
 Control: it is revoked before the node starts.
 """

@@ -1,0 +1,90 @@
+package backend
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Clients' backends log in with a durable synchronous_commit. That outranks the role, the database, a reload and RESET ALL.
+// A value that the client gives is left as it is, and its commits then wait for a barrier.
+
+const (
+	settingLevel    = "synchronous_commit"
+	settingMessages = "client_min_messages"
+
+	// commitSettingsSQL has the columns for readCommitSettings.
+	commitSettingsSQL = `pg_catalog.current_setting('synchronous_commit'), pg_catalog.current_setting('client_min_messages')`
+)
+
+// commitSettings is what a backend had in effect.
+type commitSettings struct {
+	level string
+	quiet bool // it does not send the warning of a commit that stops waiting for its standby
+}
+
+func readCommitSettings(columns []string) commitSettings {
+	return commitSettings{columns[0], hidesWarnings(columns[1])}
+}
+
+func hidesWarnings(messages string) bool {
+	return slices.Contains([]string{"error", "fatal", "panic"}, FoldName(messages))
+}
+
+// durableLevel returns the least durable level that is as strict as the given one.
+func durableLevel(level string) string {
+	if strings.EqualFold(level, "remote_apply") {
+		return "remote_apply"
+	}
+	return "on"
+}
+
+// dialDurably logs in by dial, with a level among the parameters. A backend cannot see the default that it overrides,
+// unless its role or database has it. So the server's is taken from an Own backend, and a wrong guess costs a second login.
+func (u *Upstream) dialDurably(login Login, kind Kind, params Settings, dial func(Settings) (*Conn, error)) (*Conn, error) {
+	others := startupParams(u.target.Load(), login, params, 0)
+	_, given := startupOf(others).Settings().Get(settingLevel)
+	if kind == Own || given || strings.Contains(FoldName(others[paramOptions]), "synchronous") {
+		c, err := dial(params)
+		if err != nil {
+			return nil, err
+		}
+		c.levelFixed, c.own = given, kind == Own
+		return c, nil
+	}
+	guess, first := u.commits.serverLevel(), params
+	if guess != "" {
+		first = params.With(settingLevel, guess)
+	}
+	c, err := dial(first)
+	if err != nil {
+		return nil, err
+	}
+	own, hasOwn := c.Defaults.set.Get(settingLevel)
+	if level := durableLevel(cmp.Or(own, c.atLogin.level)); level != guess {
+		c.Quit()
+		if c, err = dial(params.With(settingLevel, level)); err != nil {
+			return nil, err
+		}
+	}
+	c.levelFixed, c.followsServer = true, !hasOwn
+	return c, nil
+}
+
+// levelOutdated reports whether c has overridden a default that a reload has since made stricter, or less so.
+func (c *Conn) levelOutdated() bool {
+	if !c.followsServer {
+		return false
+	}
+	level := c.commits.serverLevel()
+	return level != "" && level != c.atLogin.level
+}
+
+// CommitsDurably reports whether a commit on c waits for the disk and any synchronous standby, and says so if it stops
+// waiting, unless a statement changes one of the two settings for that.
+func (c *Conn) CommitsDurably() bool {
+	level, set := c.settings.Get(settingLevel)
+	messages, _ := c.settings.Get(settingMessages)
+	return c.levelFixed && c.atLogin.level == durableLevel(c.atLogin.level) && (!set || level == durableLevel(level)) &&
+		!c.atLogin.quiet && !hidesWarnings(messages) && !c.commits.quiet.Load() && !c.levelOutdated()
+}

@@ -1,0 +1,99 @@
+package backend
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// Run identifies a server from its start or recovery to its next crash.
+type Run struct {
+	generation uint64
+	replayed   string
+}
+
+// Run returns that of c's server.
+func (c *Conn) Run() Run { return Run{c.Generation, c.lastReplayed} }
+
+// Witnesses reports whether c, if it still works, is of the given run, which had not ended at the given time.
+// Then the server has lost nothing that was committed in it.
+func (c *Conn) Witnesses(run Run, at time.Time) bool {
+	return c.Generation == run.generation && (c.opened.Before(at) || c.replayed != "" && c.replayed == run.replayed)
+}
+
+// DialBeside opens an Own backend on another's server, even if that has been made read-only and is no longer the primary.
+func (u *Upstream) DialBeside(ctx context.Context, other *Conn) (*Conn, error) {
+	alone := *u.target.Load()
+	alone.hosts = []host{other.host}
+	c, err := u.dialHost(ctx, &alone, other.host, alone.own, Own, Settings{})
+	if err != nil {
+		return nil, err
+	}
+	if c.opened = time.Now(); c.server == other.server { // or it witnesses nothing
+		c.Generation = other.Generation
+	}
+	return c, nil
+}
+
+// Mark is which transactions had ended at one time.
+type Mark struct {
+	Snapshot string
+	Run      Run
+	At       time.Time // just before that
+
+	Standby   bool // commits wait for one
+	NoSenders bool // none is connected
+}
+
+// commitNews is what the Own backends have last shown of the primary's commits.
+type commitNews struct {
+	level atomic.Pointer[string] // the server's default, made durable; nil while the Own login hides it
+	quiet atomic.Bool
+	mark  atomic.Pointer[Mark]
+}
+
+func (n *commitNews) serverLevel() string {
+	if level := n.level.Load(); level != nil {
+		return *level
+	}
+	return ""
+}
+
+// noteSettings takes those of an Own backend.
+func (n *commitNews) noteSettings(c *Conn, now commitSettings) {
+	if n.quiet.Store(now.quiet); c.levelFixed || c.StartedWith(settingLevel) {
+		n.level.Store(nil)
+	} else {
+		n.level.Store(new(durableLevel(now.level)))
+	}
+}
+
+// StandbySQL is true if commits wait for a standby.
+const StandbySQL = `pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '')`
+
+const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `, NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders())`
+
+// TakeMark renews the LastMark of all backends. c must be an Own one.
+func (c *Conn) TakeMark(ctx context.Context) error {
+	at := time.Now()
+	rows, err := c.QueryPrepared(ctx, markSQL)
+	if err != nil {
+		return err
+	}
+	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", NoSenders: rows[0][2] == "t"}
+	for old := c.LastMark(); (old == nil || old.At.Before(at)) && !c.commits.mark.CompareAndSwap(old, mark); {
+		old = c.LastMark()
+	}
+	return nil
+}
+
+// LastMark returns the latest that any backend has taken, or nil. Each health check takes one.
+func (c *Conn) LastMark() *Mark { return c.commits.mark.Load() }
+
+// readCommitNews is part of a health check. What the Own login may not read stays unknown, which costs barriers.
+func (c *Conn) readCommitNews(ctx context.Context) {
+	if rows, err := c.QueryPrepared(ctx, "SELECT "+commitSettingsSQL); err == nil {
+		c.commits.noteSettings(c, readCommitSettings(rows[0]))
+		_ = c.TakeMark(ctx) // a lost backend fails the next check
+	}
+}

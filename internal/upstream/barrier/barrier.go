@@ -1,0 +1,128 @@
+// Package barrier makes commits durable after the fact.
+//
+// The disk and the standbys take the log in order. So one durable commit on the node's own connection covers all earlier
+// ones, and is shared by all who wait. A look at the server comes first, and spares it where it can: a commit that
+// changes nothing would otherwise wait for a standby that is away. No query runs on a client's backend.
+package barrier
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// Barrier serves one node. It is safe for concurrent use.
+type Barrier struct {
+	pool                  *pool.Pool
+	upstream              *backend.Upstream
+	marks, looks, commits lane
+	committing            atomic.Pointer[time.Time] // since when; nil between rounds
+	count                 prometheus.Counter
+}
+
+// New returns a Barrier.
+func New(p *pool.Pool, u *backend.Upstream, reg prometheus.Registerer) *Barrier {
+	b := &Barrier{pool: p, upstream: u, count: promauto.With(reg).NewCounter(prometheus.CounterOpts{
+		Name: "pgcarpool_barriers_total", Help: "Commits of the node's own, each of which makes some clients' commits durable.",
+	})}
+	b.marks.run, b.looks.run, b.commits.run = b.mark, b.look, b.commit
+	return b
+}
+
+// Ticket is taken before a backend is sent anything that may commit.
+type Ticket struct {
+	at   time.Time
+	mark *backend.Mark
+}
+
+// TicketFor does no I/O. Its mark may be as old as the last health check.
+func TicketFor(conn *backend.Conn) Ticket { return Ticket{time.Now(), conn.LastMark()} }
+
+// FreshTicketFor is for work that is expected to need one. Others' earlier commits then cannot make it wait for a standby.
+func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket {
+	if mark := conn.LastMark(); mark != nil && mark.Standby && !b.pool.Down() {
+		_, _ = b.marks.join(ctx, conn, nil) // the old mark will do
+	}
+	return TicketFor(conn)
+}
+
+var errCrashed = errors.New("the server may have crashed since the commit")
+
+// Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
+// If nothing has committed since the ticket, and spared says that the rows which it has seen do not matter, that needs no wait.
+// An error leaves the outcome uncertain.
+func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, t Ticket, spared func() bool) error {
+	if !b.pool.Down() {
+		r, err := b.looks.join(ctx, conn, t.mark)
+		if err == nil && r.conn.Witnesses(conn.Run(), t.at) && (r.flushed || slices.Contains(r.quiet, t.mark) && spared()) {
+			return nil
+		}
+	}
+	r, err := b.commits.join(ctx, conn, nil)
+	if err == nil && !r.conn.Witnesses(conn.Run(), t.at) {
+		return errCrashed
+	}
+	return err
+}
+
+// attempts bounds the tries of a commit that loses its backend, or is cancelled before it waits.
+const attempts = 3
+
+func (b *Barrier) commit(ctx context.Context, r *round) (err error) {
+	b.committing.Store(new(time.Now()))
+	defer b.committing.Store(nil)
+	for range attempts {
+		var release func()
+		if r.conn, release, err = b.connection(ctx, r.client); err != nil {
+			return err
+		}
+		b.count.Inc()
+		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql); return err })
+		if err != nil && ctx.Err() != nil { // a process that waits for a standby does not notice the close
+			_ = r.conn.Cancel(context.WithoutCancel(ctx)) // the server may be gone
+		}
+		release()
+		if e, answered := errors.AsType[*wire.Error](err); err == nil || ctx.Err() != nil || answered && !e.Fatal() && e.Code != wire.CodeCancelled {
+			break
+		}
+	}
+	return err
+}
+
+// connection returns one of the node's own. The pool has none for a primary that has been fenced, where work may still be ending.
+func (b *Barrier) connection(ctx context.Context, client *backend.Conn) (conn *backend.Conn, release func(), err error) {
+	if !b.pool.Down() {
+		lease, err := b.pool.AcquireBarrier(ctx)
+		if err == nil {
+			return lease.Conn, lease.Release, nil
+		} else if !b.pool.Down() {
+			return nil, nil, err
+		}
+	}
+	conn, err = b.upstream.DialBeside(ctx, client)
+	return conn, func() { conn.Quit() }, err
+}
+
+// StandbyNamed asks the server whether its commits wait for a standby. In doubt they do.
+func (b *Barrier) StandbyNamed(ctx context.Context, conn *backend.Conn) bool {
+	_, err := b.marks.join(ctx, conn, nil)
+	return err != nil || conn.LastMark().Standby
+}
+
+// stuckAfter is how long a commit waits before its standby is taken to be away.
+const stuckAfter = time.Second
+
+// StandbyAway reports whether Secure would probably wait for long, unless it can be spared.
+func (b *Barrier) StandbyAway(conn *backend.Conn) bool {
+	mark, since := conn.LastMark(), b.committing.Load()
+	return mark != nil && mark.Standby && (mark.NoSenders || since != nil && time.Since(*since) > stuckAfter)
+}

@@ -1,0 +1,12 @@
+# Statements of ours stood between a client's last one and its commit
+
+**Symptom.** Seventeen open bugs. A cancel or a `statement_timeout` at a closing Sync reset the connection. A commit failed with 42501, or got 08007 at a
+`CONNECTION LIMIT`, on a fenced primary or for want of a second backend. Logins waited behind commits. With a low level, a write through an operator class was not durable.
+
+**Cause.** The level was raised by a hidden statement, as the client's role and under its timeouts. Where none fitted, a list of what may write decided on a barrier,
+which ran as the client too.
+
+**Fix.** Backends log in with a durable level, and the barrier runs on the node's own connection. See [durable-commits](../durable-commits.md).
+A client whose level is low now takes the barrier whatever it has run, so no list can miss a write. On PostgreSQL 19, `ON CONFLICT DO SELECT` counts as a skip whatever its tag.
+
+**Left.** Three kinds of read wait for a standby that is away, and one has a late `statement_timestamp()`; that entry says why.
