@@ -51,7 +51,7 @@ func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want bac
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
 	// After every dispatch no queued request can go on, so this overtakes none that could.
-	if q.requests.Len() == 0 && p.admits(q) {
+	if q.requests.Len() == 0 && p.admits(q, now) {
 		if lease := p.takeIdle(q, want, now); lease != nil {
 			p.unlock()
 			return lease, nil
@@ -88,44 +88,6 @@ func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
 		lease.Release()
 	}
 	return nil, ctx.Err()
-}
-
-// held reports whether a pause holds a kind of backend back. Logins go on, or nobody could resume.
-func (p *Pool) held(kind backend.Kind) bool { return p.paused && kind.ServesClients() }
-
-// withholds reports whether a queue gets no backend for now.
-func (p *Pool) withholds(q *queue) bool {
-	return p.held(q.kind) || q.kind.ServesClients() && q.group.awaitsLeavers()
-}
-
-func (p *Pool) admits(q *queue) bool {
-	switch {
-	case p.withholds(q), q.pins && !p.mayPin(q.group), q.class == Listen && !p.budget.mayHold(q.group.pinned == 0):
-		return false
-	case q.class == Session && !q.pins && q.leases > 0 && p.crowd.full():
-		return false
-	case q.kind == backend.Own && q.leases == 0: // trials that hang must not keep the node from checking the primary
-		return true
-	}
-	return p.budget.admits(q.class, another) || q.leases == 0 && p.budget.admits(q.class, p.needOf(q))
-}
-
-// needOf ranks a queue by the leases that it, its login and its database hold. Pinned ones serve nobody else.
-func (p *Pool) needOf(q *queue) need {
-	works := func(s *slot) bool {
-		return s.charged && !s.pinned && s.queue.class.ofClients() && s.queue.class != Listen
-	}
-	switch {
-	case !q.unserved(), q.pins && q.group.pinned > 0:
-		return another
-	case q.finishesPrepared():
-		return rescue
-	case q.class == Flush, q.group.has(func(s *slot) bool { return works(s) && (q.class != Session || s.queue.class == Session) }):
-		return firstOfUse
-	case p.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:
-		return firstOfLogin
-	}
-	return firstOfDatabase
 }
 
 // Patience returns how long a request of a class may wait. A client that is

@@ -170,7 +170,7 @@ func (d *dial) raced(conn *backend.Conn) bool {
 
 // deliver gives r the backend that was made ready for it, if it may still have it.
 func (p *Pool) deliver(r *request, s *slot, now time.Time) {
-	if !r.answered && p.current(s) && !p.withholds(r.queue) && !p.outage.Fenced && !p.closed {
+	if !r.answered && p.current(s) && !p.withholds(r.queue, now) && !p.outage.Fenced && !p.closed {
 		p.reply(r, p.lease(s, now), nil)
 		return
 	}

@@ -1,198 +1,16 @@
 package pool
 
-import (
-	"cmp"
-	"slices"
-	"time"
-
-	"pgcarpool/internal/upstream/backend"
-)
+import "time"
 
 // dispatch moves on every request that can be moved.
 func (p *Pool) dispatch() { p.dispatchAt(time.Now()) }
 
 func (p *Pool) dispatchAt(now time.Time) {
 	p.grantPins()
-	for {
-		var next *request
-		var step move
-		for _, q := range p.queues {
-			if r := q.head(); (next == nil || r.before(next)) && p.admits(q) {
-				if m := p.plan(r, now); m.action != stay {
-					next, step = r, m
-				}
-			}
-		}
-		if next == nil {
-			return
-		}
-		p.perform(next, step, now)
+	for r, m := p.next(now); r != nil; r, m = p.next(now) {
+		p.perform(r, m, now)
 	}
 }
-
-type action uint8
-
-const (
-	stay   action = iota
-	reuse         // take an idle backend
-	open          // dial, or take over the victim if there is one
-	refuse        // fail with the refusal
-)
-
-type move struct {
-	action     action
-	victim     *slot
-	rebalances bool // the victim is in use, and only idle for the moment
-	probes     bool // the dial is to learn whether a fence still stands; if so, the request waits on
-	refusal    *backend.Refusal
-}
-
-// replace takes over the victim, if there is one.
-func replace(victim *slot) move {
-	if victim == nil {
-		return move{action: stay}
-	}
-	return move{action: open, victim: victim}
-}
-
-// turnAway gives r its login's refusal. If that is older than r, the cause may have gone, so r waits for the next dial.
-func (r *request) turnAway() move {
-	if g := r.queue.group; !r.arrived.After(g.tried) {
-		return move{action: refuse, refusal: g.refusal}
-	}
-	return move{action: stay}
-}
-
-// plan decides what an admitted request can do now.
-func (p *Pool) plan(r *request, now time.Time) move {
-	g := r.queue.group
-	switch {
-	case !r.fresh && p.suitable(r.queue, r.want) != nil:
-		return move{action: reuse}
-	case !p.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), p.holdsDials(g), r.fresh && g.holdsBack(now):
-		return move{action: stay}
-	case g.holdsBack(now):
-		m, _ := p.planRefused(r)
-		return m
-	case r.queue.defaults.FencedBy(g.defaults) && !r.fresh:
-		if m, settled := p.planRefused(r); settled && m.action == stay {
-			return p.planProbe(r, now)
-		} else if settled {
-			return m
-		}
-		if g.refusing(now) {
-			return r.turnAway()
-		}
-	case g.refusing(now) && !r.fresh:
-		if m, settled := p.planRefused(r); settled {
-			return m
-		}
-		if !g.limited() {
-			return r.turnAway()
-		}
-	}
-	if g.limited() {
-		if m, settled := p.planLimited(r, now); settled {
-			return m
-		}
-	}
-	return p.planGrowth(r, now)
-}
-
-// planRefused is plan for a login that can open no backend, as after its password has expired.
-// Its clients share those that it has, of any kind. settled is false if none will serve r.
-func (p *Pool) planRefused(r *request) (m move, settled bool) {
-	q := r.queue
-	if q.supply(time.Now()).coming > 0 {
-		return move{action: stay}, true
-	}
-	if victim := p.cheapest(r.mayConvert); victim != nil {
-		return replace(victim), true
-	}
-	// On such a backend another client's custom setting reads as '' in place of NULL. The only other choice is to end the session.
-	used := func(s *slot) bool {
-		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.want)
-	}
-	if s := p.cheapest(used); s != nil && !q.group.limited() {
-		r.want = s.conn.Fitting(r.want)
-		return p.plan(r, time.Now()), true
-	}
-	if q.group.limited() && q.group.has(func(s *slot) bool { return s.state == idle && s.kind == backend.Internal }) {
-		return move{}, false // that one can make way
-	}
-	return move{action: stay}, q.group.has(func(s *slot) bool {
-		return (s.kind != backend.Own && s.returns() || s.state == converting) && (q.starts(s) || q.group.limited())
-	})
-}
-
-// probeInterval is how often a login whose clients wait behind a fence asks whether it has been lifted.
-const probeInterval = time.Second
-
-// planProbe is plan for a request that waits behind a fence. Only a dial reads the login's defaults.
-// It takes the place of none of the login's backends, which could not be opened again.
-func (p *Pool) planProbe(r *request, now time.Time) move {
-	g := r.queue.group
-	if g.refusing(now) || now.Sub(g.dialled) < probeInterval {
-		return move{action: stay}
-	}
-	m := p.planGrowth(r, now)
-	if m.victim != nil && m.victim.group == g {
-		return move{action: stay}
-	}
-	m.probes = true
-	return m
-}
-
-// planLimited is plan under a role's or database's connection limit, where one
-// backend must make way for another. Dials go one at a time: the server counts
-// those under way, so that two can make each other fail. settled is false if an ordinary dial is due.
-func (p *Pool) planLimited(r *request, now time.Time) (m move, settled bool) {
-	g := r.queue.group
-	switch {
-	case g.has(func(s *slot) bool { return s.state == dialing || s.state == closing }):
-		return move{action: stay}, true
-	case !g.refusing(now), len(g.slots) == 0 && !g.alone: // or the backends that filled the limit have gone since
-		return move{}, false
-	case g.contested:
-		return r.turnAway(), true
-	}
-	// First its own backends, then those that another login can spare, and only then another's last.
-	shares := func(s *slot) bool { return g.limits(s) && (!r.gentle || !s.wanted() || !s.isLast()) }
-	own := func(s *slot) bool { return s.group == g && shares(s) }
-	spare := func(s *slot) bool { return g.limits(s) && (s.group.members.Len() == 0 || !s.isLast()) }
-	back := func(s *slot) bool { return s.returns() || s.state == converting }
-	victim := cmp.Or(p.cheapest(own), p.cheapest(spare))
-	if victim == nil && !g.has(back) {
-		victim = p.cheapest(shares)
-	}
-	if victim != nil {
-		return replace(victim), true
-	}
-	if slices.ContainsFunc(p.slots, func(s *slot) bool { return shares(s) && back(s) }) {
-		return move{action: stay}, true
-	}
-	return r.turnAway(), true
-}
-
-// limits reports whether s counts against the connection limit that has refused g, and may make way.
-// A role's limit spans its databases, and a database's its roles.
-func (g *group) limits(s *slot) bool {
-	switch other := s.group; {
-	case other == g:
-		return true
-	case other.key.own, other.refusal != nil && !other.limited(): // it is needed, or cannot be opened again
-		return false
-	case g.refusal.Routine() == routineOfRole:
-		return other.key.user == g.key.user
-	default:
-		return other.key.database == g.key.database
-	}
-}
-
-func (g *group) has(match func(*slot) bool) bool { return slices.ContainsFunc(g.slots, match) }
-
-// returns reports whether a backend is leased and can be expected back soon.
-func (s *slot) returns() bool { return s.state == leased && !s.pinned && s.queue.class != Listen }
 
 func (p *Pool) perform(r *request, m move, now time.Time) {
 	switch m.action {
@@ -201,6 +19,8 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 		if lease := p.takeIdle(r.queue, r.want, now); lease != nil {
 			p.reply(r, lease, nil)
 		}
+	case adapt:
+		r.want = m.victim.conn.Fitting(r.want)
 	case open:
 		if m.rebalances {
 			p.rebalanced = now
@@ -209,7 +29,7 @@ func (p *Pool) perform(r *request, m move, now time.Time) {
 		if p.dequeue(r); m.victim != nil && r.mayConvert(m.victim) {
 			p.convert(r, m.victim, now)
 		} else {
-			p.open(r, m, now)
+			p.open(r, m, time.Now())
 		}
 	case refuse:
 		p.metrics.refusals.WithLabelValues("login").Inc()

@@ -25,9 +25,9 @@ func (f *fullness) refused(r *request) bool { return f.refusal != nil && f.at.Af
 
 // probesFull reports whether r dials beyond the node's share, to learn whether the server is still full. Until a
 // plain dial has passed, no backend makes way for a login, and the share may be no more than the node holds.
-func (p *Pool) probesFull(r *request, now time.Time) bool {
-	return p.full.refusal != nil && now.Sub(p.full.at) > lastBackoff && r.trial() &&
-		p.config.MaxBackends == 0 && p.count(func(s *slot) bool { return s.state == dialing }) == 0
+func (l *ledger) probesFull(r *request, now time.Time) bool {
+	return l.full.refusal != nil && now.Sub(l.full.at) > lastBackoff && r.trial() &&
+		l.config.MaxBackends == 0 && l.count(func(s *slot) bool { return s.state == dialing }) == 0
 }
 
 // shrink makes the budget what the server has granted. The sweep lets it grow back.

@@ -174,6 +174,6 @@ func (p *Pool) evict(g *group, match func(*member) bool) {
 const leaveWithin = time.Second
 
 // awaitsLeavers reports whether g's statements get no backend for now, since some may be those of clients who must go.
-func (g *group) awaitsLeavers() bool {
-	return (g.leaving > 0 || g.vetting) && time.Since(g.heldSince) < leaveWithin
+func (g *group) awaitsLeavers(now time.Time) bool {
+	return (g.leaving > 0 || g.vetting) && now.Sub(g.heldSince) < leaveWithin
 }

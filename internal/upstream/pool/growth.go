@@ -19,20 +19,20 @@ const (
 )
 
 // planGrowth decides whether a request that found no idle backend gets another.
-func (p *Pool) planGrowth(r *request, now time.Time) move {
+func (l *ledger) planGrowth(r *request, now time.Time) move {
 	q := r.queue
-	limits := p.limitsOf(q.group, q.kind)
+	limits := l.limitsOf(q.group, q.kind)
 	if q.finishesPrepared() && q.unserved() { // those who fill the limit may be waiting for it
 		limits.database, limits.role = 1, 1
 	}
-	free := len(p.slots) < p.budget.places() && !limits.reached()
-	if free && q.kind != backend.Own && len(p.groups)*roomyShare <= p.budget.size {
+	free := len(l.slots) < l.budget.places() && !limits.reached()
+	if free && q.kind != backend.Own && len(l.groups)*roomyShare <= l.budget.size {
 		return move{action: open}
 	}
-	if !free && q.class == Lookup && p.crowdsOutLookups() && !p.full.recent(now) {
+	if !free && q.class == Lookup && l.crowdsOutLookups() && !l.full.recent(now) {
 		return move{action: open}
 	}
-	if !limits.reached() && p.probesFull(r, now) {
+	if !limits.reached() && l.probesFull(r, now) {
 		return move{action: open}
 	}
 	own, waited := q.supply(now), now.Sub(r.arrived)
@@ -40,45 +40,45 @@ func (p *Pool) planGrowth(r *request, now time.Time) move {
 		unused := func(s *slot) bool {
 			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin()
 		}
-		if victim := p.cheapest(unused); victim != nil {
+		if victim := l.cheapest(unused); victim != nil {
 			return replace(victim)
 		}
 	}
-	mayTake := func(s *slot) bool { return limits.frees(s) && (r.mayConvert(s) || p.mayLose(r, s)) }
+	mayTake := func(s *slot) bool { return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) }
 	switch {
-	case own.coming > 0 && (waited < growAfter || own.coming >= p.share(q)):
+	case own.coming > 0 && (waited < growAfter || own.coming >= l.share(q)):
 		return move{action: stay}
 	case free:
 		return move{action: open}
-	case r.trial() && p.full.refused(r) && !slices.ContainsFunc(p.slots, mayTake):
-		return move{action: refuse, refusal: p.full.refusal}
-	case !p.budget.mayEvict(q.class):
+	case r.trial() && l.full.refused(r) && !slices.ContainsFunc(l.slots, mayTake):
+		return move{action: refuse, refusal: l.full.refusal}
+	case !l.budget.mayEvict(q.class):
 		return move{action: stay}
 	case own.coming+own.stuck == 0: // nothing else will serve it
-		return replace(p.cheapest(mayTake))
+		return replace(l.cheapest(mayTake))
 	}
 	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
 	// that the budget keeps for a queue without a lease.
 	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
-	few := p.count(func(s *slot) bool { return s.state == idle && s.guards() }) <= p.budget.size/4
-	return p.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || kept || s.group == q.group || !s.guards()) }, now)
+	few := l.count(func(s *slot) bool { return s.state == idle && s.guards() }) <= l.budget.size/4
+	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || kept || s.group == q.group || !s.guards()) }, now)
 }
 
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one
 // beyond it. Clients leave those a place otherwise, so this happens only after the budget has shrunk.
-func (p *Pool) crowdsOutLookups() bool {
+func (l *ledger) crowdsOutLookups() bool {
 	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
-	return p.count(taken) >= p.budget.places() && p.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
+	return l.count(taken) >= l.budget.places() && l.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
 }
 
 // planMove takes a backend from another use for one that already has some.
-func (p *Pool) planMove(own supply, waited time.Duration, mayTake func(*slot) bool, now time.Time) move {
+func (l *ledger) planMove(own supply, waited time.Duration, mayTake func(*slot) bool, now time.Time) move {
 	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
-	victim := p.cheapest(func(s *slot) bool {
+	victim := l.cheapest(func(s *slot) bool {
 		return mayTake(s) && s.kind != backend.Own && (now.Sub(s.since) > unusedFor || s.hasTwin())
 	})
 	if victim == nil && own.coming == 0 && waited > stuckAfter { // its own may be in transactions that never end
-		victim = p.cheapest(mayTake)
+		victim = l.cheapest(mayTake)
 	}
 	if victim == nil || now.Sub(victim.since) > coldAfter {
 		return replace(victim)
@@ -87,7 +87,7 @@ func (p *Pool) planMove(own supply, waited time.Duration, mayTake func(*slot) bo
 	if own.coming == 0 {
 		gap = stuckAfter
 	}
-	if waited > stuckAfter && now.Sub(p.rebalanced) > gap {
+	if waited > stuckAfter && now.Sub(l.rebalanced) > gap {
 		return move{action: open, victim: victim, rebalances: true}
 	}
 	return move{action: stay}
@@ -115,9 +115,9 @@ func (q *queue) supply(now time.Time) (own supply) {
 }
 
 // share is a login's part of a class's limit, by its part of the requests that wait for that kind of backend.
-func (p *Pool) share(q *queue) int {
+func (l *ledger) share(q *queue) int {
 	own, all := 0, 0
-	for _, other := range p.queues {
+	for _, other := range l.queues {
 		if other.kind == q.kind {
 			all += other.requests.Len()
 			if other.group == q.group {
@@ -125,7 +125,7 @@ func (p *Pool) share(q *queue) int {
 			}
 		}
 	}
-	return p.budget.limit(q.class) * own / all
+	return l.budget.limit(q.class) * own / all
 }
 
 // limits says which of the optional limits a login has reached.
@@ -134,17 +134,17 @@ type limits struct {
 	database, role int // how many more backends each allows
 }
 
-func (p *Pool) limitsOf(g *group, kind backend.Kind) limits {
+func (l *ledger) limitsOf(g *group, kind backend.Kind) limits {
 	left := func(limit int, counts func(groupKey) bool) int {
 		if limit == 0 || !kind.ServesClients() {
 			return 1
 		}
-		return limit - p.count(func(s *slot) bool { return s.kind.ServesClients() && counts(s.group.key) })
+		return limit - l.count(func(s *slot) bool { return s.kind.ServesClients() && counts(s.group.key) })
 	}
 	return limits{
 		of:       g.key,
-		database: left(p.config.DatabaseBackends, func(k groupKey) bool { return k.database == g.key.database }),
-		role:     left(p.config.RoleBackends, func(k groupKey) bool { return k.user == g.key.user }),
+		database: left(l.config.DatabaseBackends, func(k groupKey) bool { return k.database == g.key.database }),
+		role:     left(l.config.RoleBackends, func(k groupKey) bool { return k.user == g.key.user }),
 	}
 }
 

@@ -85,13 +85,10 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 	return len(late)
 }
 
-// triggers reports whether a dial may write, and so must wait for a pause. In the proxy's own database the console needs dials.
-func (p *Pool) triggers(g *group) bool {
+// dialWrites reports whether a dial may write, and so must wait for a pause. In the proxy's own database the console needs dials.
+func (p *Pool) dialWrites(g *group) bool {
 	return p.stamps.Triggered(g.key.database) && g.key.database != p.Own().Database
 }
-
-// holdsDials reports whether a pause keeps g from opening even a backend for look-ups.
-func (p *Pool) holdsDials(g *group) bool { return p.paused && p.settled && p.triggers(g) }
 
 // outlastsPause reports whether a backend stays open while paused: the last of clients whose password may have expired,
 // and the newest of the node's own, by which other nodes count it. None does once the server is going down, since a smart

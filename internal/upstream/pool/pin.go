@@ -127,21 +127,21 @@ type pinCap struct {
 
 // capReached returns the cap that keeps a login from another pin, if one does. Under the limit of a role or a database,
 // pins leave a quarter, unless it is one.
-func (p *Pool) capReached(g *group) (c pinCap, reached bool) {
-	if !p.budget.mayHold(g.pinned == 0) {
-		return pinCap{p.budget.maxHeld(false), "max-backends"}, true
+func (l *ledger) capReached(g *group) (c pinCap, reached bool) {
+	if !l.budget.mayHold(g.pinned == 0) {
+		return pinCap{l.budget.maxHeld(false), "max-backends"}, true
 	}
 	fills := func(limit int, setting string, counts func(groupKey) bool) bool {
 		c = pinCap{max(1, limit-max(1, limit/4)), setting}
-		return limit > 0 && p.count(func(s *slot) bool { return s.pinned && counts(s.group.key) }) >= c.most
+		return limit > 0 && l.count(func(s *slot) bool { return s.pinned && counts(s.group.key) }) >= c.most
 	}
-	reached = fills(p.config.DatabaseBackends, "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||
-		fills(p.config.RoleBackends, "max-role-backends", func(k groupKey) bool { return k.user == g.key.user })
+	reached = fills(l.config.DatabaseBackends, "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||
+		fills(l.config.RoleBackends, "max-role-backends", func(k groupKey) bool { return k.user == g.key.user })
 	return c, reached
 }
 
-func (p *Pool) mayPin(g *group) bool {
-	_, reached := p.capReached(g)
+func (l *ledger) mayPin(g *group) bool {
+	_, reached := l.capReached(g)
 	return !reached
 }
 

@@ -44,31 +44,21 @@ type Pool struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu       sync.Mutex // guards the rest, and all groups, queues, slots and requests
-	deferred []func()   // what unlock runs
-	answered *request   // whom unlock wakes
-	config   Config
+	mu sync.Mutex // guards the rest, and all groups, queues, slots and requests
+	ledger
+	deferred []func() // what unlock runs
+	answered *request // whom unlock wakes
 	nodeID   int
 	judge    Judge
-	budget   budget
 	claim    claim
-	crowd    crowd
-	senders  int       // replication connections, which have no slots
-	entered  []process // those of them that a pause waits for
-	slots    []*slot
-	groups   map[groupKey]*group
-	queues   []*queue     // those that are not empty
+	senders  int          // replication connections, which have no slots
+	entered  []process    // those of them that a pause waits for
 	pinning  []*pinWaiter // oldest first
 
 	generation uint64          // slots of older ones have been closed
 	calm       context.Context // ends with that generation, and when an outage begins
 	endCalm    context.CancelFunc
-	outage     primary.Outage
-	full       fullness
-	starved    span      // for which statements have waited and none has got a backend
-	rebalanced time.Time // see planMove
-	paused     bool
-	settled    bool          // a call of Pause has returned since the pause began
+	starved    span          // for which statements have waited and none has got a backend
 	resumed    chan struct{} // closed when the latest pause ends
 	draining   bool          // no pause will end
 	closed     bool
@@ -80,9 +70,10 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 		return nil, err
 	}
 	p := &Pool{
-		config: config, upstream: upstream, log: log, groups: map[groupKey]*group{}, loginCache: config.LoginCache,
+		upstream: upstream, log: log, loginCache: config.LoginCache,
 		instance: rand.Text()[:10], claim: claim{leastAutomatic, leastAutomatic},
 	}
+	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)

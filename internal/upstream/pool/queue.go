@@ -160,8 +160,8 @@ func (p *Pool) refuseQueued(reason func(*queue) error) {
 	}
 }
 
-func (p *Pool) waiting(class Class) (n int) {
-	for _, q := range p.queues {
+func (l *ledger) waiting(class Class) (n int) {
+	for _, q := range l.queues {
 		if q.class == class {
 			n += q.requests.Len()
 		}

@@ -47,8 +47,8 @@ const trustedIdle = 100 * time.Microsecond
 
 // suitable returns the idle slot that serves a request best, or nil. Short of
 // equal settings it prefers one that has had the custom ones, and spares those that can serve anyone.
-func (p *Pool) suitable(q *queue, want backend.Settings) (best *slot) {
-	if p.outage.Stalled {
+func (l *ledger) suitable(q *queue, want backend.Settings) (best *slot) {
+	if l.outage.Stalled {
 		return nil
 	}
 	for _, s := range slices.Backward(q.group.idle) {
@@ -81,7 +81,7 @@ func (p *Pool) takeIdle(q *queue, want backend.Settings, now time.Time) *Lease {
 			p.charge(s, q)
 			return p.lease(s, now)
 		}
-		if p.closeSlot(s); p.withholds(q) {
+		if p.closeSlot(s); p.withholds(q, now) {
 			return nil
 		}
 	}
@@ -99,8 +99,8 @@ func (s *slot) pid() string { return strconv.FormatUint(uint64(s.conn.PID), 10) 
 
 func anySlot(*slot) bool { return true }
 
-func (p *Pool) count(match func(*slot) bool) (n int) {
-	for _, s := range p.slots {
+func (l *ledger) count(match func(*slot) bool) (n int) {
+	for _, s := range l.slots {
 		if match(s) {
 			n++
 		}
@@ -147,11 +147,11 @@ func (p *Pool) park(s *slot, now time.Time) {
 }
 
 // surplus returns how many backends must still be closed to fit the budget, after that has shrunk.
-func (p *Pool) surplus() int {
-	if len(p.slots) <= p.budget.size {
+func (l *ledger) surplus() int {
+	if len(l.slots) <= l.budget.size {
 		return 0
 	}
-	return p.count(func(s *slot) bool { return s.state != dialing && s.state != closing && s.state != lingering }) - max(p.budget.places(), 1)
+	return l.count(func(s *slot) bool { return s.state != dialing && s.state != closing && s.state != lingering }) - max(l.budget.places(), 1)
 }
 
 func (p *Pool) current(s *slot) bool { return s.conn.Generation == p.generation }

@@ -42,9 +42,6 @@ func (p *Pool) sweep(now time.Time) {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
 			p.deferred = append(p.deferred, s.conn.Tend)
 		}
-		if now.Sub(s.since) > briefLease {
-			p.crowd.count(s, false)
-		}
 	}
 	p.closeIdle(func(s *slot) bool { return p.spare(s, now) || !s.conn.Alive() })
 	for range p.surplus() {
@@ -52,9 +49,19 @@ func (p *Pool) sweep(now time.Time) {
 		p.closeIdle(func(s *slot) bool { return s == victim })
 	}
 	p.sweepGroups(now)
+	p.ageLeases(now)
 	p.crowd.advance(now)
 	p.regrow(now)
 	p.resize()
+}
+
+// ageLeases stops counting those as busy that are no longer brief.
+func (p *Pool) ageLeases(now time.Time) {
+	for _, s := range p.slots {
+		if now.Sub(s.since) > briefLease {
+			p.crowd.count(s, false)
+		}
+	}
 }
 
 func (p *Pool) sweepGroups(now time.Time) {

@@ -11,22 +11,22 @@ func (r *request) mayConvert(s *slot) bool {
 
 // mayLose reports whether s may be closed to open a backend for r. When the server is full,
 // another client may take the place in between, and then the node has lost both.
-func (p *Pool) mayLose(r *request, s *slot) bool {
+func (l *ledger) mayLose(r *request, s *slot) bool {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
-		return r.queue.class == Lookup && p.full.refusal == nil
+		return r.queue.class == Lookup && l.full.refusal == nil
 	case r.trial() && r.queue.class == Lookup && s.group == r.queue.group && !s.group.secret.IsZero() && s.wanted() && s.isLast():
 		return false // the trial may be refused, or bring a secret for which its clients need a backend that vouches
-	case s.kind != backend.Own && s.group.members.Len() == 0, p.full.refusal == nil:
+	case s.kind != backend.Own && s.group.members.Len() == 0, l.full.refusal == nil:
 		return true
 	}
-	return !p.full.contested && (!r.fresh || !s.isLast())
+	return !l.full.contested && (!r.fresh || !s.isLast())
 }
 
 // cheapest returns the matching idle slot that costs least to lose, or nil.
-func (p *Pool) cheapest(match func(*slot) bool) (best *slot) {
+func (l *ledger) cheapest(match func(*slot) bool) (best *slot) {
 	least := 0
-	for _, s := range p.slots {
+	for _, s := range l.slots {
 		if s.state != idle || !match(s) {
 			continue
 		}

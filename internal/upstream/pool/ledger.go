@@ -1,0 +1,79 @@
+package pool
+
+import (
+	"time"
+
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/primary"
+)
+
+// ledger is all that decides who gets a backend. Its methods change nothing, read no clock and do no I/O.
+// The pool carries out the moves that they return.
+type ledger struct {
+	config Config
+	budget budget
+	crowd  crowd
+	slots  []*slot
+	groups map[groupKey]*group
+	queues []*queue // those that are not empty
+
+	outage     primary.Outage
+	full       fullness
+	rebalanced time.Time // see planMove
+	paused     bool
+	settled    bool              // a call of Pause has returned since the pause began
+	triggers   func(*group) bool // a dial may write, and so must wait for a pause
+}
+
+// next returns the request whose turn it is among those that can move, or nil.
+func (l *ledger) next(now time.Time) (next *request, step move) {
+	for _, q := range l.queues {
+		if r := q.head(); (next == nil || r.before(next)) && l.admits(q, now) {
+			if m := l.plan(r, now); m.action != stay {
+				next, step = r, m
+			}
+		}
+	}
+	return next, step
+}
+
+// held reports whether a pause holds a kind of backend back. Logins go on, or nobody could resume.
+func (l *ledger) held(kind backend.Kind) bool { return l.paused && kind.ServesClients() }
+
+// withholds reports whether a queue gets no backend for now.
+func (l *ledger) withholds(q *queue, now time.Time) bool {
+	return l.held(q.kind) || q.kind.ServesClients() && q.group.awaitsLeavers(now)
+}
+
+func (l *ledger) admits(q *queue, now time.Time) bool {
+	switch {
+	case l.withholds(q, now), q.pins && !l.mayPin(q.group), q.class == Listen && !l.budget.mayHold(q.group.pinned == 0):
+		return false
+	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full():
+		return false
+	case q.kind == backend.Own && q.leases == 0: // trials that hang must not keep the node from checking the primary
+		return true
+	}
+	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
+}
+
+// needOf ranks a queue by the leases that it, its login and its database hold. Pinned ones serve nobody else.
+func (l *ledger) needOf(q *queue) need {
+	works := func(s *slot) bool {
+		return s.charged && !s.pinned && s.queue.class.ofClients() && s.queue.class != Listen
+	}
+	switch {
+	case !q.unserved(), q.pins && q.group.pinned > 0:
+		return another
+	case q.finishesPrepared():
+		return rescue
+	case q.class == Flush, q.group.has(func(s *slot) bool { return works(s) && (q.class != Session || s.queue.class == Session) }):
+		return firstOfUse
+	case l.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:
+		return firstOfLogin
+	}
+	return firstOfDatabase
+}
+
+// holdsDials reports whether a pause keeps g from opening even a backend for look-ups.
+func (l *ledger) holdsDials(g *group) bool { return l.paused && l.settled && l.triggers(g) }

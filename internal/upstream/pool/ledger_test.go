@@ -1,0 +1,83 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/upstream/backend"
+)
+
+var start = time.Unix(1e9, 0)
+
+// scene is a pool that has no server, and that nothing dispatches.
+type scene struct{ *Pool }
+
+func newScene(size int) scene {
+	return scene{&Pool{ledger: ledger{budget: budget{size: size}, groups: map[groupKey]*group{}}}}
+}
+
+func (c scene) queue(database, user string, class Class) *queue {
+	return c.group(backend.Login{Database: database, User: user}).queue(use{class: class, kind: class.kind(1 << 8)})
+}
+
+func (c scene) leases(q *queue, n int) {
+	for range n {
+		s := &slot{group: q.group, kind: q.kind, conn: new(backend.Conn), state: leased, since: start}
+		c.slots, q.group.slots = append(c.slots, s), append(q.group.slots, s)
+		c.charge(s, q)
+	}
+}
+
+func (c scene) asks(q *queue, at time.Time) *request {
+	r := &request{queue: q, arrived: at}
+	c.enqueue(r)
+	return r
+}
+
+func (c scene) expect(t *testing.T, at time.Time, want *request, action action) {
+	t.Helper()
+	if got, m := c.next(at); got != want || m.action != action {
+		t.Fatalf("got %p with action %d, want %p with %d", got, m.action, want, action)
+	}
+}
+
+func TestLastSparePlaceGoesToAnotherDatabase(t *testing.T) {
+	c, later := newScene(24), start.Add(time.Second)
+	c.leases(c.queue("busy", "web", Session), 18)
+	c.leases(c.queue("busy", "jobs", Session), 1)
+	for _, class := range []Class{Session, Replay, Waiter} {
+		c.asks(c.queue("busy", "web", class), start)
+		c.asks(c.queue("busy", "reports", class), start)
+	}
+	c.expect(t, later, nil, stay)
+	c.expect(t, later, c.asks(c.queue("calm", "web", Session), later), open)
+}
+
+func TestRefusalAnswersNoLaterRequest(t *testing.T) {
+	c := newScene(24)
+	q := c.queue("shop", "web", Session)
+	g := q.group
+	g.refusal, g.tried, g.retry, g.alone = &backend.Refusal{Err: wire.Fatalf(codeTooMany, "too many")}, start, start.Add(time.Second), true
+	earlier, later := c.asks(q, start), c.asks(q, start.Add(time.Millisecond))
+	c.expect(t, later.arrived, earlier, refuse)
+	c.dequeue(earlier)
+	c.expect(t, later.arrived, nil, stay)
+	c.expect(t, g.retry, later, open)
+}
+
+func TestBusyLimitHoldsBackOnlyFurtherBriefTransactions(t *testing.T) {
+	c := newScene(100)
+	q := c.queue("shop", "web", Session)
+	c.leases(q, 16)
+	c.crowd.allowed = 16
+	held := c.asks(q, start)
+	c.expect(t, start, nil, stay)
+	for _, other := range []*queue{c.queue("shop", "jobs", Session), c.queue("shop", "web", Flush), c.queue("shop", "web", Waiter)} {
+		r := c.asks(other, start)
+		c.expect(t, start.Add(growAfter), r, open)
+		c.dequeue(r)
+	}
+	c.ageLeases(start.Add(2 * briefLease))
+	c.expect(t, start, held, open)
+}
