@@ -94,7 +94,7 @@ func TestDockedClientsTimeOut(t *testing.T) {
 func TestDrainAnswersDockedClientsAndEndsThem(t *testing.T) {
 	t.Parallel()
 	for _, busy := range []bool{false, true} {
-		c := dock(t, newSite(t))
+		c := dock(t, newSite(t, harness.OutwaitLocks...))
 		locker := c.direct.Dial(t)
 		if busy { // a pause would not do, since a drain refuses what that holds
 			locker.MustQuery(t, "BEGIN; LOCK events IN SHARE MODE")

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -26,6 +27,11 @@ func (p *program) prelude() *failure {
 			p.lock(s)
 		}
 	}
+	p.guardsTook = 0
+	guarded := slices.ContainsFunc(p.shapes, func(s shaped) bool { return s.early != 0 })
+	if guarded {
+		p.query(&stopwatch, step{onRow: timeGuards})
+	}
 	p.claim()
 	for i := range p.shapes {
 		if s := &p.shapes[i]; s.early != 0 {
@@ -34,6 +40,9 @@ func (p *program) prelude() *failure {
 			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})
 			p.bindArrays(name, s.Shape, first, end, screen.reads, false, allBinary)
 		}
+	}
+	if guarded {
+		p.query(&stopwatch, step{onRow: timeGuards})
 	}
 	for _, piece := range p.pieces {
 		if piece.encoding == Copy {
@@ -44,7 +53,7 @@ func (p *program) prelude() *failure {
 	if failure := p.pause(); failure != nil {
 		return failure
 	}
-	if p.preludeTook = time.Since(began); p.preludeTook > latePrelude {
+	if time.Since(began) > latePrelude {
 		p.runHarmless()
 		return &failure{err: errLatePrelude}
 	}
@@ -170,10 +179,22 @@ func readIDs(p *program, s *step) error {
 	return nil
 }
 
+// The server times the guards. The round trip would count its waits for a processor, and a crowd would lose the guards that relieve it.
+var stopwatch = Statement{SQL: "SELECT pg_catalog.clock_timestamp()", light: true}
+
+// timeGuards takes the server's time before the guards, and then after them.
+func timeGuards(p *program, _ *step) error {
+	if len(p.values) != 1 || len(p.values[0]) != 8 {
+		return errMismatch
+	}
+	p.guardsTook = time.Duration(binary.BigEndian.Uint64(p.values[0]))*time.Microsecond - p.guardsTook
+	return nil
+}
+
 // judgeGuardsCost tells the guards whether they have cost far more than the rows that they protect.
 func (p *program) judgeGuardsCost() {
 	const factor, least = 4, 5 * time.Millisecond
-	slow := p.preludeTook > least && p.preludeTook > factor*(p.worked-p.preludeTook)
+	slow := p.guardsTook > least && p.guardsTook > factor*(p.worked-p.guardsTook)
 	for i := range p.shapes {
 		if s := &p.shapes[i]; s.early != 0 {
 			s.Guards.judgeCost(s.early, slow, p.job.Now)

@@ -26,23 +26,23 @@ type program struct {
 	values   [][]byte // of the last DataRow; they die at the next read
 
 	// Of a flush:
-	job         *Job
-	rows        []*Row // those that are sent, in order
-	spare       []*Row
-	shapes      []shaped
-	tables      []*Table
-	pieces      []piece
-	twoTrips    bool
-	repeats     int
-	sent        [Encodings]int
-	claimed     []*Row // one for each claim
-	seen        map[uint64]struct{}
-	clock       clock
-	waits       time.Duration // that the statements since the last test of its age could add up to
-	preludeTook time.Duration
-	bind        wire.Bind
-	scratch     []byte
-	worked      time.Duration
+	job        *Job
+	rows       []*Row // those that are sent, in order
+	spare      []*Row
+	shapes     []shaped
+	tables     []*Table
+	pieces     []piece
+	twoTrips   bool
+	repeats    int
+	sent       [Encodings]int
+	claimed    []*Row // one for each claim
+	seen       map[uint64]struct{}
+	clock      clock
+	waits      time.Duration // that the statements since the last test of its age could add up to
+	guardsTook time.Duration // on the server, in the prelude
+	bind       wire.Bind
+	scratch    []byte
+	worked     time.Duration
 }
 
 // role is what a step is for, which decides what its failure means.
