@@ -25,6 +25,21 @@ A model that had not written this tried the two nearest options again, on 15 and
 - A temporary sequence does serve a function's `lastval()`, but only until it is dropped, and not in a read-only transaction. Its backend could then serve no
   client without temporary objects. It does nothing for `currval()`.
 
+### Keeping the backend, built
+
+The last option was then built in its narrowest form: [pin-at-the-draw.patch](pin-at-the-draw.patch). An autocommit insert passes through, and its client keeps the backend, only if
+a default of another table, or a function that draws nothing itself, may read that sequence. It makes `wrong-currval-fails-in-triggers-defaults-and-chains` right.
+
+100 clients then sent 20 inserts each through 24 backends of PostgreSQL 18, in a database that had a function `last_id()` over `lastval()`, which nobody called:
+
+| Build | Clients that stored all their rows | Others | Commits |
+|---|---|---|---|
+| Without it | 100, in 0.5 s | | 434 for 2,000 rows |
+| With it | 14 | 82 got 53300, and 4 no answer in 60 s | 280 for 280 rows |
+
+So one unused function would limit a whole database to as many writers as there are pins. Nor is it exact: a function that is created after the draw, or that builds its SQL,
+is not seen. Today's error comes at the first try, every time, and stores nothing wrong. It was not kept, and the case stays open.
+
 ## When may a rewritten call use the session's value?
 
 Only while the backend has none. An expression cannot catch the error that shows this, so there must be another sign of a draw.
