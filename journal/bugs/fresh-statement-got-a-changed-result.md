@@ -12,11 +12,7 @@ began after its Parse came.
 
 **Cost:** A Parse of a merged insert that is sent by itself, as lib/pq and PDO do, waits for a round trip. Clients that ask together share it.
 
-**Still open** (`wrong-migration-comes-between-an-inserts-parse-and-bind`)**:** DDL can still come between a flushed Parse and its Bind if the backend was given up, or the statement is an insert. Holding a
-backend for those would keep other clients out, or end merging. The statement then fails before it runs.
-
-**Tried:** Passing an insert's flushed Parse through, and keeping its backend for the Bind, passes that case. But no insert that is sent this way
-could merge then, and the backend is still given up when another client needs it. Not kept.
+DDL can still come between a flushed Parse and its Bind if the backend was given up, or [the statement is an insert](migration-between-an-inserts-parse-and-bind.md).
 
 **Test:** `TestNoMigrationComesBetweenAFlushedParseAndItsBind`, and "a statement is parsed right after a migration from elsewhere" in
 test/sessions/testdata/plans.txt.

@@ -30,6 +30,7 @@ type Statement struct {
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease
+	made  uint64 // see Statements.trims
 	size  int    // as Statements.size has it
 }
 
@@ -88,6 +89,7 @@ type Statements struct {
 	Named   map[classify.Name]*Statement
 	size    int        // of the named ones
 	lease   uint64     // counts calls of Leave
+	trims   uint64     // and of Trim
 	spare   *Statement // for drivers that prepare anew for each row
 }
 
@@ -130,9 +132,12 @@ func (all *Statements) Create(p *wire.Parse, parsing backend.Settings) *Statemen
 		st = new(Statement)
 	}
 	st.set(p)
-	st.Parsing = parsing
+	st.Parsing, st.made = parsing, all.trims
 	return st
 }
+
+// IsNew reports whether st was created in the present transaction.
+func (all *Statements) IsNew(st *Statement) bool { return st.made == all.trims }
 
 // Recycle takes a statement that nothing refers to any more. While the client has a backend, a portal may refer to any
 // that was ever stored.
@@ -147,6 +152,7 @@ const maxUnnamed = 256 << 10
 
 // Trim runs between transactions.
 func (all *Statements) Trim() {
+	all.trims++
 	if st := all.unnamed; st != nil && st.Bound && len(st.SQL) > maxUnnamed {
 		all.unnamed = nil
 	}

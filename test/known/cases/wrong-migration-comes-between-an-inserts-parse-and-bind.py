@@ -1,4 +1,4 @@
-"""A column is added between the flushed Parse of an `INSERT .. RETURNING *` and its Bind, and the insert fails with 0A000, where directly the migration waits.
+"""A column is dropped between the flushed Parse of an `INSERT .. RETURNING *` and its Bind, and the insert fails with 0A000, where directly the migration waits.
 
 Control: the migration comes before the Parse.
 """
@@ -12,9 +12,9 @@ def case(site):
     server = site.postgres()
 
     def play(endpoint, table):
-        server.sql(f"CREATE TABLE {table} (a int)")
+        server.sql(f"CREATE TABLE {table} (a int, b int)")
         client, migrator = endpoint.wire(), server.wire()
-        insert, migration = f"INSERT INTO {table} (a) VALUES ($1) RETURNING *", f"ALTER TABLE {table} ADD b int"
+        insert, migration = f"INSERT INTO {table} (a) VALUES ($1) RETURNING *", f"ALTER TABLE {table} DROP b"
         client.execute(insert, 1)
         if CONTROL:
             migrator.must(migration)
