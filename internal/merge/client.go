@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -194,6 +195,10 @@ func (c *Client) offer(under *template, v *verdict) {
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
+		return
+	}
+	if r.retyped(v.description) {
+		c.result = *cmp.Or(c.confirm(under, v, row.arrived), stopRetyped)
 		return
 	}
 	row.suspect = row.suspect || !row.passesScreen()

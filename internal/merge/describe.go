@@ -3,7 +3,9 @@ package merge
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"pgcarpool/internal/merge/catalog"
 	"pgcarpool/internal/merge/flush"
 	"pgcarpool/internal/pg/wire"
 )
@@ -24,20 +26,48 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 		if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
 			return nil
 		}
-		if v.shape.table.Verified() >= asked {
+		if stop := c.confirm(t, v, asked); stop == nil {
 			return v.description
-		}
-		check := e.verify(t.key.scope.Value(), v.shape.table)
-		switch {
-		case c.waiter.wait(check.done, nil) != nil, check.err != nil && !errors.Is(check.err, flush.ErrStale):
+		} else if stop != stopToReplan {
 			return nil
-		case check.err == nil && check.began >= asked:
-			return v.description
 		}
 	}
 }
 
-// sameResult compares what the server compares before it reuses a prepared statement.
+// confirm waits for a check of v's table that began after asked. It returns nil if v still held then.
+func (c *Client) confirm(t *template, v *verdict, asked time.Duration) (stop *Result) {
+	for v.shape.table.Verified() < asked {
+		check := c.engine.verify(t.key.scope.Value(), v.shape.table)
+		switch stop := c.waiter.wait(check.done, nil); {
+		case stop != nil:
+			return stop
+		case errors.Is(check.err, flush.ErrStale):
+			return stopToReplan
+		case check.err != nil:
+			return stopToPass
+		case check.began >= asked:
+			return nil
+		}
+	}
+	return nil
+}
+
+func columnTypes(fields []wire.Field, table *catalog.Table) []flush.ColumnType {
+	types := make([]flush.ColumnType, len(fields))
+	for i, f := range fields {
+		if at := slices.IndexFunc(table.Columns, func(c catalog.Column) bool { return c.Number == int(f.Column) }); at >= 0 && f.Table == table.OID {
+			types[i] = flush.ColumnType{Type: table.Columns[at].Type, Collation: table.Columns[at].Collation}
+		}
+	}
+	return types
+}
+
+// retyped reports whether the server would find that r's result has changed, although its fields are the same.
+func (r *Request) retyped(now *Description) bool {
+	return r.Described != nil && r.Described.Columns != nil && r.Described != now && !r.JustParsed && !slices.Equal(r.Described.Columns, now.Columns)
+}
+
+// sameResult compares what descriptions show of what the server compares before it reuses a prepared statement.
 func sameResult(a, b []wire.Field) bool {
 	return slices.EqualFunc(a, b, func(a, b wire.Field) bool {
 		return a.Name == b.Name && a.Type == b.Type && a.Modifier == b.Modifier

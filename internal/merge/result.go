@@ -21,6 +21,8 @@ type Request struct {
 	// Described is what an earlier Parse fixed, or nil. If the result's type has
 	// changed since, the outcome is Replay, and the session must fail as the server would.
 	Described *Description
+	// JustParsed says that that Parse was in this transaction, so that directly no DDL could have followed it.
+	JustParsed bool
 	// StatementTimeout is the client's own, or zero. It bounds a blocked row's wait for a backend. Time spent parked counts
 	// towards no timeout of the client's, as time on the network does not.
 	StatementTimeout time.Duration
@@ -115,6 +117,9 @@ var ErrOverdue = &wire.Error{
 	Detail: "The row is not committed.", Hint: "The database may be unavailable or overloaded. The limit is park-timeout.",
 }
 
+// ErrRetyped refuses a prepared insert whose result has changed in a way that no description shows. Send the server's own error in its place.
+var ErrRetyped = wire.Errorf("0A000", "a returned column has another type or collation")
+
 // The results of a statement that stops waiting. They are shared, and never change.
 var (
 	stopCancelled = refused(wire.Errorf("57014", "canceling statement due to user request"))
@@ -124,6 +129,7 @@ var (
 	stopGone      = &Result{Outcome: Gone}
 	stopToPass    = &Result{Outcome: Pass}
 	stopBlocked   = &Result{Outcome: Blocked}
+	stopRetyped   = &Result{Outcome: Refused, Err: ErrRetyped, Unbound: true}
 	stopToReplan  = &Result{Outcome: replan}
 )
 

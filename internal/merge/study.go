@@ -76,7 +76,7 @@ func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, pathl
 		return nil, &plan.Refusal{Reason: "its result formats do not fit it"}
 	}
 	in.Params, in.Fields = own.Params, own.Fields
-	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields}}
+	p := &planned{description: &Description{Params: own.Params[:f.clientParams], Fields: own.Fields, Columns: columnTypes(own.Fields, in.Table)}}
 	for i := f.clientParams; i < len(own.Params); i++ {
 		if f.declared[i] == 0 && !value.IsString(own.Params[i]) {
 			p.literalsParsed = true

@@ -25,7 +25,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 		return false
 	}
 	s.request = merge.Request{
-		SQL: st.SQL, Params: st.Params(), Described: st.Desc,
+		SQL: st.SQL, Params: st.Params(), Described: st.Desc, JustParsed: s.statements.IsNew(st),
 		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(),
 	}
 	if r.binds {
@@ -69,6 +69,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 	case merge.Blocked:
 		return s.replay(r, st, refusal)
 	case merge.Refused:
+		if result.Err == merge.ErrRetyped {
+			result.Err = errResultChanged()
+		}
 		if result.Unbound {
 			r.binds, r.describePortal = false, false
 		}

@@ -75,7 +75,12 @@ func (b *Backend) Evaluate(expression string) (string, error) {
 type Description struct {
 	Params []uint32
 	Fields []wire.Field // nil if it returns no rows
+	// Columns has an entry for each field, if a study made the description. It is zero unless the field is a table's column.
+	Columns []ColumnType
 }
+
+// ColumnType is what the server compares of a returned column, but does not describe: a field has a domain's base type, and no collation.
+type ColumnType struct{ Type, Collation uint32 }
 
 // Describe has the server parse sql, and runs nothing. A notice counts as an
 // error, since each client that sent sql would have to get it.
