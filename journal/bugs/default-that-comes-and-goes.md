@@ -1,14 +1,24 @@
 # A default that comes and goes during a login stays in that backend
 
-**Open.** Case: `wrong-default-that-comes-and-goes-stays-in-a-backend`. Found by a model testing the handling of changed defaults.
+**Partly open.** Found by a model testing the handling of changed defaults.
 
 **How it shows.** A role's default is changed and changed back while one backend logs in. Later clients get the value that has gone.
 
-**Cause.** `dial.raced` compares only the catalog's values before and after the login.
+**Cause.** `dial.raced` compared only the catalog's values before and after the login.
 
-Nothing was tried. These were judged on paper:
+**Fix.** The hash of a role's defaults includes the versions of their rows. If it has changed since the last dial and the values have not, the dial is repeated.
+If it has changed again, the backend serves one lease, so a job that keeps setting the same value starves nobody.
 
-| Fix | Why not |
+**Cost.** One more login for each role after such a command, and after any change of another database's defaults.
+
+**Open.** A role with no default at all gets one and loses it again: that makes and deletes a row, and leaves no version
+(`wrong-default-that-comes-and-goes-stays-in-a-backend`). These were judged on paper:
+
+| Sign | Why not |
 |---|---|
-| Compare the versions of the catalog's rows | A `SET` and its `RESET` make and delete a row, and leave no version. A job that keeps setting the same value would have every dial repeated |
-| Compare the backend's values with the catalog's | A custom setting that has come and gone is listed nowhere, so its name is unknown. The server also prints many values differently from how they are stored |
+| The sources in `pg_settings` | A custom setting is listed nowhere, and the view costs each login a millisecond |
+| The catalog's counters of changed rows | They arrive up to ten seconds late, so the wrong value would still be served meanwhile |
+| The backend's own count of rows read at its start | It is sent off and zeroed before the first query |
+| The dead index entry | The first scan that finds it dead hides it from later ones |
+
+**Test.** `wrong-default-that-changes-and-changes-back-stays-in-a-backend`.

@@ -17,3 +17,9 @@ That second path was found by reading, and has no test.
 **So did a login that cannot see the fence,** found by the same model. Once the fenced server refuses the proxy's own login, clients dial again. A role with its own value of
 `default_transaction_read_only` then got in, and its row was lost. Such a dial now counts as unanswered. So if that fence is lifted while the proxy's own login is still refused,
 the role waits until some other login succeeds. `TestLoginThatCannotSeeAFenceDoesNotLiftIt` in test/access failed without that.
+
+## A limit: the proxy's own login is refused
+
+A role with its own `default_transaction_read_only` cannot see the server's. If the proxy's own login is refused too, no backend can show that a fence has been lifted,
+and that role's clients get 57P03 before anything runs (`limit-lifted-fence-keeps-out-a-role-with-its-own-default`). The node is unready then, and its log names the refusal.
+Keeping the old own backend through a fence would tell. It was not built: that backend would hold up the fenced server's smart shutdown, and on a small budget take the place that the search for a successor needs.

@@ -13,7 +13,7 @@ still ran.
 **Fix.** Each login reads [a stamp](../login-defaults.md#fresh-logins) with the role's OID. A client's requests take only backends with the OID that
 it logged in as, and it is disconnected once another shows.
 
-**Cost.** One cheap query for each login. A renamed role's clients are disconnected when its name is used again, where direct ones go on.
+**Cost.** One cheap query for each login. A renamed role's clients keep the backends that they have, but can get no more.
 
 **Test.** `TestRoleThatIsCreatedAgainIsAnotherAtOnce`, `TestLoginUnderARenamedRolesNameIsTheNewRole` and
 `TestStatementOfADroppedRolesClientDoesNotRunAsItsHeir` in test/access.

@@ -15,6 +15,11 @@ func TestLoginUnderARenamedRolesNameIsTheNewRole(t *testing.T) {
 	heir := app.Dial(t)
 	expect(t, "the renamed role's table", heir.Query("TABLE payroll").Code(), "42501")
 	expect(t, "the author", value(heir, insert), "app")
+	expect(t, "the renamed role's client goes on", value(old, "TABLE payroll")+value(old, insert)+value(old, "SELECT session_user"), "1seniorsenior")
+	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'senior'")
+	_ = old.Send(harness.Query("INSERT INTO t (n) SELECT -1 FROM generate_series(1, 2)")) // it may have been ended already
+	expect(t, "until its backends have ended", old.Receive().Failed(), true)
+	expect(t, "its rows since", s.admin.Value(t, "SELECT count(*) FROM t WHERE n = -1"), "0")
 }
 
 // The old client's own statement opens the first backend of the new role.

@@ -115,8 +115,9 @@ func TestEachMethodWritesRowsAsItsRole(t *testing.T) {
 					method = "CleartextPassword"
 				}
 				expect(t, what, dialRaw(t, target.Addr).startup(version30, "user", user, "database", "postgres").next(), "Authentication"+method)
-				expect(t, what+": merged", setup.proxy.Merges(t, func() { expect(t, what, psql(t, s, target, insert), user) }), true)
-				expect(t, what, psql(t, s, target, "SELECT session_user"), user)
+				want := psql(t, s, s.app.As(user, password), "SELECT '"+user+"'") // with the warnings of its login
+				expect(t, what+": merged", setup.proxy.Merges(t, func() { expect(t, what, psql(t, s, target, insert), want) }), true)
+				expect(t, what, psql(t, s, target, "SELECT session_user"), want)
 				expectLogin(t, what, target.As(user, "a wrong guess"), "28P01")
 			}
 			for _, secret := range []string{"own secret", "a wrong guess", "SCRAM-SHA-256$", odd} {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -48,7 +49,18 @@ func (d *Defaults) Same(other *Defaults) bool {
 
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
 func (d *Defaults) SameLogin(other *Defaults) bool {
-	return d.role == other.role && d.database == other.database && d.SameCluster(other)
+	return d.role == other.role && d.SameDatabase(other)
+}
+
+// SameDatabase reports whether the two are of one database, and not of others that have had the same name.
+func (d *Defaults) SameDatabase(other *Defaults) bool {
+	return d.database == other.database && d.SameCluster(other)
+}
+
+// RoleExists asks c whether d's role is still there, by whatever name.
+func (d *Defaults) RoleExists(ctx context.Context, c *Conn) bool {
+	rows, err := c.Script(ctx, alike+"SELECT "+d.role+"::oid::regrole::text <> '"+d.role+"'") // an absent one prints as its OID
+	return err == nil && len(rows) == 1 && rows[0][0] == "t"
 }
 
 // SameCluster reports whether the two are not known to be of different clusters, or from before and after a loss of commits.

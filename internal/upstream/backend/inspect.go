@@ -34,8 +34,8 @@ const inEffectSQL = `CASE WHEN entry NOT ILIKE 'role=_%' OR entry ILIKE 'role=no
 ELSE pg_catalog.pg_has_role(r.objid, pg_catalog.to_regrole(pg_catalog.quote_ident(pg_catalog.substr(entry, 6))),
   CASE WHEN pg_catalog.current_setting('server_version_num')::pg_catalog.int4 < 160000 THEN 'MEMBER' ELSE 'SET' END) END`
 
-// RoleHashSQL changes with the identity of the role r.objid, and with its defaults in any database.
-const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(h.setdatabase, h.setrole, entry)::pg_catalog.text, 0))
+// RoleHashSQL changes with the identity of the role r.objid, and whenever its defaults in any database are set.
+const RoleHashSQL = `ROW(r.objid, (SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(h.setdatabase, h.setrole, h.xmin, entry)::pg_catalog.text, 0))
   FROM pg_catalog.pg_db_role_setting h, pg_catalog.unnest(h.setconfig) entry WHERE h.setrole IN (0, r.objid) AND ` + inEffectSQL + `))`
 
 // inspectSQL reads what a new backend must be known by, in a row for each of its defaults, the weakest first.

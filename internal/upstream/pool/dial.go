@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -28,6 +29,9 @@ type dial struct {
 	probes  bool              // see move
 	paused  bool              // it began in a pause, which is the operator's word that the cluster may change
 
+	roleHash string // the group's, when it began
+	renamed  bool   // the role of assumed is still there, under another name
+
 	generation uint64 // the pool's, when it began
 }
 
@@ -44,7 +48,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
-		generation: p.generation, paused: p.paused,
+		generation: p.generation, paused: p.paused, roleHash: g.roleHash,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
@@ -68,6 +72,11 @@ func (p *Pool) run(d *dial) {
 	}
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, backend.DialOptions{Params: d.params, MayMove: d.paused})
 	opened := time.Now()
+	if err == nil && d.assumed != nil && d.assumed.SameDatabase(conn.Defaults) && !d.assumed.SameLogin(conn.Defaults) {
+		ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
+		d.renamed = d.assumed.RoleExists(ctx, conn)
+		cancel()
+	}
 	if err == nil && d.slot.kind.ServesClients() {
 		p.mu.Lock()
 		d.slot.group.checked = conn.Method != backend.Trust
@@ -131,7 +140,8 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.full.refusal, p.full.contested, g.contested = nil, false, false
 	}
 
-	p.learnDefaults(g, conn.Defaults)
+	g.roleHash = conn.RoleHash
+	p.learnDefaults(g, conn.Defaults, d.renamed)
 	raced := d.raced(conn)
 	// Such a trial still tells how the login is admitted. If it were repeated, steady changes would keep every client out.
 	if s.spent = raced && r.trial() && r.queue.defaults == nil && d.assumed != nil && conn.Defaults.Settle(d.assumed); raced && !s.spent {
@@ -139,6 +149,17 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.closeSlot(s)
 		p.retry(r)
 		return
+	}
+	// Defaults that were set since may have had other values meanwhile. If that goes on, as when a job keeps
+	// setting them, each backend serves one lease.
+	if !g.key.own && d.assumed.Same(conn.Defaults) && d.roleHash != "" && d.roleHash != conn.RoleHash {
+		if s.spent = true; !r.repeated {
+			r.repeated = true
+			p.discharge(s)
+			p.closeSlot(s)
+			p.retry(r)
+			return
+		}
 	}
 	if r.queue.defaults.FencedBy(conn.Defaults) {
 		p.discharge(s)

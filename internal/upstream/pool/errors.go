@@ -61,7 +61,7 @@ func (p *Pool) overdue(q *queue) error {
 }
 
 func loginReplaced(key groupKey) error {
-	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped, or the server replaced or restored`, key.user, key.database)
+	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped or renamed, or the server replaced or restored`, key.user, key.database)
 }
 
 // defaultsLost is what a client hears when the server no longer accepts a default that it logged in with.

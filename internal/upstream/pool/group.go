@@ -19,6 +19,7 @@ type group struct {
 	key      groupKey
 	secret   backend.Secret    // the newest that the server has accepted
 	defaults *backend.Defaults // the newest that a backend has read
+	roleHash string            // as that backend had it
 	idle     []*slot           // the most recently used last
 	slots    []*slot
 	queues   map[use]*queue
@@ -148,16 +149,21 @@ func (s *slot) wanted() bool {
 	return false
 }
 
-// learnDefaults records what a new backend has read. Clients of a former role or database of the same name are sent away.
-func (p *Pool) learnDefaults(g *group, read *backend.Defaults) {
+// learnDefaults records what a new backend has read. Clients of a former role or database of the same name are sent
+// away, unless their role has only been renamed. Those keep the backends that they have.
+func (p *Pool) learnDefaults(g *group, read *backend.Defaults, renamed bool) {
 	if read.Same(g.defaults) {
 		return
 	}
 	if g.defaults != nil {
 		p.note(slog.LevelInfo, "a login's defaults changed; connected clients keep theirs", "database", g.key.database, "user", g.key.user)
 	}
+	former := g.defaults
 	g.defaults = read
-	p.evict(g, func(m *member) bool { return m.defaults != nil && !m.defaults.SameLogin(read) })
+	p.evict(g, func(m *member) bool {
+		dropped := !renamed && former != nil && m.defaults != nil && m.defaults.SameLogin(former) && !former.SameLogin(read)
+		return dropped || m.defaults != nil && !m.defaults.SameDatabase(read)
+	})
 }
 
 // evict disconnects the clients that match.

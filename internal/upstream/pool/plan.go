@@ -53,6 +53,10 @@ func (l *ledger) plan(r *request, now time.Time) move {
 	case g.holdsBack(now):
 		m, _ := l.planRefused(r, now)
 		return m
+	case r.queue.defaults != nil && !r.queue.defaults.SameLogin(g.defaults) && !r.fresh: // its name is another role's now
+		if m, settled := l.planRefused(r, now); settled {
+			return m
+		}
 	case r.queue.defaults.FencedBy(g.defaults) && !r.fresh:
 		if m, settled := l.planRefused(r, now); settled && m.action == stay {
 			return l.planProbe(r, now)

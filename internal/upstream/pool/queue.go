@@ -17,6 +17,7 @@ type request struct {
 	roleHash string         // if it is a trial: the role's, from before it arrived
 	gentle   bool           // under a connection limit, it takes the place of no client's last backend
 	urgent   bool           // it goes before all that are not
+	repeated bool           // a backend was opened for it while its defaults may have changed and changed back
 	arrived  time.Time
 
 	queued        bool

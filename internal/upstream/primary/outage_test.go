@@ -1,0 +1,30 @@
+package primary_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"pgcarpool/internal/upstream/primary"
+)
+
+func TestOutageAllowsOneOwnDialAtATimeEverMoreSlowly(t *testing.T) {
+	var o primary.Outage
+	now, cause := time.Now(), errors.New("refused")
+	if !o.AllowsDial(false, false, now) {
+		t.Fatal("no dial is allowed without an outage")
+	}
+	for n := range 10 {
+		pause := min(primary.FirstBackoff<<n, primary.LastBackoff)
+		if news := o.Extend(cause, now); news != (n == 0) {
+			t.Errorf("failure %d: news is %t", n, news)
+		}
+		early := now.Add(pause/2 - 1)
+		if now = now.Add(pause); o.AllowsDial(true, true, early) || !o.AllowsDial(true, true, now) || o.AllowsDial(false, true, now) {
+			t.Errorf("failure %d: the pause is not from half of %s to all of it, or a client may dial", n, pause)
+		}
+		if o.NoteDial(); o.AllowsDial(true, true, now) {
+			t.Errorf("failure %d: a second dial is allowed", n)
+		}
+	}
+}
