@@ -14,7 +14,7 @@ type Config struct {
 	// ShareLSN saves the server CPU, but makes some readers of a logical slot lose rows. See journal/copy-and-logical-decoding.md.
 	ShareLSN bool `name:"share-lsn" help:"Store rows by COPY also while wal_level is logical. That costs the server less, but many rows then have one LSN. Turn it on only if no reader of a logical slot resumes, or drops repeats, by a row's LSN."`
 	// QuietExtensions lets more inserts merge, but drops their notices. See journal/bugs/extensions-notice-was-lost.md.
-	QuietExtensions []string `name:"quiet-extensions" placeholder:"EXTENSION" help:"Extensions, such as postgis, whose types and functions merge although a merged row may then miss a notice of theirs. Those that are known to send none merge anyway."`
+	QuietExtensions []string `name:"quiet-extensions" placeholder:"EXTENSION" help:"Extensions, such as postgis, whose types, indexes and functions merge although a merged row may then miss a notice of theirs. Those that are known to send none merge anyway."`
 
 	Limits Limits `embed:""`
 }

@@ -22,11 +22,12 @@ Going through what an insert can reach found more than the two cases:
 - `LANGUAGE internal` can call `timestamptz_date` immutable, and such a function's default argument is an expression that no call shows.
 - `jsonb_populate_record` reads text as a type's input does, the word `now` included.
 - `uuidv7(interval)` adds days in the session's zone. This one was found by reading, and has no test, since the result is random.
-- A partition key or a range type can have its own operator class. These have no test either.
+- An index that is not unique, a partition key or a range type can have an operator class in PL/pgSQL.
 
 The tables above a partition are now part of its version, since `ATTACH PARTITION` further up gives it a new key. Partition bounds need no vetting: the server stores them as constants.
 
 **Cost.** Tables with XML syntax in a stored expression pass through, as does `JSON_VALUE` that returns a time, which could read `now`. A new sibling makes a partition's forms be planned again.
 On PostgreSQL 20 nothing merges until the lists have been checked against it.
+Reading a small table's facts takes 4.9 ms, and took 4.3 (the least of 150 runs in turn, on PostgreSQL 18). With `<> ALL` over the known columns it took 6.9, since the planner estimated each name.
 
-**Tests.** test/merging/testdata/settings/reach.txt and cases/version19.txt; `TestUnknownServerIsAnObstacle` and `TestVersionFollowsTheTablesAbove` in internal/merge/catalog.
+**Tests.** test/merging/testdata/settings/reach.txt, 12 of whose 13 cases fail without the fix; cases/notices.txt and cases/version19.txt; `TestUnknownServerIsAnObstacle` and `TestVersionFollowsTheTablesAbove` in internal/merge/catalog.

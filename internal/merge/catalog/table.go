@@ -75,6 +75,7 @@ type Table struct {
 	Members        []uint32 // the table and its partitions
 	Related        []uint32 // its sequences, the tables that it is a partition of, and the parents of its foreign keys
 	PolicyRoles    []Role   // that its policies name, if they apply
+	Extensions     []string // that have its access method, or the operator classes of its indexes and partition keys
 	Casts          string   // see SameCasts
 
 	Obstacles       []string // why no insert may merge

@@ -60,6 +60,10 @@ WITH RECURSIVE target AS (
   SELECT *, indrelid = (SELECT oid FROM target) AS own FROM pg_catalog.pg_index
   WHERE indrelid = ANY ((SELECT oids FROM members)::oid[]) AND ({{index matters}})
     AND (indrelid = (SELECT oid FROM target) OR NOT (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = indexrelid))
+), operator_classes AS (
+  -- Those of the indexes and partition keys that are not built in.
+  SELECT ARRAY(
+    SELECT c FROM (SELECT indclass FROM indexes UNION ALL SELECT partclass FROM partition_keys) k, pg_catalog.unnest(indclass) c WHERE c >= 16384) AS oids
 ), triggers AS (
   SELECT tgrelid, tgname, tgtype, tgconstraint, NOT tgisinternal AND tgenabled <> 'D' AS users
   FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ((SELECT oids FROM members)::oid[])
@@ -131,9 +135,7 @@ WITH RECURSIVE target AS (
       SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (ARRAY(SELECT pg_catalog.unnest(operators) FROM constraints))
       UNION ALL
       SELECT amproc::oid FROM pg_catalog.pg_amproc WHERE amprocfamily = ANY (ARRAY(
-        SELECT opcfamily FROM pg_catalog.pg_opclass
-        WHERE oid = ANY (ARRAY(
-          SELECT c FROM (SELECT indclass FROM indexes UNION ALL SELECT partclass FROM partition_keys) k, pg_catalog.unnest(indclass) c WHERE c >= 16384))))))
+        SELECT opcfamily FROM pg_catalog.pg_opclass WHERE oid = ANY ((SELECT oids FROM operator_classes)::oid[])))))
     AND oid >= 16384 AND NOT (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
   UNION ALL
   {{unknown columns}}
@@ -179,6 +181,15 @@ SELECT pg_catalog.json_build_object(
   'partition', t.relispartition,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,
   'timescale', EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb'),
+  'extensions', ARRAY(
+    SELECT extname FROM pg_catalog.pg_extension WHERE oid = ANY (ARRAY(
+      SELECT refobjid FROM pg_catalog.pg_depend
+      WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = ANY ((SELECT oids FROM operator_classes)::oid[]) AND deptype = 'e'
+      UNION ALL
+      SELECT refobjid FROM pg_catalog.pg_depend
+      WHERE classid = 'pg_catalog.pg_am'::regclass AND deptype = 'e'
+        AND objid = ANY (ARRAY(SELECT relam FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relam >= 16384))))
+    ORDER BY extname),
   'casts', {{casts}},
   'members', (SELECT oids::int8[] FROM members),
   'related', (SELECT oids::int8[] FROM related),

@@ -15,8 +15,8 @@ const ContextSQL = `pg_catalog.concat_ws(' ', pg_catalog.current_schemas(true), 
 // VersionStartOfR is an expression for the start of VersionOfR: the part that can differ between roles, or change without DDL.
 const VersionStartOfR = `pg_catalog.concat((SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]))`
 
-// indexMatters is true for a row of pg_index that can refuse a row or run an expression.
-const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL`
+// indexMatters is true for a row of pg_index that can refuse a row, or run an expression or code that is not built in.
+const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL OR '16384' <= ANY (indclass::pg_catalog.oid[])`
 
 // VersionOfR is an expression for the version of the table whose RelationList is r.
 // Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.

@@ -13,7 +13,7 @@ import (
 
 // quietExtensions send no notice while a row is stored, by their source, except in the functions that catalog calls Unsafe.
 var quietExtensions = []string{
-	"btree_gin", "btree_gist", "citext", "cube", "earthdistance", "fuzzystrmatch", "hstore", "intarray", "isn", "ltree",
+	"bloom", "btree_gin", "btree_gist", "citext", "cube", "earthdistance", "fuzzystrmatch", "hstore", "intarray", "isn", "ltree",
 	"pg_trgm", "pgcrypto", "seg", "uuid-ossp", "vector",
 }
 
@@ -23,6 +23,9 @@ func (b *builder) vetExtensions() {
 		if extension != "" && !slices.Contains(quietExtensions, extension) && !slices.Contains(b.QuietExtensions, extension) {
 			b.note(refuse("If its notices may be lost, name it in quiet-extensions.", "it may run code of %s, which could send a notice", extension))
 		}
+	}
+	for _, extension := range b.Table.Extensions {
+		vet(extension)
 	}
 	for _, oid := range slices.Sorted(maps.Keys(b.Names.Types)) {
 		vet(b.Names.Types[oid].Extension)
