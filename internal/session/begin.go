@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
@@ -18,6 +20,7 @@ const maxBegin = 96
 func (s *session) deferBegin(st *prepared.Statement) {
 	s.lease.Begin()
 	s.begin, s.tx = string(st.SQL), wire.TxOpen
+	s.opening = s.begin
 }
 
 // sendBegin starts the transaction of a client that pauses after its BEGIN, so that now() and the server's timeouts
@@ -43,8 +46,8 @@ func (s *session) failBegun() {
 	s.begin, s.tx = "", wire.TxFailed
 }
 
-// failedSQL leaves a backend in a failed transaction.
-const failedSQL = `BEGIN; SET LOCAL exit_on_error = off; RELEASE "pgcarpool fails this transaction on purpose"`
+// failedSQL follows a BEGIN, and fails its transaction. That must be the client's own, since ROLLBACK AND CHAIN may keep its modes.
+const failedSQL = "\n; " + `SET LOCAL exit_on_error = off; RELEASE "pgcarpool fails this transaction on purpose"`
 
 // failOnBackend moves a transaction that has failed without a backend to one, unless the server would only refuse the message.
 func (s *session) failOnBackend(n need) *wire.Error {
@@ -54,7 +57,7 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	s.lease.End()
 	e := s.acquire(n)
 	if e == nil {
-		if _, err := s.ask(failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
+		if _, err := s.ask(cmp.Or(s.opening, "BEGIN") + failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
 			return nil
 		}
 		s.discard()

@@ -99,6 +99,12 @@ func (s *session) adoptChannels(listed []string) error {
 	if len(kept) == 0 {
 		return nil
 	}
+	return s.leaveToHub()
+}
+
+// leaveToHub ends the listening of a backend that has had no notification which the hub lacks.
+func (s *session) leaveToHub() error {
+	ch := &s.link.channel
 	if _, err := s.ask("UNLISTEN *"); err != nil {
 		return err
 	}
@@ -118,18 +124,22 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		return e
 	}
 	defer s.listener.Unlisten(mark)
-	quoted := sqltext.QuoteIdent(mark)
-	// A backend reads the queue when it is idle, so each query's effect is complete before the next.
-	for _, sql := range []string{
-		"SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; LISTEN " + quoted + "; NOTIFY " + quoted,
-		"UNLISTEN *",
-	} {
-		if _, err := s.ask(sql); err != nil {
-			return err
+	// A commit that notifies keeps all others from doing so, for as long as it waits for a standby. Then none is under way.
+	err := s.sendMark(mark, markPatience)
+	if wire.HasCode(err, wire.CodeLockTimeout) {
+		if !l.channel.Overflowed() && carry.AllOn(l.channel.Received, kept) {
+			return s.leaveToHub()
 		}
+		err = s.sendMark(mark, "0")
+	}
+	if err == nil {
+		_, err = s.ask("UNLISTEN *")
+	}
+	if err != nil {
+		return err
 	}
 	var shared []byte
-	err := s.listener.SyncTo(s.ctx, mark, kept)
+	err = s.listener.SyncTo(s.ctx, mark, kept)
 	for err == nil && s.listener.Due() {
 		shared, err = s.listener.Take(s.ctx, shared, l.conn.Param("client_encoding"))
 	}
@@ -141,6 +151,21 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		carry.ReplaceSender(own, l.conn.PID, s.pid)
 		s.out = slices.Concat(s.out, earlier, own)
 		s.showSenders(s.out[had:])
+	}
+	return err
+}
+
+const markPatience = "'200ms'"
+
+// sendMark notifies a channel, and returns when the backend has read the queue up to there.
+func (s *session) sendMark(mark, lockTimeout string) error {
+	ch, quoted := &s.link.channel, sqltext.QuoteIdent(mark)
+	_, err := s.ask("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = " + lockTimeout + "; LISTEN " + quoted + "; NOTIFY " + quoted)
+	// PostgreSQL 19 does not wake a backend for its own notification if another is about to.
+	for seen := 0; err == nil && !ch.Overflowed(); err = s.receive() {
+		if seen += len(carry.Before(ch.Received[seen:], mark)); seen < len(ch.Received) {
+			break
+		}
 	}
 	return err
 }

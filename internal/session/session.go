@@ -68,10 +68,11 @@ type session struct {
 	hadTemporary bool // a connection of its own would have a temporary schema
 
 	// The backend, while there is one.
-	lease lease.Lease
-	begin string      // the BEGIN that the next backend is owed
-	link  *link       // nil in the phases that have no backend
-	holds carry.Holds // why it is pinned
+	lease   lease.Lease
+	begin   string      // the BEGIN that the next backend is owed
+	opening string      // the same, for as long as its transaction lasts
+	link    *link       // nil in the phases that have no backend
+	holds   carry.Holds // why it is pinned
 
 	// Shared with other goroutines.
 	published published
@@ -223,6 +224,7 @@ func (s *session) ready() error {
 	s.midPipeline, s.skipping, s.offered = false, false, false
 	if s.tx == wire.TxIdle {
 		s.statements.Trim()
+		s.opening = ""
 	}
 	s.noteAnswered()
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)

@@ -1,4 +1,4 @@
-"""While the synchronous standby is away and some writer that sent a NOTIFY waits for it, the COMMIT of `BEGIN; LISTEN` hangs too, where a direct client's returns at once.
+"""The COMMIT of `BEGIN; LISTEN` returns, though a writer that has sent a NOTIFY waits for a synchronous standby that is away.
 
 Control: the writer sends no NOTIFY.
 """
