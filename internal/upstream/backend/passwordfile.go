@@ -14,20 +14,19 @@ import (
 
 // ownPassword is that of the proxy's own login at one host.
 type ownPassword struct {
-	text     atomic.Pointer[string]
-	read     func() (string, error)
-	fromFile bool // from upstream-password-file
+	text   atomic.Pointer[string]
+	read   func() (string, error)
+	source string // for errors
 }
 
 func newOwnPassword(file string, info *conninfo.Info, h conninfo.Host) (*ownPassword, error) {
-	p := &ownPassword{read: func() (string, error) { return info.Password(h) }, fromFile: file != ""}
-	source := "upstream"
-	if p.fromFile {
-		p.read, source = func() (string, error) { return readPassword(file) }, "upstream-password-file"
+	p := &ownPassword{read: func() (string, error) { return info.Password(h) }, source: "the password of upstream"}
+	if file != "" {
+		p.read, p.source = func() (string, error) { return readPassword(file) }, "upstream-password-file"
 	}
 	text, err := p.read()
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", source, err)
+		return nil, fmt.Errorf("%s: %w", p.source, err)
 	}
 	p.text.Store(&text)
 	return p, nil
@@ -64,8 +63,8 @@ func (p *ownPassword) explain(e *wire.Error, user, text string) *wire.Error {
 		return wire.Fatalf(e.Code, `the database asks for the password of user "%s", and none is set; `+
 			"give it in the upstream URL or in upstream-password-file", user)
 	}
-	if oddity := oddityOf(text); p.fromFile && oddity != "" {
-		return wire.Fatalf(e.Code, "%s; note that upstream-password-file %s", e.Message, oddity)
+	if oddity := oddityOf(text); oddity != "" {
+		return wire.Fatalf(e.Code, "%s; note that %s %s", e.Message, p.source, oddity)
 	}
 	return e
 }
@@ -92,6 +91,8 @@ func oddityOf(secret string) string {
 		return "has more than one line"
 	case strings.TrimSpace(secret) != secret:
 		return "begins or ends with white space"
+	case strings.HasPrefix(secret, `"`) && strings.HasSuffix(secret, `"`):
+		return "is in quotes, which count"
 	}
 	return ""
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -36,6 +38,20 @@ func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
 	} {
 		if _, err := Read("host=a " + pair); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v", pair, err)
+		}
+	}
+}
+
+func TestPasswordFileSavedAnotherWay(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pgpass")
+	info, err := Read("host=a user=u password='' passfile=" + path)
+	harness.Must(t, err)
+	for text, want := range map[string]string{
+		"\ufeffa:*:*:u:secret\r\n": "secret", "# mine\ra:*:*:u:secret\r": "carriage returns", "a\x00:\x00*\x00": "UTF-16",
+	} {
+		harness.Must(t, os.WriteFile(path, []byte(text), 0o600))
+		if got, err := info.Password(info.Hosts[0]); got != want && (err == nil || !strings.Contains(err.Error(), want)) {
+			t.Errorf("%q gave %q, %v", text, got, err)
 		}
 	}
 }

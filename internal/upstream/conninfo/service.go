@@ -59,5 +59,8 @@ func readText(path string) (string, error) {
 	if slices.Contains(text, 0) {
 		return "", fmt.Errorf("%s has a zero byte, as text in UTF-16 does; save it as UTF-8", path)
 	}
+	if !slices.Contains(text, '\n') && strings.Contains(strings.TrimRight(string(text), "\r"), "\r") {
+		return "", fmt.Errorf("%s ends its lines with carriage returns alone; save it with line feeds", path)
+	}
 	return strings.TrimPrefix(string(text), "\ufeff"), err
 }
