@@ -36,7 +36,8 @@ func (s *session) passMessage() error {
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
-		return s.skip(typ, body)
+		s.skip(typ, body)
+		return nil
 	}
 	if e, err := s.catchUpNotifications(); err != nil {
 		return err

@@ -210,13 +210,13 @@ func statusAfterLoss(inBlock bool) byte {
 // in place of that answer, and leave it in doubt about a statement that never ran.
 func (s *session) tellDoom() error {
 	typ, body, err := s.in.Next()
-	switch {
+	switch refused, wasRefused := errors.AsType[refusedEarlier](s.doom); {
 	case err != nil || typ == wire.MsgTerminate:
 		return errClientLeft
 	case s.answerAftermath(typ, body):
 		return s.sendReplies()
-	case s.refusal.cause != nil:
-		return s.endRefused()
+	case wasRefused:
+		return s.endRefused(refused.cause)
 	}
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
@@ -32,10 +33,10 @@ type refusal struct {
 }
 
 // endRefused returns the error that ends the session.
-func (s *session) endRefused() error {
+func (s *session) endRefused(cause *wire.Error) error {
 	s.m.log.Warn("ending a session whose later statements could rely on a refused one", "client", s.client.Raw.RemoteAddr())
 	s.m.metrics.ended.stateLost.Inc()
-	e := s.refusal.cause.WithSeverity("FATAL")
+	e := cause.WithSeverity("FATAL")
 	e.Detail = "Neither this request nor any behind it has run. The session ends, since later statements could rely on it."
 	return e
 }
@@ -79,7 +80,7 @@ func (s *session) weighMessage(typ byte, body []byte) {
 	s.queryNoted = false
 	n := s.needOf(typ, body)
 	switch s.queryNoted = false; {
-	case typ == wire.MsgDescribe, typ == wire.MsgExecute:
+	case typ == wire.MsgDescribe, typ == wire.MsgExecute, typ == wire.MsgFlush:
 	case typ == wire.MsgClose: // its name is taken for free
 		s.refusal.stake = max(s.refusal.stake, awaited)
 	case typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.refusal.unnamed:
@@ -105,7 +106,7 @@ func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
 	s.weighMessage(typ, body)
 	// A pool resets its connection within a call that has had its outcome, so the next request is told instead.
 	if s.refusal.stake == assumed && typ == wire.MsgQuery && s.link == nil && s.between() && s.answerAftermath(typ, body) {
-		s.refusal.cause, s.doom, s.habit = e, e, outOfHabit
+		s.refusal, s.doom, s.habit = refusal{}, refusedEarlier{e}, outOfHabit
 		return s.sendReplies()
 	}
 	return s.turnAway(e, typ == wire.MsgQuery || typ == wire.MsgFunctionCall)
@@ -119,8 +120,11 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 	if s.refusal.cause = e; e.Fatal() || s.stoppedByKill(e) {
 		return s.refuse(e, whole)
 	}
+	if !whole {
+		whole = s.skipArrived()
+	}
 	if s.refusal.stake == assumed || whole && s.isReliedOn() {
-		return s.endRefused()
+		return s.endRefused(e)
 	}
 	s.out = e.Append(s.out)
 	if whole {
@@ -129,15 +133,26 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 	return s.refuse(nil, false)
 }
 
+// skipArrived takes as much of a refused request as has arrived, so that it gets one error, and reports whether that was all of it.
+func (s *session) skipArrived() (whole bool) {
+	for len(s.in.Buffered()) > 0 || s.socket.Readable() {
+		typ, body, err := s.peekAt(0)
+		if err != nil || !strings.Contains("PBDECHS", string(typ)) { // which is met again
+			return false
+		}
+		if s.in.Discard(wire.HeaderLen + len(body)); typ == wire.MsgSync {
+			return true
+		}
+		s.weighMessage(typ, body)
+	}
+	return false
+}
+
 // skip takes a message that follows an error in its request.
-func (s *session) skip(typ byte, body []byte) error {
-	if s.refusal.cause == nil {
-		return nil
+func (s *session) skip(typ byte, body []byte) {
+	if s.refusal.cause != nil {
+		s.weighMessage(typ, body)
 	}
-	if s.weighMessage(typ, body); s.refusal.stake == assumed {
-		return s.endRefused()
-	}
-	return nil
 }
 
 // refuse fails a request that has certainly stored nothing. If its end has yet to come, the rest is skipped.
@@ -158,15 +173,25 @@ func (s *session) refuse(e *wire.Error, whole bool) error {
 	return s.sendReplies()
 }
 
-// endUnsent ends a request that has not reached the server.
+// endUnsent ends a request that has not reached the server, and has had any error. A second one would leave
+// psycopg stuck, so if the session must end after all, its next request is told.
 func (s *session) endUnsent() error {
-	if s.refusal.cause == nil {
+	switch r := s.refusal; {
+	case r.cause == nil:
 		s.refusal = refusal{}
-	} else if s.isReliedOn() {
-		return s.endRefused()
+	case !s.isReliedOn():
+	case s.link != nil || s.listener != nil:
+		return s.endRefused(r.cause)
+	default:
+		s.doom, s.habit = refusedEarlier{r.cause}, outOfHabit
 	}
 	return s.outliveRefusal()
 }
+
+// refusedEarlier is the doom of a session whose client may rely on a request that has not run.
+type refusedEarlier struct{ cause *wire.Error }
+
+func (e refusedEarlier) Error() string { return e.cause.Error() }
 
 // isReliedOn judges a refused request at its end. A transaction cannot be failed on a backend that may not be used.
 func (s *session) isReliedOn() bool {
@@ -175,7 +200,7 @@ func (s *session) isReliedOn() bool {
 			return true
 		}
 	}
-	return s.refusal.opens && s.link != nil
+	return s.refusal.stake == assumed || s.refusal.opens && s.link != nil
 }
 
 // outliveRefusal fails the transaction that a refused request would have opened.

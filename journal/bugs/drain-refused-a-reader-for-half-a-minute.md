@@ -1,4 +1,4 @@
-# A drain refuses a client's statements for half a minute (open)
+# A drain refuses a client's statements for half a minute
 
 Case: `wrong-drain-fails-every-statement-of-a-reader-for-30-seconds`. Found by a model testing drivers under faults.
 
@@ -9,3 +9,5 @@ Case: `wrong-drain-fails-every-statement-of-a-reader-for-30-seconds`. Found by a
 **Tried, and undone.** Closing on a client that sends a new request after its refusal, with nothing left undelivered. Three inserts then failed, in 0.3 s.
 But behind a balancer, a client that sends without reading looks the same. A model testing the change saw HAProxy's reset cut off the reply to a committed `UPDATE`
 (`wrong-drain-behind-haproxy-cuts-the-reply-of-a-pipelining-client`). A lost outcome is worse than true refusals.
+
+**Since then** the node stays that long [only behind a balancer](../endings.md).

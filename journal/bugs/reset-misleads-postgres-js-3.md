@@ -1,11 +1,15 @@
-# A reset misleads postgres.js 3 (open)
+# A reset misled postgres.js 3
 
-Cases: `loss-killed-node-confirms-a-postgresjs-insert-that-never-ran` and `hang-drain-behind-haproxy-wedges-a-postgresjs-pool`. Found by a model testing how sessions end.
+Case: `loss-killed-node-confirms-a-postgresjs-insert-that-never-ran`. Found by a model testing how sessions end.
 
-**How it shows.** An application repeats a failed insert at once. After four kills of its node, 17 of 6,712 confirmed inserts were missing; postgres.js 4.4 lost none.
-Behind the HAProxy example, where a drain ends in a reset too, five of eight pools never answered again.
+**How it showed.** An application repeats a failed insert at once. After four kills of its node, 16 of 8,180 confirmed inserts were missing. postgres.js 4.4 lost none.
 
-**Cause,** by the driver's source. After a socket's error it rejects nothing at the close. A statement that was issued between the two stays current, and the next login's ReadyForQuery confirms it. The node never sees that statement.
+**Cause,** by the driver's source. After a socket's error it rejects nothing at the close. A statement that was issued between the two stays current, and the next login's ReadyForQuery confirms it.
+A killed node can leave only a reset or a close, and must choose beforehand. It chose the reset, since [lib/pq resends](clients-resend-by-themselves.md) after a close.
 
-**Why it is open.** A killed node can leave only a reset or an orderly close, and must choose beforehand. After an orderly close [lib/pq sends a stored row again](clients-resend-by-themselves.md), with no help from the application.
-A login does not reliably name its driver. No change was tried.
+**Fix.** postgres.js gets the close, as from a killed backend. Then none of 8,100 was missing.
+
+Its `application_name` would not do to know it, since applications set their own; both runs did. The order of its startup parameters does. lib/pq can come in that order too,
+but always sends `datestyle`. Any other client that is mistaken for it gets what a server would give.
+
+**Left.** The kernel resets a connection whose input was unread at the death, as it does for a backend. So does [the first port of the HAProxy example](../endings.md#limits).

@@ -51,6 +51,24 @@ func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
 	})
 }
 
+// The node cannot know at the error what the rest of the request will be.
+func TestSettingThatComesAfterItsRequestsRefusalEndsTheSession(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "1s"}, func(t *testing.T, s *stage) {
+		c := s.proxied.Dial(t)
+		fillPool(t, s)
+		harness.Must(t, c.Send(parseMessages(t, "P - INSERT INTO keyless SELECT 'a' | B | E")))
+		if got := c.Next(); !strings.Contains(got, `Severity="ERROR"`) {
+			t.Fatalf("got %s", got)
+		}
+		harness.Must(t, c.Send(parseMessages(t, "P - SET search_path = extra | B | E | S | Q INSERT INTO keyless VALUES ('behind')")))
+		if got := c.Next(); got != "ReadyForQuery I" {
+			t.Fatalf("got %s", got)
+		}
+		expectFatal(t, harness.Transcript{c.Next(), c.Next()}, "53300")
+		expectValues(t, s.behind.Dial(t), "TABLE keyless")
+	})
+}
+
 // A mere close would tell the client that its row may be stored.
 func TestRequestBehindARefusedLockLearnsThatItHasNotRun(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
