@@ -16,8 +16,8 @@ and looked names up in order to judge a request that it had refused. It followed
 | An ERROR unless more input has arrived | Not built. node-postgres queues the next query until the `SET` of a pool's connect hook is answered, and by its source sends it whatever the answer |
 | **An ERROR for what a server could have failed too, and FATAL for all else** | Built |
 
-Queries, writes and the ends of transactions can fail on a server, so clients allow for that. One that is not proved to leave nothing, such as a call that
-may take a lock, may fail only if nothing has been sent behind it. Everything else ends the session, and the error says that nothing behind it has run.
+Queries, writes and the ends of transactions can fail on a server, so clients allow for that. What drivers take for done, such as a `SET`, ends the session,
+and the error says that nothing behind it has run. Anything else, such as a call that may take a lock, may fail only if nothing has been sent behind it.
 A request is judged only once it has been refused, and with no look-up. The statements that were set aside are gone, and so is the memory of a failed transaction.
 
 ## What real drivers showed
@@ -28,6 +28,8 @@ A request is judged only once it has been refused, and with no look-up. The stat
   After a bare close it connects again. So that one query gets a close, and the application waits.
 - **A pool's reset cannot be refused,** since asyncpg raises the error in place of the success of a stored row. It is answered, and the next request gets the FATAL.
   Running every `RESET ALL` without a backend would keep the session too, but only the server knows the defaults that it must report.
+- **A cancel is no ordinary refusal.** The first version ended the session for a cancelled `SHOW` or `UNLISTEN`, which a test of random cancels met on a node with free backends.
+  A client that cancels reads the answer, so only what it has sent behind can be at stake.
 
 ## Limits
 

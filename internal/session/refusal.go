@@ -21,7 +21,7 @@ type stake uint8
 const (
 	nothingAtStake stake = iota // an insert, or a statement that is proved to leave nothing in the session
 	awaited                     // perhaps a lock or the like. The session goes on only if its client is waiting for the answer
-	assumed                     // anything else
+	assumed                     // what drivers take for done once they have sent it
 )
 
 // refusal follows a request that will not reach the server, up to its Sync.
@@ -46,17 +46,27 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 	sets := len(summary.Settings) > 0 || summary.Effects.Has(classify.AnySetting) ||
 		slices.ContainsFunc(summary.SettingParams, func(p classify.SettingParam) bool { return !p.Local })
 	switch verb := summary.Only(); {
-	case sets || summary.Has(classify.Execute):
+	case sets || summary.Has(classify.Execute, classify.Deallocate, classify.DeallocateAll):
 		return assumed
 	case summary.Count == 0, slices.Contains([]classify.Verb{classify.Insert, classify.Begin, classify.Start, classify.Commit, classify.Rollback}, verb):
 		return nothingAtStake
-	case !summary.Runs && verb != classify.Copy:
+	case !summary.Runs && s.tx != wire.TxIdle: // such as SAVEPOINT
 		return assumed
+	case !summary.Runs:
+		return awaited
 	}
 	if r := s.resolve(st, params); r.Unread || len(r.Settings) > 0 || r.Effects.Has(classify.Lasting|classify.Creates) {
 		return awaited
 	}
 	return nothingAtStake
+}
+
+// atStake returns the stake of the request that gets e. A server can cancel anything, and whoever asks for that reads the answer.
+func (s *session) atStake(e *wire.Error) stake {
+	if e.Code == wire.CodeCancelled && s.cancelled.Load() {
+		return min(s.refusal.stake, awaited)
+	}
+	return s.refusal.stake
 }
 
 // weigh adds a statement to the refusal.
@@ -105,7 +115,7 @@ func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
 	}
 	s.weighMessage(typ, body)
 	// A pool resets its connection within a call that has had its outcome, so the next request is told instead.
-	if s.refusal.stake == assumed && typ == wire.MsgQuery && s.link == nil && s.between() && s.answerAftermath(typ, body) {
+	if s.atStake(e) == assumed && typ == wire.MsgQuery && s.link == nil && s.between() && s.answerAftermath(typ, body) {
 		s.refusal, s.doom, s.habit = refusal{}, refusedEarlier{e}, outOfHabit
 		return s.sendReplies()
 	}
@@ -123,7 +133,7 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 	if !whole {
 		whole = s.skipArrived()
 	}
-	if s.refusal.stake == assumed || whole && s.isReliedOn() {
+	if s.atStake(e) == assumed || whole && s.isReliedOn() {
 		return s.endRefused(e)
 	}
 	s.out = e.Append(s.out)
@@ -137,7 +147,7 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 func (s *session) skipArrived() (whole bool) {
 	for len(s.in.Buffered()) > 0 || s.socket.Readable() {
 		typ, body, err := s.peekAt(0)
-		if err != nil || !strings.Contains("PBDECHS", string(typ)) { // which is met again
+		if err != nil || strings.IndexByte("PBDECHS", typ) < 0 { // which is met again
 			return false
 		}
 		if s.in.Discard(wire.HeaderLen + len(body)); typ == wire.MsgSync {
@@ -195,12 +205,13 @@ func (e refusedEarlier) Error() string { return e.cause.Error() }
 
 // isReliedOn judges a refused request at its end. A transaction cannot be failed on a backend that may not be used.
 func (s *session) isReliedOn() bool {
-	if s.refusal.stake == awaited {
+	stake := s.atStake(s.refusal.cause)
+	if stake == awaited {
 		if followed, err := s.awaitMore(0, false); followed || err != nil {
 			return true
 		}
 	}
-	return s.refusal.stake == assumed || s.refusal.opens && s.link != nil
+	return stake == assumed || s.refusal.opens && s.link != nil
 }
 
 // outliveRefusal fails the transaction that a refused request would have opened.
