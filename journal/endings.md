@@ -37,3 +37,9 @@ Both happen with no node too.
   [Nothing that a dead node can leave](bugs/clients-resend-by-themselves.md) stops it.
 - **postgres.js 3 behind anything that resets,** as the first port of the HAProxy example must for lib/pq's sake. The example has a second port, which passes closes on.
   There, three rolling restarts left all of 8 pools working; on the first port five had hung.
+
+## Still open
+
+Behind a balancer, a client that has read much still gets 57P01 until its time to read is over. The node cannot tell it from one that sends without reading,
+whose reply the balancer's reset would cut off; [closing on it was tried and undone](bugs/drain-refused-a-reader-for-half-a-minute.md).
+Counting only the replies to writes would not help, since a write's reply queues behind the reads before it (judged on paper).

@@ -74,8 +74,15 @@ func TestCommonNameCountsOnlyWithoutANameOfTheHostsKind(t *testing.T) {
 		{x509.Certificate{IPAddresses: address}, "db", "10.0.0.2", true},
 	} {
 		c.leaf.Subject = pkix.Name{CommonName: c.common}
-		if err := verifyName(c.leaf, c.host); (err == nil) != c.matches {
+		if err := verifyName([]*x509.Certificate{&c.leaf}, c.host); (err == nil) != c.matches {
 			t.Errorf("%s with %v and %v, for %s: %v", c.common, c.leaf.DNSNames, c.leaf.IPAddresses, c.host, err)
 		}
+	}
+}
+
+func TestCommonNameEscapesNoAuthoritysLimits(t *testing.T) {
+	chain := []*x509.Certificate{{Subject: pkix.Name{CommonName: "db.example"}}, {PermittedDNSDomains: []string{"other.example"}}}
+	if verifyName(chain, "db.example") == nil {
+		t.Error("an authority for other.example has vouched for db.example")
 	}
 }

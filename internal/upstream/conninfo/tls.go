@@ -44,10 +44,11 @@ func (o options) tlsFor(host string) (config *tls.Config, optional bool, err err
 	}
 	if mode == "verify-full" || mode == "verify-ca" || !optional && roots != nil {
 		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if err := verifyChain(state.PeerCertificates, roots); err != nil || mode != "verify-full" {
+			chains, err := verifyChain(state.PeerCertificates, roots)
+			if err != nil || mode != "verify-full" {
 				return err
 			}
-			return verifyName(*state.PeerCertificates[0], host)
+			return verifyName(chains[0], host)
 		}
 	}
 	return config, optional, nil
@@ -79,19 +80,21 @@ func readRoots(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
 	intermediates := x509.NewCertPool()
 	for _, c := range chain[1:] {
 		intermediates.AddCert(c)
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
-	return err
+	return chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
 }
 
 // verifyName follows libpq: the Common Name counts if the certificate has no other name of the host's kind,
 // and an address may be written as a DNS name.
-func verifyName(leaf x509.Certificate, host string) error {
-	isAddress := net.ParseIP(host) != nil
+func verifyName(chain []*x509.Certificate, host string) error {
+	leaf, isAddress := *chain[0], net.ParseIP(host) != nil
+	if slices.ContainsFunc(chain, limitsNames) { // the check of the chain has not held those other spellings to the limits
+		return leaf.VerifyHostname(host)
+	}
 	if isAddress && len(leaf.IPAddresses) == 0 || !isAddress && len(leaf.DNSNames) == 0 {
 		leaf.DNSNames = append(slices.Clip(leaf.DNSNames), leaf.Subject.CommonName)
 	}
@@ -99,4 +102,8 @@ func verifyName(leaf x509.Certificate, host string) error {
 		return nil
 	}
 	return leaf.VerifyHostname(host)
+}
+
+func limitsNames(c *x509.Certificate) bool {
+	return len(c.PermittedDNSDomains)+len(c.ExcludedDNSDomains)+len(c.PermittedIPRanges)+len(c.ExcludedIPRanges) > 0
 }
