@@ -15,16 +15,18 @@ import (
 )
 
 type commands struct {
-	Demo   demoCmd   `cmd:"" help:"Start a database and three proxies, and compare direct with proxied inserts."`
-	Run    runCmd    `cmd:"" help:"Run one scenario, given by flags."`
-	Seeds  seedsCmd  `cmd:"" help:"Run whole workloads drawn from seeds, each beside its own ceilings."`
-	Show   showCmd   `cmd:"" help:"Print a workload's schema and statements."`
-	Suite  suiteCmd  `cmd:"" help:"Run named scenarios, and print a line for each."`
-	Sweep  sweepCmd  `cmd:"" help:"Measure p99 at rising rates."`
-	Plot   plotCmd   `cmd:"" help:"Draw a sweep's output as SVG."`
-	Fleet  fleetCmd  `cmd:"" help:"Run one load from many machines."`
-	Faults faultsCmd `cmd:"" help:"Check the promises while nodes, links and the database fail."`
-	Crowd  crowdCmd  `cmd:"" hidden:""`
+	Demo    demoCmd    `cmd:"" help:"Start a database and three proxies, and compare direct with proxied inserts."`
+	Run     runCmd     `cmd:"" help:"Run one scenario, given by flags."`
+	Seeds   seedsCmd   `cmd:"" help:"Run whole workloads drawn from seeds, each beside its own ceilings."`
+	Workers workersCmd `cmd:"" help:"Run a whole application of workers, beside direct connections."`
+	Pgbench pgbenchCmd `cmd:"" help:"Run five pgbench loads through a proxy, beside PgBouncer."`
+	Show    showCmd    `cmd:"" help:"Print a workload's schema and statements."`
+	Suite   suiteCmd   `cmd:"" help:"Run named scenarios, and print a line for each."`
+	Sweep   sweepCmd   `cmd:"" help:"Measure p99 at rising rates."`
+	Plot    plotCmd    `cmd:"" help:"Draw a sweep's output as SVG."`
+	Fleet   fleetCmd   `cmd:"" help:"Run one load from many machines."`
+	Faults  faultsCmd  `cmd:"" help:"Check the promises while nodes, links and the database fail."`
+	Crowd   crowdCmd   `cmd:"" hidden:""`
 }
 
 func main() {
@@ -46,10 +48,12 @@ func run(ctx context.Context, args []string) error {
 	return command.Run()
 }
 
+var errBrokenPromises = errors.New("the audit found broken promises")
+
 // verdict turns a failed audit into the program's error.
 func verdict(report *audit.Report) error {
 	if report.Clean() {
 		return nil
 	}
-	return errors.New("the audit found broken promises")
+	return errBrokenPromises
 }

@@ -71,3 +71,15 @@ func TestASweepPrintsACurveForEachTarget(t *testing.T) {
 	t.Parallel()
 	carpoolbench(t, `^direct 100:.*\npgcarpool 100:.*\n$`, strings.Fields("sweep --rates 100,200 "+small(t))...)
 }
+
+func TestWorkersAreSetBesideDirectConnections(t *testing.T) {
+	t.Parallel()
+	carpoolbench(t, `\n7 +\d+ +\d+ +\S+ \(\S+\) +clean\nx direct: geometric mean of 1 .*\n$`, "workers", "7", "--binary", harness.Binary(t),
+		"--cores=2", "--proxies=2", "--clients=32", "--direct=4", "--tasks=100", "--rounds=1", "--warm-up=200ms", "--duration=1s")
+}
+
+func TestPgbenchPrintsALineForEachLoad(t *testing.T) {
+	t.Parallel()
+	carpoolbench(t, `\nselect +\d.*\nsimple +\d.*\ninsert +\d.*\ntpcb +\d.*\ncall +\d.*\nx direct: geometric mean of 5 .*\n$`, "pgbench", "--binary", harness.Binary(t),
+		"--cores=2", "--clients=16", "--backends=8", "--scale=1", "--rounds=1", "--warm-up=1", "--seconds=2")
+}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
-	"slices"
 	"text/tabwriter"
 
 	"pgcarpool/internal/testkit/bench/scenario"
@@ -42,9 +40,10 @@ func (c *seedsCmd) Run(ctx context.Context) error {
 		if r.Direct != nil {
 			direct = r.Direct.Summary.Rate()
 		}
-		rates.add(seed, rate, 1)
-		gains.add(seed, rate, direct)
-		shares.add(seed, 100*rate, r.Bulk.Rate)
+		name := fmt.Sprint("seed ", seed)
+		rates.add(name, rate, 1)
+		gains.add(name, rate, direct)
+		shares.add(name, 100*rate, r.Bulk.Rate)
 		fmt.Fprintf(table, "%d\t%.0f\t%.0f\t%s\t%.0f\t%s\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%.6s\n", seed, rate,
 			direct, scenario.Ratio("%.2f", rate, direct), r.Bulk.Rate, scenario.Ratio("%.0f%%", 100*rate, r.Bulk.Rate),
 			scenario.Milliseconds(m.Summary.Latency(99)), m.PerRow(m.Usage.DatabaseCPU), p.Batch(), scenario.Ratio("%.0f%%", 100*p.Merged, p.Inserts),
@@ -55,30 +54,4 @@ func (c *seedsCmd) Run(ctx context.Context) error {
 	shares.print("%.0f%%", "of bulk")
 	gains.print("%.2f", "x direct")
 	return errors.Join(failure, err, ctx.Err())
-}
-
-// figures is one measure of each seed.
-type figures struct {
-	seeds  []uint64
-	values []float64
-}
-
-// add notes a ratio, unless its whole was not measured.
-func (f *figures) add(seed uint64, part, whole float64) {
-	if whole > 0 {
-		f.seeds, f.values = append(f.seeds, seed), append(f.values, part/whole)
-	}
-}
-
-func (f *figures) print(format, name string) {
-	if len(f.values) == 0 {
-		return
-	}
-	var logs float64
-	for _, value := range f.values {
-		logs += math.Log(value)
-	}
-	worst := slices.Min(f.values)
-	fmt.Printf("%s: geometric mean of %d "+format+", worst "+format+" (seed %d)\n",
-		name, len(f.values), math.Exp(logs/float64(len(f.values))), worst, f.seeds[slices.Index(f.values, worst)])
 }

@@ -37,6 +37,8 @@ type Options struct {
 	RoundTrip   time.Duration     `help:"Round trip added to every connection to the database."`
 	StallEvery  int               `help:"Stall one flush in this many for 200 ms, and leave its rows out of the latency."`
 
+	OwnBudget   bool          `kong:"-"` // without MaxBackends, the proxies choose their budgets themselves
+	ProxyCores  int           `kong:"-"` // if not zero, the most processors for all proxies
 	ProxyLog    io.Writer     `kong:"-"` // nil means standard error
 	LongestLoad time.Duration `kong:"-"` // decides how much WAL is made ready
 }
@@ -63,8 +65,12 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if o.TLS && o.StallEvery > 0 {
 		return nil, errors.New("flushes cannot be stalled inside TLS")
 	}
+	o.OwnBudget = o.OwnBudget && o.MaxBackends == 0
 	o.MaxBackends = cmp.Or(o.MaxBackends, min(24, mostBackends/max(1, o.Proxies)))
 	c := &Cluster{Layout: divide(allowed(), cmp.Or(o.Cores, databaseCores))}
+	if l := &c.Layout; 0 < o.ProxyCores && o.ProxyCores < len(l.Proxies) {
+		l.Proxies, l.Load = l.Proxies[:o.ProxyCores], slices.Concat(l.Proxies[o.ProxyCores:], l.Load)
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, c.Stop())
@@ -129,6 +135,9 @@ func (c *Cluster) startProxies(ctx context.Context, o Options) (started []*Proxy
 		options := ProxyOptions{
 			Binary: o.Binary, Upstream: upstream.String(), MaxBackends: o.MaxBackends,
 			CPUs: c.Layout.Proxies.Share(i, o.Proxies), Log: cmp.Or[io.Writer](o.ProxyLog, os.Stderr),
+		}
+		if o.OwnBudget {
+			options.MaxBackends = 0
 		}
 		if o.TLS {
 			options.Flags = proxyTLSFlags(c.Database)

@@ -8,8 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"pgcarpool/internal/testkit/localpg"
 )
 
 // CPUs is a set of processors. An empty one means no pinning.
@@ -70,6 +73,16 @@ func divide(all CPUs, cores int) Layout {
 	database := min(cores, len(all)/2)
 	proxies := database + (len(all)-database+1)/2
 	return Layout{Database: all[:database], Proxies: all[database:proxies], Load: all[proxies:]}
+}
+
+// Command returns a command that runs on the processors, and ends with this process.
+func (c CPUs) Command(argv ...string) *exec.Cmd {
+	if len(c) > 0 {
+		argv = append([]string{"taskset", "-c", c.String()}, argv...)
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
+	return cmd
 }
 
 // Pin confines this process to the processors.

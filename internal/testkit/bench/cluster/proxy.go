@@ -77,14 +77,9 @@ func (p *Proxy) Restart(ctx context.Context) error {
 	if o.MaxBackends > 0 {
 		argv = append(argv, "--max-backends", strconv.Itoa(o.MaxBackends))
 	}
-	argv = append(argv, o.Flags...)
-	if len(o.CPUs) > 0 {
-		argv = append([]string{"taskset", "-c", o.CPUs.String()}, argv...)
-	}
-	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd := o.CPUs.Command(append(argv, o.Flags...)...)
 	cmd.Env = append(os.Environ(), o.Env...)
 	cmd.Stdout, cmd.Stderr = o.Log, o.Log
-	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
 	process, err := localpg.Spawn(cmd)
 	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)
@@ -101,6 +96,9 @@ func (p *Proxy) Restart(ctx context.Context) error {
 func (p *Proxy) checkReady(ctx context.Context) error {
 	return probe.Ready(ctx, p.HTTP)
 }
+
+// PID returns the current process's ID.
+func (p *Proxy) PID() int { return p.process.Pid }
 
 // Exited is closed once the current process has ended.
 func (p *Proxy) Exited() <-chan struct{} { return p.process.Exited }

@@ -10,9 +10,9 @@ import (
 // clockTick is the unit of CPU times in /proc.
 const clockTick = 10 * time.Millisecond
 
-// treeCPU returns the CPU time of a process and its children, living and ended.
+// TreeCPU returns the CPU time of a process and its children, living and ended.
 // It is zero for no process, and where there is no /proc.
-func treeCPU(pid int) (total time.Duration) {
+func TreeCPU(pid int) (total time.Duration) {
 	if pid == 0 {
 		return 0
 	}

@@ -54,13 +54,13 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 		return nil, err
 	}
 	wal := walPosition(ctx, pool)
-	first, own, database := p.scrape(ctx), ownCPU(), treeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
+	first, own, database := p.scrape(ctx), ownCPU(), TreeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
 	for passed := time.Duration(0); passed < window; {
 		passed = min(passed+interval, window)
 		if err := u.sampleUntil(ctx, pool, from.Add(passed)); err != nil {
 			return nil, err
 		}
-		u.DatabaseCPU, u.OwnCPU = treeCPU(p.Postmaster)-database, ownCPU()-own
+		u.DatabaseCPU, u.OwnCPU = TreeCPU(p.Postmaster)-database, ownCPU()-own
 		if now := walPosition(ctx, pool); wal > 0 && now > 0 {
 			u.WAL = now - wal
 		}
