@@ -64,4 +64,5 @@ We also weighed sparing such code if nothing has committed since the last *barri
 leaves later commits, so it would help only an idle server.
 
 A `replication=database` connection may be the standby itself, so no read there may wait. With a standby named, its reads run inside a transaction, and the
-connection is asked whether it wrote.
+connection is asked whether it wrote. A Query that has its own `COMMIT` is proved afterwards, on another backend. We did not use the proof for all reads:
+it needs a backend, and all may be waiting for this very standby.

@@ -9,4 +9,4 @@ which ran as the client too.
 **Fix.** Backends log in with a durable level, and the barrier runs on the node's own connection. See [durable-commits](../durable-commits.md).
 A client whose level is low now takes the barrier whatever it has run, so no list can miss a write. On PostgreSQL 19, `ON CONFLICT DO SELECT` counts as a skip whatever its tag.
 
-**Left.** Three kinds of read wait for a standby that is away, and one has a late `statement_timestamp()`; that entry says why.
+**Left.** A read that cannot be proved may wait for a standby that is away, or have a late `statement_timestamp()`; that entry says why.

@@ -40,9 +40,9 @@ type logical struct {
 	staying   context.Context // ends when the client leaves
 
 	// The rest is serve's.
-	out      *bufio.Writer
-	spoke    chan struct{}  // closed when the server has, since it was last idle; nil if nobody is waiting for that
-	ticket   barrier.Ticket // from before the request
+	out   *bufio.Writer
+	spoke chan struct{} // closed when the server has, since it was last idle; nil if nobody is waiting for that
+	commits
 	tx       byte
 	skipping bool   // the server has refused a message of the extended protocol, and waits for a Sync
 	leave    func() // set from a transaction's passing the gate to its end

@@ -7,7 +7,6 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/barrier"
 )
 
 const (
@@ -42,7 +41,7 @@ func (l *logical) answer(ctx context.Context) error {
 	case err == nil:
 		k = kindOf(body)
 	}
-	l.ticket = barrier.TicketFor(l.conn)
+	l.noteRequest(ctx, k, body)
 	succeeded, err := l.run(ctx, k)
 	if err != nil {
 		return err
@@ -251,25 +250,4 @@ func (l *logical) finish() {
 		l.leave()
 		l.leave = nil
 	}
-}
-
-// secureCommit makes the commit that is held back durable, if there is one, while the connection goes on to other work.
-func (l *logical) secureCommit() error {
-	if tag := l.tag(); !l.wrote || tag != "COMMIT" && tag != "PREPARE TRANSACTION" {
-		return nil
-	}
-	return l.secure()
-}
-
-// secure waits for a barrier. Without one, the client cannot be told of its success.
-func (l *logical) secure() error {
-	if l.barrier.Secure(l.staying, l.conn, l.ticket, func() bool { return false }) != nil {
-		return l.tellUncertain()
-	}
-	return nil
-}
-
-func (l *logical) tellUncertain() error {
-	l.held = wire.Uncertain().Append(l.held[:0])
-	return errors.Join(errTold, l.release(wire.AppendReadyForQuery(nil, wire.TxIdle)))
 }

@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, "BEGIN; SELECT 1; COMMIT" as one query on a `replication=database` connection waits for it, although nothing was written.
+""" "BEGIN; SELECT 1; COMMIT" as one query on a `replication=database` connection does not wait for a synchronous standby that is away.
 
 Control: the three are separate queries.
 """
