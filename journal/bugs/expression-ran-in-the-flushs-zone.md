@@ -21,6 +21,8 @@ Going through what an insert can reach found more than the two cases:
 - A partition's own foreign key, or one with a `PERIOD`, can compare a local time with an absolute one.
 - `LANGUAGE internal` can call `timestamptz_date` immutable, and such a function's default argument is an expression that no call shows.
 - `jsonb_populate_record` reads text as a type's input does, the word `now` included.
+- Entering each row's zone is not enough for what the server computes once. A local time in an `IMMUTABLE` function's body is read when that is compiled, and a call of such a function
+  on constants is folded for the whole statement. Both stored the first row's instant for the others, and now pass through.
 - `uuidv7(interval)` adds days in the session's zone. This one was found by reading, and has no test, since the result is random.
 - An index that is not unique, a partition key or a range type can have an operator class in PL/pgSQL.
 
@@ -30,4 +32,4 @@ The tables above a partition are now part of its version, since `ATTACH PARTITIO
 On PostgreSQL 20 nothing merges until the lists have been checked against it.
 Reading a small table's facts takes 4.9 ms, and took 4.3 (the least of 150 runs in turn, on PostgreSQL 18). With `<> ALL` over the known columns it took 6.9, since the planner estimated each name.
 
-**Tests.** test/merging/testdata/settings/reach.txt, 12 of whose 13 cases fail without the fix; cases/notices.txt and cases/version19.txt; `TestUnknownServerIsAnObstacle` and `TestVersionFollowsTheTablesAbove` in internal/merge/catalog.
+**Tests.** test/merging/testdata/settings/reach.txt, 15 of whose 18 cases fail without the fix; cases/notices.txt and cases/version19.txt; `TestUnknownServerIsAnObstacle` and `TestVersionFollowsTheTablesAbove` in internal/merge/catalog.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 
 	"pgcarpool/internal/pg/sqltext"
@@ -53,14 +54,39 @@ func (n *Names) readBodies(earlier *Names) {
 		if !ok || !slices.ContainsFunc(earlier.Functions, asked) || slices.ContainsFunc(e.Columns, qualified) || slices.Contains(e.Operators, "@@") {
 			continue
 		}
-		f.Transparent = !slices.ContainsFunc(e.Funcs, func(name sqltext.Name) bool { return name.Name == "current_setting" || !n.callsOnlyPure(name.Name) })
 		types := slices.Clone(f.Types)
 		for _, t := range e.Types {
 			types = append(types, n.TypeNames[t.SQL])
 		}
-		f.Timed = slices.ContainsFunc(types, func(oid uint32) bool { return !slices.Contains(timeless, oid) }) ||
-			slices.ContainsFunc(e.Funcs, func(name sqltext.Name) bool { return !slices.Contains(timelessFunctions, name.Name) })
+		f.Timed = mayHoldTimes(types) || slices.ContainsFunc(e.Funcs, func(name sqltext.Name) bool { return !slices.Contains(timelessFunctions, name.Name) })
+		impure := func(name sqltext.Name) bool { return name.Name == "current_setting" || !n.callsOnlyPure(name.Name) }
+		fixesTime := (mayHoldTimes(types) || slices.ContainsFunc(e.Funcs, n.takesTimes)) && mayHaveLocalTime(f.Body)
+		f.Transparent = !slices.ContainsFunc(e.Funcs, impure) && !fixesTime
 	}
+}
+
+func mayHoldTimes(types []uint32) bool {
+	return slices.ContainsFunc(types, func(oid uint32) bool { return !slices.Contains(timeless, oid) })
+}
+
+// takesTimes reports whether a call could take or give a time.
+func (n *Names) takesTimes(name sqltext.Name) bool {
+	return !slices.Contains(timelessFunctions, name.Name) &&
+		slices.ContainsFunc(n.Functions, func(f Function) bool { return f.Asked == name.Name && mayHoldTimes(f.Types) })
+}
+
+// zonelessString matches a string with no digits but those of a format, a plain interval, and a time with its offset.
+var zonelessString = regexp.MustCompile(`(?i)^((\D|HH12|HH24)*|\d+ (second|minute|hour|day|week|month|year)s?|\d{4}-\d\d-\d\d[ T][\d:.]+(Z|[+-]\d\d(:\d\d)?))$`)
+
+// mayHaveLocalTime reports whether a string in a body could be a local time. The server reads that when it compiles the body, in the zone of whichever row comes first.
+func mayHaveLocalTime(body string) bool {
+	lexer := sqltext.NewLexer([]byte(body), sqltext.Dialect{StandardStrings: true, UTF8: true})
+	for token := lexer.Next(); token.Kind != sqltext.EOF; token = lexer.Next() {
+		if value, ok := lexer.StringValue(token); token.Kind == sqltext.String && (!ok || !zonelessString.MatchString(value)) {
+			return true
+		}
+	}
+	return false
 }
 
 // callsOnlyPure reports whether a name stands for some function, and only for native ones that are Pure.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ type Expression struct {
 
 	Unknown   string   // the first kind of node that is not in nodes; if there is one, the facts below may be incomplete
 	Calls     []uint32 // with repeats
+	Folded    []uint32 // those of Calls that take no column, and that the planner makes once if they are immutable
 	Casts     []uint32 // the types that it casts to without a call, and those of its constants that are not built in
 	Constant  uint32   // the type of its first constant
 	Schema    bool     // has CURRENT_SCHEMA
@@ -72,8 +74,13 @@ func (w words) number(ahead int) uint32 {
 	return uint32(n)
 }
 
-// readTree finds e's facts. The server escapes the braces and spaces in a name, which can therefore only add facts, and never hide one.
+// escaped matches how the server writes a brace, a space or the like within a name.
+var escaped = regexp.MustCompile(`(?s)\\.`)
+
+// readTree finds e's facts.
 func (e *Expression) readTree(tree string) {
+	tree = escaped.ReplaceAllString(tree, "_")
+	e.Folded = foldedCalls(tree)
 	var all traits
 	hasTimes := false
 	for w := words(strings.Fields(tree)); len(w) > 0; w = w[1:] {
@@ -86,6 +93,29 @@ func (e *Expression) readTree(tree string) {
 	}
 	e.Subquery, e.Lazy = all&subquery != 0, all&lazy != 0
 	e.Zoned = all&zoned != 0 || all&converts != 0 && (hasTimes || e.Clock)
+}
+
+// foldedCalls returns the functions that a tree calls with no column or VALUE among their arguments.
+func foldedCalls(tree string) (calls []uint32) {
+	type node struct {
+		function uint32
+		varies   bool
+	}
+	open := []node{{}}
+	for w := words(strings.Fields(strings.NewReplacer("{", " {", "}", " } ").Replace(tree))); len(w) > 0; w = w[1:] {
+		switch last := len(open) - 1; {
+		case w[0][0] == '{':
+			open = append(open, node{varies: w[0] == "{VAR" || w[0] == "{COERCETODOMAINVALUE"})
+		case w[0] == ":funcid", w[0] == ":opfuncid":
+			open[last].function = w.number(1)
+		case w[0] == "}" && last > 0:
+			if !open[last].varies && open[last].function != 0 {
+				calls = append(calls, open[last].function)
+			}
+			open[last-1].varies, open = open[last-1].varies || open[last].varies, open[:last]
+		}
+	}
+	return calls
 }
 
 func (e *Expression) readNode(kind string, w words) traits {

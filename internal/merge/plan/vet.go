@@ -39,8 +39,10 @@ func (b *builder) hasEffect(effect catalog.Effect, asked ...string) bool {
 }
 
 // askedBy returns the names under which a stored expression's calls were asked about.
-func askedBy(e *catalog.Expression) (asked []string) {
-	for _, oid := range e.Calls {
+func askedBy(e *catalog.Expression) []string { return decimal(e.Calls) }
+
+func decimal(oids []uint32) (asked []string) {
+	for _, oid := range oids {
 		asked = append(asked, strconv.Itoa(int(oid)))
 	}
 	return asked
@@ -116,10 +118,13 @@ func (b *builder) rules() (all []*catalog.Expression) {
 // A custom setting is part of the shape. A built-in one may be set otherwise for a flush.
 var customSetting = regexp.MustCompile(`current_setting\('[^'.]+\.[^']+'::text[,)]`)
 
-// foldsTimed reports whether e could fix, in a prepared plan, a result that is right for only one time or zone.
+// foldsTimed reports whether e could fix, for a statement or a prepared plan, a result that is right for only one time or zone.
 func (b *builder) foldsTimed(e *catalog.Expression) bool {
-	planned := e.Column != 0 || strings.HasPrefix(e.Place, "policy ")
-	return planned && slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed && slices.Contains(askedBy(e), f.Asked) })
+	folded := e.Folded
+	if strings.HasPrefix(e.Place, "policy ") { // the planner may put the statement's values in the columns' place
+		folded = e.Calls
+	}
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed && slices.Contains(decimal(folded), f.Asked) })
 }
 
 // vetStored checks an expression of the table, which depends on so many sequences. It may draw once.
