@@ -35,6 +35,7 @@ Turns now last 200 ms, and only their second half is measured. On a machine whos
 | 5 ms away, or clients that think for 50 ms | 1.00 | 1.00 |
 
 The loss near a knee is the price of the swing. The floor of 16 is about what a budget of 24 gives, so the limit cannot do much worse than that.
+No trial begins under 32, where the swing could cost more than the limit gains.
 
 ## The cost of a lease
 

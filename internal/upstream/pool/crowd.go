@@ -89,7 +89,7 @@ func (c *crowd) considerTrial(busy float64) {
 	if busy > c.tried*swing*swing {
 		c.rest = 1
 	}
-	if busy >= c.least*swing*swing && c.turn/2%c.rest == 0 {
+	if busy >= 2*c.least && c.turn/2%c.rest == 0 {
 		c.limit, c.tried, c.rest = busy/swing, busy, min(2*c.rest, longestRest)
 	}
 }
