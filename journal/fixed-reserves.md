@@ -28,5 +28,6 @@ The cost is up to four of 24 places, for transactions that mostly wait. Those th
 | Blocked rows | Half of the budget, three quarters of that for one table, never a spare place. They wait without `backend-wait` while others hold such places | A refusal would be an error for another client's lock |
 | The share falls below what clients hold | The reserves lie beside what they hold, and the sum falls as leases end | Counting the excess as one number never let it fall while logins queued for spare places; on paper. So a lease is marked if it took a kept place |
 | Pins under `max-role-backends` | They leave a quarter, unless the limit is 1 | They could fill it, and shut the role's other clients out |
+| Transactions that wait for a pin, each with a backend | After a second, and only while other statements wait, they keep half of what the pins leave | Waiting for `backend-wait` let them fill all of it. Refusing at once would fail pins that come free within milliseconds |
 
 Pins may still fill a `CONNECTION LIMIT` of the server's. Direct connections do that too.

@@ -13,8 +13,12 @@ import (
 type pinWaiter struct {
 	lease   *Lease
 	group   *group
-	granted chan struct{}
+	arrived time.Time
+	answer  chan error // has room for the one answer
 }
+
+// longPinWait is the wait after which pins are taken not to come free soon.
+const longPinWait = time.Second
 
 // Pin marks a backend that its client keeps between transactions. Past the cap it returns a *wire.Error.
 func (l *Lease) Pin() error {
@@ -26,7 +30,7 @@ func (l *Lease) Pin() error {
 	return l.pool.refusePin(l.slot.group)
 }
 
-// PinWait is Pin, but waits for room for at most Config.Wait. It may also return ctx's error.
+// PinWait is Pin, but waits for room for at most Config.Wait; see shedPinWaiters. It may also return ctx's error.
 func (l *Lease) PinWait(ctx context.Context) error {
 	p := l.pool
 	p.mu.Lock()
@@ -34,26 +38,50 @@ func (l *Lease) PinWait(ctx context.Context) error {
 		p.unlock()
 		return nil
 	}
-	w := &pinWaiter{l, l.slot.group, make(chan struct{})}
+	w := &pinWaiter{l, l.slot.group, time.Now(), make(chan error, 1)}
 	p.pinning = append(p.pinning, w)
-	timeout := time.After(p.config.Wait)
+	p.shedPinWaiters(w.arrived)
 	p.unlock()
 
+	cause := error(errClosed)
 	select {
-	case <-w.granted:
+	case err := <-w.answer:
+		return err
 	case <-ctx.Done():
-	case <-timeout:
+		cause = ctx.Err()
 	case <-p.ctx.Done():
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	if p.grantPins(); !slices.Contains(p.pinning, w) {
-		return nil
+	if !slices.Contains(p.pinning, w) {
+		return <-w.answer
 	}
-	if p.pinning = without(p.pinning, w); ctx.Err() != nil {
-		return ctx.Err()
+	p.pinning = without(p.pinning, w)
+	return cause
+}
+
+// shedPinWaiters refuses those that have waited for Config.Wait. Each holds a backend meanwhile. So once pins are slow
+// to come and other statements wait, they keep only half of what the pins leave, and the newest are refused at once.
+func (p *Pool) shedPinWaiters(now time.Time) {
+	refuse := func(w *pinWaiter) {
+		p.pinning = without(p.pinning, w)
+		w.answer <- p.refusePin(w.group)
 	}
-	return p.refusePin(w.group)
+	for len(p.pinning) > 0 && now.Sub(p.pinning[0].arrived) > p.config.Wait {
+		refuse(p.pinning[0])
+	}
+	for len(p.pinning) > 0 && now.Sub(p.pinning[0].arrived) > longPinWait && p.pinWaitersCrowdOut(p.pinning[len(p.pinning)-1].group) {
+		refuse(p.pinning[len(p.pinning)-1])
+	}
+}
+
+// pinWaitersCrowdOut reports whether they hold over half of the places that pins leave to g, while a statement waits.
+func (p *Pool) pinWaitersCrowdOut(g *group) bool {
+	open := p.budget.forClients() - p.budget.held()
+	if c, _ := p.capReached(g); c.leaves > 0 {
+		open = c.leaves
+	}
+	return !p.paused && len(p.pinning) > open/2 && slices.ContainsFunc(p.queues, func(q *queue) bool { return q.class == Session && !q.pins })
 }
 
 // Unpin declares that the backend holds none of the state for which it was pinned.
@@ -98,7 +126,7 @@ func (p *Pool) grantPins() {
 	p.pinning = slices.DeleteFunc(p.pinning, func(w *pinWaiter) bool {
 		granted := w.lease.tryPin()
 		if granted {
-			close(w.granted)
+			w.answer <- nil
 		}
 		return granted
 	})
@@ -122,6 +150,7 @@ func (p *Pool) setPinned(s *slot, pinned bool) {
 // pinCap is a limit on pins, and the setting that it follows from.
 type pinCap struct {
 	most    int
+	leaves  int // of a role's or a database's limit
 	setting string
 }
 
@@ -129,10 +158,11 @@ type pinCap struct {
 // pins leave a quarter, unless it is one.
 func (l *ledger) capReached(g *group) (c pinCap, reached bool) {
 	if !l.budget.mayHold(g.pinned == 0) {
-		return pinCap{l.budget.maxHeld(false), "max-backends"}, true
+		return pinCap{most: l.budget.maxHeld(false), setting: "max-backends"}, true
 	}
 	fills := func(limit int, setting string, counts func(groupKey) bool) bool {
-		c = pinCap{max(1, limit-max(1, limit/4)), setting}
+		most := max(1, limit-max(1, limit/4))
+		c = pinCap{most, limit - most, setting}
 		return limit > 0 && l.count(func(s *slot) bool { return s.pinned && counts(s.group.key) }) >= c.most
 	}
 	reached = fills(l.config.DatabaseBackends, "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||

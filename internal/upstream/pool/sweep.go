@@ -37,6 +37,8 @@ func (p *Pool) sweep(now time.Time) {
 	defer p.unlock()
 	p.noteStarvation(now)
 	p.expireRequests(now)
+	p.grantPins()
+	p.shedPinWaiters(now)
 	p.sweepPause()
 	for _, s := range p.slots {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
