@@ -18,7 +18,7 @@ func (p *Pool) Acquire(ctx context.Context, class Class, login backend.Login, wa
 
 // AcquireFor is Acquire for a statement that may have to wait for a lock on the given table.
 func (p *Pool) AcquireFor(ctx context.Context, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
-	return p.acquire(ctx, use{class: class, kind: class.kind(table), table: table}, login, want)
+	return p.acquire(ctx, use{class: class, kind: class.kind(), table: table}, login, want)
 }
 
 // AcquirePinned is Acquire and Pin for a session. It holds no backend while it waits for room for the pin.
@@ -29,7 +29,7 @@ func (p *Pool) AcquirePinned(ctx context.Context, login backend.Login, want back
 // AcquireBarrier leases the oldest idle backend of the proxy's own login, for a commit that others wait for.
 // There is one such lease at a time. Neither a pause nor other leases hold it back.
 func (p *Pool) AcquireBarrier(ctx context.Context) (*Lease, error) {
-	return p.acquire(ctx, use{class: Barrier, kind: backend.Own}, p.Own(), backend.Settings{})
+	return p.Acquire(ctx, Barrier, p.Own(), backend.Settings{})
 }
 
 // AcquireNew leases a backend that logs in for this one session, and keeps what a login trigger leaves.
@@ -41,7 +41,7 @@ func (p *Pool) AcquireNew(ctx context.Context, login backend.Login) (*Lease, err
 func (p *Pool) acquireNew(ctx context.Context, class Class, login backend.Login) (*Lease, error) {
 	p.mu.Lock()
 	g := p.group(login)
-	q := g.queue(use{class: class, kind: class.kind(0), defaults: login.Defaults, startup: login.Startup})
+	q := g.queue(use{class: class, kind: class.kind(), defaults: login.Defaults, startup: login.Startup})
 	return p.wait(ctx, &request{queue: q, fresh: true, secret: g.secret, arrived: time.Now()})
 }
 

@@ -33,12 +33,9 @@ func (u use) finishesPrepared() bool { return u.class == Session && u.table == T
 func (c Class) ofClients() bool { return c != Flush && c != Lookup && c != Barrier }
 
 // kind says which backends serve the class.
-func (c Class) kind(table Table) backend.Kind {
-	switch {
-	case c == Flush, c == Waiter && table == 0:
-		return backend.Flushing
-	case c == Lookup, c == Listen:
-		return backend.Internal
-	}
-	return backend.General
+func (c Class) kind() backend.Kind {
+	return [classes]backend.Kind{
+		Flush: backend.Flushing, Replay: backend.General, Waiter: backend.General, Session: backend.General,
+		Lookup: backend.Internal, Listen: backend.Internal, Barrier: backend.Own,
+	}[c]
 }

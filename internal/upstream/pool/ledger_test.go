@@ -18,7 +18,7 @@ func newScene(size int) scene {
 }
 
 func (c scene) queue(database, user string, class Class) *queue {
-	return c.group(backend.Login{Database: database, User: user}).queue(use{class: class, kind: class.kind(1 << 8)})
+	return c.group(backend.Login{Database: database, User: user}).queue(use{class: class, kind: class.kind()})
 }
 
 func (c scene) leases(q *queue, n int) {
