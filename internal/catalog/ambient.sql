@@ -1,18 +1,17 @@
 -- The parts that no name leads to, in the form of parts.sql. A function in C that is not volatile, or takes internal, is left out.
 WITH hooks (id, made, function, types, leads, operator, always) AS (
-  SELECT oid, xmin, castfunc, ARRAY[castsource, casttarget], ARRAY[casttarget], NULL::name, castsource < 16384 AND casttarget < 16384
+  SELECT oid, xmin, castfunc, ARRAY[castsource, casttarget], ARRAY[casttarget], NULL::name,
+    castsource < 16384 AND (casttarget < 16384 OR castcontext = 'i' AND (SELECT prolang <> 13 FROM pg_proc WHERE oid = castfunc))
   FROM pg_cast WHERE oid >= 16384
   UNION ALL
   SELECT oid, xmin, amproc, ARRAY[amproclefttype, amprocrighttype], '{}', NULL, amproclefttype < 16384 AND amprocrighttype < 16384
   FROM pg_amproc WHERE oid >= 16384
   UNION ALL
-  SELECT a.oid, a.xmin, (SELECT oprcode FROM pg_operator WHERE oid = amopopr), ARRAY[amoplefttype, amoprighttype], '{}', NULL,
-    amoplefttype < 16384 AND amoprighttype < 16384
-  FROM pg_amop a WHERE oid >= 16384 AND amopopr >= 16384
-  UNION ALL
   -- An operator counts by its name alone if built-in values and untyped literals can come to mean it. A literal takes the
   -- type of the other side wherever there is a built-in operator for that.
-  SELECT o.oid, o.xmin, oprcode, ARRAY[oprleft, oprright], ARRAY[oprleft, oprright, oprresult, oprcom, oprnegate],
+  -- The planner may put its commutator or negator in its place.
+  SELECT o.oid, o.xmin, CASE WHEN stands_in = o.oid THEN oprcode ELSE (SELECT oprcode FROM pg_operator WHERE oid = stands_in) END, ARRAY[oprleft, oprright],
+    {{oprresult || ARRAY(SELECT oid FROM pg_type WHERE oid IN (oprleft, oprright) AND (typtype NOT IN ('b', 'e') OR typcategory = 'A'))}}::oid[],
     {{CASE WHEN NOT EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid < 16384) OR (
       SELECT count(DISTINCT side) = 2 OR bool_or(NOT EXISTS (
         SELECT FROM pg_operator WHERE oprname = o.oprname AND oprleft = source AND oprright = source AND oid < 16384))
@@ -22,9 +21,10 @@ WITH hooks (id, made, function, types, leads, operator, always) AS (
         UNION ALL SELECT castsource FROM pg_cast WHERE oid >= 16384 AND casttarget = type AND castcontext = 'i' AND castsource < 16384) sources (source))
     THEN oprname END}}::name,
     oprcom BETWEEN 1 AND 16383 OR oprnegate BETWEEN 1 AND 16383
-  FROM pg_operator o WHERE oid >= 16384)
+      OR oprleft < 16384 AND oprright < 16384 AND EXISTS (SELECT FROM pg_amop WHERE amopopr = o.oid OFFSET 0)
+  FROM pg_operator o, unnest(ARRAY[o.oid, nullif(oprcom, o.oid), oprnegate]) stands_in WHERE oid >= 16384 AND stands_in <> 0)
 
-SELECT 'hook', (id::int8 # coalesce(f.xmin::text::int8, 0))::oid, made, {{jsonb_build_object('OID', CASE WHEN NOT trusted THEN function::int8 END,
+SELECT 'hook', (id::int8 # coalesce(f.xmin::text::int8, 0) # (coalesce(always, false)::int << 30))::oid, made, {{jsonb_build_object('OID', CASE WHEN NOT trusted THEN function::int8 END,
   'Types', ARRAY(SELECT unnest(ARRAY[oid, typelem])::int8 FROM pg_type WHERE oid = ANY (types)), 'Leads', leads::int8[], 'Name', operator, 'Always', always)}}
 FROM hooks LEFT JOIN LATERAL (
   SELECT xmin, prolang = 13 AND (provolatile <> 'v' OR 2281 = ANY (proargtypes)) FROM pg_proc WHERE oid = function OFFSET 0) f (xmin, trusted) ON true

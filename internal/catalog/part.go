@@ -22,7 +22,7 @@ const (
 	Check    Kind = "check"    // a Tree that is run for each row that is stored
 	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
 	Identity Kind = "identity" // the OID of its sequence
-	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree and Words; its table's Schema and Name if there is but one
+	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
 	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
 	Routine  Kind = "function" // Function
@@ -41,10 +41,11 @@ type Part struct {
 	Sort         string
 	Tree         string // in the form of pg_node_tree
 	Types, Calls []uint32
-	Leads        []uint32 // the types and operators that it brings in
+	Leads        []uint32 // the types that it brings in
 	Always       bool     // it needs no type that is not built in
 	Events       int      // pg_trigger.tgtype
 	Arguments    string   // in hexadecimal, each ending in a zero
+	Child        bool     // it is a partition's or a child's
 	Words        bool     // the names of the table and its schema have only letters, digits and underscores
 	Tags         []string
 	Major        int
@@ -61,6 +62,7 @@ type Function struct {
 	Language     string
 	Source       string
 	Library      string
+	Extension    string   // that it is a member of
 	Tree         string   // of a body that is not a string
 	Defaults     string   // a list of trees, for the last of its inputs
 	Settings     []string // as name=value

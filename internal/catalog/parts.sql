@@ -65,7 +65,7 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT 'trigger', (oid::int8 # (hashtext(concat(schema, '.', c.relname))::int8 & 2147483647))::oid, xmin,
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
-      'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
+      'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'
   UNION ALL
@@ -92,6 +92,8 @@ SELECT 'function', oid, xmin, {{jsonb_build_object('Function', CASE WHEN oid < 1
     'Language', (SELECT lanname FROM pg_language WHERE oid = prolang), 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes),
     'Source', prosrc, 'Library', probin, 'Tree', prosqlbody::text, 'Defaults', proargdefaults::text, 'Settings', proconfig,
     'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8,
+    'Extension', (SELECT extname FROM pg_extension WHERE oid = (
+      SELECT min(refobjid) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = f.oid AND deptype = 'e')),
     'Required', pronargs - pronargdefaults, 'Names', proargnames, 'Modes', proargmodes,
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::int8),
     'Calls', ARRAY(SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn, aggsortop]::oid[])::int8

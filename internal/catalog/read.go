@@ -28,7 +28,7 @@ pg_catalog.set_config('enable_nestloop', 'on', true), pg_catalog.set_config('pla
 }
 
 // Tables lists what the queries read. A role that lacks one of them can read no definition.
-const Tables = "pg_aggregate, pg_amop, pg_amproc, pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_depend, pg_event_trigger, " +
+const Tables = "pg_aggregate, pg_amop, pg_amproc, pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_depend, pg_event_trigger, pg_extension, " +
 	"pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table, pg_index, pg_inherits, pg_language, pg_namespace, pg_operator, " +
 	"pg_partitioned_table, pg_policy, pg_proc, pg_range, pg_rewrite, pg_sequence, pg_statistic_ext, pg_trigger, pg_type"
 
@@ -52,6 +52,33 @@ func query(described, more string) string {
 	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
 	return comment.ReplaceAllString("SELECT d.* FROM\n"+keysSQL+", LATERAL (SELECT coalesce(sum(hashint8extended(id::int8 # (made::text::int8 << 31), (SELECT "+
 		backend.StartedSQL+")) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, id, made, about)) d ORDER BY k.n", "")
+}
+
+// objectsSQL has the OID and the name of each table, view and function from the OID $1 up.
+const objectsSQL = `SELECT oid, encode(convert_to(name, 'UTF8'), 'hex') FROM (
+  SELECT oid, relnamespace, 'relation ' || oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT relispartition
+  UNION ALL
+  SELECT oid, pronamespace, 'function ' || pronamespace::regnamespace || '.' || proname FROM pg_proc
+  WHERE prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)) o (oid, schema, name)
+WHERE oid >= $1::oid AND NOT pg_is_other_temp_schema(schema)
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = o.oid AND classid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND deptype = 'e' OFFSET 0)
+ORDER BY name, oid`
+
+// Object is a relation or function.
+type Object struct {
+	OID  uint32
+	Name string // such as "function public.run"
+}
+
+// Objects lists the database's own relations and functions. Partitions, trigger functions and extensions' members are left out.
+func Objects(ask Ask) (objects []Object, err error) {
+	rows, err := ask(objectsSQL, strconv.Itoa(FirstUserOID))
+	for _, row := range rows {
+		oid, _ := strconv.ParseUint(row[0], 10, 32)
+		name, _ := hex.DecodeString(row[len(row)-1])
+		objects = append(objects, Object{uint32(oid), string(name)})
+	}
+	return objects, err
 }
 
 var errShape = errors.New("unexpected answer to a look-up in the catalog")

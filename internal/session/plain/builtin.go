@@ -67,7 +67,6 @@ func (w *walk) builtin(name string, args []argument) (known bool) {
 
 func (w *walk) setConfig(args []argument) {
 	var f facts
-	f.Kinds = w.Kinds & RunsCode
 	if len(args) != 3 || args[0].name+args[1].name+args[2].name != "" {
 		args = []argument{{value: unknown}, {value: unknown}, {value: unknown}}
 	}

@@ -66,9 +66,17 @@ func (h *hasher) sum() digest { return digestOf(h.buf[:h.n]) }
 
 // cache finds a verdict by a statement's shape, and then by the inputs that its proof asked for. It takes no lock.
 // Each key has two slots, and a new entry pushes out the older.
-type cache [cacheSlots]atomic.Pointer[entry]
+type cache struct {
+	entries [cacheSlots]atomic.Pointer[entry]
+	weight  atomic.Int64 // of all that it has been given, in bytes
+}
 
-const cacheSlots = 1 << 14
+// Limits of a cache. Past the second it is replaced, and a verdict that depends on more inputs than the third is not kept.
+const (
+	cacheSlots = 1 << 13
+	maxWeight  = 64 << 20
+	maxInputs  = 256
+)
 
 // entry has a verdict, or else the inputs whose values lead to the next entry.
 type entry struct {
@@ -78,7 +86,7 @@ type entry struct {
 }
 
 func (c *cache) slots(key digest) []atomic.Pointer[entry] {
-	return c[key[0]%cacheSlots&^1:][:2]
+	return c.entries[key[0]%cacheSlots&^1:][:2]
 }
 
 func (c *cache) get(key digest) *entry {
@@ -154,6 +162,7 @@ func (c *cache) find(r request, generation uint64) *Verdict {
 // keep stores a verdict behind all the inputs that it has asked for.
 func (c *cache) keep(r request, v *Verdict, asked []input) {
 	slices.SortFunc(asked, func(a, b input) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.n, b.n)) })
+	c.weight.Add(int64(v.weight()))
 	key := r.first(v.generation)
 	for asked = slices.Compact(asked); ; {
 		e := c.get(key)
@@ -168,4 +177,18 @@ func (c *cache) keep(r request, v *Verdict, asked []input) {
 		asked = slices.DeleteFunc(asked, func(in input) bool { return slices.Contains(e.inputs, in) })
 		key = r.next(key, e.inputs)
 	}
+}
+
+// weight estimates the bytes that only v keeps alive.
+func (v *Verdict) weight() int {
+	weight := 1024 + 8*len(v.objects) + 64*(len(v.claim.schemas)+len(v.Settings)+len(v.Locals)+len(v.Schemas))
+	for f := v.claim.facts; f != nil; f = f.defines {
+		weight += 256 * len(f.keys)
+		for _, c := range f.calls {
+			for _, arg := range c.args {
+				weight += 128 + v.claim.valueOf(arg).size()
+			}
+		}
+	}
+	return weight
 }

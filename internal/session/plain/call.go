@@ -42,7 +42,7 @@ const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | varies
 func (w *walk) function(f *function, args []argument, t *trigger) {
 	outer, folded := w.where, w.folded
 	defer func() { w.where, w.folded = outer, folded }()
-	if w.where, w.folded = f.String(), folded || f.Volatility == catalog.Immutable; w.vouches(f) {
+	if w.where, w.folded = f.String(), folded || f.Volatility == catalog.Immutable && !isKnownExtension(f.Extension); w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
@@ -83,7 +83,7 @@ func (w *walk) unsettled(body *facts) bool {
 		if c.key.Name == "set_config" && len(c.args) == 3 {
 			return partly(c.args[0]) || partly(c.args[2])
 		}
-		o := w.Prover.objects[c.key]
+		o := w.objects[c.key]
 		return o != nil && slices.ContainsFunc(c.args, partly) && (o.many || slices.ContainsFunc(o.functions, w.needs))
 	})
 }
@@ -105,7 +105,7 @@ func (w *walk) specialize(f *function, args []argument, t *trigger) *facts {
 			continue
 		}
 		whole := given[i]
-		if given[i] = unknown; !whole.isUnknown() && w.scans < maxScans && !w.unsettled(body) {
+		if given[i] = unknown; w.scans < maxScans && !w.unsettled(body) {
 			if less := scan(); !w.unsettled(less) {
 				body = less
 				continue

@@ -168,9 +168,6 @@ func (s *scanner) truncate(c cursor) {
 // names refers to each name in a stretch that has no expression.
 func (s *scanner) names(c cursor, u use) {
 	for !c.done() {
-		if c.tok.Kind == sqltext.Invalid {
-			s.unreadable()
-		}
 		if !c.atName() || sqltext.IsReserved(c.word()) {
 			c.advance()
 			continue
@@ -182,11 +179,12 @@ func (s *scanner) names(c cursor, u use) {
 func (s *scanner) do(c cursor) {
 	language, source := "", unknown
 	for ; !c.done(); c.advance() {
-		if c.take("language") {
+		switch {
+		case c.take("language"):
 			language = s.nameOrString(&c)
-		} else if c.tok.Kind == sqltext.String {
+		case c.tok.Kind == sqltext.String:
 			source = s.literal(&c)
-		} else {
+		default:
 			s.unreadable()
 		}
 	}

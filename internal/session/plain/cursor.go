@@ -1,7 +1,6 @@
 package plain
 
 import (
-	"math"
 	"slices"
 
 	"pgcarpool/internal/pg/sqltext"
@@ -11,12 +10,13 @@ import (
 type cursor struct {
 	lexer    sqltext.Lexer
 	tok      sqltext.Token
-	limit    int // where the stretch ends
-	literals int // strings and numbers ahead of tok
+	limit    int  // where the stretch ends
+	literals int  // strings and numbers ahead of tok
+	invalid  bool // it has passed what does not lex
 }
 
 func newCursor(sql []byte, d sqltext.Dialect) cursor {
-	c := cursor{lexer: sqltext.NewLexer(sql, d), limit: math.MaxInt}
+	c := cursor{lexer: sqltext.NewLexer(sql, d), limit: len(sql)}
 	c.tok = c.lexer.Next()
 	c.settle()
 	return c
@@ -31,7 +31,7 @@ func (c *cursor) advance() {
 	if isLiteral(c.tok) {
 		c.literals++
 	}
-	c.tok = c.lexer.Next()
+	c.invalid, c.tok = c.invalid || c.tok.Kind == sqltext.Invalid, c.lexer.Next()
 	c.settle()
 }
 
@@ -42,6 +42,9 @@ func (c *cursor) settle() {
 		c.tok.Kind = sqltext.Number
 	}
 }
+
+// span returns the bytes that are left of a stretch.
+func (c *cursor) span() int { return c.limit - c.tok.Start }
 
 func (c *cursor) done() bool { return c.tok.Kind == sqltext.EOF }
 

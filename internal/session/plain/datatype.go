@@ -104,6 +104,8 @@ func (t datatype) hold(v value) value {
 		return inert
 	case t == uuidType:
 		return texts(strings.Repeat(wordHole+"-", 4) + wordHole).orNull(true)
+	case t == relationType && !v.array && v.items != nil:
+		return texts(v.items...)
 	case t == relationType:
 		if match := simpleRelation.FindStringSubmatch(text); match != nil {
 			return qualified(texts(match[1]), texts(match[2])).orNull(v.null)

@@ -112,12 +112,11 @@ func (s *scanner) object(c cursor) {
 // computed scans DDL that may compute what it names, for rows that exist or for those of its query.
 func (s *scanner) computed(c cursor) {
 	if ahead := c; c.is("table", "materialized") {
-		for header := ahead.takeUntil("as"); ahead.take("as"); ahead.takeUntil("as") {
-			if ahead.is("execute") || ahead.startsQuery() && !header.has("generated") {
-				s.wide(header, read|typed|maintain)
-				s.nested(ahead)
-				return
-			}
+		header := ahead.takeUntil("as")
+		if ahead.take("as") && (ahead.is("execute") || ahead.startsQuery() && !header.has("generated", "always")) {
+			s.wide(header, read|typed|maintain)
+			s.nested(ahead)
+			return
 		}
 	}
 	s.wide(c, read|typed|maintain)

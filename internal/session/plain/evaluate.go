@@ -27,14 +27,14 @@ func (s *scanner) evaluate(c cursor) value {
 
 // operands evaluates what || joins. It reports false if there is any other operator of that rank or below.
 func (s *scanner) operands(c cursor) (values []value, ok bool) {
-	if s.nesting == maxNesting {
+	if s.nesting == maxNesting || c.span() > maxValueSize || s.origin != fromClient && !s.step(c.span()) {
 		return nil, false
 	}
 	s.nesting++
 	defer func() { s.nesting-- }()
 	for more := true; more; more = c.take("||") {
 		v, ok := s.sum(&c)
-		if !ok {
+		if !ok || s.origin != fromClient && !s.step(v.size()+32*len(v.alts)) {
 			return nil, false
 		}
 		values = append(values, v)
@@ -105,10 +105,10 @@ func subscript(v value, index cursor) value {
 	switch {
 	case index.has(":"):
 		return unknown
-	case v.items == nil || err != nil || !index.next().done() || n < 0:
+	case !v.array || v.items == nil || err != nil || !index.next().done() || n < 0:
 		return v.elements()
 	case n < len(v.items):
-		return constant(v.items[n], standard)
+		return texts(v.items[n])
 	}
 	return null
 }
@@ -166,13 +166,10 @@ func (s *scanner) named(c *cursor) (value, bool) {
 		}
 		return s.result(parts[len(parts)-1], inside), ok
 	}
-	if len(parts) > 1 || s.columns {
+	if s.columns {
 		return unknown, true
 	}
-	if parts[0] == "tg_relid" && s.vars.unchanged("tg_relid") && c.take("::", "regclass") {
-		return s.vars.valueOf(ownTable), true
-	}
-	return s.vars.valueOf(parts[0]), true
+	return s.vars.valueOf(parts...), true
 }
 
 func (s *scanner) cases(c *cursor) (value, bool) {
@@ -210,6 +207,9 @@ func (s *scanner) array(c *cursor) (value, bool) {
 // selected returns the first n columns of a query.
 func (s *scanner) selected(c cursor, n int) []value {
 	values := slices.Repeat([]value{unknown}, n)
+	if c.is("with") {
+		c.takeOperand("select", "insert", "update", "delete", "merge", "values", "table")
+	}
 	if !c.take("select") || c.hasAny("union", "intersect", "except") {
 		return values
 	}

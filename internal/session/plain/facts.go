@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"slices"
 	"strings"
 
 	"pgcarpool/internal/catalog"
@@ -90,16 +91,38 @@ func (f *facts) refer(key catalog.Key, u use) {
 }
 
 func (f *facts) call(key catalog.Key, args []argument) {
-	if len(f.calls) < maxCalls {
-		f.calls = append(f.calls, call{key, args})
-	} else {
+	alike := func(a, b argument) bool { return a.name == b.name && a.input == b.input && a.value.equal(b.value) }
+	switch {
+	case args == nil || len(f.calls) == maxCalls:
 		f.refer(key, invoke)
+	case !slices.ContainsFunc(f.calls, func(c call) bool { return c.key == key && slices.EqualFunc(c.args, args, alike) }):
+		f.calls = append(f.calls, call{key, args})
+	}
+}
+
+func (f *facts) operator(name string) {
+	if len(f.operators) == maxNames {
+		f.tooLarge()
+	} else {
+		include(&f.operators, name)
+	}
+}
+
+// implied has the operators that some tokens stand for.
+var implied = map[string][]string{
+	"nullif": {"="}, "distinct": {"="}, "case": {"="}, "using": {"="}, "natural": {"="}, "cycle": {"<>", "="}, "in": {"=", "<>"}, "!=": {"<>"},
+	"between": {"<", "<=", ">", ">="}, "like": {"~~", "!~~"}, "ilike": {"~~*", "!~~*"}, "similar": {"~", "!~"},
+}
+
+func (f *facts) implies(token string) {
+	for _, name := range implied[token] {
+		f.operator(name)
 	}
 }
 
 // referOID refers to an object unless it is built in.
 func (f *facts) referOID(oid uint32, u use) {
-	if oid >= catalog.FirstUserOID {
+	if isOwn(oid) {
 		f.refer(catalog.ByOID(oid), u)
 	}
 }

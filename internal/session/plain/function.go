@@ -52,7 +52,6 @@ func newFunction(d *catalog.Function) *function {
 // addSettings notes the SET clauses, whose values end with the call.
 func (f *function) addSettings() {
 	var own facts
-	own.Kinds = RunsCode
 	for _, setting := range f.Settings {
 		name, text, _ := strings.Cut(setting, "=")
 		if name = backend.FoldName(name); backend.IsCustom(name) {
@@ -64,7 +63,7 @@ func (f *function) addSettings() {
 		own.becomes(constant(f.Definer, standard))
 	}
 	f.schemas.Schemas = own.Schemas
-	if f.frame.Kinds |= own.Kinds & (Relaxes | Unseen | Unlistable); own.why != "" {
+	if f.frame.Kinds |= own.Kinds & (Relaxes | escapes | Unseen | Unlistable); own.why != "" {
 		f.frame.refuse(own.why, 0)
 	}
 }
@@ -124,6 +123,7 @@ func (f *function) bind(args []argument) []argument {
 // scan returns the facts of f's source, given the values of its parameters or its trigger, if those are known.
 func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
 	vars := new(scope)
+	vars.enter(f.Name)
 	for i, n := 0, 0; i < len(f.Types); i++ {
 		held, datatype := unknown, datatypeOf(f.Types[i])
 		if given != nil {
@@ -162,6 +162,5 @@ func declareTrigger(vars *scope, t *trigger) {
 	vars.declare(nameType, t.table, "tg_relname")
 	vars.declare(textArrayType, arguments, "tg_argv")
 	vars.declare(numberType, number, "tg_nargs")
-	vars.declare(numberType, number, "tg_relid")
-	vars.declare(relationType, qualified(t.schema, t.table), ownTable)
+	vars.declare(numberType, value{alts: number.alts, items: qualified(t.schema, t.table).alts}, "tg_relid")
 }

@@ -2,6 +2,7 @@ package plain
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -27,7 +28,6 @@ type object struct {
 // effect is what follows from some uses of an object.
 type effect struct {
 	when    use
-	about   string // the relation, for a Cause
 	facts   *facts
 	passes  bool // it is a view, so writes go on to the relations that it reads
 	trigger *trigger
@@ -40,6 +40,8 @@ type trigger struct {
 }
 
 var ambient = catalog.Key{Form: catalog.Ambient}
+
+func isOwn(oid uint32) bool { return oid >= catalog.FirstUserOID }
 
 // named is the uses of a relation as such.
 const named = read | write | maintain
@@ -100,6 +102,10 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		o.addType(p, on(typed|coerce), on(declare))
 	case catalog.Operator:
 		on(invoke).refer(catalog.ByOID(p.OID), invoke)
+	case catalog.Hook:
+		if p.OID != 0 || slices.ContainsFunc(p.Leads, isOwn) || redefinesConcatenation(p) {
+			o.global = append(o.global, p)
+		}
 	default:
 		o.global = append(o.global, p)
 	}
@@ -109,7 +115,7 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 	o.namesakes++
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
-	if p.OID >= catalog.FirstUserOID {
+	if isOwn(p.OID) {
 		o.types = append(o.types, p.Type)
 		on(declare).Kinds |= KeepsTypes
 	} else if p.Sort != "v" {
@@ -152,9 +158,9 @@ func (o *object) addTrigger(p catalog.Part) {
 		if t.schema, t.table = unknown, unknown; p.Words {
 			t.schema, t.table = someWord, someWord
 		}
-		if when.has(insert | remove) {
-			when |= update
-		}
+	}
+	if p.Child && when.has(insert|remove) {
+		when |= update
 	}
 	arguments, _ := hex.DecodeString(p.Arguments)
 	for rest := string(arguments); rest != ""; {

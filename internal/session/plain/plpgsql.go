@@ -24,6 +24,9 @@ const (
 )
 
 func (s *scanner) plpgsql(source []byte) {
+	if !s.step(len(source)) {
+		return
+	}
 	p := program{scanner: s, c: newCursor(source, s.dialect), source: source}
 	for s.untagged = true; p.c.take("#"); { // an option and its value
 		p.c = *p.c.next().next()
@@ -35,7 +38,7 @@ func (s *scanner) plpgsql(source []byte) {
 }
 
 func (p *program) fail() {
-	p.failed, p.c.limit = true, 0
+	p.failed, p.c.limit = true, p.c.tok.Start
 	p.c.settle()
 	p.unreadable()
 }
@@ -46,13 +49,13 @@ func (p *program) expect(texts ...string) {
 	}
 }
 
-func (p *program) label() bool {
-	if !p.c.take("<<") {
-		return false
+func (p *program) label() (label string) {
+	if p.c.take("<<") {
+		label = variableAt(&p.c)
+		p.c.advance()
+		p.expect(">>")
 	}
-	p.c.advance()
-	p.expect(">>")
-	return true
+	return label
 }
 
 // end passes an END with the given words and its label.
@@ -62,8 +65,8 @@ func (p *program) end(words ...string) {
 	}
 }
 
-func (p *program) block(labelled bool) {
-	p.vars.enter()
+func (p *program) block(label string) {
+	p.vars.enter(label)
 	defer p.vars.leave()
 	for declares := p.c.take("declare"); declares && !p.c.done() && !p.c.is("begin"); {
 		if !p.c.take("declare") {
@@ -71,15 +74,19 @@ func (p *program) block(labelled bool) {
 		}
 	}
 	p.expect("begin")
+	p.step(p.vars.size())
 	whole := p.vars.watch(func() {
 		anywhere := p.vars.watch(p.sequence)
 		ends := p.vars.state
 		for handles := p.c.take("exception"); handles && p.c.take("when"); {
 			p.c.takeUntil("then")
 			p.expect("then")
+			if !p.step(p.vars.size()) {
+				p.fail()
+			}
 			p.vars.state = anywhere
 			p.vars.state = p.vars.copyState()
-			p.vars.enter()
+			p.vars.enter("")
 			p.vars.declare(textType, unknown, "sqlstate", "sqlerrm")
 			p.sequence()
 			p.vars.leave()
@@ -87,14 +94,14 @@ func (p *program) block(labelled bool) {
 		}
 		p.vars.state = ends
 	})
-	if p.end(); labelled { // an EXIT may leave it
+	if p.end(); label != "" { // an EXIT may leave it
 		p.vars.state = whole
 	}
 }
 
 func (p *program) declaration(c cursor) {
 	name := c.takeName()
-	if len(name) != 1 || len(p.vars.state) > maxVariables || !p.step() {
+	if len(name) != 1 || len(p.vars.state) > maxVariables {
 		p.fail()
 		return
 	}
@@ -172,10 +179,10 @@ func (p *program) sequence() {
 		p.fail()
 	}
 	for !p.c.done() && (p.atAssignment() || !p.c.is("end", "exception", "when", "else", "elsif", "elseif")) {
-		if !p.step() {
+		start := p.c.tok.Start
+		if p.statement(); !p.step(p.c.tok.Start - start) {
 			p.fail()
 		}
-		p.statement()
 	}
 	p.blocks--
 }
@@ -185,22 +192,23 @@ func (p *program) atAssignment() bool {
 }
 
 func (p *program) statement() {
-	labelled := p.label()
+	label := p.label()
 	switch {
 	case p.atAssignment():
 		p.assignment(p.c.takeStatement())
 		return
 	case p.c.is("declare", "begin"):
-		p.block(labelled)
+		p.block(label)
 	case p.c.take("if"):
 		p.branches("if", "elsif", "elseif")
 	case p.c.take("case"):
 		subject := p.c.takeUntil("when")
 		p.scan(subject)
+		p.implies("case")
 		p.expect("when")
 		p.branches("case", "when")
 	case p.c.is("loop", "while", "for", "foreach"):
-		p.loop()
+		p.loop(label)
 	default:
 		p.simple(p.c.takeStatement())
 		return
@@ -213,6 +221,9 @@ func (p *program) branches(word string, next ...string) {
 	before := p.vars.state
 	var after state
 	follow := func(dead bool) {
+		if !p.step(p.vars.size()) {
+			p.fail()
+		}
 		p.vars.state = before
 		p.vars.state = p.vars.copyState()
 		if dead {
@@ -266,7 +277,7 @@ func (p *program) condition(c cursor) (holds, known bool) {
 }
 
 // loop follows a loop until its variables can hold nothing new.
-func (p *program) loop() {
+func (p *program) loop(label string) {
 	const patience = 3 // passes after which a variable that still changes may hold anything
 	start := p.c
 	p.loops++
@@ -274,7 +285,7 @@ func (p *program) loop() {
 		p.c = start
 		head := p.vars.copyState()
 		anywhere := p.vars.watch(func() {
-			p.vars.enter()
+			p.vars.enter(label)
 			p.loopHead(p.c.takeUntil("loop"))
 			p.expect("loop")
 			p.sequence()
@@ -283,7 +294,7 @@ func (p *program) loop() {
 		changed := head.widen(anywhere)
 		if p.vars.state = head; len(changed) == 0 {
 			break
-		} else if !p.step() {
+		} else if !p.step(p.vars.size()) {
 			p.fail()
 		}
 		for _, v := range changed {
@@ -480,8 +491,7 @@ func (p *program) sql(c cursor) {
 			after.advance()
 		}
 	}
-	end := min(c.limit, len(p.source))
-	rest := newCursor(slices.Concat(p.source[c.tok.Start:into.tok.Start], []byte(" "), p.source[min(after.tok.Start, end):end]), p.dialect)
+	rest := newCursor(slices.Concat(p.source[c.tok.Start:into.tok.Start], []byte(" "), p.source[after.tok.Start:c.limit]), p.dialect)
 	p.command(rest)
 	p.receiveRow(targets.upTo(&after), rest)
 }

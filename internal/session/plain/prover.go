@@ -34,15 +34,15 @@ func (p *Prover) Prove(st *Statement, params [][]byte, path Path) *Verdict {
 		return blind
 	}
 	verdicts, r := p.verdicts.Load(), request{st, params, path}
-	if verdicts == nil {
-		p.verdicts.CompareAndSwap(nil, new(cache))
+	if verdicts == nil || verdicts.weight.Load() > maxWeight {
+		p.verdicts.CompareAndSwap(verdicts, new(cache))
 		verdicts = p.verdicts.Load()
 	}
 	if v := verdicts.find(r, p.generation.Load()); v != nil {
 		return v
 	}
 	v, asked := p.judge(st.claim(params, path))
-	if !v.Unread { // other statements will share it
+	if !v.Unread && len(asked)+len(v.claim.facts.inputs) <= maxInputs { // other statements will share it
 		maps.DeleteFunc(v.claim.values, func(in input, _ value) bool { return !slices.Contains(asked, in) })
 		if !slices.Contains(asked, input{kind: pathInput}) {
 			v.claim.schemas = nil
@@ -61,8 +61,8 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Level: w.level(), Cause: w.cause, claim: c, objects: w.survey.objects, missing: w.missing, generation: p.generation.Load()}
-	if v.Kinds &^= queries | varies; len(w.missing) > 0 {
+	v := &Verdict{State: w.State, Level: w.level(), Cause: w.cause, claim: c, objects: w.reached, missing: w.missing, generation: p.generation.Load()}
+	if v.Kinds &^= escapes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		if v.Cause.Why == "" {
 			v.Cause.Why = "names what has not been looked up"

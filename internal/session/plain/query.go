@@ -3,6 +3,7 @@ package plain
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
@@ -26,6 +27,7 @@ type bracket struct {
 	query bool // it has a command whose FROM names relations
 	from  bool // it is in a FROM clause, or one like it
 	cast  bool // its AS is followed by a type
+	parts bool // its FROM may be followed by an expression
 }
 
 // reader passes over a query or expression once. It does not parse: it tells each name's position from its neighbours.
@@ -62,7 +64,8 @@ func (s *scanner) wide(c cursor, u use) { s.read(&reader{c: c, brackets: []brack
 func (s *scanner) read(r *reader) {
 	r.scanner, s.Kinds = s, s.Kinds|queries
 	for !r.c.done() {
-		switch word := r.c.word(); {
+		word := r.c.word()
+		switch r.implies(word); {
 		case r.at != afterValue && sqltext.IsReserved(word):
 			r.c.advance()
 			r.reserved(word)
@@ -87,24 +90,20 @@ func (r *reader) level() *bracket { return &r.brackets[len(r.brackets)-1] }
 func (r *reader) other() {
 	c, at, text, row := &r.c, anywhere, "", false
 	switch c.tok.Kind {
-	case sqltext.Invalid:
-		r.unreadable()
 	case sqltext.String:
 		if r.kept && freezesTime(c) {
 			r.Kinds |= Plans
 		}
 	case sqltext.Param:
 		n, _ := strconv.Atoi(string(c.text()[1:]))
-		row = n >= 1 && n <= len(r.rows) && r.rows[n-1] && r.at == operand && (r.previous == "(" || c.next().is("."))
+		row = n >= 1 && n <= len(r.rows) && r.rows[n-1] && (r.previous == "(" || c.next().is("."))
 	case sqltext.Operator:
-		if at = operand; len(r.operators) == maxNames {
-			r.tooLarge()
-		} else {
-			include(&r.operators, string(c.text()))
-		}
+		at = operand
+		r.operator(string(c.text()))
+		r.implies(string(c.text()))
 	case sqltext.Punct:
 		text = string(c.text())
-		at, row = r.punctuation(text), r.row && (text == ")" || text == ".")
+		at, row = r.punctuation(text), r.row && (text == ")" && r.previous != ")" || text == ".")
 	}
 	if text != "(" || r.previous != "only" {
 		r.writing = 0
@@ -121,7 +120,8 @@ func (r *reader) punctuation(text string) position {
 			return anywhere
 		}
 		cast := r.previous == "cast" || r.previous == "treat" || r.previous == "xmlserialize"
-		r.brackets = append(r.brackets, bracket{from: r.level().from, cast: cast})
+		parts := slices.Contains([]string{"extract", "overlay", "substring", "trim"}, r.previous)
+		r.brackets = append(r.brackets, bracket{from: r.level().from, cast: cast, parts: parts})
 		fallthrough
 	case ",":
 		if r.level().from {
@@ -157,7 +157,7 @@ func (r *reader) reserved(word string) {
 	case "and", "or", "not", "when", "then", "else", "case", "on", "limit", "offset", "distinct":
 		at = operand
 	case "from":
-		if level.from, at = true, inList; level.query && r.previous != "distinct" {
+		if level.from, at = true, inList; level.query && !level.parts && r.previous != "distinct" {
 			at = inFrom
 		}
 		if r.previous == "delete" {
@@ -199,15 +199,11 @@ func (r *reader) skips() {
 
 // into returns what is done with the name behind INTO. PL/pgSQL's own INTO has been cut out by now.
 func (r *reader) into() use {
-	switch r.previous {
-	case "insert":
-		if !r.mayBeLabel() {
-			return insert | fill
-		}
-	case "merge":
-		if !r.mayBeLabel() {
-			return insert | fill | update | remove
-		}
+	switch command := !r.level().query; { // or else the word is a column of a SELECT
+	case command && r.previous == "insert":
+		return insert | fill
+	case command && r.previous == "merge":
+		return insert | fill | update | remove
 	}
 	r.Kinds |= Temporary | Writes
 	if r.c.is("temp", "temporary", "local", "global", "pg_temp") {
@@ -218,9 +214,6 @@ func (r *reader) into() use {
 	r.event("select", "into")
 	return insert | fill | update | remove
 }
-
-// mayBeLabel reports whether the word before INTO may be a column of a SELECT.
-func (r *reader) mayBeLabel() bool { return r.level().query }
 
 // name passes a name with all its parts.
 func (r *reader) name(word string) {
@@ -233,6 +226,9 @@ func (r *reader) name(word string) {
 	if hole && !r.allowsHole(at, len(parts)) {
 		r.refuse("splices in a name that may be a keyword's or a function's", Unseen)
 		hole, parts = false, []string{"?"}
+	}
+	if hole && at == operand && !strings.Contains(parts[0], identHole) { // it may be DEFAULT
+		r.alsoDone |= fill
 	}
 	r.at, r.writing, r.previous, r.row = anywhere, 0, word, false
 	switch {
@@ -247,7 +243,7 @@ func (r *reader) name(word string) {
 	if r.keyword(word, previous, writing); at == afterAs && r.ddl == 0 {
 		return
 	}
-	r.resolve(parts, at, hole)
+	r.resolve(parts, at, hole, previous == "set" && r.c.is("="))
 }
 
 // keyword follows a word that is not reserved, and so may be a name as well.
@@ -264,7 +260,7 @@ func (r *reader) keyword(word, previous string, writing use) {
 			r.skips()
 		}
 	case "portion": // what is left of a period is inserted
-		r.alsoDone |= insert | fill
+		r.alsoDone, r.level().parts = r.alsoDone|insert|fill, true
 	case "join":
 		r.level().from, r.at = true, inFrom
 	case "current_schema", "system_user":
@@ -294,7 +290,7 @@ func (r *reader) maySetSettings() bool {
 }
 
 // resolve refers to all that a name may stand for. The cursor has passed it.
-func (r *reader) resolve(parts []string, at position, hole bool) {
+func (r *reader) resolve(parts []string, at position, hole, assigned bool) {
 	if at == afterValue {
 		r.fields(parts, hole)
 		return
@@ -305,7 +301,7 @@ func (r *reader) resolve(parts []string, at position, hole bool) {
 		u |= typed
 	case at == inFrom:
 		u |= read
-	case at == operand && (hole || r.origin != fromTemplate), r.previous != "" && at == anywhere && r.c.is("="):
+	case at == operand && (hole || r.origin != fromTemplate), assigned:
 		if r.c.tok.Kind == sqltext.String {
 			u |= typed
 		}
@@ -314,7 +310,7 @@ func (r *reader) resolve(parts []string, at position, hole bool) {
 	}
 	if r.c.is("(") && !hole {
 		u |= coerce
-		r.callsFrom = r.callsFrom || at == inFrom || r.level().from
+		r.callsFrom = r.callsFrom || r.level().from && (r.ddl == 0 || r.level().query) || at == inFrom
 		r.call(keyOf(parts), r.arguments(parts[len(parts)-1]))
 	}
 	if u != 0 {
@@ -329,11 +325,12 @@ func (r *reader) resolve(parts []string, at position, hole bool) {
 // fields refers to the functions and casts that may be written as fields.
 func (r *reader) fields(parts []string, hole bool) {
 	for i, part := range parts {
-		if hole && i == len(parts)-1 {
+		switch {
+		case hole && i == len(parts)-1:
 			r.refer(catalog.Key{Form: catalog.Fields}, field)
-		} else if !hasHole(part) {
+		case !hasHole(part):
 			r.use(parts[i:i+1], field|coerce)
-		} else if i < len(parts)-1 && len(parts) > 2 {
+		case r.origin == fromTemplate && !hole, len(parts) > 2:
 			r.unreadable()
 		}
 	}
@@ -373,19 +370,26 @@ func (r *reader) arguments(function string) []argument {
 			args[i].name = c.takeName()[0]
 			c.advance()
 		}
-		if r.origin != fromClient {
+		if r.origin == fromClient {
+			args[i].input = inputAt(c)
+		}
+		switch {
+		case args[i].input.kind != noInput:
+		case r.origin != fromClient, c.span() < maxComputedName && (function == "set_config" && i == 0 || c.is("null", "true", "false")):
 			args[i].value = r.evaluate(c)
-		} else if args[i].input = inputAt(c); args[i].input.kind != noInput {
-			continue
-		} else if args[i].value = unknown; c.is("null", "true", "false") || c.tok.Kind == sqltext.Number && c.next().done() || function == "set_config" && i == 0 {
-			args[i].value = r.evaluate(c)
+		case c.tok.Kind == sqltext.Number && c.next().done():
+			args[i].value = number
+		default:
+			args[i].value = unknown
 		}
 	}
 	return args
 }
 
-// maxArguments is the most that the server allows.
-const maxArguments = 100
+const (
+	maxArguments    = 100 // as the server allows
+	maxComputedName = 256 // bytes of an expression in a client's text that is evaluated
+)
 
 // freezesTime reports whether the string at c may be a time such as 'now', whose value a plan would keep.
 func freezesTime(c *cursor) bool {

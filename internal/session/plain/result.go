@@ -46,7 +46,7 @@ func (s *scanner) compute(function string, inside cursor) value {
 
 var computable = []string{
 	"format", "concat", "concat_ws", "coalesce", "nullif", "quote_ident", "quote_literal", "quote_nullable", "lower", "upper", "replace",
-	"to_char", "string_agg", "array_agg", "array_to_string", "array_append",
+	"to_char", "string_agg", "array_agg", "array_to_string", "array_append", "array_remove", "encode",
 }
 
 func apply(function string, args []value) value {
@@ -90,6 +90,12 @@ func apply(function string, args []value) value {
 		return arrayOf(first)
 	case "array_to_string/2":
 		return joined(first.elements(), args[1]).or(texts(""))
+	case "encode/2":
+		if how, _ := args[1].constant(); how == "hex" {
+			return someWord.or(texts(""))
+		}
+	case "array_remove/2":
+		return arrayOf(first.elements())
 	case "array_append/2":
 		return arrayOf(first.elements().or(args[1].scalar()))
 	}

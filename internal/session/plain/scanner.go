@@ -35,7 +35,7 @@ const (
 // Limits past which code is not proved.
 const (
 	maxDepth = 6
-	maxSteps = 50_000 // statements of bodies and templates; loops are passed several times
+	maxSteps = 200_000 // about a microsecond each
 )
 
 func newScanner(d sqltext.Dialect, o origin) *scanner {
@@ -52,9 +52,9 @@ func (s *scanner) inner(o origin) *scanner {
 	return &scanner{facts: s.facts, dialect: s.dialect, origin: o, depth: s.depth + 1, steps: s.steps}
 }
 
-// step reports whether there is time for one more statement.
-func (s *scanner) step() bool {
-	if *s.steps--; *s.steps < 0 {
+// step reports whether there is time to handle so many more bytes of a body, a template or a value.
+func (s *scanner) step(bytes int) bool {
+	if *s.steps -= 1 + bytes/32; *s.steps < 0 {
 		s.tooLarge()
 	}
 	return *s.steps >= 0
@@ -62,9 +62,16 @@ func (s *scanner) step() bool {
 
 // statements scans a text in SQL. A semicolon inside a rule or BEGIN ATOMIC ends a statement too, so what follows counts as run.
 func (s *scanner) statements(sql []byte) {
-	for c := newCursor(sql, s.dialect); !c.done() && (s.origin == fromClient || s.step()); {
+	if s.origin != fromClient && !s.step(len(sql)) {
+		return
+	}
+	c := newCursor(sql, s.dialect)
+	for !c.done() {
 		s.untagged = s.origin != fromClient
 		s.command(c.takeStatement())
+	}
+	if c.invalid {
+		s.unreadable()
 	}
 }
 

@@ -3,10 +3,7 @@ package plain
 import "maps"
 
 // variable is one of a body's variables or parameters.
-type variable struct {
-	datatype datatype
-	assigned bool // since the function began
-}
+type variable struct{ datatype datatype }
 
 // state is what variables hold at some point of a body. One that is missing is not known.
 type state map[*variable]value
@@ -26,15 +23,16 @@ func (s state) widen(other state) (changed []*variable) {
 // scope is the variables that a point of a body sees. A nil scope has none.
 type scope struct {
 	names   []map[string]*variable // from the outermost block in
+	labels  []string               // likewise; the first is the function's name
 	state   state
 	watches []state // all that has been assigned in each enclosing block and loop, which may be left at any point
 }
 
-// ownTable is a variable that no body can name, for TG_RELID::regclass.
-const ownTable = anyText
+func (s *scope) enter(label string) {
+	s.names, s.labels = append(s.names, map[string]*variable{}), append(s.labels, label)
+}
 
-func (s *scope) enter() { s.names = append(s.names, map[string]*variable{}) }
-func (s *scope) leave() { s.names = s.names[:len(s.names)-1] }
+func (s *scope) leave() { s.names, s.labels = s.names[:len(s.names)-1], s.labels[:len(s.labels)-1] }
 
 func (s *scope) find(name string) *variable {
 	for i := 0; s != nil && i < len(s.names); i++ {
@@ -51,7 +49,7 @@ func (s *scope) declare(t datatype, held value, names ...string) {
 		s.state = state{}
 	}
 	if len(s.names) == 0 {
-		s.enter()
+		s.enter("")
 	}
 	v := &variable{datatype: t}
 	s.state[v] = held
@@ -60,19 +58,34 @@ func (s *scope) declare(t datatype, held value, names ...string) {
 	}
 }
 
-func (s *scope) valueOf(name string) value {
-	if v := s.find(name); v != nil {
+// labelled finds a variable behind its block's label. A nearer variable of the label's name may be a record.
+func (s *scope) labelled(label, name string) *variable {
+	for i := 0; s != nil && i < len(s.names); i++ {
+		at := len(s.names) - 1 - i
+		if v := s.names[at][label]; v != nil && (v.datatype == otherType || v.datatype == rowType) {
+			return nil
+		} else if v := s.names[at][name]; v != nil && s.labels[at] == label {
+			return v
+		}
+	}
+	return nil
+}
+
+// valueOf returns the value of a variable's name, which may follow a label.
+func (s *scope) valueOf(parts ...string) value {
+	var v *variable
+	switch len(parts) {
+	case 1:
+		v = s.find(parts[0])
+	case 2:
+		v = s.labelled(parts[0], parts[1])
+	}
+	if v != nil {
 		if held, known := s.state[v]; known {
 			return held
 		}
 	}
 	return unknown
-}
-
-// unchanged reports whether a name stands for one of the function's own variables, which has its first value.
-func (s *scope) unchanged(name string) bool {
-	v := s.find(name)
-	return v != nil && v == s.names[0][name] && !v.assigned && len(s.watches) <= 1
 }
 
 func (s *scope) assign(name string, held value) {
@@ -82,7 +95,7 @@ func (s *scope) assign(name string, held value) {
 }
 
 func (s *scope) store(v *variable, held value) {
-	s.state[v], v.assigned = held, true
+	s.state[v] = held
 	for _, watch := range s.watches {
 		if old, known := watch[v]; known {
 			watch[v] = old.or(held)
@@ -106,6 +119,14 @@ func (s *scope) watch(run func()) state {
 	run()
 	s.watches = s.watches[:len(s.watches)-1]
 	return all
+}
+
+// size is the work of copying and comparing the state, in bytes.
+func (s *scope) size() (size int) {
+	for _, held := range s.state {
+		size += 16 * len(held.alts)
+	}
+	return size
 }
 
 func (s *scope) copyState() state {

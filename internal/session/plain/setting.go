@@ -44,8 +44,8 @@ func (f *facts) set(name string, local bool, given func() value) {
 	case name == roleSetting || name == userSetting:
 		f.becomes(given())
 	case name == "standard_conforming_strings":
-		if text, _ := given().constant(); text != "on" && text != "true" && f.Kinds.Has(RunsCode) {
-			f.refuse("changes how strings are read", Unseen)
+		if text, _ := given().constant(); text != "on" && text != "true" {
+			f.Kinds |= escapes
 		}
 	case !local && realSetting.MatchString(name):
 		if text, known := given().constant(); !known || len(text) > 64 || !shortNumber.MatchString(text) {

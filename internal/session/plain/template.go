@@ -2,6 +2,7 @@ package plain
 
 import (
 	"bytes"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ func (s *scanner) execute(command value, rows []bool) {
 	}
 	s.refer(ambient, native)
 	templates, ok := unroll(command.scalar().alts)
-	if !ok || slices.ContainsFunc(templates, func(text string) bool { return !lexesAlike([]byte(text), s.dialect) }) {
+	if !ok || slices.ContainsFunc(templates, func(text string) bool { return !s.step(len(text)) || !lexesAlike([]byte(text), s.dialect) }) {
 		s.refuse("runs SQL that is not known", Unseen)
 		return
 	}
@@ -44,7 +45,8 @@ func unroll(texts []string) (unrolled []string, ok bool) {
 		}
 		list, after, _ := strings.Cut(rest, repeatClose)
 		items := strings.Split(list, repeatNext)
-		if len(unrolled)+len(todo)+len(items)*(len(items)+1) > maxTemplates || slices.ContainsFunc(items, leansOnNeighbours) {
+		count := len(unrolled) + len(todo) + len(items)*(len(items)+1)
+		if count > maxTemplates || count*len(text) > 16*maxValueSize || slices.ContainsFunc(items, leansOnNeighbours) {
 			return nil, false
 		}
 		todo = append(todo, before+after)
@@ -66,12 +68,10 @@ func leansOnNeighbours(item string) bool {
 		return false
 	}
 	c := newCursor([]byte(item), standard)
-	for c.takeUntil(); c.tok.Kind == sqltext.EOF && !entangling.MatchString(item); {
-		const separators = " \t\n,"
-		return !lexesAlike([]byte(item), standard) || strings.Count(item, "(") != strings.Count(item, ")") ||
-			!strings.Contains(separators, item[:1]) && !strings.Contains(separators, item[len(item)-1:])
-	}
-	return true
+	c.takeUntil()
+	const separators = " \t\n,"
+	return !c.done() || entangling.MatchString(item) || !lexesAlike([]byte(item), standard) || strings.Count(item, "(") != strings.Count(item, ")") ||
+		!strings.Contains(separators, item[:1]) && !strings.Contains(separators, item[len(item)-1:])
 }
 
 // lexesAlike reports whether a template has the same tokens whatever fills its holes.
@@ -116,7 +116,7 @@ func holdsHoles(kind sqltext.Kind, token string, before, after byte) bool {
 	case kind == sqltext.String || kind == sqltext.QuotedIdent:
 		return !strings.Contains(token, `\`) && (token[0] == '\'' || token[0] == '"')
 	case kind == sqltext.Number || kind == sqltext.Word:
-		signed := strings.HasPrefix(token, numberHole) && strings.IndexByte("-~!@#^&|`?%", before) >= 0
+		signed := strings.HasPrefix(token, holePrefix) && strings.IndexByte("-~!@#^&|`?%", before) >= 0
 		return !signed && !joins(after) && !strings.Contains(token, inertHole)
 	}
 	return false
@@ -124,7 +124,6 @@ func holdsHoles(kind sqltext.Kind, token string, before, after byte) bool {
 
 // fitsSettings reports whether a pattern may stand for pg_settings, to which an update is a SET.
 func fitsSettings(key catalog.Key) bool {
-	prefix, _, _ := strings.Cut(key.Name, "%")
-	suffix := key.Name[strings.LastIndexByte(key.Name, '%')+1:]
-	return (key.Schema == "" || key.Schema == "pg_catalog") && strings.HasPrefix("pg_settings", prefix) && strings.HasSuffix("pg_settings", suffix)
+	fits, _ := path.Match(strings.ReplaceAll(key.Name, "%", "*"), "pg_settings")
+	return fits && (key.Schema == "" || key.Schema == "pg_catalog")
 }

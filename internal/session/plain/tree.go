@@ -39,7 +39,7 @@ func (t *treeReader) node(n *catalog.Node) {
 	}
 	switch n.Word {
 	case "FUNCEXPR":
-		var args []argument
+		args := []argument{}
 		for _, arg := range n.Get("args").Items {
 			args = append(args, argument{value: treeValue(arg)})
 			if arg.Word == "NAMEDARGEXPR" {

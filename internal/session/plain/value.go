@@ -33,13 +33,13 @@ type value struct {
 	null  bool     // it may be NULL
 	array bool
 	row   bool
-	items []string // an array's elements from index 0, if they are known
+	items []string // an array's elements from index 0, if they are known. Of a table's OID: how it may be printed
 }
 
 // Limits past which a value is not known.
 const (
 	maxAlts      = 512
-	maxValueSize = 1 << 20
+	maxValueSize = 256 << 10
 )
 
 var (
@@ -54,14 +54,18 @@ var (
 )
 
 func texts(alts ...string) value {
-	size := 0
-	for _, alt := range alts {
-		size += len(alt)
-	}
-	if alts = slices.Compact(slices.Sorted(slices.Values(alts))); len(alts) > maxAlts || size > maxValueSize || slices.Contains(alts, anyText) {
+	v := value{alts: slices.Compact(slices.Sorted(slices.Values(alts)))}
+	if len(v.alts) > maxAlts || v.size() > maxValueSize || slices.Contains(v.alts, anyText) {
 		return unknown
 	}
-	return value{alts: alts}
+	return v
+}
+
+func (v value) size() (size int) {
+	for _, alt := range v.alts {
+		size += len(alt)
+	}
+	return size
 }
 
 // constant returns the value of a text from outside, which must not pass for a hole.
@@ -152,7 +156,7 @@ func (v value) each(change func(string) string) value {
 func concat(parts ...value) value {
 	whole := texts("")
 	for _, part := range parts {
-		if part = part.scalar(); len(whole.alts)*len(part.alts) > maxAlts {
+		if part = part.scalar(); len(whole.alts)*len(part.alts) > maxAlts || whole.size()*len(part.alts)+part.size()*len(whole.alts) > maxValueSize {
 			return unknown
 		}
 		var alts []string
@@ -168,7 +172,8 @@ func concat(parts ...value) value {
 
 // repeated returns v followed by any number of items.
 func (v value) repeated(items value) value {
-	if items = items.scalar(); slices.ContainsFunc(items.alts, func(item string) bool { return strings.Contains(item, repeatOpen) }) {
+	if items = items.scalar(); slices.ContainsFunc(items.alts, func(item string) bool { return strings.Contains(item, repeatOpen) }) ||
+		items.size()*len(v.alts) > maxValueSize {
 		return unknown
 	}
 	return v.each(func(text string) string {

@@ -59,6 +59,7 @@ const (
 	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
 	Unseen                                       // on an Owner: it runs code that could not be read
 
+	escapes // turns standard_conforming_strings off
 	queries // has an expression
 	varies  // gives a result that can differ between clients of one profile, or over time
 )

@@ -32,7 +32,7 @@ type walk struct {
 type survey struct {
 	*Prover
 	claim   claim
-	objects []*object
+	reached []*object
 	missing []catalog.Key
 	met     map[catalog.Key]bool
 	asked   []input
@@ -90,12 +90,12 @@ func (w *walk) behave(object string, c conduct) {
 
 // find returns an object, or nil if it has not been read.
 func (s *survey) find(key catalog.Key) *object {
-	o := s.Prover.objects[key]
+	o := s.objects[key]
 	if !s.met[key] {
 		if s.met[key] = true; o == nil {
 			s.missing = append(s.missing, key)
-		} else if key.Form != catalog.Numbered || key.OID >= catalog.FirstUserOID { // what is built in does not change
-			s.objects = append(s.objects, o)
+		} else if key.Form != catalog.Numbered || isOwn(key.OID) { // what is built in does not change
+			s.reached = append(s.reached, o)
 		}
 	}
 	return o
@@ -104,18 +104,26 @@ func (s *survey) find(key catalog.Key) *object {
 // all follows a statement's facts, and then what only the whole of its reach can tell.
 func (w *walk) all(f *facts) {
 	w.add(f)
-	for reached := -1; reached != len(w.seen)+len(w.done); {
-		reached = len(w.seen) + len(w.done)
+	for reached := -1; reached != w.size(); {
+		reached = w.size()
 		w.decide()
 		if f.Kinds.Has(queries) || reached > 0 || len(w.events) > 0 {
 			w.ambient()
 		}
 	}
+	if w.Kinds.Has(escapes) && w.Kinds.Has(RunsCode) {
+		w.behave("", conduct{Unseen, "runs code while it changes how strings are read"})
+	}
+}
+
+// size rises with all that may lead further.
+func (w *walk) size() int {
+	return len(w.seen) + len(w.done) + len(w.ambiguous) + len(w.Schemas) + len(w.searched) + len(w.operators) + len(w.events)
 }
 
 // add follows some facts.
 func (w *walk) add(f *facts) {
-	w.State.Add(&f.State)
+	w.Add(&f.State)
 	w.behave(w.where, conduct{f.Kinds, f.why})
 	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
 		w.behave("", conduct{Unseen, "reaches too much to be proved"})
@@ -198,10 +206,10 @@ func (w *walk) visit(key catalog.Key, u use) {
 }
 
 func (w *walk) effect(e *effect, u use) {
-	if w.once(e.facts); e.passes && u.has(write) {
+	if w.once(e.facts); e.passes && u.has(write|fill) {
 		for _, key := range e.facts.keys {
 			if e.facts.refs[key].has(read) {
-				w.visit(key, u&write|fill)
+				w.visit(key, u&(write|fill))
 			}
 		}
 	}
@@ -223,9 +231,9 @@ func (w *walk) postpone(key catalog.Key, follow func(catalog.Key)) {
 }
 
 func (w *walk) decide() {
-	for i := 0; i < len(w.ambiguous); i++ {
+	for _, p := range w.ambiguous {
 		include(&w.asked, input{kind: pathInput})
-		p, schemas := w.ambiguous[i], slices.Concat(w.claim.path(), w.Schemas, w.searched, []string{"pg_catalog"})
+		schemas := slices.Concat(w.claim.path(), w.Schemas, w.searched, []string{"pg_catalog"})
 		if slices.Contains(schemas, Unknown) {
 			p.follow(catalog.Key{Form: catalog.Everywhere, Name: p.name})
 			continue
@@ -237,9 +245,6 @@ func (w *walk) decide() {
 		}
 	}
 }
-
-// implied are the operators that keywords such as IN and LIKE stand for.
-var implied = []string{"=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"}
 
 // ambient follows the casts, operators and event triggers that the walk so far may set off.
 func (w *walk) ambient() {
@@ -266,21 +271,21 @@ func (w *walk) ambient() {
 }
 
 func (w *walk) hook(p catalog.Part) {
-	if !p.Always && !w.operators[p.Name] && !slices.Contains(implied, p.Name) && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
+	if !p.Always && !w.operators[p.Name] && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
 		return
 	}
 	if p.OID != 0 {
 		w.visit(catalog.ByOID(p.OID), invoke)
 	}
 	for _, oid := range p.Leads {
-		if oid >= catalog.FirstUserOID {
-			w.visit(catalog.ByOID(oid), invoke|typed)
+		if isOwn(oid) {
+			w.visit(catalog.ByOID(oid), typed)
 		}
 	}
 }
 
 func redefinesConcatenation(p catalog.Part) bool {
-	return p.Name == "||" && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return oid >= catalog.FirstUserOID })
+	return p.Name == "||" && !slices.ContainsFunc(p.Types, isOwn)
 }
 
 // fires reports whether an event trigger with some tags may fire for a statement that begins with some words.
