@@ -28,6 +28,18 @@ Where the server trusts the node, the stored password is looked up when no idle 
 A lifted read-only default follows the same rule. The proposal was to give those readers no new backend, but then four readers that each open a transaction would wait for one.
 A default that is turned *on* stays stricter, since a backend opened during the purge would write behind the fence.
 
+**Measured** on PostgreSQL 18 with a throwaway script, a run or two each on a busy machine. Eight clients of another role were at work, and two loops pinned backends and left.
+
+| Load | First design | This one |
+|---|---|---|
+| 8 purges of 5 old clients each, at once or one backend at a time, SCRAM: survivors on 8 and on 40 backends | 1 and 1 | 0 and 0 |
+| 24 changes of password, a client staying from each: ended on 40 backends, SCRAM and tokens | 0 and 0 | 0 and 0 |
+| The same on 8 backends | 0 and 11 | at first 24 and 24; then 0 or 3, and 0 |
+
+The first try was wrong about full nodes. The idle backend that is kept for older clients was the only idle one, so each request took it at once, and the last live backend then
+closed while its successors were still logging in. Counting those logins as heirs would have reopened a gap for a purge. Now a request waits 250 ms for any other backend first.
+The three that remain lost their role's only backend to a pin, before the node knew of a second password. On 6 backends that load still ends all 24.
+
 **What became of the cases.** Two about passwords and two about lifted defaults are right. Five are one stated limit, a client that can get no backend:
 after a restart (which ends direct clients too), after its role's only backend is terminated, when pins hold all, when its options have none, and when other roles have taken all.
 In the last, the node could open a backend with the newer password. But a purge in that gap leaves no trace, so it cannot tell the client from an intruder.

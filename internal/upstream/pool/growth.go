@@ -38,13 +38,17 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	own, waited := q.supply(now), now.Sub(r.arrived)
 	if !free {
 		unused := func(s *slot) bool {
-			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin()
+			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin() && !s.witnesses()
 		}
 		if victim := l.cheapest(unused); victim != nil {
 			return replace(victim)
 		}
 	}
-	mayTake := func(s *slot) bool { return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) }
+	// On a busy node a witness is often the only idle backend, though another will be in a moment.
+	few := l.count(func(s *slot) bool { return s.state == idle && (s.guards() || s.witnesses()) }) <= l.budget.size/4
+	mayTake := func(s *slot) bool {
+		return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses())
+	}
 	switch {
 	case own.coming > 0 && (waited < growAfter || own.coming >= l.share(q)):
 		return move{action: stay}
@@ -60,8 +64,8 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
 	// that the budget keeps for a queue without a lease.
 	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
-	few := l.count(func(s *slot) bool { return s.state == idle && s.guards() }) <= l.budget.size/4
-	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && (!few || kept || s.group == q.group || !s.guards()) }, now)
+	spared := func(s *slot) bool { return few && !kept && (s.witnesses() || s.group != q.group && s.guards()) }
+	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && !spared(s) }, now)
 }
 
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one

@@ -27,7 +27,7 @@ type slot struct {
 	defaults *backend.Defaults // that the backend started with; nil while dialing
 	startup  backend.Startup
 	opened   time.Time // when its login ended
-	seen     time.Time // when a roll call last found it
+	seen     time.Time // when it was last known to live, if it is not idle
 
 	state   slotState
 	since   time.Time // when it entered the state
@@ -178,6 +178,8 @@ func (p *Pool) hangUp(s *slot, hangup func() (ended bool)) {
 	}
 	if s.state == idle {
 		s.conn.ReadFarewell()
+	} else if s.conn.Alive() {
+		s.seen = time.Now()
 	}
 	p.noteEnd(s, s.conn.Terminated())
 	s.state = closing

@@ -9,9 +9,9 @@ import (
 
 // A login can open backends only while its password works. So the pool opens one early for clients that have none.
 
-// hasRoomForSpare reports whether g may open a backend that no request needs.
-func (p *Pool) hasRoomForSpare(g *group) bool {
-	return g.members.Len() > 0 && !g.secret.IsZero() && g.refusal == nil && 2*(len(p.slots)+p.waiting(Lookup)) < p.budget.size
+// wantsSpare reports whether g has clients who depend on a password that still seems to work.
+func (g *group) wantsSpare() bool {
+	return g.members.Len() > g.pinned && !g.secret.IsZero() && g.refusal == nil
 }
 
 // reserve opens a backend with all of a client's parameters. One may be missing since the profile was read without its
@@ -23,7 +23,7 @@ func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool
 		return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
 	}
 	needed := !g.has(func(s *slot) bool { return s.state == dialing && s.queue.defaults != nil || p.lives(s) }) || hasCustoms && g.checked && !g.has(serves)
-	room := p.hasRoomForSpare(g)
+	room := g.wantsSpare() && 2*(len(p.slots)+p.waiting(Lookup)) < p.budget.size
 	p.unlock()
 	if needed && room {
 		p.openSpare(ctx, g, use{defaults: login.Defaults, startup: login.Startup})
@@ -32,7 +32,8 @@ func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool
 
 // replacePinned is the sweep's part. A pinned backend does not come back, so it is no longer the other clients'.
 func (p *Pool) replacePinned(g *group) {
-	if g.pinned == 0 || g.members.Len() <= g.pinned || g.replacing || p.paused || p.closed || !p.hasRoomForSpare(g) || g.has((*slot).works) {
+	crowded := 2*len(p.groups) > p.budget.size // or logins would take each other's last
+	if g.pinned == 0 || !g.wantsSpare() || g.replacing || p.paused || p.closed || crowded || g.has((*slot).works) {
 		return
 	}
 	g.replacing = true

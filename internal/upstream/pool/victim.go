@@ -41,7 +41,7 @@ func (s *slot) cost() int {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
 		return 4
-	case s.group.refusal != nil, s.guards():
+	case s.group.refusal != nil, s.guards(), s.witnesses():
 		return 3 // another could not take its place
 	case !s.kind.ServesClients():
 		return 0

@@ -1,0 +1,24 @@
+package pool
+
+import (
+	"testing"
+
+	"pgcarpool/internal/pg/password"
+	"pgcarpool/internal/upstream/backend"
+	"pgcarpool/internal/upstream/login"
+)
+
+func TestFullNodeWaitsBrieflyBeforeItTakesAWitness(t *testing.T) {
+	c := newScene(8)
+	q := c.queue("shop", "web", Session)
+	g := q.group
+	for _, token := range []string{"first", "second"} {
+		g.standing.Join(login.Client{Secret: password.FromText(token)}, start)
+	}
+	c.leases(q, c.budget.places()-1)
+	witness := &slot{group: g, kind: backend.Internal, conn: new(backend.Conn), state: idle, since: start, queue: c.queue("shop", "web", Lookup)}
+	c.slots, g.slots, g.idle = append(c.slots, witness), append(g.slots, witness), append(g.idle, witness)
+	r := c.asks(c.queue("shop", "jobs", Lookup), start)
+	c.expect(t, start.Add(stuckAfter), nil, stay)
+	c.expect(t, start.Add(2*stuckAfter), r, open)
+}
