@@ -34,11 +34,12 @@ A default that is turned *on* stays stricter, since a backend opened during the 
 |---|---|---|
 | 8 purges of 5 old clients each, at once or one backend at a time, SCRAM: survivors on 8 and on 40 backends | 1 and 1 | 0 and 0 |
 | 24 changes of password, a client staying from each: ended on 40 backends, SCRAM and tokens | 0 and 0 | 0 and 0 |
-| The same on 8 backends | 0 and 11 | at first 24 and 24; then 0 or 3, and 0 |
+| The same on 8 backends | 0 and 11 | at first 24 and 24; in the end 0 to 3 in four runs, and 0 in two |
 
 The first try was wrong about full nodes. The idle backend that is kept for older clients was the only idle one, so each request took it at once, and the last live backend then
 closed while its successors were still logging in. Counting those logins as heirs would have reopened a gap for a purge. Now a request waits 250 ms for any other backend first.
-The three that remain lost their role's only backend to a pin, before the node knew of a second password. On 6 backends that load still ends all 24.
+That still ended up to 18, when a pin took the role's only backend. So a request that pins now leaves a login's last backend to its other clients, and is itself ended if
+no other can be opened. On 6 backends that load ends 4 to 12 clients. The first design was measured with the earlier budget, and not on 6.
 
 **What became of the cases.** Two about passwords and two about lifted defaults are right. Five are one stated limit, a client that can get no backend:
 after a restart (which ends direct clients too), after its role's only backend is terminated, when pins hold all, when its options have none, and when other roles have taken all.

@@ -35,14 +35,18 @@ func TestClientThatCanGetNoBackendIsEndedBeforeAnythingRuns(t *testing.T) {
 		s := oneSite(t)
 		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 6)
 		s.exec(t, "ALTER ROLE app VALID UNTIL '2000-01-01'")
-		holders := clients[:len(s.admin.Rows(t, appBackends))]
+		holders := clients[:len(s.admin.Rows(t, appBackends))-1]
 		for _, c := range holders {
 			c.MustQuery(t, "SELECT pg_advisory_lock_shared(1)")
 		}
+		expect(t, "the last backend", value(clients[5], "SELECT current_user"), "app")
+		expect(t, "a pin that would take the last", clients[3].Query("SELECT pg_advisory_lock_shared(1)").Code(), "28P01")
+		expect(t, "another client", value(clients[5], insert), "app")
+		clients[4].MustQuery(t, "BEGIN; TABLE t")
+		clients[4].MustQuery(t, "SELECT pg_advisory_lock_shared(1)")
+		clients[4].MustQuery(t, "COMMIT")
 		s.expectEnded(t, clients[5], "28P01")
-		for _, c := range holders {
-			expect(t, "a client that has a backend", value(c, insert), "app")
-		}
+		expect(t, "a client that has a backend", value(clients[4], insert), "app")
 	})
 	t.Run("the only one is terminated", func(t *testing.T) {
 		s := oneSite(t)

@@ -47,7 +47,7 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	// On a busy node a witness is often the only idle backend, though another will be in a moment.
 	few := l.count(func(s *slot) bool { return s.state == idle && (s.guards() || s.witnesses()) }) <= l.budget.size/4
 	mayTake := func(s *slot) bool {
-		return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses())
+		return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses()) && !q.leaves(s)
 	}
 	switch {
 	case own.coming > 0 && (waited < growAfter || own.coming >= l.share(q)):

@@ -94,7 +94,7 @@ func (l *ledger) planRefused(r *request, now time.Time) (m move, settled bool) {
 	}
 	// On such a backend another client's custom setting reads as '' in place of NULL. The only other choice is to end the session.
 	used := func(s *slot) bool {
-		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.want)
+		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.want) && !q.leaves(s)
 	}
 	if s := l.cheapest(used); s != nil && !q.group.limited() {
 		return move{action: adapt, victim: s}, true

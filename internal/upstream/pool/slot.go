@@ -52,7 +52,7 @@ func (l *ledger) suitable(q *queue, want backend.Settings) (best *slot) {
 		return nil
 	}
 	for _, s := range slices.Backward(q.group.idle) {
-		if s.kind != q.kind || !q.starts(s) || s.conn.Customs() > 0 && !s.conn.Suits(want) {
+		if s.kind != q.kind || !q.starts(s) || s.conn.Customs() > 0 && !s.conn.Suits(want) || q.leaves(s) {
 			continue
 		}
 		switch equal := s.conn.Settings() == want; {

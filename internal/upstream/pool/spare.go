@@ -14,6 +14,14 @@ func (g *group) wantsSpare() bool {
 	return g.members.Len() > g.pinned && !g.secret.IsZero() && g.refusal == nil
 }
 
+// leaves reports whether a pin must do without s, the last backend of its login's other clients. Once the server refuses
+// the login, somebody will be ended, and that should be the fewest.
+func (q *queue) leaves(s *slot) bool {
+	g := q.group
+	others := g.members.Len() - g.pinned - 1
+	return q.pins && s.group == g && !g.secret.IsZero() && !g.limited() && (others > 1 || others == 1 && g.refusal == nil) && s.wanted() && s.isLast()
+}
+
 // reserve opens a backend with all of a client's parameters. One may be missing since the profile was read without its
 // custom settings, or since all about its login was cached.
 func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool) {

@@ -6,7 +6,7 @@ import "pgcarpool/internal/upstream/backend"
 func (r *request) mayConvert(s *slot) bool {
 	q := r.queue
 	return !r.fresh && s.group == q.group && s.kind != q.kind && s.kind != backend.Own &&
-		s.conn != nil && q.starts(s) && s.conn.Suits(r.want)
+		s.conn != nil && q.starts(s) && s.conn.Suits(r.want) && !q.leaves(s)
 }
 
 // mayLose reports whether s may be closed to open a backend for r. When the server is full,
