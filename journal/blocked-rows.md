@@ -42,3 +42,16 @@ Timing those rows out in the node is the imitation that was removed, since polls
 A study leased a flush backend and then waited for one of three slots, so 200 forms of a locked table held all flush backends. With the slot first, a login that can have no backend would keep it.
 So each login has two slots of its own, taken before the backend, and the node's three come last. A study that meets a lock gives up, its rows count as blocked, and the login's other studies of that table take its word for 40 ms.
 During the migration of the case, inserts into another table took 1 ms, as before it.
+
+## What it costs
+
+1,000 clients, two nodes and PostgreSQL 18 shared three cores of a busy machine. The builds took turns, for 5 or 6 s each.
+
+| Load | Before | After |
+|---|---|---|
+| Counters with Zipf keys, thousand rows/s | 30, 34, 29 | 32, 37, 30 |
+| The same, with the hottest rows locked for 200 ms in each 1.2 s | 27, 24; p99 398 and 354 ms | 24, 19; p99 390 and 295 ms |
+| 15,000 plain rows/s, with the table locked for 60 ms each second: p99 in ms | 179, 96 | 211, 170 |
+
+At least 98.6% of the rows merged in every run, of 99% that were good. So hot keys cost the same, and recovery from a lock is somewhat slower: a crowd comes back at its next retry, and goes with a statement for each row.
+A row behind a locked parent table now costs at most four IDs in 4 s (`TestRowsBehindALockedParentTableWasteNothing`).

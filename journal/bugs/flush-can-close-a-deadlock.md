@@ -15,3 +15,19 @@ the second needs. The first one's check finds the circle, and it gets 40P01. Flu
 | Locking the keys first with `FOR NO KEY UPDATE NOWAIT`, by hand | It saw an updated row. It missed an uncommitted insert and a locked parent row, for both of which the upsert then waited |
 | On paper, a lower `deadlock_timeout` for flushes | It needs a superuser, and a flush checks only once, perhaps before the circle is closed |
 | On paper, holding flushes back while `pg_locks.waitstart` shows that a check is near | Another session's timeout cannot be read, and a busy server runs the check late. Every long wait in the database would stall all merging |
+
+## A second attempt
+
+The idea was a flush that never waits while it holds a key. It first waits for other flushes by advisory locks, for which no application waits. Then it takes its rows
+`FOR NO KEY UPDATE SKIP LOCKED`, and leaves out those that it could not have. We ran that as SQL on PostgreSQL 18, with 30 keys, a `deadlock_timeout` of 200 ms, and flushes aimed at the 22 ms before the check.
+
+| The first transaction holds | Victims in 30 tries: today | With a wait of 1 ms | With `SKIP LOCKED` |
+|---|---|---|---|
+| A row that the flush updates | 29 | 0 | 0 |
+| A new row with one of its keys | 30 | 0 | 25 |
+| A parent of one of its rows | 30 | 1 | 29 |
+
+It would make the case right and leave the bug. Parents could be locked the same way, by a role that may update them, but nothing shows an uncommitted key without waiting for it.
+It also took 234 µs in place of 153 for the 30 rows, and a slot of the lock table for each key. So it was not built.
+
+Once a table has had a blocked row, its flushes wait only 2 ms for the next second. So the wide window opens at most about once a second for a table and node, unless its keys are hot.
