@@ -1,4 +1,4 @@
-"""Three workers lock one parent row in turn, for 100 ms each. Its children, with a lock_timeout of 1 s, are all stored.
+"""Three workers lock one parent row in turn, for 100 ms each. Its children, with a lock_timeout of 4 s, are all stored.
 
 Control: the workers lock another row.
 """
@@ -14,8 +14,8 @@ INSERT = "INSERT INTO entry (account) VALUES ($1) RETURNING id"
 
 
 def case(site):
-    server = site.postgres(fsync="off")
-    node = site.proxy(server)
+    server = site.postgres(fsync="off", max_connections=400)
+    node = site.proxy(server, "--max-backends", 24)
     server.sql(
         "CREATE TABLE account (id int PRIMARY KEY)",
         "INSERT INTO account VALUES (1), (2)",
@@ -23,11 +23,11 @@ def case(site):
     )
 
     def outcomes(endpoint):
-        options = f"-c {os.environ.get('SETTING', 'lock_timeout')}=1000"
-        clients, seen = [endpoint.wire(options=options) for _ in range(45)], []
+        options = f"-c {os.environ.get('SETTING', 'lock_timeout')}=4000"
+        clients, seen = [endpoint.wire(options=options) for _ in range(250)], []
         for client in clients:
             assert client.execute(INSERT, 1).ok
-        end = time.monotonic() + 5
+        end = time.monotonic() + 8
 
         def insert(client):
             while time.monotonic() < end:
