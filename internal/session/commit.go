@@ -46,7 +46,7 @@ type durability struct {
 func (l *link) nothingCommits() bool { return !l.commits && l.committed|l.split == 0 }
 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
-func (s *session) noteAdmitted(st *prepared.Statement) {
+func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
 	commits := s.tx == wire.TxIdle && !l.opens
 	if st != nil {
@@ -55,11 +55,23 @@ func (s *session) noteAdmitted(st *prepared.Statement) {
 	}
 	switch l.onlyRead = false; {
 	case !l.nothingCommits():
-	case commits && (!l.proved(true) || !s.expectsCheck(st)):
+	case commits && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
 		l.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.conn)
+		return s.hearBackend()
 	default:
 		l.ticket = barrier.TicketFor(l.conn)
 	}
+	return nil
+}
+
+// hearBackend follows a wait. A loss meanwhile must show before the next message is sent, which would make that uncertain.
+func (s *session) hearBackend() error {
+	for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); {
+		if err := s.receive(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteResult takes the tag of a client's statement that has succeeded.
@@ -160,7 +172,7 @@ func (s *session) beforeCommit() error {
 		return err
 	}
 	l.onlyRead = l.split == 0 && l.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.conn)
-	return nil
+	return s.hearBackend()
 }
 
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.

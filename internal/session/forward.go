@@ -48,10 +48,8 @@ func (s *session) forward(typ byte, body []byte) error {
 		if e := s.rouse(); e != nil {
 			return s.turnAwayMessage(e, typ, body)
 		}
-		for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); { // it may have ended, before anything could commit
-			if err := s.receive(); err != nil {
-				return err
-			}
+		if err := s.hearBackend(); err != nil {
+			return err
 		}
 	}
 	if e := s.reachBackend(typ, body); e != nil {
@@ -81,7 +79,9 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 	}
 
 	if typ == wire.MsgFunctionCall {
-		s.noteAdmitted(nil)
+		if err := s.noteAdmitted(nil); err != nil {
+			return err
+		}
 		s.noteRun(nil)
 		s.link.open |= ran
 	}
@@ -270,7 +270,9 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		return err
 	}
 	s.account(summary)
-	s.noteAdmitted(st)
+	if err := s.noteAdmitted(st); err != nil {
+		return err
+	}
 	s.notePassed(st)
 	s.noteShownPID(summary)
 	if err := s.refreshParsing(st); err != nil {

@@ -10,3 +10,6 @@ which ran as the client too.
 A client whose level is low now takes the barrier whatever it has run, so no list can miss a write. On PostgreSQL 19, `ON CONFLICT DO SELECT` counts as a skip whatever its tag.
 
 **Left.** A read that cannot be proved may wait for a standby that is away, or have a late `statement_timestamp()`; that entry says why.
+
+**A bug of the fix.** A model that checked it under faults saw 08007 for writes that had never been sent. With a standby named, the node waits for a snapshot
+ahead of the request, and the server had died in that wait. The backend is now probed behind each such wait.

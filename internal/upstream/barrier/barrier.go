@@ -47,9 +47,15 @@ type Ticket struct {
 // TicketFor does no I/O. Its mark may be as old as the last health check.
 func TicketFor(conn *backend.Conn) Ticket { return Ticket{time.Now(), conn.LastMark()} }
 
+// MarksMatter reports whether a standby was named at the last mark.
+func MarksMatter(conn *backend.Conn) bool {
+	mark := conn.LastMark()
+	return mark != nil && mark.Standby
+}
+
 // FreshTicketFor is for work that is expected to need one. Others' earlier commits then cannot make it wait for a standby.
 func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket {
-	if mark := conn.LastMark(); mark != nil && mark.Standby && !b.pool.Down() {
+	if MarksMatter(conn) && !b.pool.Down() {
 		_, _ = b.marks.join(ctx, conn, nil) // the old mark will do
 	}
 	return TicketFor(conn)

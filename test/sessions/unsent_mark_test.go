@@ -1,0 +1,48 @@
+package sessions
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgcarpool/internal/testkit/faultlink"
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+// With a standby named, the node takes a snapshot on its own connection before it sends a query that commits.
+func TestBackendLostWhileTheNodeTakesAMarkLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"synchronous_standby_names": "away", "synchronous_commit": "off"}})
+		db := pg.NewDatabase(t, "CREATE TABLE t (n int)")
+		r, err := faultlink.Start(pg.Addr)
+		harness.Must(t, err)
+		t.Cleanup(r.Close)
+		proxy := harness.StartProxy(t, db.Via(r.Addr()).URL(), "--connect-timeout", "5m")
+		c := db.Via(proxy.Addr).Dial(t)
+		pid := c.MustQuery(t, "BEGIN; INSERT INTO t VALUES (1); SELECT pg_backend_pid()")[0]
+
+		marks, resume := make(chan struct{}, 100), make(chan struct{})
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToServer, 'B') && bytes.Contains(m.Body, []byte("pgcarpool own")) {
+				select {
+				case marks <- struct{}{}:
+				default:
+				}
+				<-resume
+			}
+			return faultlink.Action{}
+		})
+		harness.Eventually(t, "the health check to be held", func() bool { return len(marks) == 1 })
+		harness.Must(t, c.Send(harness.Query("COMMIT; BEGIN")))
+		harness.Eventually(t, "the mark to be held", func() bool { return len(marks) == 2 })
+		links := r.Links()
+		links[slices.IndexFunc(links, func(l *faultlink.Link) bool { return fmt.Sprint(l.PID()) == pid })].Cut()
+		close(resume)
+		if replies := c.Receive(); replies.Code() != "08006" {
+			t.Errorf("got:\n%v", replies)
+		}
+	})
+}
