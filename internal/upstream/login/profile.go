@@ -22,8 +22,6 @@ type Profile struct {
 	IdleInTransactionTimeout time.Duration
 	IdleSessionTimeout       time.Duration
 	SynchronousCommit        string
-	// TransactionTimeout is what RESET would give. It is zero on servers that have no such setting.
-	TransactionTimeout time.Duration
 
 	reloads *Reloads
 	read    uint64 // its count before the profile was read
@@ -40,8 +38,6 @@ const (
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
 		"SHOW idle_session_timeout; SHOW synchronous_commit; "
-	transactionTimeoutSQL = "; SELECT COALESCE((SELECT pg_catalog.concat(reset_val, 'ms') FROM pg_catalog.pg_show_all_settings() " +
-		"WHERE name OPERATOR(pg_catalog.=) 'transaction_timeout'), '0')"
 )
 
 // LookUp runs an exchange on a backend of a login that has the given settings.
@@ -123,7 +119,7 @@ func (p *Profiles) load(key profileKey) (profile *Profile, err error) {
 }
 
 func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
-	rows, err := conn.Script(ctx, profileSQL+backend.RightsSQL+transactionTimeoutSQL)
+	rows, err := conn.Script(ctx, profileSQL+backend.RightsSQL)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +128,7 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		&profile.StatementTimeout, &profile.LockTimeout, &profile.IdleInTransactionTimeout, &profile.IdleSessionTimeout,
 	}
 	values := slices.Concat(rows...)
-	if len(values) != len(timeouts)+2 {
+	if len(values) != len(timeouts)+1 {
 		return nil, fmt.Errorf("got %d settings for a profile", len(values))
 	}
 	for i, timeout := range timeouts {
@@ -141,6 +137,5 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		}
 	}
 	profile.SynchronousCommit = values[len(timeouts)]
-	profile.TransactionTimeout, err = backend.ParseDuration(values[len(timeouts)+1])
-	return profile, err
+	return profile, nil
 }
