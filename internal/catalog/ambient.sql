@@ -24,11 +24,11 @@ WITH hooks (id, made, function, types, leads, operator, always) AS (
       OR oprleft < 16384 AND oprright < 16384 AND EXISTS (SELECT FROM pg_amop WHERE amopopr = o.oid OFFSET 0)
   FROM pg_operator o, unnest(ARRAY[o.oid, nullif(oprcom, o.oid), oprnegate]) stands_in WHERE oid >= 16384 AND stands_in <> 0)
 
-SELECT 'hook', (id::int8 # coalesce(f.xmin::text::int8, 0) # (coalesce(always, false)::int << 30))::oid, made, {{jsonb_build_object('OID', CASE WHEN NOT trusted THEN function::int8 END,
+SELECT 'hook', concat(id, ' ', made, ' ', f.xmin, always), {{jsonb_build_object('OID', CASE WHEN NOT trusted THEN function::int8 END,
   'Types', ARRAY(SELECT unnest(ARRAY[oid, typelem])::int8 FROM pg_type WHERE oid = ANY (types)), 'Leads', leads::int8[], 'Name', operator, 'Always', always)}}
 FROM hooks LEFT JOIN LATERAL (
   SELECT xmin, prolang = 13 AND (provolatile <> 'v' OR 2281 = ANY (proargtypes)) FROM pg_proc WHERE oid = function OFFSET 0) f (xmin, trusted) ON true
 UNION ALL
-SELECT 'event', oid, xmin, {{jsonb_build_object('OID', evtfoid::int8, 'Tags', evttags)}} FROM pg_event_trigger WHERE evtevent <> 'login' AND evtenabled <> 'D'
+SELECT 'event', concat(oid, ' ', xmin), {{jsonb_build_object('OID', evtfoid::int8, 'Tags', evttags)}} FROM pg_event_trigger WHERE evtevent <> 'login' AND evtenabled <> 'D'
 UNION ALL
-SELECT 'server', 0, '0', {{jsonb_build_object('Major', current_setting('server_version_num')::int / 10000)}}
+SELECT 'server', '', {{jsonb_build_object('Name', left(current_setting('server_version_num'), -4))}}

@@ -30,7 +30,7 @@ const (
 	Operator Kind = "operator" // its function's OID
 	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, and a Name that alone reaches it
 	Event    Kind = "event"    // an event trigger's Tags, and its function's OID
-	Server   Kind = "server"   // Major
+	Server   Kind = "server"   // its major version as Name
 )
 
 // Part is one piece of a Definition. A relation's include those of its partitions and children.
@@ -48,7 +48,6 @@ type Part struct {
 	Child        bool     // it is a partition's or a child's
 	Words        bool     // the names of the table and its schema have only letters, digits and underscores
 	Tags         []string
-	Major        int
 	Function     *Function
 }
 

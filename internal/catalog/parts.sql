@@ -1,6 +1,7 @@
--- The parts of all that the key k stands for. Each has a kind, the id and xmin that make up its version, and a description.
+-- The parts of all that the key k stands for. Each has a kind, a stamp that changes when it does, and a description.
 -- What stands in doubled braces is left out when only versions are wanted.
 -- Nothing is printed by the server's own functions, since they wait for the locks of tables.
+-- Nothing is cast through text, for which a database may have casts of its own.
 WITH RECURSIVE
 relations AS (
   SELECT oid, relname, relnamespace, relkind, reltype, relhassubclass, relispartition FROM (
@@ -30,63 +31,63 @@ types AS (
       AND typcategory <> 'A' AND (typname LIKE k.pattern OR octet_length(typname::text) >= 60)) t
   WHERE oid >= 16384 AND typtype <> 'c' AND typnamespace <> pg_my_temp_schema() AND NOT pg_is_other_temp_schema(typnamespace))
 
-SELECT 'many', 0::oid, '0'::xid, {{jsonb_build_object()}} WHERE k.many
+SELECT 'many', '', {{jsonb_build_object()}} WHERE k.many
 
 UNION ALL
 SELECT p.* FROM relations c, LATERAL (
-  SELECT 'relation', c.oid, ascii(c.relkind::text)::text::xid,
+  SELECT 'relation', concat(c.oid, c.relkind, c.relhassubclass),
     {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname)}}
   UNION ALL
-  SELECT 'column', (c.oid::int8 # attnum)::oid, xmin, {{jsonb_build_object('Type', CASE WHEN atttypid >= 16384 THEN atttypid::int8 END)}}
+  SELECT 'column', concat(c.oid, ' ', attnum, ' ', xmin), {{jsonb_build_object('Type', CASE WHEN atttypid >= 16384 THEN atttypid::int8 END)}}
   FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND c.oid >= 16384 AND (k.form <> 'like' OR atttypid >= 16384)
   UNION ALL
-  SELECT 'policy', oid, xmin, {{jsonb_build_object('Tree', concat(polqual, ' ', polwithcheck))}} FROM pg_policy WHERE polrelid = c.oid
+  SELECT 'policy', concat(oid, ' ', xmin), {{jsonb_build_object('Tree', concat(polqual, ' ', polwithcheck))}} FROM pg_policy WHERE polrelid = c.oid
   UNION ALL
-  SELECT CASE WHEN ev_type <> '1' THEN 'rule' WHEN c.relkind = 'm' THEN 'refresh' ELSE 'view' END, oid, xmin,
+  SELECT CASE WHEN ev_type <> '1' THEN 'rule' WHEN c.relkind = 'm' THEN 'refresh' ELSE 'view' END, concat(oid, ' ', xmin),
     {{jsonb_build_object('Sort', ev_type, 'Tree', concat(ev_qual, ' ', ev_action))}} FROM pg_rewrite WHERE ev_class = c.oid) p
 
 UNION ALL
 SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, relchecks, relhastriggers, relhassubclass FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
-  SELECT CASE generated WHEN '' THEN 'default' WHEN 's' THEN 'check' ELSE 'planned' END, oid, xmin, {{jsonb_build_object('Tree', adbin::text)}}
+  SELECT CASE generated WHEN '' THEN 'default' WHEN 's' THEN 'check' ELSE 'planned' END, concat(oid, ' ', xmin), {{jsonb_build_object('Tree', adbin::text)}}
   FROM pg_attrdef, LATERAL (SELECT attgenerated FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum OFFSET 0) a (generated)
   WHERE adrelid = c.oid AND (f.root OR generated <> '')
   UNION ALL
-  SELECT CASE WHEN f.root AND NOT c.relhassubclass THEN 'check' ELSE 'planned' END, oid, xmin, {{jsonb_build_object('Tree', conbin::text)}}
+  SELECT CASE WHEN f.root AND NOT c.relhassubclass THEN 'check' ELSE 'planned' END, concat(oid, ' ', xmin), {{jsonb_build_object('Tree', conbin::text)}}
   FROM pg_constraint WHERE c.relchecks > 0 AND conrelid = c.oid AND contype = 'c' AND (f.root OR conislocal)
   UNION ALL
-  SELECT 'planned', indexrelid, '0', {{jsonb_build_object('Tree', concat(indexprs, ' ', indpred))}}
+  SELECT 'planned', concat(indexrelid), {{jsonb_build_object('Tree', concat(indexprs, ' ', indpred))}}
   FROM pg_index WHERE indrelid = c.oid AND num_nonnulls(indexprs, indpred) > 0
   UNION ALL
-  SELECT 'planned', oid, xmin, {{jsonb_build_object('Tree', stxexprs::text)}} FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL
+  SELECT 'planned', concat(oid, ' ', xmin), {{jsonb_build_object('Tree', stxexprs::text)}} FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL
   UNION ALL
-  SELECT 'planned', partrelid, '0', {{jsonb_build_object('Tree', partexprs::text)}}
+  SELECT 'planned', concat(partrelid), {{jsonb_build_object('Tree', partexprs::text)}}
   FROM pg_partitioned_table WHERE c.relkind = 'p' AND partrelid = c.oid AND partexprs IS NOT NULL
   UNION ALL
-  SELECT 'trigger', (oid::int8 # (hashtext(concat(schema, '.', c.relname))::int8 & 2147483647))::oid, xmin,
+  SELECT 'trigger', concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
       'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'
   UNION ALL
-  SELECT 'referrer', oid, xmin, {{jsonb_build_object('OID', tgconstrrelid::int8, 'Sort', tgfoid::regproc::text)}}
+  SELECT 'referrer', concat(oid, ' ', xmin), {{jsonb_build_object('OID', tgconstrrelid::int8, 'Sort', tgfoid::regproc)}}
   FROM pg_trigger WHERE c.relhastriggers AND tgrelid = c.oid AND tgisinternal AND tgconstrrelid <> 0 AND (f.root OR tgparentid = 0)
   UNION ALL
-  SELECT 'foreign', c.oid, w.xmin, {{jsonb_build_object('Name', c.relname, 'Sort', (SELECT prosrc FROM pg_proc WHERE oid = fdwhandler))}}
+  SELECT 'foreign', concat(c.oid, ' ', w.xmin), {{jsonb_build_object('Name', c.relname, 'Sort', (SELECT prosrc FROM pg_proc WHERE oid = fdwhandler))}}
   FROM pg_foreign_data_wrapper w WHERE c.relkind = 'f' AND w.oid = (
     SELECT srvfdw FROM pg_foreign_server WHERE oid = (SELECT ftserver FROM pg_foreign_table WHERE ftrelid = c.oid))) p
 
 -- A partition checks its ancestors' keys, and draws from their identities.
 UNION ALL
 SELECT p.* FROM lineage c, LATERAL (
-  SELECT 'planned', partrelid, '1'::xid, {{jsonb_build_object('Tree', partexprs::text)}} FROM pg_partitioned_table WHERE partrelid = c.oid AND partexprs IS NOT NULL
+  SELECT 'planned', concat(partrelid), {{jsonb_build_object('Tree', partexprs::text)}} FROM pg_partitioned_table WHERE partrelid = c.oid AND partexprs IS NOT NULL
   UNION ALL
-  SELECT 'identity', objid, '0', {{jsonb_build_object('OID', objid::int8)}} FROM pg_depend
+  SELECT 'identity', concat(objid), {{jsonb_build_object('OID', objid::int8)}} FROM pg_depend
   WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid > 0 AND classid = refclassid AND deptype = 'i'
     AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = objid OFFSET 0) OFFSET 0) p
 
 UNION ALL
-SELECT 'function', oid, xmin, {{jsonb_build_object('Function', CASE WHEN oid < 16384
+SELECT 'function', concat(oid, ' ', xmin), {{jsonb_build_object('Function', CASE WHEN oid < 16384
   THEN jsonb_build_object('BuiltIn', true, 'Name', proname, 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes))
   ELSE jsonb_build_object('Name', proname, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = pronamespace), 'Sort', prokind,
     'Language', (SELECT lanname FROM pg_language WHERE oid = prolang), 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes),
@@ -103,12 +104,12 @@ FROM functions f
 
 UNION ALL
 SELECT p.* FROM types t, LATERAL (
-  SELECT 'type', t.oid, t.xmin, {{jsonb_build_object('Type', t.oid::int8, 'Tree', t.typdefaultbin::text,
+  SELECT 'type', concat(t.oid, ' ', t.xmin), {{jsonb_build_object('Type', t.oid::int8, 'Tree', t.typdefaultbin::text,
     'Types', ARRAY[t.typbasetype, t.typelem]::int8[] || ARRAY(
       SELECT unnest(ARRAY[rngtypid, rngsubtype, rngmultitypid])::int8 FROM pg_range WHERE t.typtype IN ('r', 'm') AND t.oid IN (rngtypid, rngmultitypid)),
     'Calls', ARRAY(SELECT unnest(ARRAY[rngcanonical, rngsubdiff]::oid[])::int8 FROM pg_range WHERE t.typtype = 'r' AND rngtypid = t.oid))}}
   UNION ALL
-  SELECT 'type', oid, xmin, {{jsonb_build_object('Tree', conbin::text)}} FROM pg_constraint WHERE conrelid = 0 AND contypid = t.oid) p
+  SELECT 'type', concat(oid, ' ', xmin), {{jsonb_build_object('Tree', conbin::text)}} FROM pg_constraint WHERE conrelid = 0 AND contypid = t.oid) p
 
 UNION ALL
-SELECT 'operator', oid, xmin, {{jsonb_build_object('OID', oprcode::oid::int8)}} FROM pg_operator WHERE k.oid <> 0 AND oid = k.oid
+SELECT 'operator', concat(oid, ' ', xmin), {{jsonb_build_object('OID', oprcode::oid::int8)}} FROM pg_operator WHERE k.oid <> 0 AND oid = k.oid

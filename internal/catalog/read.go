@@ -44,21 +44,21 @@ var (
 	comment     = regexp.MustCompile(`(?m)^\s*--.*\n`)
 
 	versionsSQL    = query("NULL", "")
-	definitionsSQL = query("$1", ", encode(convert_to(jsonb_agg(DISTINCT jsonb_strip_nulls(about) || jsonb_build_object('Kind', kind))::text, 'UTF8'), 'hex')")
+	definitionsSQL = query("$1", ", encode(convert_to(concat(jsonb_agg(DISTINCT jsonb_strip_nulls(about) || jsonb_build_object('Kind', kind))), 'UTF8'), 'hex')")
 )
 
 // query returns SQL for a row for each key: its version, and any more columns. Hexadecimal means the same in every client's encoding.
 func query(described, more string) string {
 	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
-	return comment.ReplaceAllString("SELECT d.* FROM\n"+keysSQL+", LATERAL (SELECT coalesce(sum(hashint8extended(id::int8 # (made::text::int8 << 31), (SELECT "+
-		backend.StartedSQL+")) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, id, made, about)) d ORDER BY k.n", "")
+	return comment.ReplaceAllString("SELECT d.* FROM\n"+keysSQL+", LATERAL (SELECT coalesce(sum(hashtextextended(concat(kind, stamp) COLLATE \"C\", (SELECT "+
+		backend.StartedSQL+")) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, stamp, about)) d ORDER BY k.n", "")
 }
 
 // objectsSQL has the OID and the name of each table, view and function from the OID $1 up.
 const objectsSQL = `SELECT oid, encode(convert_to(name, 'UTF8'), 'hex') FROM (
-  SELECT oid, relnamespace, 'relation ' || oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT relispartition
+  SELECT oid, relnamespace, concat('relation ', oid::regclass) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT relispartition
   UNION ALL
-  SELECT oid, pronamespace, 'function ' || pronamespace::regnamespace || '.' || proname FROM pg_proc
+  SELECT oid, pronamespace, concat('function ', pronamespace::regnamespace, '.', proname) FROM pg_proc
   WHERE prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)) o (oid, schema, name)
 WHERE oid >= $1::oid AND NOT pg_is_other_temp_schema(schema)
   AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = o.oid AND classid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND deptype = 'e' OFFSET 0)

@@ -134,7 +134,7 @@ func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
 		}
 
 		for object, warning := range map[string]string{
-			"TABLE pg_cast": "for shop may be lost; there, grant the use of pg_cast\n",
+			"TABLE pg_cast": "for shop, so each of their clients keeps a backend; there, grant the use of pg_cast\n",
 		} {
 			db := pg.NewDatabase(t, "REVOKE ALL ON "+object+" FROM PUBLIC", "GRANT ALL ON "+object+" TO proxy")
 			wantRun(t, check, 0, `"`+db.Database+`" `+warning)

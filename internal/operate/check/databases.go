@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"pgcarpool/internal/upstream/backend"
@@ -11,7 +12,7 @@ import (
 const databasesSQL = `SELECT datname FROM pg_catalog.pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1`
 
 // eachDatabase runs the tests of what is each database's own, wherever the upstream URL's user may enter.
-func eachDatabase(ctx context.Context, upstream *backend.Upstream) (findings []Finding) {
+func eachDatabase(ctx context.Context, upstream *backend.Upstream, vouched []string) (findings []Finding) {
 	var databases [][]string
 	err := visit(ctx, upstream, upstream.Own().Database, func(conn *backend.Conn) (err error) {
 		databases, err = conn.Query(ctx, databasesSQL)
@@ -20,7 +21,7 @@ func eachDatabase(ctx context.Context, upstream *backend.Upstream) (findings []F
 	if err != nil {
 		return []Finding{rolesRights.is(Warning, "not tested: %v", err)}
 	}
-	var cached []Finding
+	var cached, owners []Finding
 	var untested []string
 	var firstCause error
 	for _, row := range databases {
@@ -28,6 +29,7 @@ func eachDatabase(ctx context.Context, upstream *backend.Upstream) (findings []F
 			lacking, err := rights(ctx, conn, row[0])
 			narrow, sequenceErr := cachedSequences(ctx, conn, row[0])
 			findings, cached = append(findings, lacking...), append(cached, narrow...)
+			owners = append(owners, unproved(ctx, conn, row[0], vouched)...)
 			return cmp.Or(err, sequenceErr)
 		})
 		if err != nil {
@@ -40,7 +42,10 @@ func eachDatabase(ctx context.Context, upstream *backend.Upstream) (findings []F
 	if len(findings) == 0 {
 		findings = append(findings, rolesRights.is(OK, "in every database, each role that may log in has what the proxy's own queries need"))
 	}
-	return append(findings, cached...)
+	if len(owners) == 0 && firstCause == nil {
+		owners = append(owners, sharing.is(OK, "every table, view and function can be used on a shared backend"))
+	}
+	return slices.Concat(findings, owners, cached)
 }
 
 // visit logs in to a database as the upstream URL's user.

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -31,10 +32,8 @@ const rolesRights subject = "roles' rights"
 var needs = []struct{ tables, functions, warning string }{
 	{tables: backend.NeededTables, functions: backend.NeededFunctions, warning: "logins to database %q by %s will be refused"},
 	{
-		tables: "pg_attrdef, pg_attribute, pg_cast, pg_class, pg_constraint, pg_event_trigger, pg_index, pg_inherits, pg_language, " +
-			"pg_namespace, pg_operator, pg_policy, pg_proc, pg_rewrite, pg_trigger, pg_type",
-		functions: "pg_is_other_temp_schema",
-		warning:   "custom settings that functions make in database %q for %s may be lost",
+		tables: catalog.Tables, functions: "pg_is_other_temp_schema",
+		warning: "in database %q nothing can be proved plain for %s, so each of their clients keeps a backend",
 	},
 }
 

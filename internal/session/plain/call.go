@@ -42,7 +42,7 @@ const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | varies
 func (w *walk) function(f *function, args []argument, t *trigger) {
 	outer, folded := w.where, w.folded
 	defer func() { w.where, w.folded = outer, folded }()
-	if w.where, w.folded = f.String(), folded || f.Volatility == catalog.Immutable && !isKnownExtension(f.Extension); w.vouches(f) {
+	if w.where, w.folded = f.String(), folded || f.folds(); w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
@@ -56,7 +56,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	case f.body == nil:
 	case !w.claim.dialect.StandardStrings && strings.Contains(f.Source, `\`):
 		w.behave(w.where, conduct{Unseen, "has a backslash, while standard_conforming_strings is off"})
-	case w.needs(f) && w.scans < maxScans && w.depth < 4*maxDepth && (t != nil || f.bind(args) != nil):
+	case w.needs(f) && w.scans < maxScans && (t != nil || f.bind(args) != nil):
 		w.add(w.specialize(f, f.bind(args), t))
 	default:
 		w.once(f.body)

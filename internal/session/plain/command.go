@@ -16,7 +16,9 @@ func (s *scanner) command(c cursor) {
 		return
 	}
 	if s.columns = s.origin != fromClient && c.hasAny("from", "insert", "update", "merge"); c.startsQuery() {
-		s.query(c)
+		if !s.setIfKnown(c) {
+			s.query(c)
+		}
 		return
 	}
 	verb, rest := c.word(), *c.next()

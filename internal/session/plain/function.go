@@ -70,6 +70,11 @@ func (f *function) addSettings() {
 
 func (f *function) String() string { return "function " + f.Schema + "." + f.Name }
 
+// folds reports whether a plan may keep f's result, although that is the same for all clients only if its body says so.
+func (f *function) folds() bool {
+	return f.Volatility == catalog.Immutable && f.Sort != "a" && !isKnownExtension(f.Extension)
+}
+
 // takesOne reports whether f can be written as a field of its argument.
 func (f *function) takesOne() bool {
 	return f.BuiltIn || f.Required <= 1 && len(f.Types) > 0 && f.Sort != "p"

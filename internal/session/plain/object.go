@@ -18,7 +18,7 @@ type object struct {
 
 	many      bool // the search path must decide
 	namesakes int  // relations and types
-	own       bool // it has a function or type that is not built in
+	own       bool // it has something that is not built in
 	effects   []effect
 	functions []*function
 	types     []uint32       // that its values have
@@ -116,7 +116,7 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
 	if isOwn(p.OID) {
-		o.types = append(o.types, p.Type)
+		o.types, o.own = append(o.types, p.Type), true
 		on(declare).Kinds |= KeepsTypes
 	} else if p.Sort != "v" {
 		on(write).Kinds |= Definitions

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -302,7 +303,7 @@ func (r *reader) resolve(parts []string, at position, hole, assigned bool) {
 	case at == inFrom:
 		u |= read
 	case at == operand && (hole || r.origin != fromTemplate), assigned:
-		if r.c.tok.Kind == sqltext.String {
+		if r.c.tok.Kind == sqltext.String || r.c.tok.Kind == sqltext.Param {
 			u |= typed
 		}
 	default:
@@ -398,7 +399,8 @@ func freezesTime(c *cursor) bool {
 	if len(text) > longestTime && !slices.ContainsFunc(text[:4], func(b byte) bool { return b == '{' || b == '(' || b == '[' }) {
 		return false
 	}
-	var room [longestTime]byte
-	decoded, _ := c.lexer.AppendString(room[:0], c.tok)
-	return sqltext.HasClockWord(decoded)
+	if len(text) <= longestTime && bytes.ContainsAny(text, "\\\n\r&") { // it may be spelt with escapes, or in pieces
+		text, _ = c.lexer.AppendString(nil, c.tok)
+	}
+	return sqltext.HasClockWord(text)
 }

@@ -25,7 +25,8 @@ type walk struct {
 	events    [][]string
 	searched  []string  // schemas that functions search
 	ambiguous []pending // names that the search path must decide
-	depth     int
+	depth     int       // of definitions inside each other
+	storing   int       // likewise, of code that defines code
 }
 
 // survey is what the walks of one proof share.
@@ -154,12 +155,12 @@ func (w *walk) once(f *facts) {
 
 // stored follows code that is defined and not run. The backend that makes a function also compiles it.
 func (w *walk) stored(f *facts) {
-	if w.depth > maxDepth {
+	if w.storing == maxDepth {
 		w.Kinds |= Latent | KeepsTypes | KeepsPath
 		return
 	}
 	apart := w.newWalk()
-	apart.depth = w.depth + 1
+	apart.depth, apart.storing = w.depth, w.storing+1
 	if apart.all(f); apart.level() != Plain {
 		w.Kinds |= Latent
 	}
@@ -186,7 +187,7 @@ func (w *walk) visit(key catalog.Key, u use) {
 		w.postpone(key, func(key catalog.Key) { w.visit(key, u) })
 	}
 	if u.has(native) && (o.own || o.many || slices.ContainsFunc(o.global, redefinesConcatenation)) {
-		w.behave(w.where, conduct{Unseen, "builds SQL with " + cmp.Or(key.Name, "||") + ", which has a namesake"})
+		w.behave(w.where, conduct{Unseen, "relies on " + cmp.Or(key.Name, "||") + ", which has a namesake"})
 	}
 	if u.has(named | typed | coerce) {
 		for _, oid := range o.types {
@@ -255,8 +256,8 @@ func (w *walk) ambient() {
 	for _, p := range o.global {
 		switch p.Kind {
 		case catalog.Server:
-			if p.Major < oldestMajor || p.Major > newestMajor {
-				w.behave("PostgreSQL "+strconv.Itoa(p.Major), conduct{Unseen, "is a version that is not known"})
+			if major, _ := strconv.Atoi(p.Name); major < oldestMajor || major > newestMajor {
+				w.behave("PostgreSQL "+p.Name, conduct{Unseen, "is a version that is not known"})
 			}
 		case catalog.Event:
 			if slices.ContainsFunc(w.events, func(words []string) bool { return fires(p.Tags, words) }) {

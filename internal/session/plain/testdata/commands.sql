@@ -43,6 +43,8 @@ CREATE SEQUENCE s;
 ? plain local:a.c | SELECT set_config('a.' || 'c', '1', true)
 ? plain role:? | SELECT set_config('role', a, true) FROM t
 ? owner Relaxes | SELECT set_config(a, '1', true) FROM t
+? listed set:jit | SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'jit'
+? owner | SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'jit' OR true
 ? listed Plans | SET LOCAL TIME ZONE 'UTC'
 ? listed Settings set:timezone | SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE
 ? listed set:client_encoding | SET NAMES 'utf8'
@@ -92,6 +94,8 @@ CREATE SEQUENCE s;
 ? listed Definitions | SELECT * INTO u FROM t
 ? listed Definitions | ALTER TABLE t ADD b int; DROP INDEX x; GRANT ALL ON t TO public; CREATE INDEX ON t (lower(a)); COMMENT ON TABLE t IS 'x'
 ? listed | CREATE EXTENSION IF NOT EXISTS "uuid-ossp"
+? listed -Latent | CREATE SEQUENCE turns; SELECT nextval('turns')
+? listed -Latent | CREATE SEQUENCE s AS integer START WITH 1 INCREMENT BY 1 NO CYCLE OWNED BY t.id; CREATE TRIGGER x BEFORE INSERT OR UPDATE OF a ON t EXECUTE FUNCTION f()
 ? owner | CREATE EXTENSION plpython3u
 ? owner | CREATE TABLE u AS SELECT setseed(0)
 ? owner | ALTER TABLE t ADD CHECK (setseed(0)::text = '')

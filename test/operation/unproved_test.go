@@ -1,0 +1,21 @@
+package operation
+
+import (
+	"testing"
+
+	"pgcarpool/internal/testkit/localpg"
+	"pgcarpool/test/harness"
+)
+
+func TestCheckListsWhatIsUnproved(t *testing.T) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "on"}})
+		check := []string{"check", "--upstream", pg.Admin().URL()}
+		db := pg.NewDatabase(t, "CREATE TABLE steps (sql text); CREATE TABLE jobs (id int)")
+		wantRun(t, check, 0, "every table, view and function can be used on a shared backend")
+
+		db.Exec(t, `CREATE FUNCTION run_step() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE (TABLE steps); RETURN NEW; END';
+CREATE TRIGGER step AFTER DELETE ON jobs EXECUTE FUNCTION run_step()`)
+		wantRun(t, check, 0, `"`+db.Database+`", function public.run_step runs SQL that is not known; a client that uses relation public.jobs may keep a backend`)
+	})
+}
