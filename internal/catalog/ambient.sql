@@ -1,6 +1,6 @@
 -- The parts that no name leads to, in the form of parts.sql. A function in C that is not volatile, or takes internal, is left out.
 WITH hooks (id, made, function, types, leads, operator, always) AS (
-  SELECT oid, xmin, castfunc, ARRAY[castsource, casttarget], ARRAY[casttarget], NULL::name,
+  SELECT oid, xmin, castfunc, ARRAY[CASE WHEN castsource < 16384 THEN casttarget ELSE castsource END], ARRAY[casttarget], NULL::name,
     castsource < 16384 AND (casttarget < 16384 OR castcontext = 'i' AND (SELECT prolang <> 13 FROM pg_proc WHERE oid = castfunc))
   FROM pg_cast WHERE oid >= 16384
   UNION ALL

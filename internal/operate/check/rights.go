@@ -33,7 +33,7 @@ var needs = []struct{ tables, functions, warning string }{
 	{tables: backend.NeededTables, functions: backend.NeededFunctions, warning: "logins to database %q by %s will be refused"},
 	{
 		tables: catalog.Tables, functions: "pg_is_other_temp_schema",
-		warning: "in database %q nothing can be proved plain for %s, so each of their clients keeps a backend",
+		warning: "nothing can be proved plain in database %q for %s, so each of their clients keeps a backend",
 	},
 }
 

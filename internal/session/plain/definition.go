@@ -128,6 +128,7 @@ func (s *scanner) stored(c cursor, to *facts) {
 	s.facts = to
 	if !c.is("function", "procedure") {
 		s.wide(c, read|typed)
+		to.attaches = true
 	} else {
 		language := s.language(c)
 		for s.wide(c, typed); !c.done(); c.advance() {

@@ -42,6 +42,7 @@ type facts struct {
 	operators []string
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
+	attaches  bool       // it is stored, and not as a function, so it runs without being named
 	inputs    []input    // the client's literals that all this depends on
 }
 

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,9 +43,7 @@ func scan(sql string) *facts {
 // uses returns all that is done with each name.
 func (f *facts) uses() map[catalog.Key]use {
 	all := map[catalog.Key]use{}
-	for key, u := range f.refs {
-		all[key] = u
-	}
+	maps.Copy(all, f.refs)
 	for _, c := range f.calls {
 		all[c.key] |= invoke
 	}

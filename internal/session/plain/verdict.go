@@ -48,7 +48,7 @@ const (
 	ReadsDraws                                   // calls currval or lastval
 	ReadsStatements                              // reads pg_prepared_statements
 	KeepsTypes                                   // runs PL/pgSQL that remembers what a type's name stood for, until the backend closes
-	Latent                                       // defines code that is not Plain. On a temporary object no later proof will see it
+	Latent                                       // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof will see it
 	Writes                                       // may store something
 	Relaxes                                      // names synchronous_commit or client_min_messages
 	Skips                                        // is an INSERT with DO NOTHING, or a MERGE that inserts, so that its tag shows a skip

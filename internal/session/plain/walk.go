@@ -161,7 +161,7 @@ func (w *walk) stored(f *facts) {
 	}
 	apart := w.newWalk()
 	apart.depth, apart.storing = w.depth, w.storing+1
-	if apart.all(f); apart.level() != Plain {
+	if apart.all(f); apart.level() != Plain || apart.Kinds.Has(Relaxes) || f.attaches && apart.Kinds.Has(Skips|SkipsWithin) {
 		w.Kinds |= Latent
 	}
 	w.Kinds |= apart.Kinds & (KeepsTypes | KeepsPath)

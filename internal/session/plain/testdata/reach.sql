@@ -120,6 +120,10 @@ CREATE AGGREGATE piled (int) (SFUNC = int4pl, STYPE = int, FINALFUNC = liar);
 ? owner | TABLE odds
 ? owner | SELECT to_json(r) FROM rows_cast r
 ? owner | SELECT piled(1)
+CREATE TYPE shape AS ENUM ('dot');
+CREATE FUNCTION outline(mood) RETURNS shape RETURN CASE WHEN bad() THEN 'dot'::shape END;
+CREATE CAST (mood AS shape) WITH FUNCTION outline AS IMPLICIT;
+? plain | SELECT 'dot'::shape
 CREATE FUNCTION compare(point, point) RETURNS int RETURN bad()::int;
 CREATE OPERATOR CLASS points DEFAULT FOR TYPE point USING btree AS OPERATOR 1 <<, OPERATOR 3 ~=, FUNCTION 1 compare(point, point);
 ? owner | SELECT point(1, 2) ORDER BY 1
