@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -148,34 +147,19 @@ func TestStalledDatabase(t *testing.T) {
 	}
 }
 
-// A node answers a query, and then waits for its own probes before it reads the client's next row.
+// A node answers a request, and then resets its backend before it reads the client's next row.
 func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	t.Parallel()
-	const query, parkTimeout = "SELECT id AS marker FROM plain", 10 * time.Second // a simple Query, or one with a call, would wait for them
+	const parkTimeout = 10 * time.Second
 	r := newRig(t, harness.Newest(t), "--park-timeout", parkTimeout.String())
 	client := r.dial()
 	r.insertMerged(client)
-	var probing *faultlink.Link
-	harness.Eventually(t, "an answer that does not wait for the probes", func() bool {
-		var queried atomic.Pointer[faultlink.Link]
-		rule, hit := faultlink.Once(func(m faultlink.Message) bool {
-			if m.Is(faultlink.ToClient, 'T') && bytes.Contains(m.Body, []byte("marker")) {
-				queried.Store(m.Link)
-			}
-			return m.Link == queried.Load() && m.Is(faultlink.ToClient, 'Z')
-		}, faultlink.Action{Then: faultlink.Freeze})
-		r.setRule(rule)
-		a := r.sendStep(client, func(string) harness.Step { return harness.Extended(query) })
-		probing = r.awaitFreeze(hit)
-		select {
-		case <-a.done:
-			return true
-		case <-time.After(time.Second):
-			probing.Resume()
-			<-a.done
-			return false
-		}
-	})
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
+		return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
+	}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
+	r.setRule(rule)
+	client.MustQuery(t, "CLOSE ALL; SHOW work_mem") // the answer to a query would wait for its check
+	probing := r.awaitFreeze(hit)
 
 	start := time.Now()
 	a := r.send(client, insertPlain)
