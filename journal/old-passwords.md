@@ -41,6 +41,10 @@ closed while its successors were still logging in. Counting those logins as heir
 That still ended up to 18, when a pin took the role's only backend. So a request that pins now leaves a login's last backend to its other clients, and is itself ended if
 no other can be opened. On 6 backends that load ends 4 to 12 clients. The first design was measured with the earlier budget, and not on 6.
 
+**A hole that the same load found** under the race detector: 4 of 40 old clients outlived one purge. A login that has read the old password, but is not yet listed under its role,
+is missed by a purge. Directly that saves one session; here that backend vouched for all. `TestLoginThatAPurgeMissesServesNoIntruder` stages it. So when a backend is terminated and none older is left,
+the younger ones, if under a minute old, serve no further lease. After that, none of 320 survived in eight runs.
+
 **What became of the cases.** Two about passwords and two about lifted defaults are right. Five are one stated limit, a client that can get no backend:
 after a restart (which ends direct clients too), after its role's only backend is terminated, when pins hold all, when its options have none, and when other roles have taken all.
 In the last, the node could open a backend with the newer password. But a purge in that gap leaves no trace, so it cannot tell the client from an intruder.

@@ -1,10 +1,12 @@
 package access
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
+	"pgcarpool/internal/testkit/faultlink"
 	"pgcarpool/internal/testkit/localpg"
 	"pgcarpool/test/harness"
 )
@@ -120,4 +122,26 @@ func TestLoginWhoseBackendsAreAllPinnedGetsAnother(t *testing.T) {
 	harness.Eventually(t, "a spare backend", func() bool { return len(s.admin.Rows(t, appBackends+" AND state = 'idle' AND pid <> "+pid)) > 0 })
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	expect(t, "the other client", value(other, insert), "app")
+}
+
+// The server has read the old password for a login that is not yet among the role's backends, so the purge misses it.
+func TestLoginThatAPurgeMissesServesNoIntruder(t *testing.T) {
+	s := oneSite(t)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream, "--connect-timeout", "1m")
+	intruder := s.app.Via(proxy.Addr).Dial(t)
+	rule, frozen := faultlink.Once(func(m faultlink.Message) bool {
+		return m.Is(faultlink.ToClient, 'R') && bytes.Contains(m.Body, []byte(",i="))
+	}, faultlink.Action{Then: faultlink.Freeze})
+	link.SetRule(rule)
+	harness.Must(t, intruder.Send(harness.Query("SELECT 1; "+insert)))
+	harness.Eventually(t, "a backend to log in", func() bool { return len(frozen) > 0 })
+	late := <-frozen
+	harness.Eventually(t, "its link to freeze", late.Frozen)
+
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	s.exec(t, killApp)
+	late.Resume()
+	expect(t, "the intruder's statement", intruder.Receive().Code(), "28P01")
+	expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 }

@@ -45,7 +45,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 	p.outage.NoteDial()
 	g.dials, g.dialled = g.dials+1, now
 	d := &dial{
-		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now}, victim: victim,
+		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
 		generation: p.generation, paused: p.paused, roleHash: g.roleHash,
@@ -114,7 +114,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		return
 	}
 	p.metrics.dials.WithLabelValues("opened").Inc()
-	if s.spent { // a fence has been noticed since the dial began, and conn may have looked before it
+	if s.spent { // a fence or a purge has been noticed since the dial began, and conn may have got in before it
 		p.discharge(s)
 		p.closeSlot(s)
 		p.retry(r)

@@ -26,7 +26,8 @@ type slot struct {
 	conn     *backend.Conn     // nil while dialing
 	defaults *backend.Defaults // that the backend started with; nil while dialing
 	startup  backend.Startup
-	opened   time.Time // when its login ended
+	dialled  time.Time // when its login began
+	opened   time.Time // and ended
 	seen     time.Time // when it was last known to live, if it is not idle
 
 	state   slotState

@@ -84,6 +84,7 @@ func (p *Pool) noteEnd(s *slot, terminated bool) {
 	}
 	g, now, lived := s.group, time.Now(), p.lives(s)
 	if s.ended = true; terminated {
+		p.dropUnlisted(s, now)
 		if g.lost = now; p.needsVetting(g) {
 			g.heldSince = now
 			p.vetSoon(g)
@@ -92,6 +93,20 @@ func (p *Pool) noteEnd(s *slot, terminated bool) {
 		g.standing.HandOver(s.opened, next, s.lastSeen(now))
 	}
 	p.evictFallen(g)
+}
+
+// dropUnlisted takes a terminated backend. If that was a purge, it has missed the logins that were under way, though they
+// may have had the old password. So unless an older backend shows that it was none, the younger ones serve no further lease.
+func (p *Pool) dropUnlisted(ended *slot, now time.Time) {
+	g := ended.group
+	listed := slices.MaxFunc([]time.Time{ended.dialled, now.Add(-longestPurge)}, time.Time.Compare)
+	if !g.checked || g.key.own || p.oldest(g, anySlot).Before(listed) {
+		return
+	}
+	for _, s := range g.slots {
+		s.spent, s.ended = true, true
+	}
+	p.closeIdle(func(s *slot) bool { return s.group == g && s != ended })
 }
 
 func (p *Pool) evictFallen(g *group) {
@@ -150,7 +165,7 @@ func (p *Pool) vetSoon(g *group) {
 func (p *Pool) vet(g *group) (err error) {
 	p.mu.Lock()
 	defer p.unlock()
-	if (g.checked || g.secret.IsZero()) && !g.standing.AtRisk() {
+	if g.secret.IsZero() && !g.standing.AtRisk() {
 		return nil
 	}
 	p.closeIdle(func(s *slot) bool { return s.group == g && !s.conn.Alive() })
@@ -164,7 +179,7 @@ func (p *Pool) vet(g *group) (err error) {
 		p.callRoll(g)
 		p.mu.Lock()
 	}
-	if g.standing.AnyUnvouched(p.oldest(g, anySlot)) {
+	if err != nil && g.standing.AnyUnvouched(p.oldest(g, anySlot)) {
 		return err
 	}
 	return nil
