@@ -7,7 +7,8 @@ Cases: `hang-pause-waits-for-a-lock-held-on-another-paused-node`, `hang-pause-wa
 such clients. It could not excuse another node's. A replication connection's `SELECT` ran first and was held only if it had written, and no rollback undoes `setval`.
 
 **Fix.** One gate, which nobody passes. After `pause-timeout` the server is told to end what is still open. `pg_terminate_backend` comes
-first, since a closed link leaves the statement running until the server notices. The link is closed only if that call fails.
+first, since a closed link leaves the statement running until the server notices. If that call fails, as behind a fence, the statement is cancelled, the link is half closed, and the server's own close shows that the process has ended.
+A full close there made `PAUSE` take 37 s, since nothing could show that.
 
 **Why 5 s.** Every other client stands still meanwhile, and is refused after 30 s. Several nodes, paused one after another, and a restart must fit in that.
 

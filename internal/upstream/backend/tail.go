@@ -2,7 +2,9 @@ package backend
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -20,10 +22,11 @@ type tail struct {
 	head   []byte // the header of the current message, and for an error or a notice its first fields
 	rest   int    // of its body
 
-	drain   sync.Once
-	drained chan struct{}
-	expired atomic.Bool
-	parted  atomic.Bool // the latest message is one with which a process ends
+	drain     sync.Once
+	drained   chan struct{}
+	expired   atomic.Bool
+	parted    atomic.Bool // the latest message is one with which a process ends
+	dismissed atomic.Bool // see Dismiss
 }
 
 const (
@@ -40,7 +43,9 @@ func (t *tail) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := t.stream.Read(p)
-	t.scan(p[:n])
+	if t.scan(p[:n]); errors.Is(err, io.EOF) && t.dismissed.Load() {
+		t.parted.Store(true)
+	}
 	return n, err
 }
 
@@ -103,4 +108,14 @@ func (c *Conn) Afterlife() time.Duration {
 func (c *Conn) Drop() {
 	c.Close()
 	time.Sleep(exitWait)
+}
+
+// Dismiss ends c's process without a login: it cancels its statement, tells it that no more is coming, and closes c after its limit
+// on silence. If c's user sees the process end meanwhile, it has no Afterlife. It may be called from any goroutine.
+func (c *Conn) Dismiss(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, exitWait)
+	defer stop()
+	_ = c.Cancel(ctx) // a busy process may end with unread input, and the reset that follows could be anybody's
+	c.tail.dismissed.Store(c.raw.CloseWrite() == nil)
+	time.AfterFunc(c.silence, c.Close)
 }

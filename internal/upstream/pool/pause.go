@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"pgcarpool/internal/upstream/backend"
@@ -76,11 +77,15 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 		p.note(slog.LevelWarn, "ending the statements and transactions that have outlasted pause-timeout", "backends", len(late))
 	}
 	p.unlock()
+	var enders sync.WaitGroup
 	for _, one := range late {
-		if !p.terminate(ctx, one) {
-			one.conn.Close()
-		}
+		enders.Go(func() {
+			if !p.terminate(ctx, one) {
+				one.conn.Dismiss(ctx)
+			}
+		})
 	}
+	enders.Wait()
 	p.askForCensus()
 	return len(late)
 }

@@ -8,7 +8,7 @@ from rig import CONTROL, HOST, Query, expect, main, until
 def case(site):
     old = site.postgres()
     new = old.backup(standby=True).start()
-    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--backend-wait", "3s")
+    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--backend-wait", "3s", "--session-silence", "1h")
     console, holder, waiter = node.wire(database="pgcarpool"), node.wire(), node.wire()
     holder.must("SELECT pg_advisory_lock(1)")
     waiter.send(Query("SELECT pg_advisory_xact_lock(1)"))
