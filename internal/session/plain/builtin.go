@@ -38,6 +38,7 @@ var builtins = func() map[string]conduct {
 	table := map[string]conduct{
 		"currval": {kinds: varies | ReadsDraws}, "lastval": {kinds: varies | ReadsDraws},
 		"nextval": {kinds: varies | Draws}, "setval": {kinds: varies | Draws}, "set_config": {kinds: varies},
+		"pg_input_is_valid": {kinds: varies}, "pg_input_error_info": {kinds: varies},
 	}
 	var section conduct
 	for line := range strings.Lines(builtinsText) {
@@ -61,6 +62,8 @@ func (w *walk) builtin(name string, args []argument) (known bool) {
 		w.setConfig(args)
 	case "nextval", "setval":
 		w.drawFrom(args)
+	case "pg_input_is_valid", "pg_input_error_info":
+		w.tryInput(name, args)
 	}
 	return known
 }
@@ -104,9 +107,22 @@ func (w *walk) drawFrom(args []argument) {
 	}
 }
 
+// tryInput follows a function that makes a value of the type which its second argument names.
+func (w *walk) tryInput(function string, args []argument) {
+	if len(args) == 2 && args[0].name+args[1].name == "" {
+		if name, known := w.valueOf(args[1]).constant(); known {
+			s := newScanner(standard, fromBody)
+			s.names(newCursor([]byte(name), standard), typed)
+			w.add(s.facts)
+			return
+		}
+	}
+	w.behave("function "+function, runsUnseen)
+}
+
 // statelessLibraries are those whose volatile functions keep nothing that a later client could see, but for libraryExceptions.
 const statelessLibraries = `pgcrypto|uuid-ossp|pg_uuidv7|pgx_ulid|postgis.*|rtpostgis.*|vector|timescaledb.*|citus.*|` +
-	`pg_stat_statements|pgstattuple|pg_buffercache|pg_prewarm|pageinspect|amcheck|pg_visibility|pg_freespacemap|pgrowlocks|pg_walinspect|` +
+	`pg_stat_statements|pgstattuple|pg_buffercache|pg_prewarm|pageinspect|pg_visibility|pg_freespacemap|pgrowlocks|pg_walinspect|` +
 	`hstore|ltree|citext|cube|_int|pg_trgm|unaccent|tablefunc|moddatetime|insert_username|tcn|lo|temporal_tables`
 
 var (
@@ -118,7 +134,7 @@ var (
 		symbol *regexp.Regexp
 		conduct
 	}{
-		{regexp.MustCompile(`^(dblink_connect|accept_weak_input)$`), leavesState},
+		{regexp.MustCompile(`^(dblink_connect|accept_weak_input|set_system_time)$`), leavesState},
 		{regexp.MustCompile(`^(crosstab|connectby|xpath_table|dblink_)`), runsUnseen},
 		{regexp.MustCompile(`^set_limit$`), notKnown},
 	}

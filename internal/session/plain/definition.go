@@ -10,13 +10,14 @@ import (
 // definition scans DDL, and refuses any other command.
 func (s *scanner) definition(c cursor) {
 	head, verb := c, c.word()
+	s.columns = true // no variable is put into DDL
 	c.advance()
 	switch s.untagged = true; verb {
 	case "create":
 		s.create(c)
 	case "alter":
-		s.Kinds |= Definitions | Releases | Writes
-		s.object(c)
+		s.Kinds |= Definitions | Releases | Writes | DrawsAny
+		s.object(c, anyUse)
 	case "drop":
 		if s.Kinds |= Releases | Writes; !c.is("function") || !c.has("pg_temp", ".") || c.has(",") {
 			s.Kinds |= Definitions
@@ -46,18 +47,20 @@ func (s *scanner) event(words ...string) {
 
 // maintenance scans a command that computes the indexes of some tables. An index's name does not tell its table.
 func (s *scanner) maintenance(verb string, c cursor) {
-	s.Kinds |= Writes
+	if s.Kinds |= Writes; verb == "refresh" && c.has("concurrently") {
+		s.Kinds |= Temporary
+	}
 	c.takeBrackets("(", ")")
 	for c.takeAny("full", "freeze", "verbose", "analyze", "analyse") {
 	}
 	if c.done() || verb == "reindex" && !c.is("table") {
-		s.use([]string{anyText}, maintain)
+		s.refer(keyOf([]string{anyText}), maintain)
 	}
 	s.names(c, read|maintain)
 }
 
 func (s *scanner) create(c cursor) {
-	s.Kinds |= Temporary | Writes // the search path may begin with pg_temp
+	s.Kinds |= Temporary | Writes | DrawsAny // the search path may begin with pg_temp
 	c.take("or", "replace")
 	c.takeAny("global", "local")
 	temporary := c.takeAny("temp", "temporary") || c.has("pg_temp", ".")
@@ -68,14 +71,23 @@ func (s *scanner) create(c cursor) {
 	} else if !c.has("on", "commit", "drop") {
 		s.Kinds |= Keeps
 	}
-	if s.object(c); temporary { // no later proof sees it, so it counts as run
-		s.Kinds |= DrawsAny
-		s.stored(c, s.facts)
+	later := anyUse
+	switch c.word() {
+	case "table", "materialized", "index": // these take at most the defaults and checks of another
+		later = read | typed | fill | maintain
+	case "function", "procedure":
+		later = typed
+	}
+	if s.object(c, later); temporary { // no later proof sees it, so it counts as run
+		s.stored(c, later, s.facts)
 	}
 }
 
-// object scans a CREATE or ALTER from the word that tells the sort of object.
-func (s *scanner) object(c cursor) {
+// anyUse is what a definition may come to do with whatever it names.
+const anyUse = read | write | fill | maintain | typed | invoke
+
+// object scans a CREATE or ALTER from the word that tells the sort of object. later is what its use may do with what it names.
+func (s *scanner) object(c cursor, later use) {
 	switch c.word() {
 	case "table", "materialized", "index", "schema", "statistics", "domain", "type":
 		s.computed(c)
@@ -106,7 +118,7 @@ func (s *scanner) object(c cursor) {
 	if s.defines == nil {
 		s.defines = new(facts)
 	}
-	s.stored(c, s.defines)
+	s.stored(c, later, s.defines)
 }
 
 // computed scans DDL that may compute what it names, for rows that exist or for those of its query.
@@ -123,15 +135,15 @@ func (s *scanner) computed(c cursor) {
 }
 
 // stored adds to some facts what a definition would do if it were run.
-func (s *scanner) stored(c cursor, to *facts) {
+func (s *scanner) stored(c cursor, later use, to *facts) {
 	outer := s.facts
 	s.facts = to
 	if !c.is("function", "procedure") {
-		s.wide(c, read|typed)
+		s.wide(c, later)
 		to.attaches = true
 	} else {
 		language := s.language(c)
-		for s.wide(c, typed); !c.done(); c.advance() {
+		for s.wide(c, later); !c.done(); c.advance() {
 			if body := c.next(); c.is("as") && body.tok.Kind == sqltext.String {
 				s.block(language, s.literal(body), true)
 			}

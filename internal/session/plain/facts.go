@@ -40,6 +40,8 @@ type facts struct {
 	keys      []catalog.Key // of refs, in the order of the text
 	calls     []call
 	operators []string
+	assumed   []string   // the built-in names that values have been computed from
+	executes  bool       // it has an EXECUTE, so those must be what they seem
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
 	attaches  bool       // it is stored, and not as a function, so it runs without being named

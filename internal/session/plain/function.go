@@ -113,14 +113,13 @@ func (f *function) bind(args []argument) []argument {
 		bound[inputs[len(inputs)-len(f.defaults)+n]].value = v
 	}
 	for n, arg := range args {
-		i := inputs[n]
 		if arg.name != "" {
-			i = slices.Index(f.Names, arg.name)
+			n = slices.IndexFunc(inputs, func(i int) bool { return f.name(i) == arg.name })
 		}
-		if i < 0 {
+		if n < 0 {
 			return nil
 		}
-		bound[i] = arg
+		bound[inputs[n]] = arg
 	}
 	return bound
 }

@@ -18,7 +18,7 @@ type object struct {
 
 	many      bool // the search path must decide
 	namesakes int  // relations and types
-	own       bool // it has something that is not built in
+	own       bool // it has something that is neither built in nor a known extension's
 	effects   []effect
 	functions []*function
 	types     []uint32       // that its values have
@@ -97,7 +97,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 			on(named).refuse("reaches the foreign table "+p.Name+", whose wrapper is not known", Unseen)
 		}
 	case catalog.Routine:
-		o.functions, o.own = append(o.functions, newFunction(p.Function)), o.own || !p.Function.BuiltIn
+		o.functions, o.own = append(o.functions, newFunction(p.Function)), o.own || !p.Function.BuiltIn && !isKnownExtension(p.Function.Extension)
 	case catalog.Type:
 		o.addType(p, on(typed|coerce), on(declare))
 	case catalog.Operator:

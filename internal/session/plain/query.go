@@ -95,6 +95,10 @@ func (r *reader) other() {
 		if r.kept && freezesTime(c) {
 			r.Kinds |= Plans
 		}
+	case sqltext.Number:
+		if r.origin != fromTemplate && hasHole(string(c.text())) {
+			r.unreadable()
+		}
 	case sqltext.Param:
 		n, _ := strconv.Atoi(string(c.text()[1:]))
 		row = n >= 1 && n <= len(r.rows) && r.rows[n-1] && (r.previous == "(" || c.next().is("."))
@@ -310,7 +314,7 @@ func (r *reader) resolve(parts []string, at position, hole, assigned bool) {
 		u |= read | typed
 	}
 	if r.c.is("(") && !hole {
-		u |= coerce
+		u = u&^invoke | coerce
 		r.callsFrom = r.callsFrom || r.level().from && (r.ddl == 0 || r.level().query) || at == inFrom
 		r.call(keyOf(parts), r.arguments(parts[len(parts)-1]))
 	}
@@ -331,7 +335,7 @@ func (r *reader) fields(parts []string, hole bool) {
 			r.refer(catalog.Key{Form: catalog.Fields}, field)
 		case !hasHole(part):
 			r.use(parts[i:i+1], field|coerce)
-		case r.origin == fromTemplate && !hole, len(parts) > 2:
+		default:
 			r.unreadable()
 		}
 	}

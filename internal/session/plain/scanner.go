@@ -3,6 +3,7 @@ package plain
 import (
 	"strings"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
 )
 
@@ -17,10 +18,9 @@ type scanner struct {
 	vars    *scope // nil unless it is a body
 	rows    []bool // for each parameter of a template, whether it is a row
 
-	columns  bool     // a word may be a column, and so is no variable for certain
-	untagged bool     // the client does not see the statement's command tag
-	nesting  int      // of the expression that is being evaluated
-	assumed  []string // the built-in names that values have been computed from
+	columns  bool // a word may be a column, and so is no variable for certain
+	untagged bool // the client does not see the statement's command tag
+	nesting  int  // of the expression that is being evaluated
 }
 
 // origin is where a text comes from.
@@ -104,7 +104,7 @@ func literalValue(c *cursor, d sqltext.Dialect, template bool) value {
 		text, ok = c.lexer.StringValue(c.tok)
 	}
 	switch {
-	case !ok || template && strings.Contains(text, literalHole):
+	case !ok || c.text()[0]|0x20 == 'n' || template && strings.Contains(text, literalHole): // N drops trailing spaces
 		return unknown
 	case template && hasHole(string(c.text())):
 		return texts(text)
@@ -115,6 +115,10 @@ func literalValue(c *cursor, d sqltext.Dialect, template bool) value {
 // use refers to a name. The catalog is read in UTF-8.
 func (s *scanner) use(parts []string, u use) {
 	key := keyOf(parts)
+	if key.Form != catalog.Named && s.origin != fromTemplate {
+		s.unreadable()
+		return
+	}
 	if !s.dialect.UTF8 && s.origin == fromClient && !sqltext.IsASCII([]byte(key.Schema+key.Name)) {
 		s.refuse("has a name beyond ASCII, in an encoding other than UTF8", Unseen)
 		return

@@ -16,10 +16,7 @@ const maxTemplates = 2048
 
 // execute scans each text that an EXECUTE may run. rows tells which of its parameters are rows.
 func (s *scanner) execute(command value, rows []bool) {
-	for _, name := range s.assumed {
-		s.refer(catalog.ByName("", name), native)
-	}
-	s.refer(ambient, native)
+	s.executes = true
 	templates, ok := unroll(command.scalar().alts)
 	if !ok || slices.ContainsFunc(templates, func(text string) bool { return !s.step(len(text)) || !lexesAlike([]byte(text), s.dialect) }) {
 		s.refuse("runs SQL that is not known", Unseen)

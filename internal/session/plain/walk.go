@@ -129,8 +129,15 @@ func (w *walk) add(f *facts) {
 	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
 		w.behave("", conduct{Unseen, "reaches too much to be proved"})
 	} else {
+		scans := w.scans
 		for _, c := range f.calls {
 			w.call(c.key, invoke, c.args, nil)
+		}
+		if f.executes || w.scans > scans { // its values have become SQL, here or in a callee
+			w.visit(ambient, native)
+			for _, name := range f.assumed {
+				w.visit(catalog.ByName("", name), native)
+			}
 		}
 		for _, key := range f.keys {
 			w.visit(key, f.refs[key])

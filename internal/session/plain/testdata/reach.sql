@@ -38,6 +38,13 @@ CREATE VIEW locks AS SELECT pg_advisory_lock(1)::text;
 ? listed set:app.tenant | TABLE enter
 ? listed Locks | TABLE locks
 
+-- No later proof sees what is temporary, or what is rolled back.
+? owner | CREATE TEMP VIEW w AS TABLE fired
+? listed -Latent | CREATE TEMP TABLE u AS TABLE fired
+? listed Latent | ALTER TABLE fired RENAME TO t2
+? listed Latent | ALTER FUNCTION bad RENAME TO good
+? listed Latent | CREATE OPERATOR ! (RIGHTARG = int, FUNCTION = liar)
+
 -- Cascades
 CREATE TABLE parent (id int PRIMARY KEY);
 CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
@@ -62,6 +69,7 @@ CREATE TABLE identified (id int GENERATED ALWAYS AS IDENTITY);
 ? plain | TABLE defaulted; UPDATE defaulted SET a = true; TABLE checked; TABLE generated; INSERT INTO conditional VALUES (1)
 ? owner | INSERT INTO defaulted DEFAULT VALUES
 ? owner | UPDATE defaulted SET a = DEFAULT
+? owner | CREATE TEMP TABLE u (LIKE defaulted INCLUDING ALL)
 ? owner | UPDATE checked SET a = 1
 ? owner | UPDATE generated SET a = 1
 ? owner | TABLE guarded
@@ -98,6 +106,8 @@ CREATE FUNCTION takes(d) RETURNS int RETURN 1;
 ? owner | SELECT '({1})'::pair
 ? owner | SELECT * FROM json_to_record('{}') AS x (set d)
 ? owner | INSERT INTO status VALUES ('({1})')
+? owner | SELECT pg_input_is_valid('1', 'public.d')
+? plain | SELECT pg_input_is_valid(a, 'numeric(5, 2)') FROM t
 ? owner | SELECT takes(1)
 ? owner | DO $$DECLARE x d; BEGIN END$$
 ? plain | SELECT status, d, t.status FROM t

@@ -66,6 +66,10 @@ CREATE FUNCTION relay(n int, command text DEFAULT 'SELECT 1') RETURNS void LANGU
 ? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN SELECT a INTO c FROM t; EXECUTE c; END$$
 ? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN SELECT 'SELECT 1' INTO c UNION SELECT a FROM t; EXECUTE c; END$$
 ? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN UPDATE t SET id = 1 RETURNING a INTO c; EXECUTE c; END$$
+? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN SELECT t.insert INTO c FROM t; EXECUTE c; END$$
+? owner | DO $$DECLARE c text; BEGIN SELECT (0.5::float8). INTO c setseed; END$$
+? owner | DO $$DECLARE a text := 'SELECT 1'; BEGIN ALTER TABLE t ADD CHECK (run(a) IS NULL); END$$
+? owner | DO $$BEGIN EXECUTE N'SELECT set ' || 'seed(0)'; END$$
 ? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN CALL anything(c); EXECUTE c; END$$
 ? owner | DO $$DECLARE c text := 'SELECT 1'; BEGIN GET DIAGNOSTICS c = PG_CONTEXT; EXECUTE c; END$$
 ? owner | DO $$DECLARE a text := 'SELECT 1'; BEGIN EXECUTE (SELECT a FROM t); END$$
@@ -80,3 +84,9 @@ CREATE FUNCTION relay(n int, command text DEFAULT 'SELECT 1') RETURNS void LANGU
 -- A function that builds SQL must be the built-in one.
 CREATE FUNCTION quote_ident(varchar) RETURNS text RETURN $1;
 ? owner | DO $$DECLARE x varchar := (TABLE t); BEGIN EXECUTE 'TABLE q.' || quote_ident(x); END$$
+? owner | DO $$DECLARE x varchar := (TABLE t); BEGIN PERFORM run('TABLE q.' || quote_ident(x)); END$$
+
+-- A client's own text has no holes.
+? owner | SELECT U&"\e000"(1)
+? owner | SELECT (1)
+? plain | SELECT ''
