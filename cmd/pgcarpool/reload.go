@@ -45,6 +45,7 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 	applyUpstream()
 	n.server.Reload(cfg.Server, fit)
 	n.pool.Reload(cfg.Pool)
+	n.sessions.Reload(cfg.Session)
 	n.admin.Reload(cfg.Admin)
 	n.logLevel.Set(cfg.Log.Level)
 	n.cfg.Store(cfg)

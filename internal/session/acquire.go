@@ -11,6 +11,7 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
@@ -96,12 +97,12 @@ func (s *session) attach(n need) *wire.Error {
 		ctx, stop = context.WithDeadlineCause(ctx, n.deadline, merge.ErrOverdue)
 		defer stop()
 	}
-	want, pins := s.settings, false
-	if n.first != nil && n.runs {
-		r := s.resolve(n.first, n.params)
-		pins = r.Effects.Has(pinning)
-		for _, name := range r.Customs() { // so a backend that has had them suits
-			if _, set := want.Get(name); !set {
+	s.leasedAt = plain.Now()
+	want, first := s.settings, s.proveFirst(n)
+	pins := s.pinsAhead(first)
+	for _, names := range [...][]string{first.Settings, first.Locals} {
+		for _, name := range names { // so a backend that has had them suits
+			if _, set := want.Get(name); !set && backend.IsCustom(name) {
 				want = want.With(name, "")
 			}
 		}
@@ -112,14 +113,13 @@ func (s *session) attach(n need) *wire.Error {
 		}
 		held, err := s.takeBackend(ctx, n, want, pins)
 		if err != nil {
-			return waitError(ctx, err)
+			return waitError(ctx, explainPin(err, s.causeOf(first)))
 		}
 		s.lease.Attach(held, pins)
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
-		s.catalog.Recovered(held.Conn.Recoveries())
 		used := s.link.defaultRole != "" || held.Conn.Converted
-		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(ctx, held, n)) {
+		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(n)) {
 			s.discard()
 			continue
 		} else if err == nil {
@@ -147,6 +147,22 @@ func (s *session) attach(n need) *wire.Error {
 	}
 }
 
+// nothingRuns is the verdict on a request that is not known to run a statement.
+var nothingRuns = new(plain.Verdict)
+
+// proveFirst returns the verdict by which a request asks for a backend.
+func (s *session) proveFirst(n need) *plain.Verdict {
+	if n.first == nil || !n.runs {
+		return nothingRuns
+	}
+	v := s.resolve(n.first, n.params)
+	if s.mustOwn(v) { // no wait for a pin may rest on definitions that have since been mended
+		_, _ = s.refresh(s.aside(), s.leasedAt, []*plain.Verdict{v})
+		return s.resolve(n.first, n.params)
+	}
+	return v
+}
+
 // fits reports whether a backend's temporary schema, if it has one, lets it serve the client.
 func (s *session) fits(ctx context.Context, held *pool.Lease, n need) bool {
 	// A client's first temporary object must make the server plan anew, which it does only if that needs a schema.
@@ -156,8 +172,8 @@ func (s *session) fits(ctx context.Context, held *pool.Lease, n need) bool {
 }
 
 // refusesCreating fails a statement that may make a client's first temporary object on a backend that has had another's.
-func (s *session) refusesCreating(effects classify.Effects) bool {
-	if !s.lease.Borrowed || !effects.Has(classify.Creates|classify.Dynamic) {
+func (s *session) refusesCreating(kinds plain.Kinds) bool {
+	if !s.lease.Borrowed || !kinds.Has(plain.Temporary) {
 		return false
 	}
 	e := wire.Errorf("28000", "pgcarpool needs a new backend for this statement, and the server no longer accepts this session's login")
@@ -165,9 +181,6 @@ func (s *session) refusesCreating(effects classify.Effects) bool {
 	s.link.fail(e)
 	return true
 }
-
-// pinning is the effects for which a statement gets its pin before it runs, when a refusal loses nothing.
-const pinning = classify.Holds | classify.Opaque
 
 func (s *session) takeBackend(ctx context.Context, n need, want backend.Settings, pins bool) (*pool.Lease, error) {
 	if n.class == pool.Session {
@@ -224,13 +237,25 @@ func (s *session) setUp(n need) error {
 			return err
 		}
 	}
+	return s.leadUpToTransaction(n)
+}
+
+// leadUpToTransaction does what is best done while the backend is idle, and no message of the client's has come.
+func (s *session) leadUpToTransaction(n need) error {
 	if err := s.lookUp(n); err != nil {
 		return err
 	}
-	if err := s.readAbsent(); err != nil {
+	if err := s.lendChannels(); err != nil {
 		return err
 	}
-	return s.lendChannels()
+	if n.first != nil {
+		if v := s.resolve(n.first, n.params); n.runs || v.Level == plain.Listed {
+			if err := s.fitPlans(n.first.Summary, v, true, false); err != nil {
+				return err
+			}
+		}
+	}
+	return s.mark()
 }
 
 // needsTempBuffers reports whether the client has another temp_buffers than its backend, or may be about to.
@@ -253,9 +278,9 @@ func waitError(ctx context.Context, err error) *wire.Error {
 	return asServerError(err)
 }
 
-// release returns a scrubbed backend to the pool.
+// release returns a backend that has passed its check or its scrub to the pool.
 func (s *session) release(proof lease.Proof) {
-	if s.setRunning(nil); s.link.unfit || !s.mayKeepCompiled() {
+	if s.setRunning(nil); s.link.unfit {
 		s.discard()
 		return
 	}
@@ -292,19 +317,10 @@ func (s *session) abandon() {
 		return
 	}
 	s.setRunning(nil)
-	s.widen()
 	if l.broken == nil && s.lease.Phase() == lease.Running && !s.lease.Counted() && !s.midPipeline && l.ops.Head() == nil &&
-		s.leftNothing() && s.ctx.Err() == nil && !s.killed.Load() {
+		!l.reach.Kinds.Has(listed) && len(l.lent) == 0 && !l.unfit && s.ctx.Err() == nil && !s.killed.Load() {
 		l.conn.SetDeadline(time.Now().Add(choreTimeout))
-		if _, err := s.ask("ROLLBACK"); err == nil && s.tx == wire.TxIdle {
-			l.hadTemporary = l.hadTemporary || l.reach.Effects.Has(classify.Creates)
-			s.queueScrub(nil)
-			s.link.sync(op{hidden: true, asked: true})
-			_ = s.exchange() // without an answer there is no proof
-		}
-		if proof, ok := s.lease.Proof(); ok {
-			l.conn.Adopt(s.pooledSettings())
-			s.release(proof)
+		if _, err := s.ask("ROLLBACK"); err == nil && s.tx == wire.TxIdle && !s.madeNames() && s.checked() && s.scrub(lease.State) {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"strings"
 	"testing"
 
 	"pgcarpool/test/harness"
@@ -23,18 +24,29 @@ BEGIN PERFORM lastval(); ASSERT false, 'lastval'; EXCEPTION WHEN object_not_in_p
 BEGIN PERFORM currval('turns'); ASSERT false, 'currval'; EXCEPTION WHEN object_not_in_prerequisite_state THEN END;
 END$$`
 
-// A lock stays with its owner without the hint's help.
-func TestLockOutlastsABlindHint(t *testing.T) {
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		r := newRigOn(t, pg)
-		r.catalog(r.login.Database).Blind = true
+// eachBlindRig runs a test with a proof that sees nothing, not even in a statement's own text, under each value of unproved-code.
+func eachBlindRig(t *testing.T, setup string, test func(t *testing.T, r *rig, pins bool)) {
+	for _, mode := range []string{"pin", "share"} {
+		t.Run(mode, func(t *testing.T) {
+			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+				r := newRigOn(t, pg, setup)
+				r.catalog(r.login.Database).Blind = true
+				r.Reload(Config{UnprovedCode: mode})
+				test(t, r, mode == "pin")
+			})
+		})
+	}
+}
+
+// A lock stays with its client without the proof's help.
+func TestLockOutlastsABlindProof(t *testing.T) {
+	eachBlindRig(t, ";", func(_ *testing.T, r *rig, _ bool) {
 		owner, rival := r.connect(), r.connect()
 		const lock = "SELECT pg_advisory_lock(7)"
 		for _, requests := range [][][]byte{
 			{query(lock)}, {prepare("", lock), execute("")},
 			{query("BEGIN"), query(lock), query("COMMIT")}, {query("BEGIN"), query(lock), query("ROLLBACK")},
 		} {
-			owner.do(query("SELECT 2"), query("SELECT 2")) // a backend's first test reads more
 			owner.do(append(requests, query(";"))...)
 			rival.do(query("DO $$BEGIN ASSERT NOT pg_try_advisory_xact_lock(7); END$$"))
 			owner.do(query("DO $$BEGIN ASSERT pg_advisory_unlock(7); END$$"))
@@ -42,13 +54,11 @@ func TestLockOutlastsABlindHint(t *testing.T) {
 	})
 }
 
-// The hint sees nothing here, not even in a statement's own text. Whatever a client leaves, and however its
-// transaction ends, the next finds none of it.
-func TestNothingLeaksPastABlindHint(t *testing.T) {
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		r := newRigOn(t, pg, `CREATE SEQUENCE turns; CREATE TABLE seeded AS SELECT random() AS r FROM setseed(0.5);
-CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE command; END$$`)
-		r.catalog(r.login.Database).Blind = true
+// Whatever a client leaves, and however its transaction ends, the next finds none of it. By default that is so because it owns its backend.
+func TestNothingLeaksPastABlindProof(t *testing.T) {
+	const setup = `CREATE SEQUENCE turns; CREATE TABLE seeded AS SELECT random() AS r FROM setseed(0.5);
+CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE command; END$$`
+	eachBlindRig(t, setup, func(t *testing.T, r *rig, pins bool) {
 		next := r.connect()
 		for _, route := range []string{
 			"SET ROLE pg_monitor", "SET SESSION AUTHORIZATION pg_monitor", "SET app.tenant = 7", "SET work_mem = 7000",
@@ -69,7 +79,6 @@ CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECU
 				"committed, and fails": {query(call + "; COMMIT; SELECT 1/0")},
 				"left open":            {query("BEGIN"), query(call)},
 			} {
-				next.do(query("SELECT 2"), query("SELECT 2"), query("SELECT 1")) // a backend's first test reads more
 				first := r.connect()
 				for _, request := range requests {
 					if e := first.try(request); e != nil && e.Code != "22012" {
@@ -82,6 +91,9 @@ CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECU
 						harness.Eventually(t, "the session's end", func() bool { return len(r.Clients()) == 1 })
 					} else {
 						first.do(query(";")) // answered once the backend is back, where it is the next to be used
+						if reason := r.Clients()[1].PinReason; pins != strings.Contains(reason, "the proof is blind") {
+							t.Errorf("%s, %s: pinned for %q", route, how, reason)
+						}
 					}
 					if e := next.try(query(nothingLeft)); e != nil {
 						t.Errorf("%s, %s: the next client finds its %s", route, how, e.Message)
@@ -89,6 +101,7 @@ CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECU
 					if e := next.try(query("EXECUTE stray")); e == nil || e.Code != "26000" {
 						t.Errorf("%s, %s: the next client's EXECUTE gives %v", route, how, e)
 					}
+					next.do(query("DISCARD ALL")) // or it would keep its backend
 				}
 			}
 		}

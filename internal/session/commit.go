@@ -30,7 +30,6 @@ const (
 // durability follows a backend's commits.
 type durability struct {
 	ticket barrier.Ticket
-	risks  risks // of the statements' own texts
 
 	open      deeds // since the last commit
 	split     deeds // those among them that a statement may have committed by itself, which no rollback undoes
@@ -50,7 +49,6 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
 	commits := s.tx == wire.TxIdle && !l.opens
 	if st != nil {
-		l.risks |= s.risksOf(st)
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
 	}
 	switch l.onlyRead = false; {
@@ -124,7 +122,7 @@ func (d *durability) noteReady(tx byte) {
 func (l *link) inDoubt() bool { return l.needsBarrier(false) }
 
 func (l *link) needsBarrier(checked bool) bool {
-	return l.interrupted || l.committed != 0 && (!l.proved(checked) || l.maySkip(&l.reach, l.committed))
+	return l.interrupted || l.committed != 0 && (!l.proved(checked) || l.maySkip(l.committed))
 }
 
 // secure returns once all that the replies so far have committed is durable. checked says that the check behind those
@@ -148,7 +146,7 @@ func (s *session) awaitBarrier(checked bool) error {
 		return errUnreplicated
 	}
 	spared := func() bool {
-		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkip(&l.reach, l.committed) && (checked || l.onlyRead || s.stillCannotSkip())
+		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkip(l.committed) && (checked || l.onlyRead || s.stillCannotSkip())
 	}
 	for {
 		ctx := s.waitContext()
@@ -165,7 +163,7 @@ func (s *session) awaitBarrier(checked bool) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(&l.reach, ran) {
+	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) {
 		return nil
 	}
 	if err := s.catchUp(); err != nil || s.skipping {
@@ -179,5 +177,5 @@ func (s *session) beforeCommit() error {
 func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 	text := s.summaryOf(query)
 	return s.m.barrier.StandbyAway(s.link.conn) && text.Count == 1 && text.Plannable && !text.Params && !text.Does(classify.Write) &&
-		hidesSkips(s.resolve(query, nil))
+		s.resolve(query, nil).Kinds.Has(hiddenSkips)
 }

@@ -1,69 +1,75 @@
 package session
 
 import (
-	"context"
 	"slices"
+	"time"
 
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
-	"pgcarpool/internal/upstream/pool"
+	"pgcarpool/internal/session/plain"
 )
 
 // A backend compiles a PL/pgSQL function when it first runs it, and no reset makes it do so again. What it has then
 // looked up must hold for each later client: two settings, and the types of the variables.
 
-var compileSettings = []string{"plpgsql.variable_conflict", "plpgsql.print_strict_params"}
-
-// describeSettings returns the client's values of some settings, in a text that is never empty.
-func (s *session) describeSettings(names ...string) (text string) {
-	for _, name := range names {
-		value, _ := s.settings.Get(name)
-		text += value + "\x00"
-	}
-	return text
+// compiled is what the functions that a backend has run may have assumed.
+type compiled struct {
+	settings [2]string
+	types    []*plain.Verdict // whose definitions must not have changed
 }
 
-func namesCompileSetting(state *classify.State) bool {
-	return slices.ContainsFunc(compileSettings, func(name string) bool {
-		return slices.Contains(state.Settings, name) || slices.Contains(state.Locals, name)
-	})
+const (
+	maxTypes = 256
+	// typesLife bounds how long a client that has run code before meets a type that has been changed elsewhere.
+	// Its own backend would have kept that for good.
+	typesLife = plain.Moment(10 * time.Second)
+)
+
+func (s *session) compileSettings() [2]string {
+	conflict, _ := s.settings.Get("plpgsql.variable_conflict")
+	params, _ := s.settings.Get("plpgsql.print_strict_params")
+	return [2]string{conflict, params}
+}
+
+// noteCompiled takes the verdict on a statement that is about to run, or has.
+func (s *session) noteCompiled(v *plain.Verdict) {
+	l := s.link
+	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
+	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions) {
+		return
+	}
+	kept, ok := l.conn.Compiled.(*compiled)
+	if !ok {
+		kept = &compiled{settings: s.compileSettings()}
+		l.conn.Compiled = kept
+	}
+	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
+		kept.types = append(kept.types, v)
+		l.unfit = len(kept.types) > maxTypes
+	}
 }
 
 // compilesAlike reports whether all that the backend may have compiled is as the client would have it.
-func (s *session) compilesAlike(ctx context.Context, held *pool.Lease, n need) bool {
-	kept, own := &held.Conn.Compiled, s.describeSettings(compileSettings...)
-	if kept.Settings == "" {
-		kept.Settings = own
+func (s *session) compilesAlike(n need) bool {
+	kept, ok := s.link.conn.Compiled.(*compiled)
+	if !ok {
 		return true
 	}
-	if n.first != nil && namesCompileSetting(&s.summaryOf(n.first).State) || kept.Settings != own {
-		return false
+	var first plain.Kinds
+	if n.first != nil {
+		first = kindsOf(s.resolve(n.first, n.params))
 	}
-	if kept.Types == "" {
+	if first.Has(plain.Compiles) || kept.settings != s.compileSettings() {
+		return false
+	} else if len(kept.types) == 0 {
 		return true
 	}
-	if kept.Path != s.describeSettings(searchPath, roleSetting, userSetting) || !held.Lapsed(ctx) {
+	since := max(s.loggedIn, s.firstCall, s.catalog.lastChange(), plain.Now()-typesLife)
+	if first.Has(plain.RunsCode) && s.firstCall == 0 {
+		since = plain.Now()
+	}
+	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == closedCatalog }
+	if slices.ContainsFunc(kept.types, stale) {
 		return false
 	}
-	types, err := hint.TypesVersion(s.askCatalog, kept.Types)
-	return err == nil && types == kept.Types
-}
-
-// mayKeepCompiled reports whether a scrubbed backend can serve again, for all that it has compiled. One that has looked up
-// a type which DDL could replace is kept only if its login can open no other, and then only until such DDL.
-func (s *session) mayKeepCompiled() bool {
-	l, kept := s.link, &s.link.conn.Compiled
-	if kept.Settings != s.describeSettings(compileSettings...) || namesCompileSetting(&l.footprint.State) || namesCompileSetting(&l.earlier.State) {
-		return false
-	}
-	if !s.lease.KeptTypes && !l.reach.Effects.Has(classify.KeepsTypes) || kept.Types != "" {
-		return true
-	}
-	if l.reach.Effects.Has(classify.ChangesSchema) || !l.earlier.Empty() || !s.lease.Lapsed(s.ctx) {
-		return false
-	}
-	var err error
-	kept.Path = s.describeSettings(searchPath, roleSetting, userSetting)
-	kept.Types, err = hint.TypesVersion(s.askCatalog, "")
-	return err == nil
+	changed, err := s.refresh(s.askCatalog, since, kept.types)
+	return !changed && err == nil && !slices.ContainsFunc(kept.types, stale)
 }

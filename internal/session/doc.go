@@ -6,17 +6,14 @@
 // merge engine, or answered from the session's own state if it is a ping, a reset or a BEGIN. No backend is held.
 // While a client does nothing but insert among many others, that path runs in the dock instead (docked.go).
 //
-// Through a backend (acquire.go, forward.go, reply.go, conclude.go, save.go, scrub.go). Anything else leases a backend
-// until the server reports that no transaction is open. Package lease has the phases. Three invariants hold:
+// Through a backend (acquire.go, forward.go, reply.go, conclude.go). Anything else leases a backend until the server
+// reports that no transaction is open. Package lease has the phases, and package plain proves each statement (reach.go).
 //
-//  1. A backend returns to the pool only with the server's confirmation of a scrub that followed its client's last
-//     message, and with no cancel on its way. Otherwise it is closed. See package lease.
-//  2. Analysis (packages classify and hint) decides only what is saved for the owner. No wrong hint lets state reach
-//     another client.
-//  3. A scrub takes no lock, temporary table or channel behind its owner's back. It begins with a test that stops it
-//     if the backend is not as the hint expects, and code that the hint cannot see into costs a read of all the state.
-//
-// Mostly there is nothing to save, and the scrub travels behind the client's commit.
+//  1. A client leaves a backend only if all that it ran there is proved. Otherwise it owns that (owner.go).
+//  2. A proof counts only once the check behind the transaction has passed (check.go). The last reply waits for that.
+//  3. A backend returns to the pool only with the server's confirmation of that check or of a scrub, and with no cancel on
+//     its way. What the server can list is read back first (save.go, scrub.go).
+//  4. A plan serves only a client that could have made it (plans.go, kept.go, compiled.go).
 //
 // The relay is half duplex. Every message sent to a backend is queued as an op, and package pipeline tells when the
 // server has no more to say. The session writes a bounded run of messages to an idle server, reads until the queue is

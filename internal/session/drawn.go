@@ -1,12 +1,15 @@
 package session
 
 import (
+	"cmp"
+	"slices"
+	"strconv"
 	"time"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -17,42 +20,73 @@ const (
 	laterLockWait = 500 * time.Millisecond
 )
 
-func (l *link) draws() carry.Draws {
+// drawsState is how far the values are read that a transaction may have drawn.
+type drawsState uint8
+
+const (
+	drawsUnread drawsState = iota
+	drawsAsked             // by the check
+	drawsRead              // and the backend still has them
+	drewNothing
+)
+
+func (l *link) mayDraw() bool { return l.reach.Kinds.Has(plain.Draws) }
+
+func (l *link) whereDrawn() carry.Draws {
 	r := &l.reach
-	inserts := r.Effects.Has(classify.Creates|classify.ChangesSchema) && l.footprint.Does(classify.Fill)
-	functionCreates := r.Effects.Has(classify.Creates) && !l.footprint.Effects.Has(classify.Creates)
-	drops := r.MayDraw() && (inserts || functionCreates)
-	return carry.Draws{Named: r.Sequences, Unnamed: r.Effects.Has(classify.Draws), Drops: drops}
+	drops := l.mayDraw() && r.fills && slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool {
+		return v.Kinds.Has(plain.Temporary | plain.Definitions)
+	})
+	return carry.Draws{Named: r.Sequences, Unnamed: r.Kinds.Has(plain.DrawsAny), Drops: drops}
 }
 
-// streak tells kinds of transaction apart by the statements that may draw. Kinds that collide only choose the other probe.
-func (s *session) streak() *carry.Streak {
-	return s.catalog.streaks.Of(s.link.kind + uint64(len(s.link.reach.Sequences)))
-}
-
-// queueSequenceProbe reads the drawn values ahead of a scrub, or has its test read them. That cannot tell which of
-// two sequences lastval is from.
-func (s *session) queueSequenceProbe(test *lease.Test) {
-	l := s.link
-	s.m.metrics.probes.sequences.Inc()
-	l.undefer()
-	if d := l.draws(); d.Unnamed || len(d.Named) > 1 || l.failed || !l.replaySince.IsZero() || !s.streak().Sure() {
-		l.execute(s.sequences.ProbeSQL(d, firstLockWait), op{hidden: true, asked: true})
-	} else {
-		test.Sequences = d.Named
+// askForDraws returns the arguments with which the check reads the drawn values, if it can.
+func (s *session) askForDraws() []string {
+	l, r := s.link, &s.link.reach
+	if r.Kinds.Has(plain.DrawsAny) || len(r.Sequences) == 0 || len(r.Sequences) > lease.MaxSequences {
+		return nil
 	}
+	s.m.metrics.probes.sequences.Inc()
+	args := append(make([]string, 0, 1+2*lease.MaxSequences), string(l.reads))
+	for _, oid := range r.Sequences {
+		args = append(args, strconv.FormatUint(uint64(oid), 10), cmp.Or(l.drawn[oid], "0"))
+	}
+	l.draws = drawsAsked
+	return args
 }
 
-// finishSequenceProbe takes the answer to a queued probe.
-func (s *session) finishSequenceProbe() {
+// takeDraws takes the row of a check that has passed.
+func (s *session) takeDraws(row []string) {
 	l := s.link
-	if l.probing {
-		drewAll := s.sequences.Absorb(l.answer.rows, l.draws())
-		if !l.failed || l.answer.err != nil {
-			s.streak().Note(drewAll)
+	if !l.mayDraw() {
+		l.draws = drewNothing
+	}
+	if l.draws != drawsAsked {
+		return
+	}
+	if l.drawn == nil {
+		l.drawn = map[uint32]string{}
+	}
+	lastval, rest := row[lease.DrawsColumn], row[lease.DrawsColumn+1:]
+	texts, sources := []string{"0 " + lastval}, 0
+	for i, oid := range l.reach.Sequences {
+		count, currval := rest[2*i], rest[2*i+1]
+		if l.drawn[oid] = count; currval != "" {
+			texts = append(texts, strconv.FormatUint(uint64(oid), 10)+" "+currval)
+			if currval == lastval || currval == lease.Unreadable {
+				sources++
+			}
 		}
 	}
-	l.probing, l.answer = false, answer{}
+	switch {
+	case len(texts) == 1:
+		l.draws = drewNothing
+	case len(texts) == 2 || sources == 1 && lastval != "":
+		s.sequences.Absorb([][]string{texts}, carry.Draws{})
+		l.draws = drawsRead
+	default: // only the probe can tell which sequence lastval is from
+		l.draws = drawsUnread
+	}
 }
 
 // preparedLockSQL has a row if a prepared transaction keeps a sequence from being read.
@@ -63,7 +97,7 @@ WHERE pid IS NULL AND mode NOT IN ('AccessShareLock', 'RowExclusiveLock') LIMIT 
 func (s *session) probeSequences() error {
 	const untimed = "SET LOCAL statement_timeout = 0; "
 	s.m.metrics.probes.sequences.Inc()
-	d, deadline := s.link.draws(), time.Now().Add(s.m.pool.Patience(pool.Session))
+	d, deadline := s.link.whereDrawn(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, firstLockWait))
 	if wire.HasCode(err, wire.CodeLockTimeout) {
 		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
@@ -83,7 +117,7 @@ func (s *session) probeSequences() error {
 
 // forgetDraws is for a backend that is lost before its values are read. No value is better than an old one.
 func (s *session) forgetDraws() {
-	if s.link.reach.MayDraw() {
+	if s.link.mayDraw() {
 		s.sequences = carry.Sequences{}
 	}
 }

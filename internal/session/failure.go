@@ -37,6 +37,7 @@ func (s *session) failure(o *op, body []byte) error {
 		return errReset
 	default:
 		s.noteFailed()
+		l.noteAnswer(e)
 		l.thwarted = o.notices && e.Code == wire.CodeCancelled
 		s.relayError(o, e, body)
 	}
@@ -56,14 +57,9 @@ func (s *session) noteFailed() {
 func (s *session) endThwarted() error {
 	l := s.link
 	for i := 0; l.thwarted && s.tx == wire.TxFailed && i < askAttempts; i++ {
-		if err := s.exchange(); err != nil { // of a scrub
-			return err
-		}
-		ofScrub := l.answer
 		if _, err := s.ask("ROLLBACK"); l.broken != nil {
 			return err
 		}
-		l.answer = ofScrub
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -79,9 +80,6 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 	}
 
 	if typ == wire.MsgFunctionCall {
-		if err := s.noteAdmitted(nil); err != nil {
-			return err
-		}
 		s.noteRun(nil)
 		s.link.open |= ran
 	}
@@ -142,8 +140,8 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 	case lease.Failed:
 		return s.failOnBackend(s.needOf(typ, body))
 	case lease.Pinned:
-		_ = s.lookUp(s.needOf(typ, body)) // a loss shows again at the next exchange
-		if err := s.lendChannels(); err != nil {
+		s.leasedAt = plain.Now()
+		if err := s.leadUpToTransaction(s.needOf(typ, body)); err != nil { // it shows again at the next exchange
 			_ = s.link.lose(err)
 		}
 		if s.setRunning(s.link.conn); s.cancelled.Load() {
@@ -229,11 +227,12 @@ func (s *session) forwardFlush() error {
 func (s *session) endPreparing() error {
 	l := s.link
 	l.sync(op{hidden: true})
-	if err := s.exchangeBut(s.scrubAhead()); err != nil {
+	if err := s.exchangeBut(s.checkAhead()); err != nil {
 		return err
 	}
 	failed := l.failed
 	s.midPipeline = false
+	s.checked()
 	err := s.endLease(false)
 	s.skipping = failed // only now, since the server no longer skips
 	return err
@@ -250,26 +249,18 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		l.fail(errTooManyCommands())
 		return nil
 	}
-	if s.resolve(st, params).Unread && !l.reach.Unread { // if it stays so, all state is read when the transaction ends
-		if s.refresh(s.aside(), &summary.Footprint, l.reach.Schemas, 0); s.cancelled.Load() {
-			l.fail(errCancelled())
-			return nil
-		}
-		s.resolve(st, params)
+	v := s.proveAhead(&st.Claim, params)
+	if !s.mayRun(v) {
+		return nil
 	}
-	effects := s.reached.Effects
-	if effects.Has(pinning) && !s.lease.Counted() { // refuse now, while that loses nothing
-		ctx, stop := s.patience(s.statementTimeout)
-		defer stop()
-		if err := s.lease.Count(ctx); err != nil {
-			l.fail(withSeverity(waitError(ctx, err), "ERROR"))
-			return nil
-		}
-	}
-	if err := s.surveySequences(st, s.runLead(st, effects)); err != nil {
+	early := s.runLead(st, v)
+	if err := s.surveySequences(st, v, early); err != nil {
 		return err
 	}
-	s.account(summary)
+	s.account(summary, v)
+	if err := s.fitPlans(summary, v, false, early || s.tx == wire.TxFailed && summary.Recovers()); err != nil {
+		return err
+	}
 	if err := s.noteAdmitted(st); err != nil {
 		return err
 	}
@@ -281,8 +272,27 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if s.tx == wire.TxOpen && summary.Has(classify.CreateSchema) {
 		l.run(acceptDDL)
 	}
-	s.noteAdjusts(summary, effects)
-	return s.lendStatements(st, effects)
+	s.noteAdjusts(summary, v)
+	return s.lendStatements(st, v)
+}
+
+// mayRun takes the pin that a statement needs, while a refusal loses nothing. If it returns false, the request fails here.
+func (s *session) mayRun(v *plain.Verdict) bool {
+	l := s.link
+	if v.Unread && s.cancelled.Load() { // during the look-up
+		l.fail(errCancelled())
+		return false
+	}
+	if !s.pinsAhead(v) || s.lease.Counted() {
+		return true
+	}
+	ctx, stop := s.patience(s.statementTimeout)
+	defer stop()
+	err := s.lease.Count(ctx)
+	if err != nil {
+		l.fail(withSeverity(waitError(ctx, explainPin(err, s.causeOf(v))), "ERROR"))
+	}
+	return err == nil
 }
 
 func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) error {

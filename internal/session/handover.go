@@ -6,8 +6,8 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/session/plain"
 )
 
 // A leased backend listens on its session's channels, beside the hub. So whatever a statement does with them, in a
@@ -28,7 +28,7 @@ func (s *session) lendChannels() error {
 	}
 	l.channel.Lent = s.listener.Channels()
 	for some := range slices.Chunk(l.channel.Lent, lentAtOnce) {
-		l.reach.Effects |= classify.Listens
+		l.reach.Kinds |= plain.Channels
 		if err := s.listenOnBackend(some); err != nil {
 			return err
 		}
@@ -55,9 +55,9 @@ func (s *session) listenOnBackend(channels []string) (err error) {
 const channelsSQL = "SET LOCAL statement_timeout = 0; SET LOCAL client_encoding = " + notify.Unconverted + "; SELECT pg_catalog.pg_listening_channels()"
 
 // settleChannels moves the lease's changes to the hub, and leaves the backend with no channel.
-func (s *session) settleChannels(effects classify.Effects) error {
+func (s *session) settleChannels() error {
 	ch := &s.link.channel
-	if ch.Lent == nil && !effects.Has(classify.Listens) {
+	if ch.Lent == nil && !s.link.reach.Kinds.Has(plain.Channels) {
 		return nil
 	}
 	s.m.metrics.probes.channels.Inc()

@@ -5,8 +5,8 @@ import (
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/pipeline"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 )
@@ -20,8 +20,14 @@ type link struct {
 
 	defaultRole, defaultPath string // what RESET gives; the role is empty until they have been read
 
-	signs        hint.Signs
-	absent       absence
+	counts
+
+	sharing sharing
+	plans   plans
+	kept    map[string]*keptCopy // by their texts
+	own     uint8                // a bit for each lease.Statement that it has
+	placed  []classify.Name      // of the client's statements that it may have
+
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
 
 	// The messages under way.
@@ -33,20 +39,20 @@ type link struct {
 	unfit  bool   // it works, but must not serve another lease
 	asked  bool   // a message of the client's is being forwarded
 
-	earlier classify.Footprint // of the transactions since it was pinned
+	cause plain.Cause // why its client is an owner
 	transaction
 }
 
 // transaction is what the client's statements have done since its state was last saved.
 type transaction struct {
-	footprint classify.Footprint
-	possible  classify.Footprint // what they define, and their values where those may be SQL
-	reach     hint.Reach
-	kind      uint64       // a hash of those that may draw from sequences
+	began     plain.Moment
+	reach     reach
+	check     checkState
+	draws     drawsState
+	ownership ownership
 	survey    carry.Survey // for the text last admitted
 	inFlight
 	durability
-	ending
 
 	portal  *prepared.Statement                   // of the unnamed portal
 	portals map[classify.Name]*prepared.Statement // named portals whose statements are followed
@@ -105,37 +111,22 @@ const (
 
 func (f *inFlight) isLone() bool { return f.lone == loneExecute || f.lone == loneQuery }
 
-// ending is how far the saving and the scrub have got.
-type ending struct {
-	probing   bool        // the scrub under way reads sequences' values
-	verifying hint.Scope  // and verifies the hint
-	testedAt  hint.Moment // when it was queued
-	retested  bool        // a scrub was stopped, and with it went any sign of DDL
-	saved     bool        // what the hint names has been read
-	thorough  bool        // all state that can be found has been read
-}
-
 // reset forgets a client, and keeps the memory.
 func (l *link) reset() {
-	l.earlier.Reset()
-	l.possible.Reset()
+	l.unnamed, l.cause = nil, plain.Cause{}
 	l.forgetTransaction()
 }
 
 func (t *transaction) forgetTransaction() {
-	t.footprint.Reset()
-	t.reach.Reset()
-	*t = transaction{footprint: t.footprint, possible: t.possible, reach: t.reach}
+	t.reach.reset()
+	*t = transaction{reach: t.reach}
 }
 
 // nextTransaction forgets as much as a pinned backend may.
 func (l *link) nextTransaction(holds carry.Holds) {
 	if holds&carry.Unread != 0 { // all must be read again
-		l.transaction = transaction{footprint: l.footprint, possible: l.possible, reach: l.reach, runs: l.runs, lent: l.lent, channel: l.channel}
+		l.transaction = transaction{reach: l.reach, runs: l.runs, lent: l.lent, channel: l.channel}
 		return
-	}
-	if l.earlier.Add(&l.footprint); holds&carry.Temporary == 0 { // or its definitions may yet run
-		l.possible.Reset()
 	}
 	l.forgetTransaction()
 }
@@ -143,9 +134,8 @@ func (l *link) nextTransaction(holds carry.Holds) {
 func linkOf(conn *backend.Conn) *link {
 	l, ok := conn.Local.(*link)
 	if !ok {
-		l = &link{conn: conn}
+		l = &link{conn: conn, counts: counts{movedAt: plain.Now()}}
 		conn.Local = l
-		l.signs.Note(hint.All) // if it has been converted, what it showed before is lost
 	}
 	return l
 }

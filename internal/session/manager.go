@@ -17,8 +17,8 @@ import (
 	"pgcarpool/internal/front/memory"
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/barrier"
 	"pgcarpool/internal/upstream/pool"
 )
@@ -27,8 +27,10 @@ import (
 type Config struct {
 	MaxMessageMB       int           `name:"max-message-mb" default:"64" help:"The largest message that a client may send, in MiB. Results of any size are streamed."`
 	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text and types may add up to max-message-mb."`
-	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"Has no effect, and is accepted for older config files."`
+	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many prepared statements a backend keeps for its clients to share. With 0, each transaction parses its own again."`
 	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
+	UnprovedCode       string        `name:"unproved-code" default:"pin" enum:"pin,share" reload:"" help:"After code that cannot be proved to leave nothing in the session, such as SQL from a table: pin its client until it leaves, or share the backend and lose what the server cannot list."`
+	PlainFunctions     []string      `name:"plain-functions" placeholder:"FUNCTION" reload:"" help:"Functions that you vouch for, each as name or schema.name: they leave nothing in the session, and do not lower synchronous_commit."`
 }
 
 // Validate names the first setting that is out of range.
@@ -38,6 +40,8 @@ func (c Config) Validate() error {
 		return errors.New("max-message-mb: must be from 1 to 1024")
 	case c.MaxStatements < 1:
 		return errors.New("max-client-statements: must be at least 1")
+	case c.BackendStatements < 0:
+		return errors.New("max-backend-statements: must not be negative")
 	case c.ClientStallTimeout <= 0:
 		return errors.New("client-stall-timeout: must be positive")
 	}
@@ -60,26 +64,32 @@ type Manager struct {
 	memory    *memory.Budget
 	contained *contain.Place
 	leaveBy   atomic.Pointer[time.Time] // set by Drain: when sessions stop waiting for their clients
-	warned    atomic.Int64              // the minute in which a closed catalog was last logged
+	causes    causes
+
+	sharesUnproved atomic.Bool
 
 	mu       sync.Mutex
 	sessions map[uint32]*session  // by process ID
 	sweeping bool                 // a sweep is scheduled
 	catalogs map[string]*database // by database
-	drained  chan struct{}        // closed when no session is left after Drain
+	vouched  []string
+	drained  chan struct{} // closed when no session is left after Drain
 }
 
 // database is what the sessions in one database have learnt of it.
 type database struct {
-	hint.Catalog
-	streaks carry.Streaks
+	plain.Prover
+	customs carry.Customs
+	changed atomic.Int64 // the plain.Moment of the last DDL through this node
 }
+
+func (d *database) lastChange() plain.Moment { return plain.Moment(d.changed.Load()) }
 
 // New returns a Manager with no sessions.
 func New(cfg Config, p *pool.Pool, b *barrier.Barrier, engine *merge.Engine, hub *notify.Hub, keys *cancel.Registry, budget *memory.Budget,
 	reg prometheus.Registerer, log *slog.Logger,
 ) *Manager {
-	return &Manager{
+	m := &Manager{
 		cfg: cfg, pool: p, barrier: b, engine: engine, hub: hub, keys: keys, log: log, memory: budget,
 		contained: contain.At("session", reg, log),
 		metrics:   newMetrics(reg),
@@ -87,6 +97,19 @@ func New(cfg Config, p *pool.Pool, b *barrier.Barrier, engine *merge.Engine, hub
 		sessions:  map[uint32]*session{},
 		catalogs:  map[string]*database{},
 		drained:   make(chan struct{}),
+	}
+	m.Reload(cfg)
+	return m
+}
+
+// Reload applies the settings that may change. A client that is an owner stays one.
+func (m *Manager) Reload(cfg Config) {
+	m.sharesUnproved.Store(cfg.UnprovedCode == "share")
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.vouched = cfg.PlainFunctions
+	for _, d := range m.catalogs {
+		d.Vouch(m.vouched)
 	}
 }
 
@@ -151,6 +174,7 @@ func (m *Manager) catalog(name string) *database {
 	if m.catalogs[name] == nil {
 		m.forgetUnusedCatalogs()
 		m.catalogs[name] = new(database)
+		m.catalogs[name].Vouch(m.vouched)
 	}
 	return m.catalogs[name]
 }

@@ -8,8 +8,9 @@ import (
 type metrics struct {
 	leases  prometheus.Counter
 	builtin prometheus.Counter
+	owners  *prometheus.CounterVec
 	replays prometheus.Observer
-	probes  struct{ catalog, sequences, settings, channels, holds, tripped prometheus.Counter }
+	probes  struct{ catalog, sequences, settings, channels, holds, sweeps prometheus.Counter }
 	ended   struct{ uncertain, backendLost, stalled, stateLost prometheus.Counter }
 }
 
@@ -24,6 +25,10 @@ func newMetrics(reg prometheus.Registerer) metrics {
 			Name: "pgcarpool_session_local_replies_total",
 			Help: "Pings, resets and other requests answered without a backend.",
 		}),
+		owners: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "pgcarpool_session_owners_total",
+			Help: "Clients that have come to keep their backends, by the object that could not be proved.",
+		}, []string{"object"}),
 		replays: f.NewHistogram(prometheus.HistogramOpts{
 			Name:    "pgcarpool_replay_seconds",
 			Help:    "Time to run a row alone, with the wait for a backend.",
@@ -36,7 +41,7 @@ func newMetrics(reg prometheus.Registerer) metrics {
 	}, []string{"kind"}).WithLabelValues
 	m.probes.catalog, m.probes.sequences, m.probes.settings = probes("catalog"), probes("sequences"), probes("settings")
 	m.probes.channels, m.probes.holds = probes("channels"), probes("holds")
-	m.probes.tripped = probes("tripped")
+	m.probes.sweeps = probes("tripped")
 
 	ended := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "pgcarpool_sessions_broken_total",

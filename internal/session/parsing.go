@@ -7,6 +7,7 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 )
@@ -39,14 +40,19 @@ func (s *session) deriveParsing() {
 }
 
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
-func (s *session) noteAdjusts(summary *classify.Summary, effects classify.Effects) {
+func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
-	if effects.Has(classify.Adjusts | classify.AnySetting | classify.ResetsLocally) {
+	if adjusts(v) {
 		l.noteAdjusted()
-		l.resets = l.resets || effects.Has(classify.Resets|classify.ResetsLocally)
+		l.resets = l.resets || len(v.Defaults) > 0
 	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.noteAdjusted()
 	}
+}
+
+func adjusts(v *plain.Verdict) bool {
+	return kindsOf(v).Has(plain.AnySetting) || len(v.Defaults) > 0 ||
+		slices.ContainsFunc(v.Settings, classify.AffectsParsing) || slices.ContainsFunc(v.Locals, classify.AffectsParsing)
 }
 
 func (t *transaction) noteAdjusted() { t.adjusted, t.parsing = true, parsingStale }

@@ -7,13 +7,13 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/pool"
 )
 
-// A lease begins with no statement and no plan on its backend. Each of the client's statements is parsed there, under
-// the client's own name, when it is first needed, and the scrub drops them all. Keeping them would save that Parse, but
-// a parsed statement holds the tables, constants and settings of whoever parsed it, and of that moment.
+// A client's Parse goes to its backend under the client's own name, and is closed when the lease ends. In a later lease
+// the statement is parsed again when it is first needed, unless the backend keeps a copy: see kept.go.
 //
 // The session's table changes as each message is forwarded, so that later messages of a pipeline see the change, and
 // undo takes it back if the server fails or skips the message.
@@ -58,14 +58,14 @@ func (s *session) forwardParse(body []byte) error {
 // noteFrozen follows the making of a named statement.
 func (s *session) noteFrozen(st *prepared.Statement) {
 	if st.Frozen = s.summaryOf(st).Plannable && st.Summary.Strings && classify.FreezesTime(st.SQL, s.dialect); st.Frozen {
-		s.link.reach.Effects |= classify.Prepares
+		s.link.reach.Kinds |= plain.Statements
 	}
 }
 
 // keepFrozen pins the backend for frozen statements, if pins are plenty: drivers keep statements for good, and others cannot
 // do without a pin. If not, their times are read again, as the server itself does after ANALYZE.
 func (s *session) keepFrozen() {
-	if s.holds&carry.Frozen == 0 && !s.link.reach.Effects.Has(classify.Prepares) {
+	if s.holds&carry.Frozen == 0 && !s.link.reach.Kinds.Has(plain.Statements) {
 		return
 	}
 	had := s.holds&carry.Frozen != 0
@@ -284,9 +284,10 @@ func (s *session) forwardBind(body []byte) error {
 		}
 		st.Bound = true
 	} else { // a function may have prepared it
-		l.risks |= skipsUnseen
+		l.reach.Kinds |= plain.SkipsWithin
 	}
-	if err := s.provide(name, st); err != nil || s.skipping {
+	name, err := s.provideForBind(name, st)
+	if err != nil || s.skipping {
 		return err
 	}
 	var room [128]byte
@@ -380,7 +381,7 @@ func (s *session) forwardClose(body []byte) {
 	l := s.link
 	var target wire.Target
 	if s.holds != 0 {
-		l.reach.Effects |= classify.Releases
+		l.reach.Kinds |= plain.Releases
 	}
 	if target.Decode(body) != nil || target.Kind != wire.KindStatement {
 		l.pass(body, op{typ: wire.MsgClose})
@@ -392,6 +393,9 @@ func (s *session) forwardClose(body []byte) {
 // undo takes back what forwarding an op has changed. The op failed, or else was skipped.
 func (s *session) undo(o *op, failed bool) {
 	l := s.link
+	if o.undone != nil {
+		o.undone()
+	}
 	if st := o.copies; st != nil {
 		left := prepared.Absent
 		if o.typ == wire.MsgDescribe {

@@ -8,6 +8,7 @@ import (
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/pipeline"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -26,12 +27,34 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 		s.queryNoted = false
 		return s.forwardQuery(implicit, between)
 	}
-	if typ == wire.MsgFunctionCall && !callsLargeObjects(body) {
-		l.reach.Effects |= classify.Unknown | classify.Opaque
+	if typ == wire.MsgFunctionCall && len(body) >= 4 {
+		if runs, err := s.admitCall(binary.BigEndian.Uint32(body)); err != nil {
+			return err
+		} else if !runs {
+			l.sync(op{hidden: true})
+			return s.conclude()
+		}
 	}
 	l.pass(body, op{typ: typ})
 	l.unnamed, l.bound = nil, true
 	return s.conclude()
+}
+
+// admitCall is admit for a FunctionCall, and reports whether that may run.
+func (s *session) admitCall(function uint32) (runs bool, err error) {
+	claim, summary := plain.FunctionCall(function), &classify.Summary{Runs: true}
+	v := s.proveAhead(&claim, nil)
+	if !s.mayRun(v) {
+		return false, nil
+	}
+	s.account(summary, v)
+	if err := s.fitPlans(summary, v, false, s.tx == wire.TxFailed); err != nil {
+		return false, err
+	}
+	if err := s.catchUp(); err != nil || s.skipping {
+		return false, err
+	}
+	return true, s.noteAdmitted(nil)
 }
 
 // noteQuery makes a Query's text that of s.query, and returns that unless the message is malformed.
@@ -111,21 +134,6 @@ func (l *link) bindUnnamed(sql []byte, edits *carry.Edited) {
 func (l *link) executeUnnamed(st *prepared.Statement) {
 	l.send = wire.AppendExecute(l.send, "", 0)
 	l.push(op{typ: wire.MsgExecute, stmt: st})
-}
-
-// callsLargeObjects reports whether a FunctionCall is of the large-object interface, its one use today.
-func callsLargeObjects(body []byte) bool {
-	if len(body) < 4 {
-		return false
-	}
-	switch binary.BigEndian.Uint32(body) { // the OIDs of built-in functions never change
-	case 715, 957, 964, // lo_create, lo_creat, lo_unlink
-		952, 953, 954, 955, // lo_open, lo_close, loread, lowrite
-		956, 958, 1004, // lo_lseek, lo_tell, lo_truncate
-		3170, 3171, 3172: // their 64-bit forms
-		return true
-	}
-	return false
 }
 
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.

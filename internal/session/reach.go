@@ -2,106 +2,163 @@ package session
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 )
 
-// What a client's statements may have left is worked out from their text and the hint. It decides what is read back
-// before the scrub, and nothing else.
+// Each statement is proved before it is sent. The verdicts of a transaction decide what happens at its end.
 
-// resolve returns what a statement reaches, as far as is known. The result and s.values last until the next call.
-func (s *session) resolve(st *prepared.Statement, params [][]byte) *hint.Reach {
-	summary, r := s.summaryOf(st), &s.reached
+const (
+	// holding is what may leave something that pins a backend. One probe reads it all.
+	holding = plain.Locks | plain.Cursors | plain.Temporary
+	// lasting is what may leave something that the client would miss, sequences aside.
+	lasting = holding | plain.Settings | plain.AnySetting | plain.Channels
+	// listed is what a backend must be scrubbed of.
+	listed = lasting | plain.Statements | plain.Definitions | plain.Releases | plain.Remote | plain.Plans | plain.Compiles
+	// anything is what code that is not proved may have done, of all that a sweep can read.
+	anything = lasting | plain.Releases | plain.Plans | plain.Draws | plain.DrawsAny | plain.RunsCode
+)
+
+// kindsOf returns all that a statement may do.
+func kindsOf(v *plain.Verdict) plain.Kinds {
+	if v.Level == plain.Owner {
+		return v.Kinds | anything | plain.Writes
+	}
+	return v.Kinds
+}
+
+// reach is the verdicts on the statements since the client's state was last saved.
+type reach struct {
+	plain.State
+	verdicts []*plain.Verdict
+	met      map[*plain.Verdict]bool // once there are many
+
+	unproved bool // one is Owner, if only for want of definitions
+	unread   bool // one is so
+	fills    bool // one may insert into a table that it, or another, makes or drops
+	doubted  bool // the check has not confirmed them
+}
+
+func (r *reach) reset() {
 	r.Reset()
-	s.values.Reset()
-	if l := s.link; l != nil { // the path may have changed in this transaction
-		r.Schemas, r.Effects = append(r.Schemas, l.reach.Schemas...), l.reach.Effects&classify.AnyPath
-	}
-	summary.AddParams(&r.State, params)
-	s.catalog.Widen(&summary.Footprint, s.path, r)
-	if r.Effects.Has(classify.Dynamic) || r.Unread {
-		s.values.AddValues(st.SQL, params, s.dialect)
-		r.Effects |= s.values.Effects
-	}
-	return r
+	clear(r.verdicts)
+	*r = reach{State: r.State, verdicts: r.verdicts[:0]}
 }
 
-// reachOf is resolve for a statement that is not about to be admitted.
-func (s *session) reachOf(summary *classify.Summary) *hint.Reach {
-	r := new(hint.Reach)
-	r.Schemas = append(r.Schemas, s.link.reach.Schemas...)
-	if s.catalog.Widen(&summary.Footprint, s.path, r); r.Unread {
-		r.Effects |= classify.Unknown
+func (r *reach) add(v *plain.Verdict) {
+	const few = 16
+	if slices.Contains(r.verdicts[:min(len(r.verdicts), few)], v) || r.met[v] {
+		return
 	}
-	return r
+	if r.verdicts = append(r.verdicts, v); len(r.verdicts) > few {
+		if r.met == nil {
+			r.met = map[*plain.Verdict]bool{}
+		}
+		r.met[v] = true
+	}
+	r.Add(&v.State)
+	r.Kinds |= kindsOf(v)
+	r.unproved, r.unread = r.unproved || v.Level == plain.Owner, r.unread || v.Unread
 }
 
-// account adds to the lease the statement that has just been resolved.
-func (s *session) account(summary *classify.Summary) {
+// restsOnDefinitions reports whether DDL could make a verdict wrong.
+func restsOnDefinitions(v *plain.Verdict) bool { return v.Unread || v.Proved() != 0 }
+
+// closedCatalog is the verdict where the server will not show the definitions.
+var closedCatalog = &plain.Verdict{
+	State: plain.State{Kinds: plain.Unseen}, Level: plain.Owner, Cause: plain.Cause{Object: "the catalog", Why: "is closed to the session's role"},
+}
+
+// resolve proves a statement, as far as the definitions are known.
+func (s *session) resolve(st *prepared.Statement, params [][]byte) *plain.Verdict {
+	s.summaryOf(st)
+	return s.prove(&st.Claim, params)
+}
+
+func (s *session) prove(claim *plain.Statement, params [][]byte) *plain.Verdict {
+	v := s.catalog.Prove(claim, params, s.path)
+	if s.isForbidden() && restsOnDefinitions(v) {
+		return closedCatalog
+	}
+	return v
+}
+
+// proveAhead is prove for a statement that is about to run. The client's backend may be busy, so it reads on another what
+// is not known. If that fails, the transaction's end decides. Nobody is made an owner by definitions that may have changed.
+func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Verdict {
+	v := s.prove(claim, params)
+	since := plain.Moment(0)
+	if s.mustOwn(v) && !s.owns() {
+		since = s.leasedAt
+	}
+	if v.Unread && !s.link.reach.unread || v.Verified() < since {
+		_, _ = s.refresh(s.aside(), since, []*plain.Verdict{v})
+		return s.prove(claim, params)
+	}
+	return v
+}
+
+// account adds a statement to the lease.
+func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
-	l.reach.Add(&s.reached)
-	s.noteAssigned(summary, &s.reached.State)
-	s.catalog.NoteShown(summary.Shows)
-	if s.reached.Unread {
-		l.reach.Effects |= classify.Unknown
+	l.reach.add(v)
+	s.noteOwner(v)
+	s.noteAssigned(summary, &v.State)
+	s.noteCompiled(v)
+	if l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && (summary.Runs || summary.Has(classify.Copy)) { // no proof may see the new table
+		l.reach.Kinds |= plain.Draws | plain.DrawsAny
 	}
-	if l.reach.Effects.Has(classify.Creates) && (summary.Runs || summary.Has(classify.Copy)) { // the hint may never see the new table
-		l.reach.Effects |= classify.Draws
-	}
-	if s.reached.MayDraw() {
-		l.kind += summary.Hash()
-	}
-	l.footprint.Add(&summary.Footprint)
-	l.possible.Add(&s.values)
-	if summary.Defines != nil {
-		l.possible.Add(summary.Defines)
-	}
-	l.runs = l.runs || summary.Runs
+	l.reach.fills = l.reach.fills || summary.Does(classify.Fill) || summary.Plannable && v.Kinds.Has(plain.Temporary)
+	l.runs = l.runs || summary.Runs || summary.Has(classify.Copy)
 }
 
-// widen adds to the lease's reach what its statements may or may not have run.
-func (s *session) widen() {
-	if l, r := s.link, &s.reached; l.runs && !l.possible.Empty() {
-		r.Reset()
-		r.Schemas = append(r.Schemas, l.reach.Schemas...)
-		s.catalog.Widen(&l.possible, s.path, r)
-		r.Effects, r.Unread = r.Effects.Possibly(), false
-		l.reach.Add(r)
-	}
-}
-
-// path is a hint.Path. It has what a RESET would bring back, and each role, which "$user" may come to stand for.
+// path returns the schemas that the session may search. It has what a RESET would bring back, and each role, which "$user" may come to stand for.
 func (s *session) path() []string {
-	state := classify.State{Schemas: []string{s.client.Login.User}}
+	schemas := []string{s.client.Login.User}
 	for _, settings := range []backend.Settings{s.settings, s.given} {
 		for name, value := range settings.All() {
-			state.AddPathOf(name, backend.RoleName(value))
+			schemas = appendSchemas(schemas, name, backend.RoleName(value))
 		}
 	}
 	if l := s.link; l != nil {
-		state.AddPathOf(searchPath, l.defaultPath)
-		state.AddPathOf(roleSetting, l.defaultRole)
+		schemas = slices.Concat(appendSchemas(schemas, searchPath, l.defaultPath), []string{l.defaultRole}, l.reach.Schemas, l.reach.Roles)
 	}
-	return state.Schemas
+	return schemas
 }
 
-// lookUp reads what a request's first statement names and the node does not know, while the backend is idle.
-// Then all is known that must be done before the statement runs. It fails only if the backend is lost.
+// appendSchemas adds those that a setting's value puts on the search path.
+func appendSchemas(schemas []string, setting, value string) []string {
+	switch setting {
+	case roleSetting, userSetting:
+		return append(schemas, value)
+	case searchPath:
+		return append(schemas, plain.SchemasIn(value)...)
+	}
+	return schemas
+}
+
+// lookUp brings the definitions behind a request's first statement up to date, while the backend is idle. Then all is
+// known that must be done before the statement runs. It fails only if the backend is lost.
 func (s *session) lookUp(n need) error {
 	if n.first == nil {
 		return nil
 	}
-	summary, r, since := s.summaryOf(n.first), s.resolve(n.first, n.params), s.catalog.LastChange()
-	if r.Complete(since) {
+	v, since := s.resolve(n.first, n.params), s.doubtedSince()
+	if s.mustOwn(v) && !s.owns() {
+		since = max(since, s.leasedAt)
+	}
+	if v.Verified() > since {
 		return nil
 	}
-	if s.refresh(s.askCatalog, &summary.Footprint, r.Schemas, since); s.link.broken != nil {
+	if _, _ = s.refresh(s.askCatalog, since, []*plain.Verdict{v}); s.link.broken != nil {
 		return errBackendLost
 	}
 	return nil
@@ -110,54 +167,22 @@ func (s *session) lookUp(n need) error {
 // asideTimeout bounds a look-up on another backend, since a transaction may hold the client's and its locks meanwhile.
 const asideTimeout = 2 * time.Second
 
-// aside returns a hint.Ask for when the client's own backend is in a transaction, or lost.
-func (s *session) aside() hint.Ask { return s.asideFor(asideTimeout) }
-
-func (s *session) asideFor(patience time.Duration) hint.Ask {
-	deadline := time.Now().Add(patience)
+// aside returns a catalog.Ask for when the client has no backend, or one that is in a transaction, or lost.
+func (s *session) aside() catalog.Ask {
+	deadline := time.Now().Add(asideTimeout)
 	return func(sql string, args ...string) ([][]string, error) {
 		ctx, cancel := context.WithDeadline(s.waitContext(), deadline)
 		defer cancel()
 		sql = strings.Replace(sql, "$1", sqltext.QuoteLiteral(args[0]), 1)
-		return s.m.pool.ScriptAs(ctx, s.client.Login, strings.Join(append(hint.Shield(), sql), ";"))
+		return s.m.pool.ScriptAs(ctx, s.client.Login, strings.Join(append(catalog.Shield(), sql), ";"))
 	}
 }
 
-// forbiddenFor is how long a session does not ask again for a catalog that the server has refused to show it.
-const forbiddenFor = time.Minute
-
-// refresh brings the hint up to date for a footprint, and reports whether it could.
-func (s *session) refresh(ask hint.Ask, f *classify.Footprint, schemas []string, before hint.Moment) bool {
-	if !s.forbidden.IsZero() && time.Since(s.forbidden) < forbiddenFor {
-		return false
-	}
-	s.m.metrics.probes.catalog.Inc()
-	path := func() []string { return append(s.path(), schemas...) }
-	err := s.catalog.Refresh(ask, f, path, before)
-	if isRefusal(err) && asServerError(err).Class() == "42" {
-		s.forbidden = time.Now()
-		if minute := s.forbidden.Unix() / 60; s.m.warned.Swap(minute) != minute {
-			s.m.log.Warn("probing after every query, since the catalog is closed to the role",
-				"database", s.client.Login.Database, "user", s.client.Login.User, "cause", err)
-		}
-	}
-	return err == nil
-}
-
-// mayKeepTypes reports whether code that the hint could not follow may have left a variable's type in the backend.
-func (s *session) mayKeepTypes() bool {
-	if s.forbidden.IsZero() {
-		if keeps, err := s.catalog.KeepsTypes(s.askCatalog, s.path); err == nil {
-			return keeps
-		}
-	}
-	return s.link.broken != nil || hint.HasProcedural(s.askCatalog)
-}
-
-// askCatalog is a hint.Ask.
+// askCatalog is a catalog.Ask.
 func (s *session) askCatalog(sql string, args ...string) ([][]string, error) {
 	l, own := s.link, op{hidden: true, asked: true}
-	for _, statement := range hint.Shield() {
+	l.reads = "" // its own reads are counted too
+	for _, statement := range catalog.Shield() {
 		l.execute(statement, own)
 	}
 	l.execute(sql, own, args...)
@@ -165,45 +190,70 @@ func (s *session) askCatalog(sql string, args ...string) ([][]string, error) {
 	return s.takeAnswer()
 }
 
-// review brings the lease's reach up to date once its transaction has ended. What the old hint said still counts.
-func (s *session) review(before hint.Moment) {
-	l := s.link
-	s.widen()
-	changes := l.reach.Effects.Has(classify.ChangesSchema)
-	if changes {
-		s.schemaChanged()
-	}
-	if l.broken != nil { // no test will show whether the hint was up to date
-		before = hint.Now()
-	}
-	if before = max(before, s.catalog.LastChange()); l.reach.Complete(before) {
-		return
-	}
-	var all classify.Footprint
-	if all.Add(&l.footprint); l.runs {
-		all.Add(&l.possible)
-	}
-	known := s.refresh(s.askCatalog, &all, l.reach.Schemas, before) ||
-		l.broken != nil && s.refresh(s.aside(), &all, l.reach.Schemas, before)
-	l.reach.Rewind()
-	s.catalog.Widen(&l.footprint, s.path, &l.reach)
-	if s.widen(); !known || !l.reach.Complete(0) {
-		l.reach.Effects |= classify.Unknown
-	}
-	if !changes && l.reach.Effects.Has(classify.ChangesSchema) {
-		s.schemaChanged()
-	}
+// forbiddenFor is how long a session does not ask again for what the server has refused to show it.
+const forbiddenFor = time.Minute
+
+func (s *session) isForbidden() bool {
+	return !s.forbidden.IsZero() && time.Since(s.forbidden) < forbiddenFor
 }
 
-// hintHeld reports whether the saving of a lost backend's state has rested on present definitions.
-func (s *session) hintHeld() bool {
-	r := &s.link.reach
-	version, effects := r.Version(hint.All), r.Effects
-	s.review(0)
-	return r.Version(hint.All) == version && r.Effects == effects
+func isDenial(err error) bool { return isRefusal(err) && asServerError(err).Class() == "42" }
+
+// refresh replaces verdicts by ones whose definitions have been verified since a moment. After an error they say nothing.
+func (s *session) refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain.Verdict) (changed bool, err error) {
+	if !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return v.Verified() <= since }) {
+		return false, nil
+	}
+	if !s.isForbidden() {
+		s.m.metrics.probes.catalog.Inc()
+		if changed, err = s.catalog.Refresh(ask, since, verdicts); !isDenial(err) {
+			return changed, err
+		}
+		s.forbidden = time.Now()
+	}
+	verdicts[0] = closedCatalog
+	return false, nil
+}
+
+// review proves a transaction's statements again if the check has not confirmed them. The old verdicts still count.
+// Even if nothing differs, a definition may have come and gone, so the backend is swept.
+func (s *session) review() error {
+	l, r := s.link, &s.link.reach
+	defines := r.Kinds.Has(plain.Definitions)
+	if defines {
+		s.schemaChanged()
+	}
+	if r.doubted = r.doubted || l.check != passed && !s.owns(); !r.doubted {
+		return nil
+	}
+	ask, verdicts := s.askCatalog, slices.Clone(r.verdicts)
+	if l.broken != nil {
+		ask = s.aside()
+	}
+	changed, err := s.refresh(ask, s.doubtedSince(), verdicts)
+	if err != nil && l.broken != nil {
+		changed, err = s.refresh(s.aside(), s.doubtedSince(), append(verdicts[:0], r.verdicts...))
+	}
+	if l.broken == nil || changed && !defines || err != nil {
+		r.Kinds |= anything
+	}
+	if err != nil {
+		return err
+	}
+	for _, v := range verdicts {
+		r.add(v)
+		s.noteOwner(v)
+		s.noteCompiled(v)
+	}
+	// It may have run a third version, which no sweep is sure to clear. That is too unlikely to end a whole login for.
+	l.unfit = l.unfit || changed && !defines && l.broken == nil && !s.lease.Irreplaceable(s.ctx)
+	if !defines && r.Kinds.Has(plain.Definitions) {
+		s.schemaChanged()
+	}
+	return nil
 }
 
 func (s *session) schemaChanged() {
 	s.m.engine.SchemaChanged()
-	s.catalog.Changed()
+	s.catalog.changed.Store(int64(plain.Now()))
 }

@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -43,8 +44,8 @@ func (s *session) endRefused(cause *wire.Error) error {
 
 func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 	summary := s.summaryOf(st)
-	sets := len(summary.Settings) > 0 || summary.Effects.Has(classify.AnySetting) ||
-		slices.ContainsFunc(summary.SettingParams, func(p classify.SettingParam) bool { return !p.Local })
+	v := s.resolve(st, params)
+	sets := v.Kinds.Has(plain.Settings | plain.AnySetting)
 	switch verb := summary.Only(); {
 	case sets || summary.Has(classify.Execute, classify.Deallocate, classify.DeallocateAll):
 		return assumed
@@ -55,7 +56,7 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 	case !summary.Runs:
 		return awaited
 	}
-	if r := s.resolve(st, params); r.Unread || len(r.Settings) > 0 || r.Effects.Has(classify.Lasting|classify.Creates) {
+	if kindsOf(v).Has(lasting | plain.Statements) {
 		return awaited
 	}
 	return nothingAtStake

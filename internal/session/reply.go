@@ -191,6 +191,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 	case typ != wire.MsgNoData || !l.converted:
 		s.out = wire.Append(s.out, typ, body)
+		l.noteAnswer(nil)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
 		switch typ {
 		case wire.MsgCommandComplete:
@@ -253,8 +254,8 @@ func (s *session) completed(o *op) {
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
 			s.sequences = carry.Sequences{}
-			if s.holds&carry.Opaque != 0 { // the client has no more use for it, and nobody else may see it
-				s.holds, l.unfit = s.holds&^carry.Opaque, true
+			if s.holds&carry.Owner != 0 { // the client has no more use for the backend, which is closed
+				s.holds, l.reach.doubted = s.holds&^carry.Owner, true
 			}
 		case classify.DiscardSequences:
 			s.sequences = carry.Sequences{}

@@ -6,6 +6,7 @@ import (
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -86,7 +87,7 @@ var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*
 
 // droppedAt returns the offset behind which a text may have lost all sign of its own draw, or else the text's length.
 func (s *session) droppedAt(text *prepared.Statement) int {
-	if r := &s.link.reach; s.sequences.Any() && r.MayDraw() && r.Effects.Has(classify.Creates|classify.ChangesSchema) {
+	if l := s.link; s.sequences.Any() && l.mayDraw() && l.reach.Kinds.Has(plain.Temporary|plain.Definitions) {
 		if at := dropsDrawn.FindIndex(text.SQL); at != nil {
 			return at[1]
 		}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
-	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/pool"
 )
 
@@ -18,42 +18,16 @@ import (
 // session, and pins the backend if something cannot move. It returns an error only if state is lost, and the session
 // must end.
 func (s *session) save() error {
-	l := s.link
-	var before hint.Moment
-	tripped, unseen, expected := false, false, s.leftState()
-	if s.lease.Phase() == lease.Scrubbing {
-		_ = s.exchange() // a loss shows below
-
-		if s.lease.Refused() {
-			return s.keepSettings()
-		}
-
-		// A scrub that was skipped or cancelled, or has lost its backend, has found nothing. It gets one more try.
-		unseen = l.tripped()
-		tripped = unseen || l.saved
-		if l.retested = l.answer.err != nil; l.retested {
-			l.signs.Note(hint.All)
-		}
-		l.probing = l.probing && !s.scrubSkipped()
-		s.finishSequenceProbe()
-	}
-	if tripped { // the hint was wrong or old, for all that is known
-		s.m.metrics.probes.tripped.Inc()
-		l.reach.Effects |= classify.Unknown
-		before = hint.Now()
-	}
+	l, expected := s.link, s.leftState()
 	s.lease.Save()
 	l.unnamed = nil // between transactions the session replaces it without telling the backend
-	version := l.reach.Version(hint.All)
-	unseen = unseen && !s.loadedLibrary()
-	err := s.collect(before)
-	if unseen || tripped && l.reach.Version(hint.All) != version { // it may have run a definition that neither hint has
-		l.unfit = true
+	settings, holds := s.valued, s.holds
+	err := s.collect()
+	if isRefusal(err) || l.broken != nil { // mostly a lock or a half-dropped object, which is over in a moment
+		err = s.collect()
 	}
-	if isRefusal(err) { // mostly a lock or a half-dropped object, which is over in a moment
-		err = s.collect(0)
-	}
-	l.saved = true
+	l.unfit = l.unfit || !expected && (s.valued != settings || s.holds&^holds != 0) // code has come and gone, and may have left more
+	s.takeOwnership()
 	s.reportParams()
 
 	switch {
@@ -81,31 +55,21 @@ func (s *session) save() error {
 }
 
 // keepSettings pins a client that has a setting which no other backend would take, as when a function has made it
-// with its owner's rights. The scrub's test has shown that there is nothing else to save.
+// with its owner's rights. All else has been saved.
 func (s *session) keepSettings() error {
-	l := s.link
-	l.signs.Note(hint.All)
-	l.answer.err = nil // it came after all that was asked
-	s.finishSequenceProbe()
+	s.link.withdraw()
 	s.lease.Save()
 	s.reportParams()
 	s.holds |= carry.Setting
 	return s.pin()
 }
 
-// scrubSkipped reports whether a scrub has stopped only because the COMMIT ahead of it failed.
-func (s *session) scrubSkipped() bool { return s.link.failed && s.link.answer.err == nil }
-
-// tripped reports whether the test of the last scrub has found the backend other than expected.
-func (l *link) tripped() bool { return l.answer.err != nil && l.answer.err.Code == codeRefused }
-
 // leftState reports whether the statements may have left something that the session cannot go on without.
 func (s *session) leftState() bool {
-	r := &s.link.reach
 	native := func(name classify.Name) bool {
 		return s.statements.Named[name] != nil && s.statements.Named[name].Native
 	}
-	return r.Effects.Has(classify.Lasting&^classify.Prepares|classify.Creates) || len(r.Settings) > 0 || slices.ContainsFunc(s.link.lent, native)
+	return s.link.reach.Kinds.Has(lasting) || slices.ContainsFunc(s.link.lent, native)
 }
 
 func (s *session) loseState(cause error) error {
@@ -113,63 +77,58 @@ func (s *session) loseState(cause error) error {
 	s.m.log.Warn("ending a session whose state cannot be kept", "client", s.client.Raw.RemoteAddr(), "cause", cause)
 	s.discard()
 	e := asServerError(cause).WithSeverity("FATAL")
-	e.Detail = "The last statement has completed, but the session's state could not be kept."
+	e.Detail = strings.TrimSpace("The last statement has completed, but the session's state could not be kept. " + e.Detail)
 	return e
 }
 
 // collect reads each kind of state that the statements could have left. It may be repeated.
-func (s *session) collect(before hint.Moment) error {
+func (s *session) collect() error {
 	l, r := s.link, &s.link.reach
-	if s.review(before); l.broken != nil {
+	unreviewed := s.review()
+	if l.broken != nil {
 		return errBackendLost
 	}
-	if temporary := s.holds&carry.Temporary != 0; temporary && r.Effects.Has(classify.Releases) {
-		r.Effects |= classify.Unknown // the hint has no temporary definitions, so what they have left is looked for as they go
-	} else if temporary {
-		r.Effects |= classify.Draws
+	if s.holds&carry.Temporary != 0 { // no proof sees a temporary sequence
+		r.Kinds |= plain.Draws | plain.DrawsAny
 	}
-	l.thorough = r.Effects&classify.Unknown == classify.Unknown
-	var unasked error
-	if l.thorough {
-		var effects classify.Effects
-		effects, unasked = hint.Extensions(s.askCatalog)
-		if r.Effects |= effects; unasked == nil && !r.Effects.Has(classify.Taints) {
-			effects, unasked = hint.Origins(s.askCatalog)
-			r.Effects |= effects
-		}
+	if s.holds&carry.Owner != 0 && l.runs { // no check has followed it
+		r.Kinds |= plain.Channels
 	}
-	l.unfit = l.unfit || r.Effects.Has(classify.Taints)
-	s.lease.KeptTypes = s.lease.KeptTypes || r.Effects.Has(classify.KeepsTypes) || !l.unfit && l.thorough && s.mayKeepTypes()
-	if r.Effects.Has(classify.Opaque) || (r.Effects.RunsData() || r.Effects.Has(classify.Mentions)) && s.takeSparePin() {
-		s.holds |= carry.Opaque
+	sweeps := r.doubted || r.unproved
+	if sweeps {
+		r.Defaults = append(r.Defaults, plain.Default{Name: applicationName})
 	}
-	if l.thorough {
-		r.Defaults = append(r.Defaults, classify.Default{Name: applicationName})
-	}
-	unsettled := s.settleChannels(r.Effects) // first, so that no other failure leaves the backend listening beside the hub
+	unsettled := s.settleChannels() // first, so that no other failure leaves the backend listening beside the hub
 	if unsettled != nil && !isRefusal(unsettled) {
 		return unsettled
 	}
 	if err := s.restoreName(&r.State); err != nil {
 		return err
 	}
-	// Sequences are read even if that fails, or a session that is pinned for it would give their old values.
+	if len(l.lent) > 0 { // describing them reads definitions
+		defer func() { l.movedAt = plain.Now() }()
+	}
 	err := s.settleStatements()
-	if r.MayDraw() {
+	if s.owns() { // its backend keeps the rest. The proxy's own waits need its timeouts
+		return cmp.Or(err, s.probeSettings(&plain.State{Settings: r.Settings, Defaults: r.Defaults}), unsettled)
+	}
+	// Sequences are read even if that fails, or a session that is pinned for it would give their old values.
+	if l.mayDraw() {
 		err = cmp.Or(s.probeSequences(), err)
 	}
 	if err != nil {
 		return err
 	}
-	if l.thorough {
+	if sweeps {
+		s.m.metrics.probes.sweeps.Inc()
 		err = s.probeAllSettings()
 	} else {
 		err = s.probeSettings(&r.State)
 	}
-	if err = cmp.Or(err, unsettled, unasked); err != nil {
+	if err = cmp.Or(err, unsettled, unreviewed); err != nil {
 		return err
 	}
-	if r.Effects.Has(classify.Holds|classify.MayHold|classify.Creates) || s.holds != 0 && r.Effects.Has(classify.Releases) {
+	if r.Kinds.Has(holding) || s.holds != 0 && r.Kinds.Has(plain.Releases|plain.Statements) {
 		return s.probeHolds()
 	}
 	return nil
@@ -227,11 +186,14 @@ func (s *session) awaitPin() error {
 func (s *session) pin() error {
 	s.lease.Rest()
 	if err := s.awaitPin(); err != nil {
-		return s.loseState(err)
+		return s.loseState(explainPin(err, s.link.cause))
 	}
 	s.lease.Keep()
 	s.link.nextTransaction(s.holds)
 	info := pinInfo{reason: s.holds.String(), since: time.Now()}
+	if s.holds&carry.Owner != 0 {
+		info.reason += ": " + describeCause(s.link.cause)
+	}
 	if old := s.published.pin.Load(); old != nil {
 		info.since = old.since
 	}

@@ -2,83 +2,78 @@ package session
 
 import (
 	"slices"
-	"strconv"
-	"strings"
-	"time"
 
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/upstream/backend"
 )
 
+// leavesOnlyDraws reports whether, by the proofs, the backend could serve the next client once it has forgotten its sequences' values.
+func (s *session) leavesOnlyDraws() bool {
+	l, r := s.link, &s.link.reach
+	return !r.Kinds.Has(listed) && s.holds == 0 && l.sharing == shared && len(l.placed) <= maxPlaced && s.idleTimeout == 0 && !s.madeNames()
+}
+
+// madeNames reports whether the statements may have set a custom setting locally that the client has not had. Its name stays.
+func (s *session) madeNames() bool {
+	return slices.ContainsFunc(s.link.reach.Locals, func(name string) bool { return backend.IsCustom(name) && !s.knows(name) })
+}
+
 // giveBack takes a backend whose client has its answer through the rest of its phases: to the pool, to a pin, or to
 // its closing. It returns an error only if state is lost, and the session must end.
 func (s *session) giveBack() error {
-	for l := s.link; l != nil && s.lease.Phase() != lease.Pinned; l = s.link {
-		if s.lease.Phase() == lease.Saving { // also ahead of a closing, which would take what the hint has missed
-			s.queueScrub(s.testAfterSaving())
-			l.sync(op{hidden: true, asked: true})
-		}
-		_ = s.exchange() // only the scrub is left, so losing the backend now loses no outcome
-		switch proof, ok := s.lease.Proof(); {
-		case ok:
-			s.finishScrub()
-			s.release(proof)
-		case l.thorough && !s.lease.Refused(), s.lease.Progress() == lease.Misplaced,
-			l.saved && l.broken != nil && !l.tripped() && s.hintHeld():
-			s.discard()
-		default:
-			if err := s.save(); err != nil {
-				return err
-			}
+	l, depth := s.link, lease.State
+	switch {
+	case l == nil || s.lease.Phase() == lease.Pinned:
+		return nil
+	case s.lease.Phase() == lease.Saving:
+	case l.draws != drawsUnread:
+		depth = lease.Draws
+	default:
+		if err := s.save(); err != nil || s.link == nil || s.lease.Phase() == lease.Pinned {
+			return err
 		}
 	}
+	for range 2 { // a late cancel may stop the first
+		if s.scrub(depth) {
+			return nil
+		}
+		if s.lease.Refused() {
+			return s.keepSettings()
+		}
+		if l.broken != nil || s.lease.Progress() != lease.Stopped {
+			break
+		}
+		s.lease.Save()
+	}
+	s.discard()
 	return nil
 }
 
-// test returns what the backend must be like if the hint has told of all that the client has left.
-func (s *session) test() lease.Test {
+// scrub clears an idle backend whose state has been saved, and reports whether it could then release it.
+func (s *session) scrub(depth lease.Depth) bool {
 	l := s.link
-	value := func(name, otherwise string) string {
-		if value, set := s.settings.Get(name); set {
-			return backend.RoleName(value)
-		}
-		return otherwise
+	l.undefer()
+	if l.keepsPlans() {
+		s.closePlaced()
+	} else {
+		depth = lease.Everything
+		s.statements.Leave()
 	}
-	l.hadTemporary = l.hadTemporary || l.reach.Effects.Has(classify.Creates) && s.lease.Phase() != lease.Saving // which has looked
-	l.absent.names = slices.DeleteFunc(l.absent.names, s.knows)
-	l.testedAt = hint.Now()
-	l.verifying = l.reach.Doubted(&l.signs, l.testedAt)
-	return lease.Test{
-		Role: value(roleSetting, l.defaultRole), User: value(userSetting, s.client.Login.User), Path: value(searchPath, l.defaultPath),
-		Given: s.given, Made: s.settings, Absent: l.absent.names,
-		Temporary: l.hadTemporary, Reach: &l.reach, Verify: l.verifying,
-		Casts: l.signs.Casts, SeesCasts: l.reach.Size() > 0 && time.Since(s.forbidden) >= forbiddenFor,
+	s.lease.Scrub(depth, s.pooledSettings(), scrubber{l})
+	l.sync(op{hidden: true, asked: true})
+	_, _ = s.takeAnswer() // without one there is no proof
+	proof, ok := s.lease.Proof()
+	if !ok {
+		return false
 	}
-}
-
-// testAfterSaving returns nil if everything has been read, so that nothing rests on the hint.
-func (s *session) testAfterSaving() *lease.Test {
-	l := s.link
-	if l.thorough {
-		return nil
+	if depth == lease.Everything {
+		l.forgetPlans()
+	} else if l.draws == drawsUnread || s.lease.Counted() { // its sequences' counts are not known
+		l.reads = ""
 	}
-	if !l.earlier.Empty() { // no test has followed the statements of a pin
-		s.catalog.Widen(&l.earlier, s.path, &l.reach)
-	}
-	test := s.test()
-	return &test
-}
-
-// queueScrub queues all of a scrub but its Sync.
-func (s *session) queueScrub(test *lease.Test) {
-	l := s.link
-	if l.answer = (answer{}); !l.probing {
-		l.undefer()
-	}
-	s.statements.Leave()
-	s.lease.Scrub(test, s.pooledSettings(), scrubber{l})
+	l.conn.Adopt(s.pooledSettings())
+	s.release(proof)
+	return true
 }
 
 // scrubber is a lease.Sender.
@@ -95,23 +90,4 @@ func (s *session) pooledSettings() backend.Settings {
 		return s.settings.With(idleTimeout, "0")
 	}
 	return s.settings
-}
-
-// finishScrub takes the answers of a confirmed scrub.
-func (s *session) finishScrub() {
-	l := s.link
-	if !l.thorough {
-		signs := 0
-		for _, text := range slices.Concat(l.answer.rows...) {
-			if shown, ok := strings.CutPrefix(text, lease.Signed); ok {
-				var number string
-				number, l.signs.Casts, _ = strings.Cut(shown, " ")
-				signs, _ = strconv.Atoi(number)
-			}
-		}
-		l.signs.Note(hint.Scope(signs))
-		l.reach.Verified(l.verifying, l.testedAt)
-	}
-	s.finishSequenceProbe()
-	l.conn.Adopt(s.pooledSettings())
 }

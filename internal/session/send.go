@@ -73,6 +73,7 @@ type op struct {
 	reason   *wire.Error         // replaces the server's error
 	edited   *carry.Edited       // how the text differs from the client's
 	swallows int                 // so many of the Query's next statements are ones that the session has added
+	undone   func()              // takes back what queuing it has changed, if it fails or is skipped
 	done     int                 // statements of a Query that have completed
 }
 
@@ -124,6 +125,9 @@ func (l *link) write(p []byte) {
 
 // pass queues a message as it is.
 func (l *link) pass(body []byte, o op) {
+	if o.typ == wire.MsgParse {
+		l.notePlaced(o.name)
+	}
 	l.relay(o.typ, nil, body)
 	l.push(o)
 }
@@ -144,6 +148,8 @@ func (l *link) close(kind byte, name []byte, o op) {
 func (l *link) parseAs(name, sql []byte, params []uint32, o op) {
 	if len(name) == 0 {
 		l.unnamed = nil
+	} else if o.copies != nil {
+		l.notePlaced(name)
 	}
 	l.send, o.typ = wire.AppendParse(l.send, name, sql, params), wire.MsgParse
 	l.push(o)

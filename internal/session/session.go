@@ -14,9 +14,9 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/notify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 )
@@ -65,6 +65,10 @@ type session struct {
 	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 
+	loggedIn  plain.Moment
+	firstCall plain.Moment // when it first ran a function; zero until then
+	leasedAt  plain.Moment // when it asked for a backend for its present transaction
+
 	hadTemporary bool // a connection of its own would have a temporary schema
 
 	// The backend, while there is one.
@@ -101,9 +105,6 @@ type scratch struct {
 
 	large      bool // it may refer to a large message, or have grown for one
 	queryNoted bool // query is the message that comes next, or has just been read
-
-	reached hint.Reach         // by the statement last resolved
-	values  classify.Footprint // and by its values
 }
 
 // Buffer sizes.
@@ -115,7 +116,7 @@ const (
 
 func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 	s := &session{
-		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), tx: wire.TxIdle,
+		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), loggedIn: plain.Now(), tx: wire.TxIdle,
 	}
 	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, func() { go s.abort() })
 	s.in = wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())
@@ -238,7 +239,11 @@ func (s *session) summaryOf(st *prepared.Statement) *classify.Summary {
 			st.Summary = new(classify.Summary)
 		}
 		st.Summary.Classify(st.SQL, s.dialect)
-		st.Classified = true
+		if st.Classified = true; st == &s.query {
+			st.Claim = plain.Query(st.SQL, s.dialect)
+		} else {
+			st.Claim = plain.Parse(st.SQL, s.dialect, st.Params())
+		}
 	}
 	return st.Summary
 }

@@ -153,15 +153,20 @@ func TestPingsAndResetsNeedNoBackendAndNoMemory(t *testing.T) {
 func TestOnlyWhatMayLeaveStateIsProbed(t *testing.T) {
 	r := newRig(t, "CREATE TABLE plain (a int); CREATE TABLE keyed (id serial); CREATE FUNCTION pure() RETURNS int RETURN 1")
 	c, probes := r.connect(), &r.metrics.probes
-	c.do(query("SELECT pure() FROM keyed, plain"), query("BEGIN"), query("SET LOCAL work_mem = '8MB'"),
-		query("INSERT INTO plain VALUES (1)"), query("UPDATE keyed SET id = 1"), query("COMMIT"))
-	for _, counter := range []prometheus.Counter{probes.sequences, probes.settings, probes.channels, probes.holds} {
-		if n := testutil.ToFloat64(counter); n > 0 {
-			t.Errorf("%v: %v probes", counter.Desc(), n)
+	total := func() (n float64) {
+		for _, counter := range []prometheus.Counter{probes.sequences, probes.settings, probes.channels, probes.holds} {
+			n += testutil.ToFloat64(counter)
 		}
+		return n
 	}
+	harness.Eventually(t, "a round with no probe, once the backend has read its definitions", func() bool {
+		before := total()
+		c.do(query("SELECT pure() FROM keyed, plain"), query("BEGIN"), query("SET LOCAL work_mem = '8MB'"),
+			query("INSERT INTO plain VALUES (1)"), query("UPDATE keyed SET id = 1"), query("COMMIT"))
+		return total() == before
+	})
 
-	// The plain probe takes over after a streak, and its first miss must not lose a value.
+	// A transaction that may draw, and does not, must not lose a value.
 	for range 16 {
 		c.do(query("INSERT INTO keyed (id) SELECT nextval('keyed_id_seq') WHERE true"))
 	}

@@ -10,6 +10,7 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
@@ -35,6 +36,7 @@ type environment struct {
 	named    backend.Settings // the application_name of its login, which its backends are given later
 	settings backend.Settings // what its backends are given, as of the last transaction's end
 	valued   backend.Settings // settings, less those that are Unset
+	shaping  backend.Settings // those of settings that a plan may hold
 	assigned backend.Settings // the custom ones that have values of their own, by the statements so far
 	params   []backend.Param  // what the client has been told; shared, so copied to be changed
 
@@ -44,7 +46,6 @@ type environment struct {
 	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
-	lockTimeout      time.Duration
 	idleTimeout      time.Duration
 }
 
@@ -114,10 +115,10 @@ func (s *session) reportReload(behindRow bool) {
 
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *pool.Profile) {
-	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
+	e.watched, e.statementTimeout, e.idleTimeout = p, p.StatementTimeout, p.IdleSessionTimeout
 }
 
-// readDefaults learns what RESET gives on the backend for the settings that a scrub tests.
+// readDefaults learns what RESET gives on the backend for the role and the search path.
 func (s *session) readDefaults() error {
 	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.set_config('search_path', NULL, true), pg_catalog.set_config('role', NULL, true)")
 	for _, row := range rows {
@@ -128,10 +129,13 @@ func (s *session) readDefaults() error {
 
 // setSettings replaces the settings and all that follows from them and from the reported parameters.
 func (s *session) setSettings(settings backend.Settings) {
-	s.settings, s.valued = settings, settings
+	s.settings, s.valued, s.shaping = settings, settings, settings
 	for name, value := range settings.All() {
 		if value == backend.Unset {
 			s.valued = s.valued.Without(name)
+		}
+		if !shapesPlans(name) {
+			s.shaping = s.shaping.Without(name)
 		}
 	}
 	encoding, name := s.param("client_encoding"), s.param(applicationName)
@@ -197,16 +201,17 @@ WHERE source = 'session' OR name LIKE '%.%' OR pg_catalog.lower(name) = ANY (` +
 }
 
 // probeSettings reads back the settings that the client's statements may have changed.
-func (s *session) probeSettings(f *classify.State) error {
+func (s *session) probeSettings(f *plain.State) error {
 	names := slices.Clone(f.Settings)
 	for _, name := range f.Locals {
-		if !s.knows(name) {
+		if backend.IsCustom(name) && !s.knows(name) {
 			names = append(names, name)
 		}
 	}
 	// Listing costs a millisecond, but only the list tells a setting that was made from one left at its
 	// default. That matters where the role could not make it again.
-	listing := f.Effects.Has(classify.AnySetting|classify.Precise) || (s.link.failed || s.holds&carry.Setting != 0) && len(names) > 0 ||
+	listing := f.Kinds.Has(plain.AnySetting) || slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return !d.Local }) ||
+		(s.link.failed || s.holds&carry.Setting != 0) && len(names) > 0 ||
 		slices.ContainsFunc(names, func(name string) bool { return !isHarmless(name) })
 	if !listing && len(names) == 0 {
 		return nil
@@ -218,7 +223,7 @@ func (s *session) probeSettings(f *classify.State) error {
 	var err error
 	if listing {
 		next = backend.Settings{}
-		rows, err = s.listSettings(names, f)
+		rows, err = s.listSettings(names)
 	} else {
 		rows, err = s.ask(settingsByName(names))
 	}
@@ -244,13 +249,13 @@ func (s *session) probeSettings(f *classify.State) error {
 }
 
 // noteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
-func (s *session) noteAssigned(summary *classify.Summary, f *classify.State) {
+func (s *session) noteAssigned(summary *classify.Summary, f *plain.State) {
 	if summary.Has(classify.Rollback, classify.RollbackTo) && (summary.Count == 1 || !summary.Has(classify.Commit)) {
 		s.assigned = s.valued
 		return
 	}
 	resets := func(name string) bool {
-		return slices.ContainsFunc(f.Defaults, func(d classify.Default) bool { return d.Covers(name) && !d.Local })
+		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local })
 	}
 	for name := range s.assigned.All() {
 		if resets(name) {
@@ -287,7 +292,7 @@ func (s *session) withUnset(settings backend.Settings, read []string, all bool) 
 
 // listSettings returns the rows of all settings that can be listed, and of the custom ones that the client has or has
 // named. It pins the client if a value cannot be read in full.
-func (s *session) listSettings(named []string, f *classify.State) ([][]string, error) {
+func (s *session) listSettings(named []string) ([][]string, error) {
 	byName, builtIn := watchedSettings(), []string(nil)
 	all := s.settings
 	for _, name := range named {
@@ -323,15 +328,14 @@ func (s *session) listSettings(named []string, f *classify.State) ([][]string, e
 	}
 
 	rounded := slices.ContainsFunc(rows, func(row []string) bool {
-		return isListed(row) && row[columnSource] == "session" && row[columnType] == "real" &&
-			(f.Effects.Has(classify.Precise) && slices.Contains(named, row[0]) || classify.Digits([]byte(row[1])) == classify.PrintedDigits)
+		return isListed(row) && row[columnSource] == "session" && row[columnType] == "real" && classify.Digits([]byte(row[1])) == classify.PrintedDigits
 	})
 	var hidden [][]string
 	if names := unlisted(); len(names) > 0 && !s.link.failed {
 		hidden, err = s.ask(`SELECT FROM pg_catalog.unnest(` + textArray(names) + `) n WHERE 'NO_SHOW_ALL' <> ALL (pg_catalog.pg_settings_get_flags(n))`)
 	}
-	if rounded || len(hidden) > 0 {
-		s.holds |= carry.Opaque
+	if l := s.link; (rounded || len(hidden) > 0) && !s.owns() {
+		l.ownership, l.cause = owned, plain.Cause{Why: "makes a setting that cannot be read back in full"}
 	}
 	kept := s.holds&carry.Setting != 0
 	if s.holds &^= carry.Setting; slices.ContainsFunc(rows, s.mayBeRefused) && (kept || s.takeSparePin()) {
@@ -355,21 +359,16 @@ func (s *session) mayBeRefused(row []string) bool {
 	return row[columnContext] != "user" && !s.superuser
 }
 
-// probeAllSettings reads every setting that the server lists, and the custom ones whose names can be guessed.
+// probeAllSettings reads every setting that the server lists, and the custom ones that any definition names.
 func (s *session) probeAllSettings() error {
 	l, before := s.link, s.settings
-	state := classify.State{Effects: classify.AnySetting}
+	state := plain.State{Kinds: plain.AnySetting}
 	state.Add(&l.reach.State)
-	if err := unlessForbidden(s.catalog.Resurvey(s.askCatalog, &l.signs)); err != nil {
+	names, err := s.catalog.customs.Names(s.askCatalog)
+	if err != nil && !isDenial(err) {
 		return err
 	}
-	state.Add(&classify.State{Guesses: s.catalog.Customs()})
-	l.absent = absence{}
-	shown := s.catalog.Shown()
-	made, err := s.madeAmong(slices.Concat(state.Guesses, shown))
-	if isRefusal(err) && len(shown) > 0 && (asServerError(err).Class() == "42" || wire.HasCode(err, codeUnchangeable)) {
-		made, err = s.madeAmong(state.Guesses) // any client may have named a library's hidden setting
-	}
+	made, err := s.madeAmong(names)
 	if err != nil {
 		return err
 	}
@@ -380,13 +379,8 @@ func (s *session) probeAllSettings() error {
 	if s.settings != before && s.onlyRespelled(before) {
 		s.setSettings(before)
 	}
-	if l.retested { // a reload may be why the test has tripped
-		_ = s.readDefaults() // the old ones stand
-	}
 	return nil
 }
-
-const codeUnchangeable = "55P02"
 
 // madeAmong returns those of some custom settings that the server does not list, and that the session has made.
 func (s *session) madeAmong(names []string) ([]string, error) {
@@ -428,7 +422,7 @@ func isHarmless(name string) bool {
 }
 
 // applySetting applies a row of settingsByName or of listedSettings, after statements that have done f.
-func (s *session) applySetting(settings backend.Settings, row []string, f *classify.State) backend.Settings {
+func (s *session) applySetting(settings backend.Settings, row []string, f *plain.State) backend.Settings {
 	name, value := row[0], row[1]
 	switch listed := isListed(row); {
 	case classify.PerTransaction(name):
@@ -448,8 +442,6 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *class
 		isDefault = value == s.client.Login.User
 	case statementTimeout:
 		s.statementTimeout, _ = backend.ParseDuration(value)
-	case lockTimeout:
-		s.lockTimeout, _ = backend.ParseDuration(value)
 	case idleTimeout:
 		s.idleTimeout, _ = backend.ParseDuration(value)
 	}
@@ -461,11 +453,16 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *class
 	return settings.With(name, value)
 }
 
+// covers reports whether d resets the setting of this lower-case name.
+func covers(d plain.Default, name string) bool {
+	return d.Name == name || d.Name == "" && name != roleSetting && name != userSetting
+}
+
 // hasSet reports whether the client has made a setting, earlier or by f, and f has not reset it. A value cannot
 // tell that: one that equals the default still outranks the next reload.
-func (s *session) hasSet(name string, f *classify.State) bool {
+func (s *session) hasSet(name string, f *plain.State) bool {
 	_, earlier := s.valued.Get(name)
-	resets := func(d classify.Default) bool { return d.Covers(name) && !d.Local }
+	resets := func(d plain.Default) bool { return covers(d, name) && !d.Local }
 	surely := !s.link.failed && slices.Contains(f.Settings, name)
 	return (earlier || surely) && !slices.ContainsFunc(f.Defaults, resets)
 }
@@ -478,8 +475,8 @@ func (s *session) leftBy(n need) backend.Settings {
 	}
 	summary := s.summaryOf(n.first)
 	for name := range s.settings.All() {
-		resets := func(d classify.Default) bool { return d.Covers(name) && !d.Local }
-		if summary.Count == 1 && !summary.Runs && name != applicationName && slices.ContainsFunc(summary.Defaults, resets) {
+		resets := func(d plain.Default) bool { return covers(d, name) && !d.Local }
+		if summary.Count == 1 && !summary.Runs && name != applicationName && slices.ContainsFunc(s.resolve(n.first, n.params).Defaults, resets) {
 			left = left.Without(name)
 		}
 	}
@@ -506,10 +503,10 @@ func (s *session) namingSQL(c *classify.Command) string {
 }
 
 // restoreName is for the resets that no statement can follow at once: DISCARD ALL, and those inside a query.
-func (s *session) restoreName(f *classify.State) (err error) {
+func (s *session) restoreName(f *plain.State) (err error) {
 	name, named := s.named.Get(applicationName)
 	resets := func(local bool) bool {
-		return slices.ContainsFunc(f.Defaults, func(d classify.Default) bool { return d.Covers(applicationName) && d.Local == local })
+		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, applicationName) && d.Local == local })
 	}
 	if named && s.link.conn.Param(applicationName) != name && (resets(false) || resets(true)) {
 		_, err = s.ask(fmt.Sprintf(`SELECT pg_catalog.set_config(name, %s, %t) FROM pg_catalog.pg_show_all_settings()

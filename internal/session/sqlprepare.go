@@ -7,9 +7,11 @@ import (
 	"unicode/utf8"
 
 	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
@@ -17,18 +19,18 @@ import (
 // unchanged, after any statement that they name has been lent to the backend.
 
 // lendStatements lends the statements that a text names.
-func (s *session) lendStatements(text *prepared.Statement, effects classify.Effects) error {
+func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) error {
 	l, summary := s.link, text.Summary
-	if l.inText = nil; s.refusesCreating(effects) {
+	if l.inText = nil; s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
-	if len(summary.Commands) == 0 && !effects.Has(needAllLent) {
+	if len(summary.Commands) == 0 && !s.seesStatements(v) {
 		return nil
 	}
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.needsAllLent(summary, effects)
+	all := s.needsAllLent(summary, v)
 	if all {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -39,17 +41,20 @@ func (s *session) lendStatements(text *prepared.Statement, effects classify.Effe
 			return err
 		}
 	}
-	return s.lendNamed(text, effects, all)
+	return s.lendNamed(text, v, all)
 }
 
 // lendNamed lends what the text's own commands name. all says that lendAll has come before.
-func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, all bool) error {
+func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool) error {
 	l, summary := s.link, text.Summary
 	var met map[classify.Name]bool // all lending precedes the text, so a name's first command decides
 	early := false                 // a statement is parsed ahead of others that precede its EXECUTE
 	for i := range summary.Commands {
 		c := &summary.Commands[i]
 		st := s.statements.Named[c.Name]
+		if c.Verb == classify.Execute && st == nil && !summary.Has(classify.Prepare) { // a function may have prepared it
+			l.reach.Kinds |= plain.SkipsWithin
+		}
 		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || st == nil || met[c.Name] {
 			continue
 		}
@@ -66,7 +71,7 @@ func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, 
 			return err
 		}
 		behind := c.Index > 0 && !s.has(name, st, prepared.Ready)
-		if behind && !all && s.preparesInText(summary, effects, st) {
+		if behind && !all && s.preparesInText(summary, v, st) {
 			l.close(wire.KindStatement, name, op{hidden: true})
 			s.statements.SetCopy(st, prepared.Absent)
 			l.noteLent(c.Name)
@@ -78,7 +83,7 @@ func (s *session) lendNamed(text *prepared.Statement, effects classify.Effects, 
 		}
 		early = early || behind
 	}
-	if early && effects.Has(makesTables) {
+	if early && kindsOf(v).Has(makesTables) {
 		l.run("DISCARD PLANS") // so that EXECUTE finds the tables that the text has made by then
 	}
 	return nil
@@ -98,18 +103,15 @@ func (s *session) provideFor(text *prepared.Statement, name classify.Name, st *p
 	return s.provide(name.Bytes(), st)
 }
 
-const makesTables = classify.Creates | classify.ChangesSchema | classify.Dynamic
+const makesTables = plain.Temporary | plain.Definitions
 
 // preparesInText reports whether a statement's PREPARE should go into a Query, just ahead of its EXECUTE. What precedes
 // that may make its tables, or have to come before the transaction's snapshot, which a Parse takes.
-func (s *session) preparesInText(text *classify.Summary, effects classify.Effects, st *prepared.Statement) bool {
-	matters := effects.Has(makesTables|classify.AnyPath) || len(text.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
-	misread := s.isDated(st) || st.Summary.Strings && effects.Has(classify.Adjusts|classify.AnySetting)
+func (s *session) preparesInText(text *classify.Summary, v *plain.Verdict, st *prepared.Statement) bool {
+	matters := kindsOf(v).Has(makesTables) || len(v.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
+	misread := s.isDated(st) || st.Summary.Strings && adjusts(v)
 	return matters && st.Source != nil && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
 }
-
-// firstUserOID is above those of all built-in objects.
-const firstUserOID = 16384
 
 // accountForExecute accounts for a statement that an EXECUTE will run.
 func (s *session) accountForExecute(st, text *prepared.Statement) error {
@@ -119,29 +121,22 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 		if existing := s.statements.Named[made]; existing != nil {
 			s.lendName(made.Bytes(), existing)
 		}
-		l.reach.Effects |= classify.MayHold
+		l.reach.Kinds |= holding
 	} else if len(summary.Commands) > 0 && !summary.Plannable {
 		l.fail(errExecutesCommand())
 		return nil
 	}
-	effects := s.resolve(st, nil).Effects
-	if s.refusesCreating(effects) {
+	claim := plain.Parse(st.SQL, s.dialect, st.Params()) // with the types to which its arguments are converted
+	v := s.proveAhead(&claim, nil)
+	if !s.mayRun(v) || s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
-	if effects.Has(classify.Dynamic) {
-		s.values.AddValues(text.SQL, nil, s.dialect)
+	s.account(summary, v)
+	if lexer := sqltext.NewLexer(text.SQL, s.dialect); v.Kinds.Has(plain.Skips) && (text.Summary.Count > 1 || !lexer.Is(lexer.Next(), "execute")) {
+		l.reach.Kinds |= plain.SkipsWithin // as under EXPLAIN, whose tag does not tell
 	}
-	s.account(summary)
-	s.noteAdjusts(summary, effects)
-	if slices.ContainsFunc(st.Params(), func(oid uint32) bool { return oid >= firstUserOID }) {
-		l.reach.Effects |= classify.Converts
-	}
-	for _, p := range summary.SettingParams { // their values are expressions
-		if l.reach.Effects |= classify.AnyPath; p.Name >= 0 {
-			l.reach.Effects |= classify.Opaque
-		}
-	}
-	return nil
+	s.noteAdjusts(summary, v)
+	return s.fitPlans(summary, v, false, text.Summary.Early && !l.bound)
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -156,7 +151,7 @@ func errExecutesCommand() *wire.Error {
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
 	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() ||
-		!summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.reachOf(summary).Effects) {
+		!summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
@@ -180,12 +175,12 @@ func (s *session) recoverFirst() (bool, error) {
 
 // runLead is for a Query that may be its transaction's first. A survey, or the lending of a statement, would take the
 // snapshot ahead of its LOCK or SET TRANSACTION, so those are run beforehand too. It reports whether the text still has to come first.
-func (s *session) runLead(text *prepared.Statement, effects classify.Effects) (early bool) {
+func (s *session) runLead(text *prepared.Statement, v *plain.Verdict) (early bool) {
 	l, summary := s.link, text.Summary
 	if s.tx != wire.TxOpen || !summary.Early || l.runs && !l.ended {
 		return false
 	}
-	if text != &s.query || l.closes || !summary.Has(classify.Execute) && !s.isRewritten(text) && !effects.Has(needAllLent) {
+	if text != &s.query || l.closes || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) {
 		return true
 	}
 	lead := classify.Lead(text.SQL, s.dialect)
@@ -206,7 +201,7 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 		return err
 	}
 	if summary := s.summaryOf(st); summary.Has(classify.Execute) {
-		return s.lendStatements(st, s.reachOf(summary).Effects)
+		return s.lendStatements(st, s.resolve(st, nil))
 	}
 	return nil
 }
@@ -270,17 +265,20 @@ func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
 	return nil
 }
 
-const needAllLent = classify.ListsPrepared | classify.Deallocates
+// seesStatements reports whether a statement may use prepared statements that its text does not name.
+func (s *session) seesStatements(v *plain.Verdict) bool {
+	return v.Kinds.Has(plain.ReadsStatements) || s.mustOwn(v)
+}
 
-func (s *session) needsAllLent(summary *classify.Summary, effects classify.Effects) bool {
+func (s *session) needsAllLent(summary *classify.Summary, v *plain.Verdict) bool {
 	for i := range summary.Commands {
 		if c := &summary.Commands[i]; c.Verb == classify.Execute {
-			if st := s.statements.Named[c.Name]; st != nil && s.reachOf(s.summaryOf(st)).Effects.Has(needAllLent) {
+			if st := s.statements.Named[c.Name]; st != nil && s.seesStatements(s.resolve(st, nil)) {
 				return true
 			}
 		}
 	}
-	return effects.Has(needAllLent)
+	return s.seesStatements(v)
 }
 
 // lendName makes sure that the backend has a statement's name, where only the name matters.
@@ -304,11 +302,11 @@ func (s *session) lendAllNames() error {
 // settleStatements moves the backend's changes to the client's statements into the session.
 func (s *session) settleStatements() error {
 	l := s.link
-	unheard := l.failed && l.reach.Effects.Has(classify.Prepares) // a Query's last statement does not complete if its commit fails
+	unheard := l.failed && l.reach.Kinds.Has(plain.Statements) // a Query's last statement does not complete if its commit fails
 	if unheard {
-		l.reach.Effects |= classify.MayHold
+		l.reach.Kinds |= holding
 	}
-	if unheard || l.reach.Effects.Has(classify.Deallocates) {
+	if unheard || s.owns() && l.reach.unproved && len(s.statements.Named) > 0 {
 		if err := s.probeStatements(); err != nil {
 			return err
 		}
@@ -347,7 +345,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 	switch c.Verb {
 	case classify.Prepare:
 		if s.roomFor(c.End-c.Head) != nil {
-			l.reach.Effects |= classify.MayHold // it stays where it is
+			l.reach.Kinds |= holding // it stays where it is
 			return
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
@@ -359,7 +357,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		s.statements.SetCopy(st, prepared.Ready)
 		s.noteFrozen(st)
 		l.noteLent(c.Name)
-		l.reach.Effects |= classify.Releases
+		l.reach.Kinds |= plain.Releases
 	case classify.Deallocate:
 		s.statements.Put(c.Name.Bytes(), nil)
 	default:

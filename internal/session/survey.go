@@ -1,18 +1,18 @@
 package session
 
 import (
-	"regexp"
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
 
 // surveySequences finds out what a text's calls of lastval and currval may be given. It must come before the text is
 // accounted for. early says that no query may precede it. The caller must check s.skipping.
-func (s *session) surveySequences(st *prepared.Statement, early bool) error {
+func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, early bool) error {
 	l, summary := s.link, st.Summary
 	if l.survey = (carry.Survey{}); !s.sequences.Any() {
 		return nil
@@ -24,7 +24,7 @@ func (s *session) surveySequences(st *prepared.Statement, early bool) error {
 	if err != nil {
 		return err
 	}
-	fresh := !l.bound && s.holds == 0 && !s.reached.Unread && !s.reached.MayDraw()
+	fresh := !l.bound && s.holds == 0 && !kindsOf(v).Has(plain.Draws)
 	if !reads || fresh && !s.lasts(st) && summary.OnlyCalls("lastval") { // nothing can have drawn
 		return nil
 	}
@@ -39,31 +39,13 @@ func (s *session) surveySequences(st *prepared.Statement, early bool) error {
 	}
 	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
-	if s.needsBound(st) {
-		l.survey.Bound = &s.reached
-	}
-	d := l.draws()
+	d := l.whereDrawn()
 	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
-	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Effects.Has(classify.ChangesSchema))
+	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
 	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, byItself), byItself); rows != nil {
 		l.survey.Take(rows, d)
 	}
 	return err
-}
-
-// repeats finds what may run a call many times. For a few calls, confirming a bound costs more than it saves.
-var repeats = regexp.MustCompile(`(?i)\b(select|from|using|loop)\b`)
-
-// needsBound reports whether the text that has just been resolved may draw between its calls of lastval, and by the
-// hint only from sequences that it names.
-func (s *session) needsBound(st *prepared.Statement) bool {
-	const defines = classify.Creates | classify.ChangesSchema
-	r, summary := &s.reached, st.Summary
-	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
-	unnamed := r.Unread || r.Effects.Has(defines|classify.Draws|classify.Dynamic) || s.link.reach.Effects.Has(defines) ||
-		s.holds&carry.Temporary != 0 || summary.Has(classify.Execute)
-	return !unnamed && r.FixedByLocks() && (r.MayDraw() || summary.Does(classify.Fill)) &&
-		slices.ContainsFunc(summary.SequenceCalls, lastval) && repeats.Match(st.SQL)
 }
 
 // readsSequences reports whether a text, or a statement that it executes, has calls to rewrite.
@@ -127,6 +109,6 @@ func (s *session) lasts(st *prepared.Statement) bool { return st != &s.query && 
 
 // siteOf returns what is known where a statement's calls will run.
 func (s *session) siteOf(st *prepared.Statement) carry.Site {
-	draws := s.reachOf(st.Summary).MayDraw() || st.Summary.Does(classify.Fill) || s.holds&carry.Temporary != 0
-	return carry.Site{Survey: s.link.survey, Reach: &s.link.reach, Draws: draws, Lasting: s.lasts(st)}
+	draws := kindsOf(s.resolve(st, nil)).Has(plain.Draws|plain.Writes) || s.holds&carry.Temporary != 0
+	return carry.Site{Survey: s.link.survey, Reach: &s.link.reach.State, Draws: draws, Lasting: s.lasts(st)}
 }

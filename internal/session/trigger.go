@@ -1,7 +1,6 @@
 package session
 
 import (
-	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -17,7 +16,7 @@ func (s *session) meetLoginTrigger() error {
 	s.lease.Attach(held, false)
 	s.link = linkOf(held.Conn)
 	s.published.backend.Store(held.Conn.PID)
-	s.link.reach.Effects |= classify.Unknown
+	s.link.reach.doubted = true
 	s.link.unfit = true // no other client has its startup parameters
 
 	if err = s.readDefaults(); err == nil && s.named != (backend.Settings{}) { // other backends get the name as a setting

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/plain"
 )
 
 // A client that has part of a message can only be reset, and some drivers answer a reset by sending their statement again.
@@ -21,7 +22,7 @@ func (s *session) stream(length int) error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	mayCommit := (l.ends || l.commits) && l.reach.MayWrite()
+	mayCommit := (l.ends || l.commits) && l.reach.Kinds.Has(plain.Writes)
 	if l.completed = false; mayCommit && length <= maxWhole {
 		if _, _, err := l.conn.R.Peek(); err != nil {
 			return l.lose(err)

@@ -93,7 +93,7 @@ func TestNothingLearntOutlivesACrash(t *testing.T) {
 		})
 		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "'second'", "lower(who)"))
 		expect(t, "a row whose commit would flush the log", c.Do(harness.Extended(pay, "0")).Code(), "23514")
-		c.Do(harness.Extended("SELECT sign_in('acme')"))
+		expect(t, "a call whose commit would too", c.Do(harness.Extended("SELECT sign_in('acme')::int")).Code(), "22P02")
 		c.MustQuery(t, ";") // answered once the backend is back
 		harness.Must(t, syscall.Kill(writer, syscall.SIGKILL))
 		harness.Eventually(t, "the recovery", func() bool {

@@ -120,7 +120,8 @@ func TestRotatedPasswordWithAVariableOfADomain(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		s.exec(t, `CREATE DOMAIN amount AS numeric(9, 1);
 			CREATE FUNCTION rounded(n numeric) RETURNS numeric LANGUAGE plpgsql AS 'DECLARE a amount := n; BEGIN RETURN a; END'`)
-		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 8)
+		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 9)
+		newcomer, clients := clients[0], clients[1:] // a session that has called it keeps the old type, with no proxy too
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 		const call = "SELECT rounded(1.234)"
 		calls := startCrowd(t, clients, func(_ int, c *harness.Client) bool {
@@ -134,7 +135,7 @@ func TestRotatedPasswordWithAVariableOfADomain(t *testing.T) {
 		calls.stop()
 
 		s.exec(t, "ALTER DOMAIN amount RENAME TO old_amount; CREATE DOMAIN amount AS numeric(9, 2)")
-		if replies := clients[0].Query(call); replies.Code() != "28P01" && !slices.Equal(replies.Rows(), []string{"1.23"}) {
+		if replies := newcomer.Query(call); replies.Code() != "28P01" && !slices.Equal(replies.Rows(), []string{"1.23"}) {
 			t.Errorf("a call after the type is replaced:\n%v", replies)
 		}
 	})

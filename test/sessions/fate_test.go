@@ -455,7 +455,7 @@ func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
 				return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
 			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 			r.SetRule(rule)
-			c.MustQuery(t, "SHOW work_mem") // whose answer does not wait for the scrub
+			c.MustQuery(t, "SET work_mem = 5000") // whose answer does not wait for the scrub
 			harness.Eventually(t, "the scrub to be held", func() bool { return slices.ContainsFunc(r.Links(), (*faultlink.Link).Frozen) })
 			if code == "" {
 				harness.Must(t, c.Cancel(s.proxy.Addr))

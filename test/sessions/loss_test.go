@@ -22,8 +22,8 @@ func TestSessionOutlivesABackendThatHeldNothingOfItsOwn(t *testing.T) {
 		text              string // in the proxy's message
 		check, want       string
 	}{
-		"the scrub behind a statement":   {"SET work_mem = 5000", "SELECT 3", 'B', "$user", "SHOW work_mem", "5000kB"},
-		"the scrub after a saving":       {"SELECT 3", "SET work_mem = 5000", 'B', "$user", "SHOW work_mem", "5000kB"},
+		"the check behind a statement":   {"SET work_mem = 5000", "SELECT 3", 'B', "pgcarpool_", "SHOW work_mem", "5000kB"},
+		"the scrub after a saving":       {"SELECT 3", "SET work_mem = 5000", 'P', "RESET ALL", "SHOW work_mem", "5000kB"},
 		"the look-up after DDL":          {"SELECT 3", "ALTER TABLE keyless ADD n int; TABLE keyless", 'B', fmt.Sprintf("%x", "keyless"), "SELECT count(n) FROM keyless", "0"},
 		"the return of a lent statement": {"PREPARE p AS SELECT 4", "EXECUTE p", 'P', "DEALLOCATE ALL", "EXECUTE p", "4"},
 	} {

@@ -62,7 +62,9 @@ func TestOriginThatIsSetWithBorrowedRightsReachesNoOtherClient(t *testing.T) {
 					CREATE TABLE steps AS SELECT 'pg_replication_origin_session_setup' AS step; GRANT SELECT ON steps TO PUBLIC;
 					CREATE FUNCTION step() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I(%L)', (TABLE steps), 'loader'); END$$;`+c.grant)
 				proxied := direct.Via(harness.StartProxy(t, direct.URL()).Addr).As("plain", "")
-				proxied.Dial(t).MustQuery(t, c.call)
+				owner := proxied.Dial(t)
+				owner.MustQuery(t, c.call)
+				owner.Close()
 				// One session at a time can have an origin.
 				other := direct.Dial(t)
 				harness.Eventually(t, "the origin to be free", func() bool {

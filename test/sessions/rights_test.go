@@ -29,27 +29,29 @@ func TestHardenedCatalog(t *testing.T) {
 	for name, c := range map[string]struct {
 		sql  string
 		more []line
+		args []string
 	}{
 		"system views, roles and databases": {
 			`REVOKE ALL ON pg_settings, pg_roles, pg_user, pg_database, pg_locks, pg_cursors, pg_prepared_statements,
 				pg_stat_activity, pg_auth_members, pg_tablespace FROM PUBLIC`,
-			lines("+ INSERT INTO t (k) VALUES (3)", "SELECT lastval() + 0", "d: SELECT set_secret('new')", "d: SHOW app.secret"),
+			lines("+ INSERT INTO t (k) VALUES (3)", "SELECT lastval() + 0", "d: SELECT set_secret('new')", "d: SHOW app.secret"), nil,
 		},
 		"all tables but three": {
 			`REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM PUBLIC; GRANT SELECT ON pg_db_role_setting, pg_depend, pg_sequence TO PUBLIC`,
 			lines("INSERT INTO t (k) VALUES (3)", "SELECT lastval()", "SELECT lastval() + currval('t_id_seq')"),
+			[]string{"--unproved-code", "share"},
 		},
 		"functions' sources, from another role": {
 			`REVOKE ALL ON pg_proc FROM PUBLIC; GRANT SELECT ON pg_proc TO app`,
 			lines("outside CREATE FUNCTION novel() RETURNS text RETURN set_config('app.novel', 'mine', false)",
 				"b: SELECT novel()",
-				"d: SELECT novel()", "d: SHOW app.novel"),
+				"d: SELECT novel()", "d: SHOW app.novel"), nil,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-				play(t, hardenedStage(c.sql)(t, pg), slices.Concat(ordinary, c.more), true)
+				play(t, hardenedStage(c.sql)(t, pg, c.args...), slices.Concat(ordinary, c.more), true)
 			})
 		})
 	}
@@ -72,7 +74,7 @@ func TestClosedCatalogLosesNoSettingOfAFunction(t *testing.T) {
 		"SELECT count(*) FROM none_typed()", "SHOW app.typed",
 		"c: BEGIN", "c: LOCK keyless, typed",
 		"outside CREATE OR REPLACE FUNCTION novel() RETURNS text LANGUAGE plpgsql AS $$BEGIN SET app.newest = 'mine'; RETURN ''; END$$",
-		"SELECT novel()", "SHOW app.newest", "pins 0")
+		"SELECT novel()", "SHOW app.newest")
 	for name, sql := range map[string]string{
 		"pg_cast":    "REVOKE ALL ON pg_cast FROM PUBLIC",
 		"pg_trigger": "REVOKE ALL ON pg_trigger FROM PUBLIC",

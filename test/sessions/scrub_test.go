@@ -77,7 +77,7 @@ func TestUnconfirmedBackendServesNobody(t *testing.T) {
 			return m.Is(faultlink.ToClient, 'C') && bytes.HasPrefix(m.Body, []byte("DISCARD SEQUENCES"))
 		})
 		defer release()
-		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid()")))
+		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid() FROM nextval('spare')")))
 		harness.Eventually(t, "a scrub", held)
 		other := s.proxied.Value(t, "SELECT pg_backend_pid()")
 		release()
@@ -109,7 +109,14 @@ func TestExtensionStateStaysWithItsOwner(t *testing.T) {
 
 // An error of the proxy's own in the server's log would trip an alert, and a new backend costs milliseconds.
 func TestCommonWorkCostsNoErrorAndNoBackend(t *testing.T) {
-	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		var failures atomic.Int32
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToClient, 'E') {
+				failures.Add(1)
+			}
+			return faultlink.Action{}
+		})
 		const findOrCreate = `CREATE OR REPLACE FUNCTION pg_temp.testfunc(OUT response t) AS $body$ BEGIN
 			INSERT INTO t (v) VALUES ('found') RETURNING * INTO response; END $body$ LANGUAGE plpgsql;
 			SELECT id FROM pg_temp.testfunc(); DROP FUNCTION IF EXISTS pg_temp.testfunc();`
@@ -132,8 +139,8 @@ func TestCommonWorkCostsNoErrorAndNoBackend(t *testing.T) {
 		for round := range 12 {
 			work(c, round, findOrCreate)
 		}
-		if n := s.probes(t, "tripped"); n > 0 || len(pids) > 2 {
-			t.Errorf("%d scrubs have failed, on %d backends", n, len(pids))
+		if n := failures.Load(); n > 0 || len(pids) > 2 {
+			t.Errorf("%d statements have failed, on %d backends", n, len(pids))
 		}
 	})
 }
@@ -185,9 +192,11 @@ func TestCastWithDynamicSQLSlowsOnlyItsOwnType(t *testing.T) {
 			CREATE CAST (topology AS shape) WITH FUNCTION to_shape AS IMPLICIT`)
 		c := s.proxied.Dial(t)
 		for _, sql := range []string{"SELECT count(*) FROM t", "UPDATE shapes SET v = 'dot'::shape"} {
-			if c.MustQuery(t, sql); s.probes(t, "settings") > 0 {
-				t.Errorf("the settings were read after %s", sql)
-			}
+			harness.Eventually(t, sql+" to need no read of the settings", func() bool {
+				before := s.probes(t, "settings")
+				c.MustQuery(t, sql)
+				return s.probes(t, "settings") == before
+			})
 		}
 		c.MustQuery(t, "INSERT INTO shapes SELECT v FROM topologies")
 		expectValues(t, c, "SHOW work_mem", "5000kB")

@@ -62,7 +62,7 @@ func (u unreadUse) expectOtherState(t *testing.T, s *stage) {
 	}
 }
 
-// The hint takes no lock on a table, so a migration costs the client neither a wait nor a pin.
+// The proof takes no lock on a table, so a migration costs the client neither a wait nor a pin.
 func TestLockedTableKeepsNoStateFromBeingSaved(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		u := useUnreadView(t, s)
@@ -82,7 +82,7 @@ func takeAllPins(t *testing.T, s *stage) (holder *harness.Client) {
 	return holder
 }
 
-// lockUnseen has a client take a lock in a way that shows only afterwards, and waits until it has. It returns its backend's ID.
+// lockUnseen has a client take a lock in a way that shows only afterwards if unproved code is shared, and waits until it has. It returns its backend's ID.
 func lockUnseen(t *testing.T, s *stage, c *harness.Client) (pid string) {
 	harness.Must(t, c.Send(harness.Query("SELECT run('SELECT pg_advisory_' || 'lock(99)')")))
 	harness.Eventually(t, "the lock to be taken", func() bool {
@@ -94,7 +94,7 @@ func lockUnseen(t *testing.T, s *stage, c *harness.Client) (pid string) {
 }
 
 func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "5s"}, func(t *testing.T, s *stage) {
+	eachQuietStage(t, []string{"--backend-wait", "5s", "--unproved-code", "share"}, func(t *testing.T, s *stage) {
 		takeAllPins(t, s)
 		c := s.proxied.Dial(t)
 		lockUnseen(t, s, c)
@@ -111,7 +111,7 @@ func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
 func TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
-		pid := c.MustQuery(t, "BEGIN; SELECT pg_backend_pid() FROM run('SELECT pg_advisory_' || 'lock(99)')")[0]
+		pid := c.MustQuery(t, "BEGIN; SELECT pg_backend_pid() FROM take_lock(99)")[0]
 		c.MustQuery(t, "INSERT INTO keyless VALUES ('committed')")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("is_holdable")) && bytes.Contains(m.Body, []byte("advisory"))
@@ -129,7 +129,7 @@ func TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead(t *testing.T) {
 }
 
 func TestSessionEndsIfItsBackendIsLostWhileItWaitsForAPin(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+	eachQuietStage(t, []string{"--backend-wait", "10m", "--unproved-code", "share"}, func(t *testing.T, s *stage) {
 		takeAllPins(t, s)
 		c := s.proxied.Dial(t)
 		s.behind.Exec(t, "SELECT pg_terminate_backend("+lockUnseen(t, s, c)+")")
@@ -141,7 +141,7 @@ func TestSessionEndsIfItsBackendIsLostWhileItWaitsForAPin(t *testing.T) {
 }
 
 func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
-	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+	eachQuietStage(t, []string{"--backend-wait", "10m", "--unproved-code", "share"}, func(t *testing.T, s *stage) {
 		holder, c := takeAllPins(t, s), s.proxied.Dial(t)
 		pid := lockUnseen(t, s, c)
 		expectMerged(t, s, s.proxied.Dial(t))

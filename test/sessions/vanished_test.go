@@ -65,7 +65,8 @@ func (s *stage) probes(t *testing.T, kind string) int {
 	return s.gauge(t, "pgcarpool_session_probes_total", `kind="`+kind+`"`)
 }
 
-func TestNewPartitionsAndSavepointsNeedNoLookUp(t *testing.T) {
+// A backend reads each partition once.
+func TestKnownPartitionsAndNewSavepointsNeedNoLookUp(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		const partitions = 100
@@ -73,18 +74,20 @@ func TestNewPartitionsAndSavepointsNeedNoLookUp(t *testing.T) {
 		s.behind.Exec(t, "CREATE TABLE split (id serial, k int) PARTITION BY LIST (k)", fmt.Sprintf(`DO $$ BEGIN FOR k IN 1..%d LOOP
 			EXECUTE format('CREATE TABLE part%%s PARTITION OF split FOR VALUES IN (%%1$s)', k); END LOOP; END $$`, partitions))
 		a := s.proxied.Dial(t)
-		for k := 1; k <= partitions; k++ {
-			a.MustQuery(t, fmt.Sprintf("BEGIN; SAVEPOINT s%d; INSERT INTO split (k) VALUES (%[1]d); COMMIT", k))
-		}
-		for _, kind := range []string{"catalog", "channels"} {
-			if n := s.probes(t, kind); n == 0 && kind == "catalog" || n > partitions/5 {
-				t.Errorf("%d probes of the %s for %d partitions", n, kind, partitions)
+		round := func(savepoint string) (catalog, channels int) {
+			for k := 1; k <= partitions; k++ {
+				a.MustQuery(t, fmt.Sprintf("BEGIN; SAVEPOINT %s%d; INSERT INTO split (k) VALUES (%[2]d); COMMIT", savepoint, k))
 			}
+			return s.probes(t, "catalog"), s.probes(t, "channels")
+		}
+		cold, coldChannels := round("first")
+		if catalog, channels := round("second"); cold == 0 || max(catalog-cold, channels-coldChannels) > partitions/5 {
+			t.Errorf("%d probes of the catalog and %d of the channels for %d partitions", catalog-cold, channels-coldChannels, partitions)
 		}
 	})
 }
 
-// The proxy reads all of the session's state after each of these transactions, since they run dynamic SQL.
+// The proxy reads all of the session's state after each of these transactions, since they make a table.
 func TestReadingAllStateChangesNothing(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {

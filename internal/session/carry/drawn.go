@@ -5,15 +5,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"pgcarpool/internal/merge"
-	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/plain"
 )
 
 // A probe of the values that a backend has drawn gives "0 value" for lastval, then "OID value" for each currval, each
-// without the value if it cannot be read. The scrub's test gives the same, and fails unless all were drawn.
+// without the value if it cannot be read.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
 // its lock timeout in milliseconds, and its loops. The condition for that error, 55000, also catches the rest of its
@@ -41,7 +40,7 @@ AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mo
 // Each costs a lock, so a large database has only its first few looked at.
 var unnamedSQL = fmt.Sprintf(`ARRAY((SELECT seqrelid FROM pg_catalog.pg_sequence LIMIT %d) UNION
 (SELECT seqrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_sequence ON seqrelid = objid WHERE refobjid = pg_catalog.pg_my_temp_schema()
-AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNION SELECT pg_catalog.unnest(%%s))`, hint.MaxSequences)
+AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNION SELECT pg_catalog.unnest(%%s))`, plain.MaxSequences)
 
 // Draws is where a transaction may have drawn.
 type Draws struct {
@@ -76,24 +75,23 @@ func oidArray(oids []uint32) string {
 
 // recent returns the values that a probe for unnamed draws checks.
 func (q *Sequences) recent() []merge.SequenceValue {
-	return q.current[max(0, len(q.current)-hint.MaxSequences):]
+	return q.current[max(0, len(q.current)-plain.MaxSequences):]
 }
 
-// Absorb takes a probe's answer, and forgets each value that it leaves in doubt. It passes over other texts, and
-// reports whether lastval and all the named sequences were read.
-func (q *Sequences) Absorb(rows [][]string, d Draws) (drewAll bool) {
+// Absorb takes a probe's answer, and forgets each value that it leaves in doubt. It passes over other texts.
+func (q *Sequences) Absorb(rows [][]string, d Draws) {
 	if d.Unnamed { // any that was not checked may be out of date
 		for _, oid := range oidsOf(q.current[:len(q.current)-len(q.recent())]) {
 			q.forget(oid)
 		}
 	}
-	read, drewLast := map[uint32]bool{}, false
+	drewLast := false
 	for _, text := range slices.Concat(rows...) {
 		v, ok := parseValue(text)
 		if !ok {
 			continue
 		}
-		switch read[v.OID] = v.Readable; {
+		switch {
 		case v.OID == 0:
 			q.last, drewLast = v, true
 			continue
@@ -113,7 +111,6 @@ func (q *Sequences) Absorb(rows [][]string, d Draws) (drewAll bool) {
 	if d.Drops && !drewLast {
 		q.last = merge.SequenceValue{}
 	}
-	return read[0] && !slices.ContainsFunc(d.Named, func(oid uint32) bool { return !read[oid] })
 }
 
 func parseValue(text string) (v merge.SequenceValue, ok bool) {
@@ -127,37 +124,4 @@ func parseValue(text string) (v merge.SequenceValue, ok bool) {
 	}
 	value, err := strconv.ParseInt(valueText, 10, 64)
 	return merge.SequenceValue{OID: uint32(oid), Value: value, Readable: err == nil}, true
-}
-
-// Streak counts how often in a row a kind of transaction has drawn from all its sequences. Then the scrub's test can
-// read them, which costs the server a seventh of the probe. A miss puts an error in the server's log, and so is made rare.
-type Streak struct{ n atomic.Int32 }
-
-const (
-	sureStreak  = 8
-	missPenalty = 1000
-)
-
-// Streaks has a Streak for each kind of transaction in one database.
-type Streaks [1 << 12]Streak
-
-// Of returns the Streak of a kind, which is any hash.
-func (all *Streaks) Of(kind uint64) *Streak { return &all[kind%uint64(len(all))] }
-
-// Sure reports whether the next transaction can be expected to draw.
-func (s *Streak) Sure() bool { return s.n.Load() == sureStreak }
-
-// Note counts a transaction. Updates that race only choose the other probe.
-func (s *Streak) Note(drewAll bool) {
-	old := s.n.Load()
-	next := min(old, 0)
-	switch {
-	case drewAll:
-		next = min(old+1, sureStreak)
-	case old == sureStreak:
-		next = -missPenalty
-	}
-	if next != old {
-		s.n.Store(next)
-	}
 }

@@ -2,11 +2,7 @@
 // it back. It does no I/O.
 package carry
 
-import (
-	"strings"
-
-	"pgcarpool/internal/session/lease"
-)
+import "strings"
 
 // Holds is a set of reasons why a session cannot leave its backend.
 type Holds uint8
@@ -17,7 +13,7 @@ const (
 	Lock
 	Cursor
 	Prepared
-	Opaque  // lasts until DISCARD ALL
+	Owner   // it has run code that is not proved, or has state that cannot be read back; lasts until DISCARD ALL
 	Unread  // a probe failed
 	Setting // another backend might refuse one of its settings; lasts until they change
 	Frozen  // a prepared statement has the time of its Parse
@@ -37,7 +33,10 @@ func (h Holds) String() string {
 }
 
 // HoldsSQL has one column for each of the first four Holds, and then whether there is a temporary schema.
-const HoldsSQL = `SET LOCAL statement_timeout = 0; SELECT ` + lease.TemporarySQL + `, ` + lease.LocksSQL + `,
+const HoldsSQL = `SET LOCAL statement_timeout = 0; SELECT
+EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
+  AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid),
+EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pg_catalog.texteq(locktype, 'advisory') AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid())),
 EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable),
 EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql),
 pg_catalog.oidne(pg_catalog.pg_my_temp_schema(), 0::pg_catalog.oid)`

@@ -5,11 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/hint"
+	"pgcarpool/internal/session/plain"
 )
 
 // A call may have the session's value only while the backend has none of its own. An expression cannot catch the
@@ -25,14 +23,8 @@ type Survey struct {
 	Discarded bool // DISCARD SEQUENCES comes ahead of the statement's EXECUTE
 
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
-	// no lastval. If the server cannot tell, it is nil, and only the hint can rule out a draw.
+	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
 	reads map[uint32]int64
-
-	// Bound, if not nil, is a hint that names all the sequences that the text may draw from. It is used only until Take.
-	Bound *hint.Reach
-	// boundReads adds up their counts, if the server has confirmed the hint.
-	boundReads string
-	signs      string // hint.RelationSignsSQL just before that
 }
 
 // SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
@@ -44,7 +36,7 @@ AND CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_c
   THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
 
-// surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, a further block, and
+// surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, and
 // what to do with the result, an array of OIDs with their counts. Trying locks a sequence until the transaction ends.
 // The closing error takes back the settings.
 const surveySQL = `DO $$DECLARE s pg_catalog.oid; lacks pg_catalog.int8[] := '{}'; BEGIN BEGIN
@@ -60,7 +52,7 @@ END LOOP;
 BEGIN PERFORM pg_catalog.lastval();
 EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN NULL;
 WHEN object_not_in_prerequisite_state THEN lacks := pg_catalog.array_cat(lacks, ARRAY[[0::pg_catalog.int8, %s]]); END;
-%s RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END; %s END$$`
+RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN NULL; END; %s END$$`
 
 // A survey gives its result to the session, or leaves it in a setting for the rest of its Query.
 const (
@@ -71,19 +63,6 @@ const (
 
 // survivesErrors lets a block catch its errors, which exit_on_error would make FATAL.
 const survivesErrors = "pg_catalog.set_config('exit_on_error', 'off', true)"
-
-const confirmed = "confirmed "
-
-// confirmSQL is a block that says so if the Bound is up to date, and gives the signs. An older snapshot could hide DDL.
-func (s *Survey) confirmSQL(signs string) string {
-	if s.Bound == nil {
-		return ""
-	}
-	outdated := hint.LateSQL(sqltext.QuoteLiteral(s.Bound.Keys()), strconv.FormatInt(s.Bound.Version(hint.All), 10))
-	return "DECLARE signs pg_catalog.int8; BEGIN signs := " + hint.RelationSignsSQL + "; " +
-		"IF pg_catalog.texteq(pg_catalog.current_setting('transaction_isolation'), 'read committed') AND NOT " + outdated +
-		" THEN RAISE INFO '" + confirmed + "%', " + signs + "; END IF; EXCEPTION WHEN OTHERS THEN NULL; END;"
-}
 
 // readsSQL counts the reads of a sequence's page, less those of a SELECT from it.
 func readsSQL(oid string) string {
@@ -108,9 +87,9 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 		tried = oidsOf(q.recent())
 	}
 	if byItself {
-		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", s.confirmSQL("0"), tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
 	}
-	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), s.confirmSQL("signs"), tellSQL)
+	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
 }
 
 // RenewalSQL returns a survey that goes into a Query, behind statements that may read a sequence's page and draw nothing.
@@ -120,19 +99,13 @@ func (s *Survey) RenewalSQL() string {
 		return ""
 	}
 	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(s.reads)), func(oid uint32) bool { return oid == 0 })
-	return fmt.Sprintf(surveySQL, oidArray(lacking), oidArray(nil), readsSQL("s"), s.sumSQL(), "", keepSQL)
+	return fmt.Sprintf(surveySQL, oidArray(lacking), oidArray(nil), readsSQL("s"), s.sumSQL(), keepSQL)
 }
 
 // Take takes the answer to SurveySQL.
 func (s *Survey) Take(rows [][]string, d Draws) {
 	s.reads = map[uint32]int64{}
 	for _, text := range slices.Concat(rows...) {
-		if signs, ok := strings.CutPrefix(text, confirmed); ok && s.Bound != nil {
-			s.boundReads, s.signs = "0::pg_catalog.int8", signs
-			for _, oid := range s.Bound.Sequences {
-				s.boundReads = "pg_catalog.int8pl(" + s.boundReads + ", " + readsSQL(oidSQL(oid)) + ")"
-			}
-		}
 		if v, ok := parseValue(text); ok && (v.OID != 0 || !d.Drops) {
 			s.reads[v.OID] = v.Value
 		}
@@ -142,10 +115,10 @@ func (s *Survey) Take(rows [][]string, d Draws) {
 // Site is what is known where a statement's calls will run.
 type Site struct {
 	Survey
-	Reach   *hint.Reach // of the lease, with the statement
-	Draws   bool        // the statement may draw between two of its calls
-	Lasting bool        // other statements may run between them
-	Renewed bool        // RenewalSQL comes just before the statement
+	Reach   *plain.State // of the lease, with the statement
+	Draws   bool         // the statement may draw between two of its calls
+	Lasting bool         // other statements may run between them
+	Renewed bool         // RenewalSQL comes just before the statement
 }
 
 // countSQL returns the count at which the backend had no value, and whether there is one.
@@ -161,17 +134,17 @@ func (s *Site) countSQL(oid uint32) (sql string, ok bool) {
 // lacks returns a test that the backend has no currval, or false if it may have one already.
 func (s *Site) lacks(oid uint32) (test string, ok bool) {
 	if s.reads == nil {
-		return "true", !s.Lasting && !s.Reach.Effects.Has(classify.Draws) && !slices.Contains(s.Reach.Sequences, oid)
+		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.DrawsAny) && !slices.Contains(s.Reach.Sequences, oid)
 	}
 	n, ok := s.countSQL(oid)
 	return fmt.Sprintf("pg_catalog.int8eq(%s, %s)", readsSQL(oidSQL(oid)), n), ok
 }
 
-// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call looks at the
-// sequences that the text is bound to, or else has a function run the whole test, which is slow.
+// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call
+// has a function run the whole test, which is slow.
 func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
-		return "true", !s.Lasting && !s.Reach.MayDraw()
+		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.Draws)
 	}
 	n, ok := s.countSQL(0)
 	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), n)
@@ -179,9 +152,6 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 	switch {
 	case s.Lasting || call.NoSubquery:
-	case s.boundReads != "": // unless DDL has come before the statement had its locks
-		return fmt.Sprintf("CASE WHEN (SELECT pg_catalog.int8eq(%s, %s)) THEN pg_catalog.int8eq(%s, (SELECT %[3]s WHERE %s)) ELSE %s END",
-			hint.RelationSignsSQL, s.signs, s.boundReads, test, each), ok
 	case !s.Draws && !call.InBlock:
 		return test, ok
 	}

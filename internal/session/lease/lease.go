@@ -1,11 +1,7 @@
 // Package lease is the one door between a client's session and the pool. It does no I/O on a backend.
 //
-// A backend returns to the pool only with the server's confirmation of a scrub that followed its client's last
-// message. Otherwise it is closed. The types enforce that: Release takes a Proof, which only the reader of the scrub's
-// replies makes, and which any later message of the client's voids.
-//
-// Cleaning only when analysis finds a backend dirty is the obvious design, and was the first. Every gap in the
-// analysis was then a leak. Here analysis decides only what is read back for the owner before the scrub.
+// A backend returns to the pool only if the server has confirmed a check or a scrub that followed its client's last message.
+// Otherwise it is closed. The types enforce that: Release takes a Proof, which any later message of the client's voids.
 package lease
 
 import (
@@ -20,7 +16,7 @@ type Backend interface {
 	Release()
 	Discard()
 	PinWait(ctx context.Context) error
-	Lapsed(ctx context.Context) bool
+	Irreplaceable(ctx context.Context) bool
 	Unpin()
 	Rest()
 	Rouse(ctx context.Context) error
@@ -30,14 +26,14 @@ var _ Backend = (*pool.Lease)(nil)
 
 // Lease is one client's use of backends, one after another. Its zero value is in phase None.
 type Lease struct {
-	Borrowed  bool // the backend has a temporary schema and the client has had none, so it must make no temporary object
-	KeptTypes bool // the backend may have looked up a variable's type that will not hold for every client
+	Borrowed bool // the backend has a temporary schema and the client has had none, so it must make no temporary object
 
 	phase   Phase
 	backend Backend
 	counted bool // against the pool's cap on pins
 
-	scrubs   uint64 // numbers them
+	passed   bool   // the check behind the client's last message
+	scrubs   uint64 // numbers them, and the checks
 	progress Progress
 	left     int  // statements of the scrub that have yet to complete
 	giving   int  // how many of them, the last, give the backend its settings
@@ -50,7 +46,7 @@ type Progress uint8
 // The stages of Progress.
 const (
 	Unanswered Progress = iota
-	Stopped             // its test has tripped, or it was skipped or cancelled; the client's state is still there
+	Stopped             // it has failed, or was cancelled
 	Confirmed
 	Misplaced // it has run inside a transaction of the client's, which is now worthless
 )
@@ -70,14 +66,20 @@ func (l *Lease) End() { l.phase.fire(end) }
 // Attach takes over a backend, which the pool may already count as pinned.
 func (l *Lease) Attach(b Backend, counted bool) {
 	l.phase.fire(attach)
-	l.backend, l.counted, l.KeptTypes = b, counted, false
+	l.backend, l.counted, l.passed = b, counted, false
 }
 
 // Run must precede each message of the client's.
 func (l *Lease) Run() {
-	if l.phase != Running {
+	if l.passed = false; l.phase != Running {
 		l.phase.fire(run)
 	}
+}
+
+// Pass notes that the check behind the client's last message has passed.
+func (l *Lease) Pass() {
+	l.phase.fire(pass)
+	l.passed, l.scrubs = true, l.scrubs+1
 }
 
 // Save notes that the backend is idle, and its state is about to be read.
@@ -98,8 +100,8 @@ func (l *Lease) Counted() bool { return l.counted }
 // Keep pins a backend that is Counted.
 func (l *Lease) Keep() { l.phase.fire(keep) }
 
-// Lapsed reports whether the server no longer accepts the backend's login. If it does, the backend must be closed.
-func (l *Lease) Lapsed(ctx context.Context) bool { return l.backend.Lapsed(ctx) }
+// Irreplaceable reports whether the backend is the last of a login that the server no longer accepts. Any other is closed after this lease.
+func (l *Lease) Irreplaceable(ctx context.Context) bool { return l.backend.Irreplaceable(ctx) }
 
 // Rest tells the pool that the client is between transactions, so that a pause does not wait for it.
 func (l *Lease) Rest() { l.backend.Rest() }
@@ -130,19 +132,19 @@ func (l *Lease) Observe(typ byte, body []byte) {
 // Progress tells how the latest scrub has fared.
 func (l *Lease) Progress() Progress { return l.progress }
 
-// Refused reports whether the latest scrub has passed its test, and has then been rolled back because the server does
+// Refused reports whether the latest scrub has been rolled back because the server does
 // not take a setting again. The client's settings are still there.
 func (l *Lease) Refused() bool { return l.phase == Scrubbing && l.refused }
 
-// Proof shows that the server has confirmed one scrub of one Lease.
+// Proof shows that the server has confirmed one check or scrub of one Lease.
 type Proof struct {
 	lease *Lease
 	scrub uint64
 }
 
-// Proof returns the proof of the latest scrub, if there is one.
+// Proof returns the proof of the latest check or scrub, if there is one.
 func (l *Lease) Proof() (Proof, bool) {
-	if l.phase != Scrubbing || l.progress != Confirmed {
+	if (l.phase != Running || !l.passed) && (l.phase != Scrubbing || l.progress != Confirmed) {
 		return Proof{}, false
 	}
 	return Proof{l, l.scrubs}, true
@@ -150,8 +152,8 @@ func (l *Lease) Proof() (Proof, bool) {
 
 // Release returns the backend to the pool. No cancel may be on its way there.
 func (l *Lease) Release(p Proof) {
-	if p != (Proof{l, l.scrubs}) {
-		panic("a backend was released without proof of its last scrub")
+	if latest, ok := l.Proof(); !ok || p != latest {
+		panic("a backend was released without proof that it is clean")
 	}
 	l.phase.fire(release)
 	if l.counted {

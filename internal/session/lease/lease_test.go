@@ -6,24 +6,23 @@ import (
 	"testing"
 
 	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/hint"
 	"pgcarpool/internal/upstream/backend"
 )
 
-// server stands in for a backend. It is dirty from a client's message until all of a later scrub has run.
+// server stands in for a backend. It is dirty from a client's message until a later check has passed, or all of a scrub has run.
 type server struct {
 	t      *testing.T
 	dirty  bool
 	queued int
 }
 
-func (s *server) Send(string, ...string)        { s.queued++ }
-func (s *server) Discard()                      {}
-func (s *server) Rest()                         {}
-func (s *server) Lapsed(context.Context) bool   { return false }
-func (s *server) Rouse(context.Context) error   { return nil }
-func (s *server) PinWait(context.Context) error { return nil }
-func (s *server) Unpin()                        {}
+func (s *server) Send(string, ...string)             { s.queued++ }
+func (s *server) Discard()                           {}
+func (s *server) Rest()                              {}
+func (s *server) Rouse(context.Context) error        { return nil }
+func (s *server) PinWait(context.Context) error      { return nil }
+func (s *server) Irreplaceable(context.Context) bool { return false }
+func (s *server) Unpin()                             {}
 
 func (s *server) Release() {
 	if s.dirty {
@@ -62,7 +61,7 @@ func TestOnlyAScrubbedBackendIsReleased(t *testing.T) {
 	for range 200_000 {
 		func() {
 			defer func() { _ = recover() }() // a call that the phase forbids
-			switch random.IntN(9) {
+			switch random.IntN(10) {
 			case 0:
 				next := &server{t: t, dirty: true}
 				l.Attach(next, false)
@@ -76,7 +75,7 @@ func TestOnlyAScrubbedBackendIsReleased(t *testing.T) {
 				l.Keep()
 			case 4:
 				if s.queued == 0 {
-					l.Scrub([]*Test{nil, {Reach: new(hint.Reach)}}[random.IntN(2)], backend.Settings{}, s)
+					l.Scrub(Depth(random.IntN(3)), backend.Settings{}, s)
 				}
 			case 5:
 				if s.queued > 0 {
@@ -90,6 +89,9 @@ func TestOnlyAScrubbedBackendIsReleased(t *testing.T) {
 				released++
 			case 8:
 				l.Close()
+			case 9:
+				l.Pass()
+				s.dirty = false
 			}
 		}()
 	}

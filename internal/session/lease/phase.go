@@ -12,7 +12,7 @@ const (
 	Failed                 // that transaction got no backend, and waits for its client to end it
 	Running                // the client's messages go to a backend
 	Saving                 // no transaction is open, and what the client has left is being read
-	Scrubbing              // a scrub has been queued behind the client's last message
+	Scrubbing              // a scrub has been queued
 	Pinned                 // something cannot move, so the client keeps the backend between transactions
 )
 
@@ -28,10 +28,11 @@ const (
 	end                  // the client ends a transaction that has no backend
 	attach               // a backend is leased
 	run                  // a message of the client's is queued
-	save                 // the backend is idle, and no scrub has succeeded
+	pass                 // the check behind it has passed
+	save                 // the backend is idle, and what the client has left is to be read
 	scrub                // a scrub is queued
 	keep                 // state is found that cannot move
-	release              // a scrub is confirmed
+	release              // a check or a scrub is confirmed
 	drop                 // the backend is closed
 )
 
@@ -40,9 +41,9 @@ var exits = [...]map[event]Phase{
 	None:      {begin: Begun, attach: Running, fail: Failed},
 	Begun:     {attach: Running, fail: Failed, end: None},
 	Failed:    {end: None},
-	Running:   {run: Running, save: Saving, scrub: Scrubbing, drop: None},
+	Running:   {run: Running, pass: Running, save: Saving, scrub: Scrubbing, release: None, drop: None},
 	Saving:    {save: Saving, scrub: Scrubbing, keep: Pinned, drop: None},
-	Scrubbing: {run: Running, save: Saving, release: None, drop: None},
+	Scrubbing: {save: Saving, release: None, drop: None},
 	Pinned:    {run: Running, drop: None},
 }
 

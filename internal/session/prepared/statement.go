@@ -9,6 +9,7 @@ import (
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -22,11 +23,13 @@ type Statement struct {
 	Desc     *merge.Description // what its Parse fixed; nil if that is not known
 
 	Summary    *classify.Summary // valid if Classified
+	Claim      plain.Statement   // so is this
 	Classified bool
-	Signal     func() // what it does when it has completed, if it stands in for pg_cancel_backend or the like
-	Bound      bool   // a backend has been given a Bind of it
-	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
-	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
+	Used       plain.Moment // when it was first bound to a kept copy, which is after its Parse
+	Signal     func()       // what it does when it has completed, if it stands in for pg_cancel_backend or the like
+	Bound      bool         // a backend has been given a Bind of it
+	Frozen     bool         // the backend's copy has a time that was fixed at its Parse, which no other copy would have
+	Native     bool         // made by PREPARE in this transaction, so that only the backend knows its types
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease
@@ -48,7 +51,7 @@ const (
 // set makes st a copy of what p prepares. It reuses st's memory.
 func (st *Statement) set(p *wire.Parse) {
 	*st = Statement{
-		Classified: st.Classified && bytes.Equal(st.SQL, p.SQL), Summary: st.Summary,
+		Classified: st.Classified && bytes.Equal(st.SQL, p.SQL) && slices.Equal(st.Declared, p.Params), Summary: st.Summary, Claim: st.Claim,
 		SQL: append(st.SQL[:0], p.SQL...), Declared: append(st.Declared[:0], p.Params...),
 	}
 }
@@ -189,5 +192,5 @@ func (all *Statements) Copy(st *Statement) Copy {
 // SetCopy records what the backend has of a named statement.
 func (all *Statements) SetCopy(st *Statement, c Copy) { st.copy, st.lease = c, all.lease }
 
-// Leave makes every Copy Absent. No statement outlives its client's use of a backend.
+// Leave makes every Copy Absent.
 func (all *Statements) Leave() { all.lease++ }

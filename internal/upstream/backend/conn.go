@@ -48,7 +48,7 @@ type Process struct {
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
 	Warnings   string    // the NoticeResponse messages of its admission
-	Compiled   Compiled
+	Compiled   any       // what the functions that it has run may have assumed. Sessions keep it up to date
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.
 	NoteLoaded func(int64)
@@ -71,12 +71,6 @@ type Process struct {
 	atLogin       commitSettings // see level.go
 	levelFixed    bool           // by a startup parameter
 	followsServer bool           // and that stands for the server's default
-}
-
-// Compiled is what the functions that a backend has run may have assumed. Sessions keep it up to date.
-type Compiled struct {
-	Settings    string // those that the compiler reads; empty until a session has had the backend
-	Types, Path string // if some variable's type could come to differ: the version of all types, and where names were looked for
 }
 
 // channel is the way to a backend.

@@ -8,15 +8,6 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
-// Lapsed is Irreplaceable, but is also true of the login's other backends once a dial has been refused for its password.
-func (l *Lease) Lapsed(ctx context.Context) bool {
-	l.pool.mu.Lock()
-	g := l.slot.group
-	refused := !g.secret.IsZero() && g.refusal != nil && g.refusal.Err.Class() == "28"
-	l.pool.unlock()
-	return refused || l.Irreplaceable(ctx)
-}
-
 // Irreplaceable reports whether a backend is the last of a login whose password the server no longer accepts.
 // It finds out by logging in. Any other is not used again, so that two cannot each count on the other.
 func (l *Lease) Irreplaceable(ctx context.Context) bool {

@@ -1,7 +1,4 @@
-"""A function takes the name `pg_backup_start` from a table or a variable, and splices it into a `SELECT`; another client finds that backup in its own session, and cannot start one.
-
-Control: it takes the name from its argument.
-"""
+"""A backup that is started by a function name from a table reaches no other client."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A role has `CONNECTION LIMIT 2`, and its function makes a custom setting by SQL from a table; the next transaction lacks it, although no pin is taken at all.
-
-Control: the role has no limit.
-"""
+"""A role with `CONNECTION LIMIT 2` keeps a custom setting that is made by SQL from a table."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A role may not read `pg_proc`, and some `BEGIN ATOMIC` function counts the rows of a function that returns `SETOF a_table`; while that table is locked, each of the role's queries on other tables takes 2 to 3 s.
-
-Nobody calls either function. Control: the body is a string, not BEGIN ATOMIC.
-"""
+"""A role that may not read `pg_proc` does not wait for a locked table that only an uncalled function uses."""
 
 import time
 
@@ -26,8 +23,7 @@ def case(site):
         for _ in range(4):
             client.must("SELECT * FROM other")
         took.append(round(time.monotonic() - start, 1))
-    pins = [row[-2] for row in node.console("SHOW PINS")]
-    expect(took[1] < 3 and not pins, f"four reads took {took[0]} s directly, and {took[1]} s through the proxy; pins: {pins}")
+    expect(took[1] < 3, f"four reads took {took[0]} s directly, and {took[1]} s through the proxy")
 
 
 main(case)

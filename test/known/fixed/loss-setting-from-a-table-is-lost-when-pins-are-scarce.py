@@ -1,7 +1,4 @@
-"""While a quarter of the pins are taken, a function makes a custom setting by SQL that it reads from a table; if no client or definition has named that setting yet, the next transaction lacks it.
-
-Control: no other client has a pin.
-"""
+"""A custom setting that is made by SQL from a table stays, while other clients have pins."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A function declares a row type whose name is in one schema, and then a second schema gets that name; the next client with that `search_path` may get the first schema's columns once.
-
-Control: both tables are there from the start.
-"""
+"""A function's row type is found by its client's search path, after a second schema has got that name."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""While no spare pin is left, a script passes `SELECT pg_backup_start(..)` to a function that runs SQL; the call succeeds, but the backup is aborted. An origin and a seed are lost in the same way.
-
-Control: a spare pin is left.
-"""
+"""A backup that is started through a function that runs SQL can be stopped, under a small limit on the role's backends."""
 
 from rig import CONTROL, main, same
 

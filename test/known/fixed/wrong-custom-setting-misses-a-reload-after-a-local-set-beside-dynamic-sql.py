@@ -1,7 +1,4 @@
-"""A custom setting has a value in the server's configuration; a client sets it only locally, beside dynamic SQL or with `is_local` as a parameter, and its rows store the old value after a reload.
-
-Control: no dynamic SQL, and `true` is written into the call.
-"""
+"""A custom setting that is set only locally, beside dynamic SQL or with `is_local` as a parameter, follows a reload."""
 
 import time
 

@@ -1,7 +1,4 @@
-"""A delete cascades to a superuser's table, whose trigger sets a replication origin by a function name from a table; another client's rows are committed under that origin.
-
-Control: the trigger's function is SECURITY DEFINER.
-"""
+"""A replication origin that a trigger sets under a cascading delete reaches no other client's rows."""
 
 import time
 

@@ -1,8 +1,4 @@
-"""A role may not read the table that holds a view, policy, default, check or trigger, such as `pg_rewrite`; a custom setting that only this names is gone from the next transaction.
-
-So it is without `pg_proc`, for a function whose body is not a string and uses a table, or one in SQL that takes or returns a table's row type.
-Control: it may read them all.
-"""
+"""A role that may not read `pg_rewrite` keeps a custom setting that a view makes."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A column has the name of another table, in which a domain's check calls a function with an enum variable; each plain read of that column closes its backend, and takes many times as long.
-
-The check never runs. So it is for any `LIKE` once somebody has defined such a `~~` for an enum. Control: the column has another name.
-"""
+"""Reading a column that is named like a table, whose domain's check has an enum variable, costs no new backends."""
 
 from rig import CONTROL, expect, main
 

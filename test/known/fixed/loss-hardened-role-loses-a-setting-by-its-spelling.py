@@ -1,7 +1,4 @@
-"""A role may not read `pg_cast`, and its function spells a custom setting's name as `E'..'`, `$$..$$` or `"app"."x"`; the next transaction lacks the setting.
-
-Without `pg_proc`, so it is for a function with a string body and a `regclass` default. Control: nothing is revoked.
-"""
+"""A role that may not read `pg_cast` keeps the custom settings that its functions make, however they are spelt."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A setting is given a computed real number such as 0.5000004, and from the next transaction on it is 0.5.
-
-Control: the number is a literal.
-"""
+"""A setting that is given a computed real number keeps all its digits."""
 
 from rig import CONTROL, main, same
 

@@ -1,7 +1,4 @@
-"""A role that may set a replication origin, but not ask for it, sets one by a function name from a table; the call succeeds, but its later rows are committed with no origin, though every pin is free.
-
-Control: the role may also call pg_replication_origin_session_is_setup.
-"""
+"""A role that may set a replication origin, but not ask for it, keeps one that dynamic SQL has set."""
 
 from rig import CONTROL, main, same
 

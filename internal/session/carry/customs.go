@@ -1,0 +1,79 @@
+package carry
+
+import (
+	_ "embed"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/upstream/backend"
+)
+
+//go:embed customs.sql
+var customsSQL string
+
+// Customs is the custom settings that one database's definitions name. The server cannot list those that a session has,
+// so a sweep asks for these. It is safe for concurrent use.
+type Customs struct {
+	mu      sync.Mutex
+	names   []string
+	version string
+	next    time.Time // until which they are not read again
+}
+
+// A search that takes longer than cheapSearch is repeated so seldom that it keeps a backend busy for one part in searchShare.
+const (
+	cheapSearch = 20 * time.Millisecond
+	searchShare = 20
+	maxCustoms  = 1024
+)
+
+// Names returns those that the definitions have now, or have had. After an error there may be more.
+func (c *Customs) Names(ask catalog.Ask) ([]string, error) {
+	c.mu.Lock()
+	names, version, due := c.names, c.version, time.Now().After(c.next)
+	c.mu.Unlock()
+	if !due {
+		return names, nil
+	}
+	began := time.Now()
+	rows, err := ask(customsSQL, version)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(rows) == 1 { // the version alone, which is what the next search will cost
+		c.next = time.Now().Add(searchShare * (time.Since(began) - cheapSearch))
+	}
+	for _, row := range rows {
+		switch what, text := row[0], row[1]; what {
+		case "version":
+			c.version = text
+		case "constant":
+			c.add(constantText(text))
+		default:
+			c.add(text)
+		}
+	}
+	return c.names, err
+}
+
+func (c *Customs) add(name string) {
+	notOfName := func(r rune) bool { return r != '.' && r != '_' && (r < 'a' || r > 'z') && (r < '0' || r > '9') }
+	name = backend.FoldName(name)
+	if backend.IsCustom(name) && !strings.ContainsFunc(name, notOfName) && len(c.names) < maxCustoms && !slices.Contains(c.names, name) {
+		c.names = append(slices.Clip(c.names), name)
+	}
+}
+
+// constantText reads a constant of type text from its bytes, as a parsed definition lists them.
+func constantText(numbers string) string {
+	const header = 4
+	var text []byte
+	for _, number := range strings.Fields(numbers)[header:] {
+		n, _ := strconv.Atoi(number)
+		text = append(text, byte(n))
+	}
+	return string(text)
+}

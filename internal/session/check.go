@@ -1,0 +1,173 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/lease"
+	"pgcarpool/internal/session/plain"
+)
+
+// A proof is of the definitions that the node has read, and DDL may have come since. So it counts only once a check behind
+// the transaction has passed: the backend has read no definition since a moment after which those were verified.
+
+// checkState is how far the check of a transaction has got.
+type checkState uint8
+
+const (
+	unchecked checkState = iota
+	checking             // it has been queued
+	passed
+	refuted // or there can be none
+)
+
+// counts is what is known of a backend's reads of the catalog.
+type counts struct {
+	reads    lease.Reads       // as of its last mark or check; empty if it needs a mark
+	drawn    map[uint32]string // the reads of each sequence's page since the mark
+	markedAt plain.Moment
+	movedAt  plain.Moment // since then it has read no definition for a client
+	deniedAt time.Time    // when the server last refused its role the mark
+}
+
+// markLife is how long a mark serves for new transactions. A second after it, the server zeroes the counts by itself.
+const markLife = plain.Moment(400 * time.Millisecond)
+
+// doubtedSince returns the moment after which a definition must have been verified, for the backend to be known to have it.
+func (s *session) doubtedSince() plain.Moment { return max(s.link.movedAt, s.catalog.lastChange()) }
+
+// mark comes last ahead of a transaction. It fails only if the backend is lost; without a mark, the check is refuted.
+func (s *session) mark() error {
+	l, own := s.link, op{hidden: true, asked: true}
+	if l.began = plain.Now(); l.reads != "" && l.began-l.markedAt < markLife || s.owns() || time.Since(l.deniedAt) < forbiddenFor {
+		return nil
+	}
+	l.reads, l.markedAt = "", l.began
+	clear(l.drawn)
+	l.undefer()
+	l.executeOwn(lease.Zero, own)
+	l.sync(own)
+	l.undefer()
+	l.executeOwn(lease.Unhindered, own)
+	l.executeOwn(lease.Mark, own)
+	l.sync(own)
+	rows, err := s.takeAnswer()
+	for _, row := range rows {
+		l.reads = lease.Reads(row[lease.ReadsColumn])
+		l.noteRoles(row)
+	}
+	if isDenial(err) {
+		l.deniedAt = time.Now()
+	}
+	if l.broken != nil {
+		return errBackendLost
+	}
+	return nil
+}
+
+// noteRoles takes a row of a mark or a check.
+func (l *link) noteRoles(row []string) {
+	if row[lease.RolesColumn] != lease.SameRoles {
+		l.markedAt = -markLife
+		l.plans.expire()
+	}
+}
+
+// checkAhead saves a round trip: if the queued request should end the transaction, the check goes behind it.
+// It returns how many messages then follow the request's last.
+func (s *session) checkAhead() int {
+	l := s.link
+	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens && !l.mixed && s.asciiSafe
+	if !ends || l.copies || s.skipping || l.ops.Head() == nil || !s.mayCheck() {
+		return 0
+	}
+	request, end := len(l.ops.Pending()), op{hidden: true, asked: true}
+	shares := l.endsInCommit() // sharing its Sync spares the server a send
+	if shares {
+		l.send, end.hidden = l.send[:len(l.send)-wire.HeaderLen], false
+		l.ops.Pop()
+	}
+	s.queueCheck(s.leavesOnlyDraws())
+	if l.sync(end); shares {
+		return 0
+	}
+	return len(l.ops.Pending()) - request
+}
+
+func (s *session) mayCheck() bool { return s.link.reads != "" && !s.owns() }
+
+// endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT, and its Sync.
+func (l *link) endsInCommit() bool {
+	ops := l.ops.Pending()
+	n := len(ops)
+	if n < 2 || ops[n-1].typ != wire.MsgSync || ops[n-1].hidden {
+		return false
+	}
+	last := &ops[n-2]
+	return last.typ == wire.MsgExecute && last.stmt != nil && last.stmt.Summary.Only() == classify.Commit
+}
+
+// queueCheck queues all of a check but its Sync. If the backend is expected to be released, it also gives up what it can.
+func (s *session) queueCheck(releases bool) {
+	l := s.link
+	l.answer, l.check = answer{}, checking
+	l.undefer()
+	var args []string
+	if releases {
+		s.closePlaced()
+		args = s.askForDraws()
+	}
+	l.executeOwn(lease.Checks[len(args)/2], op{hidden: true, asked: true}, args...)
+}
+
+// dropCheck is for a transaction that has not ended after all.
+func (s *session) dropCheck() error {
+	l := s.link
+	if l.check != checking {
+		return nil
+	}
+	err := s.exchange()
+	l.answer, l.check, l.draws = answer{}, unchecked, drawsUnread
+	return err
+}
+
+// checked reports whether the check has passed, on a backend that has no transaction open. It waits for that, or runs it.
+func (s *session) checked() bool {
+	l := s.link
+	if l.check == checking {
+		_ = s.exchange() // a loss shows when the state is saved
+	}
+	if len(l.answer.rows) == 0 || l.check == unchecked { // the client's error has skipped it, or it has met a lock or a cancel
+		if l.answer, l.draws = (answer{}), drawsUnread; s.mayCheck() {
+			s.queueCheck(false)
+			l.sync(op{hidden: true, asked: true})
+			_ = s.exchange()
+		}
+	}
+	var row []string
+	if len(l.answer.rows) > 0 {
+		row = l.answer.rows[0]
+	}
+	if l.answer, l.check = (answer{}), refuted; s.judge(row) {
+		l.check = passed
+		s.lease.Pass()
+		s.takeDraws(row)
+	}
+	return l.check == passed
+}
+
+// judge takes the check's row, if there is one.
+func (s *session) judge(row []string) bool {
+	l := s.link
+	if row != nil {
+		l.noteRoles(row)
+	}
+	if row == nil || lease.Reads(row[lease.ReadsColumn]) != l.reads {
+		l.reads, l.movedAt, l.draws = "", plain.Now(), drawsUnread
+	}
+	since := s.doubtedSince()
+	doubted := func(v *plain.Verdict) bool { return v.Verified() <= since || v.Proved() >= l.began }
+	return !s.owns() && !slices.ContainsFunc(l.reach.verdicts, doubted)
+}

@@ -1,0 +1,125 @@
+package session
+
+import (
+	"cmp"
+	"strings"
+	"sync"
+	"time"
+
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/upstream/pool"
+)
+
+// Code that is not proved may leave anything, and much of that can be neither read nor reset. So its client becomes the
+// backend's owner: it keeps that until it leaves or sends DISCARD ALL, and then the backend is closed.
+
+// ownership is how sure it is that a transaction has run such code.
+type ownership uint8
+
+const (
+	unowned ownership = iota
+	claimed           // it has been sent, and the server has not answered since. It may yet turn out to be no SQL at all
+	owned
+)
+
+// mustOwn reports whether a statement makes its client an owner.
+func (s *session) mustOwn(v *plain.Verdict) bool {
+	return v.Level == plain.Owner && !v.Unread && (v.Kinds.Has(plain.Unlistable) || !s.m.sharesUnproved.Load())
+}
+
+// owns reports whether the client is an owner, or about to be.
+func (s *session) owns() bool {
+	return s.holds&carry.Owner != 0 || s.link != nil && s.link.ownership != unowned
+}
+
+// noteOwner takes the verdict on a statement that is about to run, or has.
+func (s *session) noteOwner(v *plain.Verdict) {
+	if l := s.link; s.mustOwn(v) && s.holds&carry.Owner == 0 {
+		if l.ownership == unowned {
+			l.cause = v.Cause
+		}
+		l.ownership = min(l.ownership+1, owned)
+	}
+}
+
+// noteAnswer takes the first reply for the client since a claim, and its error if it is one.
+func (l *link) noteAnswer(e *wire.Error) {
+	if l.ownership != claimed {
+		return
+	}
+	if l.ownership = owned; e != nil && e.Field('R') == "scanner_yyerror" && e.Field('W') == "" {
+		l.ownership = unowned
+	}
+}
+
+// takeOwnership follows a transaction that has made an owner.
+func (s *session) takeOwnership() {
+	l := s.link
+	// No later proof sees code that is gone by now, or that belongs to a temporary object.
+	if latent := l.reach.Kinds.Has(plain.Latent) && (l.runs || s.holds&carry.Temporary != 0); latent && !s.owns() && !s.m.sharesUnproved.Load() {
+		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, which may run before it can be proved"}
+	}
+	if l.ownership != unowned {
+		l.ownership, l.unfit, s.holds = unowned, true, s.holds|carry.Owner
+		s.m.noteOwner(s, l.cause)
+	}
+}
+
+// pinsAhead reports whether a statement gets its pin before it runs, when a refusal loses nothing.
+func (s *session) pinsAhead(v *plain.Verdict) bool { return v.Kinds.Has(plain.Keeps) || s.mustOwn(v) }
+
+// causeOf returns why a statement makes an owner, if it does.
+func (s *session) causeOf(v *plain.Verdict) plain.Cause {
+	if s.mustOwn(v) {
+		return v.Cause
+	}
+	return plain.Cause{}
+}
+
+// explainPin adds to the refusal of a pin why an owner needs one.
+func explainPin(err error, cause plain.Cause) error {
+	if cause == (plain.Cause{}) || !pool.IsPinCap(err) {
+		return err
+	}
+	e := *asServerError(err)
+	e.Detail = "This session needs one, since " + describeCause(cause) + "."
+	e.Hint = "If that leaves nothing in the session, name the function in plain-functions. Or set unproved-code=share, or raise max-backends."
+	return &e
+}
+
+func describeCause(cause plain.Cause) string { return strings.ToValidUTF8(cause.String(), "?") }
+
+// maxCauses bounds the objects that are told apart in the log and the metric.
+const maxCauses = 100
+
+// causes is the objects that have made owners, and when each was last logged.
+type causes struct {
+	mu     sync.Mutex
+	logged map[string]time.Time
+}
+
+// note returns the label of an object, and whether it is time to log it again.
+func (c *causes) note(object string) (label string, due bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.logged == nil {
+		c.logged = map[string]time.Time{}
+	}
+	if _, known := c.logged[object]; !known && len(c.logged) >= maxCauses {
+		object = "other"
+	}
+	if due = time.Since(c.logged[object]) >= time.Minute; due {
+		c.logged[object] = time.Now()
+	}
+	return object, due
+}
+
+func (m *Manager) noteOwner(s *session, cause plain.Cause) {
+	label, due := m.causes.note(strings.ToValidUTF8(cmp.Or(cause.Object, "statement"), "?"))
+	if m.metrics.owners.WithLabelValues(label).Inc(); due {
+		m.log.Warn("a client keeps its backend until it leaves; see plain-functions and unproved-code", "cause", describeCause(cause),
+			"client", s.client.Raw.RemoteAddr(), "database", s.client.Login.Database, "user", s.client.Login.User)
+	}
+}
