@@ -45,7 +45,8 @@ no other can be opened. On 6 backends that load ends 4 to 12 clients. The first 
 is missed by a purge. Directly that saves one session; here that backend vouched for all. `TestLoginThatAPurgeMissesServesNoIntruder` stages it. So when a backend is terminated and none older is left,
 the younger ones, if under a minute old, serve no further lease. After that, none of 320 survived in eight runs.
 
-**What became of the cases.** Two about passwords and two about lifted defaults are right. Five are one stated limit, a client that can get no backend:
+**What became of the cases.** Four about passwords and two about lifted defaults are right. A backend with a stale type is no longer kept for want of a password, which ended a leak.
+That case and five more are one stated limit, a client that can get no backend:
 after a restart (which ends direct clients too), after its role's only backend is terminated, when pins hold all, when its options have none, and when other roles have taken all.
 In the last, the node could open a backend with the newer password. But a purge in that gap leaves no trace, so it cannot tell the client from an intruder.
 

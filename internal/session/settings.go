@@ -12,7 +12,7 @@ import (
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"pgcarpool/internal/upstream/login"
 )
 
 const (
@@ -30,7 +30,7 @@ const maxMergedSettings = 4 << 10
 
 // environment is a client's settings, and what follows from them.
 type environment struct {
-	watched  *pool.Profile    // the latest, which goes stale when the server reloads
+	watched  *login.Profile   // the latest, which goes stale when the server reloads
 	startup  backend.Startup  // its backends have logged in with this
 	given    backend.Settings // by startup
 	named    backend.Settings // the application_name of its login, which its backends are given later
@@ -114,7 +114,7 @@ func (s *session) reportReload(behindRow bool) {
 }
 
 // watch takes the profile of the session's present settings.
-func (e *environment) watch(p *pool.Profile) {
+func (e *environment) watch(p *login.Profile) {
 	e.watched, e.statementTimeout, e.idleTimeout = p, p.StatementTimeout, p.IdleSessionTimeout
 }
 

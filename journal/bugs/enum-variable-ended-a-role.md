@@ -6,10 +6,9 @@ Case: `wrong-enum-variable-ends-clients-after-password-change`. Found by a model
 
 **Cause.** Each such transaction closed its backend, though the login could open no other.
 
-**Fix.** A backend is kept if the server refuses its login, which a trial finds out before the last one is closed. It then notes a version of all types and
-columns, and its client's `search_path` and role. It serves only while those are the same and the login is still refused. New types, tables and partitions do not count.
+**First fix.** The backend was kept while the server refused its login, with a version of all types. That was read after the first such transaction,
+so DDL during that one went unnoticed, and other clients got the old rounding.
 
-**Cost.** One more login when a password login's last backend is closed for that reason. While the login is refused, one catalog query in each lease.
-The version is read after the first such transaction, so DDL that another session commits during that one is not noticed (`wrong-kept-backend-misses-a-replaced-type`).
+**Fix.** Such a backend is closed only when a type that it has compiled changes, and then whatever becomes of its login (`limit-backend-with-a-replaced-type-is-not-kept`).
 
 **Test.** `TestRotatedPasswordWithAVariableOfADomain` in test/access.

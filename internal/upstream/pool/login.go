@@ -13,9 +13,6 @@ import (
 
 // This file lends backends to package login, which judges what they answer.
 
-// Profile is what Pool.Profile returns.
-type Profile = logins.Profile
-
 // Stamp reads a login's stamp, by one cheap query.
 func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, error) {
 	stamp, err := p.stamps.Read(ctx, database, user)
@@ -68,7 +65,7 @@ func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
 
 // Profile returns the profile of a client that is logging in, at most Config.LoginCache old.
 // An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
-func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
 	profile, err := p.profile(ctx, login, settings)
 	if err == nil {
 		p.reserve(ctx, login, logins.WithoutCustoms(login.Startup) != login.Startup)
@@ -76,7 +73,7 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 	return profile, err
 }
 
-func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
 	p.mu.Lock()
 	login.Defaults = cmp.Or(login.Defaults, p.group(login).defaults)
 	p.unlock()
@@ -108,7 +105,7 @@ func (p *Pool) retryOptions(login backend.Login) error {
 
 // ProfileUnlessHeld is Profile for a client that can go on without it. It does not wait while clients hold all the
 // backends that a connection limit allows, since their transactions may last. The look-up goes on, for a later call.
-func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
+func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
 	for {
 		wait := 100 * time.Millisecond
 		if p.allHeld(login) {

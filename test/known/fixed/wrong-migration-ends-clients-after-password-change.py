@@ -1,4 +1,4 @@
-"""After a role's password is changed, a migration replaces a function that its clients call; their backends are closed, and they get 28P01.
+"""After a role's password is changed, a migration replaces a function that its clients call; they go on.
 
 Control: the function is not replaced.
 """

@@ -1,4 +1,4 @@
-"""The cluster has a replication origin, and the database a `SECURITY DEFINER` function of a superuser; after a role's password is changed, a few calls of dynamic SQL end all of its connected clients with 28P01.
+"""Beside a replication origin and a `SECURITY DEFINER` audit trigger with dynamic SQL, a change of password ends no connected client.
 
 Control: the cluster has no origin. With EXPIRE=1 the password expires instead.
 """
