@@ -18,7 +18,7 @@ and looked names up in order to judge a request that it had refused. It followed
 
 Queries, writes and the ends of transactions can fail on a server, so clients allow for that. What drivers take for done, such as a `SET`, ends the session,
 and the error says that nothing behind it has run. Anything else, such as a call that may take a lock, may fail only if nothing has been sent behind it.
-A request is judged only once it has been refused, and with no look-up. The statements that were set aside are gone, and so is the memory of a failed transaction.
+A request is judged only once it has been refused, and with no look-up. The statements that were set aside are gone, and a failed transaction remembers one bit.
 
 ## What real drivers showed
 
@@ -30,12 +30,15 @@ A request is judged only once it has been refused, and with no look-up. The stat
   Running every `RESET ALL` without a backend would keep the session too, but only the server knows the defaults that it must report.
 - **A cancel is no ordinary refusal.** The first version ended the session for a cancelled `SHOW` or `UNLISTEN`, which a test of random cancels met on a node with free backends.
   A client that cancels reads the answer, so only what it has sent behind can be at stake.
+- **FATAL inside a transaction ended postgres.js 3's process,** since it writes its `ROLLBACK` to the closed socket. A model that checked this work saw that three times in three faults.
+  So a refusal there fails the transaction, whose rollback undoes any `SET`, and only a `COMMIT` ends the session. For the same reason a named Parse or a savepoint
+  ends a session only in psycopg's spelling: no other driver that was tried counts them ahead of the answer.
 
 ## Limits
 
 Both are refusals before anything runs, by a node that has no backend.
 
-- A refused `SAVEPOINT` ends its session. psycopg then reports the cause and a closed connection, but libpq drops the SQLSTATE of any FATAL error.
+- A refused `SAVEPOINT` of psycopg ends its session. psycopg then reports the cause and a closed connection, but libpq drops the SQLSTATE of any FATAL error.
 - A refused query that is not proved, as in an outage before its table was ever read, ends the session if more was sent behind it.
 
 ## Checked

@@ -54,10 +54,14 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	if n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers() {
 		return errAborted()
 	}
+	if s.missed && (n.first == nil || !n.first.Summary.Recovers() || n.first.Summary.Commands[0].Verb != classify.Rollback) {
+		return errMissed()
+	}
 	s.lease.End()
 	e := s.acquire(n)
 	if e == nil {
 		if _, err := s.ask(cmp.Or(s.opening, "BEGIN") + failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
+			s.missed = false
 			return nil
 		}
 		s.discard()
@@ -67,11 +71,19 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	return e
 }
 
+// errMissed ends a session whose client takes a failed transaction's SET for done, since it does not roll back.
+func errMissed() *wire.Error {
+	e := wire.Fatalf("25P02", "this transaction got no backend, and later statements could rely on a setting or a lock that it has not made")
+	e.Hint = "Connect again. End a transaction with ROLLBACK once it has failed."
+	return e
+}
+
 // endLocally answers the current request if it ends a transaction that has no backend.
 func (s *session) endLocally(st *prepared.Statement) (done bool, err error) {
 	r, summary := &s.current, s.summaryOf(st)
 	verb := summary.Only()
-	if verb != classify.Commit && verb != classify.Rollback || !summary.Commands[0].Bare || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+	if verb != classify.Commit && verb != classify.Rollback || !summary.Commands[0].Bare || len(st.Declared) > 0 || !s.bindFits(r, noResult) ||
+		verb == classify.Commit && s.missed {
 		s.forget(st)
 		return false, nil
 	}
@@ -82,7 +94,7 @@ func (s *session) endLocally(st *prepared.Statement) (done bool, err error) {
 			tag = "COMMIT"
 		}
 		s.lease.End()
-		s.begin, s.tx = "", wire.TxIdle
+		s.begin, s.tx, s.missed = "", wire.TxIdle, false
 		s.appendResult(r, nil, nil, tag)
 	}
 	return true, s.finish(r)

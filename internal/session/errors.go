@@ -53,7 +53,7 @@ func errAborted() *wire.Error {
 	return serverError("ERROR", "25P02", message, "postgres.c", "exec_describe_statement_message")
 }
 
-const codeIdle = "57P05"
+const codeIdle, codeTransactionTimeout = "57P05", "25P04"
 
 func errIdle() *wire.Error {
 	return serverError("FATAL", codeIdle, "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")

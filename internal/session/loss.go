@@ -85,6 +85,8 @@ func (s *session) reportLoss() error {
 		return errReset
 	case answered, !withheld && !l.owesReply():
 		return cause
+	case fate == rolledBack && cause.Code == codeTransactionTimeout: // the client's own, and a driver that resends doubles nothing
+		return cause
 	}
 	if !withheld {
 		s.appendOwed()

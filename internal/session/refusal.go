@@ -12,9 +12,9 @@ import (
 	"pgcarpool/internal/session/prepared"
 )
 
-// A server can fail any query or write, and clients allow for that. It never refuses a valid SET, SAVEPOINT or Parse,
-// so they go on as if those had worked. A request that gets no backend is therefore failed with an ERROR only if it
-// is of the first kind. Any other ends the session with FATAL, and nothing behind it runs.
+// A server can fail any query or write, and clients allow for that. It never refuses a valid SET, so they go on as if
+// that had worked. A request that gets no backend is therefore failed with an ERROR only if it is of the first kind,
+// or is in a transaction that the client then rolls back. Any other ends the session with FATAL, and nothing behind it runs.
 
 // stake is what later requests lose if one does not run.
 type stake uint8
@@ -23,7 +23,11 @@ const (
 	nothingAtStake stake = iota // an insert, or a statement that is proved to leave nothing in the session
 	awaited                     // perhaps a lock or the like. The session goes on only if its client is waiting for the answer
 	assumed                     // what drivers take for done once they have sent it
+	counted                     // the same, and they do not even roll back
 )
+
+// psycopg counts a savepoint, and in a pipeline a statement's name, before the server has answered.
+const psycopgSavepoint, psycopgStatement = `SAVEPOINT "`, "_pg3_"
 
 // refusal follows a request that will not reach the server, up to its Sync.
 type refusal struct {
@@ -51,8 +55,8 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 		return assumed
 	case summary.Count == 0, slices.Contains([]classify.Verb{classify.Insert, classify.Begin, classify.Start, classify.Commit, classify.Rollback}, verb):
 		return nothingAtStake
-	case !summary.Runs && s.tx != wire.TxIdle: // such as SAVEPOINT
-		return assumed
+	case s.tx != wire.TxIdle && bytes.HasPrefix(st.SQL, []byte(psycopgSavepoint)):
+		return counted
 	case !summary.Runs:
 		return awaited
 	}
@@ -77,13 +81,10 @@ func (s *session) weigh(st *prepared.Statement, params [][]byte) {
 	r.opens = summary.Opens || r.opens && !summary.Has(classify.Commit, classify.Rollback)
 }
 
-// weighParse adds a Parse. Some drivers count a name as prepared once they have sent that.
+// weighParse adds a Parse.
 func (s *session) weighParse(name []byte, st *prepared.Statement, params [][]byte) {
-	if s.weigh(st, params); len(name) == 0 {
-		s.refusal.unnamed = true
-	} else {
-		s.refusal.stake = max(s.refusal.stake, awaited)
-	}
+	s.weigh(st, params)
+	s.refusal.unnamed = s.refusal.unnamed || len(name) == 0
 }
 
 // weighMessage adds a message.
@@ -95,8 +96,9 @@ func (s *session) weighMessage(typ byte, body []byte) {
 	case typ == wire.MsgClose: // its name is taken for free
 		s.refusal.stake = max(s.refusal.stake, awaited)
 	case typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.refusal.unnamed:
+	case typ == wire.MsgBind && n.first == nil && !bytes.HasPrefix(s.bind.Statement, []byte(psycopgStatement)): // its Parse has been weighed
 	case n.first == nil:
-		s.refusal.stake = assumed
+		s.refusal.stake = max(s.refusal.stake, assumed)
 	case typ == wire.MsgParse:
 		s.weighParse(s.parse.Name, n.first, n.params)
 	default:
@@ -134,7 +136,7 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 	if !whole {
 		whole = s.skipArrived()
 	}
-	if s.atStake(e) == assumed || whole && s.isReliedOn() {
+	if stake := s.atStake(e); stake == counted || !s.failsBlockAlone() && (stake == assumed || whole && s.isReliedOn()) {
 		return s.endRefused(e)
 	}
 	s.out = e.Append(s.out)
@@ -190,7 +192,7 @@ func (s *session) endUnsent() error {
 	switch r := s.refusal; {
 	case r.cause == nil:
 		s.refusal = refusal{}
-	case !s.isReliedOn():
+	case s.atStake(r.cause) != counted && (s.failsBlockAlone() || !s.isReliedOn()):
 	case s.link != nil || s.listener != nil:
 		return s.endRefused(r.cause)
 	default:
@@ -212,13 +214,20 @@ func (s *session) isReliedOn() bool {
 			return true
 		}
 	}
-	return stake == assumed || s.refusal.opens && s.link != nil
+	return stake >= assumed || s.refusal.opens && s.link != nil
 }
 
-// outliveRefusal fails the transaction that a refused request would have opened.
+// failsBlockAlone reports whether the refusal leaves a failed transaction that has no backend.
+func (s *session) failsBlockAlone() bool {
+	return s.link == nil && (s.tx != wire.TxIdle || s.refusal.opens)
+}
+
+// outliveRefusal fails the transaction that a refused request is in, or would have opened.
 func (s *session) outliveRefusal() error {
-	if s.refusal.opens {
-		s.failBegun()
+	if s.refusal.cause != nil && s.failsBlockAlone() {
+		if s.missed = s.missed || s.isReliedOn(); s.tx != wire.TxFailed {
+			s.failBegun()
+		}
 	}
 	s.refusal = refusal{}
 	return s.ready()

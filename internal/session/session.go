@@ -55,6 +55,7 @@ type session struct {
 	tidying     *classify.Command // the unnamed statement, if a session that is about to end has accepted it
 	doom        error             // its state is lost, so its next request gets this and ends it
 	refusal     refusal
+	missed      bool // its transaction has failed without a backend, and later ones could rely on what that has not done
 
 	// State that follows the client from one backend to the next.
 	environment

@@ -149,8 +149,8 @@ func TestTransactionTimeoutEndsAWaitingRow(t *testing.T) {
 			}
 			client := target.Dial(t)
 			client.MustQuery(t, w.set)
-			if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" {
-				t.Errorf("want a timeout, got:\n%v", replies)
+			if replies := client.Query("INSERT INTO t VALUES (0)"); replies.Code() != "25P04" || !strings.Contains(replies.String(), `"FATAL"`) {
+				t.Errorf("want a FATAL timeout, got:\n%v", replies)
 			}
 			if replies := client.Query("SELECT 2"); !replies.Broken() {
 				t.Errorf("the session goes on:\n%v", replies)

@@ -33,6 +33,7 @@ func TestTransactionWithoutABackendStaysFailed(t *testing.T) {
 			}
 		}
 		expectEnding(t, c.Query("BEGIN; TABLE t"), "53300", "E")
+		expectEnding(t, c.Query("ROLLBACK; BEGIN"), "53300", "E")
 		expectEnding(t, c.Do(parseMessages(t, "P - ROLLBACK | B | Dp | E | P - DEALLOCATE ALL | B | Dp | E | S")), "", "I") // as psycopg ends it
 		holders[0].MustQuery(t, "COMMIT")
 		expectValues(t, c, "TABLE keyless", "known")

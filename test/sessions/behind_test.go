@@ -19,8 +19,9 @@ func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
 			{"BEGIN", "Q SELECT 2", "Q RESET ALL | Q COMMIT; SELECT 2", true},
 			{"BEGIN", "Q SELECT become_other()", "Q COMMIT", true},
 			{"", "Q BEGIN; SELECT pg_advisory_lock(1)", "Q COMMIT", true},
-			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK", true},
-			{"BEGIN", "Q SAVEPOINT a", "Q ROLLBACK", true},
+			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK", false},
+			{"BEGIN", "Q SET search_path = extra", "Q ROLLBACK; SELECT 2", false},
+			{"BEGIN", "Q SAVEPOINT a", "Q ROLLBACK", false},
 			{"", "Q SELECT stateless(1)", "Q SELECT 1", true}, // which the node has not looked up
 			{"", "Q SELECT count(*) FROM stamped", "Q SELECT 1", false},
 			{"BEGIN", "Q SELECT count(*) FROM stamped", "Q COMMIT", false},

@@ -37,7 +37,8 @@ func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
 			{tenant, "Q EXECUTE tenant('extra')", ended, ""},
 			{tenant, "P - EXECUTE tenant('extra') | B | E | S", ended, ""},
 			{commit, "P r TABLE keyless | Ds r | S", "I", ""},
-			{commit, "P r TABLE keyless | B r | E | S", ended, ""}, // which a driver may count as prepared
+			{commit, "P r TABLE keyless | B r | E | S", "I", ""},
+			{commit, "P _pg3_0 TABLE keyless | B _pg3_0 | E | S", ended, ""}, // which psycopg counts as prepared
 			{"P r TABLE keyless | S", read + " | P - DEALLOCATE r | B | E | S", ended, ""},
 		}
 		clients := make([]*harness.Client, len(cases))

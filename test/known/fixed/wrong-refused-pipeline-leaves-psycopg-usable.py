@@ -34,14 +34,14 @@ def case(site):
     others = [node.wire() for _ in range(8)]
     for other in others:
         other.query("BEGIN; SELECT 2")
-    ways = {("auto", "0"): "closed\n", ("block", "0"): "closed\n", ("auto", "None"): "works\n", ("block", "None"): "works\n"}
+    ways = {("auto", "0"): "closed\n", ("block", "0"): "works\n", ("auto", "None"): "works\n", ("block", "None"): "works\n"}
     workers = {way: site.spawn([PYTHON, "-c", WORKER, node.url(), *way], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for way in ways}
     for worker in workers.values():
         same("refused\n", worker.stdout.readline())
     for other in others:
         other.close()
     same(ways, {way: worker.communicate("\n", timeout=60)[0] for way, worker in workers.items()})
-    same("4", server.value("SELECT count(*) FROM history"), "rows")
+    same("6", server.value("SELECT count(*) FROM history"), "rows")
 
 
 main(case)
