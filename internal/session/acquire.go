@@ -43,7 +43,7 @@ func (s *session) needOf(typ byte, body []byte) need {
 	case typ == wire.MsgQuery:
 		n.first = s.noteQuery(body)
 	case typ == wire.MsgParse && s.parse.Decode(body) == nil:
-		n.first, n.runs = s.statements.Create(&s.parse, s.parsing), false
+		n.first, n.runs = s.statements.Create(&s.parse, s.reading()), false
 		s.summaryOf(n.first)
 		s.statements.Recycle(n.first) // which keeps its summary for forwardParse
 		for rest := s.in.Buffered(); !n.runs && len(rest) > 0 && rest[0] != wire.MsgSync; {

@@ -79,7 +79,7 @@ func (s *session) recogniseExtended() (st *prepared.Statement, err error) {
 	if name := s.parse.Name; len(name) > 0 && (s.statements.Get(name) != nil || s.roomFor(prepared.SizeOf(len(s.parse.SQL), len(s.parse.Params))) != nil) {
 		return nil, nil
 	}
-	return s.statements.Create(&s.parse, s.parsing), nil
+	return s.statements.Create(&s.parse, s.reading()), nil
 }
 
 // answerLocally answers the current request if it can. The merge engine may have been offered it.

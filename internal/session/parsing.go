@@ -87,6 +87,40 @@ func (s *session) takeParsing(row []byte) {
 	}
 }
 
+func (s *session) reading() prepared.Reading {
+	return prepared.Reading{Parsing: s.parsing, At: plain.Now(), Changes: s.catalog.Changes()}
+}
+
+// redate follows the server, which reads a statement's literals anew once DDL has changed what that uses. It does not lex the text again.
+func (s *session) redate(st *prepared.Statement) {
+	if !s.isDated(st) || st.Changes == s.catalog.Changes() {
+		return
+	}
+	if v := s.resolve(st, nil); v.Unread || v.Proved() < st.At {
+		return
+	}
+	now := s.reading()
+	for _, name := range []string{"client_encoding", "standard_conforming_strings"} {
+		value, _ := st.Parsing.Get(name)
+		now.Parsing = now.Parsing.With(name, value)
+	}
+	st.Reading = now
+}
+
+// isDated reports whether a statement's literals would be read differently now than when it was parsed.
+func (s *session) isDated(st *prepared.Statement) bool {
+	return st.Parsing != s.parsing && s.summaryOf(st).Strings && st.Summary.Plannable
+}
+
+// asBefore queues the settings of a statement's own Parse, and returns what queues the present ones again.
+func (s *session) asBefore(st *prepared.Statement) (restore func()) {
+	if !s.isDated(st) {
+		return func() {}
+	}
+	s.link.run(adjustingSQL(s.parsing, st.Parsing))
+	return func() { s.link.run(adjustingSQL(st.Parsing, s.parsing)) }
+}
+
 // adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.
 func adjustingSQL(from, to backend.Settings) string {
 	var calls []string

@@ -32,7 +32,7 @@ func (s *session) forwardParse(body []byte) error {
 			return nil
 		}
 	}
-	st := s.statements.Create(p, s.parsing)
+	st := s.statements.Create(p, s.reading())
 	if len(p.Name) == 0 && s.needsLeadUp(st) { // if that fails, a later Bind must not find the statement that st was to replace
 		if err := s.catchUp(); err != nil || s.skipping {
 			return err
@@ -116,20 +116,6 @@ func (s *session) awaitBind() (keep bool, err error) {
 	}
 	st := s.statements.Get(s.bind.Statement)
 	return st != nil && !s.inserts(st), nil // an insert may yet merge
-}
-
-// isDated reports whether a statement's literals would be read differently now than when it was parsed.
-func (s *session) isDated(st *prepared.Statement) bool {
-	return st.Parsing != s.parsing && s.summaryOf(st).Strings && st.Summary.Plannable
-}
-
-// asBefore queues the settings of a statement's own Parse, and returns what queues the present ones again.
-func (s *session) asBefore(st *prepared.Statement) (restore func()) {
-	if !s.isDated(st) {
-		return func() {}
-	}
-	s.link.run(adjustingSQL(s.parsing, st.Parsing))
-	return func() { s.link.run(adjustingSQL(st.Parsing, s.parsing)) }
 }
 
 // copyOf returns what the backend has of a statement.
@@ -282,6 +268,7 @@ func (s *session) forwardBind(body []byte) error {
 		if err := s.admit(st, b.Params); err != nil {
 			return err
 		}
+		s.redate(st)
 		st.Bound = true
 	} else { // a function may have prepared it
 		l.reach.Kinds |= plain.SkipsWithin

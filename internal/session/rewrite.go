@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 
@@ -62,7 +63,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		case c.Verb == classify.CreateSchema && c.Index > 0:
 			addBefore(c, acceptDDL)
 		case c.Verb == classify.Execute && slices.Contains(inText, c.Index):
-			addBefore(c, string(s.statements.Named[c.Name].Source)+"\n")
+			addBefore(c, sourceOf(c.Name, s.statements.Named[c.Name])+"\n")
 		}
 	}
 	editCallsBefore(len(st.SQL))
@@ -83,11 +84,14 @@ func (s *session) renewalOf(st *prepared.Statement) (sql string, from int) {
 }
 
 // dropsDrawn finds what may draw, and then what may drop the sequence or undo its making.
-var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*(drop|rollback|abort|alter\b[^;]*\bdrop)\b`)
+var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*(drop|rollback|abort|commit|end|alter\b[^;]*\bdrop)\b`)
 
 // droppedAt returns the offset behind which a text may have lost all sign of its own draw, or else the text's length.
 func (s *session) droppedAt(text *prepared.Statement) int {
 	if l := s.link; s.sequences.Any() && l.mayDraw() && l.reach.Kinds.Has(plain.Temporary|plain.Definitions) {
+		if kinds := s.resolve(text, nil).Kinds; text.Summary.Count > 1 && kinds.Has(plain.RunsCode) && kinds.Has(plain.Temporary|plain.Definitions) {
+			return max(0, bytes.IndexByte(text.SQL, ';')) // that code may do both
+		}
 		if at := dropsDrawn.FindIndex(text.SQL); at != nil {
 			return at[1]
 		}

@@ -49,7 +49,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	}
 	sql := fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.client.Login.User), signature, signal.Function, condition)
 	return &prepared.Statement{
-		SQL: []byte(sql), Declared: st.Params(), Parsing: s.parsing, Signal: act,
+		SQL: []byte(sql), Declared: st.Params(), Reading: s.reading(), Signal: act,
 		Summary: &classify.Summary{Count: 1}, Classified: true,
 	}, nil
 }

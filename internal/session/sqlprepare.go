@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"unicode/utf8"
 
@@ -67,11 +68,20 @@ func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool
 			s.lendName(name, st)
 			continue
 		}
+		s.redate(st)
 		if err := s.accountForExecute(st, text); err != nil {
 			return err
 		}
 		behind := c.Index > 0 && !s.has(name, st, prepared.Ready)
-		if behind && !all && s.preparesInText(summary, v, st) {
+		inText := behind && !all && s.preparesInText(summary, v, st)
+		if inText {
+			ahead, err := s.parsesAhead(name, st, summary, v)
+			if err != nil || s.skipping {
+				return err
+			}
+			inText = !ahead
+		}
+		if inText {
 			l.close(wire.KindStatement, name, op{hidden: true})
 			s.statements.SetCopy(st, prepared.Absent)
 			l.noteLent(c.Name)
@@ -110,7 +120,39 @@ const makesTables = plain.Temporary | plain.Definitions
 func (s *session) preparesInText(text *classify.Summary, v *plain.Verdict, st *prepared.Statement) bool {
 	matters := kindsOf(v).Has(makesTables) || len(v.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
 	misread := s.isDated(st) || st.Summary.Strings && adjusts(v)
-	return matters && st.Source != nil && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
+	return matters && (st.Source != nil || st.Summary.Plannable && st.Desc != nil && len(st.Params()) == 0) && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
+}
+
+// sourceOf returns a PREPARE of a statement for which preparesInText holds.
+func sourceOf(name classify.Name, st *prepared.Statement) string {
+	if st.Source != nil {
+		return string(st.Source)
+	}
+	return "PREPARE " + sqltext.QuoteIdent(name.String()) + " AS " + string(st.SQL)
+}
+
+// parsesAhead tries a statement ahead of the text that executes it, where a failure does no harm. Only a copy that is there
+// before the text's DDL can show that this changes its result.
+func (s *session) parsesAhead(name []byte, st *prepared.Statement, text *classify.Summary, v *plain.Verdict) (ok bool, err error) {
+	l := s.link
+	try := func() error {
+		err := s.place(name, st)
+		l.describe(wire.KindStatement, name, op{hidden: true, learns: true, copies: st})
+		l.answer = answer{}
+		return err
+	}
+	switch {
+	case st.Desc == nil || len(st.Desc.Fields) == 0 && st.Source != nil:
+		return false, nil
+	case s.tx == wire.TxIdle && !l.bound:
+		err = s.apart(try)
+	case s.tx == wire.TxOpen && !l.closes && !text.Early:
+		err = s.underSavepoint(try)
+	default:
+		return st.Source == nil, nil
+	}
+	movesPath := len(v.Schemas) > 0 // so another result may be that of another table
+	return l.answer.err == nil && (!movesPath || prepared.SameResult(st.Desc.Fields, l.answer.fields)), err
 }
 
 // accountForExecute accounts for a statement that an EXECUTE will run.
@@ -224,7 +266,7 @@ func (s *session) lendAll() error {
 		case s.tx == wire.TxOpen && !l.closes:
 			err = s.underSavepoint(lend)
 		default:
-			err = lend()
+			err = s.afterTrial(st, lend)
 		}
 		if err != nil {
 			return err
@@ -249,6 +291,27 @@ func (s *session) underSavepoint(queue func() error) error {
 	}
 	l.run("RELEASE " + name)
 	return s.catchUp()
+}
+
+// trialSQL takes a statement's types and its text, and gives a row if that parses. Its tables then stay locked.
+const trialSQL = `BEGIN EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
+FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed'; EXCEPTION WHEN OTHERS THEN NULL; END`
+
+// afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
+func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {
+	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
+		return lend()
+	}
+	allowed, err := s.askAhead("SELECT WHERE "+carry.MayRunBlocksSQL, false)
+	if len(allowed) > 0 {
+		trial := fmt.Sprintf(trialSQL, carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
+		if parsed, err := s.askAhead("DO "+sqltext.QuoteLiteral(trial), false); len(parsed) == 0 {
+			return err
+		}
+	} else if err != nil || s.skipping {
+		return err
+	}
+	return lend()
 }
 
 // lendAsMade lends a statement so that pg_prepared_statements shows how it was made.
@@ -349,7 +412,7 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 			return
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
-		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Parsing: s.parsing, Native: true}
+		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Reading: s.reading(), Native: true}
 		if st.Offset = c.Start; s.dialect.UTF8 && c.Start < chunk { // or counting for each would take quadratic time
 			st.Offset = utf8.RuneCount(sql[:c.Start])
 		}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"regexp"
 	"slices"
 
 	"pgcarpool/internal/pg/wire"
@@ -39,6 +40,7 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 	}
 	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
+	l.survey.Bound = s.boundOf(st, v, byItself)
 	d := l.whereDrawn()
 	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
@@ -46,6 +48,28 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 		l.survey.Take(rows, d)
 	}
 	return err
+}
+
+// repeats finds what may run a call many times. For a few calls, verifying a bound costs more than it saves.
+var repeats = regexp.MustCompile(`(?i)\b(from|using)\b`)
+
+// boundOf returns a Survey's Bound, by the definitions that the server has now. It is nil if no call of lastval would gain.
+func (s *session) boundOf(st *prepared.Statement, v *plain.Verdict, idle bool) *plain.State {
+	const defines = plain.Temporary | plain.Definitions
+	names := func(v *plain.Verdict) bool { return !kindsOf(v).Has(plain.DrawsAny | plain.Statements | defines) }
+	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
+	if !names(v) || !v.Kinds.Has(plain.Draws|plain.Writes) || s.link.reach.Kinds.Has(defines) || s.holds&carry.Temporary != 0 ||
+		!slices.ContainsFunc(st.Summary.SequenceCalls, lastval) || !repeats.Match(st.SQL) {
+		return nil
+	}
+	ask, now := s.aside(), []*plain.Verdict{v}
+	if idle {
+		ask = s.askCatalog
+	}
+	if _, err := s.refresh(ask, plain.Now(), now); err != nil || !names(now[0]) {
+		return nil
+	}
+	return &now[0].State
 }
 
 // readsSequences reports whether a text, or a statement that it executes, has calls to rewrite.

@@ -11,7 +11,8 @@ import (
 func TestLastvalRunsNoQueryForEachRow(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		c := s.proxied.Dial(t)
-		for _, insert := range []string{"keyless SELECT lastval()", "child (parent) SELECT least(lastval(), 1)"} {
+		s.behind.Exec(t, "CREATE TABLE parted (n bigint) PARTITION BY RANGE (n); CREATE TABLE part PARTITION OF parted DEFAULT")
+		for _, insert := range []string{"keyless SELECT lastval()", "parted SELECT lastval()", "child (parent) SELECT least(lastval(), 1)"} {
 			harness.Eventually(t, "an insert that no ANALYZE disturbs", func() bool {
 				c.MustQuery(t, "INSERT INTO t (v) VALUES ('a')")
 				counts := c.MustQuery(t, "INSERT INTO "+insert+" FROM generate_series(1, 20) "+
@@ -19,6 +20,20 @@ func TestLastvalRunsNoQueryForEachRow(t *testing.T) {
 				return len(counts) == 20 && len(slices.Compact(counts[1:])) == 1
 			})
 		}
+	})
+}
+
+// Only the proof can know of a draw that comes later than the second row.
+func TestLastvalSeesALateDrawByANewTrigger(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		s.behind.Exec(t, "CREATE TABLE late (n int, seen bigint); CREATE SEQUENCE old START 50; CREATE SEQUENCE new",
+			"CREATE FUNCTION draw_late() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('new'); RETURN NEW; END $$")
+		const insert = "INSERT INTO late SELECT n, lastval() FROM generate_series(1, 5) n RETURNING seen"
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "SELECT nextval('old')")
+		expectValues(t, c, insert, "50", "50", "50", "50", "50")
+		s.behind.Exec(t, "CREATE TRIGGER draw BEFORE INSERT ON late FOR EACH ROW WHEN (NEW.n = 4) EXECUTE FUNCTION draw_late()")
+		expectValues(t, c, insert, "50", "50", "50", "50", "1")
 	})
 }
 

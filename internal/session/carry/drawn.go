@@ -51,13 +51,13 @@ type Draws struct {
 
 // ProbeSQL returns the probe that works whatever was drawn. It waits so long for each lock.
 func (q *Sequences) ProbeSQL(d Draws, lockWait time.Duration) string {
-	named := oidArray(d.Named)
+	named := OIDArray(d.Named)
 	if d.Unnamed || len(d.Named) > 1 {
 		named = "pg_catalog.array_cat(" + lastSQL + ", " + named + ")"
 	}
 	loops := fmt.Sprintf(currvalLoop, named, "RAISE lock_not_available")
 	if d.Unnamed {
-		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, oidArray(oidsOf(q.recent()))), "RAISE INFO '%', s")
+		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, OIDArray(oidsOf(q.recent()))), "RAISE INFO '%', s")
 	}
 	return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), loops)
 }
@@ -69,7 +69,8 @@ func oidsOf(values []merge.SequenceValue) (oids []uint32) {
 	return oids
 }
 
-func oidArray(oids []uint32) string {
+// OIDArray returns a constant of SQL.
+func OIDArray(oids []uint32) string {
 	return "'{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(oids), "[]"), " ", ",") + "}'::pg_catalog.oid[]"
 }
 

@@ -25,15 +25,21 @@ type Survey struct {
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
 	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
 	reads map[uint32]int64
+
+	// Bound, if not nil, is a proof that names all the sequences that the text may draw from.
+	Bound *plain.State
 }
+
+// MayRunBlocksSQL is true if the role may use DO.
+const MayRunBlocksSQL = `CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL
+THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END`
 
 // SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
 const SurveyableSQL = `SELECT pg_catalog.current_setting('track_counts')::pg_catalog.bool
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_blocks_fetched(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_returned(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_force_next_flush()', 'EXECUTE')
-AND CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL
-  THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END,
+AND ` + MayRunBlocksSQL + `,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
 
 // surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, and
@@ -87,9 +93,9 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 		tried = oidsOf(q.recent())
 	}
 	if byItself {
-		return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+		return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
 	}
-	return fmt.Sprintf(surveySQL, oidArray(all), oidArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
+	return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
 }
 
 // RenewalSQL returns a survey that goes into a Query, behind statements that may read a sequence's page and draw nothing.
@@ -99,7 +105,7 @@ func (s *Survey) RenewalSQL() string {
 		return ""
 	}
 	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(s.reads)), func(oid uint32) bool { return oid == 0 })
-	return fmt.Sprintf(surveySQL, oidArray(lacking), oidArray(nil), readsSQL("s"), s.sumSQL(), keepSQL)
+	return fmt.Sprintf(surveySQL, OIDArray(lacking), OIDArray(nil), readsSQL("s"), s.sumSQL(), keepSQL)
 }
 
 // Take takes the answer to SurveySQL.
@@ -140,8 +146,8 @@ func (s *Site) lacks(oid uint32) (test string, ok bool) {
 	return fmt.Sprintf("pg_catalog.int8eq(%s, %s)", readsSQL(oidSQL(oid)), n), ok
 }
 
-// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call
-// has a function run the whole test, which is slow.
+// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call has a function
+// run the whole test, which is slow, or else looks at the sequences that the text is bound to.
 func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
 		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.Draws)
@@ -152,10 +158,23 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 	switch {
 	case s.Lasting || call.NoSubquery:
+	case s.Bound != nil:
+		return s.boundTest(test), ok
 	case !s.Draws && !call.InBlock:
 		return test, ok
 	}
 	return each, ok
+}
+
+// boundTest runs the whole test at the first call, which is the one that begins before its subquery. It does so again at the
+// second, when a row has shown what DDL since the proof makes it draw. Later calls compare the named sequences' counts.
+func (s *Site) boundTest(test string) string {
+	reads := "0::pg_catalog.int8"
+	for _, oid := range s.Bound.Sequences {
+		reads = "pg_catalog.int8pl(" + reads + ", " + readsSQL(oidSQL(oid)) + ")"
+	}
+	return fmt.Sprintf("CASE WHEN pg_catalog.timestamptz_le(pg_catalog.clock_timestamp(), (SELECT pg_catalog.clock_timestamp())) "+
+		"THEN (SELECT %[1]s) ELSE pg_catalog.int8eq(%[2]s, (SELECT %[2]s WHERE %[1]s)) END", test, reads)
 }
 
 // literal quotes a text of the proxy's own, so that it may also stand in a block that is in quotes.

@@ -21,19 +21,21 @@ const maxLead = 16
 
 // Lead returns the repeatable statements with which a text starts, or none if another also belongs ahead of the snapshot.
 func Lead(sql []byte, d sqltext.Dialect) (lead []string) {
-	leading := true
+	leading, adjusted := true, false
 	for c := newCursor(sql, d); c.tok.Kind != sqltext.EOF; c.advance() {
 		if c.atEnd() {
 			continue
 		}
 		start := c.tok.Start
-		if leading = leading && len(lead) < maxLead && c.repeatable(); !leading && c.precedesSnapshot() {
+		passed := c.is("set") && !c.precedesSnapshot() && !c.repeatable() // another setting, which could matter only to a LOCK
+		adjusted = adjusted || passed
+		if leading = leading && len(lead) < maxLead && (passed || c.repeatable() && (!adjusted || c.is("set"))); !leading && c.precedesSnapshot() {
 			return nil
 		}
 		for !c.atEnd() {
 			c.advance()
 		}
-		if leading && c.tok.Kind != sqltext.EOF {
+		if leading && !passed && c.tok.Kind != sqltext.EOF {
 			lead = append(lead, string(sql[start:c.tok.Start]))
 		}
 	}

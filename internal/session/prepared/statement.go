@@ -17,10 +17,10 @@ import (
 type Statement struct {
 	SQL      []byte
 	Declared []uint32
-	Parsing  backend.Settings   // the session's when it was parsed
-	Source   []byte             // the whole PREPARE, if that made it
-	Offset   int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
-	Desc     *merge.Description // what its Parse fixed; nil if that is not known
+	Reading
+	Source []byte             // the whole PREPARE, if that made it
+	Offset int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
+	Desc   *merge.Description // what its Parse fixed; nil if that is not known
 
 	Summary    *classify.Summary // valid if Classified
 	Claim      plain.Statement   // so is this
@@ -35,6 +35,13 @@ type Statement struct {
 	lease uint64 // see Statements.lease
 	made  uint64 // see Statements.trims
 	size  int    // as Statements.size has it
+}
+
+// Reading is how and when a statement's literals were read.
+type Reading struct {
+	Parsing backend.Settings // the session's
+	At      plain.Moment
+	Changes uint64 // the prover's count
 }
 
 // Copy says what the client's backend has under a statement's name.
@@ -129,13 +136,13 @@ func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 }
 
 // Create returns a statement that is not yet stored.
-func (all *Statements) Create(p *wire.Parse, parsing backend.Settings) *Statement {
+func (all *Statements) Create(p *wire.Parse, reading Reading) *Statement {
 	st := all.spare
 	if all.spare = nil; st == nil {
 		st = new(Statement)
 	}
 	st.set(p)
-	st.Parsing, st.made = parsing, all.trims
+	st.Reading, st.made = reading, all.trims
 	return st
 }
 

@@ -1,4 +1,4 @@
-"""A request that runs `EXECUTE` or reads `pg_prepared_statements` behind other statements can fail with 42P01 for a table that was missing before it, or with 25001 if it has `SET` and then `SET TRANSACTION`.
+"""A request may run `EXECUTE` or read `pg_prepared_statements` behind other statements, though a table was missing before it, or behind `SET` and `SET TRANSACTION`.
 
 Control: no table is dropped, and SET TRANSACTION comes first.
 """

@@ -1,4 +1,4 @@
-"""A function, or `ON COMMIT DROP`, drops a sequence that its query has drawn from; `lastval()` in that query gets an earlier ID where a direct client gets 55000.
+"""A procedure drops a sequence that it has drawn from; `lastval()` later in that query fails with 55000, and gives no earlier ID.
 
 Control: `lastval()` is sent as a query of its own.
 """

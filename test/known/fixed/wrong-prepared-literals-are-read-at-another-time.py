@@ -1,4 +1,4 @@
-"""A time that is written into a prepared statement keeps its old time zone after DDL, where a direct connection reads it anew.
+"""A time that is written into a prepared statement is fixed at its Parse, and read anew after DDL, as on a direct connection.
 
 Control: the statements use now() and a time with its zone, and the login's DateStyle is whole.
 """

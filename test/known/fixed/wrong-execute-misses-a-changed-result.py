@@ -1,4 +1,4 @@
-"""One query adds a column and then runs `EXECUTE` of a `SELECT *`, which gives the new columns where a direct client gets 0A000.
+"""One query adds a column and then runs `EXECUTE` of a `SELECT *`, which fails with 0A000 as it does directly.
 
 Control: the column is added in an earlier query.
 """

@@ -1,4 +1,4 @@
-"""A prepared statement names an enum label that is then renamed, and the statement fails, where on a direct connection it still works.
+"""A prepared statement names an enum label that is then renamed. It fails at once through a node, and directly after the next ANALYZE.
 
 Control: another label is renamed.
 """
@@ -16,6 +16,8 @@ def case(site):
         if not (reply := client.send(Parse(f"SELECT count(*) FROM {name}_task WHERE state = 'open'", "count"), run).read()).ok:
             raise RuntimeError(reply)
         server.sql(f"ALTER TYPE {name} RENAME VALUE '{'done' if CONTROL else 'open'}' TO 'other'")
+        if endpoint is server:
+            server.sql(f"ANALYZE {name}_task")
         return client.send(run).read().gist
 
     same(play(server, "one"), play(site.proxy(server), "two"))
