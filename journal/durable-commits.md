@@ -28,9 +28,9 @@ If the own role has a default that hides the server's, each backend first logs i
 After a reload to or from `remote_apply`, each old backend serves one more lease and is closed.
 
 The plan was to send a client's own `SET synchronous_commit = off` as `on`. We leave it: that needs no rewriting, `SHOW` gives what the client set,
-and such a client simply is not proved. The price of the design is that `SHOW` gives `on` where a *default* is lower.
+and such a client simply is not proved. Its reads still need no barrier once the check has confirmed that they store nothing. The price of the design is that `SHOW` gives `on` where a *default* is lower.
 
-`client_min_messages = error` hides the warning of a cancelled wait, so it counts as a low level. If a reload sets it, the node knows within half a second.
+`client_min_messages = error` hides the warning of a cancelled wait, so with a standby it counts as a low level. If a reload sets it, the node knows within half a second.
 
 ## The barrier
 

@@ -24,7 +24,7 @@ const (
 	ran      deeds = 1 << iota // a statement that may store something
 	storedNo                   // an INSERT or a MERGE, whose tag has no rows
 	declared                   // a cursor, which may run within the commit
-	twoPhase                   // a command that needs the log, though no new commit shows for it
+	twoPhase                   // a command that needs the log, whatever was proved or has committed
 )
 
 // durability follows a backend's commits.
@@ -79,7 +79,7 @@ func (d *durability) noteResult(o *op, tag []byte) {
 	switch string(tag) {
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
-	case "PREPARE TRANSACTION", "ROLLBACK PREPARED":
+	case "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED":
 		d.open |= twoPhase
 		fallthrough
 	case "COMMIT":
@@ -148,12 +148,13 @@ func (s *session) awaitBarrier(checked bool) error {
 	spared := func() bool {
 		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkip(l.committed) && (checked || l.onlyRead || s.stillCannotSkip())
 	}
+	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
 	for {
 		ctx := s.waitContext()
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
 			return context.Canceled
 		}
-		if err := s.m.barrier.Secure(ctx, l.conn, l.ticket, spared); err == nil || ctx.Err() == nil {
+		if err := s.m.barrier.Secure(ctx, l.conn, doubt); err == nil || ctx.Err() == nil {
 			return err
 		}
 	}

@@ -11,11 +11,20 @@ import (
 // hiddenSkips is what may succeed only because a row is there already, while no tag shows that.
 const hiddenSkips = plain.SkipsWithin | plain.Unseen
 
-// proved reports whether the lease's commits have had a durable level, and the warning of one that stopped waiting would have come.
+// holds reports whether the verdicts are known to be right about what has run.
+func (r *reach) holds(checked bool) bool {
+	return !r.unproved && (checked || !slices.ContainsFunc(r.verdicts, restsOnDefinitions))
+}
+
+// onDisk reports whether the lease's commits have had a durable level.
+func (l *link) onDisk(checked bool) bool {
+	return (checked || !l.unfit) && l.reach.holds(checked) && l.conn.CommitsDurably() && !l.reach.Kinds.Has(plain.Relaxes)
+}
+
+// proved reports whether they have stored nothing, or else have had a durable level, and would have told of a wait that was cut short.
 func (l *link) proved(checked bool) bool {
-	r := &l.reach
-	holds := checked || !l.unfit && !slices.ContainsFunc(r.verdicts, restsOnDefinitions)
-	return holds && l.conn.CommitsDurably() && !r.unproved && !r.Kinds.Has(plain.Relaxes)
+	const stores = plain.Writes | plain.Draws | plain.Definitions | plain.Temporary | plain.Remote
+	return checked && l.reach.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
 }
 
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.

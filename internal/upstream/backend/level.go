@@ -80,11 +80,14 @@ func (c *Conn) levelOutdated() bool {
 	return level != "" && level != c.atLogin.level
 }
 
-// CommitsDurably reports whether a commit on c waits for the disk and any synchronous standby, and says so if it stops
-// waiting, unless a statement changes one of the two settings for that.
+// CommitsDurably reports whether a commit on c waits for the disk and any synchronous standby, unless a statement lowers its level.
 func (c *Conn) CommitsDurably() bool {
 	level, set := c.settings.Get(settingLevel)
+	return c.levelFixed && c.atLogin.level == durableLevel(c.atLogin.level) && (!set || level == durableLevel(level)) && !c.levelOutdated()
+}
+
+// Warns reports whether c says so if a commit stops waiting for its standby, unless a statement turns that off.
+func (c *Conn) Warns() bool {
 	messages, _ := c.settings.Get(settingMessages)
-	return c.levelFixed && c.atLogin.level == durableLevel(c.atLogin.level) && (!set || level == durableLevel(level)) &&
-		!c.atLogin.quiet && !hidesWarnings(messages) && !c.commits.quiet.Load() && !c.levelOutdated()
+	return !c.atLogin.quiet && !hidesWarnings(messages) && !c.commits.quiet.Load()
 }

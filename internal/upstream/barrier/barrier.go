@@ -63,18 +63,24 @@ func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket
 
 var errCrashed = errors.New("the server may have crashed since the commit")
 
+// Doubt is what is known of the commits since a Ticket.
+type Doubt struct {
+	Ticket
+	OnDisk bool        // so that only a standby may lack them
+	Spared func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
+}
+
 // Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
-// If nothing has committed since the ticket, and spared says that the rows which it has seen do not matter, that needs no wait.
 // An error leaves the outcome uncertain.
-func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, t Ticket, spared func() bool) error {
+func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error {
 	if !b.pool.Down() {
-		r, err := b.looks.join(ctx, conn, t.mark)
-		if err == nil && r.conn.Witnesses(conn.Run(), t.at) && (r.flushed || slices.Contains(r.quiet, t.mark) && spared()) {
+		r, err := b.looks.join(ctx, conn, d.mark)
+		if err == nil && r.conn.Witnesses(conn.Run(), d.at) && (r.alone && (r.flushed || d.OnDisk) || slices.Contains(r.quiet, d.mark) && d.Spared()) {
 			return nil
 		}
 	}
 	r, err := b.commits.join(ctx, conn, nil)
-	if err == nil && !r.conn.Witnesses(conn.Run(), t.at) {
+	if err == nil && !r.conn.Witnesses(conn.Run(), d.at) {
 		return errCrashed
 	}
 	return err

@@ -13,11 +13,11 @@ func (b *Barrier) mark(ctx context.Context, _ *round) error {
 	return b.pool.WithOwn(context.WithoutCancel(ctx), func(ctx context.Context, conn *backend.Conn) error { return conn.TakeMark(ctx) })
 }
 
-// lookSQL takes snapshots. With no standby, it returns 0 if the disk has the whole log. With one, it returns the place of each
+// lookSQL takes snapshots. With no standby, it says whether the disk has the whole log. With one, it returns the place of each
 // snapshot since which nothing has committed. That is the rule while the standby is away, since a commit that waits counts as in progress.
-const lookSQL = `SELECT 0::pg_catalog.int8 WHERE NOT ` + backend.StandbySQL + `
-AND pg_catalog.pg_lsn_le(pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.pg_current_wal_flush_lsn())
-UNION ALL SELECT place FROM pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')::pg_catalog.pg_snapshot[]) WITH ORDINALITY marks (mark, place),
+const lookSQL = `SELECT 0::pg_catalog.int8, pg_catalog.pg_lsn_le(pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.pg_current_wal_flush_lsn())
+WHERE NOT ` + backend.StandbySQL + `
+UNION ALL SELECT place, NULL FROM pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')::pg_catalog.pg_snapshot[]) WITH ORDINALITY marks (mark, place),
 LATERAL (SELECT pg_catalog.pg_snapshot_xmax(mark)::pg_catalog.text::pg_catalog.int8,
   pg_catalog.int8mi(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text::pg_catalog.int8, 1)) since (first, latest)
 WHERE CASE WHEN ` + backend.StandbySQL + ` AND pg_catalog.int8lt(pg_catalog.int8mi(latest, first), 100000) THEN NOT EXISTS (
@@ -38,7 +38,7 @@ func (b *Barrier) look(ctx context.Context, r *round) error {
 			if place, _ := strconv.Atoi(row[0]); place > 0 {
 				r.quiet = append(r.quiet, marks[place-1])
 			} else {
-				r.flushed = true
+				r.alone, r.flushed = true, row[1] == "t"
 			}
 		}
 		return err

@@ -24,7 +24,8 @@ type round struct {
 
 	// What run has found.
 	conn    *backend.Conn
-	flushed bool            // no standby is named, and the disk has the whole log
+	alone   bool            // no standby is named
+	flushed bool            // and the disk has the whole log
 	quiet   []*backend.Mark // those since which nothing has committed
 
 	err     error
