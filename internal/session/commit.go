@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/barrier"
@@ -35,6 +36,7 @@ type durability struct {
 	split     deeds // those among them that a statement may have committed by itself, which no rollback undoes
 	committed deeds // and not yet been shown to be durable
 
+	temporary   bool // the client has temporary objects, whose definitions no proof sees
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
@@ -47,6 +49,7 @@ func (l *link) nothingCommits() bool { return !l.commits && l.committed|l.split 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
+	l.temporary = s.holds&carry.Temporary != 0
 	commits := s.tx == wire.TxIdle && !l.opens
 	if st != nil {
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)

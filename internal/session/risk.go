@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
@@ -12,24 +13,35 @@ import (
 const hiddenSkips = plain.SkipsWithin | plain.Unseen
 
 // holds reports whether the verdicts are known to be right about what has run.
-func (r *reach) holds(checked bool) bool {
-	return !r.unproved && (checked || !slices.ContainsFunc(r.verdicts, restsOnDefinitions))
+func (l *link) holds(checked bool) bool {
+	return !l.reach.unproved && !l.temporary && (checked || !l.unfit && !slices.ContainsFunc(l.reach.verdicts, restsOnDefinitions))
 }
 
 // onDisk reports whether the lease's commits have had a durable level.
 func (l *link) onDisk(checked bool) bool {
-	return (checked || !l.unfit) && l.reach.holds(checked) && l.conn.CommitsDurably() && !l.reach.Kinds.Has(plain.Relaxes)
+	return l.holds(checked) && l.conn.CommitsDurably() && !l.reach.Kinds.Has(plain.Relaxes)
 }
 
 // proved reports whether they have stored nothing, or else have had a durable level, and would have told of a wait that was cut short.
 func (l *link) proved(checked bool) bool {
 	const stores = plain.Writes | plain.Draws | plain.Definitions | plain.Temporary | plain.Remote
-	return checked && l.reach.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
+	return checked && l.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
 }
 
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.
 func (l *link) maySkip(d deeds) bool {
 	return !l.onlyRead && (l.reach.Kinds.Has(hiddenSkips) || l.reach.Kinds.Has(plain.Skips) && d&storedNo != 0)
+}
+
+// maySkipUnlent reports whether an EXECUTE may skip a row by another statement than the session's, which may be nil.
+func (s *session) maySkipUnlent(text *prepared.Statement, execute *classify.Command, lent *prepared.Statement) bool {
+	for _, c := range slices.Backward(text.Summary.Commands) {
+		if c.Verb == classify.Prepare && c.Name == execute.Name && c.Index < execute.Index {
+			claim := plain.Query(text.SQL[c.Start:c.End], s.dialect)
+			return s.proveAhead(&claim, nil).Kinds.Has(plain.Skips | hiddenSkips)
+		}
+	}
+	return lent == nil // a function may have prepared it
 }
 
 // expectsCheck reports whether a check is likely to pass behind the commit of a statement that has been accounted for.

@@ -2,12 +2,8 @@ package session
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
-	"slices"
 	"unicode/utf8"
 
-	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
@@ -53,7 +49,7 @@ func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool
 	for i := range summary.Commands {
 		c := &summary.Commands[i]
 		st := s.statements.Named[c.Name]
-		if c.Verb == classify.Execute && st == nil && !summary.Has(classify.Prepare) { // a function may have prepared it
+		if c.Verb == classify.Execute && s.maySkipUnlent(text, c, st) {
 			l.reach.Kinds |= plain.SkipsWithin
 		}
 		if c.Verb != classify.Prepare && c.Verb != classify.Execute && c.Verb != classify.Deallocate || st == nil || met[c.Name] {
@@ -248,102 +244,6 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 	return nil
 }
 
-// lendAll gives the backend all of the client's statements.
-func (s *session) lendAll() error {
-	l := s.link
-	if ok, err := s.maySync(); !ok {
-		return err
-	}
-	for name, st := range s.statements.Named {
-		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
-			continue
-		}
-		lend := func() error { return s.lendAsMade(name, st) }
-		var err error
-		switch { // leave out a statement whose tables are gone
-		case s.tx == wire.TxIdle && !l.bound:
-			err = s.apart(lend)
-		case s.tx == wire.TxOpen && !l.closes:
-			err = s.underSavepoint(lend)
-		default:
-			err = s.afterTrial(st, lend)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// underSavepoint is apart for an open transaction block.
-func (s *session) underSavepoint(queue func() error) error {
-	l, name := s.link, `"`+string(ownName)+`"`
-	if err := s.catchUp(); err != nil || s.skipping {
-		return err
-	}
-	l.run("SAVEPOINT " + name)
-	if err := s.apart(queue); err != nil || s.skipping {
-		return err
-	}
-	if s.tx == wire.TxFailed {
-		l.run("ROLLBACK TO " + name)
-		s.tx = wire.TxOpen
-	}
-	l.run("RELEASE " + name)
-	return s.catchUp()
-}
-
-// trialSQL takes a statement's types and its text, and gives a row if that parses. Its tables then stay locked.
-const trialSQL = `BEGIN EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
-FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed'; EXCEPTION WHEN OTHERS THEN NULL; END`
-
-// afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
-func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {
-	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
-		return lend()
-	}
-	allowed, err := s.askAhead("SELECT WHERE "+carry.MayRunBlocksSQL, false)
-	if len(allowed) > 0 {
-		trial := fmt.Sprintf(trialSQL, carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
-		if parsed, err := s.askAhead("DO "+sqltext.QuoteLiteral(trial), false); len(parsed) == 0 {
-			return err
-		}
-	} else if err != nil || s.skipping {
-		return err
-	}
-	return lend()
-}
-
-// lendAsMade lends a statement so that pg_prepared_statements shows how it was made.
-func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
-	l := s.link
-	if rewritten := s.isRewritten(st); st.Source == nil || rewritten {
-		return s.place(name.Bytes(), st)
-	}
-	defer s.asBefore(st)()
-	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-	l.runAs(string(st.Source), op{hidden: true, copies: st})
-	s.statements.SetCopy(st, prepared.Unchecked)
-	l.noteLent(name)
-	return nil
-}
-
-// seesStatements reports whether a statement may use prepared statements that its text does not name.
-func (s *session) seesStatements(v *plain.Verdict) bool {
-	return v.Kinds.Has(plain.ReadsStatements) || s.mustOwn(v)
-}
-
-func (s *session) needsAllLent(summary *classify.Summary, v *plain.Verdict) bool {
-	for i := range summary.Commands {
-		if c := &summary.Commands[i]; c.Verb == classify.Execute {
-			if st := s.statements.Named[c.Name]; st != nil && s.seesStatements(s.resolve(st, nil)) {
-				return true
-			}
-		}
-	}
-	return s.seesStatements(v)
-}
-
 // lendName makes sure that the backend has a statement's name, where only the name matters.
 func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
@@ -359,121 +259,5 @@ func (s *session) lendAllNames() error {
 			}
 		}
 	}
-	return nil
-}
-
-// settleStatements moves the backend's changes to the client's statements into the session.
-func (s *session) settleStatements() error {
-	l := s.link
-	unheard := l.failed && l.reach.Kinds.Has(plain.Statements) // a Query's last statement does not complete if its commit fails
-	if unheard {
-		l.reach.Kinds |= holding
-	}
-	if unheard || s.owns() && l.reach.unproved && len(s.statements.Named) > 0 {
-		if err := s.probeStatements(); err != nil {
-			return err
-		}
-	}
-	s.keepFrozen()
-	return s.reclaimStatements()
-}
-
-// probeStatements drops the statements that the backend was given, and no longer has.
-func (s *session) probeStatements() error {
-	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statement()")
-	if err != nil {
-		return err
-	}
-	listed := map[classify.Name]bool{}
-	for _, row := range rows {
-		listed[classify.NameOf([]byte(row[0]))] = true
-	}
-	for name, st := range s.statements.Named {
-		if !listed[name] && s.statements.Copy(st) != prepared.Absent {
-			s.statements.Put(name.Bytes(), nil)
-		}
-	}
-	return nil
-}
-
-func (l *link) noteLent(name classify.Name) {
-	if !slices.Contains(l.lent, name) {
-		l.lent = append(l.lent, name)
-	}
-}
-
-// followStatements applies a PREPARE or DEALLOCATE that has completed. A rollback undoes neither.
-func (s *session) followStatements(c *classify.Command, sql []byte) {
-	l := s.link
-	switch c.Verb {
-	case classify.Prepare:
-		if s.roomFor(c.End-c.Head) != nil {
-			l.reach.Kinds |= holding // it stays where it is
-			return
-		}
-		source := bytes.Clone(sql[c.Head:c.End])
-		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Reading: s.reading(), Native: true}
-		if st.Offset = c.Start; s.dialect.UTF8 && c.Start < chunk { // or counting for each would take quadratic time
-			st.Offset = utf8.RuneCount(sql[:c.Start])
-		}
-		s.statements.Put(c.Name.Bytes(), st)
-		s.statements.SetCopy(st, prepared.Ready)
-		s.noteFrozen(st)
-		l.noteLent(c.Name)
-		l.reach.Kinds |= plain.Releases
-	case classify.Deallocate:
-		s.statements.Put(c.Name.Bytes(), nil)
-	default:
-		s.statements.DropNamed()
-	}
-}
-
-// reclaimStatements learns the types of the statements that PREPARE has made, and closes them: any other that the
-// backend lists as made so is a function's.
-func (s *session) reclaimStatements() error {
-	l := s.link
-	for _, name := range l.lent {
-		if st := s.statements.Named[name]; st != nil && st.Native {
-			if err := s.adopt(name.Bytes(), st); err != nil {
-				return err
-			}
-		}
-	}
-	for names := range slices.Chunk(l.lent, 256) {
-		for _, name := range names {
-			if st := s.statements.Named[name]; st != nil && !st.Frozen {
-				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-				s.statements.SetCopy(st, prepared.Absent)
-			}
-		}
-		l.sync(op{hidden: true})
-		if err := s.exchange(); err != nil {
-			return err
-		}
-	}
-	l.lent = nil
-	return nil
-}
-
-// adopt waits for no lock, since the client's answer waits with it. The server gives the parameters before it takes any.
-func (s *session) adopt(name []byte, st *prepared.Statement) error {
-	l := s.link
-	l.answer = answer{}
-	l.undefer()
-	l.execute("SELECT WHERE pg_catalog.set_config('lock_timeout', '1ms', true) IS NULL", op{hidden: true, asked: true})
-	l.describe(wire.KindStatement, name, op{hidden: true, asked: true, learns: true})
-	l.sync(op{hidden: true, asked: true})
-	if err := s.exchange(); errors.Is(err, errBackendLost) {
-		return err
-	}
-	if e := l.answer.err; e != nil && !l.answer.typed && e.Code != "26000" { // it exists, and its types are still unknown
-		return e
-	}
-	st.Native, st.Declared = false, l.answer.params
-	var desc *merge.Description
-	if l.answer.err == nil { // otherwise its tables are gone or locked, and its next use tells
-		desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
-	}
-	s.statements.Describe(st, desc)
 	return nil
 }

@@ -262,9 +262,12 @@ func TestReplacedCodeCommitsDurably(t *testing.T) {
 		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
 		harness.Must(t, err)
 		replies := <-created
+		lax := s.proxied.With("synchronous_commit", "off").Dial(t)
+		lax.MustQuery(t, "CREATE TEMP VIEW own AS TABLE storing")
 		harness.Must(t, standby.Stop())
 		expectEnding(t, replies, "", "I")
 		expectWait(t, s, c, harness.Query("TABLE own"), "a temporary view")
+		expectWait(t, s, lax, harness.Query("TABLE own"), "a temporary view, at a low level")
 		s.watcher.MustQuery(t, "ALTER SYSTEM SET synchronous_standby_names = ''") // or its backend could not drop the view and end
 		s.watcher.MustQuery(t, "SELECT pg_reload_conf()")
 	})

@@ -49,10 +49,13 @@ func TestMergeWaitsForTheStandbyOnlyIfItMayInsert(t *testing.T) {
 		for _, step := range []harness.Step{harness.Query(deleting), harness.Extended(deleting)} {
 			expectEnding(t, db.Dial(t).Do(step), "", "I")
 		}
+		db.Dial(t).MustQuery(t, "PREPARE m AS "+deleting+"; EXECUTE m")
 		const unseen = "DO $$ BEGIN EXECUTE 'PREPARE m AS " + skippingMerge + "'; END $$"
 		for _, skip := range []struct{ before, messages string }{
 			{"", "Q WITH w AS (SELECT) " + skippingMerge},
 			{"BEGIN; " + skippingMerge, "Q COMMIT"},
+			{"", "Q PREPARE m AS " + skippingMerge + "; EXECUTE m"},
+			{"PREPARE m AS SELECT 1", "Q DEALLOCATE m; PREPARE m AS " + skippingMerge + "; EXECUTE m"},
 			{"PREPARE m AS " + skippingMerge, "P - EXECUTE m | B | E | S"},
 			{"PREPARE m AS " + skippingMerge, "B m | E | S"},
 		} {

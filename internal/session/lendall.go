@@ -1,0 +1,111 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/carry"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/session/prepared"
+)
+
+// A statement that can see the client's prepared statements must find them all, though some may no longer parse.
+
+// lendAll gives the backend all of the client's statements.
+func (s *session) lendAll() error {
+	l := s.link
+	if ok, err := s.maySync(); !ok {
+		return err
+	}
+	for name, st := range s.statements.Named {
+		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
+			continue
+		}
+		lend := func() error { return s.lendAsMade(name, st) }
+		var err error
+		switch { // leave out a statement whose tables are gone
+		case s.tx == wire.TxIdle && !l.bound:
+			err = s.apart(lend)
+		case s.tx == wire.TxOpen && !l.closes:
+			err = s.underSavepoint(lend)
+		default:
+			err = s.afterTrial(st, lend)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// underSavepoint is apart for an open transaction block.
+func (s *session) underSavepoint(queue func() error) error {
+	l, name := s.link, `"`+string(ownName)+`"`
+	if err := s.catchUp(); err != nil || s.skipping {
+		return err
+	}
+	l.run("SAVEPOINT " + name)
+	if err := s.apart(queue); err != nil || s.skipping {
+		return err
+	}
+	if s.tx == wire.TxFailed {
+		l.run("ROLLBACK TO " + name)
+		s.tx = wire.TxOpen
+	}
+	l.run("RELEASE " + name)
+	return s.catchUp()
+}
+
+// trialSQL takes a statement's types and its text, and gives a row if that parses. Its tables then stay locked.
+const trialSQL = `BEGIN EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
+FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed'; EXCEPTION WHEN OTHERS THEN NULL; END`
+
+// afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
+func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {
+	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
+		return lend()
+	}
+	allowed, err := s.askAhead("SELECT WHERE "+carry.MayRunBlocksSQL, false)
+	if len(allowed) > 0 {
+		trial := fmt.Sprintf(trialSQL, carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
+		if parsed, err := s.askAhead("DO "+sqltext.QuoteLiteral(trial), false); len(parsed) == 0 {
+			return err
+		}
+	} else if err != nil || s.skipping {
+		return err
+	}
+	return lend()
+}
+
+// lendAsMade lends a statement so that pg_prepared_statements shows how it was made.
+func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
+	l := s.link
+	if rewritten := s.isRewritten(st); st.Source == nil || rewritten {
+		return s.place(name.Bytes(), st)
+	}
+	defer s.asBefore(st)()
+	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+	l.runAs(string(st.Source), op{hidden: true, copies: st})
+	s.statements.SetCopy(st, prepared.Unchecked)
+	l.noteLent(name)
+	return nil
+}
+
+// seesStatements reports whether a statement may use prepared statements that its text does not name.
+func (s *session) seesStatements(v *plain.Verdict) bool {
+	return v.Kinds.Has(plain.ReadsStatements) || s.mustOwn(v)
+}
+
+func (s *session) needsAllLent(summary *classify.Summary, v *plain.Verdict) bool {
+	for i := range summary.Commands {
+		if c := &summary.Commands[i]; c.Verb == classify.Execute {
+			if st := s.statements.Named[c.Name]; st != nil && s.seesStatements(s.resolve(st, nil)) {
+				return true
+			}
+		}
+	}
+	return s.seesStatements(v)
+}

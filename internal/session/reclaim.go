@@ -1,0 +1,132 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"unicode/utf8"
+
+	"pgcarpool/internal/merge"
+	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/session/prepared"
+)
+
+// What a transaction has done to the client's prepared statements moves into the session.
+
+// settleStatements moves the backend's changes to the client's statements into the session.
+func (s *session) settleStatements() error {
+	l := s.link
+	unheard := l.failed && l.reach.Kinds.Has(plain.Statements) // a Query's last statement does not complete if its commit fails
+	if unheard {
+		l.reach.Kinds |= holding
+	}
+	if unheard || s.owns() && l.reach.unproved && len(s.statements.Named) > 0 {
+		if err := s.probeStatements(); err != nil {
+			return err
+		}
+	}
+	s.keepFrozen()
+	return s.reclaimStatements()
+}
+
+// probeStatements drops the statements that the backend was given, and no longer has.
+func (s *session) probeStatements() error {
+	rows, err := s.ask("SELECT name FROM pg_catalog.pg_prepared_statement()")
+	if err != nil {
+		return err
+	}
+	listed := map[classify.Name]bool{}
+	for _, row := range rows {
+		listed[classify.NameOf([]byte(row[0]))] = true
+	}
+	for name, st := range s.statements.Named {
+		if !listed[name] && s.statements.Copy(st) != prepared.Absent {
+			s.statements.Put(name.Bytes(), nil)
+		}
+	}
+	return nil
+}
+
+func (l *link) noteLent(name classify.Name) {
+	if !slices.Contains(l.lent, name) {
+		l.lent = append(l.lent, name)
+	}
+}
+
+// followStatements applies a PREPARE or DEALLOCATE that has completed. A rollback undoes neither.
+func (s *session) followStatements(c *classify.Command, sql []byte) {
+	l := s.link
+	switch c.Verb {
+	case classify.Prepare:
+		if s.roomFor(c.End-c.Head) != nil {
+			l.reach.Kinds |= holding // it stays where it is
+			return
+		}
+		source := bytes.Clone(sql[c.Head:c.End])
+		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Reading: s.reading(), Native: true}
+		if st.Offset = c.Start; s.dialect.UTF8 && c.Start < chunk { // or counting for each would take quadratic time
+			st.Offset = utf8.RuneCount(sql[:c.Start])
+		}
+		s.statements.Put(c.Name.Bytes(), st)
+		s.statements.SetCopy(st, prepared.Ready)
+		s.noteFrozen(st)
+		l.noteLent(c.Name)
+		l.reach.Kinds |= plain.Releases
+	case classify.Deallocate:
+		s.statements.Put(c.Name.Bytes(), nil)
+	default:
+		s.statements.DropNamed()
+	}
+}
+
+// reclaimStatements learns the types of the statements that PREPARE has made, and closes them: any other that the
+// backend lists as made so is a function's.
+func (s *session) reclaimStatements() error {
+	l := s.link
+	for _, name := range l.lent {
+		if st := s.statements.Named[name]; st != nil && st.Native {
+			if err := s.adopt(name.Bytes(), st); err != nil {
+				return err
+			}
+		}
+	}
+	for names := range slices.Chunk(l.lent, 256) {
+		for _, name := range names {
+			if st := s.statements.Named[name]; st != nil && !st.Frozen {
+				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+				s.statements.SetCopy(st, prepared.Absent)
+			}
+		}
+		l.sync(op{hidden: true})
+		if err := s.exchange(); err != nil {
+			return err
+		}
+	}
+	l.lent = nil
+	return nil
+}
+
+// adopt waits for no lock, since the client's answer waits with it. The server gives the parameters before it takes any.
+func (s *session) adopt(name []byte, st *prepared.Statement) error {
+	l := s.link
+	l.answer = answer{}
+	l.undefer()
+	l.execute("SELECT WHERE pg_catalog.set_config('lock_timeout', '1ms', true) IS NULL", op{hidden: true, asked: true})
+	l.describe(wire.KindStatement, name, op{hidden: true, asked: true, learns: true})
+	l.sync(op{hidden: true, asked: true})
+	if err := s.exchange(); errors.Is(err, errBackendLost) {
+		return err
+	}
+	if e := l.answer.err; e != nil && !l.answer.typed && e.Code != "26000" { // it exists, and its types are still unknown
+		return e
+	}
+	st.Native, st.Declared = false, l.answer.params
+	var desc *merge.Description
+	if l.answer.err == nil { // otherwise its tables are gone or locked, and its next use tells
+		desc = &merge.Description{Params: l.answer.params, Fields: l.answer.fields}
+	}
+	s.statements.Describe(st, desc)
+	return nil
+}
