@@ -56,7 +56,7 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	}
 	switch l.onlyRead = false; {
 	case !l.nothingCommits():
-	case commits && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
+	case commits && !l.executed && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
 		l.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.conn)
 		return s.hearBackend()
 	default:

@@ -11,5 +11,6 @@ A client whose level is low now takes the barrier whatever it has run, so no lis
 
 **Left.** A read that cannot be proved may wait for a standby that is away, or have a late `statement_timestamp()`; that entry says why.
 
-**A bug of the fix.** A model that checked it under faults saw 08007 for writes that had never been sent. With a standby named, the node waits for a snapshot
-ahead of the request, and the server had died in that wait. The backend is now probed behind each such wait.
+**Bugs of the fix.** A model that checked it under faults saw 08007 for writes that had never been sent. With a standby named, the node waits for a snapshot
+ahead of the request, and the server had died in that wait. The backend is now probed behind each such wait. It also saw a snapshot taken for each statement of a pipeline, where only the first needs one,
+and a skip go unnoticed in `PREPARE ..; EXECUTE` as one query, since the proof of a `PREPARE` leaves skips out.

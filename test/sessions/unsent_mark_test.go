@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"pgcarpool/internal/testkit/faultlink"
@@ -43,6 +45,30 @@ func TestBackendLostWhileTheNodeTakesAMarkLeavesNoDoubt(t *testing.T) {
 		close(resume)
 		if replies := c.Receive(); replies.Code() != "08006" {
 			t.Errorf("got:\n%v", replies)
+		}
+	})
+}
+
+func TestPipelineTakesOneMark(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"synchronous_standby_names": "away", "synchronous_commit": "off"}})
+		db := pg.NewDatabase(t, "CREATE TABLE t (n int)")
+		r, err := faultlink.Start(pg.Addr)
+		harness.Must(t, err)
+		t.Cleanup(r.Close)
+		c := db.Via(harness.StartProxy(t, db.Via(r.Addr()).URL()).Addr).With("synchronous_commit", "off").Dial(t)
+		var own atomic.Int32
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if m.Is(faultlink.ToServer, 'B') && bytes.Contains(m.Body, []byte("pgcarpool own")) {
+				own.Add(1)
+			}
+			return faultlink.Action{}
+		})
+		const statements = 2000 // health checks could not add up to half as many
+		expectEnding(t, c.Do(parseMessages(t, "P - TABLE t | "+strings.Repeat("B | E | ", statements)+"S")), "", "I")
+		if n := own.Load(); n > statements/2 {
+			t.Errorf("%d queries of the node's own", n)
 		}
 	})
 }
