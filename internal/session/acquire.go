@@ -301,7 +301,7 @@ func (s *session) discard() {
 }
 
 func (s *session) detach() (l *link) {
-	l, s.link, s.holds = s.link, nil, 0
+	l, s.link, s.holds, s.emptyBlock = s.link, nil, 0, false
 	s.hadTemporary = s.hadTemporary && !s.lease.Borrowed
 	s.statements.Leave()
 	s.published.backend.Store(0)

@@ -61,11 +61,11 @@ func (s *session) attend() error {
 	if s.killed.Load() {
 		return errKilled()
 	}
+	if (s.between() || s.emptyBlock && !s.skipping) && s.m.draining() {
+		return errDraining
+	}
 	if !s.between() {
 		return nil
-	}
-	if s.m.draining() {
-		return errDraining
 	}
 	if !s.idleSince.IsZero() && time.Since(s.idleSince) >= s.idleTimeout && !s.in.Ready() {
 		return errIdle()

@@ -31,14 +31,16 @@ func (s *session) conclude() error {
 	if s.tx == wire.TxIdle {
 		return s.endLease(true)
 	}
-	resets := l.resets
+	resets, chained := l.resets, l.chained
 	l.inFlight = inFlight{}
 	if resets && l.runs && s.tx == wire.TxOpen { // outside a transaction, save does this
 		if err := s.restoreName(&l.reach.State); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
-	l.asked = false
+	if l.asked = false; chained && s.tx == wire.TxOpen {
+		s.restInBlock()
+	}
 	s.reportParams()
 	return s.ready()
 }

@@ -45,8 +45,8 @@ func (s *session) forward(typ byte, body []byte) error {
 	} else if e != nil {
 		return s.turnAwayMessage(e, typ, body)
 	}
-	if s.lease.Phase() == lease.Pinned {
-		if e := s.rouse(); e != nil {
+	if s.rests() {
+		if e := s.passGate(typ, body); e != nil {
 			return s.turnAwayMessage(e, typ, body)
 		}
 		if err := s.hearBackend(); err != nil {
@@ -115,25 +115,6 @@ func (s *session) dropLargeMessage() {
 	s.in.Shrink(0)
 }
 
-// rouse holds a pinned client's next transaction back during a pause, as the pool does those of others.
-func (s *session) rouse() *wire.Error {
-	s.setState(Waiting)
-	ctx, stop := s.patience(s.statementTimeout)
-	defer stop()
-	l := s.link
-	if s.idleTimeout > 0 { // the client is not idle; any message stops the server's timer, until the next Sync
-		l.write(wire.AppendEmpty(nil, wire.MsgFlush))
-	}
-	if err := s.lease.Rouse(ctx); err != nil {
-		if s.idleTimeout > 0 {
-			l.sync(op{hidden: true, asked: true})
-			_ = s.exchange() // a loss shows again at the next one
-		}
-		return waitError(ctx, err)
-	}
-	return nil
-}
-
 // reachBackend makes sure that there is a backend for a message.
 func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 	switch phase := s.lease.Phase(); phase {
@@ -190,7 +171,7 @@ func (s *session) maySync() (ok bool, err error) {
 
 func (s *session) forwardSync() error {
 	l := s.link
-	if l == nil || s.lease.Phase() == lease.Pinned {
+	if l == nil || s.rests() {
 		return s.endUnsent()
 	}
 	if l.executed && l.runs && !s.inBlock() && !s.skipping {
@@ -369,7 +350,7 @@ func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
 // noteRun follows the transaction through a text that is about to run. A nil summary is of one that leaves it as it is.
 func (s *session) noteRun(summary *classify.Summary) {
 	l := s.link
-	if summary == nil {
+	if l.chained = chains(summary); summary == nil {
 		l.executed = true
 		return
 	}

@@ -80,6 +80,7 @@ type inFlight struct {
 	aborted   bool // the server has ended the backend before it came to the request's end
 	closes    bool // end a transaction, one way or the other
 	opens     bool // leave a new transaction open
+	chained   bool // and nothing has run in it
 	recovers  bool // end the failed state of one
 	copies    bool // ask for COPY data
 	synced    bool // a Sync has come during a COPY that had failed already

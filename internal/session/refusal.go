@@ -206,7 +206,7 @@ type refusedEarlier struct{ cause *wire.Error }
 
 func (e refusedEarlier) Error() string { return e.cause.Error() }
 
-// isReliedOn judges a refused request at its end. A transaction cannot be failed on a backend that may not be used.
+// isReliedOn judges a refused request at its end.
 func (s *session) isReliedOn() bool {
 	stake := s.atStake(s.refusal.cause)
 	if stake == awaited {
@@ -214,7 +214,7 @@ func (s *session) isReliedOn() bool {
 			return true
 		}
 	}
-	return stake >= assumed || s.refusal.opens && s.link != nil
+	return stake >= assumed || s.refusal.opens && s.link != nil && !s.rests()
 }
 
 // failsBlockAlone reports whether the refusal leaves a failed transaction that has no backend.
@@ -227,6 +227,10 @@ func (s *session) outliveRefusal() error {
 	if s.refusal.cause != nil && s.failsBlockAlone() {
 		if s.missed = s.missed || s.isReliedOn(); s.tx != wire.TxFailed {
 			s.failBegun()
+		}
+	} else if s.refusal.cause != nil && s.rests() && (s.refusal.opens || s.tx == wire.TxOpen) {
+		if err := s.failAtRest(); err != nil {
+			return err
 		}
 	}
 	s.refusal = refusal{}

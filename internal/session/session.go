@@ -52,6 +52,7 @@ type session struct {
 	tx          byte              // the last ReadyForQuery's status
 	midPipeline bool              // extended messages have gone to the backend since then
 	skipping    bool              // after an error, messages are dropped until Sync
+	emptyBlock  bool              // see gate.go
 	tidying     *classify.Command // the unnamed statement, if a session that is about to end has accepted it
 	doom        error             // its state is lost, so its next request gets this and ends it
 	refusal     refusal

@@ -10,6 +10,10 @@ such clients. It could not excuse another node's. A replication connection's `SE
 first, since a closed link leaves the statement running until the server notices. If that call fails, as behind a fence, the statement is cancelled, the link is half closed, and the server's own close shows that the process has ended.
 A full close there made `PAUSE` take 37 s, since nothing could show that.
 
+**Blocks that hold no work.** A worker that ends each transaction with `COMMIT AND CHAIN` was never between transactions, so neither a pause nor a drain
+reached it (`hang-chained-transactions-outlast-pause-and-drain`). A lock holder whose held `BEGIN` was cancelled lost its session, since its transaction could not be failed on a
+backend that might not be used (`wrong-cancelled-begin-ends-a-lock-holder`). Now a backend may rest inside a block that is empty or has failed so, and the next message waits at the gate.
+
 **Why 5 s.** Every other client stands still meanwhile, and is refused after 30 s. Several nodes, paused one after another, and a restart must fit in that.
 
 **Cost.** On one node, a statement that waited for an idle client's advisory lock used to finish, and is now ended. A new subscription waits for `RESUME`,

@@ -1,7 +1,4 @@
-"""The BEGIN of a client with an advisory lock waits at a paused node, and times out or is cancelled; its session ends and the lock is released, where a direct client keeps both.
-
-Control: a SELECT waits in its place.
-"""
+"""A client keeps its session and its advisory lock when its BEGIN times out at a paused node."""
 
 from rig import CONTROL, expect, main
 
