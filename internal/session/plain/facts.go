@@ -123,6 +123,11 @@ func (f *facts) implies(token string) {
 	}
 }
 
+func (f *facts) draws(sequence uint32) {
+	f.Kinds |= Draws | varies
+	f.draw(sequence)
+}
+
 // referOID refers to an object unless it is built in.
 func (f *facts) referOID(oid uint32, u use) {
 	if isOwn(oid) {

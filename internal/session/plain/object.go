@@ -85,7 +85,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	case catalog.Check:
 		on(insert | update | maintain).addTree(p.Tree)
 	case catalog.Identity:
-		on(fill).referOID(p.OID, draw)
+		on(fill).draws(p.OID)
 	case catalog.Trigger:
 		o.addTrigger(p)
 	case catalog.Referrer:
@@ -124,8 +124,7 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 	switch p.Sort {
 	case "r", "p", "v", "m", "c", "f":
 	case "S":
-		on(draw).draw(p.OID)
-		on(draw).Kinds |= Draws
+		on(draw).draws(p.OID)
 	default:
 		on(named).refuse("reaches "+p.Name+", a sort of relation that is not known", Unseen)
 	}

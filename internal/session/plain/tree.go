@@ -39,15 +39,7 @@ func (t *treeReader) node(n *catalog.Node) {
 	}
 	switch n.Word {
 	case "FUNCEXPR":
-		args := []argument{}
-		for _, arg := range n.Get("args").Items {
-			args = append(args, argument{value: treeValue(arg)})
-			if arg.Word == "NAMEDARGEXPR" {
-				args = nil
-				break
-			}
-		}
-		t.call(catalog.ByOID(n.Get("funcid").Number()), args)
+		t.function(n.Get("funcid").Number(), n.Get("args").Items)
 	case "RANGETBLENTRY", "RTEPERMISSIONINFO":
 		t.relation(n.Get("relid").Number(), n.Get("requiredPerms").Number())
 	case "SETTODEFAULT":
@@ -63,6 +55,25 @@ func (t *treeReader) node(n *catalog.Node) {
 	case "MERGEACTION":
 		t.Kinds |= SkipsWithin
 	}
+}
+
+func (t *treeReader) function(oid uint32, given []*catalog.Node) {
+	const nextval = 1574
+	args := []argument{}
+	for _, arg := range given {
+		if args = append(args, argument{value: treeValue(arg)}); arg.Word == "NAMEDARGEXPR" {
+			t.call(catalog.ByOID(oid), nil)
+			return
+		}
+	}
+	if oid == nextval && len(args) == 1 { // the usual default needs no look-up
+		text, _ := args[0].value.constant()
+		if sequence, err := strconv.ParseUint(text, 10, 32); err == nil {
+			t.draws(uint32(sequence))
+			return
+		}
+	}
+	t.call(catalog.ByOID(oid), args)
 }
 
 func (t *treeReader) leaf(n *catalog.Node) {
