@@ -116,7 +116,7 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	if l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && (summary.Runs || summary.Has(classify.Copy)) { // no proof may see the new table
 		l.reach.Kinds |= plain.Draws | plain.DrawsAny
 	}
-	l.reach.fills = l.reach.fills || summary.Does(classify.Fill) || summary.Plannable && v.Kinds.Has(plain.Temporary)
+	l.reach.fills = l.reach.fills || summary.Fills || summary.Plannable && v.Kinds.Has(plain.Temporary)
 	l.runs = l.runs || summary.Runs || summary.Has(classify.Copy)
 }
 

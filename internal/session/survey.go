@@ -26,7 +26,7 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 		return err
 	}
 	fresh := !l.bound && s.holds == 0 && !kindsOf(v).Has(plain.Draws)
-	if !reads || fresh && !s.lasts(st) && summary.OnlyCalls("lastval") { // nothing can have drawn
+	if !reads || fresh && !s.lasts(st) && summary.OnlyCallsLastval() { // nothing can have drawn
 		return nil
 	}
 

@@ -56,7 +56,7 @@ func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) [
 	findings = append(findings, db.login())
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	findings = append(findings, db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
-	return append(findings, eachDatabase(ctx, upstream, nil)...)
+	return append(findings, eachDatabase(ctx, upstream, cfg.Session.PlainFunctions)...)
 }
 
 func openFiles(cfg *config.Config) Finding {

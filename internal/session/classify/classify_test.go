@@ -16,75 +16,6 @@ func classified(sql string) *Summary {
 	return &s
 }
 
-func TestFootprint(t *testing.T) {
-	for _, c := range []struct {
-		sql              string
-		effects          Effects
-		settings, locals string
-	}{
-		{sql: "SELECT a FROM t WHERE b = 'SET x = 1' -- LISTEN c"},
-		{sql: "UPDATE t SET a = 1"},
-		{sql: "INSERT INTO t VALUES (1) ON CONFLICT (a) DO UPDATE SET b = 2"},
-		{sql: "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SET CONSTRAINTS ALL DEFERRED"},
-		{sql: "SET LOCAL work_mem = '1MB'; SET LOCAL ROLE r; SET LOCAL TIME ZONE 'UTC'"},
-		{sql: "SELECT pg_advisory_xact_lock(1)"},
-		{sql: `SET SESSION "App".Tenant TO 7`, settings: "app.tenant"},
-		{sql: "SET ROLE r", settings: "role"},
-		{sql: "SET LOCAL app.user = 1", locals: "app.user"},
-		{sql: "SET TIME ZONE 'UTC'", effects: AnySetting},
-		{sql: "SET SESSION AUTHORIZATION r", effects: AnySetting},
-		{sql: "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY", effects: AnySetting},
-		{sql: "SET work_mem TO DEFAULT", effects: AnySetting | Resets, settings: "work_mem"},
-		{sql: "RESET app.x", effects: AnySetting | Resets, settings: "app.x"},
-		{sql: "UPDATE pg_catalog.pg_settings SET setting = '1'", effects: AnySetting},
-		{sql: "SELECT pg_catalog.set_config('TimeZone', f(1, 2), false)", settings: "timezone"},
-		{sql: "SELECT set_config('a.b'::text, 'v', true)", locals: "a.b"},
-		{sql: "SELECT set_config('a.' || k, 'v', false) FROM t", effects: Opaque},
-		{sql: "SELECT set_config(name, 'v', false) FROM pg_settings WHERE name = 'work_mem'; SELECT 2", settings: "work_mem"},
-		{sql: "SELECT set_config(name, 'v', false) FROM pg_settings WHERE name = 'work_mem' OR true", effects: Opaque},
-		{sql: "SELECT set_config(name, 'v', false) FROM t WHERE name = 'work_mem'", effects: Opaque},
-		{sql: "SELECT set_config(name || '.x', 'v', false) FROM pg_settings WHERE name = 'work_mem'", effects: Opaque},
-		{sql: "SET seed = 0.5", effects: Opaque},
-		{sql: "LOAD 'auto_explain'", effects: Opaque},
-		{sql: "SELECT pg_try_advisory_lock(1)", effects: Holds},
-		{sql: "DECLARE c CURSOR WITH HOLD FOR SELECT 1", effects: Holds},
-		{sql: "DECLARE c CURSOR FOR SELECT 1"},
-		{sql: "CREATE TEMP TABLE t (a int)", effects: Holds | Creates},
-		{sql: "CREATE TEMP TABLE t (a int) ON COMMIT DROP", effects: Creates},
-		{sql: "SELECT 1 INTO TEMP t", effects: MayHold},
-		{sql: "CREATE FUNCTION f() RETURNS void AS $$ LISTEN c $$ LANGUAGE sql", effects: ChangesSchema | Creates},
-		{sql: "SELECT nextval(name) FROM t", effects: Draws | Dynamic},
-		{sql: "SELECT 'open", effects: Unknown},
-		{sql: "DO $$BEGIN IF a THEN SET app.x = 1; ELSE LISTEN c; END IF; UPDATE t SET b = 1; END$$", effects: Listens, settings: "app.x"},
-		{sql: "DO $$DECLARE n int; BEGIN SELECT 1 INTO n; END$$"},
-		{sql: "DO $$BEGIN EXECUTE format('SET app.x = %L', v); END$$", effects: Unknown, settings: "app.x"},
-		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %I', t); END$$", effects: Unknown},
-		{sql: "DO $$BEGIN EXECUTE format('SET %I = 1', n); END$$", effects: Unknown | Opaque},
-		{sql: "DO $$BEGIN EXECUTE 'SET app.x_' || n || ' = 1'; END$$", effects: Unknown | Opaque},
-		{sql: "DO $$BEGIN EXECUTE given; END$$", effects: Unknown | Relays},
-		{sql: "DO $$BEGIN EXECUTE 'TABLE t'; EXECUTE (TABLE steps); RAISE 'update failed'; END$$", effects: Unknown | Relays},
-		{sql: "DO $$BEGIN EXECUTE 'SELECT' || a; EXECUTE 'ANALYZE'; EXECUTE '/*+ hint */ SELECT(' || b; END$$", effects: Unknown},
-		{sql: "DO $$BEGIN EXECUTE concat_ws(' ', 'SELECT', a); END$$", effects: Unknown | Relays | Spells},
-		{sql: "DO $$BEGIN q := 'SELECT' || ' a FROM ' || t; EXECUTE q; END$$", effects: Unknown | Relays | Spells},
-		{sql: "DO $$BEGIN EXECUTE hooks[e] USING 'table', 'select-all', 'select' || '_', concat_ws(':', 'show', a); END$$", effects: Unknown | Relays},
-		{sql: "DO $$BEGIN IF TG_OP = 'INSERT' THEN EXECUTE NEW.hook; END IF; END$$", effects: Unknown | Relays},
-		{sql: "DO $$BEGIN q := 'DELETE FROM ' || t; EXECUTE q; END$$", effects: Unknown | Relays | Spells},
-		{sql: "DO $$BEGIN EXECUTE format('/**/ %s', given); END$$", effects: Unknown | Relays},
-		{sql: "DO $$BEGIN EXECUTE 'EXPLAIN (COSTS off) ' || given; END$$", effects: Unknown},
-		{sql: "DO $$BEGIN EXECUTE format('DELETE FROM %s;', t); END$$", effects: Unknown},
-		{sql: "SELECT (42::bigint).pg_advisory_lock", effects: Holds},
-		{sql: "SELECT isn_weak(true)", effects: Opaque},
-		{sql: "CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION IF EXISTS pg_temp.f()", effects: Creates | Releases},
-		{sql: "SELECT set_config('search_path', p, true) FROM t", effects: AnyPath},
-		{sql: "DO LANGUAGE plperl 'x'", effects: Opaque},
-	} {
-		s := classified(c.sql)
-		if s.Effects&^Adjusts != c.effects || strings.Join(s.Settings, " ") != c.settings || strings.Join(s.Locals, " ") != c.locals {
-			t.Errorf("%s:\n got %013b %q %q\nwant %013b %q %q", c.sql, s.Effects, s.Settings, s.Locals, c.effects, c.settings, c.locals)
-		}
-	}
-}
-
 func TestCommands(t *testing.T) {
 	type command struct {
 		verb  Verb
@@ -129,23 +60,22 @@ func TestPrepareGivesItsText(t *testing.T) {
 	}
 }
 
-func TestRefs(t *testing.T) {
-	s := classified(`WITH w AS (UPDATE ONLY s.u SET a = DEFAULT) INSERT INTO "T" SELECT F(nextval('s."Q"')), v.c FROM v WHERE a ## b FOR UPDATE`)
-	type ref struct {
-		kind         Kind
-		schema, name string
-	}
-	got := map[ref]bool{}
-	for kind, key := range s.Refs() {
-		got[ref{kind, string(key.Schema()), string(key.Name())}] = true
-	}
-	for r, want := range map[ref]bool{
-		{Write, "s", "u"}: true, {Change, "s", "u"}: true, {Fill, "s", "u"}: true, {Fill, "", "T"}: true, {Change, "", "T"}: false,
-		{Fill, "", "t"}: false, {Call, "", "f"}: true, {Fill, "s", "Q"}: true, {Read, "", "v"}: true, {Write, "", "v"}: false,
-		{Field, "", "c"}: true, {Call, "", "##"}: true,
+func TestWritesAndFills(t *testing.T) {
+	for sql, want := range map[string][3]bool{
+		"SELECT lastval() AS id":                     {false, false, true},
+		"SELECT lastval() FROM t":                    {},
+		"SELECT lastval() + 1":                       {},
+		"SELECT lastval(), (1).f":                    {},
+		"SELECT nextval('s'), lastval()":             {false, true},
+		"UPDATE t SET a = lastval()":                 {true},
+		"UPDATE t SET a = DEFAULT":                   {true, true},
+		"WITH w AS (INSERT INTO t TABLE u) SELECT 1": {true, true},
+		"COPY t FROM STDIN":                          {true, true},
+		"DO 'BEGIN DELETE FROM t; END'":              {true},
+		"DO 'BEGIN EXECUTE x; END'":                  {true, true},
 	} {
-		if got[r] != want {
-			t.Errorf("%v: want %v", r, want)
+		if s := classified(sql); [3]bool{s.Writes, s.Fills, s.OnlyCallsLastval()} != want {
+			t.Errorf("%s: writes %v, fills %v, only calls lastval %v", sql, s.Writes, s.Fills, s.OnlyCallsLastval())
 		}
 	}
 }
@@ -155,7 +85,7 @@ func TestRepeatsAreNotKept(t *testing.T) {
 	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "savepoint a;", "select 1;", "select lastval();", "reset application_name;"} {
 		sql := "x;" + strings.Repeat(unit, 200_000)
 		s := classified(sql)
-		size := len(s.Commands)*int(unsafe.Sizeof(Command{})) + len(s.SequenceCalls)*int(unsafe.Sizeof(SequenceCall{})) + len(s.refs)
+		size := len(s.Commands)*int(unsafe.Sizeof(Command{})) + len(s.SequenceCalls)*int(unsafe.Sizeof(SequenceCall{}))
 		if size > len(sql) || s.Overflows != (unit == "reset application_name;") {
 			t.Errorf("%s: %d bytes for a text of %d; overflows: %v", unit, size, len(sql), s.Overflows)
 		}

@@ -112,9 +112,6 @@ func (sc *scanner) transactionCommand(verb []byte, c cursor) bool {
 			break
 		}
 		sc.ends(Commit, c)
-		if c.is("prepared") {
-			sc.out.Effects |= ChangesSchema
-		}
 	case "rollback", "abort":
 		if ahead := c; ahead.take("to") || ahead.take("work", "to") || ahead.take("transaction", "to") {
 			ahead.takeBeforeName("savepoint")
@@ -141,41 +138,25 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 		sc.set(c)
 	case "reset":
 		if c.take("all") {
-			sc.out.addDefault(Default{})
 			sc.exactly(ResetAll, c)
-			break
+		} else {
+			sc.reset(c.settingName(), false)
 		}
-		name := c.settingName()
-		if sc.reset(name, false); backend.IsCustom(name) {
-			sc.out.AddSetting(name, false)
-		}
-	case "show":
-		guess(&sc.out.Shows, []byte(c.settingName()))
 	case "discard":
 		sc.discard(c)
 	case "prepare":
 		sc.prepare(c)
 	case "deallocate":
-		sc.out.Effects |= Releases
-		if sc.depth > 0 {
-			sc.out.Effects |= Deallocates
-		} else {
-			sc.out.Effects |= Prepares
-		}
 		c.takeBeforeName("prepare")
 		sc.oneOrAll(Deallocate, DeallocateAll, "all", c)
 	case "listen":
-		sc.out.Effects |= Listens
 		sc.oneOrAll(Listen, Other, "*", c)
 	case "unlisten":
 		sc.oneOrAll(Unlisten, UnlistenAll, "*", c)
 	case "declare":
-		sc.declare(c)
+		sc.form = query
 	case "close":
-		sc.out.Effects |= Releases
 		sc.oneOrAll(Other, CloseAll, "all", c)
-	case "load":
-		sc.out.Effects |= Opaque
 	default:
 		return false
 	}
@@ -185,62 +166,23 @@ func (sc *scanner) sessionCommand(verb []byte, c cursor) bool {
 func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	switch string(verb) {
 	case "create":
-		sc.form, sc.inert = definition, !c.finds("as") || !c.finds("table") && !c.finds("materialized")
-		sc.out.Effects |= Creates // search_path may start with pg_temp
-		if c.is("schema") && sc.depth == 0 {
+		if sc.form, sc.creates = definition, true; c.is("schema") && sc.depth == 0 {
 			sc.add(CreateSchema)
 		}
-		if c.take("or", "replace"); !c.takeTemporary() {
-			sc.changesSchema(c)
-		} else if sc.inert = sc.inert || c.is("view"); !c.finds("on", "commit", "drop") { // even AS TABLE
-			sc.out.Effects |= Holds
-		}
-	case "alter", "drop", "grant", "revoke", "reassign", "import":
-		sc.form, sc.inert = definition, !c.rewritesTable()
-		sc.out.Effects |= Releases
-		if sc.changesSchema(c); !sc.inert && c.take("table") { // its checks may run
-			c.take("if", "exists")
-			sc.writes(c, Write)
-		}
-	case "truncate":
-		c.take("table")
-		how := Change
-		if c.finds("cascade") {
-			how = Empty
-		}
-		for sc.writes(c, how); !c.atBoundary(); c.advance() {
-			if ahead := c; ahead.take(",") {
-				sc.writes(ahead, how)
-			}
-		}
-	case "copy":
-		sc.add(Copy)
-		if c.take("binary"); c.finds("from") {
-			sc.writes(c, Fill)
-		}
-	case "refresh", "comment", "security", "reindex":
+	case "alter", "drop", "grant", "revoke", "reassign", "import", "refresh", "comment", "security", "reindex":
 		sc.form = definition
-		sc.out.Refer(Call, nil, nil) // event triggers
+	case "truncate":
+		sc.out.Writes = true
+	case "copy":
+		if sc.add(Copy); c.finds("from") {
+			sc.out.Writes, sc.out.Fills = true, true
+		}
 	case "call", "execute":
 		sc.form = invocation
 	case "do":
 		sc.out.Runs = true
 		sc.do(c)
 	}
-}
-
-// changesSchema notes DDL, unless it is on a function in pg_temp, as some libraries make for each statement.
-func (sc *scanner) changesSchema(c cursor) {
-	function := c.take("function")
-	if c.take("if", "exists"); !function || !c.take("pg_temp", ".") {
-		sc.out.Effects |= ChangesSchema
-	}
-}
-
-// rewritesTable reports whether an ALTER may compute a value for each row.
-func (c cursor) rewritesTable() bool {
-	return c.finds("add") && (c.finds("check") || c.finds("default") && !c.finds("by", "default")) ||
-		c.finds("type") && c.finds("using") || c.finds("validate", "constraint")
 }
 
 // finds reports whether the given tokens come anywhere in the rest of the statement.
@@ -330,43 +272,18 @@ func (sc *scanner) set(c cursor) {
 	if ahead := c; !local && ahead.takeScope("session") && ahead.atIdent() && !ahead.is("authorization") {
 		c = ahead
 	}
-	if sc.depth > 1 && c.atEnd() && !local { // the name is spliced in
-		sc.out.Effects |= Opaque
-	}
 	name := c.settingName()
 	assigns := c.take("to") || c.take("=")
 	if ahead := c; assigns && !local && ahead.take("default") && ahead.atEnd() && strings.HasPrefix(name, "default_") && PerTransaction(name[len("default_"):]) {
 		sc.addCommand(Command{Verb: DefaultMode, Name: NameOf([]byte(name))})
 	}
-	if movesPath(name) || name == "schema" || name == "session" && c.take("authorization") {
-		sc.path(c)
-	} else if value, ok := c.lexer.AppendString(nil, c.tok); ok {
-		sc.out.addValue(name, value)
-	} else {
-		sc.out.addValue(name, c.lexer.Text(c.tok))
-	}
-	switch {
-	case name == "transaction" || name == "constraints":
-	case local && !assigns:
-		if name != "role" {
-			sc.out.Effects |= Adjusts
-		}
-	case assigns && name != "", name == "role":
-		sc.out.AddSetting(name, local)
-	case isSettingPhrase(name):
-		sc.out.Effects |= AnySetting
-	case sc.depth > 1:
-		sc.out.Effects |= Opaque
-	default:
-		sc.out.Effects |= AnySetting
-	}
-	if c.finds("default") || name == "time" && c.finds("local") || name == "names" && c.atBoundary() {
+	if c.finds("default") {
 		sc.reset(name, local)
 	}
 }
 
 func (sc *scanner) reset(name string, local bool) {
-	if sc.out.resets(name, local); name == backend.ApplicationName {
+	if name == backend.ApplicationName {
 		sc.addCommand(Command{Verb: ResetName, Local: local})
 	}
 }
@@ -379,31 +296,6 @@ func (c *cursor) takeScope(word string) bool {
 	}
 	*c = ahead
 	return true
-}
-
-// path takes the schemas or the role of a SET.
-func (sc *scanner) path(c cursor) {
-	if c.atEnd() { // the rest is spliced in
-		sc.out.Effects |= AnyPath
-	}
-	for ; !c.atBoundary(); c.advance() {
-		if c.atIdent() {
-			sc.out.addSchema(string(c.ident(&sc.out.name)))
-		} else if text, ok := c.lexer.AppendString(nil, c.tok); ok {
-			sc.out.addSchema(string(text))
-		} else if c.punct() != ',' {
-			sc.out.Effects |= AnyPath
-		}
-	}
-}
-
-// isSettingPhrase reports whether word starts one of SET's special forms, such as TIME ZONE.
-func isSettingPhrase(word string) bool {
-	switch word {
-	case "time", "names", "schema", "session", "characteristics", "xml":
-		return true
-	}
-	return false
 }
 
 // settingName passes a dotted name. It returns "" if there is none, or only part of one.
@@ -421,10 +313,8 @@ func (c *cursor) settingName() string {
 }
 
 func (sc *scanner) discard(c cursor) {
-	sc.out.Effects |= Releases
 	switch {
 	case c.take("all"):
-		sc.out.resets("", false)
 		sc.exactly(DiscardAll, c)
 	case c.take("sequences"):
 		sc.discarded = true
@@ -438,10 +328,8 @@ func (sc *scanner) prepare(c cursor) {
 		return
 	}
 	if sc.depth > 0 {
-		sc.out.Effects |= MayHold
 		return
 	}
-	sc.out.Effects |= Prepares
 	name, ok := c.name(&sc.out.name)
 	for ok && !c.atEnd() {
 		if c.take("as") && !c.atEnd() {
@@ -452,30 +340,14 @@ func (sc *scanner) prepare(c cursor) {
 	}
 }
 
-func (sc *scanner) declare(c cursor) {
-	if c.finds("with", "hold") {
-		sc.out.Effects |= Holds
-	}
-	sc.form = query
-}
-
 func (sc *scanner) do(c cursor) {
 	for ; !c.atBoundary(); c.advance() {
 		if c.take("language") {
-			if name, _ := c.name(&sc.out.name); name.String() != "plpgsql" && string(c.lexer.Text(c.tok)) != "'plpgsql'" {
-				sc.out.Effects |= Opaque
-			}
 			continue
 		}
-		source, ok := c.lexer.AppendString(nil, c.tok)
-		if !ok {
-			sc.out.Effects |= Unknown
-		}
+		source, _ := c.lexer.AppendString(nil, c.tok)
 		inner := body(source, sc.dialect, sc.depth+1)
-		sc.out.Add(&inner.Footprint)
-		if inner.Defines != nil {
-			sc.out.AddPossible(inner.Defines)
-		}
+		sc.out.Writes, sc.out.Fills = sc.out.Writes || inner.Writes, sc.out.Fills || inner.Fills
 		sc.adoptCalls(inner, source, c)
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 var afterDigits = regexp.MustCompile(`^(?:[eE][-+]?\d{1,9})?\s*[a-z]{0,3}$`)
 
+// PrintedDigits is how many significant digits the server prints of a setting that is a real number.
+const PrintedDigits = 6
+
 // Digits returns the significant digits of a number, which may have a unit. It is zero for any other text.
 // A regular expression for the whole would take a tenth of a second over a long run of digits.
 func Digits(text []byte) int {

@@ -18,47 +18,7 @@ func NameOf(text []byte) (n Name) {
 // Bytes returns the name's text.
 func (n *Name) Bytes() []byte { return n[:bytes.IndexByte(n[:], 0)] }
 
-// hold returns a copy of text, in n if it fits.
-func (n *Name) hold(text []byte) []byte { return append(n[:0], text...) }
-
 func (n Name) String() string { return string(n.Bytes()) }
-
-// Kind is what a statement does with an object.
-type Kind uint8
-
-// The kinds.
-const (
-	Use     Kind = iota + 1 // names it anywhere: views, policies, casts and domains apply
-	Field                   // names it after a dot, where a function of one argument may stand
-	Read                    // selects from it
-	Call                    // calls it
-	Write                   // changes its rows: triggers apply
-	Change                  // updates or deletes some: cascades apply too
-	Fill                    // fills in its defaults or, for a sequence, draws from it
-	Empty                   // truncates it, and with it the tables that refer to it
-	Declare                 // gives it to a variable as its type, which a backend looks up only once
-	Build                   // names it other than as a table to read, so may make values of its row type
-	Kinds
-)
-
-// Key is an object's folded name behind that of its schema, which is empty if the search path decides.
-type Key []byte
-
-// AppendKey appends a Key.
-func AppendKey[S string | []byte](dst []byte, schema, name S) []byte {
-	return append(append(append(dst, schema...), 1), name...)
-}
-
-// Schema returns the first part of k.
-func (k Key) Schema() []byte { return k[:bytes.IndexByte(k, 1)] }
-
-// Name returns the second part of k.
-func (k Key) Name() []byte { return k[bytes.IndexByte(k, 1)+1:] }
-
-// fitsKey reports whether a name can be part of a Key, and of a list of them.
-func fitsKey(name []byte) bool {
-	return len(name) < 256 && !slices.ContainsFunc(name, func(c byte) bool { return c <= 2 })
-}
 
 // PerTransaction reports whether a setting ends with its transaction, however it was set.
 func PerTransaction(name string) bool {

@@ -4,16 +4,12 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 )
 
-// maxDepth bounds how far SQL inside string literals is followed.
+// maxDepth bounds how far blocks within blocks are followed.
 const maxDepth = 4
 
 // Classify replaces s with the summary of sql. It reuses s's memory.
 func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
-	s.Reset()
-	*s = Summary{
-		Footprint: s.Footprint, Commands: s.Commands[:0], target: s.target[:0],
-		SettingParams: s.SettingParams[:0], SequenceCalls: s.SequenceCalls[:0],
-	}
+	*s = Summary{Commands: s.Commands[:0], SequenceCalls: s.SequenceCalls[:0]}
 	sc := scanner{cursor: newCursor(sql, d), out: s, dialect: d, room: roomFor(sql)}
 	sc.run()
 }
@@ -21,21 +17,16 @@ func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 // roomFor returns how many commands of a text are kept. They take no more memory than the text, or a little.
 func roomFor(sql []byte) int { return 1024 + len(sql)/128 }
 
-// Body returns the footprint of a function body in SQL or PL/pgSQL.
-func Body(source []byte, d sqltext.Dialect) Footprint { return body(source, d, 1).Footprint }
-
+// body returns the summary of a block in PL/pgSQL.
 func body(source []byte, d sqltext.Dialect, depth int) *Summary {
 	var s Summary
 	if depth > maxDepth {
-		s.Effects = Opaque
+		s.Writes, s.Fills = true, true
 		return &s
 	}
 	sc := scanner{cursor: newCursor(source, d), out: &s, dialect: d, depth: depth, room: roomFor(source)}
 	sc.inBody = true
 	sc.run()
-	if sc.dynamic {
-		sc.followStrings(source)
-	}
 	return &s
 }
 
@@ -99,22 +90,28 @@ type scanner struct {
 	head       cursor
 	form       form
 	reads      reading
-	relationAt int    // where a keyword has called for the name of a relation
-	runAt      int    // where the operand of a body's EXECUTE begins
-	nameStart  int    // where the current qualified name began
-	qualified  bool   // the last token was a dot
-	afterFrom  bool   // the current name stands for a table
-	schema     []byte // the word before that dot, if there was one
-	with       bool   // it starts with WITH, and no INSERT has been met yet
+	relationAt int       // where a keyword has called for the name of a relation
+	nameStart  int       // where the current qualified name began
+	qualified  bool      // the last token was a dot
+	afterFrom  bool      // the current name stands for a table
+	schema     qualifier // the word before that dot
+	with       bool      // it starts with WITH, and no INSERT has been met yet
 	parens     int
 	selects    uint64 // by depth of parentheses: whether that level is a query,
 	inFrom     uint64 // and whether it is in its FROM clause
-	inert      bool   // it is DDL that runs none of the functions that it names
+	creates    bool   // it is a CREATE
 	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
 
 	discarded bool // the values of sequences have been discarded
-	dynamic   bool // a body runs SQL from a string
 }
+
+type qualifier uint8
+
+const (
+	noSchema qualifier = iota
+	catalogSchema
+	otherSchema
+)
 
 // form is the broad class of a statement.
 type form uint8
@@ -133,9 +130,8 @@ func (sc *scanner) run() {
 			sc.advance()
 			continue
 		}
-		sc.form, sc.inert, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
+		sc.form, sc.creates, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
 		sc.head, sc.reads, sc.relationAt = sc.cursor, undecided, -1
-		sc.out.target = sc.out.target[:0]
 		commands := len(sc.out.Commands)
 		head := sc.tok.Start
 		sc.command()
@@ -164,16 +160,10 @@ func (sc *scanner) statement() (end int) {
 			continue
 		case sqltext.String:
 			sc.out.Strings = true
-			sc.literal()
 		case sqltext.Param:
 			sc.out.Params = true
 		case sqltext.Operator:
-			sc.refer(Call, nil, sc.lexer.Text(sc.tok))
-			sc.implyOperators(sc.lexer.Text(sc.tok))
-		case sqltext.Invalid:
-			if sc.depth <= 1 { // deeper text is often a fragment
-				sc.out.Effects |= Unknown
-			}
+			sc.out.reaches = true
 		}
 		switch p := sc.punct(); {
 		case p == ';' && (sc.depth > 0 || sc.parens <= 0 && sc.atomicBody == 0):
@@ -185,7 +175,7 @@ func (sc *scanner) statement() (end int) {
 			sc.parens--
 		}
 		if sc.qualified = sc.punct() == '.'; !sc.qualified {
-			sc.schema = nil
+			sc.schema = noSchema
 		}
 		sc.afterFrom = sc.afterFrom && sc.qualified || sc.punct() == ',' && sc.inFrom&sc.level() != 0
 		sc.advance()
@@ -201,36 +191,22 @@ func (sc *scanner) word() (opensBlock bool) {
 	}
 	name, keyword, field := sc.ident(&sc.out.word), sc.tok.Kind == sqltext.Word && !sc.qualified, sc.qualified
 	if !field {
-		sc.nameStart, sc.schema = sc.tok.Start, nil
+		sc.nameStart, sc.schema = sc.tok.Start, noSchema
 	}
 	sc.qualified = false
 	sc.advance()
 	switch next := sc.punct(); {
 	case keyword && isGrammar(name):
 	case next == '.':
-		sc.schema = sc.out.schema.hold(name)
+		if sc.schema = otherSchema; string(name) == "pg_catalog" {
+			sc.schema = catalogSchema
+		}
 	case next == '(':
-		sc.refer(Call, sc.schema, name)
 		sc.call(name)
-	case sc.afterFrom:
-		sc.refer(Read, sc.schema, name)
-	case field:
-		sc.refer(Use, sc.schema, name)
-		sc.refer(Field, nil, name)
-		sc.callAsField(name)
-	default:
-		sc.refer(Use, nil, name)
+	case sc.afterFrom, field:
+		sc.out.reaches = true
 	}
 	sc.afterFrom = sc.afterFrom && (sc.punct() == '.' || keyword && string(name) == "only")
-	switch string(name) {
-	case "pg_temp":
-		sc.out.Effects |= Creates
-	case "pg_prepared_statements":
-		sc.out.Effects |= ListsPrepared
-	case "as":
-		sc.define()
-		sc.compile()
-	}
 	return keyword && sc.keyword(name)
 }
 
@@ -244,56 +220,25 @@ func isGrammar(word []byte) bool {
 	return false
 }
 
-// into returns the footprint of the current statement. What DDL names may run later, but does not run now.
-func (sc *scanner) into() *Footprint {
-	if !sc.inert {
-		return &sc.out.Footprint
-	}
-	if sc.out.Defines == nil {
-		sc.out.Defines = new(Footprint)
-	}
-	return sc.out.Defines
-}
-
-func (sc *scanner) refer(kind Kind, schema, name []byte) {
-	if !sc.dialect.UTF8 && (!sqltext.IsASCII(schema) || !sqltext.IsASCII(name)) { // the catalog is read in UTF-8
-		sc.into().Effects |= Unknown
-	} else if string(schema) != "pg_catalog" && string(schema) != "pg_temp" || kind == Call {
-		sc.into().Refer(kind, schema, name)
-	}
-}
-
 // keyword notes what a keyword means wherever it stands. The cursor is just past it.
 func (sc *scanner) keyword(word []byte) (opensBlock bool) {
-	sc.implyOperators(word)
 	switch string(word) {
 	case "as", "with", "recursive", "table", "copy":
 		sc.relationAt = sc.tok.Start
 	}
 	switch string(word) {
-	case "nothing":
-		sc.into().Effects |= Skips
 	case "insert", "merge":
-		if ahead := sc.cursor; ahead.take("into") {
-			sc.writes(ahead, Fill)
-			sc.advance()
+		if sc.take("into") {
+			sc.out.Writes, sc.out.Fills = true, true
 			if sc.relationAt = sc.tok.Start; sc.with && string(word) == "insert" {
 				sc.add(Insert)
 				sc.with = false
 			}
 		}
-	case "update":
-		sc.writes(sc.cursor, Change)
-	case "delete":
-		if ahead := sc.cursor; ahead.take("from") {
-			sc.writes(ahead, Change)
-		} else {
-			sc.referToTarget(Change) // of a MERGE
-		}
+	case "update", "delete":
+		sc.out.Writes = sc.out.Writes || sc.atIdent()
 	case "default":
-		sc.referToTarget(Fill)
-	case "into":
-		sc.selectInto()
+		sc.out.Fills = sc.out.Fills || sc.out.Writes && sc.form != definition
 	case "distinct":
 		sc.take("from") // a comparison, not a FROM clause
 	case "from", "join", "lateral":
@@ -307,47 +252,18 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		sc.execute()
 	case "atomic", "case", "end":
 		sc.nest(word)
-	case "then":
-		sc.mergeAction()
-		return sc.depth > 0
-	case "begin", "else", "loop":
+	case "begin", "then", "else", "loop":
 		return sc.depth > 0
 	}
 	return false
 }
 
-// implyOperators refers to the operators for which a token stands.
-func (sc *scanner) implyOperators(token []byte) {
-	var names []string
-	switch string(token) {
-	case "nullif", "distinct", "case", "using", "natural":
-		names = []string{"="}
-	case "in":
-		names = []string{"=", "<>"}
-	case "!=":
-		names = []string{"<>"}
-	case "between":
-		names = []string{"<", "<=", ">", ">="}
-	case "like":
-		names = []string{"~~", "!~~"}
-	case "ilike":
-		names = []string{"~~*", "!~~*"}
-	case "similar":
-		names = []string{"~", "!~"}
-	}
-	if sc.form == query || sc.form == invocation || sc.depth > 0 {
-		for _, name := range names {
-			sc.refer(Use, nil, []byte(name))
-		}
-	}
-}
-
-// mergeAction notes the INSERT of a MERGE, which skips the rows that are there. Only a client's own statement shows that in its tag.
-func (sc *scanner) mergeAction() {
-	if c := sc.cursor; c.take("insert") && !c.is("into") {
-		if sc.into().Effects |= Merges; sc.depth > 0 || sc.parens > 0 || !sc.head.startsQuery() {
-			sc.into().Effects |= Skips
-		}
+// execute follows EXECUTE: of a prepared statement in a client's text, of a string in a block.
+func (sc *scanner) execute() {
+	if sc.depth > 0 {
+		sc.out.Writes, sc.out.Fills = true, true
+	} else if sc.form != definition || sc.creates && !sc.is("function") && !sc.is("procedure") {
+		sc.named(Execute, sc.cursor)
 	}
 }
 
@@ -361,44 +277,6 @@ func (sc *scanner) nest(word []byte) {
 		sc.atomicBody++
 	case !opens && sc.atomicBody > 0:
 		sc.atomicBody--
-	}
-}
-
-// writes records that the relation named at c is written, and how.
-func (sc *scanner) writes(c cursor, how Kind) {
-	if c.take("only"); c.is("set") { // of an upsert or a MERGE
-		sc.referToTarget(how)
-		return
-	}
-	var schema, name []byte
-	for more := true; more && c.atIdent(); more = c.take(".") {
-		schema = sc.out.schema.hold(name)
-		name = c.ident(&sc.out.name)
-		c.advance()
-	}
-	if name == nil {
-		return
-	}
-	if string(name) == "pg_settings" {
-		sc.into().Effects |= AnySetting
-	}
-	sc.out.target = AppendKey(sc.out.target[:0], schema, name)
-	sc.refer(Write, schema, name)
-	sc.refer(how, schema, name)
-}
-
-func (sc *scanner) referToTarget(kind Kind) {
-	if target := Key(sc.out.target); len(target) > 0 {
-		sc.refer(kind, target.Schema(), target.Name())
-	}
-}
-
-// selectInto handles an INTO that follows no INSERT. In a body it mostly names a variable.
-func (sc *scanner) selectInto() {
-	if ahead := sc.cursor; ahead.takeTemporary() {
-		sc.out.Effects |= MayHold
-	} else if sc.depth == 0 {
-		sc.out.Effects |= ChangesSchema | Creates
 	}
 }
 

@@ -56,12 +56,12 @@ func (c cursor) createsTableAs() bool {
 func (sc *scanner) readSequence(args []argument, end int) {
 	calls := sc.out.SequenceCalls
 	nested := len(calls) > 0 && sc.nameStart < calls[len(calls)-1].End
-	namesake := sc.schema != nil && string(sc.schema) != "pg_catalog" || sc.nameStart == sc.relationAt
+	namesake := sc.schema == otherSchema || sc.nameStart == sc.relationAt
 	if namesake || sc.reading() == stored || sc.discarded || nested || end == 0 || len(args) > 1 {
 		return
 	}
 	call := SequenceCall{
-		Start: sc.nameStart, End: end, Qualified: sc.schema != nil, NoSubquery: sc.reads == inArgument, InCursor: sc.reads == whenFetching,
+		Start: sc.nameStart, End: end, Qualified: sc.schema == catalogSchema, NoSubquery: sc.reads == inArgument, InCursor: sc.reads == whenFetching,
 	}
 	if len(args) == 1 {
 		call.ArgStart, call.ArgEnd = args[0].first.tok.Start, args[0].end
@@ -107,12 +107,7 @@ func (sc *scanner) adoptCalls(block *Summary, source []byte, c cursor) {
 	}
 }
 
-// OnlyCalls reports whether a text is one query that reads no relation, and calls nothing but a function of this name.
-func (s *Summary) OnlyCalls(function string) bool {
-	for kind, key := range s.Refs() {
-		if kind != Use && (kind != Call || string(key.Name()) != function) {
-			return false
-		}
-	}
-	return s.Count == 1 && s.Plannable
+// OnlyCallsLastval reports whether a text is one query that reads no relation, and calls nothing else.
+func (s *Summary) OnlyCallsLastval() bool {
+	return s.Count == 1 && s.Plannable && !s.reaches && !s.Writes
 }

@@ -1,24 +1,13 @@
-// Package classify tells from SQL text alone what a statement may leave behind in a server session.
-//
-// It errs on the side of "may": a false alarm costs a read of the session's state, while a miss loses that state
-// for its owner. What depends on the database, such as the body of a function or a table's triggers, is left as a
-// reference for package hint to resolve.
+// Package classify finds in SQL text the commands that a session follows or answers itself, and the calls that it rewrites.
+// What a statement may leave in the session is for package plain to prove.
 package classify
 
-import (
-	"slices"
-
-	"pgcarpool/internal/upstream/backend"
-)
+import "slices"
 
 // Summary describes the text of one Query or Parse message.
 type Summary struct {
-	Footprint
-	Count         int            // statements, not counting empty ones
-	Commands      []Command      // those statements whose Verb is not Other, less repeats that change nothing
-	Defines       *Footprint     // of the functions, defaults and the like that it defines; nil if there are none
-	SettingParams []SettingParam // settings whose names arrive with Bind
-	Shows         []string       // the custom settings that it reads
+	Count         int       // statements, not counting empty ones
+	Commands      []Command // those statements whose Verb is not Other, less repeats that change nothing
 	SequenceCalls []SequenceCall
 	Plannable     bool // the first statement is a query or DML, whose result type the server holds fixed
 	Analysed      bool // it is one of those, or another whose types the server may fix at its Parse
@@ -29,11 +18,13 @@ type Summary struct {
 	Early         bool // it has a statement that belongs ahead of its transaction's snapshot
 	ShowsPID      bool // it selects pg_backend_pid()
 	Overflows     bool // it has more commands than can be followed
+	Writes        bool // it names a relation to change
+	Fills         bool // it may fill in a default, or it calls nextval or setval
 	Signal        Signal
 
-	verbs              uint64 // a bit for each Verb that it has
-	word, name, schema Name   // room to fold the current word, a name ahead of it, and their qualifier
-	target             []byte // the Key of the relation last written
+	verbs      uint64 // a bit for each Verb that it has
+	reaches    bool   // it has a relation, a field, an operator, or a call other than of lastval
+	word, name Name   // room to fold the current word, and a name ahead of it
 }
 
 // Only returns the verb of a text that has exactly one statement, or else Other.
@@ -96,31 +87,6 @@ const (
 	Copy
 	CreateSchema
 )
-
-// SettingParam is a call of set_config with a parameter for the name or the value. Indexes start at 0, and are -1
-// for what is no parameter.
-type SettingParam struct {
-	Name, Value int
-	Setting     string // without a Name
-	Local       bool
-}
-
-// AddParams adds to a State the settings that a statement's parameters name.
-func (s *Summary) AddParams(to *State, params [][]byte) {
-	for _, p := range s.SettingParams {
-		name := p.Setting
-		if p.Name >= len(params) || p.Value >= len(params) {
-			continue
-		} else if p.Name >= 0 {
-			name = backend.FoldName(string(params[p.Name]))
-		}
-		if to.AddSetting(name, p.Local); p.Value >= 0 {
-			to.addValue(name, params[p.Value])
-		} else if movesPath(name) {
-			to.Effects |= AnyPath
-		}
-	}
-}
 
 // Signal describes a text that is exactly a SELECT of pg_cancel_backend or pg_terminate_backend, given a constant or $1.
 type Signal struct {
