@@ -17,5 +17,6 @@ func TestCheckListsWhatIsUnproved(t *testing.T) {
 		db.Exec(t, `CREATE FUNCTION run_step() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE (TABLE steps); RETURN NEW; END';
 CREATE TRIGGER step AFTER DELETE ON jobs EXECUTE FUNCTION run_step()`)
 		wantRun(t, check, 0, `"`+db.Database+`", function public.run_step runs SQL that is not known; a client that uses relation public.jobs may keep a backend`)
+		wantRun(t, append(check, "--plain-functions=public.run_step"), 0, "can be used on a shared backend")
 	})
 }

@@ -40,14 +40,17 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | varies
 
 func (w *walk) function(f *function, args []argument, t *trigger) {
-	outer, folded := w.where, w.folded
-	defer func() { w.where, w.folded = outer, folded }()
-	if w.where, w.folded = f.String(), folded || f.folds(); w.vouches(f) {
+	outer, under := w.where, w.under
+	defer func() { w.where, w.under = outer, under }()
+	if f.body != nil && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "" && w.passesRightsOn(f)) {
+		w.Kinds |= Plans
+	}
+	if w.where, w.under = f.String(), under|f.gives; w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
-	include(&w.searched, f.schemas.Schemas...)
-	w.once(&f.frame)
+	include(&w.searched, f.schemas...)
+	w.once(&f.outline)
 	switch {
 	case f.Language == "c":
 		w.behave(w.where, conductOfC(f.Function))
@@ -61,6 +64,16 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	default:
 		w.once(f.body)
 	}
+}
+
+// passesRightsOn reports whether a function's plans could let one role into a schema because another may use it. The server
+// checks that right only when it parses a qualified name. Whoever calls a function by its name may use its schema.
+func (w *walk) passesRightsOn(f *function) bool {
+	foreign := func(key catalog.Key) bool {
+		o := w.objects[key]
+		return key.Schema != "" && key.Schema != "pg_catalog" && (key.Schema != f.Schema || f.Result == triggerOID) && o != nil && o.version != 0
+	}
+	return slices.ContainsFunc(f.body.keys, foreign)
 }
 
 func isConstructor(symbol string) bool { return strings.Contains(symbol, "range_constructor") }

@@ -20,6 +20,7 @@ const (
 	uuidType
 	relationType
 	rowType
+	recordType // a row of any type
 )
 
 // datatypes has the built-in types that tell something, by their OIDs and by the first words of their names.
@@ -36,7 +37,7 @@ var datatypes = [...]struct {
 	timeType:     {[]uint32{1082, 1083, 1114, 1184, 1186, 1266}, []string{"date", "time", "timetz", "timestamp", "timestamptz", "interval"}},
 	uuidType:     {[]uint32{2950}, []string{"uuid"}},
 	relationType: {[]uint32{2205}, []string{"regclass"}},
-	rowType:      {[]uint32{2249}, []string{"record"}},
+	recordType:   {[]uint32{2249}, []string{"record"}},
 }
 
 func datatypeOf(oid uint32) datatype {
@@ -84,7 +85,7 @@ var simpleRelation = regexp.MustCompile(`^(?:([a-z_][a-z0-9_]{0,62})\.)?([a-z_][
 func (t datatype) hold(v value) value {
 	text, known := v.constant()
 	switch {
-	case t == rowType:
+	case t == rowType, t == recordType:
 		return someRow
 	case v.isNull():
 		return v

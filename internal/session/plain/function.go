@@ -13,10 +13,11 @@ import (
 // function is one overload of a name.
 type function struct {
 	*catalog.Function
-	frame    facts   // of its types, defaults, settings and parsed body
-	schemas  State   // that it searches while it runs
-	body     *facts  // of its source, whatever its arguments; nil if it has none
-	defaults []value // of its last inputs
+	outline  facts    // of its types, defaults, settings and parsed body
+	gives    frame    // to the code that it runs
+	schemas  []string // that it searches while it runs
+	body     *facts   // of its source, whatever its arguments; nil if it has none
+	defaults []value  // of its last inputs
 }
 
 func newFunction(d *catalog.Function) *function {
@@ -25,24 +26,26 @@ func newFunction(d *catalog.Function) *function {
 		return f
 	}
 	for _, oid := range append(slices.Clone(d.Types), d.Result) {
-		f.frame.referOID(oid, typed)
+		f.outline.referOID(oid, typed)
 	}
 	for _, oid := range d.Calls {
 		if oid != 0 {
-			f.frame.refer(catalog.ByOID(oid), invoke)
+			f.outline.refer(catalog.ByOID(oid), invoke)
 		}
 	}
-	f.frame.addTree(d.Defaults + " " + d.Tree)
+	f.outline.addTree(d.Defaults + " " + d.Tree)
 	if root, ok := catalog.ParseTree(d.Defaults); ok && len(root.Items) == 1 {
 		for _, n := range root.Items[0].Items {
 			f.defaults = append(f.defaults, treeValue(n))
 		}
 	}
-	f.addSettings()
+	if f.addSettings(); d.Volatility == catalog.Immutable && d.Sort != "a" && !isKnownExtension(d.Extension) {
+		f.gives |= folding
+	}
 	switch {
 	case d.Sort == "a":
 	case d.Tree != "":
-		f.frame.Kinds |= RunsCode
+		f.outline.Kinds |= RunsCode
 	case d.Language != "c" && d.Language != "internal":
 		f.body = f.scan(standard, nil, nil)
 	}
@@ -55,25 +58,26 @@ func (f *function) addSettings() {
 	for _, setting := range f.Settings {
 		name, text, _ := strings.Cut(setting, "=")
 		if name = backend.FoldName(name); backend.IsCustom(name) {
-			f.frame.mention(name)
+			f.outline.mention(name)
 		}
 		own.set(name, true, func() value { return constant(text, standard) })
 	}
 	if f.Definer != "" {
 		own.becomes(constant(f.Definer, standard))
 	}
-	f.schemas.Schemas = own.Schemas
-	if f.frame.Kinds |= own.Kinds & (Relaxes | escapes | Unseen | Unlistable); own.why != "" {
-		f.frame.refuse(own.why, 0)
+	if own.Kinds.Has(Plans | Compiles) {
+		f.gives |= adjusting
+	}
+	if len(own.Roles) > 0 {
+		f.gives |= borrowing
+	}
+	f.schemas = own.Schemas
+	if f.outline.Kinds |= own.Kinds & (Relaxes | escapes | Unseen | Unlistable); own.why != "" {
+		f.outline.refuse(own.why, 0)
 	}
 }
 
 func (f *function) String() string { return "function " + f.Schema + "." + f.Name }
-
-// folds reports whether a plan may keep f's result, although that is the same for all clients only if its body says so.
-func (f *function) folds() bool {
-	return f.Volatility == catalog.Immutable && f.Sort != "a" && !isKnownExtension(f.Extension)
-}
 
 // takesOne reports whether f can be written as a field of its argument.
 func (f *function) takesOne() bool {
@@ -136,6 +140,7 @@ func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
 		if output := f.mode(i) == "o" || f.mode(i) == "t"; !output || f.Language != "sql" {
 			n++
 			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i))
+			vars.loosen("$" + strconv.Itoa(n))
 		}
 	}
 	if f.Result == triggerOID {

@@ -163,6 +163,7 @@ func (g *generator) wrap(routes []route, inner string) string {
 func (g *generator) define(sql string) {
 	g.script = append(g.script, sql)
 	g.exec(sql)
+	g.exec("DISCARD ALL") // a literal of a domain runs its check at once
 }
 
 // statement wraps an expression at random.

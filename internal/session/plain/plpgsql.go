@@ -1,6 +1,8 @@
 package plain
 
 import (
+	"slices"
+
 	"pgcarpool/internal/pg/sqltext"
 )
 
@@ -33,6 +35,19 @@ func (s *scanner) plpgsql(source []byte) {
 	if p.c.take(";"); !p.c.done() {
 		p.fail()
 	}
+	if s.kept && p.readsLooseField() {
+		s.Kinds |= Plans
+	}
+}
+
+// readsLooseField reports whether a plan may hold the type of a field of a record that has another type in the next call.
+func (p *program) readsLooseField() bool {
+	for c := newCursor(p.source, p.dialect); len(p.vars.loose) > 0 && !c.done(); c.advance() {
+		if after := *c.next(); (after.take(".") || after.take(")", ".")) && !after.is("*") && slices.Contains(p.vars.loose, variableAt(&c)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *program) fail() {
@@ -112,6 +127,9 @@ func (p *program) declaration(c cursor) {
 		}
 		if p.vars.declare(otherType, unknown, name[0]); other != nil {
 			p.vars.names[len(p.vars.names)-1][name[0]] = other
+			if other.loose {
+				include(&p.vars.loose, name[0])
+			}
 		}
 		return
 	}
@@ -131,7 +149,9 @@ func (p *program) declaration(c cursor) {
 	if c.takeUntil(":=", "=", "default"); !c.done() {
 		held = p.value(*c.next())
 	}
-	p.vars.declare(t, t.hold(held), name[0])
+	if p.vars.declare(t, t.hold(held), name[0]); !c.done() && !isTriggerRow(*c.next()) {
+		p.vars.loosen(name[0])
+	}
 }
 
 // declaredType refers to the types in a declaration. That of a column stands for its table.
@@ -322,7 +342,7 @@ func (p *program) loopHead(c cursor) {
 		switch ahead.takeUntil(".."); {
 		case c.take("execute"):
 			p.dynamic(c)
-			p.receive(targets, nil)
+			p.receiveAny(targets)
 		case ahead.is(".."):
 			p.scan(c)
 			p.vars.declare(numberType, value{alts: number.alts}, targets.takeName()...)

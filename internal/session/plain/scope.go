@@ -3,7 +3,10 @@ package plain
 import "maps"
 
 // variable is one of a body's variables or parameters.
-type variable struct{ datatype datatype }
+type variable struct {
+	datatype datatype
+	loose    bool // it is a record whose type may differ from one call to the next
+}
 
 // state is what variables hold at some point of a body. One that is missing is not known.
 type state map[*variable]value
@@ -25,7 +28,8 @@ type scope struct {
 	names   []map[string]*variable // from the outermost block in
 	labels  []string               // likewise; the first is the function's name
 	state   state
-	watches []state // all that has been assigned in each enclosing block and loop, which may be left at any point
+	loose   []string // the names of the variables that are so
+	watches []state  // all that has been assigned in each enclosing block and loop, which may be left at any point
 }
 
 func (s *scope) enter(label string) {
@@ -62,7 +66,7 @@ func (s *scope) declare(t datatype, held value, names ...string) {
 func (s *scope) labelled(label, name string) *variable {
 	for i := 0; s != nil && i < len(s.names); i++ {
 		at := len(s.names) - 1 - i
-		if v := s.names[at][label]; v != nil && (v.datatype == otherType || v.datatype == rowType) {
+		if v := s.names[at][label]; v != nil && (v.datatype == otherType || v.datatype == rowType || v.datatype == recordType) {
 			return nil
 		} else if v := s.names[at][name]; v != nil && s.labels[at] == label {
 			return v
@@ -99,6 +103,22 @@ func (s *scope) store(v *variable, held value) {
 	for _, watch := range s.watches {
 		if old, known := watch[v]; known {
 			watch[v] = old.or(held)
+		}
+	}
+}
+
+// loosen notes that a variable gets a value whose type is not fixed by the body's text.
+func (s *scope) loosen(name string) {
+	v := s.find(name)
+	if v == nil || v.datatype != recordType || v.loose {
+		return
+	}
+	v.loose = true
+	for _, names := range s.names {
+		for name, other := range names {
+			if other == v {
+				include(&s.loose, name)
+			}
 		}
 	}
 }

@@ -42,6 +42,16 @@ func (p *program) forget(c cursor) {
 	}
 }
 
+// receiveAny gives variables a row whose type is not fixed by the body's text.
+func (p *program) receiveAny(targets cursor) {
+	for p.forget(targets); !targets.done(); targets.advance() {
+		p.vars.loosen(variableAt(&targets))
+	}
+}
+
+// isTriggerRow reports whether an expression is NEW or OLD. The server compiles a function anew for each trigger.
+func isTriggerRow(c cursor) bool { return c.is("new", "old") && c.next().done() }
+
 func (p *program) assignment(c cursor) {
 	target := c.takeUntil(":=", "=")
 	if !c.takeAny(":=", "=") {
@@ -57,7 +67,9 @@ func (p *program) assignment(c cursor) {
 		if parts, ok := p.operands(c); ok && p.loops > 0 && !old.array && variableAt(&c) == name && c.next().is("||") {
 			held = old.repeated(concat(parts[1:]...))
 		}
-		p.vars.assign(name, held)
+		if p.vars.assign(name, held); !isTriggerRow(c) {
+			p.vars.loosen(name)
+		}
 	case element && rest.done() && !index.has(":"):
 		p.vars.assign(name, arrayOf(old.elements().or(held.scalar())))
 	default:
@@ -85,7 +97,7 @@ func (p *program) simple(c cursor) {
 	case "fetch", "move":
 		p.Kinds |= varies
 		p.scan(rest.takeUntil("into"))
-		p.forget(rest)
+		p.receiveAny(rest)
 	case "call":
 		p.scan(rest)
 		p.forget(rest)
@@ -139,7 +151,7 @@ func (p *program) dynamic(c cursor) {
 	}
 	p.execute(command, rows)
 	for _, target := range targets {
-		p.forget(target)
+		p.receiveAny(target)
 	}
 }
 

@@ -2,6 +2,7 @@ package plain
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +16,8 @@ type walk struct {
 	State
 	cause Cause
 
-	where  string // the object whose definition is being followed
-	folded bool   // that is under an IMMUTABLE function, whose result a plan may keep
+	where string // the object whose definition is being followed
+	under frame  // the functions that it runs in
 
 	seen      map[visit]use
 	done      map[step]bool
@@ -41,15 +42,24 @@ type survey struct {
 	scans   int // of bodies with their arguments
 }
 
+// frame is what enclosing functions mean for plans, which other callers may meet.
+type frame uint8
+
+const (
+	folding   frame = 1 << iota // one is IMMUTABLE, so a plan may keep its result
+	adjusting                   // one has a SET clause for a setting that plans depend on
+	borrowing                   // one runs as another role
+)
+
 type visit struct {
-	key    catalog.Key
-	folded bool
+	key   catalog.Key
+	under frame
 }
 
 // step is facts that have been followed.
 type step struct {
-	facts  *facts
-	folded bool
+	facts *facts
+	under frame
 }
 
 type pending struct {
@@ -78,7 +88,7 @@ func (w *walk) level() Level {
 }
 
 func (w *walk) behave(object string, c conduct) {
-	if w.Kinds |= c.kinds; w.folded && c.kinds.Has(varies) {
+	if w.Kinds |= c.kinds; w.under&folding != 0 && c.kinds.Has(varies) {
 		w.Kinds |= Plans
 	}
 	if c.why != "" && w.cause.Why == "" {
@@ -154,13 +164,13 @@ func (w *walk) add(f *facts) {
 
 // once follows facts that do not depend on how they are reached.
 func (w *walk) once(f *facts) {
-	if s := (step{f, w.folded}); !w.done[s] {
+	if s := (step{f, w.under}); !w.done[s] {
 		w.done[s] = true
 		w.add(f)
 	}
 }
 
-// stored follows code that is defined and not run. The backend that makes a function also compiles it.
+// stored follows code that is defined and not run. The backend still compiles it, and checks the domains in its literals.
 func (w *walk) stored(f *facts) {
 	if w.storing == maxDepth {
 		w.Kinds |= Latent | KeepsTypes | KeepsPath
@@ -172,11 +182,14 @@ func (w *walk) stored(f *facts) {
 		w.Kinds |= Latent
 	}
 	w.Kinds |= apart.Kinds & (KeepsTypes | KeepsPath)
+	for _, oid := range slices.Sorted(maps.Keys(apart.types)) {
+		w.visit(catalog.ByOID(oid), typed)
+	}
 }
 
 // visit follows some uses of all that a key stands for.
 func (w *walk) visit(key catalog.Key, u use) {
-	at := visit{key, w.folded}
+	at := visit{key, w.under}
 	if u &^= w.seen[at]; u == 0 {
 		return
 	}
@@ -228,12 +241,12 @@ func (w *walk) effect(e *effect, u use) {
 
 // postpone keeps a name until the schemas that may be searched are known.
 func (w *walk) postpone(key catalog.Key, follow func(catalog.Key)) {
-	where, folded, done := w.where, w.folded, map[catalog.Key]bool{}
+	where, under, done := w.where, w.under, map[catalog.Key]bool{}
 	w.ambiguous = append(w.ambiguous, pending{key.Name, func(key catalog.Key) {
 		if !done[key] {
-			done[key], w.where, w.folded = true, where, folded
+			done[key], w.where, w.under = true, where, under
 			follow(key)
-			w.where, w.folded = "", false
+			w.where, w.under = "", 0
 		}
 	}})
 }
@@ -279,7 +292,8 @@ func (w *walk) ambient() {
 }
 
 func (w *walk) hook(p catalog.Part) {
-	if !p.Always && !w.operators[p.Name] && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
+	always := p.Always && w.storing == 0 // whatever runs stored code meets these itself
+	if !always && !w.operators[p.Name] && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
 		return
 	}
 	if p.OID != 0 {

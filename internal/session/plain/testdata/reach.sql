@@ -108,6 +108,7 @@ CREATE FUNCTION takes(d) RETURNS int RETURN 1;
 ? owner | INSERT INTO status VALUES ('({1})')
 ? owner | SELECT pg_input_is_valid('1', 'public.d')
 ? plain | SELECT pg_input_is_valid(a, 'numeric(5, 2)') FROM t
+? owner | CREATE VIEW w AS SELECT '({1})'::pair
 ? owner | SELECT takes(1)
 ? owner | DO $$DECLARE x d; BEGIN END$$
 ? plain | SELECT status, d, t.status FROM t
@@ -137,6 +138,7 @@ CREATE CAST (mood AS shape) WITH FUNCTION outline AS IMPLICIT;
 CREATE FUNCTION compare(point, point) RETURNS int RETURN bad()::int;
 CREATE OPERATOR CLASS points DEFAULT FOR TYPE point USING btree AS OPERATOR 1 <<, OPERATOR 3 ~=, FUNCTION 1 compare(point, point);
 ? owner | SELECT point(1, 2) ORDER BY 1
+? -Latent | CREATE SEQUENCE s
 DROP OPERATOR CLASS points USING btree;
 DROP OPERATOR FAMILY points USING btree;
 ? plain | SELECT point(1, 2) ORDER BY 1
@@ -174,6 +176,24 @@ CREATE FUNCTION row_type() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t; y int;
 ? plain local:app.x Relaxes | SELECT clause()
 ? plain -KeepsTypes | SELECT again(1)
 ? plain KeepsTypes -KeepsPath | SELECT column_type(), row_type()
+
+-- Plans that would be wrong for another caller
+CREATE SCHEMA private;
+CREATE TABLE private.secret (a int);
+CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT a FROM private.secret); END';
+CREATE FUNCTION private.own() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT a FROM private.secret); END';
+CREATE FUNCTION lends() RETURNS int SECURITY DEFINER RETURN peek();
+CREATE FUNCTION keeps() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT private.own() + again(1) FROM private.secret';
+CREATE FUNCTION abroad() RETURNS int SET timezone = 'Asia/Tokyo' RETURN again(1);
+CREATE FUNCTION alone() RETURNS date SET timezone = 'Asia/Tokyo' LANGUAGE sql AS 'SELECT now()::date';
+CREATE FUNCTION any_table(n text) RETURNS text LANGUAGE plpgsql AS $$DECLARE r record; BEGIN EXECUTE format('TABLE private.%I', n) INTO r; RETURN r.a; END$$;
+CREATE FUNCTION any_row(r record) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (r).a; END';
+CREATE FUNCTION one_table() RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN SELECT * INTO r FROM private.secret; RETURN r.a; END';
+? listed Plans | SELECT peek(), lends()
+? plain | SELECT peek(), keeps(), alone(), one_table()
+? listed Plans | SELECT abroad()
+? listed Plans | SELECT any_table('secret')
+? listed Plans | SELECT any_row(ROW(1))
 
 -- Namesakes: all of a few, and of many those on the path.
 CREATE SCHEMA other;
