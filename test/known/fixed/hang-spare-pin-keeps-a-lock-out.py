@@ -1,7 +1,4 @@
-"""Callers of a function that builds a query word by word keep up to a quarter of the pins until they leave; once the rest are taken, an advisory lock or a temporary table gets 53300.
-
-They can also fill a CONNECTION LIMIT that many nodes share, or that the role may not read. Control: the query begins as one literal.
-"""
+"""The caller of a function that builds a query word by word takes no pin, so all four are left for advisory locks."""
 
 from rig import CONTROL, expect, main
 
