@@ -14,6 +14,7 @@ const (
 	Many     Kind = "many"     // the name is in so many schemas that none has been read
 	Relation Kind = "relation" // OID, Name, its row Type, and pg_class.relkind as Sort
 	Column   Kind = "column"   // its Type, unless that is built in
+	Child    Kind = "child"    // the row Type of a partition or child that has a trigger
 	Policy   Kind = "policy"   // Tree
 	View     Kind = "view"     // Tree
 	Refresh  Kind = "refresh"  // the Tree of a materialized view

@@ -87,6 +87,10 @@ func (t datatype) hold(v value) value {
 	switch {
 	case t == rowType, t == recordType:
 		return someRow
+	case t == otherType:
+		return unknown
+	case v.isNull() && t == textArrayType:
+		return arrayOf(v)
 	case v.isNull():
 		return v
 	case t == textType:

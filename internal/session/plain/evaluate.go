@@ -21,6 +21,8 @@ func (s *scanner) evaluate(c cursor) value {
 		return parts[0]
 	case slices.ContainsFunc(parts, func(v value) bool { return v.array }):
 		return mergeArrays(parts)
+	case slices.ContainsFunc(parts, value.isNull) && slices.ContainsFunc(parts, value.isUnknown): // an array is joined to NULL
+		return unknown
 	}
 	return concat(parts...)
 }

@@ -68,6 +68,8 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		o.many = true
 	case catalog.Relation:
 		o.addRelation(p, on)
+	case catalog.Child:
+		o.types = append(o.types, p.Type)
 	case catalog.Column:
 		on(named|typed).referOID(p.Type, typed)
 	case catalog.Policy, catalog.Planned:

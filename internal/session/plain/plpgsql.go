@@ -28,6 +28,7 @@ func (s *scanner) plpgsql(source []byte) {
 		return
 	}
 	p := program{scanner: s, c: newCursor(source, s.dialect), source: source}
+	p.vars.declare(truthType, number, "found")
 	for s.untagged = true; p.c.take("#"); { // an option and its value
 		p.c = *p.c.next().next()
 	}

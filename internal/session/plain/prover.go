@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -61,12 +62,10 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Level: w.level(), Cause: w.cause, claim: c, objects: w.reached, missing: w.missing, generation: p.generation.Load()}
+	v := &Verdict{State: w.State, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, missing: w.missing, generation: p.generation.Load()}
 	if v.Kinds &^= escapes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
-		if v.Cause.Why == "" {
-			v.Cause.Why = "names what has not been looked up"
-		}
+		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
 	}
 	return v, w.asked
 }

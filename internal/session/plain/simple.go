@@ -111,7 +111,9 @@ func (p *program) simple(c cursor) {
 			p.scan(rest)
 		}
 	case "open":
-		if p.scan(rest.takeUntil("for")); rest.take("for") {
+		head := rest.takeUntil("for")
+		p.scan(head)
+		if p.forget(head.takeUntil("(")); rest.take("for") {
 			p.cursorQuery(rest)
 		}
 	default:

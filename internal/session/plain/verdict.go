@@ -48,7 +48,7 @@ const (
 	ReadsDraws                                   // calls currval or lastval
 	ReadsStatements                              // reads pg_prepared_statements
 	KeepsTypes                                   // runs PL/pgSQL that remembers what a type's name stood for, until the backend closes
-	Latent                                       // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof will see it
+	Latent                                       // defines code that is not proved. What other code that it defines may do counts as done
 	Writes                                       // may store something
 	Relaxes                                      // names synchronous_commit or client_min_messages
 	Skips                                        // is an INSERT with DO NOTHING, or a MERGE that inserts, so that its tag shows a skip
@@ -56,6 +56,7 @@ const (
 	RunsCode                                     // runs a function or block in SQL or PL/pgSQL
 	KeepsPath                                    // has KeepsTypes, and such a name stands for another type under another search path
 	Keeps                                        // is meant to leave a lock, a held cursor or a temporary object
+	Lingers                                      // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof sees it
 	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
 	Unseen                                       // on an Owner: it runs code that could not be read
 
@@ -140,7 +141,7 @@ func (c Cause) String() string {
 type Verdict struct {
 	State
 	Level Level
-	Cause Cause // of an Owner
+	Cause Cause // of an Owner, or of Latent
 
 	// Unread is set on an Owner only for want of definitions, which Refresh reads.
 	Unread bool

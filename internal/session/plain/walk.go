@@ -14,7 +14,8 @@ import (
 type walk struct {
 	*survey
 	State
-	cause Cause
+	cause  Cause
+	latent Cause // of the code that it stores
 
 	where string // the object whose definition is being followed
 	under frame  // the functions that it runs in
@@ -172,16 +173,23 @@ func (w *walk) once(f *facts) {
 
 // stored follows code that is defined and not run. The backend still compiles it, and checks the domains in its literals.
 func (w *walk) stored(f *facts) {
-	if w.storing == maxDepth {
-		w.Kinds |= Latent | KeepsTypes | KeepsPath
-		return
-	}
 	apart := w.newWalk()
-	apart.depth, apart.storing = w.depth, w.storing+1
-	if apart.all(f); apart.level() != Plain || apart.Kinds.Has(Relaxes) || f.attaches && apart.Kinds.Has(Skips|SkipsWithin) {
+	if apart.depth, apart.storing = w.depth, w.storing+1; apart.storing > maxDepth {
+		apart.behave("", conduct{KeepsTypes | KeepsPath, "defines too much to be proved"})
+	} else {
+		apart.all(f)
+	}
+	if w.latent = cmp.Or(w.latent, apart.cause, apart.latent); w.latent.Why != "" {
 		w.Kinds |= Latent
 	}
-	w.Kinds |= apart.Kinds & (KeepsTypes | KeepsPath)
+	if apart.level() != Plain || apart.Kinds.Has(Relaxes) || f.attaches && apart.Kinds.Has(Skips|SkipsWithin) {
+		w.Kinds |= Lingers
+	}
+	if apart.Kinds.Has(Skips) {
+		apart.Kinds |= SkipsWithin
+	}
+	apart.Kinds &^= Keeps | Skips | Unlistable | Unseen | escapes
+	w.Add(&apart.State) // it may run, and be gone again, before the transaction ends
 	for _, oid := range slices.Sorted(maps.Keys(apart.types)) {
 		w.visit(catalog.ByOID(oid), typed)
 	}

@@ -102,8 +102,9 @@ CREATE SEQUENCE s;
 ? listed Latent | CREATE FUNCTION f(x text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE x; END'
 ? listed -Latent | CREATE FUNCTION f(x text) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM x; END'
 ? listed Latent | CREATE VIEW v AS SELECT setseed(0)
-? listed Latent | CREATE RULE r AS ON UPDATE TO u DO ALSO INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
-? listed Latent | CREATE TEMP VIEW v AS SELECT set_config('synchronous_commit', 'off', true)
+? listed -Latent Lingers set:a.b Locks -Keeps | CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'SET a.b = 1; SELECT pg_advisory_lock(1)'
+? listed Lingers | CREATE RULE r AS ON UPDATE TO u DO ALSO INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
+? listed Lingers | CREATE TEMP VIEW v AS SELECT set_config('synchronous_commit', 'off', true)
 ? owner | CREATE TEMP VIEW v AS SELECT setseed(0)
 ? owner | CREATE FUNCTION pg_temp.f(x text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE x; END'
 ? owner | CREATE FUNCTION f() RETURNS void LANGUAGE c AS 'lib', 'f'

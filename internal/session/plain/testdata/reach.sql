@@ -112,6 +112,12 @@ CREATE FUNCTION takes(d) RETURNS int RETURN 1;
 ? owner | SELECT takes(1)
 ? owner | DO $$DECLARE x d; BEGIN END$$
 ? plain | SELECT status, d, t.status FROM t
+CREATE TABLE elder (a int);
+CREATE TABLE heir () INHERITS (elder, checked);
+CREATE TABLE other_elder (a int);
+CREATE TABLE other_heir (b d) INHERITS (other_elder);
+? owner | UPDATE elder SET a = 1
+? owner | UPDATE other_elder SET a = 1
 
 -- Casts, operators and their classes count where their types do.
 CREATE TYPE mood AS ENUM ('a');

@@ -75,6 +75,13 @@ CREATE FUNCTION relay(n int, command text DEFAULT 'SELECT 1') RETURNS void LANGU
 ? owner | DO $$DECLARE a text := 'SELECT 1'; BEGIN EXECUTE (SELECT a FROM t); END$$
 ? owner | DO $$DECLARE c text := 'SELECT set'; BEGIN LOOP c := c || 'e'; EXECUTE c || 'd(0)'; END LOOP; END$$
 
+-- A branch is left out only if its variable is NULL for certain.
+? plain | DO $$DECLARE v text; BEGIN IF v IS NOT NULL THEN LISTEN x; END IF; END$$
+? listed | DO $$DECLARE v text[]; BEGIN v := v || 'a'::text; IF v IS NOT NULL THEN LISTEN x; END IF; END$$
+? listed | DO $$DECLARE v int[]; BEGIN IF (v || 1) IS NOT NULL THEN LISTEN x; END IF; END$$
+? listed | DO $$DECLARE v text; BEGIN IF (v || current_schemas(true)) IS NOT NULL THEN LISTEN x; END IF; END$$
+? listed | DO $$DECLARE v refcursor; BEGIN OPEN v FOR SELECT 1; IF v IS NOT NULL THEN LISTEN x; END IF; END$$
+
 -- Joined lists
 ? plain | DO $$DECLARE l text; BEGIN SELECT string_agg(quote_ident(a), ', ' ORDER BY id) INTO l FROM t; EXECUTE format('INSERT INTO t (%s) SELECT %1$s FROM t', l); END$$
 ? plain | DO $$DECLARE c text := 'SELECT 1 FROM t WHERE true'; r record; BEGIN FOR r IN TABLE t LOOP c := c || format(' AND %I = %L', r.a, r.a); END LOOP; EXECUTE c; END$$
