@@ -53,12 +53,22 @@ A commit that waits for a standby counts as in progress, so while that is away n
 Then it may be taken at any time before the commit and on any backend, and it covers `COMMIT PREPARED`. Each health check takes one, for doubts that
 arise late; work that is known to need one takes its own.
 
+Barriers for each commit, counted over 3 s of prepared pgbench on PostgreSQL 18. The machine was too busy for rates to mean much.
+
+| Transaction | 1 client | 32 clients |
+|---|---|---|
+| An insert, at the default level | 0 of 4,026 | 9 of 14,126 |
+| The same, from clients that log in with `off` | 2,372 of 2,372 | 1,759 of 11,549 |
+| An insert that skips, and one that stores | 5 of 2,745, since the look finds the log flushed | 1,162 of 7,189 |
+| A read, with `off` | 0 of 27,054 | 0 of 67,100 |
+
 ## Reads that still wait
 
 Code that cannot be read may hold a `DO NOTHING`. Once it has committed, nothing tells that from a read: no ID, no log, and the same index scan.
 The promise and the wish that reads never wait conflict here, and the promise wins. Before the commit, the transaction's locks do tell. So while the standby is
 away, the node looks at them from its own connection, where the commit is a message of its own. A lone `SELECT` is sent in the extended protocol for that,
-which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits.
+which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits. Putting `BEGIN` into its text would keep that time, but change `current_query()`.
+An `UPDATE` that finds no row also waits if its table has a trigger with `DO NOTHING`; the second design counted the locked tables to spare that.
 
 We also weighed sparing such code if nothing has committed since the last *barrier*, which is sound even for a skip. But a standby that fails under load always
 leaves later commits, so it would help only an idle server.
