@@ -39,4 +39,5 @@ need be. DDL may still commit while the statement waits for its lock, so the exa
 |---|---|
 | `lastval()` fails with 55000 beside a `setval`, behind DDL with an insert, or ahead of `DISCARD SEQUENCES` in one query | The server shows a draw only by a read of the sequence's page, which `setval` makes too and a `DROP` hides. A temporary sequence would be exact, but costs the backend at each use |
 | `pg_advisory_unlock_all()` succeeds after its right is revoked | asyncpg's pool sends it at each release, so asking the server would put a lease behind every merged insert. The client holds no lock, so the answer changes nothing |
+| A statement whose table is gone is not listed, and one with parameters cannot be executed by the query that makes that table again | No backend takes a statement that does not parse, and a `PREPARE` would need the names of its types |
 | A notification does not have the ID that its sender got at login | The listener's node cannot know who held a backend of another node |

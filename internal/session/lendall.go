@@ -10,6 +10,7 @@ import (
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // A statement that can see the client's prepared statements must find them all, though some may no longer parse.
@@ -68,7 +69,7 @@ func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {
 	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
 		return lend()
 	}
-	allowed, err := s.askAhead("SELECT WHERE "+carry.MayRunBlocksSQL, false)
+	allowed, err := s.askAhead("SELECT WHERE "+backend.MayRunBlocksSQL, false)
 	if len(allowed) > 0 {
 		trial := fmt.Sprintf(trialSQL, carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
 		if parsed, err := s.askAhead("DO "+sqltext.QuoteLiteral(trial), false); len(parsed) == 0 {

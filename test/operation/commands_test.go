@@ -140,6 +140,9 @@ func TestCheckNamesTheRolesThatWouldBeRefused(t *testing.T) {
 			wantRun(t, check, 0, `"`+db.Database+`" `+warning)
 		}
 
+		admin.Exec(t, "REVOKE ALL ON FUNCTION lo_create FROM PUBLIC; REVOKE ALL ON LANGUAGE plpgsql FROM PUBLIC")
+		wantRun(t, check, 0, `"proxy" may not write a barrier`)
+
 		admin.Exec(t, "REVOKE CONNECT ON DATABASE "+closed.Database+" FROM PUBLIC")
 		wantRun(t, check, 0, "not tested in "+closed.Database+"; in the first, permission denied")
 	})

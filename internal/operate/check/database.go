@@ -21,6 +21,7 @@ SELECT pg_catalog.json_build_object(
 	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
 	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
+	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
 	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
 	` + pool.ConnectionsSQL + `)`
 
@@ -36,6 +37,7 @@ type database struct {
 	SynchronousCommit   string
 	SynchronousStandbys string
 	Replicas            int
+	LacksBarrier        bool
 	pool.Connections
 }
 
@@ -71,6 +73,8 @@ func (db database) durability() Finding {
 	switch {
 	case !db.Fsync:
 		return s.is(Failed, "fsync is off, so a power loss can take acknowledged rows")
+	case db.LacksBarrier:
+		return s.is(Warning, "role %q may not write a barrier, so commits that need one will get 08007; grant it PL/pgSQL and pg_logical_emit_message, or lo_create and lo_unlink", db.own.User)
 	case !db.FullPageWrites:
 		return s.is(Warning, "full_page_writes is off, which is safe only on storage that never tears a page")
 	case db.SynchronousCommit == "off":

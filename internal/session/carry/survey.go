@@ -8,6 +8,7 @@ import (
 
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/upstream/backend"
 )
 
 // A call may have the session's value only while the backend has none of its own. An expression cannot catch the
@@ -30,16 +31,12 @@ type Survey struct {
 	Bound *plain.State
 }
 
-// MayRunBlocksSQL is true if the role may use DO.
-const MayRunBlocksSQL = `CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL
-THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END`
-
 // SurveyableSQL gives whether SurveySQL would work, and then Shadowed.
 const SurveyableSQL = `SELECT pg_catalog.current_setting('track_counts')::pg_catalog.bool
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_blocks_fetched(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_returned(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_force_next_flush()', 'EXECUTE')
-AND ` + MayRunBlocksSQL + `,
+AND ` + backend.MayRunBlocksSQL + `,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
 
 // surveySQL takes the session's sequences, those to try in any case, the count of one, their sum, and

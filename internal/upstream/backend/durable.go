@@ -24,6 +24,10 @@ RAISE EXCEPTION ''undone''; END IF; EXCEPTION WHEN raise_exception THEN END'`,
 	`SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0)) WHERE NOT pg_catalog.pg_is_in_recovery()`,
 }
 
+// MayBarrierSQL is true if the role may run one of those. The OIDs are of pg_logical_emit_message, lo_create and lo_unlink.
+const MayBarrierSQL = `(pg_catalog.has_function_privilege(3577::pg_catalog.oid, 'EXECUTE') AND ` + MayRunBlocksSQL + ` IS TRUE
+OR pg_catalog.has_function_privilege(715::pg_catalog.oid, 'EXECUTE') AND pg_catalog.has_function_privilege(964::pg_catalog.oid, 'EXECUTE'))`
+
 // Barrier makes all earlier commits on a server durable, by a durable commit that changes nothing: the disk and the
 // standbys take the log in order. run must send a simple Query to an idle backend, and watch for an UndurableNotice.
 func Barrier(run func(sql string) error) (err error) {

@@ -31,6 +31,10 @@ var RightsSQL = neutral + `SELECT FROM pg_catalog.unnest('{` + NeededTables + `}
 WHERE CASE WHEN NOT pg_catalog.has_any_column_privilege(name, 'SELECT') THEN pg_catalog.currtid2(name, '(0,1)') IS NULL END;
 SELECT FROM pg_catalog.` + strings.Join(neededFunctions, ", pg_catalog.") + " LIMIT 0"
 
+// MayRunBlocksSQL is true if the role may use DO.
+const MayRunBlocksSQL = `CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL
+THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE') END`
+
 // ExplainRights turns the server's denial of a table or function to one of the proxy's own queries into a FATAL
 // error that says whose query it was. It returns any other error as it is.
 func ExplainRights(e *wire.Error) *wire.Error {

@@ -1,0 +1,25 @@
+"""The table of a prepared statement is dropped; `pg_prepared_statements` no longer lists it. If it came by Parse and has parameters, a query that makes the table again and runs `EXECUTE` fails with 42P01.
+
+Control: the table is not dropped.
+"""
+
+from rig import CONTROL, SYNC, Parse, main, same
+
+CREATE = "CREATE TABLE IF NOT EXISTS made (n int)"
+
+
+def case(site):
+    server = site.postgres()
+
+    def play(endpoint):
+        server.sql(CREATE)
+        client = endpoint.wire()
+        client.send(Parse("SELECT * FROM made WHERE n = $1", "s"), SYNC).read()
+        if not CONTROL:
+            server.sql("DROP TABLE made")
+        return client.must("SELECT name FROM pg_prepared_statements"), client.query(f"{CREATE}; EXECUTE s (1)").code
+
+    same(play(server), play(site.proxy(server)))
+
+
+main(case)
