@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"pgcarpool/internal/merge"
@@ -69,7 +70,7 @@ func finishesPrepared(summary *classify.Summary) bool {
 	return (verb == classify.Commit || verb == classify.Rollback) && !summary.Commands[0].Bare
 }
 
-// acquire leases a backend that has the client's settings, and queues any BEGIN that is owed to it. An error is for
+// acquire leases a backend that has the client's settings, and queues what is owed to it, such as a BEGIN. An error is for
 // the client, whose request has not run. It is FATAL if the session cannot go on.
 func (s *session) acquire(n need) *wire.Error {
 	s.setState(Waiting)
@@ -83,10 +84,19 @@ func (s *session) acquire(n need) *wire.Error {
 		s.discard()
 		return errCancelled()
 	}
-	if s.begin != "" {
-		s.link.runAs(s.begin, op{hidden: true, begins: true})
-		s.begin = ""
+	l, ahead := s.link, op{hidden: true, begins: true}
+	if l.hasDrawn {
+		for _, st := range lease.Forget {
+			l.executeOwn(st, ahead)
+		}
+		l.hasDrawn = false
 	}
+	if strings.EqualFold(strings.TrimSuffix(s.begin, ";"), lease.Begin.SQL) {
+		l.executeOwn(lease.Begin, ahead)
+	} else if s.begin != "" {
+		l.runAs(s.begin, ahead)
+	}
+	s.begin = ""
 	return nil
 }
 
@@ -320,7 +330,7 @@ func (s *session) abandon() {
 	if l.broken == nil && s.lease.Phase() == lease.Running && !s.lease.Counted() && !s.midPipeline && l.ops.Head() == nil &&
 		!l.reach.Kinds.Has(listed) && len(l.lent) == 0 && !l.unfit && s.ctx.Err() == nil && !s.killed.Load() {
 		l.conn.SetDeadline(time.Now().Add(choreTimeout))
-		if _, err := s.ask("ROLLBACK"); err == nil && s.tx == wire.TxIdle && !s.madeNames() && s.checked() && s.scrub(lease.State) {
+		if _, err := s.ask("ROLLBACK"); err == nil && s.tx == wire.TxIdle && !s.madeNames() && s.checked() && s.scrub() {
 			return
 		}
 	}

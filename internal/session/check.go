@@ -27,6 +27,7 @@ const (
 type counts struct {
 	reads    lease.Reads       // as of its last mark or check; empty if it needs a mark
 	drawn    map[uint32]string // the reads of each sequence's page since the mark
+	hasDrawn bool              // it has the values that its last client has drawn
 	markedAt plain.Moment
 	movedAt  plain.Moment // since then it has read no definition for a client
 	deniedAt time.Time    // when the server last refused its role the mark

@@ -54,7 +54,8 @@ func (s *session) endLease(synced bool) error {
 	var err error
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()
-	} else if s.reportParams(); l.draws == drewNothing && len(l.placed) == 0 {
+	} else if s.reportParams(); l.draws != drawsUnread && len(l.placed) == 0 {
+		l.hasDrawn = l.draws == drawsRead // forgetting them now would cost a round trip
 		s.release(proof)
 	}
 	if err != nil { // the request's outcome is known, so it is delivered before the session ends

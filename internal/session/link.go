@@ -25,7 +25,7 @@ type link struct {
 	sharing sharing
 	plans   plans
 	kept    map[string]*keptCopy // by their texts
-	own     uint8                // a bit for each lease.Statement that it has
+	own     uint16               // a bit for each lease.Statement that it has
 	placed  []classify.Name      // of the client's statements that it may have
 
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers

@@ -153,7 +153,7 @@ func (s *session) dropPlans(idle bool) error {
 }
 
 // ownNames are those of the lease's statements, by their numbers.
-var ownNames = func() (names [8][]byte) {
+var ownNames = func() (names [lease.Statements][]byte) {
 	for i := range names {
 		names[i] = []byte(string(ownName) + strconv.Itoa(i))
 	}
@@ -166,7 +166,7 @@ func (l *link) executeOwn(st lease.Statement, o op, args ...string) {
 		l.execute(st.SQL, o, args...)
 		return
 	}
-	name, bit := ownNames[st.Number], uint8(1)<<st.Number
+	name, bit := ownNames[st.Number], uint16(1)<<st.Number
 	if l.own&bit == 0 {
 		parse := o
 		l.own, parse.undone = l.own|bit, func() { l.own &^= bit }

@@ -226,6 +226,7 @@ func (s *session) review() error {
 	if r.doubted = r.doubted || l.check != passed && !s.owns(); !r.doubted {
 		return nil
 	}
+	l.plans.expire()
 	ask, verdicts := s.askCatalog, slices.Clone(r.verdicts)
 	if l.broken != nil {
 		ask = s.aside()

@@ -21,20 +21,17 @@ func (s *session) madeNames() bool {
 // giveBack takes a backend whose client has its answer through the rest of its phases: to the pool, to a pin, or to
 // its closing. It returns an error only if state is lost, and the session must end.
 func (s *session) giveBack() error {
-	l, depth := s.link, lease.State
-	switch {
-	case l == nil || s.lease.Phase() == lease.Pinned:
-		return nil
-	case s.lease.Phase() == lease.Saving:
-	case l.draws != drawsUnread:
-		depth = lease.Draws
-	default:
-		if err := s.save(); err != nil || s.link == nil || s.lease.Phase() == lease.Pinned {
+	l := s.link
+	if l != nil && s.lease.Phase() == lease.Running {
+		if err := s.save(); err != nil {
 			return err
 		}
 	}
+	if s.link == nil || s.lease.Phase() == lease.Pinned {
+		return nil
+	}
 	for range 2 { // a late cancel may stop the first
-		if s.scrub(depth) {
+		if s.scrub() {
 			return nil
 		}
 		if s.lease.Refused() {
@@ -50,8 +47,8 @@ func (s *session) giveBack() error {
 }
 
 // scrub clears an idle backend whose state has been saved, and reports whether it could then release it.
-func (s *session) scrub(depth lease.Depth) bool {
-	l := s.link
+func (s *session) scrub() bool {
+	l, depth := s.link, lease.State
 	l.undefer()
 	if l.keepsPlans() {
 		s.closePlaced()

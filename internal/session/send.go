@@ -59,7 +59,7 @@ type op struct {
 	asked     bool // nor that, which goes to link.answer with any rows
 	notices   bool // it is hidden, but its notices are the client's
 	scrubs    bool // it is part of a scrub
-	begins    bool // the BEGIN that the client has been answered for
+	begins    bool // it goes ahead of the first message: the BEGIN that the client has been answered for, or lease.Forget
 	learns    bool // a Describe that fills in its statement's description
 	trails    bool // it stands just ahead of the client's Sync
 	splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves

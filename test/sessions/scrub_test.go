@@ -77,7 +77,7 @@ func TestUnconfirmedBackendServesNobody(t *testing.T) {
 			return m.Is(faultlink.ToClient, 'C') && bytes.HasPrefix(m.Body, []byte("DISCARD SEQUENCES"))
 		})
 		defer release()
-		harness.Must(t, c.Send(harness.Query("SELECT pg_backend_pid() FROM nextval('spare')")))
+		harness.Must(t, c.Send(harness.Query("SET work_mem = 5000; SELECT pg_backend_pid()")))
 		harness.Eventually(t, "a scrub", held)
 		other := s.proxied.Value(t, "SELECT pg_backend_pid()")
 		release()

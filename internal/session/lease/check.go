@@ -57,9 +57,18 @@ const (
 
 // Statement is one that a backend keeps prepared.
 type Statement struct {
-	Number int // under 8
+	Number int // under Statements
 	SQL    string
 }
+
+// Statements is how many there are.
+const Statements = 12
+
+// Forget makes a backend forget its sequences' values. It needs no Sync behind it, so that a failure stops what follows.
+var Forget = []Statement{{8, "BEGIN ISOLATION LEVEL READ COMMITTED"}, {9, "DISCARD SEQUENCES"}, {10, "COMMIT"}}
+
+// Begin is the commonest BEGIN.
+var Begin = Statement{11, "BEGIN"}
 
 // A mark begins the counts anew. It is Zero in one transaction, and then Unhindered and Mark in another.
 var (

@@ -75,7 +75,7 @@ func TestOnlyAScrubbedBackendIsReleased(t *testing.T) {
 				l.Keep()
 			case 4:
 				if s.queued == 0 {
-					l.Scrub(Depth(random.IntN(3)), backend.Settings{}, s)
+					l.Scrub(Depth(random.IntN(2)), backend.Settings{}, s)
 				}
 			case 5:
 				if s.queued > 0 {

@@ -7,13 +7,12 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
-// Depth is how much a scrub clears. Each includes the one before.
+// Depth is how much a scrub clears.
 type Depth uint8
 
 // The depths.
 const (
-	Draws      Depth = iota // sequences' values. That is enough only behind a check that has passed
-	State                   // all that the server can list, but for prepared statements
+	State      Depth = iota // all that the server can list, but for prepared statements. That is enough only behind a check that has passed
 	Everything              // those too, and all plans
 )
 
@@ -34,10 +33,7 @@ func (l *Lease) Scrub(depth Depth, settings backend.Settings, to Sender) {
 		l.left++
 		to.Send(sql, args...)
 	}
-	if send("DISCARD SEQUENCES"); depth == Draws {
-		return
-	}
-	for _, sql := range [...]string{"SET SESSION AUTHORIZATION DEFAULT", "RESET ROLE", "RESET ALL", "CLOSE ALL", "UNLISTEN *", "DISCARD TEMP"} {
+	for _, sql := range [...]string{"SET SESSION AUTHORIZATION DEFAULT", "RESET ROLE", "RESET ALL", "CLOSE ALL", "UNLISTEN *", "DISCARD TEMP", "DISCARD SEQUENCES"} {
 		send(sql)
 	}
 	send("SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed($1)", strconv.FormatFloat(2*rand.Float64()-1, 'g', -1, 64))
