@@ -6,6 +6,7 @@ import (
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
+	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
 )
@@ -32,8 +33,15 @@ func (k *keptCopy) serves(st *prepared.Statement, want profile) bool {
 
 // mayKeep reports whether the current Bind, of a statement that has been admitted, may go to a kept copy.
 func (s *session) mayKeep(st *prepared.Statement) bool {
-	l := s.link
-	return st != nil && st.Desc != nil && st.Summary.Plannable && len(st.SQL) <= maxKept && s.m.cfg.BackendStatements > 0 &&
+	if st == nil {
+		return false
+	}
+	l, verb := s.link, st.Summary.Only()
+	controls := (verb == classify.Begin || verb == classify.Commit || verb == classify.Rollback) && len(st.Declared) == 0
+	if controls && st.Desc == nil {
+		st.Desc = noResult
+	}
+	return st.Desc != nil && (st.Summary.Plannable || controls) && len(st.SQL) <= maxKept && s.m.cfg.BackendStatements > 0 &&
 		l.sharing == shared && s.tx != wire.TxFailed && len(s.bind.Params) == len(st.Desc.Params) && // or the server's error would have the name
 		!st.Native && !s.isDated(st) && !s.isRewritten(st) && s.copyOf(s.bind.Statement, st) == prepared.Absent
 }
