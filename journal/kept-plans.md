@@ -1,0 +1,32 @@
+# Statements and plans stay on backends
+
+## The problem
+
+Plans once leaked between tenants, and since then [each lease had ended them](plans-end-with-the-lease.md). A prepared select was parsed, described and planned in every transaction,
+with a second round trip, and a function's statements too. A function with a `%TYPE` or enum variable cost a new backend at each call.
+
+## The rule
+
+A client may meet a plan only if a session of its own could have made it. `testdata/kept/traps.txt` has a script for each way in which that fails.
+
+| What a plan holds | Rule |
+|---|---|
+| Types of parameters and results | Every Parse reaches the server. A later Bind goes to a shared copy only if that has the same types |
+| The table that a name stood for | A copy must be younger than the client's Parse. A function's plan must be younger than the client's first call, the last DDL through the node, and a minute |
+| Literals read under a time zone or style | Copies and plans serve one set of settings. Custom settings, timeouts and `application_name` are left out, so that tenants share |
+| A right to a schema | A function's plans serve one set of local roles, and go when the backend reads of any role |
+| A folded setting, or `'now'` | The proof calls it listed. The shared statements are closed and the plans dropped before it runs, and again after |
+| A variable's type | The backend keeps the verdict, and is closed when that changes. It is verified after each login, at a client's first call, and every ten seconds |
+
+## Options
+
+**Names.** Keeping statements under their clients' names is the shortest patch, and suits drivers that name by a hash. But `EXECUTE`, `PREPARE` and a Bind of an unknown name would each have
+to be kept from another client's statement. With names of the proxy's own, only the Bind is translated, and whatever could list or drop them first has them closed.
+
+**A new table earlier in the path.** The first design verified each name after each login. Dropping the plans instead needs no look-up, which inside a transaction would need a second backend.
+It also covers a revoked role ahead of the statement, where the check sees it only afterwards. Under constant logins it comes to what new direct sessions would plan.
+
+**Local roles.** The first design dropped plans only for a client that had never had the role. A gateway's connections have all had every role, so that would have protected nobody there.
+The roles must now be the same. A statement needs no such rule, since its client's own Parse has passed the test of the schema.
+
+The rules cost more than the first design where roles alternate on a backend: the functions are then planned again. That was not measured. [the-check.md](the-check.md) has the figures.

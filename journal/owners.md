@@ -1,0 +1,37 @@
+# Owners
+
+## The problem
+
+Session state was found by reading SQL for known dangers. Twenty known bugs came from what that missed: settings that were lost, and backups and
+replication origins that reached other clients. Each fix had added a search: for names in all definitions, in values, and in what clients read; for extensions; for origins.
+A client with doubtful code got a *spare pin* if one was free, and otherwise lost its state.
+
+## The choice
+
+| Option | Result |
+|---|---|
+| Search harder | No SQL lists custom settings, and a name can be computed. Every round had found a new spelling |
+| Sweep and share | It keeps all that the server can list, and loses the rest. It is `unproved-code=share` |
+| The client keeps its backend, which is closed after it | Nothing is guessed. It is the default |
+
+The price is that work which ran before can now be refused, when owners outnumber the pins. So the pin is taken before the statement runs, and the refusal, the log,
+the console and a metric name the object. With a proof that sees nothing, every client is an owner and none finds another's state: `TestNothingLeaksPastABlindProof`.
+
+Three rules keep clients from becoming owners by accident.
+
+- The definitions are verified first, or a function that was mended elsewhere would go on making owners. Nothing else would look, since an owner has no check.
+- A text that the server's parser rejects has not run. Without this a typing error pinned its client for good.
+- A failed look-up is no verdict. Only a denial makes an owner; after any other error the client is pinned until a look-up works.
+
+## What is still open
+
+**Code that comes and goes within one transaction** (`loss-setting-made-by-a-definition-that-comes-and-goes`). The check fails, the sweep keeps what can be listed,
+and the backend is closed. A custom setting that only the passing body named is lost. These were weighed and not built:
+
+- Make an owner whenever a version differs. One `CREATE OR REPLACE` under load looks the same to each transaction that is then running. They would
+  take most pins for good, and those that got none would end.
+- Tell one replacement from two. The version between is a dead row, which SQL cannot read, and the server's count of updates comes up to ten seconds late.
+- Ask whether the backend has the last version in its cache. That misses a client that ran both, and any trigger that came and went.
+
+**`plpgsql.variable_conflict`, set inside a transaction** whose backend has compiled the function for another client, and **a function that resets `application_name`** and reads it.
+Both need a backend that has logged in for this client, when the transaction has already begun on another. Refusing the statement would fail many that work.
