@@ -12,9 +12,9 @@ A client may meet a plan only if a session of its own could have made it. `testd
 | What a plan holds | Rule |
 |---|---|
 | Types of parameters and results | Every Parse reaches the server. A later Bind goes to a shared copy only if that has the same types |
-| The table that a name stood for | A copy must be younger than the client's Parse. A function's plan must be younger than the client's first call, the last DDL through the node, and a minute |
+| The table that a name stood for | A copy must be younger than the client's Parse. A function's plan must be younger than the client's first call of any, the last DDL through the node, and a minute. Its names are verified at the client's first call of that one |
 | Literals read under a time zone or style | Copies and plans serve one set of settings. Custom settings, timeouts and `application_name` are left out, so that tenants share |
-| A right to a schema | A function's plans serve one set of local roles, and go when the backend reads of any role |
+| A right to a schema | A function's plans serve one history of `SET LOCAL ROLE`, and go when the backend reads of any role |
 | A folded setting, or `'now'` | The proof calls it listed. The shared statements are closed and the plans dropped before it runs, and again after |
 | A variable's type | The backend keeps the verdict, and is closed when that changes. It is verified after each login, at a client's first call, and every ten seconds |
 
@@ -28,5 +28,9 @@ It also covers a revoked role ahead of the statement, where the check sees it on
 
 **Local roles.** The first design dropped plans only for a client that had never had the role. A gateway's connections have all had every role, so that would have protected nobody there.
 The roles must now be the same. A statement needs no such rule, since its client's own Parse has passed the test of the schema.
+
+**What a second reader found,** within minutes of the first version, by alternating two clients a dozen times. The roles were a set, so `SET LOCAL ROLE NONE` went unseen, and the next client of the
+role used a plan of the login's. The first call was the session's, not each function's. And the proof did not know that a `SET` clause or a definer also shapes the plans of the functions below it.
+The scripts had missed these since they were written from the rules. With seven rules switched off, 13 of the first 14 failed, as they should.
 
 The rules cost more than the first design where roles alternate on a backend: the functions are then planned again. That was not measured. [the-check.md](the-check.md) has the figures.

@@ -53,17 +53,17 @@ func (s *session) compilesAlike(n need) bool {
 	if !ok {
 		return true
 	}
-	var first plain.Kinds
+	first := nothingRuns
 	if n.first != nil {
-		first = kindsOf(s.resolve(n.first, n.params))
+		first = s.resolve(n.first, n.params)
 	}
-	if first.Has(plain.Compiles) || kept.settings != s.compileSettings() {
+	if first.Kinds.Has(plain.Compiles) || kept.settings != s.compileSettings() {
 		return false
 	} else if len(kept.types) == 0 {
 		return true
 	}
-	since := max(s.loggedIn, s.firstCall, s.catalog.lastChange(), plain.Now()-typesLife)
-	if first.Has(plain.RunsCode) && s.firstCall == 0 {
+	since := max(s.loggedIn, s.calls.latestNew, s.catalog.lastChange(), plain.Now()-typesLife)
+	if s.calls.areNew(first) {
 		since = plain.Now()
 	}
 	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == closedCatalog }

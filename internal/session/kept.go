@@ -55,7 +55,7 @@ func (s *session) provideForBind(name []byte, st *prepared.Statement) ([]byte, e
 	if st.Used == 0 {
 		st.Used = plain.Now()
 	}
-	want := s.profileFor(nil) // the client's own Parse has shown its right to the schemas
+	want := s.profile() // with no roles, since the client's own Parse has shown its right to the schemas
 	k := l.kept[string(st.SQL)]
 	if k.serves(st, want) {
 		return k.name, nil

@@ -25,18 +25,84 @@ const (
 	private                  // so are the plans, and what is there now goes with the scrub
 )
 
-// profile is all of a session that a plan may hold.
-type profile struct {
-	settings, parsing backend.Settings
-	roles             string         // that the transaction has taken
-	switcher          *plain.Verdict // of code that takes roles itself
-}
+// profile is all of a session's settings that a plan may hold.
+type profile struct{ settings, parsing backend.Settings }
+
+// roles tells under which role code runs. Only the server knows which is in force, so this has the transaction's statements that have changed it.
+type roles [maxSwitches]*plain.Verdict
+
+const maxSwitches = 4
 
 // plans is what is known of those of a backend's functions.
 type plans struct {
 	profile
-	since   plain.Moment // when the first was made; zero if there is none
-	changes uint64       // of definitions, by then
+	since     plain.Moment // when the first was made; zero if there is none
+	changes   uint64       // of definitions, by then
+	functions map[plain.FunctionName]roles
+	verdicts  map[*plain.Verdict]roles // whose functions are among those
+}
+
+// calls is what a client has run. A session of its own would have planned each function at its first call.
+type calls struct {
+	first, latestNew plain.Moment
+	functions        map[plain.FunctionName]bool
+}
+
+// areNew reports whether a statement may run a function that the client has not.
+func (c *calls) areNew(v *plain.Verdict) bool {
+	for name := range v.Functions() {
+		if !c.functions[name] {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *calls) note(v *plain.Verdict) {
+	if !c.areNew(v) {
+		return
+	}
+	if c.latestNew = plain.Now(); c.functions == nil {
+		c.first, c.functions = c.latestNew, map[plain.FunctionName]bool{}
+	}
+	for name := range v.Functions() {
+		c.functions[name] = true
+	}
+}
+
+// maxRemembered bounds the verdicts of plans. To forget them costs only time.
+const maxRemembered = 512
+
+// agree reports whether each of a statement's functions has been planned under these roles, if at all.
+func (p *plans) agree(v *plain.Verdict, want roles) bool {
+	if had, ok := p.verdicts[v]; ok {
+		return had == want
+	}
+	for name := range v.Functions() {
+		if had, ok := p.functions[name]; ok && had != want {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *plans) note(v *plain.Verdict, under roles) {
+	if _, ok := p.verdicts[v]; ok {
+		return
+	}
+	if p.verdicts == nil || len(p.verdicts) == maxRemembered {
+		p.verdicts = map[*plain.Verdict]roles{}
+	}
+	if p.verdicts[v] = under; p.functions == nil {
+		p.functions = map[plain.FunctionName]roles{}
+	}
+	for name := range v.Functions() {
+		p.functions[name] = under
+	}
+}
+
+func switchesRole(v *plain.Verdict) bool {
+	return len(v.Roles) > 0 || slices.Contains(v.Locals, roleSetting) || slices.Contains(v.Locals, userSetting)
 }
 
 // planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
@@ -53,17 +119,15 @@ func shapesPlans(name string) bool {
 	return !backend.IsCustom(name) && name != applicationName && !strings.HasSuffix(name, "_timeout")
 }
 
-func (s *session) profileFor(roles []string) profile {
-	return profile{settings: s.shaping, parsing: s.parsing, roles: strings.Join(roles, "\x00")}
-}
+func (s *session) profile() profile { return profile{s.shaping, s.parsing} }
 
 // spoils reports whether a statement makes the backend's statements and plans wrong for its client, or its client's for others.
 func (s *session) spoils(summary *classify.Summary, v *plain.Verdict) bool {
 	const spoiling = plain.AnySetting | plain.Temporary | plain.Definitions | plain.Statements | plain.ReadsStatements | plain.Plans | plain.Compiles
 	l := s.link
-	leavesRole := (l.ended || l.closes && summary.Runs || summary.Has(classify.RollbackTo)) && len(l.reach.Roles) > 0
+	leavesRole := (l.ended || l.closes && summary.Runs || summary.Has(classify.RollbackTo)) && len(l.reach.switches) > 0
 	return kindsOf(v).Has(spoiling) || slices.ContainsFunc(v.Settings, shapesPlans) || summary.Has(classify.DeallocateAll, classify.DiscardAll) ||
-		leavesRole || slices.Contains(v.Roles, plain.Unknown)
+		leavesRole || len(l.reach.switches) > maxSwitches || slices.Contains(v.Roles, plain.Unknown)
 }
 
 // withdraw closes the statements that are not the client's.
@@ -85,15 +149,20 @@ func (l *link) withdraw() {
 	l.kept, l.own = nil, 0
 }
 
-// plansSuit reports whether the backend's plans may serve code that runs under a profile.
-func (s *session) plansSuit(want profile) bool {
+// plansSuit reports whether the backend's plans may serve a statement. If the backend is idle, it may look to find out.
+func (s *session) plansSuit(v *plain.Verdict, under roles, idle bool) bool {
 	l, p := s.link, &s.link.plans
 	if p.since == 0 || l.sharing == private {
 		return true
 	}
-	// A session of its own would have made none before its first call.
-	return l.sharing == shared && p.profile == want && p.changes == s.catalog.Changes() &&
-		p.since >= max(s.firstCall, s.catalog.lastChange(), plain.Now()-planLife)
+	if l.sharing != shared || p.profile != s.profile() || p.since < max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife) || !p.agree(v, under) {
+		return false
+	}
+	// An older plan will do if no name has come to stand for something else. One look serves all backends.
+	if idle && p.since < s.calls.latestNew {
+		_, _ = s.refresh(s.askCatalog, s.calls.latestNew, []*plain.Verdict{v})
+	}
+	return p.changes == s.catalog.Changes() && max(p.since, v.Verified()) >= s.calls.latestNew
 }
 
 // fitPlans comes ahead of a statement, and drops the plans that it must not meet. idle says that no message of the
@@ -107,18 +176,14 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
 		return nil
 	}
-	roles := l.reach.Roles
-	if idle {
-		roles = v.Roles
+	var under roles
+	if copy(under[:], l.reach.switches); idle && switchesRole(v) {
+		under[0] = v
 	}
-	want := s.profileFor(roles)
-	if len(v.Roles) > 0 {
-		want.switcher = v
+	if runsCode {
+		s.calls.note(v)
 	}
-	if runsCode && s.firstCall == 0 {
-		s.firstCall = plain.Now()
-	}
-	if !s.plansSuit(want) {
+	if !s.plansSuit(v, under, idle) {
 		if early {
 			l.withdraw()
 			return nil
@@ -131,7 +196,10 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 		l.sharing = private
 	}
 	if l.plans.since == 0 && runsCode {
-		l.plans = plans{want, plain.Now(), s.catalog.Changes()}
+		l.plans = plans{profile: s.profile(), since: plain.Now(), changes: s.catalog.Changes()}
+	}
+	if runsCode && l.sharing == shared {
+		l.plans.note(v, under)
 	}
 	return nil
 }

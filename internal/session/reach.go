@@ -39,6 +39,7 @@ func kindsOf(v *plain.Verdict) plain.Kinds {
 type reach struct {
 	plain.State
 	verdicts []*plain.Verdict
+	switches []*plain.Verdict        // those that change the role, in order
 	met      map[*plain.Verdict]bool // once there are many
 
 	unproved bool // one is Owner, if only for want of definitions
@@ -50,7 +51,7 @@ type reach struct {
 func (r *reach) reset() {
 	r.Reset()
 	clear(r.verdicts)
-	*r = reach{State: r.State, verdicts: r.verdicts[:0]}
+	*r = reach{State: r.State, verdicts: r.verdicts[:0], switches: r.switches[:0]}
 }
 
 func (r *reach) add(v *plain.Verdict) {
@@ -110,6 +111,9 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.reach.add(v)
+	if n := len(l.reach.switches); switchesRole(v) && n <= maxSwitches && (n == 0 || l.reach.switches[n-1] != v) {
+		l.reach.switches = append(l.reach.switches, v)
+	}
 	s.noteOwner(v)
 	s.noteAssigned(summary, &v.State)
 	s.noteCompiled(v)

@@ -67,9 +67,9 @@ type session struct {
 	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 
-	loggedIn  plain.Moment
-	firstCall plain.Moment // when it first ran a function; zero until then
-	leasedAt  plain.Moment // when it asked for a backend for its present transaction
+	loggedIn plain.Moment
+	calls    calls
+	leasedAt plain.Moment // when it asked for a backend for its present transaction
 
 	hadTemporary bool // a connection of its own would have a temporary schema
 
