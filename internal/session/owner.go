@@ -2,10 +2,12 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/plain"
@@ -54,11 +56,23 @@ func (l *link) noteAnswer(e *wire.Error) {
 	}
 }
 
+// mayVanish reports whether a text may drop or undo a definition, or make a temporary one.
+func mayVanish(sql []byte, dialect sqltext.Dialect) bool {
+	lexer, first := sqltext.NewLexer(sql, dialect), true
+	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
+		is := func(word string) bool { return lexer.Is(token, word) }
+		if first && slices.ContainsFunc([]string{"do", "rollback", "abort"}, is) || slices.ContainsFunc([]string{"drop", "temp", "temporary", "pg_temp"}, is) {
+			return true
+		}
+	}
+	return false
+}
+
 // takeOwnership follows a transaction that has made an owner.
 func (s *session) takeOwnership() {
 	l := s.link
 	// No later proof sees code that is gone by now, or that belongs to a temporary object.
-	if latent := l.reach.Kinds.Has(plain.Latent) && (l.runs || s.holds&carry.Temporary != 0); latent && !s.owns() && !s.m.sharesUnproved.Load() {
+	if latent := l.reach.Kinds.Has(plain.Latent) && (l.runs && (l.reach.vanishes || l.failed) || s.holds&carry.Temporary != 0); latent && !s.owns() && !s.m.sharesUnproved.Load() {
 		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, which may run before it can be proved"}
 	}
 	if l.ownership != unowned {

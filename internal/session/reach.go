@@ -45,6 +45,7 @@ type reach struct {
 	unproved bool // one is Owner, if only for want of definitions
 	unread   bool // one is so
 	fills    bool // one may insert into a table that it, or another, makes or drops
+	vanishes bool // what one defines may be out of sight by the end
 	doubted  bool // the check has not confirmed them
 }
 

@@ -89,6 +89,8 @@ func TestHarmlessTextsMakeNoOwner(t *testing.T) {
 		for _, step := range []harness.Step{harness.Query("SELEC 1"), harness.Extended("SELEC 1")} {
 			expectEnding(t, c.Do(step), "42601", "I")
 		}
+		c.MustQuery(t, `BEGIN; SELECT pg_advisory_xact_lock(1); ALTER TABLE keyless ADD n int;
+			CREATE FUNCTION installed() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (TABLE keyless); DROP TABLE keyless; END$$; COMMIT`)
 		c.MustQuery(t, ";")
 		s.awaitPins(t, 0)
 
