@@ -91,8 +91,9 @@ func (s *session) acquire(n need) *wire.Error {
 		}
 		l.hasDrawn = false
 	}
-	if strings.EqualFold(strings.TrimSuffix(s.begin, ";"), lease.Begin.SQL) {
-		l.executeOwn(lease.Begin, ahead)
+	if strings.EqualFold(strings.TrimSuffix(s.begin, ";"), lease.Begin.SQL) && l.sharing == shared {
+		l.bindAndExecute(ownName, l.prepareOwn(lease.Begin, ahead), ahead, nil) // the unnamed portal would stay
+		l.close(wire.KindPortal, ownName, ahead)
 	} else if s.begin != "" {
 		l.runAs(s.begin, ahead)
 	}

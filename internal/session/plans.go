@@ -234,13 +234,18 @@ func (l *link) executeOwn(st lease.Statement, o op, args ...string) {
 		l.execute(st.SQL, o, args...)
 		return
 	}
+	l.bindAndExecute(nil, l.prepareOwn(st, o), o, args)
+}
+
+// prepareOwn returns the name under which a shared backend has a statement.
+func (l *link) prepareOwn(st lease.Statement, o op) []byte {
 	name, bit := ownNames[st.Number], uint16(1)<<st.Number
 	if l.own&bit == 0 {
 		parse := o
 		l.own, parse.undone = l.own|bit, func() { l.own &^= bit }
 		l.parseAs(name, []byte(st.SQL), nil, parse)
 	}
-	l.bindAndExecute(nil, name, o, args)
+	return name
 }
 
 // maxPlaced is the most statements of a client's that are closed one by one.

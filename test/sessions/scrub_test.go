@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -35,7 +36,7 @@ func TestFailedScrubShowsNobodyElsesValue(t *testing.T) {
 		owner.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
 		twin.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
 		next.MustQuery(t, "SET app.mine = ''")
-		const draw = "SELECT nextval('spare'), pg_backend_pid()"
+		const draw = "SELECT nextval('spare'), pg_backend_pid(); CLOSE ALL; UNLISTEN * -- so that there is a scrub"
 		shared := 0
 		for _, andLater := range []bool{false, true} {
 			for n, broken := int64(1), true; broken; n++ {
@@ -64,6 +65,39 @@ func TestFailedScrubShowsNobodyElsesValue(t *testing.T) {
 		}
 		if shared == 0 {
 			t.Error("the clients have shared no backend")
+		}
+	})
+}
+
+// After plain work, a backend forgets its values ahead of the next client's statement, which must not run if that fails.
+func TestStatementDoesNotRunIfItsBackendKeepsAnothersValue(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		var forgets sync.Map // the names under which that is prepared
+		var breaking, broken atomic.Bool
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			fields := strings.Split(string(m.Body), "\x00")
+			if m.Is(faultlink.ToServer, 'P') && fields[0] != "" && fields[1] == "DISCARD SEQUENCES" {
+				forgets.Store(fields[0], nil)
+			} else if m.Is(faultlink.ToServer, 'B') && breaking.Load() {
+				if _, ok := forgets.Load(fields[1]); ok {
+					m.Body[len(m.Body)-1] = 1 // a count of result formats that do not follow
+					broken.Store(true)
+				}
+			}
+			return faultlink.Action{}
+		})
+		owner, next := s.proxied.Dial(t), s.proxied.Dial(t)
+		for _, step := range []harness.Step{harness.Query(readLastval), harness.Extended(readLastval)} {
+			broken.Store(false)
+			harness.Eventually(t, "a failure to forget", func() bool {
+				owner.MustQuery(t, "SELECT nextval('spare')")
+				breaking.Store(true)
+				defer breaking.Store(false)
+				if replies := next.Do(step); !replies.Failed() || replies.Broken() {
+					t.Fatalf("the next client gets:\n%v", replies)
+				}
+				return broken.Load()
+			})
 		}
 	})
 }
