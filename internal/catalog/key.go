@@ -1,5 +1,8 @@
 package catalog
 
+// The major versions of PostgreSQL whose catalogs, functions and commands are known. On any other nothing is proved, and on a later one nothing merges.
+const OldestMajor, NewestMajor = 15, 19
+
 // FirstUserOID is above the OIDs of all that is built in.
 const FirstUserOID = 16384
 

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"strings"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
 )
-
-// newestMajor is the last version of PostgreSQL against which this package's lists have been checked.
-// A later one may give a table behaviour that no query here asks about, so nothing merges on it.
-const newestMajor = 19
 
 // knownColumns has a line for each catalog that describes what an insert does: its name, and its columns in any known version.
 //
@@ -32,9 +29,9 @@ var unknownColumnsSQL = func() string {
 		list(catalogs), list(columns))
 }()
 
-// vetMajor adds an obstacle if t is on a server of an unknown version.
+// vetMajor adds an obstacle if t is on a server of a later version, which may give a table behaviour that no query here asks about.
 func vetMajor(major int, t *Table) {
-	if major > newestMajor {
+	if major > catalog.NewestMajor {
 		t.Obstacles = append(t.Obstacles, fmt.Sprintf("the server is PostgreSQL %d, which pgcarpool does not know", major))
 	}
 }

@@ -11,9 +11,6 @@ import (
 	"pgcarpool/internal/upstream/backend"
 )
 
-// The major versions of PostgreSQL whose functions, commands and catalogs the proof knows.
-const oldestMajor, newestMajor = 15, 19
-
 //go:embed builtins.txt
 var builtinsText string
 

@@ -284,7 +284,7 @@ func (w *walk) ambient() {
 	for _, p := range o.global {
 		switch p.Kind {
 		case catalog.Server:
-			if major, _ := strconv.Atoi(p.Name); major < oldestMajor || major > newestMajor {
+			if major, _ := strconv.Atoi(p.Name); major < catalog.OldestMajor || major > catalog.NewestMajor {
 				w.behave("PostgreSQL "+p.Name, conduct{Unseen, "is a version that is not known"})
 			}
 		case catalog.Event:
