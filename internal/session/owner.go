@@ -72,8 +72,13 @@ func mayVanish(sql []byte, dialect sqltext.Dialect) bool {
 func (s *session) takeOwnership() {
 	l := s.link
 	// No later proof sees code that is gone by now, or that belongs to a temporary object.
-	if latent := l.reach.Kinds.Has(plain.Latent) && (l.runs && (l.reach.vanishes || l.failed) || s.holds&carry.Temporary != 0); latent && !s.owns() && !s.m.sharesUnproved.Load() {
-		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, which may run before it can be proved"}
+	r := &l.reach
+	gone := r.Kinds.Has(plain.Latent) && l.runs && (r.vanishes || l.failed)
+	if (gone || r.Kinds.Has(plain.Lingers) && s.holds&carry.Temporary != 0) && !s.owns() && !s.m.sharesUnproved.Load() {
+		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, beside temporary objects"}
+		if i := slices.IndexFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Kinds.Has(plain.Latent) }); i >= 0 {
+			l.cause = r.verdicts[i].Cause
+		}
 	}
 	if l.ownership != unowned {
 		l.ownership, l.unfit, s.holds = unowned, true, s.holds|carry.Owner
