@@ -2,7 +2,7 @@
 
 ## The problem
 
-The hint searched SQL for known dangers, and each bug added one. Twenty known bugs were things that it had not thought of: a cascade, an operator
+The hint searched SQL for known dangers, and each bug added one. Known bugs were things that it had not thought of: a cascade, an operator
 class, a name from a table. So the question is turned round. A statement is plain only if all that it reaches is known to be harmless.
 
 ## Choices

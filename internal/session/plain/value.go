@@ -39,6 +39,7 @@ type value struct {
 // Limits past which a value is not known.
 const (
 	maxAlts      = 512
+	maxParts     = 512
 	maxValueSize = 256 << 10
 )
 
@@ -154,6 +155,9 @@ func (v value) each(change func(string) string) value {
 
 // concat joins texts as || does.
 func concat(parts ...value) value {
+	if len(parts) > maxParts {
+		return unknown
+	}
 	whole := texts("")
 	for _, part := range parts {
 		if part = part.scalar(); len(whole.alts)*len(part.alts) > maxAlts || whole.size()*len(part.alts)+part.size()*len(whole.alts) > maxValueSize {
