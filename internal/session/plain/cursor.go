@@ -134,6 +134,17 @@ func (c cursor) hasAny(texts ...string) bool {
 	return false
 }
 
+// hasVariable reports whether there is a parameter, or a name that is neither a call nor a cast's type.
+func (c cursor) hasVariable() bool {
+	for cast := false; !c.done(); c.advance() {
+		if c.tok.Kind == sqltext.Param || c.atName() && !cast && !sqltext.IsReserved(c.word()) && !c.next().is("(") {
+			return true
+		}
+		cast = c.is("::", "as")
+	}
+	return false
+}
+
 // upTo returns c's tokens ahead of end.
 func (c cursor) upTo(end *cursor) cursor {
 	c.limit = min(c.limit, end.tok.Start)

@@ -44,6 +44,7 @@ type facts struct {
 	executes  bool       // it has an EXECUTE, so those must be what they seem
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
+	cached    bool       // the backend keeps it in a simplified form, which no reset drops
 	attaches  bool       // it is stored, and not as a function, so it runs without being named
 	inputs    []input    // the client's literals that all this depends on
 }
@@ -58,6 +59,7 @@ type argument struct {
 	name  string // if it is passed by name
 	value value
 	input input // where the client gives the value, if it does
+	moves bool  // it has a column, a variable or a parameter
 }
 
 // Limits past which code is not proved, or arguments are not known.
@@ -94,7 +96,9 @@ func (f *facts) refer(key catalog.Key, u use) {
 }
 
 func (f *facts) call(key catalog.Key, args []argument) {
-	alike := func(a, b argument) bool { return a.name == b.name && a.input == b.input && a.value.equal(b.value) }
+	alike := func(a, b argument) bool {
+		return a.name == b.name && a.input == b.input && a.moves == b.moves && a.value.equal(b.value)
+	}
 	switch {
 	case args == nil || len(f.calls) == maxCalls:
 		f.refer(key, invoke)

@@ -72,8 +72,11 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		o.types = append(o.types, p.Type)
 	case catalog.Column:
 		on(named|typed).referOID(p.Type, typed)
-	case catalog.Policy, catalog.Planned:
+	case catalog.Policy:
 		on(named).addTree(p.Tree)
+	case catalog.Planned:
+		on(named | truncateTree).addTree(p.Tree) // apart from the policies
+		on(named | truncateTree).cached = true
 	case catalog.View:
 		view := new(facts)
 		view.addTree(p.Tree)
@@ -136,7 +139,7 @@ func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
 		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
 	}
-	declared.Kinds |= KeepsTypes
+	declared.Kinds, made.cached = declared.Kinds|KeepsTypes, true
 	made.addTree(p.Tree)
 	for _, oid := range p.Types {
 		made.referOID(oid, typed)

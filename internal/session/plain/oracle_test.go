@@ -74,6 +74,8 @@ func parsedUses(sql string) (uses map[catalog.Key]use, parses bool) {
 			demand(relationName(object["relation"]), written[label])
 		case label == "FuncCall", label == "funccall":
 			demand(nameParts(object["funcname"]), invoke)
+		case (label == "typeName" || label == "TypeName") && object["typmods"] != nil: // no row type takes those
+			demand(nameParts(object["names"]), coerce)
 		case label == "typeName", label == "TypeName":
 			demand(nameParts(object["names"]), typed)
 		case label == "ColumnRef", label == "A_Indirection":

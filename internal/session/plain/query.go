@@ -377,6 +377,8 @@ func (r *reader) arguments(function string) []argument {
 		}
 		if r.origin == fromClient {
 			args[i].input = inputAt(c)
+		} else {
+			args[i].moves = c.hasVariable()
 		}
 		switch {
 		case args[i].input.kind != noInput:

@@ -2,6 +2,7 @@ package plain
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,10 +16,15 @@ func (f *facts) addTree(text string) {
 		f.unreadable()
 		return
 	}
-	t := treeReader{facts: f}
-	for todo := []*catalog.Node{root}; len(todo) > 0; {
-		n := todo[len(todo)-1]
-		todo = append(todo[:len(todo)-1], n.Items...)
+	t := treeReader{facts: f, moving: map[*catalog.Node]bool{}}
+	nodes := []*catalog.Node{root}
+	for i := 0; i != len(nodes); i++ {
+		nodes = append(nodes, nodes[i].Items...)
+	}
+	for _, n := range slices.Backward(nodes) { // each after those inside it
+		if n.Word == "VAR" || n.Word == "PARAM" || n.Word == "COERCETODOMAINVALUE" || slices.ContainsFunc(n.Items, func(item *catalog.Node) bool { return t.moving[item] }) {
+			t.moving[n] = true
+		}
 		t.node(n)
 	}
 	for _, oid := range t.written {
@@ -28,6 +34,7 @@ func (f *facts) addTree(text string) {
 
 type treeReader struct {
 	*facts
+	moving   map[*catalog.Node]bool // those that have a column or a parameter
 	written  []uint32
 	alsoDone use
 }
@@ -61,7 +68,7 @@ func (t *treeReader) function(oid uint32, given []*catalog.Node) {
 	const nextval = 1574
 	args := []argument{}
 	for _, arg := range given {
-		if args = append(args, argument{value: treeValue(arg)}); arg.Word == "NAMEDARGEXPR" {
+		if args = append(args, argument{value: treeValue(arg), moves: t.moving[arg]}); arg.Word == "NAMEDARGEXPR" {
 			t.call(catalog.ByOID(oid), nil)
 			return
 		}

@@ -36,7 +36,7 @@ const (
 	Releases                      // may end locks or held cursors, or drop temporary objects
 	Remote                        // uses postgres_fdw
 	Plans                         // may leave a plan that is wrong for the next client, or meet one that is wrong for itself
-	Compiles                      // sets how PL/pgSQL compiles, which no reset undoes
+	Compiles                      // may have the backend compile what is wrong for the next client, which no reset undoes
 
 	listed = Compiles<<1 - 1
 )

@@ -50,6 +50,8 @@ const (
 	folding   frame = 1 << iota // one is IMMUTABLE, so a plan may keep its result
 	adjusting                   // one has a SET clause for a setting that plans depend on
 	borrowing                   // one runs as another role
+	caching                     // it is a domain's check or an index's expression, which the backend simplifies once and for all
+	frozen                      // and there an IMMUTABLE function has constant arguments
 )
 
 type visit struct {
@@ -91,6 +93,9 @@ func (w *walk) level() Level {
 func (w *walk) behave(object string, c conduct) {
 	if w.Kinds |= c.kinds; w.under&folding != 0 && c.kinds.Has(varies) {
 		w.Kinds |= Plans
+	}
+	if w.under&frozen != 0 && c.kinds.Has(varies) {
+		w.Kinds |= Compiles
 	}
 	if c.why != "" && w.cause.Why == "" {
 		w.cause = Cause{object, c.why}
@@ -235,7 +240,12 @@ func (w *walk) visit(key catalog.Key, u use) {
 }
 
 func (w *walk) effect(e *effect, u use) {
-	if w.once(e.facts); e.passes && u.has(write|fill) {
+	under := w.under
+	if e.facts.cached {
+		w.under |= caching
+	}
+	w.once(e.facts)
+	if w.under = under; e.passes && u.has(write|fill) {
 		for _, key := range e.facts.keys {
 			if e.facts.refs[key].has(read) {
 				w.visit(key, u&(write|fill))

@@ -182,6 +182,11 @@ CREATE FUNCTION row_type() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t; y int;
 ? plain local:app.x Relaxes | SELECT clause()
 ? plain -KeepsTypes | SELECT again(1)
 ? plain KeepsTypes -KeepsPath | SELECT column_type(), row_type()
+CREATE DOMAIN own AS text CHECK (VALUE = tenant());
+CREATE FUNCTION is_own(text) RETURNS bool IMMUTABLE RETURN $1 = current_setting('app.tenant');
+CREATE DOMAIN tested AS text CHECK (is_own(VALUE));
+? listed Compiles | SELECT 'a'::own
+? listed Plans -Compiles | SELECT 'a'::tested
 
 -- Plans that would be wrong for another caller
 CREATE SCHEMA private;
