@@ -1,10 +1,10 @@
--- The parts that no name leads to, in the form of parts.sql. A function in C that is not volatile, or takes internal, is left out.
-WITH hooks (id, made, function, types, leads, operator, always) AS (
-  SELECT oid, xmin, castfunc, ARRAY[CASE WHEN castsource < 16384 THEN casttarget ELSE castsource END], ARRAY[casttarget], NULL::name,
+-- The parts that no name leads to, in the form of parts.sql. A function in C that is immutable, or takes internal, is left out.
+WITH hooks (id, made, function, types, leads, operator, sign, always) AS (
+  SELECT oid, xmin, castfunc, ARRAY[CASE WHEN castsource < 16384 THEN casttarget ELSE castsource END], ARRAY[casttarget], NULL::name, NULL::name,
     castsource < 16384 AND (casttarget < 16384 OR castcontext = 'i' AND (SELECT prolang <> 13 FROM pg_proc WHERE oid = castfunc))
   FROM pg_cast WHERE oid >= 16384
   UNION ALL
-  SELECT oid, xmin, amproc, ARRAY[amproclefttype, amprocrighttype], '{}', NULL, amproclefttype < 16384 AND amprocrighttype < 16384
+  SELECT oid, xmin, amproc, ARRAY[amproclefttype, amprocrighttype], '{}', NULL, NULL, amproclefttype < 16384 AND amprocrighttype < 16384
   FROM pg_amproc WHERE oid >= 16384
   UNION ALL
   -- An operator counts by its name alone if built-in values and untyped literals can come to mean it. A literal takes the
@@ -19,15 +19,15 @@ WITH hooks (id, made, function, types, leads, operator, always) AS (
         SELECT type WHERE type < 16384
         UNION ALL SELECT CASE typtype WHEN 'd' THEN 0 ELSE 25 END::oid FROM pg_type WHERE oid = type AND oid >= 16384 AND (typtype = 'd' OR typcategory = 'S')
         UNION ALL SELECT castsource FROM pg_cast WHERE oid >= 16384 AND casttarget = type AND castcontext = 'i' AND castsource < 16384) sources (source))
-    THEN oprname END}}::name,
+    THEN oprname END}}::name, oprname,
     oprcom BETWEEN 1 AND 16383 OR oprnegate BETWEEN 1 AND 16383
       OR oprleft < 16384 AND oprright < 16384 AND EXISTS (SELECT FROM pg_amop WHERE amopopr = o.oid OFFSET 0)
   FROM pg_operator o, unnest(ARRAY[o.oid, nullif(oprcom, o.oid), oprnegate]) stands_in WHERE oid >= 16384 AND stands_in <> 0)
 
 SELECT 'hook', concat(id, ' ', made, ' ', f.xmin, always), {{jsonb_build_object('OID', CASE WHEN NOT trusted THEN function::int8 END,
-  'Types', ARRAY(SELECT unnest(ARRAY[oid, typelem])::int8 FROM pg_type WHERE oid = ANY (types)), 'Leads', leads::int8[], 'Name', operator, 'Always', always)}}
+  'Types', ARRAY(SELECT unnest(ARRAY[oid, typelem])::int8 FROM pg_type WHERE oid = ANY (types)), 'Leads', leads::int8[], 'Name', operator, 'Sort', sign, 'Always', always)}}
 FROM hooks LEFT JOIN LATERAL (
-  SELECT xmin, prolang = 13 AND (provolatile <> 'v' OR 2281 = ANY (proargtypes)) FROM pg_proc WHERE oid = function OFFSET 0) f (xmin, trusted) ON true
+  SELECT xmin, prolang = 13 AND (provolatile = 'i' OR 2281 = ANY (proargtypes)) FROM pg_proc WHERE oid = function OFFSET 0) f (xmin, trusted) ON true
 UNION ALL
 SELECT 'event', concat(oid, ' ', xmin), {{jsonb_build_object('OID', evtfoid::int8, 'Tags', evttags)}} FROM pg_event_trigger WHERE evtevent <> 'login' AND evtenabled <> 'D'
 UNION ALL

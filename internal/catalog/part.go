@@ -29,7 +29,7 @@ const (
 	Routine  Kind = "function" // Function
 	Type     Kind = "type"     // a Type with the Types inside it and its Calls, or the Tree of a default or check
 	Operator Kind = "operator" // its function's OID
-	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, and a Name that alone reaches it
+	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, an operator's name as Sort, and as Name if that alone reaches it
 	Event    Kind = "event"    // an event trigger's Tags, and its function's OID
 	Server   Kind = "server"   // its major version as Name
 )

@@ -147,9 +147,9 @@ func conductOfC(f *catalog.Function) conduct {
 		}
 	}
 	switch {
-	case f.Volatility != catalog.Volatile || f.Internal:
+	case f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
 		return conduct{}
-	case statelessLibrary.MatchString(path.Base(f.Library)):
+	case f.Volatility != catalog.Volatile || statelessLibrary.MatchString(path.Base(f.Library)):
 		return conduct{kinds: varies}
 	}
 	return conduct{Unseen, "is a volatile function in C"}

@@ -45,10 +45,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	if f.body != nil && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "" && w.passesRightsOn(f)) {
 		w.Kinds |= Plans
 	}
-	if under&caching != 0 && f.gives&folding != 0 && args != nil && !slices.ContainsFunc(args, func(a argument) bool { return a.moves }) {
-		w.under |= frozen
-	}
-	if w.where, w.under = f.String(), w.under|f.gives; w.vouches(f) {
+	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}

@@ -85,6 +85,8 @@ var simpleRelation = regexp.MustCompile(`^(?:([a-z_][a-z0-9_]{0,62})\.)?([a-z_][
 func (t datatype) hold(v value) value {
 	text, known := v.constant()
 	switch {
+	case t == recordType && v.row:
+		return v
 	case t == rowType, t == recordType:
 		return someRow
 	case t == otherType:

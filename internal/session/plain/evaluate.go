@@ -49,7 +49,7 @@ func mergeArrays(parts []value) value {
 	for _, part := range parts {
 		if part.array {
 			part = part.elements()
-		} else if slices.ContainsFunc(part.alts, func(text string) bool { return strings.ContainsAny(text, "{"+anyText) }) {
+		} else if part = part.scalar(); slices.ContainsFunc(part.alts, func(text string) bool { return strings.ContainsAny(text, "{"+anyText) }) {
 			return unknown // it may be an array itself
 		}
 		elements = elements.or(part)
@@ -73,7 +73,7 @@ func (s *scanner) sum(c *cursor) (value, bool) {
 
 func arithmetic(v, w value) value {
 	is := func(v value, hole string) bool {
-		return !v.array && (v.isNull() || slices.Equal(v.alts, []string{hole}))
+		return !v.array && !v.row && (v.isNull() || slices.Equal(v.alts, []string{hole}))
 	}
 	switch {
 	case is(v, numberHole) && is(w, numberHole):

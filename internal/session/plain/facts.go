@@ -44,7 +44,7 @@ type facts struct {
 	executes  bool       // it has an EXECUTE, so those must be what they seem
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
-	cached    bool       // the backend keeps it in a simplified form, which no reset drops
+	gives     frame      // to what it reaches
 	attaches  bool       // it is stored, and not as a function, so it runs without being named
 	inputs    []input    // the client's literals that all this depends on
 }

@@ -79,6 +79,22 @@ func (f *function) addSettings() {
 
 func (f *function) String() string { return "function " + f.Schema + "." + f.Name }
 
+// inside returns the frame of f's body. What the backend caches has real columns, so a call on those is never folded.
+func (f *function) inside(under frame, args []argument) frame {
+	gives := f.gives
+	if under&caching != 0 && gives&folding != 0 && args != nil {
+		if slices.ContainsFunc(args, func(a argument) bool { return a.moves }) {
+			gives &^= folding
+		} else {
+			gives |= frozen
+		}
+	}
+	if f.Language != "sql" { // it is not inlined
+		under &^= caching
+	}
+	return under | gives
+}
+
 // takesOne reports whether f can be written as a field of its argument.
 func (f *function) takesOne() bool {
 	return f.BuiltIn || f.Required <= 1 && len(f.Types) > 0 && f.Sort != "p"
@@ -140,7 +156,6 @@ func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
 		if output := f.mode(i) == "o" || f.mode(i) == "t"; !output || f.Language != "sql" {
 			n++
 			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i))
-			vars.loosen("$" + strconv.Itoa(n))
 		}
 	}
 	if f.Result == triggerOID {
@@ -162,7 +177,7 @@ func declareTrigger(vars *scope, t *trigger) {
 		arguments = arrayOf(texts(t.arguments...))
 		arguments.items = t.arguments
 	}
-	vars.declare(rowType, someRow, "new", "old")
+	vars.declare(rowType, rowFrom(0), "new", "old") // the server compiles a function anew for each trigger
 	vars.declare(textType, texts("INSERT", "UPDATE", "DELETE", "TRUNCATE"), "tg_op")
 	vars.declare(textType, texts("BEFORE", "AFTER", "INSTEAD OF"), "tg_when")
 	vars.declare(textType, texts("ROW", "STATEMENT"), "tg_level")

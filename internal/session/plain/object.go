@@ -76,7 +76,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		on(named).addTree(p.Tree)
 	case catalog.Planned:
 		on(named | truncateTree).addTree(p.Tree) // apart from the policies
-		on(named | truncateTree).cached = true
+		on(named | truncateTree).gives = caching
 	case catalog.View:
 		view := new(facts)
 		view.addTree(p.Tree)
@@ -139,7 +139,7 @@ func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
 		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
 	}
-	declared.Kinds, made.cached = declared.Kinds|KeepsTypes, true
+	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching
 	made.addTree(p.Tree)
 	for _, oid := range p.Types {
 		made.referOID(oid, typed)
@@ -193,7 +193,9 @@ func addReferrer(p catalog.Part, on func(use) *facts) {
 	case "check", "noaction", "restrict":
 	case "cascade", "setnull":
 		on(when).referOID(p.OID, does)
+		on(when).gives = borrowing // the action runs as the table's owner
 	default:
 		on(when).referOID(p.OID, does|fill)
+		on(when).gives = borrowing
 	}
 }

@@ -1,8 +1,6 @@
 package plain
 
 import (
-	"slices"
-
 	"pgcarpool/internal/pg/sqltext"
 )
 
@@ -36,19 +34,6 @@ func (s *scanner) plpgsql(source []byte) {
 	if p.c.take(";"); !p.c.done() {
 		p.fail()
 	}
-	if s.kept && p.readsLooseField() {
-		s.Kinds |= Plans
-	}
-}
-
-// readsLooseField reports whether a plan may hold the type of a field of a record that has another type in the next call.
-func (p *program) readsLooseField() bool {
-	for c := newCursor(p.source, p.dialect); len(p.vars.loose) > 0 && !c.done(); c.advance() {
-		if after := *c.next(); (after.take(".") || after.take(")", ".")) && !after.is("*") && slices.Contains(p.vars.loose, variableAt(&c)) {
-			return true
-		}
-	}
-	return false
 }
 
 func (p *program) fail() {
@@ -128,9 +113,6 @@ func (p *program) declaration(c cursor) {
 		}
 		if p.vars.declare(otherType, unknown, name[0]); other != nil {
 			p.vars.names[len(p.vars.names)-1][name[0]] = other
-			if other.loose {
-				include(&p.vars.loose, name[0])
-			}
 		}
 		return
 	}
@@ -150,9 +132,10 @@ func (p *program) declaration(c cursor) {
 	if c.takeUntil(":=", "=", "default"); !c.done() {
 		held = p.value(*c.next())
 	}
-	if p.vars.declare(t, t.hold(held), name[0]); !c.done() && !isTriggerRow(*c.next()) {
-		p.vars.loosen(name[0])
+	if t == recordType && c.done() {
+		held = value{row: true}
 	}
+	p.vars.declare(t, t.hold(held), name[0])
 }
 
 // declaredType refers to the types in a declaration. That of a column stands for its table.
@@ -174,6 +157,11 @@ func (p *program) declaredType(c cursor) {
 
 // later scans a cursor's query, which sees the variables as they are when it is opened.
 func (p *program) later(c cursor) {
+	for at := c; !at.done(); at.advance() {
+		if p.kept && p.vars.isRecord(variableAt(&at)) {
+			p.Kinds |= Plans
+		}
+	}
 	vars := p.vars
 	p.vars = nil
 	p.command(c)
@@ -343,7 +331,7 @@ func (p *program) loopHead(c cursor) {
 		switch ahead.takeUntil(".."); {
 		case c.take("execute"):
 			p.dynamic(c)
-			p.receiveAny(targets)
+			p.forget(targets)
 		case ahead.is(".."):
 			p.scan(c)
 			p.vars.declare(numberType, value{alts: number.alts}, targets.takeName()...)

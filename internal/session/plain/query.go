@@ -100,6 +100,9 @@ func (r *reader) other() {
 			r.unreadable()
 		}
 	case sqltext.Param:
+		if r.kept && r.vars.mayChangeType(string(c.text())) {
+			r.Kinds |= Plans
+		}
 		n, _ := strconv.Atoi(string(c.text()[1:]))
 		row = n >= 1 && n <= len(r.rows) && r.rows[n-1] && (r.previous == "(" || c.next().is("."))
 	case sqltext.Operator:
@@ -227,6 +230,7 @@ func (r *reader) name(word string) {
 	if len(parts) > 1 || at == afterValue {
 		word = ""
 	}
+	r.takeField(parts...)
 	hole := r.origin == fromTemplate && hasHole(parts[len(parts)-1])
 	if hole && !r.allowsHole(at, len(parts)) {
 		r.refuse("splices in a name that may be a keyword's or a function's", Unseen)
@@ -249,6 +253,16 @@ func (r *reader) name(word string) {
 		return
 	}
 	r.resolve(parts, at, hole, previous == "set" && r.c.is("="))
+}
+
+// takeField notes a field of a record whose type may change, since a plan holds the first that it meets. The cursor has passed the name.
+func (r *reader) takeField(parts ...string) {
+	if after := r.c; !after.take(")", ".") || after.is("*") {
+		parts = parts[:len(parts)-1]
+	}
+	if r.kept && slices.ContainsFunc(parts, r.vars.mayChangeType) {
+		r.Kinds |= Plans
+	}
 }
 
 // keyword follows a word that is not reserved, and so may be a name as well.

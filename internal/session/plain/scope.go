@@ -3,10 +3,7 @@ package plain
 import "maps"
 
 // variable is one of a body's variables or parameters.
-type variable struct {
-	datatype datatype
-	loose    bool // it is a record whose type may differ from one call to the next
-}
+type variable struct{ datatype datatype }
 
 // state is what variables hold at some point of a body. One that is missing is not known.
 type state map[*variable]value
@@ -28,8 +25,7 @@ type scope struct {
 	names   []map[string]*variable // from the outermost block in
 	labels  []string               // likewise; the first is the function's name
 	state   state
-	loose   []string // the names of the variables that are so
-	watches []state  // all that has been assigned in each enclosing block and loop, which may be left at any point
+	watches []state // all that has been assigned in each enclosing block and loop, which may be left at any point
 }
 
 func (s *scope) enter(label string) {
@@ -107,20 +103,16 @@ func (s *scope) store(v *variable, held value) {
 	}
 }
 
-// loosen notes that a variable gets a value whose type is not fixed by the body's text.
-func (s *scope) loosen(name string) {
+// isRecord reports whether a name stands for a row of no fixed type.
+func (s *scope) isRecord(name string) bool {
 	v := s.find(name)
-	if v == nil || v.datatype != recordType || v.loose {
-		return
-	}
-	v.loose = true
-	for _, names := range s.names {
-		for name, other := range names {
-			if other == v {
-				include(&s.loose, name)
-			}
-		}
-	}
+	return v != nil && v.datatype == recordType
+}
+
+// mayChangeType reports whether a name stands for a record that can have another type when this point is next reached.
+func (s *scope) mayChangeType(name string) bool {
+	held := s.valueOf(name)
+	return s.isRecord(name) && (len(held.alts) > 1 || held.isUnknown())
 }
 
 // forget gives any value to each variable of a name, since a label may pick any of them.

@@ -11,6 +11,10 @@ import (
 func (p *program) receiveRow(targets, query cursor) {
 	list, _ := targets.split(",")
 	p.columns = false
+	if p.vars.isRecord(variableAt(&targets)) && targets.next().done() {
+		p.receive(targets, []value{rowFrom(targets.tok.Start)})
+		return
+	}
 	p.receive(targets, p.selected(query, len(list)))
 }
 
@@ -36,21 +40,12 @@ func variableAt(c *cursor) string {
 // forget gives any value to each variable that c names.
 func (p *program) forget(c cursor) {
 	for ; !c.done(); c.advance() {
-		if c.atName() || c.tok.Kind == sqltext.Param {
-			p.vars.forget(variableAt(&c))
+		name := variableAt(&c)
+		if (c.atName() || c.tok.Kind == sqltext.Param) && (!p.vars.isRecord(name) || !c.next().is(".")) { // a field leaves its record's type
+			p.vars.forget(name)
 		}
 	}
 }
-
-// receiveAny gives variables a row whose type is not fixed by the body's text.
-func (p *program) receiveAny(targets cursor) {
-	for p.forget(targets); !targets.done(); targets.advance() {
-		p.vars.loosen(variableAt(&targets))
-	}
-}
-
-// isTriggerRow reports whether an expression is NEW or OLD. The server compiles a function anew for each trigger.
-func isTriggerRow(c cursor) bool { return c.is("new", "old") && c.next().done() }
 
 func (p *program) assignment(c cursor) {
 	target := c.takeUntil(":=", "=")
@@ -67,9 +62,7 @@ func (p *program) assignment(c cursor) {
 		if parts, ok := p.operands(c); ok && p.loops > 0 && !old.array && variableAt(&c) == name && c.next().is("||") {
 			held = old.repeated(concat(parts[1:]...))
 		}
-		if p.vars.assign(name, held); !isTriggerRow(c) {
-			p.vars.loosen(name)
-		}
+		p.vars.assign(name, held)
 	case element && rest.done() && !index.has(":"):
 		p.vars.assign(name, arrayOf(old.elements().or(held.scalar())))
 	default:
@@ -97,7 +90,7 @@ func (p *program) simple(c cursor) {
 	case "fetch", "move":
 		p.Kinds |= varies
 		p.scan(rest.takeUntil("into"))
-		p.receiveAny(rest)
+		p.forget(rest)
 	case "call":
 		p.scan(rest)
 		p.forget(rest)
@@ -153,7 +146,7 @@ func (p *program) dynamic(c cursor) {
 	}
 	p.execute(command, rows)
 	for _, target := range targets {
-		p.receiveAny(target)
+		p.forget(target)
 	}
 }
 

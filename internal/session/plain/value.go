@@ -3,6 +3,7 @@ package plain
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"pgcarpool/internal/pg/sqltext"
@@ -29,7 +30,7 @@ func hasHole(text string) bool { return strings.Contains(text, holePrefix) }
 
 // value is all that an expression may yield, as text.
 type value struct {
-	alts  []string // sorted. Of an array: its elements
+	alts  []string // sorted. Of an array: its elements. Of a row: the places that may have given it its type
 	null  bool     // it may be NULL
 	array bool
 	row   bool
@@ -53,6 +54,11 @@ var (
 
 	standard = sqltext.Dialect{StandardStrings: true, UTF8: true}
 )
+
+// rowFrom returns a row whose type is fixed by the query at some place in a body.
+func rowFrom(place int) value {
+	return value{alts: []string{strconv.Itoa(place)}, null: true, row: true}
+}
 
 func texts(alts ...string) value {
 	v := value{alts: slices.Compact(slices.Sorted(slices.Values(alts)))}
@@ -79,13 +85,13 @@ func constant(text string, d sqltext.Dialect) value {
 
 // constant returns v's text if there is but one.
 func (v value) constant() (string, bool) {
-	if len(v.alts) != 1 || v.array || hasHole(v.alts[0]) {
+	if len(v.alts) != 1 || v.array || v.row || hasHole(v.alts[0]) {
 		return "", false
 	}
 	return v.alts[0], true
 }
 
-func (v value) isNull() bool { return v.null && len(v.alts) == 0 && !v.array }
+func (v value) isNull() bool { return v.null && len(v.alts) == 0 && !v.array && !v.row }
 
 func (v value) isUnknown() bool { return !v.array && slices.Equal(v.alts, unknown.alts) }
 
@@ -107,11 +113,11 @@ func (v value) or(w value) value {
 		return w.orNull(true)
 	case w.isNull():
 		return v.orNull(true)
-	case v.array != w.array:
+	case v.array != w.array, v.row != w.row:
 		return unknown
 	}
 	both := texts(slices.Concat(v.alts, w.alts)...).orNull(v.null || w.null)
-	both.array = v.array
+	both.array, both.row = v.array, v.row && w.row
 	return both
 }
 

@@ -23,7 +23,7 @@ type walk struct {
 	seen      map[visit]use
 	done      map[step]bool
 	types     map[uint32]bool
-	operators map[string]bool
+	operators map[string]frame // in which each is named. The empty name has all that run queries
 	events    [][]string
 	searched  []string  // schemas that functions search
 	ambiguous []pending // names that the search path must decide
@@ -77,7 +77,7 @@ const (
 )
 
 func (s *survey) newWalk() *walk {
-	return &walk{survey: s, seen: map[visit]use{}, done: map[step]bool{}, types: map[uint32]bool{}, operators: map[string]bool{}}
+	return &walk{survey: s, seen: map[visit]use{}, done: map[step]bool{}, types: map[uint32]bool{}, operators: map[string]frame{}}
 }
 
 func (w *walk) level() Level {
@@ -161,7 +161,10 @@ func (w *walk) add(f *facts) {
 	}
 	w.depth--
 	for _, name := range f.operators {
-		w.operators[name] = true
+		w.operators[name] |= w.under
+	}
+	if f.Kinds.Has(queries) {
+		w.operators[""] |= w.under
 	}
 	if w.events = append(w.events, f.events...); f.defines != nil {
 		w.stored(f.defines)
@@ -241,9 +244,7 @@ func (w *walk) visit(key catalog.Key, u use) {
 
 func (w *walk) effect(e *effect, u use) {
 	under := w.under
-	if e.facts.cached {
-		w.under |= caching
-	}
+	w.under |= e.facts.gives
 	w.once(e.facts)
 	if w.under = under; e.passes && u.has(write|fill) {
 		for _, key := range e.facts.keys {
@@ -311,11 +312,14 @@ func (w *walk) ambient() {
 
 func (w *walk) hook(p catalog.Part) {
 	always := p.Always && w.storing == 0 // whatever runs stored code meets these itself
-	if !always && !w.operators[p.Name] && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
+	_, isNamed := w.operators[p.Name]
+	if !always && (p.Name == "" || !isNamed) && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
 		return
 	}
 	if p.OID != 0 {
+		w.under = w.operators[p.Sort]
 		w.visit(catalog.ByOID(p.OID), invoke)
+		w.under = 0
 	}
 	for _, oid := range p.Leads {
 		if isOwn(oid) {

@@ -186,7 +186,7 @@ CREATE DOMAIN own AS text CHECK (VALUE = tenant());
 CREATE FUNCTION is_own(text) RETURNS bool IMMUTABLE RETURN $1 = current_setting('app.tenant');
 CREATE DOMAIN tested AS text CHECK (is_own(VALUE));
 ? listed Compiles | SELECT 'a'::own
-? listed Plans -Compiles | SELECT 'a'::tested
+? plain | SELECT 'a'::tested
 
 -- Plans that would be wrong for another caller
 CREATE SCHEMA private;
@@ -200,6 +200,15 @@ CREATE FUNCTION alone() RETURNS date SET timezone = 'Asia/Tokyo' LANGUAGE sql AS
 CREATE FUNCTION any_table(n text) RETURNS text LANGUAGE plpgsql AS $$DECLARE r record; BEGIN EXECUTE format('TABLE private.%I', n) INTO r; RETURN r.a; END$$;
 CREATE FUNCTION any_row(r record) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (r).a; END';
 CREATE FUNCTION one_table() RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN SELECT * INTO r FROM private.secret; RETURN r.a; END';
+CREATE FUNCTION either(b bool) RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN IF b THEN SELECT 1 AS a INTO r; ELSE SELECT now() AS a INTO r; END IF; RETURN r.a; END';
+CREATE FUNCTION in_turn() RETURNS void LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN SELECT 1 AS a LOOP r.a := r.a; PERFORM r.a; END LOOP; FOR r IN SELECT now() AS a LOOP PERFORM r.a; END LOOP; END';
+CREATE FUNCTION peeks() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM a FROM private.secret; RETURN OLD; END';
+CREATE TABLE head (id int PRIMARY KEY);
+CREATE TABLE tail (id int REFERENCES head ON DELETE CASCADE);
+CREATE TRIGGER x BEFORE DELETE ON tail FOR EACH ROW EXECUTE FUNCTION peeks();
+? listed Plans | SELECT either(true)
+? plain | SELECT in_turn(); DELETE FROM tail
+? listed Plans | DELETE FROM head
 ? listed Plans | SELECT peek(), lends()
 ? plain | SELECT peek(), keeps(), alone(), one_table()
 ? listed Plans | SELECT abroad()

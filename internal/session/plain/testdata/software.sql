@@ -104,6 +104,14 @@ CREATE TRIGGER x BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION moddateti
 ? plain -RunsCode | SELECT 1 WHERE 1 = 1
 ? plain | INSERT INTO people (name) VALUES (crypt(gen_random_uuid()::text, gen_salt('bf')))
 ? plain | UPDATE people SET more = more || 'a=>b' WHERE mail = $1 AND place <@ 'a' AND name % 'x'
+CREATE EXTENSION unaccent;
+CREATE FUNCTION bare(text) RETURNS text IMMUTABLE RETURN unaccent('unaccent', $1);
+CREATE FUNCTION near(text) RETURNS bool IMMUTABLE RETURN $1 % 'x';
+CREATE INDEX ON people (near(name));
+? plain | SELECT 1 FROM people WHERE bare(name) = bare('x')
+CREATE FUNCTION close_to(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 % 'x'$$;
+? listed Plans | SELECT near('y')
+? listed Plans | SELECT close_to('y')
 ? owner | SELECT set_limit(0.5)
 ? owner Unlistable | SELECT dblink_connect('x')
 
