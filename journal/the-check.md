@@ -14,7 +14,7 @@ Otherwise the definitions are compared, the barrier is taken, and all that the s
 
 | Question | Options | Choice |
 |---|---|---|
-| The server zeroes the counts once a second, when it goes idle. That is just between a commit and its check | (a) Take each zeroing for a move. (b) Force the zeroing ahead of a lease | (b). By arithmetic, (a) costs each backend a sweep every second, and each kind of statement a comparison after it. With (b) a backend is *marked* when its mark is over 0.4 s old, and a transaction has 0.6 s. A run of 117,705 selects on 18 backends had 18 sweeps, one for each cold backend |
+| The server zeroes the counts once a second, when it goes idle. That is just between a commit and its check | (a) Take each zeroing for a move. (b) Force the zeroing ahead of a lease | (b). By arithmetic, (a) costs each backend a sweep every second, and each kind of statement a comparison after it. With (b) a backend is *marked* when its mark is over 0.4 s old, and a statement in autocommit has 0.6 s. The check of a longer transaction shares the Sync of its `COMMIT` or `ROLLBACK`, so the server is not idle between them. A run of 117,705 selects on 18 backends had 18 sweeps, one for each cold backend |
 | How to know that no count was zeroed, when the server may skip some | (a) One sentinel. (b) Scan each catalog in each check. (c) Scan each once, in the mark | (c). A prototype of (a) missed 2 of 2,880 leases. With (c) the check reads no table |
 | Sequences | (a) Read and `DISCARD SEQUENCES` in one flight. (b) Discard in a second round trip. (c) Discard ahead of the next lease, in its first write | (a) loses a value when the check fails, since a changed default may have drawn from any sequence. Only an error can stop a pipeline, and one would reach the server's log after every `ANALYZE`. (b) was built first, then (c): see below |
 | The failure of that discard | A Sync behind it, or none | None: `BEGIN`, `DISCARD SEQUENCES`, `COMMIT`, so that a cancel also stops the client's statement. A bare `DISCARD` would take the snapshot ahead of a `SET TRANSACTION` |

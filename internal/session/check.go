@@ -85,7 +85,7 @@ func (s *session) checkAhead() int {
 		return 0
 	}
 	request, end := len(l.ops.Pending()), op{hidden: true, asked: true}
-	shares := l.endsInCommit() // sharing its Sync spares the server a send
+	shares := l.endsInCommit() // sharing its Sync spares the server a send, and the counts a zeroing
 	if shares {
 		l.send, end.hidden = l.send[:len(l.send)-wire.HeaderLen], false
 		l.ops.Pop()
@@ -99,7 +99,7 @@ func (s *session) checkAhead() int {
 
 func (s *session) mayCheck() bool { return s.link.reads != "" && !s.owns() }
 
-// endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT, and its Sync.
+// endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT or ROLLBACK, and its Sync.
 func (l *link) endsInCommit() bool {
 	ops := l.ops.Pending()
 	n := len(ops)
@@ -107,7 +107,11 @@ func (l *link) endsInCommit() bool {
 		return false
 	}
 	last := &ops[n-2]
-	return last.typ == wire.MsgExecute && last.stmt != nil && last.stmt.Summary.Only() == classify.Commit
+	return last.typ == wire.MsgExecute && last.stmt != nil && endsTransaction(last.stmt.Summary)
+}
+
+func endsTransaction(text *classify.Summary) bool {
+	return text.Only() == classify.Commit || text.Only() == classify.Rollback
 }
 
 // queueCheck queues all of a check but its Sync. If the backend is expected to be released, it also gives up what it can.

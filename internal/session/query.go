@@ -91,7 +91,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		return s.conclude()
 	}
 	sql, edits := s.rewrite(st)
-	if s.tx == wire.TxOpen && st.Summary.Only() == classify.Commit { // so that the scrub can share its Sync
+	if s.tx == wire.TxOpen && endsTransaction(st.Summary) { // so that the check can share its Sync
 		l.bindUnnamed(sql, edits)
 		if err := s.leadUpToExecute(st.Summary); err != nil {
 			return err
@@ -151,7 +151,7 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 	if err := s.admit(&s.query, nil); err != nil {
 		return false, err
 	}
-	if summary := s.query.Summary; s.tx != wire.TxOpen || summary.Only() != classify.Commit { // forwardQuery sends that by Execute
+	if summary := s.query.Summary; s.tx != wire.TxOpen || !endsTransaction(summary) { // forwardQuery sends that by Execute
 		if s.tx == wire.TxOpen && summary.Recovers() && summary.Has(classify.Commit) && !summary.Runs && !summary.Has(classify.Execute, classify.Copy) {
 			if err := s.beforeCommit(); err != nil {
 				return false, err

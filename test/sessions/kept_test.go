@@ -22,6 +22,24 @@ func TestKeptPlans(t *testing.T) {
 	}
 }
 
+// The server zeroes its counts when it goes idle, if it has not for a second.
+func TestLongTransactionPassesItsCheck(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, script{undisturbed: true}.server(t, install))
+		c := s.proxied.Dial(t)
+		for _, end := range []string{"COMMIT", "ROLLBACK"} {
+			harness.Eventually(t, "a "+end+" with no sweep", func() bool {
+				before := s.probes(t, "tripped")
+				for _, sql := range []string{"BEGIN", "SELECT count(*), pg_sleep(1.1) FROM t", end} {
+					c.MustQuery(t, sql)
+				}
+				return s.probes(t, "tripped") == before
+			})
+		}
+	})
+}
+
 // Once a backend is warm, plain work costs it one check: no look-up, no reading of state, and no Parse.
 func TestPlainWorkIsOnlyChecked(t *testing.T) {
 	t.Parallel()
