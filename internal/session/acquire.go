@@ -261,7 +261,7 @@ func (s *session) leadUpToTransaction(n need) error {
 	}
 	if n.first != nil {
 		if v := s.resolve(n.first, n.params); n.runs || v.Level == plain.Listed {
-			if err := s.fitPlans(n.first.Summary, v, true, false); err != nil {
+			if err := s.fitText(n.first, v, true, false); err != nil {
 				return err
 			}
 		}

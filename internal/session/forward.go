@@ -241,7 +241,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if s.account(summary, v); l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && !l.reach.vanishes {
 		l.reach.vanishes = mayVanish(st.SQL, s.dialect) || summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
 	}
-	if err := s.fitPlans(summary, v, false, early || s.tx == wire.TxFailed && summary.Recovers()); err != nil {
+	if err := s.fitText(st, v, false, early || s.tx == wire.TxFailed && summary.Recovers()); err != nil {
 		return err
 	}
 	if err := s.noteAdmitted(st); err != nil {

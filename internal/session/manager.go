@@ -80,7 +80,20 @@ type Manager struct {
 type database struct {
 	plain.Prover
 	customs carry.Customs
-	changed atomic.Int64 // the plain.Moment of the last DDL through this node
+	reading chan struct{} // full while a session reads definitions
+	changed atomic.Int64  // the plain.Moment of the last DDL through this node
+}
+
+// takeTurn waits briefly for another session's look-up, and returns what ends the turn. After DDL, or when many backends are new,
+// all want the same one, and planning it takes the server milliseconds.
+func (d *database) takeTurn() (end func()) {
+	const patience = 100 * time.Millisecond
+	select {
+	case d.reading <- struct{}{}:
+		return func() { <-d.reading }
+	case <-time.After(patience):
+		return func() {}
+	}
 }
 
 func (d *database) lastChange() plain.Moment { return plain.Moment(d.changed.Load()) }
@@ -173,7 +186,7 @@ func (m *Manager) catalog(name string) *database {
 	defer m.mu.Unlock()
 	if m.catalogs[name] == nil {
 		m.forgetUnusedCatalogs()
-		m.catalogs[name] = new(database)
+		m.catalogs[name] = &database{reading: make(chan struct{}, 1)}
 		m.catalogs[name].Vouch(m.vouched)
 	}
 	return m.catalogs[name]

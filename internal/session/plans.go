@@ -6,10 +6,12 @@ import (
 	"strings"
 	"time"
 
+	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
 	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/session/prepared"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -103,6 +105,30 @@ func (p *plans) note(v *plain.Verdict, under roles) {
 
 func switchesRole(v *plain.Verdict) bool {
 	return len(v.Roles) > 0 || slices.Contains(v.Locals, roleSetting) || slices.Contains(v.Locals, userSetting)
+}
+
+// switchesSurely reports whether a text that may change the role has no condition, so that its verdict tells which is then in force.
+func (s *session) switchesSurely(text *prepared.Statement, v *plain.Verdict) bool {
+	if v.Kinds.Has(plain.RunsCode) {
+		return false
+	}
+	lexer := sqltext.NewLexer(text.SQL, s.dialect)
+	for alias, token := false, lexer.Next(); text.Summary.Runs && token.Kind != sqltext.EOF; alias, token = lexer.Is(token, "as"), lexer.Next() {
+		is := func(word string) bool { return lexer.Is(token, word) }
+		if _, named := lexer.Ident(token); named && !alias &&
+			!slices.ContainsFunc([]string{"begin", "select", "pg_catalog", "set_config", "true", "null", "text", "varchar", "as"}, is) {
+			return false
+		}
+	}
+	return true
+}
+
+// fitText is fitPlans for a client's text.
+func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, early bool) error {
+	if switchesRole(v) && !s.switchesSurely(text, v) {
+		s.link.withdraw()
+	}
+	return s.fitPlans(text.Summary, v, idle, early)
 }
 
 // planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.

@@ -157,6 +157,9 @@ func (s *session) lookUp(n need) error {
 		return nil
 	}
 	v, since := s.resolve(n.first, n.params), s.doubtedSince()
+	if s.link.markedAt == 0 { // a new backend reads definitions in its first transaction, and they are verified after that
+		since = s.catalog.lastChange()
+	}
 	if s.mustOwn(v) && !s.owns() {
 		since = max(since, s.leasedAt)
 	}
@@ -206,7 +209,12 @@ func isDenial(err error) bool { return isRefusal(err) && asServerError(err).Clas
 
 // refresh replaces verdicts by ones whose definitions have been verified since a moment. After an error they say nothing.
 func (s *session) refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain.Verdict) (changed bool, err error) {
-	if !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return v.Verified() <= since }) {
+	due := func(v *plain.Verdict) bool { return v.Verified() <= since }
+	if !slices.ContainsFunc(verdicts, due) {
+		return false, nil
+	}
+	defer s.catalog.takeTurn()()
+	if !slices.ContainsFunc(verdicts, due) {
 		return false, nil
 	}
 	if !s.isForbidden() {

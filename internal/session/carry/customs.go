@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pgcarpool/internal/catalog"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/upstream/backend"
 )
 
@@ -21,6 +22,7 @@ type Customs struct {
 	mu      sync.Mutex
 	names   []string
 	version string
+	read    plain.Moment
 	next    time.Time // until which they are not read again
 }
 
@@ -31,15 +33,15 @@ const (
 	maxCustoms  = 1024
 )
 
-// Names returns those that the definitions have now, or have had. After an error there may be more.
-func (c *Customs) Names(ask catalog.Ask) ([]string, error) {
+// Names returns those that the definitions have had since a moment, and any earlier ones. After an error there may be more.
+func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
 	c.mu.Lock()
-	names, version, due := c.names, c.version, time.Now().After(c.next)
+	names, version, due := c.names, c.version, c.read <= since && time.Now().After(c.next)
 	c.mu.Unlock()
 	if !due {
 		return names, nil
 	}
-	began := time.Now()
+	began, moment := time.Now(), plain.Now()
 	rows, err := ask(customsSQL, version)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -49,7 +51,7 @@ func (c *Customs) Names(ask catalog.Ask) ([]string, error) {
 	for _, row := range rows {
 		switch what, text := row[0], row[1]; what {
 		case "version":
-			c.version = text
+			c.version, c.read = text, moment
 		case "constant":
 			c.add(constantText(text))
 		default:
