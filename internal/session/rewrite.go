@@ -25,7 +25,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		inText = s.link.inText
 	}
 	refreshes := s.link.parsing == parsingStale && st.Summary.Strings && st.Summary.Has(classify.Prepare)
-	if len(calls) == 0 && !st.Summary.Has(classify.ResetName) && !refreshes && len(inText) == 0 && !st.Summary.Has(classify.CreateSchema) {
+	if len(calls) == 0 && !st.Summary.Has(classify.ResetName, classify.ResetAll) && !refreshes && len(inText) == 0 && !st.Summary.Has(classify.CreateSchema) {
 		return st.SQL, nil
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
