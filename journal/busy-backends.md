@@ -37,6 +37,23 @@ Turns now last 200 ms, and only their second half is measured. On a machine whos
 The loss near a knee is the price of the swing. The floor of 16 is about what a budget of 24 gives, so the limit cannot do much worse than that.
 No trial begins under 32, where the swing could cost more than the limit gains.
 
+## Measured
+
+PostgreSQL 18 on one core, and the node with pgbench's 500 clients on two, all at raised priority on a machine with a load near 100. One node was reloaded
+between the three settings four times, and each figure is of the last 3 s of 8. Transactions that pass through, a second:
+
+| Load | 86 busy, no limit | Default | `max-backends = 24` |
+|---|---|---|---|
+| Prepared select | 7,309, 7,088, 8,285, 6,217 | 11,090, 17,619, 17,939, 14,038 | 14,257, 19,228, 16,631, 19,730 |
+| Workers: an update, four inserts, a read, a transaction | 4,284, 1,848, 1,376, 1,430 | 2,725, 2,020, 199, 1,269 | 2,578, 2,217, 1,313, 1,770 |
+
+Selects double, and come to 0.87 of the small budget. The workers' load waits for commits, gains from more backends about as much as it loses, and was too noisy
+here to rank the three; the limit wandered between 19 and none. We did not find the cause of the 199. It needs a quiet machine with more cores.
+
+**New backends are the other cost.** One takes the server about 40 ms before and behind its first statement, mostly to plan the query that reads definitions.
+A crowd opened 86 at once, and the workers' first transactions ended after 8 or 9 s, against 3 s with 24 backends (of which logging in is a part). A login with 16 leases now has only two dials under way.
+Dials are slow just when the server is saturated, so that paces itself: the first transactions then ended after 3 to 4 s, at a little over half of the later rate. A fixed rate would have delayed clients behind a lock, on an idle server.
+
 ## The cost of a lease
 
 `BenchmarkHandOver` has 1,000 goroutines queue for 32 backends, on three cores of a busy machine. It took 4.0 µs and five allocations. With requests that are

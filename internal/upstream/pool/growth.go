@@ -21,6 +21,9 @@ const (
 // planGrowth decides whether a request that found no idle backend gets another.
 func (l *ledger) planGrowth(r *request, now time.Time) move {
 	q := r.queue
+	if l.growsFastEnough(q) {
+		return move{action: stay}
+	}
 	limits := l.limitsOf(q.group, q.kind)
 	if q.finishesPrepared() && q.unserved() { // those who fill the limit may be waiting for it
 		limits.database, limits.role = 1, 1
@@ -66,6 +69,14 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
 	spared := func(s *slot) bool { return few && !kept && (s.witnesses() || s.group != q.group && s.guards()) }
 	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && !spared(s) }, now)
+}
+
+// growsFastEnough reports whether a queue with many leases must wait for its login's dials. An idle server answers
+// those at once. A saturated one is slow to, and so is not also given dozens of backends to warm up.
+func (l *ledger) growsFastEnough(q *queue) bool {
+	const atOnce = 2
+	return q.class == Session && q.leases >= l.config.BusyBackends &&
+		l.count(func(s *slot) bool { return s.state == dialing && s.group == q.group }) >= atOnce
 }
 
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one

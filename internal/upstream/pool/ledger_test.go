@@ -14,7 +14,7 @@ var start = time.Unix(1e9, 0)
 type scene struct{ *Pool }
 
 func newScene(size int) scene {
-	return scene{&Pool{ledger: ledger{budget: budget{size: size}, groups: map[groupKey]*group{}}}}
+	return scene{&Pool{ledger: ledger{config: DefaultConfig(), budget: budget{size: size}, groups: map[groupKey]*group{}}}}
 }
 
 func (c scene) queue(database, user string, class Class) *queue {
@@ -80,4 +80,17 @@ func TestBusyLimitHoldsBackOnlyFurtherBriefTransactions(t *testing.T) {
 	}
 	c.ageLeases(start.Add(2 * briefLease))
 	c.expect(t, start, held, open)
+}
+
+func TestLoginWithManyLeasesOpensTwoBackendsAtATime(t *testing.T) {
+	c := newScene(100)
+	q := c.queue("shop", "web", Session)
+	c.leases(q, c.config.BusyBackends-1)
+	c.slots[0].state, c.slots[1].state = dialing, dialing
+	r := c.asks(q, start)
+	c.expect(t, start, r, open)
+	c.leases(q, 1)
+	c.expect(t, start, nil, stay)
+	c.slots[0].state = leased
+	c.expect(t, start, r, open)
 }
