@@ -36,7 +36,7 @@ Installed on PostgreSQL 15, with its statements proved one by one:
 | PostGIS with raster; twenty contrib extensions | 9 | 0 | 0 |
 
 The first version made owners of Message DB's readers (variables behind the function's name), `temporal_tables` (`array_remove`, `WITH .. INTO`) and
-`create_queue` (`encode(.., 'hex')`). pgmq's `convert_archive_partitioned` is still one. PostgREST was not run; its pattern is in the tests.
+`create_queue` (`encode(.., 'hex')`). pgmq's `convert_archive_partitioned` is still one. PostgREST and PostGraphile were not run; their statements for settings are in the tests.
 
 **Operators were too eager.** `=` and `~` counted in every statement, since keywords imply them. With PostGIS, `SELECT 1` then rested on 145 objects.
 Now a keyword must be there, and an operator in C leads to no type: one object. A cast counted by its target too, so that `postgis_topology`
@@ -55,7 +55,9 @@ On a machine with a load average above 100, so these are upper bounds:
 | Verifying a table of 2,000 partitions | 55 ms |
 | Verifying `INSERT INTO %I` among 4,000 tables | 670 ms |
 
-Keeping the query for versions prepared would save the planning. It runs only after DDL and on a cold backend, so that was not done.
+At best the query for versions took 21 ms on a new backend, 5.4 ms later, and 1.0 ms if prepared. Fewer columns, fewer branches and fewer kinds of join saved little of that.
+It runs after DDL and on a cold backend, where a prepared one would not help. Having the prover join queries that are under way showed no gain with 60 clients
+(9 to 16 queries against 10 to 22), and the sessions take turns anyway, so it was dropped.
 
 ## What testing found
 
@@ -69,7 +71,7 @@ Keeping the query for versions prepared would save the planning. It runs only af
 - **Another model's attack** got through where the generator had no route, by 5 of some 155 ways. A NULL array joined to a value is not NULL, and `OPEN` assigns its variable, so two live
   branches were taken for dead. A child table has checks and columns that its parent lacks. Leaving out a dead branch is the one place where a wrong value hides code and
   does not just fail the proof, so only types that are understood may be NULL for certain.
-  It also found plans shaped by an enclosing function's `SET` clause or owner, and by a record that `EXECUTE` fills. These are listed now. A definer that calls a helper stays plain
+  It also found plans shaped by an enclosing function's `SET` clause or owner, and by a record that `EXECUTE` fills. A second attack added records filled on two branches, stable functions in C under an `IMMUTABLE` one, and cascades, which run as the table's owner. These are listed now. A definer that calls a helper stays plain
   unless the helper names another schema, since that is the only right which a kept plan does not check again.
 
 ## Left

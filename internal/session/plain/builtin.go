@@ -66,6 +66,10 @@ func (w *walk) builtin(name string, args []argument) (known bool) {
 }
 
 func (w *walk) setConfig(args []argument) {
+	if len(args) == 1 && args[0].name == pairsName {
+		w.setPairs(args[0])
+		return
+	}
 	var f facts
 	if len(args) != 3 || args[0].name+args[1].name+args[2].name != "" {
 		args = []argument{{value: unknown}, {value: unknown}, {value: unknown}}

@@ -16,7 +16,7 @@ func (s *scanner) command(c cursor) {
 		return
 	}
 	if s.columns = s.origin != fromClient && c.hasAny("from", "insert", "update", "merge"); c.startsQuery() {
-		if !s.setIfKnown(c) {
+		if !s.setIfKnown(c) && !s.setEach(c) {
 			s.query(c)
 		}
 		return

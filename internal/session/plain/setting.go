@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/upstream/backend"
 )
@@ -209,22 +208,4 @@ func (s *scanner) resetCommand(c cursor) {
 	} else {
 		s.reset(takeSetting(&c), false)
 	}
-}
-
-// setIfKnown scans the statement by which pg_dump makes a setting only if the server has it, and reports whether c is that:
-//
-//	SELECT set_config(name, '..', false) FROM pg_settings WHERE name = '..'
-func (s *scanner) setIfKnown(c cursor) bool {
-	if s.origin != fromClient || !c.take("select", "set_config", "(", "name", ",") || c.tok.Kind != sqltext.String {
-		return false
-	}
-	given := c
-	if c.advance(); !c.take(",", "false", ")", "from", "pg_settings", "where", "name", "=") || c.tok.Kind != sqltext.String || !c.next().done() {
-		return false
-	}
-	s.Kinds |= queries
-	s.operator("=")
-	s.refer(catalog.ByName("", "pg_settings"), read|native)
-	s.call(catalog.ByName("", "set_config"), []argument{{input: inputAt(c)}, {value: s.literal(&given)}, {value: texts("false")}})
-	return true
 }

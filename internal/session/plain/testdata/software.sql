@@ -78,6 +78,11 @@ CREATE TABLE notes (tenant int DEFAULT tenant());
 CREATE POLICY own ON notes USING (tenant = tenant());
 ? plain local:app.tenant | SELECT put_setting($1, $2) | tenant | 7
 ? plain | WITH source AS (SELECT * FROM "public"."notes") SELECT coalesce(json_agg(source), '[]'), current_setting('response.status', true) FROM source
+? plain role:visitor local:jwt.claims.id | select set_config(el->>0, el->>1, true) from json_array_elements($1::json) el | [["role","visitor"],["jwt.claims.id",7]]
+? listed Plans | select set_config(el->>0, el->>1, true) from json_array_elements($1::json) el | [["timezone","UTC"]]
+? owner | select set_config(el->>0, el->>1, true) from json_array_elements($1::json) el | [["seed","0"]]
+? owner | select set_config(el->>0, el->>1, true) from json_array_elements($1::json) el | [1]
+? owner | select set_config(el->>1, el->>1, true) from json_array_elements($1::json) el | [["a.b","seed"]]
 
 -- Drivers and pools
 ? plain | -- ping
