@@ -71,8 +71,9 @@ It runs after DDL and on a cold backend, where a prepared one would not help. Ha
 - **Another model's attack** got through where the generator had no route, by 5 of some 155 ways. A NULL array joined to a value is not NULL, and `OPEN` assigns its variable, so two live
   branches were taken for dead. A child table has checks and columns that its parent lacks. Leaving out a dead branch is the one place where a wrong value hides code and
   does not just fail the proof, so only types that are understood may be NULL for certain.
-  It also found plans shaped by an enclosing function's `SET` clause or owner, and by a record that `EXECUTE` fills. A second attack added records filled on two branches, stable functions in C under an `IMMUTABLE` one, and cascades, which run as the table's owner. These are listed now. A definer that calls a helper stays plain
-  unless the helper names another schema, since that is the only right which a kept plan does not check again.
+  It also found plans shaped by an enclosing function's `SET` clause or owner, and by a record that `EXECUTE` fills. A second attack added records filled on two branches, stable functions in C under an `IMMUTABLE` one, and cascades, which run as the table's owner. These are listed now. Keeping a definer's helpers plain
+  unless they name another schema was tried, and was a list of dangers again: a folded function and a `regclass` literal keep rights too. So any function under a definer is listed,
+  unless it is one itself. Keying plans by the definer would let those share them.
 
 ## Left
 

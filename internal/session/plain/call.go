@@ -42,7 +42,7 @@ const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | varies
 func (w *walk) function(f *function, args []argument, t *trigger) {
 	outer, under := w.where, w.under
 	defer func() { w.where, w.under = outer, under }()
-	if f.body != nil && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "" && w.passesRightsOn(f)) {
+	if (f.body != nil || f.Tree != "") && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "") { // another caller may meet its plans
 		w.Kinds |= Plans
 	}
 	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f) {
@@ -64,16 +64,6 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	default:
 		w.once(f.body)
 	}
-}
-
-// passesRightsOn reports whether a function's plans could let one role into a schema because another may use it. The server
-// checks that right only when it parses a qualified name. Whoever calls a function by its name may use its schema.
-func (w *walk) passesRightsOn(f *function) bool {
-	foreign := func(key catalog.Key) bool {
-		o := w.objects[key]
-		return key.Schema != "" && key.Schema != "pg_catalog" && (key.Schema != f.Schema || f.Result == triggerOID) && o != nil && o.version != 0
-	}
-	return slices.ContainsFunc(f.body.keys, foreign)
 }
 
 func isConstructor(symbol string) bool { return strings.Contains(symbol, "range_constructor") }

@@ -20,7 +20,8 @@ const (
 	uuidType
 	relationType
 	rowType
-	recordType // a row of any type
+	recordType      // a row of any type
+	polymorphicType // it may be a record, or an array of them
 )
 
 // datatypes has the built-in types that tell something, by their OIDs and by the first words of their names.
@@ -33,11 +34,12 @@ var datatypes = [...]struct {
 	textArrayType: {[]uint32{1009, 1015}, nil},
 	numberType: {[]uint32{20, 21, 23, 26, 700, 701, 1700}, []string{
 		"int", "integer", "int2", "int4", "int8", "smallint", "bigint", "oid", "numeric", "decimal", "real", "float", "float4", "float8"}},
-	truthType:    {[]uint32{16}, []string{"bool", "boolean"}},
-	timeType:     {[]uint32{1082, 1083, 1114, 1184, 1186, 1266}, []string{"date", "time", "timetz", "timestamp", "timestamptz", "interval"}},
-	uuidType:     {[]uint32{2950}, []string{"uuid"}},
-	relationType: {[]uint32{2205}, []string{"regclass"}},
-	recordType:   {[]uint32{2249}, []string{"record"}},
+	truthType:       {[]uint32{16}, []string{"bool", "boolean"}},
+	timeType:        {[]uint32{1082, 1083, 1114, 1184, 1186, 1266}, []string{"date", "time", "timetz", "timestamp", "timestamptz", "interval"}},
+	uuidType:        {[]uint32{2950}, []string{"uuid"}},
+	relationType:    {[]uint32{2205}, []string{"regclass"}},
+	recordType:      {[]uint32{2249}, []string{"record"}},
+	polymorphicType: {[]uint32{2277, 2283, 2287, 2776, 5077, 5078, 5079}, nil},
 }
 
 func datatypeOf(oid uint32) datatype {
@@ -89,7 +91,7 @@ func (t datatype) hold(v value) value {
 		return v
 	case t == rowType, t == recordType:
 		return someRow
-	case t == otherType:
+	case t == otherType, t == polymorphicType:
 		return unknown
 	case v.isNull() && t == textArrayType:
 		return arrayOf(v)

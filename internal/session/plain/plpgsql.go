@@ -125,8 +125,11 @@ func (p *program) declaration(c cursor) {
 	c.take("constant")
 	spelt := c.takeUntil(":=", "=", "default", "not", "collate")
 	p.declaredType(spelt)
+	copies := spelt.has("%", "type") && (spelt.tok.Kind == sqltext.Param || p.vars.isRecord(variableAt(&spelt)))
 	t, held := p.takeType(&spelt), null
-	if !spelt.done() {
+	if copies {
+		t = polymorphicType
+	} else if !spelt.done() {
 		t = otherType
 	}
 	if c.takeUntil(":=", "=", "default"); !c.done() {

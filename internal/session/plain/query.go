@@ -100,9 +100,7 @@ func (r *reader) other() {
 			r.unreadable()
 		}
 	case sqltext.Param:
-		if r.kept && r.vars.mayChangeType(string(c.text())) {
-			r.Kinds |= Plans
-		}
+		r.noteField(*c.next(), string(c.text()))
 		n, _ := strconv.Atoi(string(c.text()[1:]))
 		row = n >= 1 && n <= len(r.rows) && r.rows[n-1] && (r.previous == "(" || c.next().is("."))
 	case sqltext.Operator:
@@ -230,7 +228,7 @@ func (r *reader) name(word string) {
 	if len(parts) > 1 || at == afterValue {
 		word = ""
 	}
-	r.takeField(parts...)
+	r.noteField(r.c, parts...)
 	hole := r.origin == fromTemplate && hasHole(parts[len(parts)-1])
 	if hole && !r.allowsHole(at, len(parts)) {
 		r.refuse("splices in a name that may be a keyword's or a function's", Unseen)
@@ -255,9 +253,9 @@ func (r *reader) name(word string) {
 	r.resolve(parts, at, hole, previous == "set" && r.c.is("="))
 }
 
-// takeField notes a field of a record whose type may change, since a plan holds the first that it meets. The cursor has passed the name.
-func (r *reader) takeField(parts ...string) {
-	if after := r.c; !after.take(")", ".") || after.is("*") {
+// noteField notes a field of a record whose type may change, since a plan holds the first that it meets.
+func (r *reader) noteField(after cursor, parts ...string) {
+	if after.take(")"); !after.is(".", "[") || after.next().is("*") {
 		parts = parts[:len(parts)-1]
 	}
 	if r.kept && slices.ContainsFunc(parts, r.vars.mayChangeType) {

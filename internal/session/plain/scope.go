@@ -62,7 +62,7 @@ func (s *scope) declare(t datatype, held value, names ...string) {
 func (s *scope) labelled(label, name string) *variable {
 	for i := 0; s != nil && i < len(s.names); i++ {
 		at := len(s.names) - 1 - i
-		if v := s.names[at][label]; v != nil && (v.datatype == otherType || v.datatype == rowType || v.datatype == recordType) {
+		if v := s.names[at][label]; v != nil && (v.datatype == otherType || v.datatype >= rowType) {
 			return nil
 		} else if v := s.names[at][name]; v != nil && s.labels[at] == label {
 			return v
@@ -103,10 +103,10 @@ func (s *scope) store(v *variable, held value) {
 	}
 }
 
-// isRecord reports whether a name stands for a row of no fixed type.
+// isRecord reports whether a name may stand for a row of no fixed type.
 func (s *scope) isRecord(name string) bool {
 	v := s.find(name)
-	return v != nil && v.datatype == recordType
+	return v != nil && (v.datatype == recordType || v.datatype == polymorphicType)
 }
 
 // mayChangeType reports whether a name stands for a record that can have another type when this point is next reached.

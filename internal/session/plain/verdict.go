@@ -152,10 +152,6 @@ type Verdict struct {
 	generation uint64
 }
 
-// Barrier reports whether the statement's commit may be less durable than its backend's login has asked for, or not say so.
-// An insert that may have skipped needs the barrier too: see Skips and SkipsWithin.
-func (v *Verdict) Barrier() bool { return v.Level == Owner || v.Kinds.Has(Relaxes) }
-
 // Moment orders reads of the catalog and the ends of transactions. Zero is before all others.
 type Moment time.Duration
 

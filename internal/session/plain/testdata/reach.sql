@@ -192,9 +192,11 @@ CREATE DOMAIN tested AS text CHECK (is_own(VALUE));
 CREATE SCHEMA private;
 CREATE TABLE private.secret (a int);
 CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT a FROM private.secret); END';
-CREATE FUNCTION private.own() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT a FROM private.secret); END';
+CREATE FUNCTION private.own() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT a FROM private.secret); END';
 CREATE FUNCTION lends() RETURNS int SECURITY DEFINER RETURN peek();
-CREATE FUNCTION keeps() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT private.own() + again(1) FROM private.secret';
+CREATE FUNCTION keeps() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT private.own() FROM private.secret';
+CREATE FUNCTION any_value(x anyelement) RETURNS text LANGUAGE plpgsql AS 'DECLARE y x%TYPE := x; BEGIN RETURN y.a; END';
+CREATE FUNCTION as_text(x anyelement) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN x::text; END';
 CREATE FUNCTION abroad() RETURNS int SET timezone = 'Asia/Tokyo' RETURN again(1);
 CREATE FUNCTION alone() RETURNS date SET timezone = 'Asia/Tokyo' LANGUAGE sql AS 'SELECT now()::date';
 CREATE FUNCTION any_table(n text) RETURNS text LANGUAGE plpgsql AS $$DECLARE r record; BEGIN EXECUTE format('TABLE private.%I', n) INTO r; RETURN r.a; END$$;
@@ -210,7 +212,8 @@ CREATE TRIGGER x BEFORE DELETE ON tail FOR EACH ROW EXECUTE FUNCTION peeks();
 ? plain | SELECT in_turn(); DELETE FROM tail
 ? listed Plans | DELETE FROM head
 ? listed Plans | SELECT peek(), lends()
-? plain | SELECT peek(), keeps(), alone(), one_table()
+? plain | SELECT peek(), keeps(), alone(), one_table(), as_text(1)
+? listed Plans | SELECT any_value(ROW(1))
 ? listed Plans | SELECT abroad()
 ? listed Plans | SELECT any_table('secret')
 ? listed Plans | SELECT any_row(ROW(1))
