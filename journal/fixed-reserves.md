@@ -30,4 +30,8 @@ The cost is up to four of 24 places, for transactions that mostly wait. Those th
 | Pins under `max-role-backends` | They leave a quarter, unless the limit is 1 | They could fill it, and shut the role's other clients out |
 | Transactions that wait for a pin, each with a backend | After a second, and only while other statements wait, they keep half of what the pins leave | Waiting for `backend-wait` let them fill all of it. Refusing at once would fail pins that come free within milliseconds |
 
+**Two mistakes,** both found by `TestMoreRolesThanBackends` on a busy machine. The barrier did not wait its turn in a small budget, so a look-up
+opened a fifth backend of four. And with more logins than backends, some login always had no lease, so every freed place counted as the spare one and
+went to such a login. Flushes kept only their reserve, which we take to be why inserts waited for 30 s in one run. A lent place is now expected back for a second.
+
 Pins may still fill a `CONNECTION LIMIT` of the server's. Direct connections do that too.

@@ -14,6 +14,7 @@ type budget struct {
 	evicting [classes]int // leases that are still replacing an evicted backend
 	pinned   int
 	lent     int // clients' leases that were given a kept place
+	due      int // those of them that are young, and so will soon give it back themselves
 }
 
 // need is how badly a queue needs a lease.
@@ -123,7 +124,8 @@ func (b *budget) room(n need) int {
 		kept = min(kept, max(1, kept/2))
 	case another:
 	}
-	return b.free() - b.forRescue() - kept
+	// While those are out, a place that another lease frees is anybody's. Or logins that are always new would get every one.
+	return b.free() - min(b.forRescue()+kept, max(0, b.forRescue()+b.spare()-b.due))
 }
 
 // limit returns how many leases of a class one queue can hold at once.
@@ -154,8 +156,8 @@ func (b *budget) admits(c Class, n need) bool {
 	switch c {
 	case Lookup:
 		return b.leased[c] == 0 || b.leased[c] < b.limit(c) && b.free() > 0
-	case Barrier:
-		return b.leased[c] == 0
+	case Barrier: // those who hold all the rest may be waiting for it, but a flush is not
+		return b.leased[c] == 0 && (b.forBarrier() > 0 || b.leased[Flush] == 0 || b.room(firstOfUse) > 0)
 	case Listen: // the sessions that hold all the rest may be waiting for this very listener
 		return b.room(firstOfDatabase)+max(0, b.forFlushes()-one(b.spare() > 0)-b.leased[Flush]) > 0
 	case Waiter: // it will only wait, so it gets no spare place

@@ -44,5 +44,7 @@ func (p *Pool) shrink(refusal *backend.Refusal, evicted bool, now time.Time) {
 func (p *Pool) regrow(now time.Time) {
 	if p.budget.size < p.ceiling() && now.Sub(p.full.at) > primary.Jitter(2*lastBackoff) {
 		p.budget.size++
+	} else if p.config.MaxBackends != 0 && len(p.slots) >= p.ceiling() && !p.full.recent(now) { // no plain dial will come
+		p.full.refusal, p.full.contested = nil, false
 	}
 }

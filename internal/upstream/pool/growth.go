@@ -82,7 +82,7 @@ func (l *ledger) growsFastEnough(q *queue) bool {
 // crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one
 // beyond it. Clients leave those a place otherwise, so this happens only after the budget has shrunk.
 func (l *ledger) crowdsOutLookups() bool {
-	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
+	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup && s.queue.class != Barrier }
 	return l.count(taken) >= l.budget.places() && l.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
 }
 

@@ -51,7 +51,7 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 		return false
 	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full():
 		return false
-	case q.kind == backend.Own && q.leases == 0: // trials that hang must not keep the node from checking the primary
+	case q.kind == backend.Own && q.class == Lookup && q.leases == 0: // trials that hang must not keep the node from checking the primary
 		return true
 	}
 	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))

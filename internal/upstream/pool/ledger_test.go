@@ -94,3 +94,30 @@ func TestLoginWithManyLeasesOpensTwoBackendsAtATime(t *testing.T) {
 	c.slots[0].state = leased
 	c.expect(t, start, r, open)
 }
+
+func (c scene) ends(s *slot) {
+	c.discharge(s)
+	c.removeSlot(s)
+}
+
+func TestFreedPlaceGoesByTurnWhileTheSpareOneIsLent(t *testing.T) {
+	c := newScene(8)
+	for _, user := range []string{"a", "b", "c", "d", "e", "f"} {
+		c.leases(c.queue("shop", user, Session), 1)
+	}
+	blocked, newcomer := c.asks(c.queue("shop", "a", Waiter), start), c.asks(c.queue("shop", "g", Session), start.Add(time.Millisecond))
+	c.ends(c.slots[1])
+	c.expect(t, start.Add(time.Second), blocked, open)
+	c.ageLeases(start.Add(2 * dueWithin)) // the lent one may be stuck, so the freed place becomes the spare one
+	c.expect(t, start.Add(time.Second), newcomer, open)
+}
+
+func TestBarrierAndFlushOfASmallBudgetLeaveLookUpsTheirPlace(t *testing.T) {
+	c := newScene(4)
+	c.leases(c.queue("shop", "web", Session), 2)
+	c.leases(c.queue("shop", "web", Flush), 1)
+	barrier := c.asks(c.groupFor(backend.Login{}, backend.Own).queue(use{class: Barrier, kind: backend.Own}), start)
+	c.expect(t, start, nil, stay)
+	c.ends(c.slots[2])
+	c.expect(t, start, barrier, open)
+}

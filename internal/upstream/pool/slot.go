@@ -35,6 +35,7 @@ type slot struct {
 	queue   *queue    // of its current or last lease
 	charged bool      // the budget counts it under the queue's class
 	lent    bool      // and it was given a kept place
+	due     bool      // lately
 	busy    bool      // see crowd
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
@@ -114,6 +115,7 @@ func (p *Pool) charge(s *slot, q *queue) {
 	s.queue, s.charged = q, true
 	s.lent = q.class.ofClients() && p.budget.room(another) <= 0
 	p.budget.lent += one(s.lent)
+	p.setDue(s, s.lent && !q.pins && q.class != Listen)
 	p.budget.leased[q.class]++
 	q.leases++
 	p.crowd.count(s, q.class == Session)
@@ -131,8 +133,14 @@ func (p *Pool) refund(s *slot) {
 	if s.charged {
 		p.budget.leased[s.queue.class]--
 		p.budget.lent -= one(s.lent)
+		p.setDue(s, false)
 		s.charged, s.lent = false, false
 	}
+}
+
+func (p *Pool) setDue(s *slot, due bool) {
+	p.budget.due += one(due) - one(s.due)
+	s.due = due
 }
 
 // park makes a slot idle, or closes it if it is out of date or not wanted.

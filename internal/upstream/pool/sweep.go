@@ -11,6 +11,7 @@ import (
 const (
 	sweepInterval = 50 * time.Millisecond
 	tendAfter     = 250 * time.Millisecond // no limit on silence is shorter
+	dueWithin     = time.Second            // see budget.due
 
 	// unusedFor is how long a login without clients keeps its backends. DROP
 	// DATABASE waits five seconds for others to leave, and so succeeds.
@@ -57,11 +58,14 @@ func (p *Pool) sweep(now time.Time) {
 	p.resize()
 }
 
-// ageLeases stops counting those as busy that are no longer brief.
+// ageLeases stops counting on the end of those that have lasted.
 func (p *Pool) ageLeases(now time.Time) {
 	for _, s := range p.slots {
 		if now.Sub(s.since) > briefLease {
 			p.crowd.count(s, false)
+		}
+		if now.Sub(s.since) > dueWithin {
+			p.setDue(s, false)
 		}
 	}
 }
