@@ -183,10 +183,14 @@ func TestReloadOfTheServerReachesEveryClient(t *testing.T) {
 			writers[i].MustQuery(t, insert)
 		}
 		before := s.direct.Dial(t).MustQuery(t, insert)
+		conforming := "off"
+		if install.Major >= 19 { // which refuses that
+			conforming = "on"
+		}
 		pg.Admin().Exec(t, "ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'", "ALTER SYSTEM SET DateStyle = 'ISO, DMY'",
-			"ALTER SYSTEM SET standard_conforming_strings = off", "SELECT pg_reload_conf()")
+			"ALTER SYSTEM SET standard_conforming_strings = "+conforming, "SELECT pg_reload_conf()")
 		told := func(c *harness.Client) bool {
-			return c.Params["TimeZone"] == "Asia/Tokyo" && c.Params["DateStyle"] == "ISO, DMY" && c.Params["standard_conforming_strings"] == "off"
+			return c.Params["TimeZone"] == "Asia/Tokyo" && c.Params["DateStyle"] == "ISO, DMY" && c.Params["standard_conforming_strings"] == conforming
 		}
 		harness.Eventually(t, "the reload", func() bool { return told(s.direct.Dial(t)) })
 		after := s.direct.Dial(t).MustQuery(t, insert)

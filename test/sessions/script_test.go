@@ -31,6 +31,7 @@ import (
 //	outside SQL          run the statement on both twins, without the proxy
 //	admin SQL            the same, as a superuser
 //	undisturbed          as the first line: play on a server of its own, where no other test's DDL drops cached plans
+//	before N             as the first line: the script needs a major version of PostgreSQL below N
 //	pins N               wait until N backends are pinned
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -56,9 +57,13 @@ type script struct {
 	title       string
 	lines       []line
 	undisturbed bool
+	before      int
 }
 
 func (sc script) server(t *testing.T, install localpg.Install) *harness.Postgres {
+	if sc.before != 0 && install.Major >= sc.before {
+		t.Skipf("PostgreSQL %d has dropped what this script is about", sc.before)
+	}
 	if !sc.undisturbed {
 		return harness.Shared(t, install)
 	}
@@ -90,6 +95,9 @@ func readScripts(t *testing.T, path string) (scripts []script) {
 		last := &scripts[len(scripts)-1]
 		if instead, ok := strings.CutPrefix(row, "~ "); ok {
 			last.lines[len(last.lines)-1].instead = instead
+		} else if major, ok := strings.CutPrefix(row, "before "); ok {
+			last.before, err = strconv.Atoi(major)
+			harness.Must(t, err)
 		} else if row == "undisturbed" {
 			last.undisturbed = true
 		} else {

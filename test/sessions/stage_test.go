@@ -106,9 +106,9 @@ func asIs(db harness.Target) harness.Target { return db }
 
 var (
 	oidPattern = regexp.MustCompile(`OID=\d+`)
-	// Twins differ in the numbers of temporary schemas and in where a row lies, and two builds of one server
+	// Twins differ in the numbers of temporary schemas, transactions and databases, and in where a row lies, and two builds of one server
 	// in their source lines.
-	incidental = regexp.MustCompile(`pg_temp_\d+|tuple \(\d+,\d+\)| File="\w+\.[cly]"| Line=\d+`)
+	incidental = regexp.MustCompile(`pg_temp_\d+|on transaction \d+|of database \d+|tuple \(\d+,\d+\)| File="\w+\.[cly]"| Line=\d+`)
 )
 
 // comparable blanks what differs between two direct connections, too.

@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/pool"
 )
-
-// The major versions of PostgreSQL from which and up to which the tests run.
-const oldestTested, newestTested = 15, 18
 
 // Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
 // show little there, but always the database.
@@ -62,8 +60,8 @@ func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) 
 
 func (db database) login() Finding {
 	const s subject = "login"
-	if major := db.version / 10000; major < oldestTested || major > newestTested {
-		return s.is(Warning, "%s runs PostgreSQL %s, and pgcarpool is tested on %d to %d", db.address, db.Release, oldestTested, newestTested)
+	if major := db.version / 10000; major < catalog.OldestMajor || major > catalog.NewestMajor {
+		return s.is(Warning, "%s runs PostgreSQL %s, and pgcarpool is tested on %d to %d", db.address, db.Release, catalog.OldestMajor, catalog.NewestMajor)
 	}
 	return s.is(OK, "role %q reaches database %q on the primary %s, PostgreSQL %s", db.own.User, db.own.Database, db.address, db.Release)
 }

@@ -20,7 +20,7 @@ func TestVerdicts(t *testing.T) {
 		{func(*database) {}, database.login, OK, "primary"},
 		{func(db *database) { db.version = 140012 }, database.login, Warning, "tested on 15"},
 		{func(db *database) { db.version = 180009 }, database.login, OK, "primary"},
-		{func(db *database) { db.version = 190000 }, database.login, Warning, "tested on 15 to 18"},
+		{func(db *database) { db.version = 200000 }, database.login, Warning, "tested on 15 to 19"},
 		{func(db *database) { db.InUse = 10 }, func(db database) Finding { return db.budget(3, 0) }, OK, "3 x about 26"},
 		{func(*database) {}, func(db database) Finding { return db.budget(40, 0) }, Failed, "run fewer nodes"},
 		{func(*database) {}, database.durability, OK, "fsync is on"},
