@@ -68,7 +68,10 @@ Code that cannot be read may hold a `DO NOTHING`. Once it has committed, nothing
 The promise and the wish that reads never wait conflict here, and the promise wins. Before the commit, the transaction's locks do tell. So while the standby is
 away, the node looks at them from its own connection, where the commit is a message of its own. A lone `SELECT` is sent in the extended protocol for that,
 which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits. Putting `BEGIN` into its text would keep that time, but change `current_query()`.
-An `UPDATE` that finds no row also waits if its table has a trigger with `DO NOTHING`; the second design counted the locked tables to spare that.
+
+An `UPDATE` that finds no row waited too, if its table had a trigger with `DO NOTHING`. Counting the locked tables would miss a trigger that skips a row of its own table.
+But a row's trigger fires only after that row is written or locked, unless it is `BEFORE INSERT` or `INSTEAD OF`, or the table is foreign. Then the transaction has an ID. So the proof
+keeps such skips apart, and they are spared if nothing has committed, the client's own transaction included. A statement's trigger does run with no row, and still waits.
 
 We also weighed sparing such code if nothing has committed since the last *barrier*, which is sound even for a skip. But a standby that fails under load always
 leaves later commits, so it would help only an idle server.
@@ -76,3 +79,10 @@ leaves later commits, so it would help only an idle server.
 A `replication=database` connection may be the standby itself, so no read there may wait. With a standby named, its reads run inside a transaction, and the
 connection is asked whether it wrote. A Query that has its own `COMMIT` is proved afterwards, on another backend. We did not use the proof for all reads:
 it needs a backend, and all may be waiting for this very standby.
+
+## Two gaps that a model found afterwards
+
+- The barrier committed at the node's own level. So a client at `remote_apply` got success for a skipped row, or after a cancelled wait, while the standby had stopped replaying.
+  Such clients now have rounds of their own, at that level. Those take turns with the others for the one backend, since a second would come out of every node's budget.
+  A level that only a function sets is seen only after a wait was cut short: most code that names the setting lowers it, and must not wait for replay.
+- A procedure that committed at a low level and then failed had no tag to show that, and took no barrier. Its error now counts. It vouches for no skipped row, so it does not wait for an absent standby unless something has committed.

@@ -8,7 +8,9 @@ import (
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
+	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/barrier"
 )
 
@@ -26,6 +28,7 @@ const (
 	storedNo                   // an INSERT or a MERGE, whose tag has no rows
 	declared                   // a cursor, which may run within the commit
 	twoPhase                   // a command that needs the log, whatever was proved or has committed
+	brokeOff                   // a procedure or block that has failed, perhaps behind a COMMIT. It vouches for no row that it has met
 )
 
 // durability follows a backend's commits.
@@ -37,6 +40,7 @@ type durability struct {
 	committed deeds // and not yet been shown to be durable
 
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
+	namesApply  bool // a statement may have set the level remote_apply
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
@@ -52,6 +56,7 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l.temporary = s.holds&carry.Temporary != 0
 	commits := s.tx == wire.TxIdle && !l.opens
 	if st != nil {
+		l.namesApply = l.namesApply || l.reach.Kinds.Has(plain.Relaxes) && bytes.Contains(bytes.ToLower(st.SQL), []byte(backend.RemoteApply))
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
 	}
 	switch l.onlyRead = false; {
@@ -105,6 +110,17 @@ func (d *durability) noteResult(o *op, tag []byte) {
 	}
 }
 
+// noteError takes a client's message that has failed.
+func (l *link) noteError(o *op) {
+	calls := l.commits
+	if o.typ == wire.MsgQuery {
+		calls = o.stmt != nil && !o.stmt.Summary.Plannable
+	}
+	if o.splits && calls && l.reach.Kinds.Has(plain.RunsCode) {
+		l.split |= brokeOff
+	}
+}
+
 func (d *durability) noteCommit() {
 	d.committed |= d.open | d.split
 	d.open, d.split = 0, 0
@@ -149,9 +165,10 @@ func (s *session) awaitBarrier(checked bool) error {
 		return errUnreplicated
 	}
 	spared := func() bool {
-		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkip(l.committed) && (checked || l.onlyRead || s.stillCannotSkip())
+		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkipUnwritten(l.committed) && (checked || l.onlyRead || l.committed == brokeOff || s.stillCannotSkip())
 	}
 	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
+	doubt.Applies = s.mayApply()
 	for {
 		ctx := s.waitContext()
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {

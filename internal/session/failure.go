@@ -38,6 +38,7 @@ func (s *session) failure(o *op, body []byte) error {
 	default:
 		s.noteFailed()
 		l.noteAnswer(e)
+		l.noteError(o)
 		l.thwarted = o.notices && e.Code == wire.CodeCancelled
 		s.relayError(o, e, body)
 	}

@@ -28,9 +28,26 @@ func (l *link) proved(checked bool) bool {
 	return checked && l.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
 }
 
+// mayApply reports whether the commits may have had the level remote_apply. Most code that sets the level lowers it, and
+// must not wait for a standby's replay. So that counts only where a commit has stopped waiting.
+func (s *session) mayApply() bool {
+	l := s.link
+	return l.conn.Applies(s.settings) || l.namesApply || l.interrupted && (l.reach.unproved || l.reach.Kinds.Has(plain.Relaxes))
+}
+
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.
 func (l *link) maySkip(d deeds) bool {
-	return !l.onlyRead && (l.reach.Kinds.Has(hiddenSkips) || l.reach.Kinds.Has(plain.Skips) && d&storedNo != 0)
+	return l.maySkipUnwritten(d) || !l.onlyRead && d != brokeOff && l.reach.Kinds.Has(plain.SkipsAfterWrite)
+}
+
+// maySkipUnwritten is maySkip for transactions that have had no ID. Those have changed no row but a foreign table's.
+func (l *link) maySkipUnwritten(d deeds) bool {
+	kinds := l.reach.Kinds
+	return !l.onlyRead && d != brokeOff && (skipsUnwritten(kinds) || kinds.Has(plain.Skips) && d&storedNo != 0)
+}
+
+func skipsUnwritten(kinds plain.Kinds) bool {
+	return kinds.Has(hiddenSkips) || kinds.Has(plain.SkipsAfterWrite) && kinds.Has(plain.Remote)
 }
 
 // maySkipUnlent reports whether an EXECUTE may skip a row by another statement than the session's, which may be nil.
@@ -38,7 +55,7 @@ func (s *session) maySkipUnlent(text *prepared.Statement, execute *classify.Comm
 	for _, c := range slices.Backward(text.Summary.Commands) {
 		if c.Verb == classify.Prepare && c.Name == execute.Name && c.Index < execute.Index {
 			claim := plain.Query(text.SQL[c.Start:c.End], s.dialect)
-			return s.proveAhead(&claim, nil).Kinds.Has(plain.Skips | hiddenSkips)
+			return s.proveAhead(&claim, nil).Kinds.Has(plain.Skips | plain.SkipsAfterWrite | hiddenSkips)
 		}
 	}
 	return lent == nil // a function may have prepared it
@@ -56,5 +73,5 @@ func (s *session) expectsCheck(st *prepared.Statement) bool {
 func (s *session) stillCannotSkip() bool {
 	verdicts := slices.Clone(s.link.reach.verdicts)
 	_, err := s.refresh(s.aside(), plain.Now(), verdicts)
-	return err == nil && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return v.Kinds.Has(hiddenSkips) })
+	return err == nil && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return skipsUnwritten(v.Kinds) })
 }

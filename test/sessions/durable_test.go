@@ -383,8 +383,12 @@ func TestChainedCommitIsDurableAndKeepsItsModes(t *testing.T) {
 				expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only; SHOW transaction_deferrable", commit.modes...)
 				c.MustQuery(t, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED") // it has no snapshot yet
 				if strings.Contains(commit.messages, "CHAIN") {
+					const chain = "ROLLBACK AND CHAIN; SHOW transaction_isolation"
+					direct := db.Dial(t) // which modes that keeps depends on the version
+					direct.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ; COMMIT AND CHAIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+					direct.Query("SELECT 1 / 0")
 					c.Query("SELECT 1 / 0")
-					expectValues(t, c, "ROLLBACK AND CHAIN; SHOW transaction_isolation", commit.modes[0])
+					expectValues(t, c, chain, direct.MustQuery(t, chain)...)
 				}
 				c.MustQuery(t, "ROLLBACK")
 			}

@@ -9,6 +9,7 @@ import (
 	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/plain"
+	"pgcarpool/internal/upstream/backend"
 	"pgcarpool/internal/upstream/barrier"
 )
 
@@ -53,7 +54,7 @@ func (l *logical) secureCommit() error {
 // secure waits for a barrier. Without one, the client cannot be told of its success.
 func (l *logical) secure() error {
 	read := false
-	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
+	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, Applies: l.conn.Applies(backend.Settings{}), Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
 		return l.tellUncertain()
 	}
 	l.dirty = l.dirty || !read

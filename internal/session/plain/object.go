@@ -37,6 +37,7 @@ type trigger struct {
 	function      uint32
 	schema, table value
 	arguments     []string
+	followsWrite  bool
 }
 
 var ambient = catalog.Key{Form: catalog.Ambient}
@@ -158,6 +159,8 @@ func (o *object) addTrigger(p catalog.Part) {
 		}
 	}
 	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}}
+	const forRow, before, instead = 1, 2, 64
+	t.followsWrite = p.Events&(forRow|instead) == forRow && (p.Events&before == 0 || !when.has(insert))
 	if p.Name == "" {
 		if t.schema, t.table = unknown, unknown; p.Words {
 			t.schema, t.table = someWord, someWord

@@ -53,6 +53,7 @@ const (
 	Relaxes                                      // names synchronous_commit or client_min_messages
 	Skips                                        // is an INSERT with DO NOTHING, or a MERGE that inserts, so that its tag shows a skip
 	SkipsWithin                                  // may skip an insert where no tag shows it
+	SkipsAfterWrite                              // may do so in a row's trigger, which fires only once the transaction has changed or locked that row
 	RunsCode                                     // runs a function or block in SQL or PL/pgSQL
 	KeepsPath                                    // has KeepsTypes, and such a name stands for another type under another search path
 	Keeps                                        // is meant to leave a lock, a held cursor or a temporary object

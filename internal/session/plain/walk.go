@@ -50,6 +50,7 @@ const (
 	folding   frame = 1 << iota // one is IMMUTABLE, so a plan may keep its result
 	adjusting                   // one has a SET clause for a setting that plans depend on
 	borrowing                   // one runs as another role
+	written                     // one is a trigger that follows its row's write, which matters only for skips
 	caching                     // it is a domain's check or an index's expression, which the backend simplifies once and for all
 	frozen                      // and there an IMMUTABLE function has constant arguments
 )
@@ -161,10 +162,10 @@ func (w *walk) add(f *facts) {
 	}
 	w.depth--
 	for _, name := range f.operators {
-		w.operators[name] |= w.under
+		w.operators[name] |= w.under &^ written
 	}
 	if f.Kinds.Has(queries) {
-		w.operators[""] |= w.under
+		w.operators[""] |= w.under &^ written
 	}
 	if w.events = append(w.events, f.events...); f.defines != nil {
 		w.stored(f.defines)
@@ -190,7 +191,7 @@ func (w *walk) stored(f *facts) {
 	if w.latent = cmp.Or(w.latent, apart.cause, apart.latent); w.latent.Why != "" {
 		w.Kinds |= Latent
 	}
-	if apart.level() != Plain || apart.Kinds.Has(Relaxes) || f.attaches && apart.Kinds.Has(Skips|SkipsWithin) {
+	if apart.level() != Plain || apart.Kinds.Has(Relaxes) || f.attaches && apart.Kinds.Has(Skips|SkipsWithin|SkipsAfterWrite) {
 		w.Kinds |= Lingers
 	}
 	if apart.Kinds.Has(Skips) {
@@ -254,7 +255,18 @@ func (w *walk) effect(e *effect, u use) {
 		}
 	}
 	if e.trigger != nil {
-		w.call(catalog.ByOID(e.trigger.function), invoke, nil, e.trigger)
+		w.fire(e.trigger)
+	}
+}
+
+func (w *walk) fire(t *trigger) {
+	under, skipped := w.under, w.Kinds&SkipsWithin
+	if t.followsWrite {
+		w.under |= written
+	}
+	w.call(catalog.ByOID(t.function), invoke, nil, t)
+	if w.under = under; t.followsWrite && w.Kinds.Has(SkipsWithin) {
+		w.Kinds = w.Kinds&^SkipsWithin | skipped | SkipsAfterWrite
 	}
 }
 

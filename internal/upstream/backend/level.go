@@ -13,6 +13,9 @@ const (
 	settingLevel    = "synchronous_commit"
 	settingMessages = "client_min_messages"
 
+	// RemoteApply is the strictest level.
+	RemoteApply = "remote_apply"
+
 	// commitSettingsSQL has the columns for readCommitSettings.
 	commitSettingsSQL = `pg_catalog.current_setting('synchronous_commit'), pg_catalog.current_setting('client_min_messages')`
 )
@@ -33,8 +36,8 @@ func hidesWarnings(messages string) bool {
 
 // durableLevel returns the least durable level that is as strict as the given one.
 func durableLevel(level string) string {
-	if strings.EqualFold(level, "remote_apply") {
-		return "remote_apply"
+	if strings.EqualFold(level, RemoteApply) {
+		return RemoteApply
 	}
 	return "on"
 }
@@ -84,6 +87,12 @@ func (c *Conn) levelOutdated() bool {
 func (c *Conn) CommitsDurably() bool {
 	level, set := c.settings.Get(settingLevel)
 	return c.levelFixed && c.atLogin.level == durableLevel(c.atLogin.level) && (!set || level == durableLevel(level)) && !c.levelOutdated()
+}
+
+// Applies reports whether a commit on c waits until a standby shows it, unless a statement lowers its level.
+func (c *Conn) Applies(session Settings) bool {
+	level, _ := session.Get(settingLevel)
+	return durableLevel(cmp.Or(level, c.atLogin.level)) == RemoteApply
 }
 
 // Warns reports whether c says so if a commit stops waiting for its standby, unless a statement turns that off.

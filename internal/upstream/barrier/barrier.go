@@ -25,6 +25,7 @@ type Barrier struct {
 	pool                  *pool.Pool
 	upstream              *backend.Upstream
 	marks, looks, commits lane
+	applies               lane                      // commits at remote_apply. It takes turns with commits for the one backend
 	committing            atomic.Pointer[time.Time] // since when; nil between rounds
 	count                 prometheus.Counter
 }
@@ -34,7 +35,7 @@ func New(p *pool.Pool, u *backend.Upstream, reg prometheus.Registerer) *Barrier 
 	b := &Barrier{pool: p, upstream: u, count: promauto.With(reg).NewCounter(prometheus.CounterOpts{
 		Name: "pgcarpool_barriers_total", Help: "Commits of the node's own, each of which makes some clients' commits durable.",
 	})}
-	b.marks.run, b.looks.run, b.commits.run = b.mark, b.look, b.commit
+	b.marks.run, b.looks.run, b.commits.run, b.applies.run = b.mark, b.look, b.commit, b.apply
 	return b
 }
 
@@ -66,8 +67,9 @@ var errCrashed = errors.New("the server may have crashed since the commit")
 // Doubt is what is known of the commits since a Ticket.
 type Doubt struct {
 	Ticket
-	OnDisk bool        // so that only a standby may lack them
-	Spared func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
+	OnDisk  bool        // so that only a standby may lack them
+	Applies bool        // they were to wait until a standby shows them
+	Spared  func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
 }
 
 // Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
@@ -79,7 +81,11 @@ func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error
 			return nil
 		}
 	}
-	r, err := b.commits.join(ctx, conn, nil)
+	lane := &b.commits
+	if d.Applies {
+		lane = &b.applies
+	}
+	r, err := lane.join(ctx, conn, nil)
 	if err == nil && !r.conn.Witnesses(conn.Run(), d.at) {
 		return errCrashed
 	}
@@ -89,16 +95,25 @@ func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error
 // attempts bounds the tries of a commit that loses its backend, or is cancelled before it waits.
 const attempts = 3
 
-func (b *Barrier) commit(ctx context.Context, r *round) (err error) {
+func (b *Barrier) commit(ctx context.Context, r *round) error {
 	b.committing.Store(new(time.Now()))
 	defer b.committing.Store(nil)
+	return b.commitAfter(ctx, r, "")
+}
+
+func (b *Barrier) apply(ctx context.Context, r *round) error {
+	return b.commitAfter(ctx, r, "; SET LOCAL synchronous_commit = remote_apply")
+}
+
+// commitAfter ends its transaction with the given statements.
+func (b *Barrier) commitAfter(ctx context.Context, r *round, last string) (err error) {
 	for range attempts {
 		var release func()
 		if r.conn, release, err = b.connection(ctx, r.client); err != nil {
 			return err
 		}
 		b.count.Inc()
-		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql); return err })
+		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql+last); return err })
 		if err != nil && ctx.Err() != nil { // a process that waits for a standby does not notice the close
 			_ = r.conn.Cancel(context.WithoutCancel(ctx)) // the server may be gone
 		}

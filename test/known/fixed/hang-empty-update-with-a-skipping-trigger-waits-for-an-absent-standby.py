@@ -1,4 +1,4 @@
-"""While the synchronous standby is away, an UPDATE that finds no row waits for it if its table has a trigger with a `DO NOTHING`.
+"""While the synchronous standby is away, an UPDATE that finds no row is answered, though its table has a trigger with a `DO NOTHING`.
 
 Control: the trigger's insert has no DO NOTHING.
 """
