@@ -20,15 +20,26 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [cliffs](cliffs.md): the awkward loads against their own rate with merging off.
 - [exactness](exactness.md): where merging gave wrong answers, and the belief behind each.
 - [constant-ddl](constant-ddl.md): getting rows past DDL that never pauses.
+- [blocked-rows](blocked-rows.md): handing a row that needs a lock to the server, in place of imitating its queues.
+- [copy-and-logical-decoding](copy-and-logical-decoding.md): why rows do not go by `COPY` where a slot may read them.
 - [assumptions](assumptions.md): what merging takes for granted, checked against PostgreSQL's source.
 
 ## Sessions, logins and backends
 
+- [proof](proof.md): the whitelist that proves a statement plain, with its templates for dynamic SQL.
+- [the-check](the-check.md): noticing DDL behind each transaction by the backend's own counts.
+- [owners](owners.md): why unproved code keeps its backend.
+- [kept-plans](kept-plans.md): keeping statements and plans on backends, and whom they may serve.
+- [imitation](imitation.md): where the node still plays the server's part, and why.
+- [refusals](refusals.md): which refused requests end their session.
+- [endings](endings.md): how a session ends, for each driver's sake.
+- [old-passwords](old-passwords.md): one rule for clients whose password has changed.
+- [libpq](libpq.md): reading connection strings and files as libpq does.
+- [fixed-reserves](fixed-reserves.md): places in the budget that follow no history.
+- [busy-backends](busy-backends.md): letting only as many backends be busy as the server gains from.
 - [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client. Its part on cleaning a backend is replaced by scrub.
-- [scrub](scrub.md): why every lease ends in a confirmed reset, and what that costs beside PgBouncer.
 - [sequence-values](sequence-values.md): why no backend can be given a `currval()`, and how a rewritten call tells that there was no draw.
 - [startup-options](startup-options.md): why backends log in with their client's parameters, and who still shares one.
-- [plans-end-with-the-lease](plans-end-with-the-lease.md): why no backend keeps a statement or a plan, and what that costs.
 - [against-pgbouncer](against-pgbouncer.md): transactions, mixed loads and short connections beside PgBouncer 1.25, what limits each, and the race in pg-boss.
 - [own-queries](own-queries.md): what a timeout, a cancel or a lock may do to the proxy's own queries.
 - [exact-sessions](exact-sessions.md): wasted sequence values, cached sequences and the hand-over of a `LISTEN`.
@@ -65,6 +76,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [testing-sessions](testing-sessions.md): finding state that leaks between clients.
 - [outside-suites](outside-suites.md): what PostgreSQL's and pgx's own tests found.
 - [flaky-tests](flaky-tests.md): failures that came only now and then, how they were provoked, and their causes.
+- [patient-tests](patient-tests.md): ending the tests' races against the limits of merging, and their retries.
 - [regression-tests](regression-tests.md): whether the test of each fault of 0.1.0 fails on that version.
 - [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
 - [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
@@ -84,3 +96,5 @@ These describe code that is gone. Their measurements and wrong guesses still exp
 | [large-rows](large-rows.md) | A queue and a class of backends for large rows | [one-flush](one-flush.md), which keeps the queue |
 | [flush-policy](flush-policy.md) | Tuned thresholds for when a batch leaves | [batch-size](batch-size.md) |
 | [stale-catalog](stale-catalog.md) | Noticing DDL before its effects could reach another client | [scrub](scrub.md) |
+| [scrub](scrub.md) | Ending every lease in a confirmed reset | [the-check](the-check.md), [owners](owners.md) |
+| [plans-end-with-the-lease](plans-end-with-the-lease.md) | Keeping no statement or plan on a backend | [kept-plans](kept-plans.md) |
