@@ -110,7 +110,9 @@ func (s *scanner) object(c cursor, later use) {
 	case "role", "user", "group", "database", "system":
 		s.clauses(c)
 		return
-	case "view", "trigger", "rule", "policy", "sequence", "aggregate", "operator", "cast", "collation", "conversion", "text",
+	case "sequence": // which stores no code
+		return
+	case "view", "trigger", "rule", "policy", "aggregate", "operator", "cast", "collation", "conversion", "text",
 		"publication", "event", "server", "tablespace", "default", "large":
 	default:
 		s.refuse("has a command that is not known", Unseen)
