@@ -43,9 +43,12 @@ In the proxy, system calls are 55% of a select's time, and the proof 1%.
 
 - A backend's first read of any definition fails the check. A table with 100 partitions costs each backend 100 sweeps, of a few milliseconds each. The old signs of DDL
   would tell most such reads from changes, but missed 2 of 17 kinds of DDL.
+- A new backend's first transaction cost the server about 40 ms, most of it in planning look-ups, and it made two. It now makes one, and sessions take turns, so that a herd shares it.
 - A node with under three transactions a second on a backend pays a round trip for the mark each time.
 
 ## Wrong guesses
 
+- That only DDL can outdate a proof. A reload can change the search path, so the check also has the time of the last one.
+- That a Parse runs nothing. An array's literal runs its domain's checks, so such a Parse is followed by a sweep if its statement may leave anything.
 - That a failed check is rare enough to use any old mark of the server's commits. A read on a cold backend then waited for an absent standby.
 - That the proxy's own look-ups should count as moves. They read the catalogs, so each comparison would have called for the next. They only void the mark.

@@ -56,8 +56,11 @@ func (s *session) mark() error {
 	l.sync(own)
 	rows, err := s.takeAnswer()
 	for _, row := range rows {
-		l.reads = lease.Reads(row[lease.ReadsColumn])
 		l.noteRoles(row)
+	}
+	if err == nil {
+		row := rows[len(rows)-1]
+		l.reads, l.defaultPath = lease.Reads(row[lease.ReadsColumn]), row[lease.PathColumn]
 	}
 	if isDenial(err) {
 		l.deniedAt = time.Now()

@@ -42,6 +42,7 @@ func (s *session) forwardParse(body []byte) error {
 	if err := s.leadUpToParse(st); err != nil {
 		return err
 	}
+	s.accountForParse(st)
 	st.Parsing = s.parsing
 	name := l.keep(p.Name)
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"pgcarpool/internal/catalog"
 	"pgcarpool/internal/pg/sqltext"
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/plain"
 	"pgcarpool/internal/session/prepared"
@@ -123,6 +125,27 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	}
 	l.reach.fills = l.reach.fills || summary.Fills || summary.Plannable && v.Kinds.Has(plain.Temporary)
 	l.runs = l.runs || summary.Runs || summary.Has(classify.Copy)
+}
+
+// accountForParse takes a statement that may only be prepared. A literal that holds values of a domain runs its checks even then.
+func (s *session) accountForParse(st *prepared.Statement) {
+	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && !s.nextIs(wire.MsgBind) {
+		if v, r := s.resolve(st, nil), &s.link.reach; kindsOf(v).Has(lasting) && hasContainer(st.SQL, s.dialect) {
+			r.Add(&plain.State{Kinds: plain.Plans, Locals: slices.Concat(v.Settings, v.Locals)})
+			r.doubted = true
+		}
+	}
+}
+
+// hasContainer reports whether a text has a literal that could be an array, a row or a range.
+func hasContainer(sql []byte, dialect sqltext.Dialect) bool {
+	lexer := sqltext.NewLexer(sql, dialect)
+	for token := lexer.Next(); token.Kind != sqltext.EOF; token = lexer.Next() {
+		if text, known := lexer.AppendString(nil, token); token.Kind == sqltext.String && (!known || bytes.ContainsAny(text, "{([")) {
+			return true
+		}
+	}
+	return false
 }
 
 // path returns the schemas that the session may search. It has what a RESET would bring back, and each role, which "$user" may come to stand for.
@@ -261,6 +284,9 @@ func (s *session) review() error {
 	}
 	// It may have run a third version, which no sweep is sure to clear. That is too unlikely to end a whole login for.
 	l.unfit = l.unfit || changed && !defines && l.broken == nil && !s.lease.Irreplaceable(s.ctx)
+	if path := l.defaultPath; l.broken == nil && s.readDefaults() == nil && l.defaultPath != path { // names were proved in the wrong schemas
+		l.unfit = true
+	}
 	if !defines && r.Kinds.Has(plain.Definitions) {
 		s.schemaChanged()
 	}

@@ -30,13 +30,15 @@ func eachCatalog(format string) (texts []string) {
 
 func sum(terms []string) string { return "(" + strings.Join(terms, " OPERATOR(pg_catalog.+) ") + ")" }
 
+const loadedSQL = "pg_catalog.float8mul(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()), '1e6')::pg_catalog.int8"
+
 var (
 	scans  = eachCatalog("pg_catalog.pg_stat_get_xact_numscans('%s'::pg_catalog.regclass)")
 	blocks = eachCatalog("pg_catalog.pg_stat_get_xact_blocks_fetched('%s'::pg_catalog.regclass)")
 
-	// ReadsSQL is an expression for the backend's Reads.
-	ReadsSQL = "CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on') THEN " +
-		sum([]string{"pg_catalog.int8shl(" + sum(scans) + ", 40)", sum(blocks)}) + " END"
+	// readsSQL is an expression for the backend's Reads. A reload of the configuration counts too, since it may change the search path.
+	readsSQL = "CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on') THEN " +
+		sum([]string{"pg_catalog.int8shl(" + sum(scans) + ", 40)", sum(blocks), loadedSQL}) + " END"
 )
 
 // rolesSQL is not zero if the backend has read of roles since its counts were zeroed. Asking for any membership makes it
@@ -52,7 +54,9 @@ const SameRoles = "0"
 const (
 	ReadsColumn = iota
 	RolesColumn
-	DrawsColumn // the first of those of the sequences
+	DrawsColumn // of a Check: the first of those of the sequences
+
+	PathColumn = DrawsColumn // of a Mark: the search path that RESET gives
 )
 
 // Statement is one that a backend keeps prepared.
@@ -78,7 +82,8 @@ var (
 	Unhindered = Statement{1, "SELECT WHERE pg_catalog.concat(pg_catalog.set_config('jit', 'off', true), pg_catalog.set_config('lock_timeout', '10', true)) IS NULL"}
 
 	Mark = Statement{2, "SELECT CASE WHEN pg_catalog.int4ne(pg_catalog.num_nulls(" + strings.Join(eachCatalog("(SELECT xmin FROM %s LIMIT 1)"), ", ") + "), 0) THEN NULL" +
-		" WHEN pg_catalog.int84gt(LEAST(" + strings.Join(scans, ", ") + "), 0) THEN " + ReadsSQL + " END, " + rolesSQL}
+		" WHEN pg_catalog.int84gt(LEAST(" + strings.Join(scans, ", ") + "), 0) THEN " + readsSQL + " END, " + rolesSQL +
+		", pg_catalog.set_config('search_path', NULL, true)"}
 )
 
 // MaxSequences is the most that a Check reads.
@@ -91,7 +96,7 @@ const Unreadable = "-"
 // the count of its page's reads so far. Its row goes on with lastval, and each one's new count and currval.
 // A value is asked for only where the count shows a draw, since the server logs an error for any other.
 var Checks = func() (checks [MaxSequences + 1]Statement) {
-	checks[0] = Statement{3, "SELECT " + ReadsSQL + ", " + rolesSQL}
+	checks[0] = Statement{3, "SELECT " + readsSQL + ", " + rolesSQL}
 	var counts, drew, hidden, values []string
 	for i := 1; i <= MaxSequences; i++ {
 		oid := fmt.Sprintf("$%d::pg_catalog.oid", 2*i)
@@ -103,7 +108,7 @@ var Checks = func() (checks [MaxSequences + 1]Statement) {
 			i, drawn, readable, oid, Unreadable))
 		checks[i] = Statement{3 + i, "SELECT reads, " + rolesSQL + ", CASE WHEN " + strings.Join(hidden, " OR ") + " THEN NULL WHEN " + strings.Join(drew, " OR ") +
 			" THEN pg_catalog.lastval() END, " + strings.Join(values, ", ") +
-			" FROM (SELECT " + ReadsSQL + " reads, " + strings.Join(counts, ", ") + ", pg_catalog.set_config('lock_timeout', '1', true)) counts"}
+			" FROM (SELECT " + readsSQL + " reads, " + strings.Join(counts, ", ") + ", pg_catalog.set_config('lock_timeout', '1', true)) counts"}
 	}
 	return checks
 }()
