@@ -32,6 +32,8 @@ The roles must now be the same. A statement needs no such rule, since its client
 **What a second reader found,** within minutes of the first version, by alternating two clients a dozen times. The roles were a set, so `SET LOCAL ROLE NONE` went unseen, and the next client of the
 role used a plan of the login's. The first call was the session's, not each function's. And the proof did not know that a `SET` clause or a definer also shapes the plans of the functions below it.
 A second pass found that a verdict says which roles a function *may* take. Plans are now shared only behind the client's own, unconditional change of role.
+A third found that plans were not dropped ahead of `LOCK t; SELECT f()` or `ROLLBACK; SELECT f()`, where a `DISCARD` cannot come first, and that a cursor runs its code after its role has changed.
+The first statement now goes ahead by itself, and a change of role behind any code makes the plans private.
 The scripts had missed these since they were written from the rules. With seven rules switched off, 13 of the first 14 failed, as they should.
 
 The rules cost more than the first design where roles alternate on a backend: the functions are then planned again. That was not measured. [the-check.md](the-check.md) has the figures.

@@ -128,7 +128,7 @@ func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, earl
 	if switchesRole(v) && !s.switchesSurely(text, v) {
 		s.link.withdraw()
 	}
-	return s.fitPlans(text.Summary, v, idle, early)
+	return s.fitPlans(text.Summary, v, idle, early && (!text.Summary.Runs || s.tx == wire.TxFailed)) // a failed SET TRANSACTION is better than a wrong plan
 }
 
 // planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
@@ -195,10 +195,12 @@ func (s *session) plansSuit(v *plain.Verdict, under roles, idle bool) bool {
 // client's has come yet, and early that nothing may take the transaction's snapshot. The caller must check s.skipping.
 func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, early bool) error {
 	l := s.link
-	if s.spoils(summary, v) {
+	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
+	if s.spoils(summary, v) || l.reach.ranCode && switchesRole(v) {
 		l.withdraw()
 	}
-	runsCode := kindsOf(v).Has(plain.RunsCode)
+	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn
+	l.reach.ranCode = l.reach.ranCode || runsCode && !idle && !early
 	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
 		return nil
 	}

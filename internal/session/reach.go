@@ -48,6 +48,7 @@ type reach struct {
 	unread   bool // one is so
 	fills    bool // one may insert into a table that it, or another, makes or drops
 	vanishes bool // what one defines may be out of sight by the end
+	ranCode  bool // one has begun to run a function
 	doubted  bool // the check has not confirmed them
 }
 
@@ -272,7 +273,7 @@ func (s *session) review() error {
 		changed, err = s.refresh(s.aside(), s.doubtedSince(), append(verdicts[:0], r.verdicts...))
 	}
 	if l.broken == nil || changed && !defines || err != nil {
-		r.Kinds |= anything
+		r.Kinds |= s.sweptKinds()
 	}
 	if err != nil {
 		return err
@@ -291,6 +292,18 @@ func (s *session) review() error {
 		s.schemaChanged()
 	}
 	return nil
+}
+
+// sweptKinds returns what a sweep looks for. Its probe of sequences loads PL/pgSQL, which drops any unknown setting of that prefix.
+func (s *session) sweptKinds() plain.Kinds {
+	names := slices.Clone(s.link.reach.Settings)
+	for name := range s.valued.All() {
+		names = append(names, name)
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "plpgsql.") }) && !s.link.reach.Kinds.Has(plain.RunsCode|plain.Writes) {
+		return anything &^ (plain.Draws | plain.DrawsAny)
+	}
+	return anything
 }
 
 func (s *session) schemaChanged() {

@@ -174,7 +174,7 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 		l.reach.Kinds |= plain.SkipsWithin // as under EXPLAIN, whose tag does not tell
 	}
 	s.noteAdjusts(summary, v)
-	return s.fitPlans(summary, v, false, text.Summary.Early && !l.bound)
+	return s.fitPlans(summary, v, false, false) // runLead has come before
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -184,12 +184,19 @@ func errExecutesCommand() *wire.Error {
 	return e
 }
 
-// recoverFirst handles a Query that ends a failed transaction and goes on to use statements or sequences' values.
-// Neither can be lent until the first statement has run, so that is sent alone. It reports whether the rest may run.
+// recoverFirst handles a Query that ends a failed transaction and goes on to use statements, sequences' values or plans.
+// None can be seen to until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
-	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() ||
-		!summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
+	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() {
+		return true, nil
+	}
+	if kindsOf(s.resolve(&s.query, nil)).Has(plain.RunsCode) { // under a role that no verdict tells
+		l.withdraw()
+		if err := s.catchUp(); err != nil {
+			return false, err
+		}
+	} else if !summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
@@ -218,7 +225,7 @@ func (s *session) runLead(text *prepared.Statement, v *plain.Verdict) (early boo
 	if s.tx != wire.TxOpen || !summary.Early || l.runs && !l.ended {
 		return false
 	}
-	if text != &s.query || l.closes || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) {
+	if text != &s.query || l.closes || summary.Count == 1 && !summary.Runs || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) && !kindsOf(v).Has(plain.RunsCode) {
 		return true
 	}
 	lead := classify.Lead(text.SQL, s.dialect)
