@@ -162,6 +162,7 @@ func (s *session) runBuiltin(r *request, c *classify.Command) {
 		s.statements.DropNamed()
 	case classify.DiscardAll:
 		s.statements.DropNamed()
+		s.distrustPlans()
 		s.sequences = carry.Sequences{}
 		s.unlisten(c)
 	case classify.Unlisten, classify.UnlistenAll:

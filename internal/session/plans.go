@@ -30,18 +30,17 @@ const (
 // profile is all of a session's settings that a plan may hold.
 type profile struct{ settings, parsing backend.Settings }
 
-// roles tells under which role code runs. Only the server knows which is in force, so this has the transaction's statements that have changed it.
-type roles [maxSwitches]*plain.Verdict
-
-const maxSwitches = 4
+// role is the statement by which a transaction has changed its role, or nil. Plans are shared only where there is none,
+// or one that has no condition and comes ahead of all code. Only the server knows which role is in force after anything else.
+type role *plain.Verdict
 
 // plans is what is known of those of a backend's functions.
 type plans struct {
 	profile
 	since     plain.Moment // when the first was made; zero if there is none
 	changes   uint64       // of definitions, by then
-	functions map[plain.FunctionName]roles
-	verdicts  map[*plain.Verdict]roles // whose functions are among those
+	functions map[plain.FunctionName]role
+	verdicts  map[*plain.Verdict]role // whose functions are among those
 }
 
 // calls is what a client has run. A session of its own would have planned each function at its first call.
@@ -72,11 +71,22 @@ func (c *calls) note(v *plain.Verdict) {
 	}
 }
 
+// distrustPlans follows a client's DISCARD, after which no backend's older plans may serve it.
+func (s *session) distrustPlans() {
+	s.calls = calls{}
+	for _, st := range s.statements.Named {
+		st.Used = 0
+	}
+	if st := s.statements.Get(nil); st != nil {
+		st.Used = 0
+	}
+}
+
 // maxRemembered bounds the verdicts of plans. To forget them costs only time.
 const maxRemembered = 512
 
-// agree reports whether each of a statement's functions has been planned under these roles, if at all.
-func (p *plans) agree(v *plain.Verdict, want roles) bool {
+// agree reports whether each of a statement's functions has been planned under this role, if at all.
+func (p *plans) agree(v *plain.Verdict, want role) bool {
 	if had, ok := p.verdicts[v]; ok {
 		return had == want
 	}
@@ -88,15 +98,15 @@ func (p *plans) agree(v *plain.Verdict, want roles) bool {
 	return true
 }
 
-func (p *plans) note(v *plain.Verdict, under roles) {
+func (p *plans) note(v *plain.Verdict, under role) {
 	if _, ok := p.verdicts[v]; ok {
 		return
 	}
 	if p.verdicts == nil || len(p.verdicts) == maxRemembered {
-		p.verdicts = map[*plain.Verdict]roles{}
+		p.verdicts = map[*plain.Verdict]role{}
 	}
 	if p.verdicts[v] = under; p.functions == nil {
-		p.functions = map[plain.FunctionName]roles{}
+		p.functions = map[plain.FunctionName]role{}
 	}
 	for name := range v.Functions() {
 		p.functions[name] = under
@@ -151,9 +161,9 @@ func (s *session) profile() profile { return profile{s.shaping, s.parsing} }
 func (s *session) spoils(summary *classify.Summary, v *plain.Verdict) bool {
 	const spoiling = plain.AnySetting | plain.Temporary | plain.Definitions | plain.Statements | plain.ReadsStatements | plain.Plans | plain.Compiles
 	l := s.link
-	leavesRole := (l.ended || l.closes && summary.Runs || summary.Has(classify.RollbackTo)) && len(l.reach.switches) > 0
+	leavesRole := (l.ended || l.closes && summary.Runs || summary.Has(classify.RollbackTo)) && l.reach.role != nil
 	return kindsOf(v).Has(spoiling) || slices.ContainsFunc(v.Settings, shapesPlans) || summary.Has(classify.DeallocateAll, classify.DiscardAll) ||
-		leavesRole || len(l.reach.switches) > maxSwitches || slices.Contains(v.Roles, plain.Unknown)
+		leavesRole || slices.Contains(v.Roles, plain.Unknown)
 }
 
 // withdraw closes the statements that are not the client's.
@@ -176,7 +186,7 @@ func (l *link) withdraw() {
 }
 
 // plansSuit reports whether the backend's plans may serve a statement. If the backend is idle, it may look to find out.
-func (s *session) plansSuit(v *plain.Verdict, under roles, idle bool) bool {
+func (s *session) plansSuit(v *plain.Verdict, under role, idle bool) bool {
 	l, p := s.link, &s.link.plans
 	if p.since == 0 || l.sharing == private {
 		return true
@@ -204,9 +214,9 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
 		return nil
 	}
-	var under roles
-	if copy(under[:], l.reach.switches); idle && switchesRole(v) {
-		under[0] = v
+	under := l.reach.role
+	if idle && switchesRole(v) {
+		under = v
 	}
 	if runsCode {
 		s.calls.note(v)

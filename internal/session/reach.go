@@ -41,7 +41,7 @@ func kindsOf(v *plain.Verdict) plain.Kinds {
 type reach struct {
 	plain.State
 	verdicts []*plain.Verdict
-	switches []*plain.Verdict        // those that change the role, in order
+	role     role
 	met      map[*plain.Verdict]bool // once there are many
 
 	unproved bool // one is Owner, if only for want of definitions
@@ -55,7 +55,7 @@ type reach struct {
 func (r *reach) reset() {
 	r.Reset()
 	clear(r.verdicts)
-	*r = reach{State: r.State, verdicts: r.verdicts[:0], switches: r.switches[:0]}
+	*r = reach{State: r.State, verdicts: r.verdicts[:0]}
 }
 
 func (r *reach) add(v *plain.Verdict) {
@@ -115,8 +115,10 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.reach.add(v)
-	if n := len(l.reach.switches); switchesRole(v) && n <= maxSwitches && (n == 0 || l.reach.switches[n-1] != v) {
-		l.reach.switches = append(l.reach.switches, v)
+	if switchesRole(v) && l.reach.role != nil && l.reach.role != v {
+		l.withdraw()
+	} else if switchesRole(v) {
+		l.reach.role = v
 	}
 	s.noteOwner(v)
 	s.noteAssigned(summary, &v.State)

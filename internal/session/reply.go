@@ -253,10 +253,13 @@ func (s *session) completed(o *op) {
 			s.followStatements(c, o.stmt.SQL)
 		case classify.DiscardAll:
 			s.followStatements(c, nil)
+			s.distrustPlans()
 			s.sequences = carry.Sequences{}
 			if s.holds&carry.Owner != 0 { // the client has no more use for the backend, which is closed
 				s.holds, l.reach.doubted = s.holds&^carry.Owner, true
 			}
+		case classify.DiscardPlans:
+			s.distrustPlans()
 		case classify.DiscardSequences:
 			s.sequences = carry.Sequences{}
 		case classify.Commit, classify.Rollback:

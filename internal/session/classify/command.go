@@ -316,6 +316,8 @@ func (sc *scanner) discard(c cursor) {
 	switch {
 	case c.take("all"):
 		sc.exactly(DiscardAll, c)
+	case c.take("plans"):
+		sc.exactly(DiscardPlans, c)
 	case c.take("sequences"):
 		sc.discarded = true
 		sc.exactly(DiscardSequences, c)

@@ -77,6 +77,7 @@ const (
 	DefaultMode // exactly SET .. TO DEFAULT of a default mode for transactions, as psycopg2 sends when it leaves autocommit
 	DiscardAll
 	DiscardSequences
+	DiscardPlans
 	Prepare
 	Execute
 	Deallocate

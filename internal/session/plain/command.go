@@ -64,7 +64,7 @@ func (s *scanner) command(c cursor) {
 // followed scans the commands that the session must follow, which it can do only in a client's own text.
 func (s *scanner) followed(verb string, c cursor) {
 	switch {
-	case verb == "discard" && c.is("plans"):
+	case verb == "discard" && c.is("plans") && s.origin == fromClient:
 	case verb == "discard" && c.is("temp", "temporary"):
 		s.Kinds |= Releases
 	case s.origin != fromClient:
