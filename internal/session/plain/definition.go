@@ -45,9 +45,9 @@ func (s *scanner) event(words ...string) {
 	}
 }
 
-// maintenance scans a command that computes the indexes of some tables. An index's name does not tell its table.
+// maintenance scans a command that computes the indexes of some tables, as their owners. An index's name does not tell its table.
 func (s *scanner) maintenance(verb string, c cursor) {
-	if s.Kinds |= Writes; verb == "refresh" && c.has("concurrently") {
+	if s.Kinds |= Writes | Plans; verb == "refresh" && c.has("concurrently") {
 		s.Kinds |= Temporary
 	}
 	c.takeBrackets("(", ")")

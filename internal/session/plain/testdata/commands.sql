@@ -108,4 +108,4 @@ CREATE SEQUENCE s;
 ? owner | CREATE TEMP VIEW v AS SELECT setseed(0)
 ? owner | CREATE FUNCTION pg_temp.f(x text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE x; END'
 ? owner | CREATE FUNCTION f() RETURNS void LANGUAGE c AS 'lib', 'f'
-? plain | VACUUM (ANALYZE) t; ANALYZE
+? listed Plans | VACUUM (ANALYZE) t; ANALYZE
