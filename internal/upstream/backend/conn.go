@@ -203,8 +203,9 @@ const exitWait = 1500 * time.Millisecond
 func (c *Conn) Hangup() (ended bool) {
 	defer c.Close()
 	// A link that has already ended may have been cut on its way, which the process need not have noticed.
-	sound := c.Alive()
-	if c.raw.CloseWrite() != nil || c.SetDeadline(time.Now().Add(exitWait)) != nil {
+	// Unless it ended on being dismissed.
+	sound := c.Alive() || c.tail.dismissed.Load()
+	if c.raw.CloseWrite() != nil && !c.tail.dismissed.Load() || c.SetDeadline(time.Now().Add(exitWait)) != nil {
 		return false
 	}
 	_, err := io.Copy(io.Discard, c.raw)

@@ -115,7 +115,10 @@ func (c *Conn) Drop() {
 func (c *Conn) Dismiss(ctx context.Context) {
 	ctx, stop := context.WithTimeout(ctx, exitWait)
 	defer stop()
-	_ = c.Cancel(ctx) // a busy process may end with unread input, and the reset that follows could be anybody's
-	c.tail.dismissed.Store(c.raw.CloseWrite() == nil)
+	_ = c.Cancel(ctx)            // a busy process may end with unread input, and the reset that follows could be anybody's
+	c.tail.dismissed.Store(true) // first, since its user may see the effect at once
+	if c.raw.CloseWrite() != nil {
+		c.tail.dismissed.Store(false)
+	}
 	time.AfterFunc(c.silence, c.Close)
 }
