@@ -135,9 +135,11 @@ func (s *session) switchesSurely(text *prepared.Statement, v *plain.Verdict) boo
 
 // fitText is fitPlans for a client's text.
 func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, early bool) error {
-	if switchesRole(v) && !s.switchesSurely(text, v) {
-		s.link.withdraw()
+	l, bound := s.link, switchesRole(v) && text != &s.query && !idle
+	if switchesRole(v) && !s.switchesSurely(text, v) || bound && len(s.bind.Portal) > 0 || l.reach.roleUnrun {
+		l.withdraw()
 	}
+	l.reach.roleUnrun = bound
 	return s.fitPlans(text.Summary, v, idle, early && (!text.Summary.Runs || s.tx == wire.TxFailed)) // a failed SET TRANSACTION is better than a wrong plan
 }
 
@@ -161,7 +163,8 @@ func (s *session) profile() profile { return profile{s.shaping, s.parsing} }
 func (s *session) spoils(summary *classify.Summary, v *plain.Verdict) bool {
 	const spoiling = plain.AnySetting | plain.Temporary | plain.Definitions | plain.Statements | plain.ReadsStatements | plain.Plans | plain.Compiles
 	l := s.link
-	leavesRole := (l.ended || l.closes && summary.Runs || summary.Has(classify.RollbackTo)) && l.reach.role != nil
+	leavesRole := (l.ended || summary.Has(classify.RollbackTo) ||
+		(l.closes || summary.Count > 1 && summary.Has(classify.Commit, classify.Rollback)) && (summary.Runs || kindsOf(v).Has(plain.RunsCode))) && l.reach.role != nil
 	return kindsOf(v).Has(spoiling) || slices.ContainsFunc(v.Settings, shapesPlans) || summary.Has(classify.DeallocateAll, classify.DiscardAll) ||
 		leavesRole || slices.Contains(v.Roles, plain.Unknown)
 }

@@ -44,12 +44,13 @@ type reach struct {
 	role     role
 	met      map[*plain.Verdict]bool // once there are many
 
-	unproved bool // one is Owner, if only for want of definitions
-	unread   bool // one is so
-	fills    bool // one may insert into a table that it, or another, makes or drops
-	vanishes bool // what one defines may be out of sight by the end
-	ranCode  bool // one has begun to run a function
-	doubted  bool // the check has not confirmed them
+	unproved  bool // one is Owner, if only for want of definitions
+	unread    bool // one is so
+	fills     bool // one may insert into a table that it, or another, makes or drops
+	vanishes  bool // what one defines may be out of sight by the end
+	roleUnrun bool // the change of role has been bound to the unnamed portal, and not yet executed
+	ranCode   bool // one has begun to run a function
+	doubted   bool // the check has not confirmed them
 }
 
 func (r *reach) reset() {
