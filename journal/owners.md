@@ -33,5 +33,10 @@ and the backend is closed. A custom setting that only the passing body named is 
 - Tell one replacement from two. The version between is a dead row, which SQL cannot read, and the server's count of updates comes up to ten seconds late.
 - Ask whether the backend has the last version in its cache. That misses a client that ran both, and any trigger that came and went.
 
-**`plpgsql.variable_conflict`, set inside a transaction** whose backend has compiled the function for another client, and **a function that resets `application_name`** and reads it.
-Both need a backend that has logged in for this client, when the transaction has already begun on another. Refusing the statement would fail many that work.
+**A function that resets `application_name`** and reads it. `RESET` gives what the backend logged in with, so this needs a backend that has logged in for this client.
+That could be had for a transaction's first statement only, and was not built.
+
+## A stated limit
+
+`plpgsql.variable_conflict` may be set inside a transaction whose backend has compiled a function for another client. No SQL makes it compile again, and the transaction cannot move.
+So that one call is refused with 0A000 before it runs. Refusing every call behind a late setting was the first idea, and would have failed many that work.

@@ -260,7 +260,7 @@ func (s *session) leadUpToTransaction(n need) error {
 		return err
 	}
 	if n.first != nil {
-		if v := s.resolve(n.first, n.params); n.runs || v.Level == plain.Listed {
+		if v := s.resolve(n.first, n.params); (n.runs || v.Level == plain.Listed) && !s.miscompiled(v) {
 			if err := s.fitText(n.first, v, true, false); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/plain"
 )
 
@@ -12,8 +13,10 @@ import (
 
 // compiled is what the functions that a backend has run may have assumed.
 type compiled struct {
-	settings [2]string
-	types    []*plain.Verdict // whose definitions must not have changed
+	settings  [2]string
+	functions map[plain.FunctionName]bool
+	outdated  bool             // its client has changed those settings
+	types     []*plain.Verdict // whose definitions must not have changed
 }
 
 const (
@@ -33,18 +36,44 @@ func (s *session) compileSettings() [2]string {
 func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
-	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions) {
+	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles) {
 		return
 	}
 	kept, ok := l.conn.Compiled.(*compiled)
 	if !ok {
-		kept = &compiled{settings: s.compileSettings()}
+		kept = &compiled{settings: s.compileSettings(), functions: map[plain.FunctionName]bool{}}
 		l.conn.Compiled = kept
+	}
+	if kept.outdated = kept.outdated || v.Kinds.Has(plain.Compiles); !kept.outdated {
+		for name := range v.Functions() {
+			kept.functions[name] = true
+		}
 	}
 	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
 		kept.types = append(kept.types, v)
 		l.unfit = len(kept.types) > maxTypes
 	}
+}
+
+// miscompiled reports whether a statement's client has changed how functions compile, when it was too late to give it a new
+// backend, and this one may have compiled a function of the statement's that a session of its own would not have.
+func (s *session) miscompiled(v *plain.Verdict) bool {
+	kept, ok := s.link.conn.Compiled.(*compiled)
+	if !ok || !kept.outdated && !v.Kinds.Has(plain.Compiles) {
+		return false
+	}
+	for name := range v.Functions() {
+		if kept.functions[name] && !s.calls.functions[name] {
+			return true
+		}
+	}
+	return false
+}
+
+func errMiscompiled() *wire.Error {
+	e := wire.Errorf("0A000", "pgcarpool cannot apply a new plpgsql setting to a function that this backend has compiled for another client")
+	e.Hint = "Make the setting in the transaction's first statement, or as a default of the role or the database."
+	return e
 }
 
 // compilesAlike reports whether all that the backend may have compiled is as the client would have it.

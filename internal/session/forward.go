@@ -266,6 +266,10 @@ func (s *session) mayRun(v *plain.Verdict) bool {
 		l.fail(errCancelled())
 		return false
 	}
+	if s.miscompiled(v) {
+		l.fail(errMiscompiled())
+		return false
+	}
 	if !s.pinsAhead(v) || s.lease.Counted() {
 		return true
 	}
