@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"slices"
 	"unicode/utf8"
 
@@ -130,7 +131,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.Begin, classify.Start:
 		return only
 	case classify.UnlockAll: // every login may call it, but not every role
-		return !s.knows(roleSetting) && !s.knows(userSetting)
+		return !s.knows(roleSetting) && !s.knows(userSetting) && (!only || !s.lostRightToUnlock())
 	case classify.Deallocate:
 		return only && s.statements.Get(c.Name.Bytes()) != nil
 	case classify.DefaultMode:
@@ -142,6 +143,17 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 		return only && s.isPristine(true)
 	}
 	return false
+}
+
+const lostRightSQL = "SELECT WHERE NOT pg_catalog.has_function_privilege('pg_catalog.pg_advisory_unlock_all()', 'EXECUTE')"
+
+// lostRightToUnlock reports whether the server would now refuse the call. The client holds no lock, so it is not failed
+// for want of a backend. Nor is this asked for a pool's reset, whose error would replace the outcome of the call before it.
+func (s *session) lostRightToUnlock() bool {
+	ctx, cancel := context.WithTimeout(s.waitContext(), asideTimeout)
+	defer cancel()
+	rows, _ := s.m.pool.ScriptAs(ctx, s.client.Login, lostRightSQL)
+	return len(rows) > 0
 }
 
 func (s *session) runBuiltin(r *request, c *classify.Command) {

@@ -1,4 +1,4 @@
-"""A connected client's role loses the right to `pg_advisory_unlock_all`, and its call still succeeds where a direct client gets 42501.
+"""A connected client's role loses the right to `pg_advisory_unlock_all`, and its call gets 42501.
 
 Control: the call is made in a transaction block.
 """
