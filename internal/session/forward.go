@@ -231,7 +231,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		return nil
 	}
 	v := s.proveAhead(&st.Claim, params)
-	if !s.mayRun(v) {
+	if !s.mayRun(v) || s.preparesMoment(st) && !s.takePin(plain.Cause{}) {
 		return nil
 	}
 	early := s.runLead(st, v)
@@ -270,14 +270,19 @@ func (s *session) mayRun(v *plain.Verdict) bool {
 		l.fail(errMiscompiled())
 		return false
 	}
-	if !s.pinsAhead(v) || s.lease.Counted() {
+	return !s.pinsAhead(v) || s.takePin(s.causeOf(v))
+}
+
+// takePin waits for room for a pin. If it returns false, the request fails here.
+func (s *session) takePin(cause plain.Cause) bool {
+	if s.lease.Counted() {
 		return true
 	}
 	ctx, stop := s.patience(s.statementTimeout)
 	defer stop()
 	err := s.lease.Count(ctx)
 	if err != nil {
-		l.fail(withSeverity(waitError(ctx, explainPin(err, s.causeOf(v))), "ERROR"))
+		s.link.fail(withSeverity(waitError(ctx, explainPin(err, cause)), "ERROR"))
 	}
 	return err == nil
 }

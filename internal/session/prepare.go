@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 
 	"pgcarpool/internal/merge"
 	"pgcarpool/internal/pg/wire"
@@ -33,6 +34,9 @@ func (s *session) forwardParse(body []byte) error {
 		}
 	}
 	st := s.statements.Create(p, s.reading())
+	if len(p.Name) > 0 && s.freezeOf(st) == classify.Moment && !s.takePin(plain.Cause{}) {
+		return nil
+	}
 	if len(p.Name) == 0 && s.needsLeadUp(st) { // if that fails, a later Bind must not find the statement that st was to replace
 		if err := s.catchUp(); err != nil || s.skipping {
 			return err
@@ -56,15 +60,29 @@ func (s *session) forwardParse(body []byte) error {
 	return nil
 }
 
+func (s *session) freezeOf(st *prepared.Statement) classify.Freeze {
+	if summary := s.summaryOf(st); !summary.Plannable || !summary.Strings {
+		return classify.NoTime
+	}
+	return classify.FreezeOf(st.SQL, s.dialect)
+}
+
+// preparesMoment reports whether a text has the PREPARE of a statement that needs a pin, as no other copy would have its 'now'.
+func (s *session) preparesMoment(text *prepared.Statement) bool {
+	return text.Summary.Strings && slices.ContainsFunc(text.Summary.Commands, func(c classify.Command) bool {
+		return c.Verb == classify.Prepare && classify.FreezeOf(text.SQL[c.Start:c.End], s.dialect) == classify.Moment
+	})
+}
+
 // noteFrozen follows the making of a named statement.
 func (s *session) noteFrozen(st *prepared.Statement) {
-	if st.Frozen = s.summaryOf(st).Plannable && st.Summary.Strings && classify.FreezesTime(st.SQL, s.dialect); st.Frozen {
+	if st.Frozen = s.freezeOf(st) != classify.NoTime; st.Frozen {
 		s.link.reach.Kinds |= plain.Statements
 	}
 }
 
-// keepFrozen pins the backend for frozen statements, if pins are plenty: drivers keep statements for good, and others cannot
-// do without a pin. If not, their times are read again, as the server itself does after ANALYZE.
+// keepFrozen pins the backend for frozen statements. One with 'now' took its pin before it was parsed. For a day, pins must
+// be plenty: drivers keep statements for good, and others cannot do without a pin. If not, it is read again, as the server does after ANALYZE.
 func (s *session) keepFrozen() {
 	if s.holds&carry.Frozen == 0 && !s.link.reach.Kinds.Has(plain.Statements) {
 		return
@@ -74,7 +92,8 @@ func (s *session) keepFrozen() {
 	atOnce, stop := context.WithCancel(s.ctx)
 	stop()
 	for _, st := range s.statements.Named {
-		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil && (had || s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{}))
+		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil &&
+			(had || s.freezeOf(st) == classify.Moment || s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{}))
 		if st.Frozen {
 			s.holds |= carry.Frozen
 		}

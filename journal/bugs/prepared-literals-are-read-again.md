@@ -11,9 +11,12 @@ queue of such messages. The proxy parses in each lease, with the settings of the
 At first it took any free pin. A model testing sessions showed that sixty idle asyncpg connections with `'today'::date` then kept all of
 them, so that nobody got an advisory lock (`wrong-queries-for-today-use-up-all-pins`).
 
+A `'now'` differs at each reading, so its statement later came to take a pin before it is parsed, or else is refused with 53300. Many idle clients that keep such a statement can therefore
+use up the pins. We tried the same for `'today'`, and went back: it reads the same until midnight, so the sixty clients would have got errors for nothing.
+
 **Cost:** That client's inserts do not merge until the statement is deallocated.
 
-**Still open** (`wrong-prepared-literals-are-read-at-another-time`)**:** Without a type, or without room, the time is read again in each transaction, which the server may do too. And a literal keeps
+**Still open** (`wrong-prepared-literals-are-read-at-another-time`)**:** Without a type, or for a day without room, the time is read again in each transaction, which the server may do too. And a literal keeps
 its old zone after DDL. Only a backend that has kept the statement knows whether it was invalidated. These were weighed and not built:
 
 - Pinning for every clock word. Drivers prepare each query for good, so one `'today'` as plain text would pin every client.
@@ -25,4 +28,4 @@ its old zone after DDL. Only a backend that has kept the statement knows whether
 
 Pinning for every statement with a string in it was built. With 24 backends, 3 of 20 clients then got the new zone after DDL, on 15 and 18, and those no longer merge. It was dropped.
 
-**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins` in test/sessions, and `TestLiteralScripts` in test/merging.
+**Test:** "a prepared time stays as it was until its statement goes" in test/sessions/testdata/plans.txt, `TestPreparedTimesLeaveRoomForOtherPins` and `TestPreparedNowTakesItsPinFirst` in test/sessions, and `TestLiteralScripts` in test/merging.

@@ -152,3 +152,24 @@ func TestPreparedTimesLeaveRoomForOtherPins(t *testing.T) {
 		s.proxied.Dial(t).MustQuery(t, "SELECT pg_advisory_lock(1)")
 	})
 }
+
+// A prepared 'now' is never read again: past the cap on pins, its statement is not made.
+func TestPreparedNowTakesItsPinFirst(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "3s"}, func(t *testing.T, s *stage) {
+		var holder *harness.Client
+		for range pinnedBackends {
+			holder = s.proxied.Dial(t)
+			expectEnding(t, holder.Do(parseMessages(t, "P s SELECT 'now'::timestamptz < now() | S")), "", "I")
+			expectValues(t, holder, "EXECUTE s", "t")
+		}
+		c := s.proxied.Dial(t)
+		expectEnding(t, c.Do(parseMessages(t, "P s SELECT 'now'::timestamptz | S")), "53300", "I")
+		expectEnding(t, c.Query("SELECT nextval('spare'); PREPARE s AS SELECT timestamp 'now'"), "53300", "I")
+		expectEnding(t, c.Do(harness.Extended("SELECT 'now'::timestamptz")), "", "I")
+		expectValues(t, c, "SELECT is_called FROM spare", "f")
+
+		holder.MustQuery(t, "DEALLOCATE s")
+		c.MustQuery(t, "PREPARE s AS SELECT 'now'::timestamptz < now()")
+		expectValues(t, c, "EXECUTE s", "t")
+	})
+}

@@ -1,14 +1,24 @@
 package classify
 
 import (
+	"bytes"
 	"slices"
 
 	"pgcarpool/internal/pg/sqltext"
 )
 
-// FreezesTime reports whether a text has a literal such as 'now' that it declares to be a date or time. The server
-// fixes its value when it parses the text. Without a type the word is more likely plain text.
-func FreezesTime(sql []byte, d sqltext.Dialect) bool {
+// Freeze is what the server fixes of the present time when it parses a text.
+type Freeze uint8
+
+// The kinds of Freeze.
+const (
+	NoTime Freeze = iota
+	Day           // as for 'today', which reads the same until midnight
+	Moment        // 'now'
+)
+
+// FreezeOf looks for clock words that a text declares to be a date or time. Without a type they are more likely plain text.
+func FreezeOf(sql []byte, d sqltext.Dialect) (freeze Freeze) {
 	typed := false // by the words before
 	for c := newCursor(sql, d); c.tok.Kind != sqltext.EOF; {
 		value, isString := c.lexer.AppendString(nil, c.tok)
@@ -21,11 +31,13 @@ func FreezesTime(sql []byte, d sqltext.Dialect) bool {
 			c.take("pg_catalog", ".")
 			before = c.atTimeType()
 		}
-		if before {
-			return true
+		if before && bytes.Contains(bytes.ToLower(value), []byte("now")) {
+			return Moment
+		} else if before {
+			freeze = Day
 		}
 	}
-	return false
+	return freeze
 }
 
 func (c *cursor) atTimeType() bool {
