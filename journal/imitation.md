@@ -33,11 +33,24 @@ that inside the transaction, which failed for partitions, triggers and `REPEATAB
 need be. DDL may still commit while the statement waits for its lock, so the exact test runs at the first two calls. A subquery runs once, and the first call is the one whose
 `clock_timestamp()` is not later than that of a subquery. What remains is DDL that commits in that moment and draws only at a later row; the call then keeps the client's earlier ID.
 
+## Calls that are told again
+
+A query's survey of what the backend lacks went stale behind `setval`, `ALTER SEQUENCE` or `DISCARD SEQUENCES`. It was renewed only ahead of a call in the query's own text, and only behind such a word.
+Now it is also renewed behind code that may draw, and ahead of each `EXECUTE`, whose statement reads the result from a local setting. One rewritten text thus serves on both sides of a `DISCARD SEQUENCES`.
+
+`lastval()` was forgotten after any transaction with DDL and an insert that showed no draw. Only a drop or a rollback hides a draw, so it now takes one of those, or code that has DDL.
+The proof had to tell that from DDL beside code: a domain's check that every query may reach had made each `ALTER SEQUENCE ..; SELECT lastval()` fail.
+
+A statement with parameters can be executed by the query that makes its table again, since the server is asked for the names of its types.
+
 ## Still open
 
-| Bug | What was weighed |
-|---|---|
-| `lastval()` fails with 55000 beside a `setval`, behind DDL with an insert, or ahead of `DISCARD SEQUENCES` in one query | The server shows a draw only by a read of the sequence's page, which `setval` makes too and a `DROP` hides. A temporary sequence would be exact, but costs the backend at each use |
-| `pg_advisory_unlock_all()` succeeds after its right is revoked | asyncpg's pool sends it at each release, so asking the server would put a lease behind every merged insert. The client holds no lock, so the answer changes nothing |
-| A statement whose table is gone is not listed, and one with parameters cannot be executed by the query that makes that table again | No backend takes a statement that does not parse, and a `PREPARE` would need the names of its types |
-| A notification does not have the ID that its sender got at login | The listener's node cannot know who held a backend of another node |
+Each was tried on PostgreSQL 18.
+
+| Bug | Attempt | Result |
+|---|---|---|
+| `lastval()` fails with 55000 behind a `setval` in its own statement, or behind an insert and a `DROP` | The renewals above | They mend three of the case's five plays. None fits inside a statement, and one behind a `DROP` finds no sign of a draw |
+| A statement whose table is gone is not listed | Lending an empty statement under its name | The case passes, but the list gives `''` as its text, and a function's `EXECUTE` would run that in place of failing. No backend takes a text that does not parse |
+| A notification does not have the ID that its sender got at login | Naming the client that last leased the sending backend | The case passes. With 16 senders, 279 of 1,600 notifications named another client, which is worse. And a node cannot know who held another node's backend |
+| A prepared statement misses that its column has become a domain, or has another collation | Reading `result_types` of `pg_prepared_statements`, on the server alone | It shows the domain and not the collation. PostgreSQL 15 lacks it, and it would add a query to each Parse |
+| `statement_timestamp()` is later than `now()` while the standby is away | Leaving the query as it came; and, on the server alone, putting `BEGIN` into its text | The first read had no answer after 5 s, as it waits for that standby. The second has equal times, but `current_query()` shows the `BEGIN` |

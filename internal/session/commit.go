@@ -41,6 +41,7 @@ type durability struct {
 
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
 	namesApply  bool // a statement may have set the level remote_apply
+	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
@@ -88,7 +89,7 @@ func (d *durability) noteResult(o *op, tag []byte) {
 	case "ALTER SYSTEM", "ROLLBACK":
 		return
 	case "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED":
-		d.open |= twoPhase
+		d.open, d.detached = d.open|twoPhase, true
 		fallthrough
 	case "COMMIT":
 		d.noteCommit()

@@ -34,10 +34,16 @@ func (l *link) mayDraw() bool { return l.reach.Kinds.Has(plain.Draws) }
 
 func (l *link) whereDrawn() carry.Draws {
 	r := &l.reach
+	undoes := r.vanishes || l.failed || l.detached || r.Kinds.Has(plain.Statements)
 	drops := l.mayDraw() && r.fills && slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool {
-		return v.Kinds.Has(plain.Temporary | plain.Definitions)
+		return v.Kinds.Has(makesTables) && (undoes || v.Level == plain.Owner) || mayDropWithin(v)
 	})
 	return carry.Draws{Named: r.Sequences, Unnamed: r.Kinds.Has(plain.DrawsAny), Drops: drops}
+}
+
+// mayDropWithin reports whether a statement runs code that may drop a sequence, which its text does not show.
+func mayDropWithin(v *plain.Verdict) bool {
+	return v.Kinds.Has(plain.DefinesWithin) || v.Level == plain.Owner && v.Kinds.Has(plain.RunsCode) && v.Kinds.Has(makesTables)
 }
 
 // askForDraws returns the arguments with which the check reads the drawn values, if it can.

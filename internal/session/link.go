@@ -88,8 +88,11 @@ type inFlight struct {
 	converted bool // they are a Query, sent in the extended protocol
 	thwarted  bool // a message of the proxy's own has failed just ahead of a COMMIT
 
-	inText []int // the statements of the Query before which the PREPARE of what they execute is added
-	named  int   // statements that the client has asked to prepare under a name
+	// What is added ahead of the Query's EXECUTE commands, by their places.
+	inText   map[int]string // the PREPARE of what they execute
+	renewals map[int]string // or else what tells its calls which values the backend lacks
+
+	named int // statements that the client has asked to prepare under a name
 
 	noticed int // where the last notice ends in session.out, so that no search for the last reply need go further back
 

@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"regexp"
-	"slices"
 
 	"pgcarpool/internal/session/carry"
 	"pgcarpool/internal/session/classify"
@@ -20,12 +19,12 @@ const acceptDDL = "SELECT FROM pg_catalog.pg_get_object_address('schema', '{pg_c
 // follow a change of settings, a CREATE SCHEMA that may follow a wait, or an EXECUTE that needs its PREPARE.
 func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 	calls := st.Summary.SequenceCalls
-	var inText []int
+	var inText, renewals map[int]string
 	if st == &s.query {
-		inText = s.link.inText
+		inText, renewals = s.link.inText, s.link.renewals
 	}
 	refreshes := s.link.parsing == parsingStale && st.Summary.Strings && st.Summary.Has(classify.Prepare)
-	if len(calls) == 0 && !st.Summary.Has(classify.ResetName, classify.ResetAll) && !refreshes && len(inText) == 0 && !st.Summary.Has(classify.CreateSchema) {
+	if len(calls) == 0 && !st.Summary.Has(classify.ResetName, classify.ResetAll) && !refreshes && len(inText)+len(renewals) == 0 && !st.Summary.Has(classify.CreateSchema) {
 		return st.SQL, nil
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
@@ -35,15 +34,19 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		e.Add(query + ";")
 		e.Refreshes = append(e.Refreshes, index)
 	}
-	renewal, renewFrom := s.renewalOf(st)
+	renewal, renewFrom := "", 0
+	if len(calls) > 0 {
+		renewal, renewFrom = s.renewalOf(st)
+	}
 	droppedAt := s.droppedAt(st)
 	editCallsBefore := func(end int) {
 		for ; len(calls) > 0 && calls[0].Start < end; calls = calls[1:] {
 			call := calls[0]
-			site.Renewed = renewal != "" && call.Head > renewFrom && !call.InCursor && !slices.Contains(inText, call.Index)
-			if n := len(e.Refreshes); site.Renewed && (n == 0 || e.Refreshes[n-1] != call.Index) {
+			renews := renewal != "" && call.Index > 0 && call.Head > renewFrom && !call.InCursor && inText[call.Index] == ""
+			if n := len(e.Refreshes); renews && (n == 0 || e.Refreshes[n-1] != call.Index) {
 				addAt(call.Head, call.Index, renewal)
 			}
+			site.Renewed = renews || s.link.survey.Renewed
 			site.Dropped = site.Dropped || call.Start >= droppedAt
 			s.sequences.EditCall(e, call, site)
 		}
@@ -62,8 +65,10 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 			addBefore(c, parsingSQL())
 		case c.Verb == classify.CreateSchema && c.Index > 0:
 			addBefore(c, acceptDDL)
-		case c.Verb == classify.Execute && slices.Contains(inText, c.Index):
-			addBefore(c, sourceOf(c.Name, s.statements.Named[c.Name])+"\n")
+		case c.Verb == classify.Execute && inText[c.Index] != "":
+			addBefore(c, inText[c.Index]+"\n")
+		case c.Verb == classify.Execute && renewals[c.Index] != "":
+			addBefore(c, renewals[c.Index])
 		}
 	}
 	editCallsBefore(len(st.SQL))
@@ -75,10 +80,14 @@ var readsPages = regexp.MustCompile(`(?i)\b(alter|truncate|setval|pg_sequences|p
 
 // renewalOf returns the survey that a Query's statements need behind the given offset, if any do.
 func (s *session) renewalOf(st *prepared.Statement) (sql string, from int) {
-	if calls := st.Summary.SequenceCalls; st == &s.query && len(calls) > 0 {
-		if at := readsPages.FindIndex(st.SQL[:calls[len(calls)-1].Head]); at != nil {
-			return s.link.survey.RenewalSQL(), at[0]
-		}
+	if st != &s.query || st.Summary.Count == 1 {
+		return "", 0
+	}
+	if kinds := kindsOf(s.resolve(st, nil)); kinds.Has(plain.RunsCode) && kinds.Has(plain.Draws) { // that code may read one
+		return s.link.survey.RenewalSQL(), 0
+	}
+	if at := readsPages.FindIndex(st.SQL); at != nil {
+		return s.link.survey.RenewalSQL(), at[0]
 	}
 	return "", 0
 }
@@ -89,7 +98,7 @@ var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*
 // droppedAt returns the offset behind which a text may have lost all sign of its own draw, or else the text's length.
 func (s *session) droppedAt(text *prepared.Statement) int {
 	if l := s.link; s.sequences.Any() && l.mayDraw() && l.reach.Kinds.Has(plain.Temporary|plain.Definitions) {
-		if kinds := s.resolve(text, nil).Kinds; text.Summary.Count > 1 && kinds.Has(plain.RunsCode) && kinds.Has(plain.Temporary|plain.Definitions) {
+		if text.Summary.Count > 1 && mayDropWithin(s.resolve(text, nil)) {
 			return max(0, bytes.IndexByte(text.SQL, ';')) // that code may do both
 		}
 		if at := dropsDrawn.FindIndex(text.SQL); at != nil {

@@ -2,6 +2,9 @@ package session
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"pgcarpool/internal/pg/sqltext"
@@ -18,7 +21,7 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) error {
 	l, summary := s.link, text.Summary
-	if l.inText = nil; s.refusesCreating(kindsOf(v)) {
+	if l.inText, l.renewals = nil, nil; s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
 	if len(summary.Commands) == 0 && !s.seesStatements(v) {
@@ -69,20 +72,12 @@ func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool
 			return err
 		}
 		behind := c.Index > 0 && !s.has(name, st, prepared.Ready)
-		inText := behind && !all && s.preparesInText(summary, v, st)
-		if inText {
-			ahead, err := s.parsesAhead(name, st, summary, v)
-			if err != nil || s.skipping {
+		if behind && !all && s.preparesInText(summary, v, st) {
+			if done, err := s.prepareInText(c, st, summary, v); err != nil || s.skipping {
 				return err
+			} else if done {
+				continue
 			}
-			inText = !ahead
-		}
-		if inText {
-			l.close(wire.KindStatement, name, op{hidden: true})
-			s.statements.SetCopy(st, prepared.Absent)
-			l.noteLent(c.Name)
-			l.inText = append(l.inText, c.Index)
-			continue
 		}
 		if err := s.provideFor(text, c.Name, st); err != nil {
 			return err
@@ -95,18 +90,33 @@ func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool
 	return nil
 }
 
-// provideFor provides a statement that a text executes. It gets no value that the text may have ended by its last EXECUTE.
+// provideFor provides a statement that a text executes. It gets no value that the text may have ended by its last EXECUTE,
+// unless each is told what holds by then.
 func (s *session) provideFor(text *prepared.Statement, name classify.Name, st *prepared.Statement) error {
 	if l := s.link; s.isRewritten(st) {
-		defer func() { l.survey.Dropped, l.survey.Discarded = false, false }()
+		defer func() { l.survey.Dropped, l.survey.Discarded, l.survey.Renewed = false, false, false }()
+		renewal, renewFrom := s.renewalOf(text)
 		droppedAt, discarded := s.droppedAt(text), false
 		for _, c := range text.Summary.Commands {
-			if discarded = discarded || c.Verb == classify.DiscardSequences; c.Verb == classify.Execute && c.Name == name {
-				l.survey.Dropped, l.survey.Discarded = c.Head >= droppedAt, discarded
+			if discarded = discarded || c.Verb == classify.DiscardSequences; c.Verb != classify.Execute || c.Name != name {
+				continue
+			}
+			l.survey.Dropped, l.survey.Discarded = c.Head >= droppedAt, discarded
+			if discarded && l.survey.LacksAny() {
+				l.renewBefore(c.Index, carry.LacksNoneSQL)
+			} else if renewal != "" && c.Index > 0 && c.Head > renewFrom {
+				l.renewBefore(c.Index, renewal)
 			}
 		}
 	}
 	return s.provide(name.Bytes(), st)
+}
+
+func (l *link) renewBefore(index int, sql string) {
+	if l.renewals == nil {
+		l.renewals = map[int]string{}
+	}
+	l.renewals[index], l.survey.Renewed = sql, true
 }
 
 const makesTables = plain.Temporary | plain.Definitions
@@ -116,15 +126,48 @@ const makesTables = plain.Temporary | plain.Definitions
 func (s *session) preparesInText(text *classify.Summary, v *plain.Verdict, st *prepared.Statement) bool {
 	matters := kindsOf(v).Has(makesTables) || len(v.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
 	misread := s.isDated(st) || st.Summary.Strings && adjusts(v)
-	return matters && (st.Source != nil || st.Summary.Plannable && st.Desc != nil && len(st.Params()) == 0) && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
+	return matters && (st.Source != nil || st.Summary.Plannable && st.Desc != nil) && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
 }
 
-// sourceOf returns a PREPARE of a statement for which preparesInText holds.
-func sourceOf(name classify.Name, st *prepared.Statement) string {
-	if st.Source != nil {
-		return string(st.Source)
+// prepareInText adds the PREPARE of such a statement ahead of an EXECUTE, unless it parses ahead of the whole text.
+// The caller must check s.skipping.
+func (s *session) prepareInText(c *classify.Command, st *prepared.Statement, text *classify.Summary, v *plain.Verdict) (done bool, err error) {
+	l, name := s.link, c.Name.Bytes()
+	if ahead, err := s.parsesAhead(name, st, text, v); ahead || err != nil || s.skipping {
+		return false, err
 	}
-	return "PREPARE " + sqltext.QuoteIdent(name.String()) + " AS " + string(st.SQL)
+	source, err := s.sourceOf(c.Name, st)
+	if source == "" {
+		return false, err
+	}
+	l.close(wire.KindStatement, name, op{hidden: true})
+	s.statements.SetCopy(st, prepared.Absent)
+	l.noteLent(c.Name)
+	if l.inText == nil {
+		l.inText = map[int]string{}
+	}
+	l.inText[c.Index] = source
+	return true, nil
+}
+
+// typeNamesSQL takes an array of types. It has no row for one that is gone.
+const typeNamesSQL = `SELECT identity FROM pg_catalog.unnest(%s) WITH ORDINALITY types (oid, place),
+pg_catalog.pg_identify_object('pg_catalog.pg_type'::pg_catalog.regclass, oid, 0) WHERE identity IS NOT NULL ORDER BY place`
+
+// sourceOf returns a PREPARE of a statement, or "" if the types of its parameters have no names.
+func (s *session) sourceOf(name classify.Name, st *prepared.Statement) (string, error) {
+	if st.Source != nil {
+		return string(st.Source), nil
+	}
+	types := ""
+	if params := st.Params(); len(params) > 0 {
+		rows, err := s.askAhead(fmt.Sprintf(typeNamesSQL, carry.OIDArray(params)), s.tx == wire.TxIdle)
+		if len(rows) != len(params) {
+			return "", err
+		}
+		types = " (" + strings.Join(slices.Concat(rows...), ", ") + ")"
+	}
+	return "PREPARE " + sqltext.QuoteIdent(name.String()) + types + " AS " + string(st.SQL), nil
 }
 
 // parsesAhead tries a statement ahead of the text that executes it, where a failure does no harm. Only a copy that is there

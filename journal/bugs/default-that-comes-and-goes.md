@@ -21,4 +21,7 @@ If it has changed again, the backend serves one lease, so a job that keeps setti
 | The backend's own count of rows read at its start | It is sent off and zeroed before the first query |
 | The dead index entry | The first scan that finds it dead hides it from later ones |
 
+The counters were then tried, as part of the hash. The case passes, since its commands come from sessions that end and so send their counts. With both from one session that stays, clients still
+got the value that had gone. It would also repeat every role's logins after a change to any one, so it was not kept.
+
 **Test.** `wrong-default-that-changes-and-changes-back-stays-in-a-backend`.

@@ -53,7 +53,7 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
 	} else if name = "currval"; call.Qualified || !site.Shadowed {
 		whens = q.currvalWhens(&site)
 	}
-	if whens == "" || site.Discarded {
+	if whens == "" || site.Discarded && !site.Renewed {
 		return
 	}
 	e.CopyTo(call.Start)

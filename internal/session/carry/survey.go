@@ -22,6 +22,7 @@ type Survey struct {
 	Shadowed  bool // a user's function may take the calls of currval that name no schema
 	Dropped   bool // the text may drop a sequence that it has drawn from ahead of a call, which leaves no count
 	Discarded bool // DISCARD SEQUENCES comes ahead of the statement's EXECUTE
+	Renewed   bool // RenewalSQL or LacksNoneSQL comes just before the statement, unless that is its Query's first
 
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
 	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
@@ -95,10 +96,16 @@ func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
 	return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
 }
 
+// LacksAny reports whether the backend was found to lack a value.
+func (s *Survey) LacksAny() bool { return len(s.reads) > 0 }
+
+// LacksNoneSQL takes the place of RenewalSQL behind DISCARD SEQUENCES, which ends the session's values.
+const LacksNoneSQL = "SELECT pg_catalog.set_config('" + keptSetting + "', '{}', true)"
+
 // RenewalSQL returns a survey that goes into a Query, behind statements that may read a sequence's page and draw nothing.
 // It is empty if the backend was not found to lack any value.
 func (s *Survey) RenewalSQL() string {
-	if len(s.reads) == 0 {
+	if !s.LacksAny() {
 		return ""
 	}
 	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(s.reads)), func(oid uint32) bool { return oid == 0 })
@@ -121,7 +128,6 @@ type Site struct {
 	Reach   *plain.State // of the lease, with the statement
 	Draws   bool         // the statement may draw between two of its calls
 	Lasting bool         // other statements may run between them
-	Renewed bool         // RenewalSQL comes just before the statement
 }
 
 // countSQL returns the count at which the backend had no value, and whether there is one.
@@ -130,8 +136,9 @@ func (s *Site) countSQL(oid uint32) (sql string, ok bool) {
 	if !s.Renewed {
 		return strconv.FormatInt(n, 10), ok
 	}
-	kept := "pg_catalog.current_setting(" + literal(keptSetting) + ")::pg_catalog.json"
-	return fmt.Sprintf("COALESCE(pg_catalog.json_object_field_text(%s, (%d)::pg_catalog.text)::pg_catalog.int8, -1)", kept, oid), ok
+	kept := "pg_catalog.current_setting(" + literal(keptSetting) + ", true)"
+	return fmt.Sprintf("CASE WHEN pg_catalog.int4gt(pg_catalog.length(%[1]s), 0) THEN COALESCE(pg_catalog.json_object_field_text("+
+		"%[1]s::pg_catalog.json, (%[2]d)::pg_catalog.text)::pg_catalog.int8, -1) ELSE %[3]d END", kept, oid, n), ok
 }
 
 // lacks returns a test that the backend has no currval, or false if it may have one already.

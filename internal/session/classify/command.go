@@ -218,8 +218,9 @@ func (sc *scanner) addCommand(c Command) {
 		needed = len(s.Commands) < sc.room/2
 	case CreateSchema: // one without acceptDDL still runs
 		needed = len(s.Commands) < sc.room/2
-	case Execute:
-		needed = last < 0 || s.Commands[last].Verb != Execute || s.Commands[last].Name != c.Name
+	case Execute: // a repeat matters only to calls of lastval, which may fail without it
+		const repeats = 64
+		needed = last < repeats || s.Commands[last].Verb != Execute || s.Commands[last].Name != c.Name
 	}
 	s.verbs |= 1 << c.Verb
 	if needed && len(s.Commands) == sc.room {

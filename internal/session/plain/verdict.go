@@ -21,7 +21,7 @@ const (
 func (l Level) String() string { return [...]string{"plain", "listed", "owner"}[l] }
 
 // Kinds is a set of things that a statement may do.
-type Kinds uint32
+type Kinds uint64
 
 // These make a statement Listed.
 const (
@@ -55,6 +55,7 @@ const (
 	SkipsWithin                                  // may skip an insert where no tag shows it
 	SkipsAfterWrite                              // may do so in a row's trigger, which fires only once the transaction has changed or locked that row
 	RunsCode                                     // runs a function or block in SQL or PL/pgSQL
+	DefinesWithin                                // has Temporary or Definitions in such code, and not only in its own text
 	KeepsPath                                    // has KeepsTypes, and such a name stands for another type under another search path
 	Keeps                                        // is meant to leave a lock, a held cursor or a temporary object
 	Lingers                                      // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof sees it

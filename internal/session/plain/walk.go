@@ -141,7 +141,9 @@ func (w *walk) size() int {
 
 // add follows some facts.
 func (w *walk) add(f *facts) {
-	w.Add(&f.State)
+	if w.Add(&f.State); f.Kinds.Has(RunsCode) && f.Kinds.Has(Temporary|Definitions) {
+		w.Kinds |= DefinesWithin
+	}
 	w.behave(w.where, conduct{f.Kinds, f.why})
 	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
 		w.behave("", conduct{Unseen, "reaches too much to be proved"})

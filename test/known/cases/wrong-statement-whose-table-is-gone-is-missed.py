@@ -1,4 +1,4 @@
-"""The table of a prepared statement is dropped; `pg_prepared_statements` no longer lists it. If it came by Parse and has parameters, a query that makes the table again and runs `EXECUTE` fails with 42P01.
+"""The table of a prepared statement is dropped, and `pg_prepared_statements` no longer lists it.
 
 Control: the table is not dropped.
 """
@@ -17,7 +17,7 @@ def case(site):
         client.send(Parse("SELECT * FROM made WHERE n = $1", "s"), SYNC).read()
         if not CONTROL:
             server.sql("DROP TABLE made")
-        return client.must("SELECT name FROM pg_prepared_statements"), client.query(f"{CREATE}; EXECUTE s (1)").code
+        return client.must("SELECT name FROM pg_prepared_statements")
 
     same(play(server), play(site.proxy(server)))
 

@@ -1,4 +1,4 @@
-"""One query runs `EXECUTE` of a `lastval()`, `DISCARD SEQUENCES`, an insert and that `EXECUTE` again; the first fails with 55000.
+"""One query runs `EXECUTE` of a `lastval()`, `DISCARD SEQUENCES`, an insert and that `EXECUTE` again; each gets its value.
 
 Control: the query has no DISCARD.
 """
