@@ -40,3 +40,9 @@ That could be had for a transaction's first statement only, and was not built.
 
 `plpgsql.variable_conflict` may be set inside a transaction whose backend has compiled a function for another client. No SQL makes it compile again, and the transaction cannot move.
 So that one call is refused with 0A000 before it runs. Refusing every call behind a late setting was the first idea, and would have failed many that work.
+
+## An owner at each changed version
+
+The first of those options was then built: three lines in `review`. The case was right with it. But of 60 clients on 24 backends that each called a function in a
+transaction, 20 got 53300 when that function was replaced ten times, in both of two runs. Without it none did. An ordinary migration would so refuse clients
+to save a setting that only a body which came and went has named. It was taken out, and the bug stays open.

@@ -31,3 +31,13 @@ One play of a session script cost 2.1 s of CPU, and 0.5 s without its crowd of b
 Servers on tmpfs saved nothing: 74 s of CPU for 36 plays, against 76. `make test` leaves out the tests in test/long.txt instead, and `make test-long` runs just those.
 
 The race detector found nothing in internal/ or in the short campaign when it was first run.
+
+## On two cores
+
+`make test` took 8 min 52 s on two cores, with an empty build cache and PostgreSQL 15. Three tests failed in that run:
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestColumnIsRetypedUnderLoad` | Its DDL held the table for over 25 ms, so six rows were rightly blocked | Its flushes outwait locks. All rows must now merge with many flushes too, where nine in ten had to |
+| `TestSwitchoverIsFollowed..` | Inferred: it promoted a standby that had yet to stream, and the node rightly ended its clients for the lost commits | The standby must catch up first |
+| `TestRowsOfManyLockedTablesLeaveRoomForOthers` | Not found. It never saw 76 parked rows beside 12 that wait, and passed 40 more runs on one or two cores | It logs its counts |

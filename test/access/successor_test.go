@@ -49,6 +49,7 @@ func followsSwitchover(t *testing.T, setup, params string) {
 
 		s.exec(t, "ALTER SYSTEM SET default_transaction_read_only = on")
 		s.exec(t, "SELECT pg_reload_conf()")
+		awaitStandby(t, s)
 		harness.Must(t, standby.Promote(t.Context()))
 		harness.Eventually(t, "the node to use the new primary", func() bool {
 			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "0"

@@ -34,7 +34,16 @@ func startStandby(t *testing.T, s site) *localpg.Server {
 	standby, err := s.Standby(t.Context(), localpg.Options{HBA: passwordRules})
 	harness.Must(t, err)
 	t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+	awaitStandby(t, s)
 	return standby
+}
+
+// awaitStandby waits until a standby has all of the log so far. Promoting one that lacks commits ends all clients.
+func awaitStandby(t *testing.T, s site) {
+	written := s.admin.Value(t, "SELECT pg_current_wal_flush_lsn()")
+	harness.Eventually(t, "the standby to catch up", func() bool {
+		return s.admin.Value(t, "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'standby' AND flush_lsn >= '"+written+"'") != "0"
+	})
 }
 
 func TestFailover(t *testing.T) {

@@ -43,9 +43,14 @@ func TestRowsOfManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 // awaitBlocked waits until so many rows need a lock, and just so many of those have backends on which to wait for it.
 func (r *rig) awaitBlocked(rows, backends int) {
 	r.Helper()
+	var parked, waiting, leased int
+	defer func() {
+		r.Logf("%d rows are parked, and %d wait on backends; %d backends are leased", parked, waiting, leased)
+	}()
 	harness.Eventually(r, "the rows to be blocked", func() bool {
 		m := r.proxy.Metrics(r)
-		return m.Parked() == rows-backends && int(m.Sum("pgcarpool_backends_leased", `class="waiter"`)) == backends
+		parked, waiting, leased = m.Parked(), int(m.Sum("pgcarpool_backends_leased", `class="waiter"`)), int(m.Sum("pgcarpool_backends_leased"))
+		return parked == rows-backends && waiting == backends
 	})
 }
 

@@ -113,19 +113,14 @@ func (s *stage) expectMerged(m harness.Metrics, rows int) {
 	}
 }
 
-// eachLoad runs test, which returns how many rows were acknowledged, on two nodes. Flushes that run side by side wait for each
-// other to extend the table, and a row that waits 25 ms for that rightly runs alone. So all rows must merge only where they take turns.
+// eachLoad runs test, which returns how many rows were acknowledged, with many flushes at a time and with one. They outwait
+// the brief locks of the test's DDL and of each other, so all rows must merge.
 func eachLoad(t *testing.T, schema []string, test func(*testing.T, *stage) int) {
 	t.Parallel()
-	t.Run("many flushes", func(t *testing.T) {
-		eachStage(t, schema, func(t *testing.T, s *stage) {
-			if rows, merged := test(t, s), s.metrics().Inserts("merged"); merged < rows*9/10 {
-				s.t.Errorf("only %d of %d rows were merged", merged, rows)
-			}
-		})
-	})
+	allMerge := func(t *testing.T, s *stage) { s.expectOnlyMerged(test(t, s)) }
+	t.Run("many flushes", func(t *testing.T) { eachStage(t, schema, allMerge, harness.OutwaitLocks...) })
 	t.Run("one flush at a time", func(t *testing.T) {
-		eachStage(t, schema, func(t *testing.T, s *stage) { s.expectOnlyMerged(test(t, s)) }, fewBackends...)
+		eachStage(t, schema, allMerge, slices.Concat(harness.OutwaitLocks, fewBackends)...)
 	})
 }
 
