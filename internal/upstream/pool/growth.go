@@ -79,10 +79,10 @@ func (l *ledger) growsFastEnough(q *queue) bool {
 		l.count(func(s *slot) bool { return s.state == dialing && s.group == q.group }) >= atOnce
 }
 
-// crowdsOutLookups reports whether clients' backends fill the budget, so that logins and the health check need one
-// beyond it. Clients leave those a place otherwise, so this happens only after the budget has shrunk.
+// crowdsOutLookups reports whether other uses fill the budget, so that logins and the health check need a backend
+// beyond it. They leave those a place otherwise, so this happens only after the budget has shrunk.
 func (l *ledger) crowdsOutLookups() bool {
-	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup && s.queue.class != Barrier }
+	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
 	return l.count(taken) >= l.budget.places() && l.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
 }
 

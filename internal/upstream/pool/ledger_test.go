@@ -121,3 +121,13 @@ func TestBarrierAndFlushOfASmallBudgetLeaveLookUpsTheirPlace(t *testing.T) {
 	c.ends(c.slots[2])
 	c.expect(t, start, barrier, open)
 }
+
+func TestLookUpGetsABackendBesideAStuckBarrierAfterTheBudgetHasShrunk(t *testing.T) {
+	for _, clients := range []int{11, 12} {
+		c := newScene(12)
+		own := c.groupFor(backend.Login{}, backend.Own)
+		c.leases(c.queue("shop", "web", Session), clients)
+		c.leases(own.queue(use{class: Barrier, kind: backend.Own}), 1)
+		c.expect(t, start, c.asks(own.queue(use{class: Lookup, kind: backend.Own}), start), open)
+	}
+}
