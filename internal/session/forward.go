@@ -318,6 +318,12 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	if o.stmt == nil {
 		return nil
 	}
+	return s.followExecute(summary)
+}
+
+// followExecute does what the commands of a statement need once its Execute is queued.
+func (s *session) followExecute(summary *classify.Summary) error {
+	l := s.link
 	for i := range summary.Commands {
 		if sql := s.namingSQL(&summary.Commands[i]); sql != "" {
 			l.run(sql)
