@@ -461,3 +461,35 @@ Checked by reading, by a model that wrote none of these changes. **No Go test or
 
 The 37 tests that are new since `7425a8a` were read for ways to fail by chance, and none was found. Thirty were also run on 18 while their nodes were stopped for 250 ms at a time, for most of the run:
 the 27 of test/sessions, test/access and test/merging twice, and three of test/operation/parting_test.go eight times. All passed.
+
+## Changed since `26056ac`, with the redesign
+
+Checked by a model that wrote none of these changes. It read the diffs of the fault, driver, access, operation, merging and session tests, and of every case that moved.
+It also ran the old text of each of 45 cases that were edited or deleted on the new build, and the new text of 19 of them on `26056ac`, with PostgreSQL 18.
+Of those 19, 18 showed their bug there; the other needs 19. Of the internal tests of `merge` and `classify` that were replaced, it compared only the names and the simulation's diff.
+
+**No change hides a lost, doubled or undurable row.** Several tests demand less, because the product does less.
+
+| Change | Verdict |
+|---|---|
+| Patient limits for all test nodes, in place of retries and excuses | Stricter: each demand fails at once. But only `merge`'s fake clock and the campaigns now meet the default limits |
+| `TestFlushCutAtEveryBoundary` outwaits locks, and accepts no timeout | Stricter |
+| `TestRowBehindStalledProbesIsRefusedInTime` stalls a reset, and parks its row by `PAUSE` | As strict, with the same time limit |
+| The fault tests of locked tables count exactly 12 and 9 waiting backends | As strict |
+| Batches are gathered by `PAUSE`, not by a lock | The same assertions. DDL still commits while a flush waits for its lock |
+| `SHOW synchronous_commit` is `on` where only a default is lower | Follows the product. The crash and the wait for the standby are checked as before |
+| The tests that cancelled the statement ahead of a commit | That statement is gone, and `TestNothingRunsBetweenTheLastStatementAndItsCommit` shows so. Nothing tested that a barrier keeps `remote_apply`, and it [did not](checking-the-redesign.md#what-was-found) |
+| `TestNoSuccessLeavesBeforeItsCommitIsDurable` lost an `UPDATE` of no rows, and `hang-no-op-waits-for-an-absent-standby` two sentences | Weaker only about waiting. That `UPDATE` got a case of its own |
+| `TestNothingLeaksPastABlindProof` | **Weaker in kind.** The blind hint called every statement harmless, and the scrub still had to catch all. The blind proof calls every statement unproved. No test can show the old property, since a wrong proof now does leak |
+| The tests of the waiting room and of excuses; `TestMixedRowsOfLockedTablesStayParked` and `TestDockedClientsTimeOut` | Their mechanism is gone. **Weaker by a stated limit:** a parked row obeys no timeout of its client's |
+| `wrong-crowd-behind-one-lock-times-out-late` and `hang-lock-timeout-ends-few-waits-for-a-locked-table` are gone | **Not fixed, but stated.** In one run each, 283 of 300 rows outlived a 100 ms timeout behind a 200 ms lock, against 170 on `26056ac`. Each got its true outcome |
+| `wrong-children-of-a-busy-parent-time-out` has 4 s for 1 s, and 250 clients for 45 | A changed limit and workload, but sound: the old text passes on the new build, and the new one fails on the old |
+| Six tests in which `PAUSE` let a lock's holder through | Their mechanism is gone. `PAUSE` now disconnects where it waited, and the new tests demand that no row is stored |
+| The cases in which `PAUSE` must return wait for 60 s, not 10 | That let one wait out `session-silence` unseen. The case now sets that to an hour, and so showed [a race](checking-the-redesign.md#what-was-found) |
+| Two tests of statements that were set aside after a refusal | Their mechanism is gone; such requests must now get FATAL, with nothing stored |
+| `loss-killed-node-confirms-a-postgresjs-insert-that-never-ran` checks only for a close | Narrower, but it fails on `26056ac`. Real inserts through killed nodes were right in this check |
+| Five cases of old passwords, and those of Laravel, HAProxy, an RSA-PSS key, a lifted fence, a renamed label, a replaced type, a refused `SAVEPOINT` and an unproved `SELECT` | **Not fixed, but stated;** their old texts still fail. None loses a row, but for Laravel's copy and postgres.js 3 behind a resetting balancer, which happen with no proxy too |
+| `hang-pgpass-line-of-the-second-host-is-ignored`, and four tests of a change of cluster | They now promote a standby, or pause. Same assertions |
+| The two cases of a hardened role, `TestHardenedCatalog` and three scripts no longer demand no pins | **Weaker, with the product:** unproved code now pins. The answers are checked as before |
+| `TestKnownPartitionsAndNewSavepointsNeedNoLookUp`, and two tests that wait for a round with no probe | Weaker about cost only |
+| The budget's tests count 18 of 24 backends, not 22 | They follow the fixed reserves |
