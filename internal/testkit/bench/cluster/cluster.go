@@ -95,6 +95,10 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 	relayed := o.RoundTrip > 0 || o.StallEvery > 0
 	const others = 280 // direct clients, probes and the audit
 	backends := o.Proxies * o.MaxBackends
+	if o.OwnBudget {
+		const largestOwnBudget = 100
+		backends = o.Proxies * largestOwnBudget
+	}
 	if o.Unmerged {
 		backends *= 2
 	}

@@ -106,7 +106,7 @@ func loads() (all []Named) {
 	for _, n := range []Named{ // these take minutes, or need an extension that PostgreSQL does not ship
 		{"long", "daily480", "--rate 22000 --duration 90s --no-ceiling" + partitions},
 		{"long", "daily5000", "--beside daily --warm-up 5s" + partitions},
-		{"postgis", "postgis", "--beside point"},
+		{"postgis", "postgis", "--beside point --proxy-flag=--quiet-extensions=postgis"},
 	} {
 		all = append(all, Named{n.Group, n.Name, brief + "--form " + n.Name + " " + n.Flags})
 	}
