@@ -68,7 +68,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [benchmark](benchmark.md): a load generator whose every run is audited.
 - [drawn-workloads](drawn-workloads.md): a benchmark that is hard to overfit: mixed clients, real races and drawn schemas.
 - [scaling](scaling.md): one audited run from many machines, and what 1,000 of them showed.
-- [figures](figures.md): each fresh seed, the intervals and wait events of the 70 s runs, and the figures that they replaced.
+- [figures-after-the-redesign](figures-after-the-redesign.md): every run behind today's figures, and where the time of passing through goes.
+- [figures](figures.md): the figures before that, with each fresh seed, and the intervals and wait events of the 70 s runs.
 - [figures-0.1.0](figures-0.1.0.md): the figures of 0.1.0 on the first reference load, and on 23 and 1,000 machines.
 - [differential-testing](differential-testing.md): judging merged inserts against lone ones.
 - [fault-campaign](fault-campaign.md): checking the promises while nodes, links and the database fail.

@@ -1,6 +1,7 @@
 # The figures in detail
 
-What lies behind [performance.md](../docs/performance.md), which has the machine and the commands. The build is b4e2a1f.
+Figures from before the redesign of pass-through. The build is b4e2a1f, unless a section names another; [Method](#method) has the machine and the commands.
+[figures-after-the-redesign](figures-after-the-redesign.md) has later ones.
 
 ## Twelve fresh seeds
 
@@ -113,3 +114,106 @@ bin/carpoolbench run --warm-up 2s --duration 2s --no-ceiling                    
   connections just beforehand reached 11,000 to 12,000 rows/s, against 23,000 to 29,000 in A. D's multiples are of that rate. It says
   little about a quiet machine, where no long run was made. In E and F the cores waited 13 s at most.
 - All runs but D use small tables and cross no checkpoint. The first version, 29c285a, was not measured again.
+
+## The main job
+
+Commit adbb1a0 ran alternately with 0.1.0, on the machine [described below](#method), by
+`bin/carpoolbench run --warm-up 3s --duration 5s --step 1s --no-bulk`. Figures are in the order of the rounds, and every audit of rows was clean.
+The host was busy with others' work in adbb1a0's first two rounds and 0.1.0's second, which lowers those figures in both tables.
+
+| Reference row, saturated | 0.1.0 | adbb1a0 |
+|---|---|---|
+| Thousand rows/s | 111, 95, 121 | 161, 140, 191 |
+| As a multiple of direct connections | 4.4, 4.9, 5.2 | 8.6, 7.4, 7.3 |
+| p99, ms | 56, 68, 52 | 52, 65, 39 |
+| Database CPU a row, µs | 56, 60, 52 | 36, 39, 32 |
+
+## Passing through
+
+These are alternating runs of `pgbench -M prepared -c 200 -j 8 -T 5` through one node with 24 backends, on that machine with PostgreSQL 18 as `initdb` sets it up.
+
+| Thousand transactions/s | 0.1.0 | adbb1a0 |
+|---|---|---|
+| `BEGIN`, one insert, `COMMIT` | 7.5, 6.5, 7.6 | 4.1, 3.4, 6.4 |
+| One `SELECT` by key | 36, 31, 40 | 7.9, 6.9, 12 |
+| The same with `-M simple` | 32, 28, 36 | 11, 9.9, 16 |
+| The same from one client that holds an advisory lock | 3.1, 3.0, 3.5 | 0.30, 0.32, 0.42 |
+
+## Method
+
+Virtual machines with 32 AMD EPYC cores on shared hosts. PostgreSQL 18.6 has 8 cores and durability on, three nodes have 12, and
+4,000 clients have 12, over loopback. Settings are the defaults, and 1% of rows are bad. The earlier build is b4e2a1f, which lacks later fixes to durability and sessions. Under one `carpoolbench` it ran
+alternately with 0.1.0 (91fca2a) for three rounds, and then with the first version (29c285a) for three. Figures are in the order of the rounds.
+[benchmarking.md](../docs/benchmarking.md) explains the loads, the ceilings and the audit. A multiple is of the direct ceiling in the same round.
+Every audit of rows was clean; both older builds failed the check of `created_at`.
+
+```sh
+make build   # add --binary to measure another build
+bin/carpoolbench run --warm-up 3s --duration 5s --step 1s --rate 70000 --saturate   # A
+bin/carpoolbench run --warm-up 3s --duration 5s --no-ceiling --bad 0                # B
+bin/carpoolbench seeds --warm-up 3s --duration 3s --step 1s $(seq 201 212)          # C, four seeds a round
+bin/carpoolbench run --warm-up 3s --duration 70s --every 10s --no-ceiling --rate $rate  # D, also for 10s
+bin/carpoolbench run --warm-up 3s --duration 3s --step 1s --server 2-cores --rate 25000 --saturate  # E
+bin/carpoolbench run --warm-up 3s --duration 5s --step 2s --server disk             # F
+bin/carpoolbench run --warm-up 2s --duration 2s --no-ceiling                        # G, with the row's flags
+```
+
+## Results of an earlier build
+
+| Measure | Command | 0.1.0 | b4e2a1f | Target | |
+|---|---|---|---|---|---|
+| Twelve fresh seeds, saturated: geometric mean | C | 2.2x; 45,000 rows/s | 4.5x; 91,000 rows/s | 6x | **missed** |
+| Their share of the bulk ceiling | C | 23% | 48% | 60% | **missed** |
+| The worst of them, seed 203 | C | 0.71x | 3.2x | 2x | met |
+| Reference row: highest rate that held a p99 of 25 ms for 70 s | D | | 4.0x; 113,000 rows/s | 6x | **missed** |
+| The same for 10 s | D | | 4.0x; 113,000 rows/s | 7x | **missed** |
+| Reference row, saturated: thousand rows/s | A | 115, 135, 140 | 190, 229, 218 | | |
+| As a multiple | A | 4.5x, 5.0x, 5.1x | 7.4x, 8.1x, 8.3x | 9x | **missed** |
+| Its share of the bulk ceiling | A | 39, 42, 31% | 58, 57, 69% | | |
+| Database CPU a row, µs | A | 55, 48, 46 | 32, 27, 29 | | |
+| Node CPU a row, µs | A | 43, 40, 37 | 37, 32, 34 | 25 | **missed** |
+| With no bad rows: thousand rows/s | B | | 257, 284, 271 | | |
+| What 1% bad rows cost | A, B | 41, 33, 35%, in earlier runs | **26**, 19, 20% | 25% | met in two runs of three |
+| p99 at 70,000 rows/s, ms | A | 17.8, 17.1, 17.5 | **10.3**, 6.5, 8.3 | 10 | met in five runs of six, with those below |
+| 2-core primary, saturated: thousand rows/s | E | 51, 57, 62 | 97, 99, 95 | | |
+| Its share of the bulk ceiling | E | 28, 26, 29% | 50, 49, 42% | 70% | **missed** |
+| Its CPU a row at 25,000 rows/s, µs | E | 74, 78, 77 | 44, 42, 45 | 40 | **missed** |
+| Table read from disk: thousand rows/s | F | | 61, 61, 61 | | |
+| Its share of the best concurrent `COPY` | F | | 116, 105, 107% | 80% | met |
+| A lone client, rows/s: `--bad 0 --clients 1 --proxies 1` | G | 1,553, 1,704, 1,440 | 1,607, 1,558, 1,468 | no slower | met, within noise |
+
+Beside the first version, by command A:
+
+| Reference row | First version | b4e2a1f |
+|---|---|---|
+| Saturated: thousand rows/s | 125, 128, 144 | 211, 217, 202 |
+| As a multiple | 4.7x, 4.3x, 5.0x | 7.4x, 7.6x, and 10.4x of a low ceiling |
+| Database CPU a row, µs | 51, 50, 45 | 30, 29, 31 |
+| Node CPU a row, µs | 46, 46, 43 | 35, 35, 37 |
+| p99 at 70,000 rows/s, ms | 14.7, 13.6, 12.2 | 8.4, 6.6, 8.0 |
+
+At fixed rates, by command D, with one run for each figure:
+
+| Good rows/s offered | Multiple | p99 over 10 s, ms | p99 over 70 s, ms | Its first 10 s | From 10 to 50 s | From 50 to 60 s |
+|---|---|---|---|---|---|---|
+| 199,000 | 7x | **2,433** | | | | |
+| 171,000 | 6x | **484** | **761** | 1,079 | 16 to 20 | 171 |
+| 142,000 | 5x | **35** | **62** | 618 | 12 to 15 | 82 |
+| 113,000 | 4x | 9.4 | 11 | 10 | 9.5 to 10.5 | 31 |
+| 97,000 | 5x of the low ceiling | 11 | 10 | 8.2 | 8.0 to 8.4 | 35 |
+| 87,000 | 4.5x of the low ceiling | 10 | 9.4 | 10 | 7.2 to 9.6 | 18 |
+
+- **Two periods break the higher rates:** the start of the load, which leaves a backlog, and the 10 s in which a checkpoint is due. 7x is close to saturation.
+- **One direct ceiling was low:** 19,400 rows/s, against 25,400 to 29,500 in the other eleven runs of A. No verdict uses its multiples.
+- **Ceilings are runs of 1 or 2 s, and the bulk ones vary most.** Each seed is a single run of 3 s on each build. Against the higher of each seed's two bulk
+  ceilings the share is 42%. Against the highest reading of a shorter trial, the disk's worst share is 92%.
+- **The host was busy in the first round beside 0.1.0.** The cores waited for it 70 s in all during 0.1.0's turn and 37 s during the new build's, against 13 s at most in later rounds.
+- Only F starts with a large table, and only the runs of 70 s are long enough for a timed checkpoint.
+
+These are single runs of command G at an earlier build, a104472, on a slower host:
+
+| Load | 0.1.0 | a104472 | No slower? |
+|---|---|---|---|
+| A light load, p50 and p99 in ms: `--rate 5000` | 3.8, 11.1 | 3.9, 9.8 | met |
+| Rows of 32 kB a second: `--bad 0 --payload 32000 --large 0 --clients 512` | 4,850 | 4,820 | met, within noise |
+| Counters, rows/s: `--form counter` | 17,900 | 47,400 | met |

@@ -78,7 +78,7 @@ cores were late by 1.2 ms, and gave a p99 of 22 to 23 ms with three nodes and 22
 
 ## Independent nodes on 39 and 1,000 machines
 
-The new flush was measured while its rule for batches was still changing, so each line names its build. [scaling.md](../docs/scaling.md#on-separate-machines)
+The new flush was measured while its rule for batches was still changing, so each line names its build. In the manual's summary the build is 9e53623, but d97a682 on 1,000 machines and 12b6e93 for the loss of power. [scaling.md](../docs/scaling.md#on-separate-machines)
 has the set-up. All runs had 1% bad rows, and every audit was clean. The new builds also passed the check of rows' times, which 0.1.0 fails.
 Lines are in the order in which they ran, at 70,000 rows/s unless a rate is given. Latencies are p50/p99 in ms, and "hops" is the sum of the two hops' own.
 
