@@ -37,7 +37,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [libpq](libpq.md): reading connection strings and files as libpq does.
 - [fixed-reserves](fixed-reserves.md): places in the budget that follow no history.
 - [busy-backends](busy-backends.md): letting only as many backends be busy as the server gains from.
-- [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client. Its part on cleaning a backend is replaced by scrub.
+- [sessions](sessions.md): making settings, prepared statements and `lastval()` follow a client. Its part on cleaning a backend is replaced by the-check.
 - [sequence-values](sequence-values.md): why no backend can be given a `currval()`, and how a rewritten call tells that there was no draw.
 - [startup-options](startup-options.md): why backends log in with their client's parameters, and who still shares one.
 - [against-pgbouncer](against-pgbouncer.md): transactions, mixed loads and short connections beside PgBouncer 1.25, what limits each, and the race in pg-boss.
@@ -80,6 +80,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [patient-tests](patient-tests.md): ending the tests' races against the limits of merging, and their retries.
 - [regression-tests](regression-tests.md): whether the test of each fault of 0.1.0 fails on that version.
 - [changed-tests](changed-tests.md): tests that were changed after they failed, and whether each is still as strict.
+- [checking-the-redesign](checking-the-redesign.md): an independent check of the promises under faults, after pass-through and the pool were redesigned.
+- [probing-pass-through](probing-pass-through.md): what got past the proof and kept plans, and real software's own suites.
 - [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
 
 ## Replaced designs
