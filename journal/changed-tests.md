@@ -466,7 +466,7 @@ the 27 of test/sessions, test/access and test/merging twice, and three of test/o
 
 Checked by a model that wrote none of these changes. It read the diffs of the fault, driver, access, operation, merging and session tests, and of every case that moved.
 It also ran the old text of each of 45 cases that were edited or deleted on the new build, and the new text of 19 of them on `26056ac`, with PostgreSQL 18.
-Of those 19, 18 showed their bug there; the other needs 19. Of the internal tests of `merge` and `classify` that were replaced, it compared only the names and the simulation's diff.
+Later edits were only read. Of those 19, 18 showed their bug there; the other needs PostgreSQL 19. Of the internal tests of `merge` and `classify` that were replaced, it compared only the names and the simulation's diff.
 
 **No change hides a lost, doubled or undurable row.** Several tests demand less, because the product does less.
 
@@ -493,3 +493,5 @@ Of those 19, 18 showed their bug there; the other needs 19. Of the internal test
 | The two cases of a hardened role, `TestHardenedCatalog` and three scripts no longer demand no pins | **Weaker, with the product:** unproved code now pins. The answers are checked as before |
 | `TestKnownPartitionsAndNewSavepointsNeedNoLookUp`, and two tests that wait for a round with no probe | Weaker about cost only |
 | The budget's tests count 18 of 24 backends, not 22 | They follow the fixed reserves |
+| `startStandby` and `followsSwitchover` wait for the standby to catch up | A changed timing, but sound: promoting a standby that lacks commits now ends all clients, which other tests demand |
+| `eachLoad` outwaits locks, and demands that all rows merge; a few plays that 19 refuses are left out there | As strict, or stricter |

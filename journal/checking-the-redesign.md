@@ -24,7 +24,7 @@ The brief's promises stand word for word: success only when durable, each row on
 ## The campaign
 
 A primary, a synchronous standby and three nodes ran under overlapping faults for 60 s, with 400 or 800 clients. A checker that shares no code with the project
-compared every request and reply with the tables. Its self-test caught all planted damage. Each run was made once, with a seed of its own. The servers had `fsync=off`, so only processes crashed.
+compared every request and reply with the tables. Its self-test caught all planted damage. Each run was made once; only the hunt for the refused logins used seeds again. The servers had `fsync=off`, so only processes crashed.
 
 **No acknowledged row was lost, doubled or given a wrong ID, value, role or setting, and no refused row was stored,** on PostgreSQL 15, 18 or 19.
 The mixes included large batches, lost backends, asynchronous commits, 8 backends, TLS, long faults, and old primaries and standbys that came back.
@@ -36,13 +36,19 @@ The mixes included large batches, lost backends, asynchronous commits, 8 backend
 | `f7b21d5`, with the proof | 7 | 146 | 1,522,113 | 1,488,157 | 6,911 | 4 resets; 26 wrong codes |
 | `8cb20d0` | 3 | 91 | 284,862 | 271,747 | 2,975 | 3 resets; 7 wrong codes |
 | `56b2ca3` | 3 | 56 | 764,369 | 748,096 | 3,819 | 3 resets; 358 without a reply, since a node took no login and so the fault never ended |
+| The same, only returns of an old primary, for 45 s | 3 | 25 | 600,066 | 574,972 | 17,788 | 8 resets; 505 without a reply, for that cause |
+| With its fix, the same mix | 6 | 58 | 843,740 | 794,156 | 38,941 | 17 resets; 7 wrong codes |
+| `73be7e8`, the last that was checked | 2 | 51 | 1,110,280 | 1,091,258 | 3,656 | 3 resets; 5 wrong codes |
+
+A third run of `73be7e8`, with 8 backends on 15, gave no verdict. While the standby was away, the campaign's own query, by a third role, got no answer through one node
+for 75 s. No login was refused. Probably the other two roles' waiting commits held the one spare place, but that was not shown.
 
 The first six runs used the checker unchanged. Then it got two excuses, which the author of the new refusals had proposed:
 
 - A refusal may be FATAL if it says that nothing has run. That is stricter about data, since those rows must then be absent. It does not check that the FATAL was called for.
 - A pipeline that has fetched all results by a Flush may be reset. That outcome was uncertain anyway.
 
-A few resets remain flagged. Those that were read had no Flush: a crashing server's warning had pushed the results out while the client paused ahead of its Sync.
+The wrong codes are errors that end a session where 08001 would have kept it. One cause that is left has a case. A few resets remain flagged too. Those that were read had no Flush: a crashing server's warning had pushed the results out while the client paused ahead of its Sync.
 The manual allows that reset, and the excuse was not widened.
 
 A server's `synchronous_commit=off` no longer reaches the barrier, since backends override it. So some runs gave half of the clients that value at login.
