@@ -41,7 +41,7 @@ The mixes included large batches, lost backends, asynchronous commits, 8 backend
 | `73be7e8`, the last that was checked | 2 | 51 | 1,110,280 | 1,091,258 | 3,656 | 3 resets; 5 wrong codes |
 
 A third run of `73be7e8`, with 8 backends on 15, gave no verdict. While the standby was away, the campaign's own query, by a third role, got no answer through one node
-for 75 s. No login was refused. Probably the other two roles' waiting commits held the one spare place, but that was not shown.
+for 75 s. No login was refused. Probably the other two roles' waiting commits held the one spare place: staged by a script, that gives a third role 53300 on both builds.
 
 The first six runs used the checker unchanged. Then it got two excuses, which the author of the new refusals had proposed:
 
