@@ -14,7 +14,7 @@ A client may meet a plan only if a session of its own could have made it. `testd
 | Types of parameters and results | Every Parse reaches the server. A later Bind goes to a shared copy only if that has the same types |
 | The table that a name stood for | A copy must be younger than the client's Parse. A function's plan must be younger than the client's first call of any, the last DDL through the node, and a minute. Its names are verified at the client's first call of that one |
 | Literals read under a time zone or style | Copies and plans serve one set of settings. Custom settings, timeouts and `application_name` are left out, so that tenants share |
-| A right to a schema | A function's plans serve only transactions with no change of role, or with the same one, made unconditionally and ahead of all code, and go when the backend reads of any role |
+| A right to a schema | A function's plans serve only transactions with no change of role, and go when the backend reads of any role |
 | A folded setting, or `'now'` | The proof calls it listed. The shared statements are closed and the plans dropped before it runs, and again after |
 | A variable's type | The backend keeps the verdict, and is closed when that changes. It is verified after each login, at a client's first call, and every ten seconds |
 
@@ -35,6 +35,11 @@ A second pass found that a verdict says which roles a function *may* take. Plans
 A third found that plans were not dropped ahead of `LOCK t; SELECT f()` or `ROLLBACK; SELECT f()`, where a `DISCARD` cannot come first, and that a cursor runs its code after its role has changed.
 The first statement now goes ahead by itself, and a change of role behind any code makes the plans private.
 So the rule for roles, which had become a list of dangers, is now a list of two shapes. And a client's `DISCARD PLANS` now counts on every backend.
+
+**The second shape went too.** It was one unconditional change of role ahead of all code, for gateways such as PostgREST. A fourth and a fifth pass each found leaks in it: a change that was bound and never run,
+one that had ended within the query, and one that the planner folded away beside a NULL. So no plan is kept behind any change of role, and the code that told roles apart is deleted.
+Gateways pay a reset and new plans for each request; that was not measured. The fifth pass also found that a Parse runs a domain's check in an array literal, and so must fit the plans too.
+Its 72 plays held with both changes.
 The scripts had missed these since they were written from the rules. With seven rules switched off, 13 of the first 14 failed, as they should.
 
-The rules cost more than the first design where roles alternate on a backend: the functions are then planned again. That was not measured. [the-check.md](the-check.md) has the figures.
+[the-check.md](the-check.md) has the figures.

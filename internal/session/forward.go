@@ -293,7 +293,6 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	o := op{typ: wire.MsgExecute, splits: !s.inBlock()}
 	if execute.Decode(body) == nil {
 		o.stmt = l.statementOf(execute.Portal)
-		l.reach.roleUnrun = l.reach.roleUnrun && len(execute.Portal) > 0
 	}
 	if o.stmt != nil && o.stmt != admitted { // what its Bind lent may have been replaced since
 		if err := s.admit(o.stmt, nil); err != nil {

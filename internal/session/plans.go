@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
 	"pgcarpool/internal/pg/wire"
 	"pgcarpool/internal/session/classify"
 	"pgcarpool/internal/session/lease"
@@ -30,17 +29,11 @@ const (
 // profile is all of a session's settings that a plan may hold.
 type profile struct{ settings, parsing backend.Settings }
 
-// role is the statement by which a transaction has changed its role, or nil. Plans are shared only where there is none,
-// or one that has no condition and comes ahead of all code. Only the server knows which role is in force after anything else.
-type role *plain.Verdict
-
 // plans is what is known of those of a backend's functions.
 type plans struct {
 	profile
-	since     plain.Moment // when the first was made; zero if there is none
-	changes   uint64       // of definitions, by then
-	functions map[plain.FunctionName]role
-	verdicts  map[*plain.Verdict]role // whose functions are among those
+	since   plain.Moment // when the first was made; zero if there is none
+	changes uint64       // of definitions, by then
 }
 
 // calls is what a client has run. A session of its own would have planned each function at its first call.
@@ -82,64 +75,13 @@ func (s *session) distrustPlans() {
 	}
 }
 
-// maxRemembered bounds the verdicts of plans. To forget them costs only time.
-const maxRemembered = 512
-
-// agree reports whether each of a statement's functions has been planned under this role, if at all.
-func (p *plans) agree(v *plain.Verdict, want role) bool {
-	if had, ok := p.verdicts[v]; ok {
-		return had == want
-	}
-	for name := range v.Functions() {
-		if had, ok := p.functions[name]; ok && had != want {
-			return false
-		}
-	}
-	return true
-}
-
-func (p *plans) note(v *plain.Verdict, under role) {
-	if _, ok := p.verdicts[v]; ok {
-		return
-	}
-	if p.verdicts == nil || len(p.verdicts) == maxRemembered {
-		p.verdicts = map[*plain.Verdict]role{}
-	}
-	if p.verdicts[v] = under; p.functions == nil {
-		p.functions = map[plain.FunctionName]role{}
-	}
-	for name := range v.Functions() {
-		p.functions[name] = under
-	}
-}
-
+// switchesRole reports whether a statement may change the role. Only the server then knows under which one a plan is made.
 func switchesRole(v *plain.Verdict) bool {
 	return len(v.Roles) > 0 || slices.Contains(v.Locals, roleSetting) || slices.Contains(v.Locals, userSetting)
 }
 
-// switchesSurely reports whether a text that may change the role has no condition, so that its verdict tells which is then in force.
-func (s *session) switchesSurely(text *prepared.Statement, v *plain.Verdict) bool {
-	if v.Kinds.Has(plain.RunsCode) {
-		return false
-	}
-	lexer := sqltext.NewLexer(text.SQL, s.dialect)
-	for alias, token := false, lexer.Next(); text.Summary.Runs && token.Kind != sqltext.EOF; alias, token = lexer.Is(token, "as"), lexer.Next() {
-		is := func(word string) bool { return lexer.Is(token, word) }
-		if _, named := lexer.Ident(token); named && !alias &&
-			!slices.ContainsFunc([]string{"begin", "select", "pg_catalog", "set_config", "true", "null", "text", "varchar", "as"}, is) {
-			return false
-		}
-	}
-	return true
-}
-
 // fitText is fitPlans for a client's text.
 func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, early bool) error {
-	l, bound := s.link, switchesRole(v) && text != &s.query && !idle
-	if switchesRole(v) && !s.switchesSurely(text, v) || bound && len(s.bind.Portal) > 0 || l.reach.roleUnrun {
-		l.withdraw()
-	}
-	l.reach.roleUnrun = bound
 	return s.fitPlans(text.Summary, v, idle, early && (!text.Summary.Runs || s.tx == wire.TxFailed)) // a failed SET TRANSACTION is better than a wrong plan
 }
 
@@ -162,11 +104,8 @@ func (s *session) profile() profile { return profile{s.shaping, s.parsing} }
 // spoils reports whether a statement makes the backend's statements and plans wrong for its client, or its client's for others.
 func (s *session) spoils(summary *classify.Summary, v *plain.Verdict) bool {
 	const spoiling = plain.AnySetting | plain.Temporary | plain.Definitions | plain.Statements | plain.ReadsStatements | plain.Plans | plain.Compiles
-	l := s.link
-	leavesRole := (l.ended || summary.Has(classify.RollbackTo) ||
-		(l.closes || summary.Count > 1 && summary.Has(classify.Commit, classify.Rollback)) && (summary.Runs || kindsOf(v).Has(plain.RunsCode))) && l.reach.role != nil
 	return kindsOf(v).Has(spoiling) || slices.ContainsFunc(v.Settings, shapesPlans) || summary.Has(classify.DeallocateAll, classify.DiscardAll) ||
-		leavesRole || slices.Contains(v.Roles, plain.Unknown)
+		switchesRole(v)
 }
 
 // withdraw closes the statements that are not the client's.
@@ -189,12 +128,12 @@ func (l *link) withdraw() {
 }
 
 // plansSuit reports whether the backend's plans may serve a statement. If the backend is idle, it may look to find out.
-func (s *session) plansSuit(v *plain.Verdict, under role, idle bool) bool {
+func (s *session) plansSuit(v *plain.Verdict, idle bool) bool {
 	l, p := s.link, &s.link.plans
 	if p.since == 0 || l.sharing == private {
 		return true
 	}
-	if l.sharing != shared || p.profile != s.profile() || p.since < max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife) || !p.agree(v, under) {
+	if l.sharing != shared || p.profile != s.profile() || p.since < max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife) {
 		return false
 	}
 	// An older plan will do if no name has come to stand for something else. One look serves all backends.
@@ -208,23 +147,19 @@ func (s *session) plansSuit(v *plain.Verdict, under role, idle bool) bool {
 // client's has come yet, and early that nothing may take the transaction's snapshot. The caller must check s.skipping.
 func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, early bool) error {
 	l := s.link
-	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
-	if s.spoils(summary, v) || l.reach.ranCode && switchesRole(v) {
+	if s.spoils(summary, v) {
 		l.withdraw()
 	}
+	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
 	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn
 	l.reach.ranCode = l.reach.ranCode || runsCode && !idle && !early
 	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
 		return nil
 	}
-	under := l.reach.role
-	if idle && switchesRole(v) {
-		under = v
-	}
 	if runsCode {
 		s.calls.note(v)
 	}
-	if !s.plansSuit(v, under, idle) {
+	if !s.plansSuit(v, idle) {
 		if early {
 			l.withdraw()
 			return nil
@@ -238,9 +173,6 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	}
 	if l.plans.since == 0 && runsCode {
 		l.plans = plans{profile: s.profile(), since: plain.Now(), changes: s.catalog.Changes()}
-	}
-	if runsCode && l.sharing == shared {
-		l.plans.note(v, under)
 	}
 	return nil
 }

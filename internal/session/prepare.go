@@ -47,6 +47,11 @@ func (s *session) forwardParse(body []byte) error {
 		return err
 	}
 	s.accountForParse(st)
+	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && hasContainer(st.SQL, s.dialect) {
+		if err := s.fitPlans(summary, s.resolve(st, nil), false, s.tx == wire.TxFailed); err != nil || s.skipping {
+			return err
+		}
+	}
 	st.Parsing = s.parsing
 	name := l.keep(p.Name)
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})

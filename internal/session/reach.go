@@ -41,16 +41,14 @@ func kindsOf(v *plain.Verdict) plain.Kinds {
 type reach struct {
 	plain.State
 	verdicts []*plain.Verdict
-	role     role
 	met      map[*plain.Verdict]bool // once there are many
 
-	unproved  bool // one is Owner, if only for want of definitions
-	unread    bool // one is so
-	fills     bool // one may insert into a table that it, or another, makes or drops
-	vanishes  bool // what one defines may be out of sight by the end
-	roleUnrun bool // the change of role has been bound to the unnamed portal, and not yet executed
-	ranCode   bool // one has begun to run a function
-	doubted   bool // the check has not confirmed them
+	unproved bool // one is Owner, if only for want of definitions
+	unread   bool // one is so
+	fills    bool // one may insert into a table that it, or another, makes or drops
+	vanishes bool // what one defines may be out of sight by the end
+	ranCode  bool // one has begun to run a function
+	doubted  bool // the check has not confirmed them
 }
 
 func (r *reach) reset() {
@@ -116,10 +114,8 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.reach.add(v)
-	if switchesRole(v) && l.reach.role != nil && l.reach.role != v {
+	if switchesRole(v) {
 		l.withdraw()
-	} else if switchesRole(v) {
-		l.reach.role = v
 	}
 	s.noteOwner(v)
 	s.noteAssigned(summary, &v.State)
