@@ -109,6 +109,10 @@ func (s *session) probeSequences() error {
 		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
 			return err
 		}
+		s.reportParams()
+		if err := s.answerOwed(); err != nil { // only its next request needs the values
+			return err
+		}
 	}
 	for wire.HasCode(err, wire.CodeLockTimeout) && time.Now().Before(deadline) && !s.aborted.Load() {
 		rows, err = s.ask(untimed + s.sequences.ProbeSQL(d, laterLockWait))

@@ -47,6 +47,7 @@ type session struct {
 	wroteAt      time.Time // of its last reply
 	readBy       time.Time // when even a slow client has read its replies
 	readDelay    readDelay
+	owed         owed
 
 	// Where the client is in the protocol.
 	tx          byte              // the last ReadyForQuery's status
