@@ -82,3 +82,18 @@ CPU profiles of 4 s, at 4ec99d7, with 300 clients on six cores of a busy machine
 | Waiting for the check, and judging it | 4% | 2% |
 
 We saw nothing in Go worth changing. The server pays 48 to 55 µs more for a prepared select than directly (series 1). That includes the check and whatever any pooler costs it; we did not part the two.
+
+## Beside PgBouncer 1.26
+
+On 874b85e, with nothing else running but two short builds. Transactions a second in the three rounds; every load is under PgBouncer's but for one round of TPC-B.
+
+| Load | pgcarpool | PgBouncer |
+|---|---|---|
+| Prepared select | 52,032; 56,213; 52,216 | 87,910; 95,028; 85,452 |
+| Simple select | 63,189; 53,453; 58,144 | 103,724; 103,182; 101,134 |
+| Insert transaction | 17,239; 19,096; 17,600 | 24,608; 22,647; 24,896 |
+| TPC-B | 8,313; 9,323; 7,209 | 12,510; 12,139; 7,202 |
+| Call | 11,302; 13,690; 16,856 | 11,892; 14,155; 29,617 |
+
+The last two loads varied by a factor of two on PgBouncer's side, so their medians say little. For selects the limit here is the node: 52,000 a second at 74 µs are 3.9 of its 4 cores,
+while the server uses 5 of 8. The server pays 30 to 50 µs more than behind PgBouncer, too.
