@@ -70,6 +70,26 @@ Waited: 14, 1, 1 s and 1, 0, 1 s. The two builds differ by a few fixes.
 The workers lose little or nothing by the default. The mixed load loses 12 to 22%, so **a larger budget is still slower** there. We did not find out why; one guess is that
 work spread over 280 processes finds colder caches, and more marks that have expired. Both sides start slowly, which the runs of 4 s in series 1 and 2 include.
 
+## 4. Workers and pgbench again, 3403c81
+
+Commands F and G, on a quiet host: no turn waited over 2 s. The workers' warm-up is now 7 s, since series 3 showed the slow start. So host, build and warm-up all differ from series 1.
+
+| Tasks/s | Old | Direct | New | Direct | p99, ms: old | New | Database µs: old | New |
+|---|---|---|---|---|---|---|---|---|
+| Seed 301 | 1290, 1290, 1413 | 2700, 2880, 3109 | 6587, 6358, 6828 | 3212, 2870, 3105 | 910, 1019, 893 | 200, 272, 208 | 5684, 5703, 5183 | 1075, 1099, 1026 |
+| Seed 302 | 963, 1078, 1319 | 3369, 3592, 3651 | 6934, 6920, 6925 | 3658, 3485, 3567 | 1835, 1681, 1148 | 172, 245, 244 | 7930, 7023, 5700 | 1033, 1025, 1012 |
+| Seed 303 | 1361, 1125, 1478 | 2345, 2416, 2460 | 4554, 5132, 4926 | 2609, 2494, 2402 | 502, 655, 474 | 310, 344, 278 | 5080, 6442, 4612 | 1482, 1334, 1397 |
+| Geometric mean of the multiples | 0.43, 0.40, 0.46 | | 1.89, 2.08, 2.06 | | | | | |
+
+| Transactions/s | Old | Direct | New | Direct | Database µs: old | New | Direct, beside new |
+|---|---|---|---|---|---|---|---|
+| `select` | 7065, 7347, 7714 | 134840, 128269, 139276 | 51338, 56375, 51117 | 142685, 145019, 139635 | 1125, 1078, 1031 | 100, 101, 108 | 56, 55, 57 |
+| `simple` | 10650, 11122, 10582 | 82164, 82394, 87726 | 48023, 46816, 50393 | 84629, 80603, 83039 | 747, 717, 754 | 137, 147, 138 | 95, 100, 97 |
+| `insert` | 5492, 5543, 5583 | 23980, 24260, 22972 | 15601, 15707, 15998 | 24356, 22537, 24075 | 1293, 1297, 1281 | 300, 308, 298 | 247, 269, 248 |
+| `tpcb` | 3745, 3699, 3605 | 9120, 8451, 8622 | 6628, 6534, 6279 | 8769, 8708, 8678 | 1861, 1876, 1927 | 817, 849, 838 | 810, 810, 814 |
+| `call` | 5630, 5336, 5431 | 30008, 29416, 27204 | 19701, 19366, 19524 | 27699, 27681, 28995 | 1301, 1360, 1359 | 284, 290, 284 | 201, 200, 186 |
+| Geometric mean over direct | 0.16, 0.17, 0.17 | | 0.59, 0.61, 0.59 | | | | |
+
 ## Where the time of passing through goes
 
 CPU profiles of 4 s, at 4ec99d7, with 300 clients on six cores of a busy machine. Shares of the node's CPU:
