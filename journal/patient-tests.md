@@ -41,3 +41,10 @@ The race detector found nothing in internal/ or in the short campaign when it wa
 | `TestColumnIsRetypedUnderLoad` | Its DDL held the table for over 25 ms, so six rows were rightly blocked | Its flushes outwait locks. All rows must now merge with many flushes too, where nine in ten had to |
 | `TestSwitchoverIsFollowed..` | Inferred: it promoted a standby that had yet to stream, and the node rightly ended its clients for the lost commits | The standby must catch up first |
 | `TestRowsOfManyLockedTablesLeaveRoomForOthers` | Not found. It never saw 76 parked rows beside 12 that wait, and passed 40 more runs on one or two cores | It logs its counts |
+
+## Two whole runs side by side
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestCases`, "an explicit transaction" | It gathered its rows by `PAUSE`. A `BEGIN` reaches the server after 100 ms, and the pause then rightly waited for it | Rows in a transaction are sent with no pause. They never merged |
+| The drivers' `TestInserts` | Inferred: of four rows two took a flush each, and the other two were cut into two batches when both flushes ended together | The node has one flush at a time. The demand is unchanged |

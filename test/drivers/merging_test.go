@@ -19,7 +19,8 @@ func TestInserts(t *testing.T) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := startServer(t, install)
 		eachSetup(t, setups, func(t *testing.T, s setup, sslmode string) {
-			site := startSiteWith(t, pg, sslmode, append([]string{"--max-backends", "8"}, harness.OutwaitLocks...), "ALTER TABLE history ADD UNIQUE (workflow_id, seq)")
+			// Five backends allow one flush at a time, so all rows that gather behind it share the next.
+			site := startSiteWith(t, pg, sslmode, append([]string{"--max-backends", "5"}, harness.OutwaitLocks...), "ALTER TABLE history ADD UNIQUE (workflow_id, seq)")
 			site.network.SetDelay(time.Millisecond) // rows gather behind a running flush
 			alone := startClient(t, s, site.direct)
 			clients := make([]*client, 4)

@@ -155,6 +155,11 @@ func (s *stage) paused() (resume func()) {
 // abreast sends the inserts so that they wait in the proxy for one flush, or for the studies of their forms.
 func (s *stage) abreast(r *round) {
 	s.t.Helper()
+	inTransaction := func(replies harness.Transcript) bool { return slices.Contains(replies, "ReadyForQuery T") }
+	if slices.ContainsFunc(r.replies, inTransaction) { // a pause would wait for it
+		s.sendHeld(r, func() {})
+		return
+	}
 	s.sendHeld(r, s.paused())
 }
 
