@@ -43,9 +43,9 @@ linters:
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
         - (*net.TCPConn).SetLinger
-        - (*pgcarpool/internal/upstream/backend.Conn).SetDeadline
+        - (*github.com/pgcarpool/pgcarpool/internal/upstream/backend.Conn).SetDeadline
         - (*net.conn).SetDeadline
-        - (*pgcarpool/internal/front/dock.Conn).SetDeadline
+        - (*github.com/pgcarpool/pgcarpool/internal/front/dock.Conn).SetDeadline
     gocognit:
       min-complexity: 30
     nolintlint:
@@ -73,23 +73,23 @@ linters:
         formats:
           files: ["**/internal/pg/{wire,sqltext}/*", "**/internal/front/cancel/*", "!$test"]
           deny:
-            - {pkg: pgcarpool/, desc: this package depends on no other of ours}
+            - {pkg: github.com/pgcarpool/pgcarpool/, desc: this package depends on no other of ours}
         upstream:
           files: ["**/internal/{pg,upstream}/**", "**/internal/front/auth/*", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/merge, desc: merge is built on this package}
-            - {pkg: pgcarpool/internal/session, desc: session is built on this package}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/merge, desc: merge is built on this package}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/session, desc: session is built on this package}
         merge:
           files: ["**/internal/merge/**", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/session, desc: session is built on merge}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/session, desc: session is built on merge}
         below-listener:
           files: ["**/internal/{pg,upstream,merge,session}/**", "**/internal/front/auth/*", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/operate, desc: the console and the settings are built on this package}
-            - {pkg: pgcarpool/internal/front/listener, desc: the listener is built on this package}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/operate, desc: the console and the settings are built on this package}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/front/listener, desc: the listener is built on this package}
         product:
           files: ["**/cmd/pgcarpool/**", "**/internal/**", "!**/internal/testkit/**", "!$test"]
           deny:
-            - {pkg: pgcarpool/internal/testkit, desc: the proxy does not ship its test tools}
-            - {pkg: pgcarpool/test, desc: the proxy does not ship its test tools}
+            - {pkg: github.com/pgcarpool/pgcarpool/internal/testkit, desc: the proxy does not ship its test tools}
+            - {pkg: github.com/pgcarpool/pgcarpool/test, desc: the proxy does not ship its test tools}

@@ -1,4 +1,4 @@
-module pgcarpool
+module github.com/pgcarpool/pgcarpool
 
 go 1.26.0
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"pgcarpool/internal/testkit/bench/crowd"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/crowd"
 )
 
 // crowdCmd is the child process that holds connections for --idle and --storm.

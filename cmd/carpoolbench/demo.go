@@ -12,7 +12,7 @@ import (
 
 	"github.com/mattn/go-isatty"
 
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 type demoCmd struct {

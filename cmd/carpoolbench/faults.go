@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/fault"
-	"pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/fault"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
 )
 
 type faultsCmd struct {

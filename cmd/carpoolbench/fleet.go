@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/fleet"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/fleet"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 type fleetCmd struct {

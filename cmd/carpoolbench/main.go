@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
 )
 
 type commands struct {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const runMain = "CARPOOLBENCH_TEST_RUN_MAIN"

@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/pgbench"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/pgbench"
 )
 
 type pgbenchCmd struct {

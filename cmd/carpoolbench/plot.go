@@ -4,7 +4,7 @@ import (
 	"io"
 	"os"
 
-	"pgcarpool/internal/testkit/bench/plot"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/plot"
 )
 
 // plotCmd reads a sweep's lines on standard input, and writes SVG to standard output.

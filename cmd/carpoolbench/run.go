@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 type runCmd struct {

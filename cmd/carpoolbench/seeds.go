@@ -7,8 +7,8 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"pgcarpool/internal/testkit/bench/scenario"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 type seedsCmd struct {

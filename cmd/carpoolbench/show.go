@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 type showCmd struct {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 type suiteCmd struct {

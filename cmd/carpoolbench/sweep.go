@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"pgcarpool/internal/testkit/bench/plot"
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/plot"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 type sweepCmd struct {

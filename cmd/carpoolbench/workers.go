@@ -8,10 +8,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/probe"
-	"pgcarpool/internal/testkit/bench/scenario"
-	"pgcarpool/internal/testkit/bench/workers"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workers"
 )
 
 type workersCmd struct {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/operate/check"
-	"pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/check"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 )
 
 // commandTimeout bounds the commands that ask the database something and exit.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/operate/config"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // errNotMerged ends explain with a status of its own, for scripts.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 )
 
 // version is set by the Makefile.

@@ -8,8 +8,8 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pgcarpool/internal/operate/config"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }

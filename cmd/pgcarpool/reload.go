@@ -1,6 +1,6 @@
 package main
 
-import "pgcarpool/internal/front/listener"
+import "github.com/pgcarpool/pgcarpool/internal/front/listener"
 
 // reload reads the settings and the files that they name again. It returns the
 // names of the changed settings that need a restart.

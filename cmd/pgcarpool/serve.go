@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 )
 
 // errLogged ends a node that has logged why. Printing more could block on an unread log.

@@ -12,7 +12,7 @@ import (
 	"regexp"
 	"strconv"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Ask runs the statements of Shield and then sql, in a transaction of their own, and returns the rows.

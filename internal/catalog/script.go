@@ -3,7 +3,7 @@ package catalog
 import (
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // ByScript returns an Ask that sends all of it as one simple query.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // A flush waits only briefly for a lock. A row that needs longer goes back to its session, and runs there once, as its client

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // All times here are the model's.

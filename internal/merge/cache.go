@@ -7,9 +7,9 @@ import (
 	"sync"
 	"unique"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 type tableKey struct {

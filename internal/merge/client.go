@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // keepText is the longest statement whose buffers a client keeps.

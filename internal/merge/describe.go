@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,

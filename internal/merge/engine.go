@@ -36,10 +36,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/contain"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // Engine merges the inserts of one node. It is safe for concurrent use.

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"unique"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // The cache counts forms, not bytes. So a form's text is bounded, with room for a wide table's column names.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // flight takes one batch from a queue, and sees each of its rows to an outcome

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // server is what queues and flights need of the database. Tests stand in for it.

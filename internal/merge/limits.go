@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Limits are the times after which merging takes the server to be slow or blocked, and merges less. None changes an answer.

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Tests of the running program give it patient limits. These hold the defaults to what the manual says.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 )
 
 const (

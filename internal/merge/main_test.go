@@ -3,7 +3,7 @@ package merge
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }

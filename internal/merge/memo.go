@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 )
 
 // memo keeps the catalog's recent answers, so that the forms of one table do not each read its facts.

@@ -6,8 +6,8 @@ import (
 	"time"
 	"unique"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // outline keeps statements that differ in where they have NULL or DEFAULT from being so many forms.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // These bound passedLog's maps.

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unique"
 
-	"pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 )
 
 // queue is the parked rows that may share a commit, and what starts their flights.

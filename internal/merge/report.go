@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // ShapeInfo describes a shape, or the inserts into one table that passed through for one reason.

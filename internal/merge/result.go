@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // Description holds the types of a statement's parameters and result. It is immutable.

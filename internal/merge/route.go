@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // There is one kind of queue, and a row's key says which it parks in.

@@ -6,11 +6,11 @@ import (
 	"time"
 	"unique"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // row is a client's current row. Only its owner touches it, except for the atomic fields.

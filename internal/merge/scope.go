@@ -3,9 +3,9 @@ package merge
 import (
 	"unique"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // scope is all of a session that can change what a statement means, but for its TimeZone, which each row carries.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 )
 
 // shape is a flush.Shape as one scope uses it.

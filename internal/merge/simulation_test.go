@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // TestPromisesHoldThroughEveryRecovery runs the real queues and flights against a server

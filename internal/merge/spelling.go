@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"unique"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // maxSpellings bounds how often one template enters the table, so that

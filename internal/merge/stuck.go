@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A paused node's flush keeps its locks, and older servers do not end it. So a login that has blocked rows looks for such flushes.

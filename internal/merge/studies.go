@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/contain"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A study costs the database as much as a few dozen inserts. That is nothing for a few forms, but ruinous for

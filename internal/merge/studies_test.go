@@ -10,11 +10,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {

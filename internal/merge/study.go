@@ -9,12 +9,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/merge/value"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // planned is a form that merges.

@@ -3,9 +3,9 @@ package merge
 import (
 	"errors"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/flush"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A flight's suspects run alone on its backend, behind its commit. That is quick while they fail. Those that succeed each

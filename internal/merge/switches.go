@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 const reasonOff = "merging is turned off for this table"

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 )
 
 // table is one version of a table, as one scope sees it.

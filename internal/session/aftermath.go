@@ -3,8 +3,8 @@ package session
 import (
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
 // Drivers and pools tidy up within the call that has just had its outcome: they end a pipeline, drop a prepared statement,

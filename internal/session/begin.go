@@ -3,11 +3,11 @@ package session
 import (
 	"cmp"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/lease"
-	"pgcarpool/internal/session/prepared"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // A BEGIN that cannot fail is answered at once, and travels with the transaction's first statement. That spares the

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // nothingLeft fails if the session has any state that a new one would not.

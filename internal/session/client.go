@@ -5,10 +5,10 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/front/dock"
-	"pgcarpool/internal/front/memory"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/front/memory"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
 // pause is how long a client may be silent before its backend is watched and its buffer is shrunk.

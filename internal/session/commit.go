@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/session/prepared"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/barrier"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
 // No success leaves before its commit is durable. A backend logs in with a durable level, which proved work cannot lower.

@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.

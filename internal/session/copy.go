@@ -6,9 +6,9 @@ import (
 	"os"
 	"sync/atomic"
 
-	"pgcarpool/internal/contain"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // copyIn relays one COPY FROM STDIN. The server may send notices or an error at any time, and stops reading

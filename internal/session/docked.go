@@ -3,8 +3,8 @@ package session
 import (
 	"errors"
 
-	"pgcarpool/internal/front/dock"
-	"pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 )
 
 // A docked session's requests are served by the dock's goroutines, as long as each is an insert that parks and

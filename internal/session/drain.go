@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A draining node does not close a connection right behind its last reply. A driver that sees both together fails a

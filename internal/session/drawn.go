@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/lease"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // How long a probe of sequences waits for each lock. It holds those of the sequences that it has read, so it lets go

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // These bound each wait for a client whose session is ending.

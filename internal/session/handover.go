@@ -3,11 +3,11 @@ package session
 import (
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/notify"
-	"pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 )
 
 // A leased backend listens on its session's channels, beside the hub. So whatever a statement does with them, in a

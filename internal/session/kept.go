@@ -4,11 +4,11 @@ import (
 	"slices"
 	"strconv"
 
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // Every Parse of a client's reaches the server, which fixes its types. In later transactions the client's Bind goes to a

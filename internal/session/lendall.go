@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/session/prepared"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A statement that can see the client's prepared statements must find them all, though some may no longer parse.

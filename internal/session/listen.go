@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
 // A session listens through the hub. It answers a plain LISTEN or UNLISTEN itself, and leaves all others to a backend.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/front/dock"
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // request is a whole transaction of one statement, or the preparing of one: a simple Query, or

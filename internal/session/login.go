@@ -3,9 +3,9 @@ package session
 import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // fullLogin returns that of the backends which run the client's statements.

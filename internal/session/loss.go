@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Some drivers take a FATAL error or a closed socket for a stale connection, and send the statement again

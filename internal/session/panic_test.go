@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // trap is a connection whose reader has a bug that a word trips.

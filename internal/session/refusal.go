@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // A server can fail any query or write, and clients allow for that. It never refuses a valid SET, so they go on as if

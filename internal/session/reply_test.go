@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A commit may give any number of notices, so none may cost a search through those before it.

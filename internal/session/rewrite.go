@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"regexp"
 
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // acceptDDL makes a backend hear of other sessions' DDL, as taking any object's lock does. CREATE SCHEMA takes none, so

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // save runs when the backend has no transaction open. It moves what the client's statements have left into the

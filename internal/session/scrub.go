@@ -3,8 +3,8 @@ package session
 import (
 	"slices"
 
-	"pgcarpool/internal/session/lease"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // leavesOnlyDraws reports whether, by the proofs, the backend could serve the next client once it has forgotten its sequences' values.

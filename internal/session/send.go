@@ -4,9 +4,9 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // The names of the proxy's own statement and portal, and of a statement that no backend has. No client's will equal them.

@@ -6,13 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/carry"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 const (

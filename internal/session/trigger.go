@@ -1,7 +1,7 @@
 package session
 
 import (
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // meetLoginTrigger has a backend log in just as the client did, so that the database's login trigger sees the client.

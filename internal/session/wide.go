@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 )
 
 // A client that has part of a message can only be reset, and some drivers answer a reset by sending their statement again.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 func TestWideRowIsWellFormedWhereverItIsCut(t *testing.T) {

@@ -1,9 +1,9 @@
 package session
 
 import (
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // runAsDescribed deals with an INSERT .. RETURNING * whose table has gained columns between its Parse and its Bind.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestClientOfACachedLoginOutlastsAChangeOfPasswordButNoPurge(t *testing.T) {

@@ -3,7 +3,7 @@ package access
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The pool gives out no second backend, so the commit is made sure of on its own.

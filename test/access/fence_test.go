@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const forcedWrite = "BEGIN READ WRITE; " + insert + "; COMMIT"

@@ -4,7 +4,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // cancelHeld sends a request to a paused node, and cancels it once it waits there.

@@ -3,7 +3,7 @@ package access
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestLoginUnderARenamedRolesNameIsTheNewRole(t *testing.T) {

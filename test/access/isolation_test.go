@@ -8,10 +8,10 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestLoginsWorkWhileTransactionsExceedAShrunkenBudget(t *testing.T) {

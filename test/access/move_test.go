@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMoveToAnotherClusterEndsIdleClients(t *testing.T) {

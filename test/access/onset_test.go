@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The node has mostly not noticed yet, since its health check runs twice a second.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestOldPrimaryThatReturnsGetsNoRows(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Before PostgreSQL 17 there is no login trigger, and the node logs in as usual.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // More clients than backends, some of which only insert. An upsert's literals are part of a flush's prepared statement.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // inTransaction runs DDL as the transaction with a given ID, which must lie ahead.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // outwaitCache lets the stated time pass. The promise is about that time, so there is no condition to wait on.

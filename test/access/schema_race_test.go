@@ -3,7 +3,7 @@ package access
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Job queues install themselves like this. The loser's backend has cached that the schema is absent, and

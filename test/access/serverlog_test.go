@@ -5,8 +5,8 @@ import (
 	"regexp"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var loggedError = regexp.MustCompile(`ERROR:.*(\n.*(CONTEXT|STATEMENT):.{0,200})*`)

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func gauge(t *testing.T, proxy *harness.Proxy, name string, labels ...string) int {

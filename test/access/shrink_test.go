@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestReloadThatLeavesNoRoomBesideThePinsFails(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A client is a running client program.

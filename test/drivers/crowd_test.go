@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestCrowd has every set-up insert at full speed through one node with few

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestInserts has several connections of each set-up insert at once. Their

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }

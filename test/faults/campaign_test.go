@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/fault"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/fault"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Two rounds of "carpoolbench faults", sized for two cores.

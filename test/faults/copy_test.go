@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A large batch goes as COPY, in two rounds of one transaction. The first draws

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // cut is a way to break a link at some message of one direction.

@@ -3,8 +3,8 @@ package faults
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // lazyWAL keeps an asynchronous commit in memory for ten seconds.

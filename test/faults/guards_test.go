@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // On a crowded server the round trip in which the guards run waits for a processor. That is no reason to go without them.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // sendMixed parks a row for each of two tables, and lets them go to a new backend.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // While the server and its link live, a client waits for its row's true outcome, as a direct one does.

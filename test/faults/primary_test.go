@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func eachOwnServer(t *testing.T, settings map[string]string, test func(*rig), flags ...string) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Whatever a node has concluded from a study that failed, the form's next row commits durably.

@@ -83,7 +83,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	atExit(func() error { return os.RemoveAll(dir) })
 	path := filepath.Join(dir, "pgcarpool")
-	if out, err := exec.Command("go", "build", "-o", path, "pgcarpool/cmd/pgcarpool").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", path, "github.com/pgcarpool/pgcarpool/cmd/pgcarpool").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build pgcarpool: %w\n%s", err, out)
 	}
 	return path, nil

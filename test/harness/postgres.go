@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // Postgres is a running server.

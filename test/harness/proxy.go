@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // Proxy is a pgcarpool process.

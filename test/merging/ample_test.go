@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Until its next draw, such a sequence shows no last value.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A flush that has just found an ANALYZE harmless then waits for the table's lock, and a trigger comes meanwhile.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The limit of a crowd: only the rows that have a backend stand in the server's queue, so the others' timeouts come late.

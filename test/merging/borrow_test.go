@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Once studies have taken too much of the database's time, a role borrows the plan that was made for another.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // expectation is how a case's inserts must run. Whichever it is, they must be exact.

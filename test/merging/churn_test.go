@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // churn has ddl commit before every exchange of a flush backend, so that no two see the same catalog.

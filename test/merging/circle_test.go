@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Two rows name each other as parent, while the old rows with their keys are being deleted. Whichever runs first has none.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // These loads would be slower merged than passed through, if the work that is meant to save work went unchecked.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestInterruptedCommitIsUncertain stops a flush inside its commit, by waiting for

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // An insert locks its table before it draws an ID. So whoever holds the table

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // copyStage is a stage for batches large enough to go by COPY. They gather

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // rowMaker returns the messages of the nth row of a load. They count from 1 on a stage, and no number comes twice.

@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Each batch goes twice: its bad rows fail the first in the encoding itself, and meet guards in the second.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var statementSeeds = flag.Uint64("statements", 12, "how many seeds TestGeneratedExpressions uses, each for several statements")

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // wantFewStudies sends rows through the proxy one by one. They must merge after at most so many studies.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // generator makes up a table and statements for it. Everything follows from the seed.

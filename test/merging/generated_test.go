@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Each of a sequence's values goes to a stored row, and only then do clients get 2200H.

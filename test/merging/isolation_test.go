@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestBadRowsAreIsolatedCheaply sends a batch in which every tenth row is bad in

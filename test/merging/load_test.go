@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const (

@@ -3,8 +3,8 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // decodedStage has a server of its own, since a slot or its wal_level would keep other tests from COPY.

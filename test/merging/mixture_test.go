@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A mixture is rows for two made-up tables, in several forms, result formats and time zones,

@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestExtensionsNoticesReachTheirClients(t *testing.T) {

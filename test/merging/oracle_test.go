@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestRefereeCatchesWrongAnswers tampers with a true outcome in the ways that a proxy could go wrong.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const historyTable = `CREATE TABLE history (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,

@@ -3,7 +3,7 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The number 1.2 looks like table.column, and a form is planned before the server has checked anybody's rights.

@@ -3,8 +3,8 @@ package merging
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	h "pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	h "github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestSettings sends rows of clients with unlike settings at once, a few and then many, so that each

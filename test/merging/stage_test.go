@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }

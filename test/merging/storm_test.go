@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var stormRows = flag.Int("storm", 15_000, "how many rows TestEverythingAtOnce sends")

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // tables saves, reads and puts back the contents of every table of a database.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A small batch and a large one, which may be encoded in different ways.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Upserts of one key share a commit, but nobody can see the versions between. So xmin still tells every visible version from the next.

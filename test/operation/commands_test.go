@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestVersion(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A client that only inserts, among many others, is served by other goroutines than its own. These tests

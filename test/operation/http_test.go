@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func get(t *testing.T, proxy *harness.Proxy, path string) (status int, body string) {

@@ -3,7 +3,7 @@ package operation
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // One client that outlasts its timeout is enough, since a busy machine may leave another truly idle for that long.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const (

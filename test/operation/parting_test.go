@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // balanced tells a node that it may be behind a balancer.

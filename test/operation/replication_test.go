@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // replicationSite has a role that may open only physical replication connections, and one for logical ones.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // counted adds up the inserts that SHOW SHAPES has for a table.

@@ -25,10 +25,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	_ "github.com/lib/pq" // the driver that resends after an orderly close
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const insert = "INSERT INTO events (n) VALUES ($1)"

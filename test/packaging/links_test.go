@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var (

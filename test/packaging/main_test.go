@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // isolatedEnv is set for the copy of the tests that has its own network.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestLockThatStallsAllNodesDropsNoCancelOrLogin(t *testing.T) {

@@ -3,7 +3,7 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // State that follows a client does not depend on any backend, so it outlives them all.

@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var lazyServer = map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s", "autovacuum": "off"}

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A transaction that only makes a setting cannot fail on a server, so clients send what follows it without waiting.

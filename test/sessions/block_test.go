@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A node that looked ahead to the end of the block from each statement in it would not answer for hours.

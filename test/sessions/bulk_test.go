@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The query that a rewritten call may run looks into pg_sequence, which the server counts.

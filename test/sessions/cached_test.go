@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // On a direct connection a client's IDs rise, whatever the sequence's cache.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The proxy's probes run before the Sync of a COMMIT, where a cancel may hit them.

@@ -3,7 +3,7 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A backend that has served flushes in between is no new one, though the sessions know nothing of it any more.

@@ -3,8 +3,8 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // The client's own transactions here need no safe snapshot, so nothing may wait for one.

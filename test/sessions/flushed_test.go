@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 )
 
 // asyncpg takes a ReadyForQuery with no error before it for the success of what it has sent since its Flush.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var payloadPattern = regexp.MustCompile(`Channel="(old|new)" Payload="(\d+)"`)

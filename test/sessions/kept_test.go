@@ -3,8 +3,8 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestKeptPlans plays scripts with no crowd and on servers of their own. So each client gets the backend that the last has

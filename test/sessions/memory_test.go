@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // residentMiB is near the peak just after it, since the runtime gives memory back slowly.

@@ -3,8 +3,8 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // skippingMerge meets the row that writers has stored.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // texts are what random messages prepare. $n is a new number.

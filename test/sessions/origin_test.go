@@ -3,8 +3,8 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // An origin belongs to the whole cluster, so the test has a server of its own.

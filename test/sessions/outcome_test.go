@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // loneInserts are autocommit inserts into keyless that do not merge, by what their client does first.

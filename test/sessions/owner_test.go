@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestQuietScripts plays without a crowd the scripts that depend on which backend serves them.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // expectFatal requires that a request was told of its session's end, and that nothing has succeeded.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A SET outranks the server's configuration even if its value is, or once was, the default.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const manyClients = 4000

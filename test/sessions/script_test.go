@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestScripts plays each script directly and through the proxy, and demands the same replies to every line.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Each of these has a server of its own, since other tests' nodes have the same node-id.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A row may use up its time before it reaches the lock or between two turns, and then its error lacks the context or the

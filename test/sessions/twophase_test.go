@@ -3,7 +3,7 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Every other backend could be waiting for the prepared transaction's locks. The error is the server's, so it was reached.

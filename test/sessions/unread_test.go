@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // unreadUse is a client that has made a setting through a view whose table is locked as soon as it commits. The same

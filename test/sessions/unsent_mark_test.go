@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // With a standby named, the node takes a snapshot on its own connection before it sends a query that commits.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // dropAmbient drops the definitions that every statement is taken to reach, which make the proxy more careful

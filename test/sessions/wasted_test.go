@@ -3,7 +3,7 @@ package sessions
 import (
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // A new client's insert fails, before or after it has drawn an ID, and only then does the client ask for its

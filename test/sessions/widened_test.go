@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Directly the migration would wait for the insert, whose result would be as described.

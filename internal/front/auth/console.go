@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // consoleGrace is how long after a console login the same one works without

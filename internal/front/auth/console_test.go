@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // failingLookUp is a database whose password look-up fails.

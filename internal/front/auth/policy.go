@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 )
 
 // policy is what a reload replaces. One login sees one policy throughout.

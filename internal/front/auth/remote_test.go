@@ -14,12 +14,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }

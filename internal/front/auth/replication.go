@@ -4,9 +4,9 @@ import (
 	"context"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // maxReplicationTrials keeps strangers from taking the server's few WAL senders.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // TestRulesAreReadAsByTheServer compares with pg_hba_file_rules. A file may be refused, but never read otherwise.

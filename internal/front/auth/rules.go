@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // method is the weakest way in that a rule allows. It allows all stronger ones too.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pgcarpool/internal/socket"
+	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
 // stream is a socket that the runtime polls.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pgcarpool/internal/socket"
+	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
 // ErrNoInput is what a docked connection's Read gives when it would have to wait. It is temporary, so that

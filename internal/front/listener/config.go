@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
 )
 
 // Config says where a node listens, how many clients it takes, and how it stops.

@@ -5,11 +5,11 @@ import (
 	"io"
 	"time"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/front/dock"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // hangUpTimeout bounds the delivery of a last message.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/contain"
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
 )
 
 // acceptRetry is the pause after a failed accept, which would otherwise fail

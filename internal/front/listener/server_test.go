@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
 )
 
 const patience = time.Minute

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
 )
 
 // Messages up to mediumBytes have a share of the budget to themselves, so

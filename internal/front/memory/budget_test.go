@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 const mib = 1 << 20

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/barrier"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
 // commits is what decides whether a success must wait for a barrier.

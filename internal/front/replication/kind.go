@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // kind is what a Query may do, by its text.

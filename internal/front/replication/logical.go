@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/barrier"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // logical serves a connection with replication=database, which takes SQL as well as replication commands.

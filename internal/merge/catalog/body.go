@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // IMMUTABLE is only a promise: such a function may still read tables, call nextval or send notices. So a user's

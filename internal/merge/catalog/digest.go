@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // FirstUserOID is the lowest OID of an object that is not built in.

@@ -3,7 +3,7 @@ package catalog
 import (
 	"regexp"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Effect is what a function's result depends on, from the most harmless up.

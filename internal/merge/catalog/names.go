@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 //go:embed names.sql

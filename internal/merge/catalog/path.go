@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 const onlySchemaSQL = `SELECT pg_catalog.min((SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace))

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // knownColumns has a line for each catalog that describes what an insert does: its name, and its columns in any known version.

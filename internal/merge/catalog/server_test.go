@@ -4,8 +4,8 @@ import (
 	"regexp"
 	"testing"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestUnknownServerIsAnObstacle(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Query runs a statement that takes one text parameter and returns one value.

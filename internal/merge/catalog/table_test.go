@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // ContextSQL is an expression for what a role's own rights and defaults can change about a table's facts and a statement's names.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 func (e ending) committed() bool { return e.failure == nil && e.uncertain == nil }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A failure is judged by its SQLSTATE and by the step at which it came, never by its text.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 const (

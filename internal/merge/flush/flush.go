@@ -16,9 +16,9 @@ package flush
 import (
 	"time"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Job is a batch, and how to send it.

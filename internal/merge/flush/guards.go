@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 var setLocal = Statement{SQL: "SELECT FROM pg_catalog.set_config($1, $2, true)", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // Encoding is a way in which rows reach the server.

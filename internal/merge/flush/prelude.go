@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
 // The server ends a flush's transaction that lasts too long, as when the node is paused. Rows sent into one

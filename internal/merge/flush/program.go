@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // program is the messages for one or more transactions, and how far the server has answered them.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"pgcarpool/internal/merge/batch"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 type reply struct {

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // report is a transaction's last statement. It makes the commit wait for the disk, and returns what the statements over arrays have noted.

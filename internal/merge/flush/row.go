@@ -6,9 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/merge/value"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Row is one client's row. A flush reads the first group of fields, and writes the second.

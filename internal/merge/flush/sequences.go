@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // A flush that rolls back wastes its rows' IDs, so a sequence's lastValues are left to rows that

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/merge/plan"
-	"pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
 // Shape is the rows that one statement can carry. It is safe for concurrent use.

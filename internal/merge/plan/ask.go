@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Ask lists the names and types that Build needs resolved.

@@ -3,8 +3,8 @@ package plan
 import (
 	"slices"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // buildConflict writes the client's ON CONFLICT clause, and finds the keys.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Copy is a binary COPY that can stand in for the statement for many rows. It stores rows in bulk,

@@ -1,10 +1,10 @@
 package plan
 
 import (
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/value"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // defaultCell returns what a row that says DEFAULT may carry in c's slot, or nil if the default is no constant.

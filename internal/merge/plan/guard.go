@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Guards is a set of ways to keep a bad row out of a statement, so that it does

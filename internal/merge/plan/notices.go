@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 )
 
 // A notice has an owner only in a statement of its row's own, and a flush cannot wait to see whether one comes: a paused

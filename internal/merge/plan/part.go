@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
 // Part is one array parameter of the statement for many rows.

@@ -10,10 +10,10 @@
 package plan
 
 import (
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/merge/value"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Input is a client's statement, with what the server says about it.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 const upsert = "ON CONFLICT (flow, seq) DO UPDATE SET "

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/merge/value"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Known is a column whose value the proxy knows: the ID that was drawn for the row if Type is

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Clients' time zones and custom settings divide their rows only where the insert could read them.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/merge/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A binary array starts with its dimensions, a NULL flag and its element type,

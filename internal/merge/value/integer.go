@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 func integerBits(oid uint32) int {

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pgcarpool/internal/contain"
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/session"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // allTables stands for every table in the no-merge setting.

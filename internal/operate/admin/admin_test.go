@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 )
 
 func TestParse(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // command is one thing that the console can do. It has either show or act.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // maxQueryBytes is far more than any command needs.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 )
 
 // sampleEvery makes "recent" in SHOW SHAPES the last 5 to 10 seconds.

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 const databasesSQL = `SELECT datname FROM pg_catalog.pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1`

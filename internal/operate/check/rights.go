@@ -3,8 +3,8 @@ package check
 import (
 	"context"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // lacksSQL lists each set of needed objects that some roles lack, after up to ten of those roles.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strconv"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // cachedSQL lists up to ten cached sequences that are narrower than bigint, the largest cache first, with how many there are.

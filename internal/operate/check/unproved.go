@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 const sharing subject = "sharing"

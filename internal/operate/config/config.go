@@ -12,15 +12,15 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/front/cancel"
-	"pgcarpool/internal/front/listener"
-	"pgcarpool/internal/front/memory"
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/operate/admin"
-	"pgcarpool/internal/session"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/front/listener"
+	"github.com/pgcarpool/pgcarpool/internal/front/memory"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
+	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // fileFlag is the name of Config.File.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/front/auth"
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 
 	"github.com/alecthomas/kong"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/operate/admin"
+	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 )
 
 // flags returns c's settings, whose targets are c's fields.

@@ -1,8 +1,8 @@
 package carry
 
 import (
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/notify"
 )
 
 // Channels is how a leased backend listens.

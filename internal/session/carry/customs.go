@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 //go:embed customs.sql

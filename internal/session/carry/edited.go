@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Edited is a client's text with additions. It remembers where each piece came from, so that an error's

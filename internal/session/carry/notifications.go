@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // notification is a whole NotificationResponse.

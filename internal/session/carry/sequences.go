@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
 // A backend remembers the values that it has drawn, and whatever could plant one would change or lock the sequence

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A call may have the session's value only while the backend has none of its own. An expression cannot catch the

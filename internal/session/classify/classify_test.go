@@ -7,7 +7,7 @@ import (
 	"testing"
 	"unsafe"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 func classified(sql string) *Summary {

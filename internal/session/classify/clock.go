@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Freeze is what the server fixes of the present time when it parses a text.

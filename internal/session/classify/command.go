@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // command classifies the statement that starts at the cursor by its first words. It consumes nothing.

@@ -1,6 +1,6 @@
 package classify
 
-import "pgcarpool/internal/pg/sqltext"
+import "github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 
 // precedesSnapshot reports whether a statement fails, or loses its point, after its transaction's first query.
 func (c cursor) precedesSnapshot() bool {

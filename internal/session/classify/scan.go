@@ -1,7 +1,7 @@
 package classify
 
 import (
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // maxDepth bounds how far blocks within blocks are followed.

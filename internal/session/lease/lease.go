@@ -7,8 +7,8 @@ package lease
 import (
 	"context"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // Backend is a pool.Lease.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A feed receives notifications in the database's encoding, since the server ends a backend to which it cannot send one.

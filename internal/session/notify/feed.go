@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // linger is how long a feed outlives its last listener, so that clients who listen for a moment, again and

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"sync"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // pidLen is the size of the process ID with which a notification starts.

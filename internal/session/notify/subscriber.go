@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // takeSize bounds one Take, so that a burst is not copied whole for every client at once.

@@ -7,7 +7,7 @@ package pipeline
 import (
 	"fmt"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // State is where the server is after the replies so far.

@@ -3,7 +3,7 @@ package plain
 import (
 	"slices"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // Unproved is a cause that makes Owners, and the relations and functions whose use meets it.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 //go:embed builtins.txt

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // maxScans bounds how often one proof scans a body again with its arguments.

@@ -3,7 +3,7 @@ package plain
 import (
 	"cmp"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 func (c *cursor) startsQuery() bool {

@@ -3,7 +3,7 @@ package plain
 import (
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // cursor is a stretch of tokens and the first of them. Copy it to look ahead.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // definition scans DDL, and refuses any other command.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // maxNesting bounds how deep an expression is evaluated.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // use is a set of things that are done with an object.

@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // function is one overload of a name.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // samples returns the statements in testdata.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 var (

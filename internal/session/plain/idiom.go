@@ -3,8 +3,8 @@ package plain
 import (
 	"encoding/json"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Two common programs take the names of settings from rows. Their statements are known word for word.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // object is all that one key stands for. Only verified changes.

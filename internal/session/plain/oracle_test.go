@@ -13,7 +13,7 @@ import (
 
 	pgquery "github.com/pganalyze/pg_query_go/v6"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // The scan of a query must have each relation, function and type that PostgreSQL's own parser finds in it.

@@ -1,7 +1,7 @@
 package plain
 
 import (
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // program follows a body in PL/pgSQL from its start, with all that each variable may hold. It finds the end of each

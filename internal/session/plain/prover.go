@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // Prover proves statements against what is known of one database. It is safe for concurrent use, and its zero value knows nothing.

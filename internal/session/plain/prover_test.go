@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const runner = "CREATE FUNCTION run(c text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE c; END'; CREATE TABLE t (id serial, a text)"

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // position is what the tokens before a name show it to be.

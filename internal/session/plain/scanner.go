@@ -3,8 +3,8 @@ package plain
 import (
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // scanner gathers the facts of one text.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 const (

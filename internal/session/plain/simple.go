@@ -3,7 +3,7 @@ package plain
 import (
 	"slices"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // The statements of PL/pgSQL that hold no others, and what they give to variables.

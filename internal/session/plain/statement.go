@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Statement is the text of a Query or Parse, or a FunctionCall. It borrows the text and the types.

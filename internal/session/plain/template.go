@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/catalog"
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // maxTemplates bounds the texts that one EXECUTE may run.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // addTree adds the facts of parsed definitions. Any number that is large enough counts as an OID, unless its field is known to hold none.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // A text that is known in part has holes. Each is a character from Unicode's private area, which the lexer takes for a letter.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // Level says what must happen when a statement's transaction ends.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Each file in testdata is SQL that sets up a database, with lines such as

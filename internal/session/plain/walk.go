@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // walk gathers all that a claim reaches.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"unsafe"
 
-	"pgcarpool/internal/merge"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/session/classify"
-	"pgcarpool/internal/session/plain"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Statement is a client's prepared statement, or the text of its simple Query.

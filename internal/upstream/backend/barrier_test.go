@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 func TestBarrierOfAReadOnlyRoleThatMayNotEmit(t *testing.T) {

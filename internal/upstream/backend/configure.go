@@ -3,7 +3,7 @@ package backend
 import (
 	"context"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // The settings whose order matters.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/socket"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
 // Conn is one backend. One goroutine may read while another writes; Cancel,

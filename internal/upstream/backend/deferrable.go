@@ -1,6 +1,6 @@
 package backend
 
-import "pgcarpool/internal/pg/wire"
+import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
 
 // A transaction that is serializable, read-only and deferrable waits for all serializable writers to end. A role's
 // defaults may ask for that, but no query of the proxy's own needs it.

@@ -1,6 +1,6 @@
 package backend
 
-import "pgcarpool/internal/pg/wire"
+import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
 
 // DurableCondition is always true. Evaluated last in a transaction, it makes the commit wait for the disk and for any
 // synchronous standby, and lets through the warning that the commit gives if it stops waiting. It sets both values even

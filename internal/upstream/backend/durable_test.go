@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // commitNotices sends an insert with DurableCondition, calls meanwhile, and counts the notices up to the end of the replies.

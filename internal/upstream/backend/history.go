@@ -4,7 +4,7 @@ import (
 	"context"
 	"strconv"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A server that was restored, or a standby that was promoted without the latest commits, gives out their object IDs again.

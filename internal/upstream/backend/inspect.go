@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // writableSQL tells a standby, and a server that its configuration makes

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Kind says what a backend is used for. All log in alike, so that any can take another kind without a new login.

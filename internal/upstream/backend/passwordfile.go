@@ -7,9 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/conninfo"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
 
 // ownPassword is that of the proxy's own login at one host.

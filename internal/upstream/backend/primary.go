@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // identity tells one run of one server from all others.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"syscall"
 
-	"pgcarpool/internal/socket"
+	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
 // probe looks into a socket without blocking, consuming or allocating.

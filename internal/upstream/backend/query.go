@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Query runs one statement as the unnamed statement, and returns its rows as

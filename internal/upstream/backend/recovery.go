@@ -3,7 +3,7 @@ package backend
 import (
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A server that recovers from the crash of one process keeps its start time. Yet it hands out the IDs of transactions that

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Hardened databases withhold system views from their roles. So the proxy's own queries call the functions behind

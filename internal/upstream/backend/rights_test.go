@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestManualNamesEveryNeededRight(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // DialOptions are the particulars of one dial.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // With a connect-timeout of an hour, a dial that waits for the silent host does not end.

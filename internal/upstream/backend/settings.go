@@ -8,7 +8,7 @@ import (
 	"time"
 	"unique"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Settings is a set of run-time settings that differ from a login's defaults.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // tail passes the server's messages on, and notes whether one says that the session is ending by no administrator's act.

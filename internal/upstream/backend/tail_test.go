@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 func TestOnlyAFatalErrorThatIsNoTerminationCountsAsExpiry(t *testing.T) {

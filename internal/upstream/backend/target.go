@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 	"fmt"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/upstream/conninfo"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
 
 // Secret is a password, an md5 hash or SCRAM keys. The zero Secret is none.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 func (b *Barrier) mark(ctx context.Context, _ *round) error {

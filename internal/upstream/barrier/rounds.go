@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // lane runs one round at a time. A round begins after all its callers have joined it, so it covers what they did before.

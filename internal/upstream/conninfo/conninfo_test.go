@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestHostLists(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/recent"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/recent"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Profile is what a session of some login and settings would find on a backend. It is shared: do not modify it.

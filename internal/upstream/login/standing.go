@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Standing decides which clients of a login stay after the server has ceased to accept their secret, or has lifted the

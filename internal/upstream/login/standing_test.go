@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 func at(second int64) time.Time { return time.Unix(second, 0) }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Acquire leases a backend of a login, waiting at most Config.Wait. It prefers the one that has the

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Nodes share nothing but the server. Each shows what it holds and claims in the application_name of its Own

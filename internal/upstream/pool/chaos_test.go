@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Callers give up, pin, discard and pause while the server ends backends. No

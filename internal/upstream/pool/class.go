@@ -1,6 +1,6 @@
 package pool
 
-import "pgcarpool/internal/upstream/backend"
+import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 
 // Class is a use of a backend. Each has its own share of the budget.
 type Class uint8

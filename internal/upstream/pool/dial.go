@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // limitMemory is how long a login is treated as limited, though its dials succeed.

@@ -1,6 +1,6 @@
 package pool
 
-import "pgcarpool/internal/upstream/backend"
+import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 
 // Dials returns how many backends have been dialled for a login.
 func (p *Pool) Dials(login backend.Login) uint64 {

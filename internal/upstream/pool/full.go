@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // fullness is what the pool knows of a server that has reached max_connections.

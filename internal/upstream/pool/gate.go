@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // A pause or a fence stops every client before its next transaction. Most wait in Acquire. Those that keep their

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 type groupKey struct {

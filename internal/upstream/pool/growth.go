@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A new backend costs the server a login, and then a slow first use of every

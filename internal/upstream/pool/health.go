@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // starvedAfter is how long statements may wait, with none being served, before the node says so.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Irreplaceable reports whether a backend is the last of a login whose password the server no longer accepts.

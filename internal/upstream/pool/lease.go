@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Lease is the sole use of one backend. Once it has ended, its methods do nothing.

@@ -3,8 +3,8 @@ package pool
 import (
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // ledger is all that decides who gets a backend. Its methods change nothing, read no clock and do no I/O.

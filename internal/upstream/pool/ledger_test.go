@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 var start = time.Unix(1e9, 0)

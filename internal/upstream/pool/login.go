@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // This file lends backends to package login, which judges what they answer.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // After a reload of the server, each client with options of its own needs a login for its profile.

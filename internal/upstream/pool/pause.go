@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Pause closes the gate for all clients and closes idle backends, until Resume. It returns when no statement or

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // pinWaiter is a lease that waits for room for a pin.

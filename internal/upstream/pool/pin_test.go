@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Transactions that want a pin halfway through hold a backend while they wait.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/localpg"
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // request is a caller that waits for a lease.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 type slotState uint8

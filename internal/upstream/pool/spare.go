@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A login can open backends only while its password works. So the pool opens one early for clients that have none.

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // BenchmarkHandOver has a thousand clients queue for 32 backends, so that each release serves one that waits.

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/pool"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Where the server checks no password, a login's statements wait for the judge after each loss.

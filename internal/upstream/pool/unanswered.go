@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // A client's dial may end without an answer for a reason of its own: its database is locked, or its timeouts are too

@@ -1,6 +1,6 @@
 package pool
 
-import "pgcarpool/internal/upstream/backend"
+import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 
 // mayConvert reports whether s could serve r by taking another kind, with no new login.
 func (r *request) mayConvert(s *slot) bool {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/upstream/backend"
-	logins "pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // This file tells a group's login.Standing which backends live, and evicts the clients for whom none vouches.

@@ -3,9 +3,9 @@ package pool
 import (
 	"testing"
 
-	"pgcarpool/internal/pg/password"
-	"pgcarpool/internal/upstream/backend"
-	"pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 func TestFullNodeWaitsBrieflyBeforeItTakesAWitness(t *testing.T) {

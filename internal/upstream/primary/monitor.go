@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 const (

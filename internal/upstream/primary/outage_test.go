@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 func TestOutageAllowsOneOwnDialAtATimeEverMoreSlowly(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // use is an attempt to write a valid row.

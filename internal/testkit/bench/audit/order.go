@@ -3,8 +3,8 @@ package audit
 import (
 	"time"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // orderTicks is the number of steps in which a log's time is compared across clients.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 // Violation is a way in which a promise can be broken.

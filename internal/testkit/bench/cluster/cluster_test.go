@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 func TestProcessorsAreDividedWithinTheAffinity(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // CPUs is a set of processors. An empty one means no pinning.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/probe"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // ProxyOptions describe a proxy process. Only Upstream is required.

@@ -14,8 +14,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"pgcarpool/internal/pg/sqltext"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // Security says how clients reach a database.

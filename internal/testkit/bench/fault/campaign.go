@@ -16,10 +16,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/audit"
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // Config describes a campaign. It ends after the first round that leaves all

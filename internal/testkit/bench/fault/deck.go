@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 )
 
 // reach says whose clients a fault may affect, and how.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // checkOwnFileSystem refuses to fill a disk that anything else may depend on.

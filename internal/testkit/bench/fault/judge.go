@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // aftermath is how long past a fault's end its effects may still reach a client,

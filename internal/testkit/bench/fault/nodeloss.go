@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/audit"
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 const (

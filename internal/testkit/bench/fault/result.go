@@ -7,8 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"pgcarpool/internal/testkit/bench/audit"
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 // Tally counts the faults of one kind, and the failures that they explain.

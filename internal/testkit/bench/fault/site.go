@@ -11,12 +11,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/faultlink"
-	"pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // site is one round's cluster. Only the round's goroutine uses it.

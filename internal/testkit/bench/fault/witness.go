@@ -3,9 +3,9 @@ package fault
 import (
 	"sync"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 )
 
 // witness tells, from the wire alone, which rows a node may rightly be unsure of.

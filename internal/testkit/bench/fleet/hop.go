@@ -10,10 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"pgcarpool/internal/testkit/bench/echo"
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/echo"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // After the load, its two hops are measured by themselves, at the same rate. The clients send their

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 // Result is a run's measurement, with the latency of its hops if the plan has

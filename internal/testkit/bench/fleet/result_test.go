@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/scenario"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/scenario"
 )
 
 func TestBystandersLeaveOutTheVictimsClientsEvenAfterTheyMove(t *testing.T) {

@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // Config says how and where a workload is sent.

@@ -3,8 +3,8 @@ package load
 import (
 	"strconv"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // preparation is when a statement is parsed.

@@ -16,9 +16,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/probe"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // app names the role that runs the loads, which is no superuser, and its database.

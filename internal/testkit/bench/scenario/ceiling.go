@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // Ceilings are the best rates with no proxy.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // disturbance is statements that run again and again beside a load, by the way that its clients take.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // Named is a scenario given by its flags.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/cluster"
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // Timing is the length of a measurement.

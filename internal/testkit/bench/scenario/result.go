@@ -7,7 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
 )
 
 // Result is a scenario's outcome. Parts that were not asked for are zero.

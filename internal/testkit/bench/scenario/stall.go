@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/bench/record"
-	"pgcarpool/internal/testkit/bench/workload"
-	"pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 )
 
 const stallLength = 200 * time.Millisecond

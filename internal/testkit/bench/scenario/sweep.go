@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/plot"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/plot"
 )
 
 // overloaded is the p99 past which higher rates are not tried.

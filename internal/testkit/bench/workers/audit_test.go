@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pgcarpool/internal/testkit/bench/probe"
-	"pgcarpool/test/harness"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }

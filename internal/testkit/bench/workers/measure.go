@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"pgcarpool/internal/testkit/bench/load"
-	"pgcarpool/internal/testkit/bench/probe"
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 // Config is one measurement. It replaces the tables task, history and outcome of the probe's database.

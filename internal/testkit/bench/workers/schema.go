@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"pgcarpool/internal/testkit/bench/workload"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
 const (

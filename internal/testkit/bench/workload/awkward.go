@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // forms has every fixed form by its name.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 // Describe returns the workload's schema and statements as SQL, and its traffic in comments.

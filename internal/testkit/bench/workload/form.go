@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Conflict is what a statement does when its key is taken.

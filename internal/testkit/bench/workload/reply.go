@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // field is one column of a statement's result: the number or the time that the server made, or a value that was sent.

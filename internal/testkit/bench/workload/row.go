@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 // Kind is the part that an attempt plays.

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 // table is one table of a workload, and its statements.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"pgcarpool/internal/pg/wire"
-	"pgcarpool/internal/testkit/bench/record"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 func build(t *testing.T, vary func(*Spec)) *Workload {
