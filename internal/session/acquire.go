@@ -74,6 +74,7 @@ func finishesPrepared(summary *classify.Summary) bool {
 // the client, whose request has not run. It is FATAL if the session cannot go on.
 func (s *session) acquire(n need) *wire.Error {
 	s.setState(Waiting)
+	defer s.setState(Active)
 	tx := s.tx // the proxy's own queries come ahead of the BEGIN
 	s.tx = wire.TxIdle
 	e := s.attach(n)
@@ -201,14 +202,6 @@ func (s *session) takeBackend(ctx context.Context, n need, want backend.Settings
 		return s.m.pool.AcquirePinned(ctx, s.fullLogin(), want)
 	}
 	return s.m.pool.AcquireFor(ctx, n.class, n.table, s.fullLogin(), want)
-}
-
-// patience returns the context of a statement's wait, which a cancel ends, or a timeout unless that is zero.
-func (s *session) patience(timeout time.Duration) (context.Context, context.CancelFunc) {
-	if timeout > 0 {
-		return context.WithTimeout(s.waitContext(), timeout)
-	}
-	return s.waitContext(), func() {}
 }
 
 // meet reads what must be known of a backend that no session has had since it took its kind.

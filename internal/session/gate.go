@@ -74,6 +74,7 @@ func (s *session) failAtRest() error {
 // rouse holds the client's next transaction back during a pause, as the pool does those of others.
 func (s *session) rouse() *wire.Error {
 	s.setState(Waiting)
+	defer s.setState(Active)
 	ctx, stop := s.patience(s.statementTimeout)
 	defer stop()
 	l := s.link

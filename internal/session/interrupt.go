@@ -101,3 +101,18 @@ func (s *session) waitContext() context.Context {
 	}
 	return s.waitCtx
 }
+
+// patience returns the context of a statement's wait. A cancel ends it, even one that came before the wait began,
+// and so does a timeout unless that is zero.
+func (s *session) patience(timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx := s.waitContext()
+	switch {
+	case s.cancelled.Load():
+		ctx, stop := context.WithCancel(ctx)
+		stop()
+		return ctx, stop
+	case timeout > 0:
+		return context.WithTimeout(ctx, timeout)
+	}
+	return ctx, func() {}
+}

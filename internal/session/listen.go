@@ -56,6 +56,7 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 		return nil, nil
 	}
 	s.setState(Waiting)
+	defer s.setState(Active)
 	ctx := s.waitContext()
 	if s.cancelled.Load() {
 		return errCancelled(), nil
