@@ -84,5 +84,5 @@ it needs a backend, and all may be waiting for this very standby.
 
 - The barrier committed at the node's own level. So a client at `remote_apply` got success for a skipped row, or after a cancelled wait, while the standby had stopped replaying.
   Such clients now have rounds of their own, at that level. Those take turns with the others for the one backend, since a second would come out of every node's budget.
-  A level that only a function sets is seen only after a wait was cut short: most code that names the setting lowers it, and must not wait for replay.
+  Most code that names the setting lowers it, and must not wait for replay, so [the proof reads the value](bugs/strict-level-was-sought-in-the-text.md).
 - A procedure that committed at a low level and then failed had no tag to show that, and took no barrier. Its error now counts. It vouches for no skipped row, so it does not wait for an absent standby unless something has committed.

@@ -10,7 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -40,7 +39,6 @@ type durability struct {
 	committed deeds // and not yet been shown to be durable
 
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
-	namesApply  bool // a statement may have set the level remote_apply
 	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
 	rolledBack  bool // the last command was a ROLLBACK, or has failed
@@ -57,7 +55,6 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l.temporary = s.holds&carry.Temporary != 0
 	commits := s.tx == wire.TxIdle && !l.opens
 	if st != nil {
-		l.namesApply = l.namesApply || l.reach.Kinds.Has(plain.Relaxes) && bytes.Contains(bytes.ToLower(st.SQL), []byte(backend.RemoteApply))
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
 	}
 	switch l.onlyRead = false; {
@@ -169,7 +166,7 @@ func (s *session) awaitBarrier(checked bool) error {
 		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkipUnwritten(l.committed) && (checked || l.onlyRead || l.committed == brokeOff || s.stillCannotSkip())
 	}
 	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
-	doubt.Applies = s.mayApply()
+	doubt.Applies = s.mayApply(checked)
 	for {
 		ctx := s.waitContext()
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {

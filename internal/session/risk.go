@@ -28,11 +28,18 @@ func (l *link) proved(checked bool) bool {
 	return checked && l.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
 }
 
-// mayApply reports whether the commits may have had the level remote_apply. Most code that sets the level lowers it, and
-// must not wait for a standby's replay. So that counts only where a commit has stopped waiting.
-func (s *session) mayApply() bool {
+// mayApply reports whether the commits may have had the level remote_apply. Code that is not proved seldom sets that, and
+// its wait for a standby's replay would hold up all barriers. So it counts only where a commit may have stopped waiting.
+func (s *session) mayApply(checked bool) bool {
 	l := s.link
-	return l.conn.Applies(s.settings) || l.namesApply || l.interrupted && (l.reach.unproved || l.reach.Kinds.Has(plain.Relaxes))
+	mayReset := l.reach.Kinds.Has(plain.Relaxes | plain.AnySetting)
+	return l.conn.Applies(s.settings) || l.reach.Kinds.Has(plain.Applies) || mayReset && l.conn.Applies(s.given) ||
+		!l.holds(checked) && (l.interrupted || s.cancelled.Load()) || l.reach.Kinds.Has(plain.Unseen) && l.mayHideWarnings()
+}
+
+func (l *link) mayHideWarnings() bool {
+	const messages = "client_min_messages"
+	return !l.conn.Warns() || slices.Contains(l.reach.Settings, messages) || slices.Contains(l.reach.Locals, messages)
 }
 
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.

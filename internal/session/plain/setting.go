@@ -43,6 +43,10 @@ func (f *facts) set(name string, local bool, given func() value) {
 		f.searches(given())
 	case name == roleSetting || name == userSetting:
 		f.becomes(given())
+	case name == "synchronous_commit":
+		if slices.ContainsFunc(given().alts, func(level string) bool { return hasHole(level) || strings.EqualFold(level, backend.RemoteApply) }) {
+			f.Kinds |= Applies
+		}
 	case name == "standard_conforming_strings":
 		if text, _ := given().constant(); text != "on" && text != "true" {
 			f.Kinds |= escapes
@@ -79,7 +83,7 @@ func (f *facts) mention(name string) { f.list(&f.Locals, name) }
 func (f *facts) list(names *[]string, name string) {
 	switch {
 	case name == "" || hasHole(name):
-		f.refuse("sets a setting whose name is not known", Relaxes)
+		f.refuse("sets a setting whose name is not known", Relaxes|Applies)
 	case len(*names) >= maxNames:
 		f.tooLarge()
 	default:

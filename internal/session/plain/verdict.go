@@ -51,6 +51,7 @@ const (
 	Latent                                       // defines code that is not proved. What other code that it defines may do counts as done
 	Writes                                       // may store something
 	Relaxes                                      // names synchronous_commit or client_min_messages
+	Applies                                      // may set synchronous_commit to remote_apply
 	Skips                                        // is an INSERT with DO NOTHING, or a MERGE that inserts, so that its tag shows a skip
 	SkipsWithin                                  // may skip an insert where no tag shows it
 	SkipsAfterWrite                              // may do so in a row's trigger, which fires only once the transaction has changed or locked that row

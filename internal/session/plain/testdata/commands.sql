@@ -42,7 +42,7 @@ CREATE SEQUENCE s;
 ? plain local:a.b | SELECT set_config('a.' || 'b', '1', true)
 ? plain local:a.c | SELECT set_config('a.' || 'c', '1', true)
 ? plain role:? | SELECT set_config('role', a, true) FROM t
-? owner Relaxes | SELECT set_config(a, '1', true) FROM t
+? owner Relaxes Applies | SELECT set_config(a, '1', true) FROM t
 ? listed set:jit | SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'jit'
 ? owner | SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'jit' OR true
 ? listed Plans | SET LOCAL TIME ZONE 'UTC'
@@ -55,7 +55,9 @@ CREATE SEQUENCE s;
 ? listed reset:work_mem | SET work_mem TO DEFAULT
 ? listed AnySetting reset: | RESET ALL
 ? listed AnySetting Releases Channels Statements reset:role | DISCARD ALL
-? plain Relaxes | SET LOCAL synchronous_commit = off
+? plain Relaxes -Applies | SET LOCAL synchronous_commit = off
+? plain Relaxes Applies | SET LOCAL synchronous_commit = 'Remote_Apply'
+? plain Relaxes Applies | SELECT set_config('synchronous_commit', a, true) FROM t
 ? listed Relaxes | SET client_min_messages = error
 ? listed Compiles | SET LOCAL plpgsql.variable_conflict = use_column
 ? listed | SET random_page_cost = 1.1
