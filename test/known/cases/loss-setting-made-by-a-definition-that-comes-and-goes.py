@@ -1,4 +1,4 @@
-"""A function is replaced, called and put back, all within its caller's transaction; a custom setting that only the passing body names is lost. So is a built-in one, if a cast or a domain's check comes and goes.
+"""A function is replaced, called and put back, all within its caller's transaction; a custom setting that only the passing body names is lost.
 
 Control: the function is not put back.
 """
