@@ -5,11 +5,14 @@ from rig import main, same
 SETUP = """
 CREATE SEQUENCE s;
 CREATE TABLE commands AS SELECT 'DISCARD SEQUENCES' AS sql;
+CREATE ROLE app LOGIN;
+GRANT ALL ON s, commands TO app;
 CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (SELECT sql FROM commands); END$$"""
 
 
 def play(endpoint):
-    return [client.query(sql).code for client in [endpoint.wire()] for sql in ("SELECT nextval('s')", "SELECT run()", "SELECT lastval()")]
+    clients = [endpoint.wire(), endpoint.wire(user="app")]
+    return [client.query(sql).code for client in clients for sql in ("SELECT nextval('s')", "SELECT run()", "SELECT lastval()")]
 
 
 def case(site):
