@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,39 +19,26 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
 	"github.com/pgcarpool/pgcarpool/internal/front/listener"
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
-	"github.com/pgcarpool/pgcarpool/internal/front/replication"
-	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/logqueue"
-	"github.com/pgcarpool/pgcarpool/internal/session"
-	"github.com/pgcarpool/pgcarpool/internal/session/notify"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// node is the packages put together. A row goes from server through sessions to
-// engine, and out on a backend of pool.
+// node is the packages put together. A client comes in through server and gate, and then belongs to one of the upstreams.
 type node struct {
-	upstream *backend.Upstream
-	pool     *pool.Pool
-	gate     *auth.Gate
-	memory   *memory.Budget
-	ballast  []byte
-	barrier  *barrier.Barrier
-	engine   *merge.Engine
-	hub      *notify.Hub
-	cancels  *cancel.Registry
-	sessions *session.Manager
-	admin    *admin.Admin
-	server   *listener.Server
+	upstreams []*upstream // in the order of Config.Upstreams
+	gate      *auth.Gate
+	ballast   []byte
+	cancels   *cancel.Registry
+	admin     *admin.Admin
+	server    *listener.Server
 
-	log      *slog.Logger
-	logLevel *slog.LevelVar
-	logQueue *logqueue.Queue
-	reloads  *contain.Place
-	metrics  *prometheus.Registry
+	log        *slog.Logger
+	logLevel   *slog.LevelVar
+	logQueue   *logqueue.Queue
+	reloads    *contain.Place
+	metrics    *prometheus.Registry
+	allMetrics prometheus.Gatherers // with those of the upstreams
 
 	cfg       atomic.Pointer[config.Config]
 	reread    func() (*config.Config, error)
@@ -85,36 +71,41 @@ func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo 
 }
 
 func (n *node) assemble(cfg *config.Config) (err error) {
-	if n.upstream, err = backend.NewUpstream(cfg.Backend, n.log); err != nil {
-		return err
-	}
-	if n.pool, err = pool.New(cfg.Pool, n.upstream, n.metrics, n.log); err != nil {
-		return err
-	}
-	n.pool.SetNodeID(cfg.Cancel.NodeID)
-	if n.gate, err = auth.NewGate(cfg.Auth, n.pool, n.metrics, n.log); err != nil {
-		return err
-	}
 	memory.FitCgroup(n.log)
-	n.memory, n.ballast = memory.New(cfg.Memory, n.metrics, n.log), memory.Ballast()
-	n.engine = merge.New(cfg.Merge, n.pool, n.metrics, n.log)
-	n.hub = notify.New(n.pool, n.metrics, n.log)
+	n.ballast = memory.Ballast()
 	n.cancels = cancel.New(cfg.Cancel, n.metrics, n.log)
-	n.barrier = barrier.New(n.pool, n.upstream, n.metrics)
-	n.sessions = session.New(cfg.Session, n.pool, n.barrier, n.engine, n.hub, n.cancels, n.memory, n.metrics, n.log)
-	n.admin = admin.New(cfg.Admin, admin.Node{
-		Version:  release(),
-		User:     n.upstream.Own().User,
-		Backends: n.pool,
-		Merging:  n.engine,
-		Cancels:  n.cancels,
-		Clients:  n.sessions.Clients,
-		Kill:     n.sessions.Kill,
-		Settings: func() []admin.Setting { return n.cfg.Load().Settings() },
-		Ready:    n.ready,
-		Reload:   n.reload,
+	var gated []auth.Upstream
+	var shown []admin.Upstream
+	n.allMetrics = prometheus.Gatherers{n.metrics}
+	for _, one := range cfg.Upstreams() {
+		u, err := n.newUpstream(one, len(cfg.Upstreams()))
+		if err != nil {
+			return one.Blame(err)
+		}
+		n.upstreams = append(n.upstreams, u)
+		gated = append(gated, auth.Upstream{Name: one.Name, Config: one.Auth, DB: u.pool, Metrics: u.metrics, Log: u.log})
+		shown = append(shown, admin.Upstream{Name: one.Name, Standby: one.Backend.Standby, Backends: u.pool, Merging: u.engine, Sessions: u.sessions})
+	}
+	if n.gate, err = auth.NewGate(cfg.Auth, gated, n.metrics, n.log); err != nil {
+		return err
+	}
+	n.admin = admin.New(adminConfigs(cfg), admin.Node{
+		Version:   release(),
+		Upstreams: shown,
+		Cancels:   n.cancels,
+		Metrics:   n.allMetrics,
+		Settings:  func() []admin.Setting { return n.cfg.Load().Settings() },
+		Ready:     func() error { return n.server.Ready() },
+		Reload:    n.reload,
 	}, n.metrics, n.log)
 	return nil
+}
+
+func adminConfigs(cfg *config.Config) (configs []admin.Config) {
+	for _, u := range cfg.Upstreams() {
+		configs = append(configs, u.Admin)
+	}
+	return configs
 }
 
 func (n *node) listen(cfg *config.Config) error {
@@ -123,16 +114,13 @@ func (n *node) listen(cfg *config.Config) error {
 	if err != nil {
 		return fmt.Errorf("http: %w", err)
 	}
-	n.server, err = listener.New(cfg.Server, cfg.Pool.MostBackends(), listener.Handlers{
+	n.server, err = listener.New(cfg.Server, cfg.MostBackends(), listener.Handlers{
 		Admit:       n.gate.Admit,
 		Cancel:      n.cancels.Cancel,
 		Console:     n.admin.Console,
-		Session:     n.sessions.Serve,
-		Replication: replication.New(n.pool, n.barrier, n.cancels, n.metrics, n.log).Serve,
-		Drain: func(ctx context.Context) error {
-			n.pool.Drain()
-			return n.sessions.Drain(ctx)
-		},
+		Session:     func(ctx context.Context, c *auth.Client) { n.upstreams[c.Upstream].sessions.Serve(ctx, c) },
+		Replication: func(ctx context.Context, c *auth.Client) bool { return n.upstreams[c.Upstream].relay.Serve(ctx, c) },
+		Drain:       n.drainUpstreams,
 	}, n.metrics, n.log)
 	if err != nil {
 		return err
@@ -143,21 +131,33 @@ func (n *node) listen(cfg *config.Config) error {
 	return nil
 }
 
-// ready returns why a new client's statement would not run now, or nil.
-func (n *node) ready() error {
-	if n.pool.Paused() {
-		return errors.New("the node is paused")
+func (n *node) drainUpstreams(ctx context.Context) error {
+	failures := make([]error, len(n.upstreams))
+	n.sideBySide(func(i int, u *upstream) {
+		u.pool.Drain()
+		failures[i] = u.sessions.Drain(ctx)
+	})
+	return errors.Join(failures...)
+}
+
+// sideBySide does something for each upstream, so that a stuck one holds up no other, and waits for all.
+func (n *node) sideBySide(do func(int, *upstream)) {
+	var running sync.WaitGroup
+	for i, u := range n.upstreams {
+		running.Go(func() { do(i, u) })
 	}
-	return cmp.Or(n.server.Ready(), n.pool.Available())
+	running.Wait()
 }
 
 // close ends whatever a drain has left. The backends go first, so that rows in
 // flight are reported as uncertain while their clients are still connected.
 func (n *node) close() {
-	n.pool.Close()
-	n.engine.Close()
+	n.sideBySide(func(_ int, u *upstream) {
+		u.pool.Close()
+		u.engine.Close()
+	})
 	n.server.Close()
-	n.hub.Close()
+	n.sideBySide(func(_ int, u *upstream) { u.hub.Close() })
 	n.admin.Close()
 	n.logQueue.Close()
 }

@@ -29,7 +29,7 @@ func TestClosedNodeLeavesNoGoroutine(t *testing.T) {
 			harness.Must(t, err)
 			n, err := startNode(cfg, read, t.Output())
 			harness.Must(t, err)
-			harness.Eventually(t, "the node to be ready", func() bool { return n.ready() == nil })
+			harness.Eventually(t, "the node to be ready", func() bool { return n.admin.Ready() == nil })
 
 			app := db.Via(addr)
 			console := app

@@ -27,26 +27,27 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 		return nil, err
 	}
 	cfg, needRestart := n.cfg.Load().Updated(next)
-	// Only these four can fail, and only the last changes anything.
-	if err := n.pool.Vet(cfg.Pool); err != nil {
-		return nil, err
+	// Of the steps that can fail, only the last changes anything.
+	var changes []func()
+	for i, one := range cfg.Upstreams() {
+		apply, err := n.upstreams[i].prepareReload(one)
+		if err != nil {
+			return nil, one.Blame(err)
+		}
+		changes = append(changes, apply)
 	}
-	fit, err := listener.ClientsThatFit(cfg.Pool.MostBackends())
-	if err != nil {
-		return nil, err
-	}
-	applyUpstream, err := n.upstream.Reread()
+	fit, err := listener.ClientsThatFit(cfg.MostBackends())
 	if err != nil {
 		return nil, err
 	}
 	if err := n.gate.Reload(cfg.Auth); err != nil {
 		return nil, err
 	}
-	applyUpstream()
+	for _, apply := range changes {
+		apply()
+	}
 	n.server.Reload(cfg.Server, fit)
-	n.pool.Reload(cfg.Pool)
-	n.sessions.Reload(cfg.Session)
-	n.admin.Reload(cfg.Admin)
+	n.admin.Reload(adminConfigs(cfg))
 	n.logLevel.Set(cfg.Log.Level)
 	n.cfg.Store(cfg)
 	return needRestart, nil

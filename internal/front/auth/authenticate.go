@@ -13,31 +13,29 @@ import (
 )
 
 // authenticate returns what the client was admitted on.
-func (a *attempt) authenticate(ctx context.Context) (findings, error) {
-	allowed := a.policy.rules.match(a.origin)
+func (a *attempt) authenticate(ctx context.Context, login backend.Login, console bool) (findings, error) {
+	allowed := a.policy.rulesFor(a.realm.db).match(a.origin)
 	if allowed == reject {
 		return findings{}, a.rejection()
 	}
-	login := backend.Login{Database: a.origin.database, User: a.origin.user}
-	console := login.Database == ConsoleDatabase && a.origin.replication == backend.NoReplication
 	var remembered *findings
 	if console {
-		login.Database, remembered = a.gate.db.Own().Database, a.gate.console.recall(login.User)
+		remembered = a.realm.console.recall(login.User)
 	}
-	if remembered != nil && a.gate.db.Down() {
+	if remembered != nil && a.realm.db.Down() {
 		return a.examine(ctx, remembered, login, allowed)
 	}
-	live, err := a.gate.live.since(ctx, login, a.arrived)
+	live, err := a.realm.live.since(ctx, login, a.arrived)
 	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
-		return a.examine(ctx, secondOpinion{remembered, a.gate, err}, login, allowed)
+		return a.examine(ctx, secondOpinion{remembered, a.realm, err}, login, allowed)
 	} else if err != nil {
 		return findings{}, err
 	}
 	var judge authority = live
 	if kind := a.origin.replication; kind != backend.NoReplication {
-		judge = replicationAuthority{live, kind, a.gate.trials}
+		judge = replicationAuthority{live, kind, a.realm.trials}
 	} else if remembered != nil {
-		judge = orRemembered{live, remembered, a.gate.db}
+		judge = orRemembered{live, remembered, a.realm.db}
 	}
 	found, err := a.examine(ctx, judge, login, allowed)
 	found.triggered = live.stamp.Triggered
@@ -45,7 +43,7 @@ func (a *attempt) authenticate(ctx context.Context) (findings, error) {
 		a.queue(&pgproto3.AuthenticationOk{})
 	}
 	if err == nil && console {
-		a.gate.console.keep(login.User, found)
+		a.realm.console.keep(login.User, found)
 	}
 	return found, err
 }
@@ -62,7 +60,7 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 		return found, err
 	}
 	trusted := found.asked == backend.Trust && allowed >= byTrust
-	if a.gate.live.query != "" || found.asked != backend.Cleartext && (!trusted || allowed == byNearness) {
+	if a.realm.live.query != "" || found.asked != backend.Cleartext && (!trusted || allowed == byNearness) {
 		if found.stored, err = judge.lookUp(ctx, login.User); err != nil {
 			return found, err
 		}
@@ -105,7 +103,7 @@ func (a *attempt) challenge(found findings, allowed method) (backend.Secret, err
 	}
 	if !verifier.IsSCRAM() {
 		// A real salt is the same on every node and after a restart, so the decoy's comes from the cluster if it can.
-		verifier = password.Decoy([]byte(cmp.Or(a.gate.db.System(), a.gate.decoyKey)), a.origin.user, found.stored.iterations)
+		verifier = password.Decoy([]byte(cmp.Or(a.realm.db.System(), a.gate.decoyKey)), a.origin.user, found.stored.iterations)
 	}
 	return a.scram(verifier)
 }

@@ -203,9 +203,9 @@ func (l *liveAuthority) judge(ctx context.Context, login backend.Login) (valid f
 
 func (l stampedAuthority) doubt(user string) { l.stored.Doubt(stamped[string]{user, l.stamp}) }
 
-// CanLookUp tries the password look-up on the proxy's own role. It reports
+// CanLookUp tries the password look-up on the default upstream's own role. It reports
 // whether a look-up is available, which clients need in order to use SCRAM, and whether it found a password.
 func (g *Gate) CanLookUp(ctx context.Context) (available, found bool, err error) {
-	stored, err := stampedAuthority{liveAuthority: g.live}.lookUp(ctx, g.db.Own().User)
+	stored, err := stampedAuthority{liveAuthority: g.fallback.live}.lookUp(ctx, g.fallback.db.Own().User)
 	return stored.available, stored.verifier.IsSCRAM() || stored.verifier.IsMD5(), err
 }

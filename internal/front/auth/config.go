@@ -12,6 +12,7 @@ type Config struct {
 	HBAFile      string        `name:"hba-file" reload:"" help:"File of host rules in the style of pg_hba.conf. Without it a client needs a password, unless it is on loopback, the database trusts the proxy and the role has none."`
 	Balancers    []string      `name:"proxy-protocol-from" placeholder:"NETWORK" reload:"" help:"Addresses or networks of the balancers that name their clients by the PROXY protocol, version 1 or 2. Connections from them must have that header, and no others may."`
 	Query        string        `name:"auth-query" help:"Query that returns the stored password of role $1 in its last column, or 'none' if it has none. A role for which it returns nothing is kept out. Without it pg_authid is read, if the upstream URL's user may."`
+	Databases    []Route       `name:"databases" placeholder:"NAME[=DATABASE]" group:"Database" help:"Names by which clients reach this upstream, each a database's own or ALIAS=DATABASE. A name that no upstream lists is a database of the default one."`
 	LoginTimeout time.Duration `name:"login-timeout" default:"1m" help:"Time that a client gets from connecting to being authenticated."`
 }
 

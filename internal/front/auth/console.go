@@ -41,7 +41,7 @@ func (*findings) doubt(string) {}
 // secondOpinion is findings for a database that may be up though the look-up has failed. If it is, it decides.
 type secondOpinion struct {
 	*findings
-	gate    *Gate
+	realm   *realm
 	failure error // of the look-up
 }
 
@@ -50,9 +50,9 @@ func (o secondOpinion) try(ctx context.Context, login backend.Login) (logins.Adm
 	if err != nil || login.Secret != o.secret {
 		return remembered, err
 	}
-	admission, err := o.gate.db.Verify(ctx, login, logins.Stamp{})
+	admission, err := o.realm.db.Verify(ctx, login, logins.Stamp{})
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Err.Code != "53300" {
-		o.gate.console.byUser.CompareAndDelete(login.User, o.findings)
+		o.realm.console.byUser.CompareAndDelete(login.User, o.findings)
 		return admission, err
 	} else if err == nil && admission.Method == backend.Trust && !o.secret.IsZero() { // only the look-up could check it
 		return admission, o.failure
@@ -88,22 +88,22 @@ const recheckWait = 2 * time.Second
 
 // revoked reports whether the database says that a console client's secret no longer admits it.
 // Such a client has no backend, so the termination of its role's would not reach it.
-func (g *Gate) revoked(ctx context.Context, login backend.Login) bool {
-	if login.Secret.IsZero() || g.db.Down() {
+func (r *realm) revoked(ctx context.Context, login backend.Login) bool {
+	if login.Secret.IsZero() || r.db.Down() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckWait)
 	defer cancel()
-	login = backend.Login{Database: g.db.Own().Database, User: login.User, Secret: login.Secret}
+	login = backend.Login{Database: login.Database, User: login.User, Secret: login.Secret}
 	var admission logins.Admission
-	live, err := g.live.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now())
+	live, err := r.live.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now())
 	if err == nil {
 		admission, err = live.try(ctx, login)
 	} else { // the proxy's own password may be the one that has changed
-		admission, err = g.db.Verify(ctx, login, logins.Stamp{})
+		admission, err = r.db.Verify(ctx, login, logins.Stamp{})
 	}
 	if err == nil && admission.Method == backend.Trust {
-		valid, err := g.live.judge(ctx, backend.Login{Database: login.Database, User: login.User})
+		valid, err := r.live.judge(ctx, backend.Login{Database: login.Database, User: login.User})
 		return err == nil && !valid(login.Secret)
 	}
 	refusal, ok := errors.AsType[*backend.Refusal](err)

@@ -29,10 +29,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// ConsoleDatabase is the name under which clients reach the console. Such a
-// login is checked against the upstream URL's database.
-const ConsoleDatabase = "pgcarpool"
-
 // Database is what the gate needs of the pool.
 type Database interface {
 	Own() backend.Login
@@ -58,6 +54,8 @@ type Client struct {
 	Minor   int               // of the protocol's version
 	Unsent  []byte            // only of a session: up to AuthenticationOk and its warnings, which share a packet with what follows
 
+	Upstream    int  // its place among those of NewGate
+	Console     bool // it has asked for that upstream's console
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
@@ -84,11 +82,6 @@ func (c *Client) evict() {
 // UnsentBeforeOk returns Unsent up to its AuthenticationOk.
 func (c *Client) UnsentBeforeOk() []byte { return c.Unsent[:c.okAt] }
 
-// IsConsole reports whether the client has asked for the console.
-func (c *Client) IsConsole() bool {
-	return c.Login.Database == ConsoleDatabase && c.Replication == backend.NoReplication
-}
-
 // Revoked reports whether a console client could no longer log in with the password that it gave.
 func (c *Client) Revoked(ctx context.Context) bool { return c.revoked != nil && c.revoked(ctx) }
 
@@ -102,23 +95,22 @@ func (c *Client) Leave() {
 
 // Gate admits clients. It is safe for concurrent use.
 type Gate struct {
-	db       Database
-	live     *liveAuthority
-	console  consoleMemory
+	fallback *realm // of the names that no route has
+	routes   map[string]destination
+	consoles map[string]*realm
 	policy   atomic.Pointer[policy]
 	timeout  time.Duration
 	pace     pace
-	trials   chan struct{} // of replication logins
 	decoyKey string
 	logins   *prometheus.CounterVec
 	log      *slog.Logger
 }
 
-// NewGate reads the certificate and the host rules.
-func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Logger) (*Gate, error) {
+// NewGate reads the certificate and the host rules. The first upstream is the default one.
+func NewGate(config Config, upstreams []Upstream, reg prometheus.Registerer, log *slog.Logger) (*Gate, error) {
 	g := &Gate{
-		db: db, live: newLiveAuthority(db, config.Query, reg, log), timeout: config.LoginTimeout,
-		pace: newPace(), trials: make(chan struct{}, maxReplicationTrials), decoyKey: rand.Text(), log: log,
+		routes: map[string]destination{}, consoles: map[string]*realm{},
+		timeout: config.LoginTimeout, pace: newPace(), decoyKey: rand.Text(), log: log,
 		logins: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "pgcarpool_logins_total", Help: "Clients' attempts to log in.",
 		}, []string{"outcome"}),
@@ -129,13 +121,15 @@ func NewGate(config Config, db Database, reg prometheus.Registerer, log *slog.Lo
 	if err := g.Reload(config); err != nil {
 		return nil, err
 	}
-	db.SetJudge(g.live.judge)
+	for i, u := range upstreams {
+		g.add(i, u)
+	}
 	return g, nil
 }
 
 // Reload reads the certificate and the host rules again, for new connections. On an error it keeps the old ones.
 func (g *Gate) Reload(config Config) error {
-	p, err := config.load(g.db.Vouches())
+	p, err := config.load()
 	if err != nil {
 		return err
 	}
@@ -152,6 +146,7 @@ func (g *Gate) Warnings() []string { return g.policy.Load().warnings }
 // attempt is one connection on its way in.
 type attempt struct {
 	gate    *Gate
+	realm   *realm // known from the startup packet on
 	policy  *policy
 	conn    net.Conn
 	origin  origin
@@ -231,17 +226,20 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	}
 	a.origin.database, a.origin.user, a.pending = s.database, s.user, s.counteroffer
 	a.origin.replication = s.replication
-	found, err := a.authenticate(ctx)
+	to := a.gate.route(s.database, s.replication)
+	a.realm = to.realm
+	found, err := a.authenticate(ctx, backend.Login{Database: to.database, User: s.user}, to.console)
 	if err != nil {
 		return nil, nil, err
 	}
-	login := backend.Login{Database: s.database, User: s.user, Defaults: found.defaults}
+	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
 	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
+	client.Upstream, client.Console = to.index, to.console
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login
-	} else if s.database != ConsoleDatabase {
-		if err := a.gate.db.Prove(ctx, login, found.asked); err != nil {
+	} else if !to.console {
+		if err := a.realm.db.Prove(ctx, login, found.asked); err != nil {
 			return nil, nil, err
 		}
 		client.okAt = len(a.pending)
@@ -250,10 +248,10 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
 			a.pending = append(a.pending, found.warnings...)
 		}
-		client.Unsent, client.leave = a.pending, a.gate.db.Join(login, client.evict)
+		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, client.evict)
 		return client, nil, nil
 	} else {
-		client.revoked = func(ctx context.Context) bool { return a.gate.revoked(ctx, login) }
+		client.revoked = func(ctx context.Context) bool { return to.revoked(ctx, login) }
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})
 }

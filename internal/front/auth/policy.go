@@ -15,18 +15,19 @@ import (
 type policy struct {
 	tls       *tls.Config // nil if TLS is not offered
 	binding   []byte      // the certificate's channel binding data
+	hasFile   bool        // of rules
 	rules     rules
 	balancers []netip.Prefix
 
 	warnings []string // why some clients will not get in
 }
 
-// load reads the files. vouched says that the database may admit a login for who the proxy is.
-func (c Config) load(vouched bool) (*policy, error) {
+// load reads the files.
+func (c Config) load() (*policy, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	p := &policy{rules: defaultRules(vouched)}
+	p := &policy{hasFile: c.HBAFile != ""}
 	p.balancers, _ = parseBalancers(c.Balancers) // Validate has checked them
 	if c.HBAFile != "" {
 		text, err := os.ReadFile(c.HBAFile)
@@ -51,4 +52,11 @@ func (c Config) load(vouched bool) (*policy, error) {
 		p.warnings = append(p.warnings, "hba-file has a hostssl rule, which fits no client without tls-cert and tls-key")
 	}
 	return p, nil
+}
+
+func (p *policy) rulesFor(db Database) rules {
+	if p.hasFile {
+		return p.rules
+	}
+	return defaultRules(db.Vouches())
 }

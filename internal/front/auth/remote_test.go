@@ -52,7 +52,7 @@ func serveRemote(t *testing.T, url string) (addr string) {
 	p, err := pool.New(pool.DefaultConfig(), upstream, prometheus.NewRegistry(), log)
 	harness.Must(t, err)
 	t.Cleanup(p.Close)
-	gate, err := auth.NewGate(withCertificate(t, auth.DefaultConfig()), p, prometheus.NewRegistry(), log)
+	gate, err := auth.NewGate(withCertificate(t, auth.DefaultConfig()), []auth.Upstream{{DB: p, Log: log}}, prometheus.NewRegistry(), log)
 	harness.Must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	harness.Must(t, err)

@@ -72,7 +72,7 @@ func (c *connection) admit(ctx context.Context) *auth.Client {
 
 func (c *connection) serve(ctx context.Context, client *auth.Client) {
 	switch {
-	case client.IsConsole():
+	case client.Console:
 		c.handlers.Console(ctx, client)
 		c.hangUp()
 	case c.closed.Load():

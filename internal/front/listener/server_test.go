@@ -60,7 +60,7 @@ func admit(_ context.Context, conn net.Conn) (*auth.Client, *auth.CancelRequest,
 	case asCancel:
 		return nil, &auth.CancelRequest{Conn: conn}, nil
 	case asConsole:
-		client.Login.Database = auth.ConsoleDatabase
+		client.Console = true
 	case asBug:
 		panic("a bug")
 	}

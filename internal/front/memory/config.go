@@ -32,3 +32,6 @@ func (c Config) bytes() int {
 	}
 	return int(min(defaultBytes, debug.SetMemoryLimit(-1)/limitPerByte))
 }
+
+// Part returns the settings for one of n budgets that divide the room equally.
+func (c Config) Part(n int) Config { return Config{MessageMB: max(1, c.bytes()/n>>20)} }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,9 +19,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/contain"
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
-	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/session"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // allTables stands for every table in the no-merge setting.
@@ -60,81 +56,59 @@ type Setting struct {
 	Reloads              bool
 }
 
-// Backends is what the console needs of the pool.
-type Backends interface {
-	Snapshot() pool.Snapshot
-	Pause(context.Context) (ended int, err error)
-	Resume()
-}
-
-// Merging is what the console needs of the merge engine.
-type Merging interface {
-	Shapes() []merge.ShapeInfo
-	SetMergingOff(tables []string)
-	MergingOff() []string
-}
-
 // Node is what an Admin shows and steers. All of it must be safe for concurrent use.
 type Node struct {
-	Version  string
-	User     string // the upstream URL's
-	Backends Backends
-	Merging  Merging
-	Cancels  *cancel.Registry
-	Clients  func() []session.ClientInfo
-	Kill     func(pid uint32) (found bool)
-	Settings func() []Setting
-	Ready    func() error
+	Version   string
+	Upstreams []Upstream // the default one first
+	Cancels   *cancel.Registry
+	Metrics   prometheus.Gatherer // with those of the upstreams
+	Settings  func() []Setting
+	Ready     func() error // whatever its upstreams do
 	// Reload returns the names of the changed settings that need a restart.
 	Reload func() ([]string, error)
 }
 
 // Admin serves the console and the HTTP endpoints of one node.
 type Admin struct {
-	node    Node
-	metrics prometheus.Gatherer
-	log     *slog.Logger
-	cfg     atomic.Pointer[Config]
-	history history
-	place   *contain.Place
-	web     *http.Server // nil before ServeWeb
-
-	switching sync.Mutex
-	disabled  []string // by DISABLE MERGING
+	node      Node
+	upstreams []*upstream
+	log       *slog.Logger
+	place     *contain.Place
+	web       *http.Server // nil before ServeWeb
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
-// New applies the no-merge setting and starts sampling for SHOW SHAPES.
-func New(cfg Config, node Node, reg *prometheus.Registry, log *slog.Logger) *Admin {
-	a := &Admin{node: node, metrics: reg, log: log, place: contain.At("admin", reg, log)}
-	a.Reload(cfg)
+// New applies the no-merge setting and starts sampling for SHOW SHAPES. It takes settings for each upstream.
+func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logger) *Admin {
+	a := &Admin{node: node, log: log, place: contain.At("admin", reg, log)}
+	for _, given := range node.Upstreams {
+		u := &upstream{Upstream: given}
+		u.history.record(time.Now(), nil)
+		a.upstreams = append(a.upstreams, u)
+		reg.MustRegister(readyGauge("pgcarpool_upstream_ready", "1 while /readyz/UPSTREAM succeeds.", prometheus.Labels{"upstream": u.Name}, func() error { return a.ready(u) }))
+	}
+	a.Reload(configs)
 
-	reg.MustRegister(a.readyGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	reg.MustRegister(readyGauge("pgcarpool_ready", "1 while /readyz succeeds.", nil, a.Ready),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	promauto.With(reg).NewGauge(prometheus.GaugeOpts{
 		Name: "pgcarpool_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": node.Version},
 	}).Set(1)
 
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
-	a.history.record(time.Now(), nil)
 	a.running.Go(func() { a.sampleShapes(ctx) })
 	return a
 }
 
-// Reload applies new settings. It leaves the console's switches alone.
-func (a *Admin) Reload(cfg Config) {
-	a.cfg.Store(&cfg)
-	a.switchMerging(func(disabled []string) []string { return disabled })
-}
-
-// switchMerging changes the console's list of tables. Merging is off for those, and for the ones in no-merge.
-func (a *Admin) switchMerging(change func(disabled []string) []string) {
-	a.switching.Lock()
-	defer a.switching.Unlock()
-	a.disabled = change(a.disabled)
-	a.node.Merging.SetMergingOff(slices.Concat(a.cfg.Load().MergingOff(), a.disabled))
+// Reload applies new settings, one for each upstream. It leaves the console's switches alone.
+func (a *Admin) Reload(configs []Config) {
+	for i, u := range a.upstreams {
+		u.cfg.Store(&configs[i])
+		u.switchMerging(func(disabled []string) []string { return disabled })
+	}
 }
 
 // MergingOff returns no-merge as the merge engine spells it.

@@ -28,7 +28,9 @@ func TestParse(t *testing.T) {
 		"kill shop":                           refused,
 		"kill 4294967297":                     refused,
 		"kill 1.5":                            refused,
-		"pause db":                            refused,
+		"pause Billing; resume default":       "PAUSE(billing);RESUME(default)",
+		"pause a.b":                           refused,
+		`pause ""`:                            refused,
 		"show":                                refused,
 		"pause; select 1":                     refused,
 		"show shapes /* unterminated comment": refused,
@@ -36,7 +38,7 @@ func TestParse(t *testing.T) {
 		parsed, err := parse([]byte(query))
 		var got []string
 		for _, cmd := range parsed {
-			argument := cmd.table
+			argument := cmd.table + cmd.upstream
 			if cmd.takes == clientPID {
 				argument = fmt.Sprint(cmd.pid)
 			}

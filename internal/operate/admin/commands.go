@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -13,7 +15,7 @@ type command struct {
 	name  string
 	takes argument
 	help  string
-	show  func(*Admin) (table, error)
+	show  func(*console, context.Context) (table, error)
 	act   func(*console, context.Context, arguments) error
 }
 
@@ -21,30 +23,32 @@ type command struct {
 type argument string
 
 const (
-	optionalTable argument = " [table]"
-	clientPID     argument = " pid"
+	optionalTable    argument = " [table]"
+	optionalUpstream argument = " [upstream]"
+	clientPID        argument = " pid"
 )
 
 // arguments hold the one that a command takes.
 type arguments struct {
-	table string // name or schema.name, folded and unquoted; "" if none was given
-	pid   uint32
+	table    string // name or schema.name, folded and unquoted; "" if none was given
+	upstream string // "" if none was given
+	pid      uint32
 }
 
 func commands() []command {
 	return []command{
-		{name: "SHOW SHAPES", show: (*Admin).showShapes, help: "Which inserts merge and how well, and why the others do not."},
-		{name: "SHOW CLIENTS", show: (*Admin).showClients, help: "Connected clients."},
-		{name: "SHOW POOLS", show: (*Admin).showPools, help: "Clients, backends and waiting statements of each database and role."},
-		{name: "SHOW SERVERS", show: (*Admin).showServers, help: "Backends, with their process IDs in the database."},
-		{name: "SHOW PINS", show: (*Admin).showPins, help: "Clients that keep a backend to themselves, and why."},
-		{name: "SHOW STATS", show: (*Admin).showStats, help: "The node's metrics."},
-		{name: "SHOW CONFIG", show: (*Admin).showConfig, help: "The settings in force."},
-		{name: "SHOW DISABLED", show: (*Admin).showDisabled, help: "Tables for which merging is off."},
-		{name: "SHOW VERSION", show: (*Admin).showVersion, help: "The version of pgcarpool."},
-		{name: "SHOW HELP", show: (*Admin).showHelp, help: "This list."},
-		{name: "PAUSE", act: (*console).pause, help: "Hold new statements back, and return when those under way have ended. After pause-timeout, end them."},
-		{name: "RESUME", act: (*console).resume, help: "End a pause."},
+		{name: "SHOW SHAPES", show: ofEach((*upstream).showShapes), help: "Which inserts merge and how well, and why the others do not."},
+		{name: "SHOW CLIENTS", show: ofEach((*upstream).showClients), help: "Connected clients."},
+		{name: "SHOW POOLS", show: ofEach((*upstream).showPools), help: "Clients, backends and waiting statements of each database and role."},
+		{name: "SHOW SERVERS", show: ofEach((*upstream).showServers), help: "Backends, with their process IDs in the database."},
+		{name: "SHOW PINS", show: ofEach((*upstream).showPins), help: "Clients that keep a backend to themselves, and why."},
+		{name: "SHOW STATS", show: (*console).showStats, help: "The node's metrics."},
+		{name: "SHOW CONFIG", show: (*console).showConfig, help: "The settings in force."},
+		{name: "SHOW DISABLED", show: ofEach((*upstream).showDisabled), help: "Tables for which merging is off."},
+		{name: "SHOW VERSION", show: (*console).showVersion, help: "The version of pgcarpool."},
+		{name: "SHOW HELP", show: (*console).showHelp, help: "This list."},
+		{name: "PAUSE", takes: optionalUpstream, act: (*console).pause, help: "Hold new statements back, and return when those under way have ended. After pause-timeout, end them."},
+		{name: "RESUME", takes: optionalUpstream, act: (*console).resume, help: "End a pause."},
 		{name: "RELOAD", act: (*console).reload, help: "Read the config file, certificates, host rules and password again."},
 		{name: "KILL", takes: clientPID, act: (*console).kill, help: "End the client with this pid in SHOW CLIENTS, and roll its transaction back."},
 		{name: "DISABLE MERGING", takes: optionalTable, act: (*console).disable, help: "Pass inserts through, for one table or for all."},
@@ -59,11 +63,15 @@ func (c *command) tag() string {
 
 func (c command) synopsis() string { return c.name + string(c.takes) }
 
-func (c *console) pause(ctx context.Context, _ arguments) error {
+func (c *console) pause(ctx context.Context, args arguments) error {
+	chosen, err := c.choose(args.upstream)
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	c.interrupt.Store(&stop)
-	ended, err := c.admin.node.Backends.Pause(ctx)
+	ended, err := pauseAll(ctx, chosen)
 	if ended > 0 {
 		warning := wire.Errorf("01000", "ended the statements and transactions that had outlasted pause-timeout: %d", ended)
 		c.out = warning.WithSeverity("WARNING").AppendNotice(c.out)
@@ -74,9 +82,37 @@ func (c *console) pause(ctx context.Context, _ arguments) error {
 	return err
 }
 
-func (c *console) resume(context.Context, arguments) error {
-	c.admin.node.Backends.Resume()
-	return nil
+// pauseAll pauses upstreams side by side, so that none waits for another's transactions.
+func pauseAll(ctx context.Context, upstreams []*upstream) (ended int, err error) {
+	var mu sync.Mutex
+	var pausing sync.WaitGroup
+	for _, u := range upstreams {
+		pausing.Go(func() {
+			n, failure := u.Backends.Pause(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			ended, err = ended+n, cmp.Or(err, failure)
+		})
+	}
+	pausing.Wait()
+	return ended, err
+}
+
+func (c *console) resume(_ context.Context, args arguments) error {
+	chosen, err := c.choose(args.upstream)
+	for _, u := range chosen {
+		u.Backends.Resume()
+	}
+	return err
+}
+
+func (c *console) choose(name string) ([]*upstream, error) {
+	if chosen := named(c.upstreams, name); len(chosen) > 0 {
+		return chosen, nil
+	}
+	err := wire.Errorf("42704", "this console has no upstream %q", name)
+	err.Hint = `Give the name of a section of the config file, or "default", and not that of a database.`
+	return nil, err
 }
 
 func (c *console) reload(context.Context, arguments) error {
@@ -90,7 +126,7 @@ func (c *console) reload(context.Context, arguments) error {
 
 // kill takes no backend's process ID, since the backend may have gone to another client by the time that is typed.
 func (c *console) kill(_ context.Context, args arguments) error {
-	if c.admin.node.Kill(args.pid) {
+	if slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.Sessions.Kill(args.pid) }) {
 		return nil
 	}
 	err := wire.Errorf("42704", "this node has no client with pid %d", args.pid)
@@ -99,13 +135,29 @@ func (c *console) kill(_ context.Context, args arguments) error {
 }
 
 func (c *console) disable(_ context.Context, args arguments) error {
-	c.admin.switchMerging(func(disabled []string) []string { return append(without(disabled, args.table), args.table) })
+	for _, u := range c.upstreams {
+		u.switchMerging(func(disabled []string) []string { return append(without(disabled, args.table), args.table) })
+	}
 	return nil
 }
 
-func (c *console) enable(_ context.Context, args arguments) (err error) {
-	table, configured := args.table, c.admin.cfg.Load().MergingOff()
-	c.admin.switchMerging(func(disabled []string) []string {
+// enable fails only if it can do nothing for any upstream.
+func (c *console) enable(_ context.Context, args arguments) error {
+	var failures []error
+	for _, u := range c.upstreams {
+		if err := u.enable(args.table); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) < len(c.upstreams) {
+		return nil
+	}
+	return failures[0]
+}
+
+func (u *upstream) enable(table string) (err error) {
+	configured := u.cfg.Load().MergingOff()
+	u.switchMerging(func(disabled []string) []string {
 		switch {
 		case table == "":
 			return nil

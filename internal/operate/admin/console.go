@@ -17,6 +17,9 @@ const maxQueryBytes = 16 << 10
 // Console serves one client of the console, until its connection ends.
 func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 	c := &console{admin: a, user: client.Login.User, revoked: client.Revoked, in: wire.NewReader(client.Conn, 512, maxQueryBytes)}
+	if c.upstreams = a.upstreams; client.Upstream > 0 {
+		c.upstreams = a.upstreams[client.Upstream:][:1]
+	}
 	key, release := a.node.Cancels.Register(client.Minor, c.cancel)
 	defer release()
 	open := c.greet(key)
@@ -32,12 +35,13 @@ func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 // console is the protocol's state for one client. Its methods that return a
 // bool report whether the connection stays open.
 type console struct {
-	admin    *Admin
-	user     string
-	revoked  func(context.Context) bool
-	in       *wire.Reader
-	out      []byte
-	skipping bool // an extended query has been refused, and its Sync is awaited
+	admin     *Admin
+	upstreams []*upstream // those that it shows and steers; the first has admitted its client
+	user      string
+	revoked   func(context.Context) bool
+	in        *wire.Reader
+	out       []byte
+	skipping  bool // an extended query has been refused, and its Sync is awaited
 
 	interrupt atomic.Pointer[context.CancelFunc] // ends the wait of the latest PAUSE
 }
@@ -49,9 +53,9 @@ func (c *console) cancel() {
 }
 
 func (c *console) authorize() bool {
-	admins := c.admin.cfg.Load().Users
+	admins := c.upstreams[0].cfg.Load().Users
 	if len(admins) == 0 {
-		admins = []string{c.admin.node.User}
+		admins = []string{c.upstreams[0].Backends.Own().User}
 	}
 	if slices.Contains(admins, c.user) {
 		return true
@@ -134,13 +138,13 @@ func (c *console) query(ctx context.Context, body []byte) error {
 
 func (c *console) run(ctx context.Context, cmd invocation) error {
 	if cmd.show != nil {
-		result, err := cmd.show(c.admin)
+		result, err := cmd.show(c, ctx)
 		if err != nil {
 			return err
 		}
 		c.out = result.append(c.out)
 	} else {
-		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "pid", cmd.pid)
+		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid)
 		if err := cmd.act(c, ctx, cmd.arguments); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -15,7 +16,8 @@ func (a *Admin) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/readyz", a.readyz)
-	mux.Handle("/metrics", promhttp.HandlerFor(a.metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/readyz/{upstream}", a.readyz)
+	mux.Handle("/metrics", promhttp.HandlerFor(a.node.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", a.ifProfiling(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", a.ifProfiling(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", a.ifProfiling(pprof.Trace))
@@ -27,8 +29,13 @@ func (a *Admin) handler() http.Handler {
 	})
 }
 
-func (a *Admin) readyz(w http.ResponseWriter, _ *http.Request) {
-	if err := a.node.Ready(); err != nil {
+func (a *Admin) readyz(w http.ResponseWriter, r *http.Request) {
+	chosen := named(a.upstreams, r.PathValue("upstream"))
+	if len(chosen) == 0 {
+		http.Error(w, "the node has no such upstream", http.StatusNotFound)
+		return
+	}
+	if err := a.ready(chosen...); err != nil {
 		http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -37,7 +44,7 @@ func (a *Admin) readyz(w http.ResponseWriter, _ *http.Request) {
 
 func (a *Admin) ifProfiling(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !a.cfg.Load().Pprof {
+		if !a.upstreams[0].cfg.Load().Pprof {
 			http.Error(w, "profiling is off; turn on the pprof setting", http.StatusNotFound)
 			return
 		}
@@ -45,10 +52,31 @@ func (a *Admin) ifProfiling(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (a *Admin) readyGauge() prometheus.Collector {
-	opts := prometheus.GaugeOpts{Name: "pgcarpool_ready", Help: "1 while /readyz succeeds."}
-	return prometheus.NewGaugeFunc(opts, func() float64 {
-		if a.node.Ready() != nil {
+// Ready returns why no new client's statement would run now, or nil.
+func (a *Admin) Ready() error { return a.ready(a.upstreams...) }
+
+// ready needs only one of the upstreams. Otherwise one cluster's failure would take every node from the others' clients.
+func (a *Admin) ready(upstreams ...*upstream) error {
+	if err := a.node.Ready(); err != nil {
+		return err
+	}
+	var causes []error
+	for _, u := range upstreams {
+		err := u.Backends.Available()
+		if u.Backends.Paused() {
+			err = errors.New("the node is paused")
+		}
+		if err == nil || len(upstreams) == 1 {
+			return err
+		}
+		causes = append(causes, fmt.Errorf("%s: %w", u.Name, err))
+	}
+	return errors.Join(causes...)
+}
+
+func readyGauge(name, help string, labels prometheus.Labels, ready func() error) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 {
+		if ready() != nil {
 			return 0
 		}
 		return 1

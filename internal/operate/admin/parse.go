@@ -66,6 +66,8 @@ func (p *parser) invocation() (invocation, bool) {
 		switch {
 		case cmd.takes == clientPID:
 			parsed.pid, ok = p.pid()
+		case cmd.takes == optionalUpstream && !p.atEnd():
+			parsed.upstream, ok = p.ident()
 		case cmd.takes == optionalTable && !p.atEnd():
 			parsed.table, ok = p.name()
 		}

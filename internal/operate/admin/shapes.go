@@ -62,7 +62,9 @@ func (a *Admin) sampleShapes(ctx context.Context) {
 	for {
 		select {
 		case now := <-ticks:
-			_ = a.place.Run(func() { a.history.record(now, a.node.Merging.Shapes()) }) // the next sample may succeed
+			for _, u := range a.upstreams {
+				_ = a.place.Run(func() { u.history.record(now, u.Merging.Shapes()) }) // the next sample may succeed
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -110,9 +112,9 @@ func (h *history) rows(now time.Time, shapes []merge.ShapeInfo) []shapeRow {
 	return rows
 }
 
-func (a *Admin) showShapes() (table, error) {
+func (u *upstream) showShapes(context.Context) table {
 	type row = shapeRow
-	return tabulate(a.history.rows(time.Now(), a.node.Merging.Shapes()),
+	return tabulate(u.history.rows(time.Now(), u.Merging.Shapes()),
 		text("database", func(r row) string { return r.database }),
 		text("user", func(r row) string { return r.user }),
 		text("table", func(r row) string { return r.table }),
@@ -126,5 +128,5 @@ func (a *Admin) showShapes() (table, error) {
 		count("rolled_back", func(r row) int64 { return r.total.rolledBack }),
 		text("reason", func(r row) string { return r.reason }),
 		text("statement", func(r row) string { return r.statement }),
-	), nil
+	)
 }

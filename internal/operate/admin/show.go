@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -27,26 +28,26 @@ func clientColumns(more ...column[session.ClientInfo]) []column[session.ClientIn
 	}, append(more, pid("backend_pid", func(r row) uint32 { return r.BackendPID }))...)
 }
 
-func (a *Admin) showClients() (table, error) {
+func (u *upstream) showClients(context.Context) table {
 	type row = session.ClientInfo
-	return tabulate(a.node.Clients(), clientColumns(
+	return tabulate(u.Sessions.Clients(), clientColumns(
 		boolean("tls", func(r row) bool { return r.TLS }),
 		age("connected_s", func(r row) time.Time { return r.Connected }),
-	)...), nil
+	)...)
 }
 
-func (a *Admin) showPins() (table, error) {
+func (u *upstream) showPins(context.Context) table {
 	type row = session.ClientInfo
-	pinned := slices.DeleteFunc(a.node.Clients(), func(r row) bool { return r.PinReason == "" })
+	pinned := slices.DeleteFunc(u.Sessions.Clients(), func(r row) bool { return r.PinReason == "" })
 	return tabulate(pinned, clientColumns(
 		age("pinned_s", func(r row) time.Time { return r.PinnedSince }),
 		text("reason", func(r row) string { return r.PinReason }),
-	)...), nil
+	)...)
 }
 
-func (a *Admin) showPools() (table, error) {
+func (u *upstream) showPools(context.Context) table {
 	type row = pool.LoginInfo
-	snapshot := a.node.Backends.Snapshot()
+	snapshot := u.Backends.Snapshot()
 	return tabulate(snapshot.Logins,
 		text("database", func(r row) string { return r.Database }),
 		text("user", func(r row) string { return r.User }),
@@ -58,14 +59,14 @@ func (a *Admin) showPools() (table, error) {
 		decimal("longest_wait_s", 3, func(r row) float64 { return r.LongestWait.Seconds() }),
 		boolean("paused", func(row) bool { return snapshot.Paused }),
 		text("refusal", func(r row) string { return r.Refusal }),
-	), nil
+	)
 }
 
-func (a *Admin) showServers() (table, error) {
+func (u *upstream) showServers(context.Context) table {
 	type row = pool.BackendInfo
-	snapshot := a.node.Backends.Snapshot()
+	snapshot := u.Backends.Snapshot()
 	holders := map[uint32]uint32{}
-	for _, client := range a.node.Clients() {
+	for _, client := range u.Sessions.Clients() {
 		if client.BackendPID != 0 {
 			holders[client.BackendPID] = client.PID
 		}
@@ -79,11 +80,11 @@ func (a *Admin) showServers() (table, error) {
 		text("state", func(r row) string { return r.State }),
 		age("state_s", func(r row) time.Time { return r.Since }),
 		pid("client_pid", func(r row) uint32 { return holders[r.PID] }),
-	), nil
+	)
 }
 
-func (a *Admin) showConfig() (table, error) {
-	return tabulate(a.node.Settings(),
+func (c *console) showConfig(context.Context) (table, error) {
+	return tabulate(c.admin.node.Settings(),
 		text("key", func(s Setting) string { return s.Name }),
 		text("value", func(s Setting) string { return s.Value }),
 		text("default", func(s Setting) string { return s.Default }),
@@ -91,15 +92,15 @@ func (a *Admin) showConfig() (table, error) {
 	), nil
 }
 
-func (a *Admin) showDisabled() (table, error) {
-	return tabulate(a.node.Merging.MergingOff(), text("table", func(name string) string { return cmp.Or(name, allTables) })), nil
+func (u *upstream) showDisabled(context.Context) table {
+	return tabulate(u.Merging.MergingOff(), text("table", func(name string) string { return cmp.Or(name, allTables) }))
 }
 
-func (a *Admin) showVersion() (table, error) {
-	return tabulate([]string{a.node.Version}, text("version", func(v string) string { return "pgcarpool " + v })), nil
+func (c *console) showVersion(context.Context) (table, error) {
+	return tabulate([]string{c.admin.node.Version}, text("version", func(v string) string { return "pgcarpool " + v })), nil
 }
 
-func (a *Admin) showHelp() (table, error) {
+func (c *console) showHelp(context.Context) (table, error) {
 	return tabulate(commands(), text("command", command.synopsis), text("effect", func(c command) string { return c.help })), nil
 }
 
@@ -109,8 +110,8 @@ type stat struct {
 }
 
 // showStats reads the metrics, so that the console and Prometheus cannot disagree.
-func (a *Admin) showStats() (table, error) {
-	families, err := a.metrics.Gather()
+func (c *console) showStats(context.Context) (table, error) {
+	families, err := c.admin.node.Metrics.Gather()
 	var stats []stat
 	for _, family := range families {
 		if name, ours := strings.CutPrefix(family.GetName(), "pgcarpool_"); ours {

@@ -73,6 +73,14 @@ func tabulate[T any](rows []T, columns ...column[T]) table {
 	return t
 }
 
+// addColumn gives every row the same text.
+func (t *table) addColumn(name, value string) {
+	t.fields = append(t.fields, wire.Field{Name: name, Type: pgtype.TextOID, Size: -1, Modifier: -1})
+	for i, row := range t.rows {
+		t.rows[i] = append(row, []byte(value))
+	}
+}
+
 func (t table) append(dst []byte) []byte {
 	dst = wire.AppendRowDescription(dst, t.fields, nil)
 	for _, row := range t.rows {

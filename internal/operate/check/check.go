@@ -45,6 +45,16 @@ func (s subject) is(verdict Verdict, format string, args ...any) Finding {
 // Run tests cfg as one of the given number of like nodes.
 func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) []Finding {
 	findings := []Finding{openFiles(cfg), listeners(cfg)}
+	for _, u := range cfg.Upstreams() {
+		if len(cfg.Upstreams()) > 1 {
+			findings = append(findings, subject("upstream").is(OK, "the next lines are about %s", u.Name))
+		}
+		findings = append(findings, oneUpstream(ctx, u, nodes, log)...)
+	}
+	return findings
+}
+
+func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) (findings []Finding) {
 	upstream, err := backend.NewUpstream(cfg.Backend, log)
 	if err != nil {
 		return append(findings, subject("settings").is(Failed, "%v", err))
@@ -55,7 +65,11 @@ func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) [
 	}
 	findings = append(findings, db.login())
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
-	findings = append(findings, db.durability(), db.failover(), db.budget(nodes, cfg.Pool.MaxBackends))
+	if !db.standby {
+		findings = append(findings, db.durability(), db.failover())
+	}
+	findings = append(findings, db.budget(nodes, cfg.Pool.MaxBackends))
+	findings = append(findings, db.routes(cfg.Auth.Databases)...)
 	return append(findings, eachDatabase(ctx, upstream, cfg.Session.PlainFunctions)...)
 }
 
@@ -106,7 +120,7 @@ func logins(ctx context.Context, cfg *config.Config, upstream *backend.Upstream,
 		return []Finding{s.is(Failed, "%v", err)}
 	}
 	defer backends.Close()
-	gate, err := auth.NewGate(cfg.Auth, backends, metrics, log)
+	gate, err := auth.NewGate(cfg.Auth, []auth.Upstream{{Config: cfg.Auth, DB: backends, Log: log}}, metrics, log)
 	if err != nil {
 		return []Finding{s.is(Failed, "%v", err)}
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -28,6 +30,8 @@ type database struct {
 	own     backend.Login
 	address string
 	version int
+	standby bool
+	names   [][]string // of its databases; nil if they may not be read
 
 	Release             string
 	Fsync               bool
@@ -45,7 +49,7 @@ func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) 
 		return database{}, err
 	}
 	defer conn.Quit()
-	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version}
+	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version, standby: upstream.Config().Standby}
 	if _, err := upstream.Check(ctx, conn); err != nil {
 		return db, err
 	}
@@ -53,6 +57,7 @@ func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) 
 	if err != nil {
 		return db, fmt.Errorf("read the server's settings: %w", err)
 	}
+	db.names, _ = conn.Query(ctx, databasesSQL) // eachDatabase reports a failure
 	err = json.Unmarshal([]byte(rows[0][0]), &db)
 	db.InUse-- // by this check
 	return db, err
@@ -63,7 +68,20 @@ func (db database) login() Finding {
 	if major := db.version / 10000; major < catalog.OldestMajor || major > catalog.NewestMajor {
 		return s.is(Warning, "%s runs PostgreSQL %s, and pgcarpool is tested on %d to %d", db.address, db.Release, catalog.OldestMajor, catalog.NewestMajor)
 	}
-	return s.is(OK, "role %q reaches database %q on the primary %s, PostgreSQL %s", db.own.User, db.own.Database, db.address, db.Release)
+	kind := "primary"
+	if db.standby {
+		kind = "standby"
+	}
+	return s.is(OK, "role %q reaches database %q on the %s %s, PostgreSQL %s", db.own.User, db.own.Database, kind, db.address, db.Release)
+}
+
+func (db database) routes(routes []auth.Route) (findings []Finding) {
+	for _, route := range routes {
+		if db.names != nil && !slices.Contains(slices.Concat(db.names...), route.Database) {
+			findings = append(findings, subject("databases").is(Warning, "the name %q leads to database %q, which %s does not have", route.Name, route.Database, db.address))
+		}
+	}
+	return findings
 }
 
 func (db database) durability() Finding {

@@ -41,6 +41,11 @@ type Config struct {
 	File  string       `name:"config" short:"c" placeholder:"FILE" group:"Operation" help:"TOML file of settings, keyed by their names. Flags and environment variables override it."`
 	Admin admin.Config `embed:"" group:"Operation"`
 	Log   Log          `embed:"" group:"Operation"`
+
+	Name string `kong:"-"` // of the upstream
+
+	file    *file
+	further []*Config // one for each section of the file
 }
 
 // BeforeResolve is the hook by which kong has the file read.
@@ -56,6 +61,7 @@ func (c *Config) BeforeResolve(ctx *kong.Context) error {
 	}
 	f, err := readFile(path, slices.Delete(flags, i, i+1))
 	if err == nil {
+		c.file = f
 		ctx.AddResolver(kong.ResolverFunc(f.Resolve))
 	}
 	return err

@@ -169,7 +169,7 @@ func TestSampleFileLoads(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustLoad(t, string(sample))
-	if all := mustLoad(t, regexp.MustCompile(`(?m)^#(\w)`).ReplaceAllString(string(sample), "$1")); len(all.Cancel.Peers) != 2 {
+	if all := mustLoad(t, regexp.MustCompile(`(?m)^#([\w[])`).ReplaceAllString(string(sample), "$1")); len(all.Cancel.Peers) != 2 {
 		t.Errorf("with the examples turned on, the peers are %v", all.Cancel.Peers)
 	}
 }

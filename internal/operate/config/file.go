@@ -15,8 +15,9 @@ import (
 
 // file is a config file's settings by name, each spelt as its flag would be.
 type file struct {
-	path   string
-	values map[string]string
+	path     string
+	values   map[string]string
+	sections map[string]any // under upstreams, as they were decoded
 }
 
 // readFile reads a TOML file whose keys are the names of the given flags.
@@ -41,7 +42,9 @@ func advise(err error, flags []*kong.Flag) error {
 	switch {
 	case !ok:
 		return err
-	case slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == syntax.LastKey && f.Tag.Has("secret") }):
+	case slices.ContainsFunc(flags, func(f *kong.Flag) bool {
+		return strings.HasSuffix("."+syntax.LastKey, "."+f.Name) && f.Tag.Has("secret")
+	}):
 		return fmt.Errorf("line %d, column %d: write %s = '...' once, with plain spaces and straight quotes",
 			syntax.Position.Line, syntax.Position.Col, syntax.LastKey)
 	}
@@ -49,6 +52,12 @@ func advise(err error, flags []*kong.Flag) error {
 }
 
 func (f *file) add(key string, value any, flags []*kong.Flag) error {
+	if sections, ok := value.(map[string]any); key == sectionsKey && ok {
+		f.sections = sections
+		return nil
+	} else if key == sectionsKey {
+		return errNoSection
+	}
 	var names []string
 	for _, flag := range flags {
 		if flag.Name == key {
@@ -58,7 +67,7 @@ func (f *file) add(key string, value any, flags []*kong.Flag) error {
 		names = append(names, flag.Name)
 	}
 	if _, section := value.(map[string]any); section {
-		return fmt.Errorf("unknown section [%s]; settings stand at the top level", key)
+		return fmt.Errorf("unknown section [%s]; settings stand at the top level, or in [upstreams.NAME]", key)
 	}
 	if near := nearest(strings.ToLower(key), names); near != "" {
 		return fmt.Errorf("unknown setting %q; did you mean %q?", key, near)
@@ -103,12 +112,17 @@ func checkValue(flag *kong.Flag, value any) error {
 	if isTruth(value) && flag.Target.Kind() != reflect.Bool {
 		return fmt.Errorf("%s: is no switch, so it takes neither true nor false; a name goes in quotes", flag.Name)
 	}
-	scan := kong.ScanAsType(kong.FlagValueToken, spell(value))
+	_, err := decode(flag, spell(value))
+	return err
+}
+
+func decode(flag *kong.Flag, text string) (reflect.Value, error) {
+	scan := kong.ScanAsType(kong.FlagValueToken, text)
 	target := reflect.New(flag.Target.Type()).Elem()
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scan}, target); err != nil {
-		return fmt.Errorf("%s: %w", flag.Name, err)
+		return target, fmt.Errorf("%s: %w", flag.Name, err)
 	}
-	return nil
+	return target, nil
 }
 
 // isTruth reports whether a value is true or false, or a list that has one.

@@ -26,6 +26,14 @@ func (c *Config) Settings() []admin.Setting {
 		}
 		settings = append(settings, admin.Setting{Name: flag.Name, Value: value, Default: flag.Default, Reloads: flag.Tag.Has("reload")})
 	}
+	for _, u := range c.further {
+		flags := u.flags()
+		for i, setting := range u.Settings() {
+			if setting.Name = u.qualified(setting.Name); ofUpstream(flags[i]) {
+				settings = append(settings, setting)
+			}
+		}
+	}
 	return settings
 }
 
@@ -60,5 +68,29 @@ func (c *Config) Updated(next *Config) (updated *Config, needRestart []string) {
 			needRestart = append(needRestart, flag.Name)
 		}
 	}
-	return updated, needRestart
+	return updated, append(needRestart, updated.updateFurther(next, needRestart)...)
 }
+
+// updateFurther is Updated for c's sections. It leaves out the names that are known to need a restart.
+func (c *Config) updateFurther(next *Config, known []string) (needRestart []string) {
+	if !slices.EqualFunc(c.further, next.further, func(a, b *Config) bool { return a.Name == b.Name }) {
+		needRestart = []string{sectionsKey}
+	}
+	c.further = slices.Clone(c.further)
+	for i, u := range c.further {
+		j := slices.IndexFunc(next.further, func(other *Config) bool { return other.Name == u.Name })
+		if j < 0 {
+			continue
+		}
+		var names []string
+		c.further[i], names = u.Updated(next.further[j])
+		for _, name := range names {
+			if !slices.Contains(known, name) {
+				needRestart = append(needRestart, u.qualified(name))
+			}
+		}
+	}
+	return needRestart
+}
+
+func (c *Config) qualified(setting string) string { return sectionsKey + "." + c.Name + "." + setting }

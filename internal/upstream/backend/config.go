@@ -14,6 +14,7 @@ import (
 type Config struct {
 	URL            string        `name:"upstream" secret:"" help:"libpq-style URL of the database. It may list several hosts, of which the writable one is used. Its user is the proxy's own, for look-ups."`
 	PasswordFile   string        `name:"upstream-password-file" help:"File that holds the password of the upstream URL's user. It is read again on reload."`
+	Standby        bool          `name:"standby" help:"Use one of the hosts that is a standby, and never a primary. Nothing merges there."`
 	ConnectTimeout time.Duration `name:"connect-timeout" default:"5s" help:"Time that one host gets to complete a login or answer a health check."`
 	FlushSilence   time.Duration `name:"flush-silence" default:"10s" help:"Time after which both ends give up a flush backend whose peer acknowledges no packets. PostgreSQL 17 and newer also roll back a flush that takes half as long to reach its commit."`
 	SessionSilence time.Duration `name:"session-silence" default:"30s" help:"Time after which both ends give up any other backend whose peer acknowledges no packets."`

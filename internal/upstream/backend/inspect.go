@@ -60,7 +60,7 @@ var ErrNotPrimary = errors.New("not a working primary")
 
 var errShape = errors.New("unexpected answer to the proxy's own query")
 
-func (c *Conn) inspect(amongSeveral, withValues, keepsState bool) error {
+func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
 	sql := inspectSQL
 	if withValues = withValues && c.Startup == (Startup{}); withValues {
 		sql += ";" + valuesSQL
@@ -80,7 +80,7 @@ func (c *Conn) inspect(amongSeveral, withValues, keepsState bool) error {
 	if err != nil {
 		return err
 	}
-	if err := writable(rows, amongSeveral); err != nil {
+	if err := t.judge(rows); err != nil {
 		return err
 	}
 	row := rows[0]
@@ -115,15 +115,19 @@ func (c *Conn) mayHaveLoginTrigger() bool {
 	return err != nil || major >= first
 }
 
-// writable reads writableSQL's columns. A lone read-only host is still used,
+// judge reads writableSQL's columns, and says why their server is not the one to use.
+// A lone read-only host is still used,
 // so that clients get the server's own errors.
-func writable(rows [][]string, amongSeveral bool) error {
+func (t *target) judge(rows [][]string) error {
 	switch {
 	case len(rows) == 0 || len(rows[0]) < 2:
 		return errShape
+	case t.standby && rows[0][0] == "t":
+	case t.standby:
+		return notStandby{}
 	case rows[0][0] == "t":
 		return fmt.Errorf("%w: it is a standby", ErrNotPrimary)
-	case rows[0][1] == "t" && amongSeveral:
+	case rows[0][1] == "t" && len(t.hosts) > 1:
 		return fmt.Errorf("%w: it is read-only", ErrNotPrimary)
 	}
 	return nil

@@ -69,7 +69,7 @@ func (n *commitNews) noteSettings(c *Conn, now commitSettings) {
 }
 
 // StandbySQL is true if commits wait for a standby.
-const StandbySQL = `pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '')`
+const StandbySQL = `(pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '') AND NOT pg_catalog.pg_is_in_recovery())`
 
 const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `, NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders())`
 

@@ -35,7 +35,8 @@ func (l lineage) mayBeOf(other lineage) bool {
 }
 
 // lineageSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
-const lineageSQL = alike + `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
+const lineageSQL = alike + `SELECT system_identifier,
+CASE WHEN pg_catalog.pg_is_in_recovery() THEN '0' ELSE pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8) END
 FROM pg_catalog.pg_control_system()`
 
 func (c *Conn) readLineage() error {
@@ -143,10 +144,11 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 			if err := c.logIn(t, login, startup); err != nil {
 				return err
 			}
-			if err := c.inspect(len(t.hosts) > 1, kind == Internal, login.KeepsState); err != nil {
+			if err := c.inspect(t, kind == Internal, login.KeepsState); err != nil {
 				return err
 			}
 			_, c.blind = c.Defaults.set.Overlay(startupOf(startup).Settings()).Get(settingReadOnly)
+			c.blind = c.blind && !t.standby
 			if c.blind && kind != Own && len(t.hosts) > 1 && !u.knows(c) {
 				return errors.New("the login cannot see whether it is read-only, and the proxy's own login has yet to")
 			}
@@ -223,6 +225,9 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		u.tenure, u.endTenure = context.WithCancel(context.Background())
 	}
 	rewound := isNew && u.history.resume(c) && c.lineage.mayBeOf(u.lineage)
+	if isNew && u.config.Standby && u.primary != (identity{}) {
+		u.history.rewinds++ // it may be behind what clients have read
+	}
 	if isNew {
 		u.primary, u.first = c.server, hostIndex
 		if c.lineage.system != "" {
@@ -238,7 +243,9 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 	u.noteReplayed(c)
 	c.Generation, c.Defaults.system, c.Defaults.rewinds = u.Generation(), u.lineage.system, u.history.rewinds
 	u.mu.Unlock()
-	if isNew {
+	if isNew && u.config.Standby {
+		u.log.Info("found a standby", "address", c.server.address, "version", c.Param("server_version"), "generation", c.Generation)
+	} else if isNew {
 		u.log.Info("found the primary", "address", c.server.address, "version", c.Param("server_version"),
 			"timeline", c.lineage.timeline, "generation", c.Generation)
 	}
@@ -275,14 +282,14 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	defer cancel()
 	u.blind.Store(c.blind)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
-	if err == nil {
+	if err == nil && !u.config.Standby {
 		err = u.followHistory(ctx, c)
 	}
 	switch {
 	case err == nil && c.Generation != u.Generation():
 		err = fmt.Errorf("%w: another has taken over", ErrNotPrimary)
 	case err == nil:
-		err = writable(rows, len(u.target.Load().hosts) > 1)
+		err = u.target.Load().judge(rows)
 	case errors.Is(err, context.DeadlineExceeded):
 		u.silent.Store(true)
 		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)

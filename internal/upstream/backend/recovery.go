@@ -9,7 +9,7 @@ import (
 // A server that recovers from the crash of one process keeps its start time. Yet it hands out the IDs of transactions that
 // had not reached the disk again, so a catalog row's xmin may then stand for other DDL than before.
 
-const replayedSQL = alike + "SELECT pg_catalog.concat('at ', pg_catalog.pg_last_wal_replay_lsn())"
+const replayedSQL = alike + "SELECT pg_catalog.concat('at ', CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn() END)"
 
 // readReplayed learns where the server's last recovery ended, unless it does not tell.
 func (c *Conn) readReplayed() error {

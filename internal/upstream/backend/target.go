@@ -34,6 +34,7 @@ type target struct {
 	hosts          []host
 	own            Login // its secret is the first that a host had, and stands for each host's own
 	params         map[string]string
+	standby        bool // a standby is wanted in place of the primary
 	directTLS      bool
 	channelBinding string
 }
@@ -45,7 +46,7 @@ func (c Config) resolve() (*target, error) {
 	}
 	t := &target{
 		own:    Login{Database: info.Database, User: info.User},
-		params: info.Settings, directTLS: info.DirectTLS, channelBinding: info.ChannelBinding,
+		params: info.Settings, directTLS: info.DirectTLS, channelBinding: info.ChannelBinding, standby: c.Standby,
 	}
 	for _, h := range info.Hosts {
 		own, err := newOwnPassword(c.PasswordFile, info, h)

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -82,6 +83,9 @@ func NewUpstream(config Config, log *slog.Logger) (*Upstream, error) {
 		return nil, err
 	}
 	apply()
+	if config.Standby { // so that nodes spread over them
+		u.first = rand.N(len(u.target.Load().hosts))
+	}
 	return u, nil
 }
 

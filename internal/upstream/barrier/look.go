@@ -15,7 +15,8 @@ func (b *Barrier) mark(ctx context.Context, _ *round) error {
 
 // lookSQL takes snapshots. With no standby, it says whether the disk has the whole log. With one, it returns the place of each
 // snapshot since which nothing has committed. That is the rule while the standby is away, since a commit that waits counts as in progress.
-const lookSQL = `SELECT 0::pg_catalog.int8, pg_catalog.pg_lsn_le(pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.pg_current_wal_flush_lsn())
+const lookSQL = `SELECT 0::pg_catalog.int8, CASE WHEN pg_catalog.pg_is_in_recovery() THEN true
+  ELSE pg_catalog.pg_lsn_le(pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.pg_current_wal_flush_lsn()) END
 WHERE NOT ` + backend.StandbySQL + `
 UNION ALL SELECT place, NULL FROM pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')::pg_catalog.pg_snapshot[]) WITH ORDINALITY marks (mark, place),
 LATERAL (SELECT pg_catalog.pg_snapshot_xmax(mark)::pg_catalog.text::pg_catalog.int8,

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pgcarpool/pgcarpool/internal/front/memory"
+	"github.com/pgcarpool/pgcarpool/internal/front/replication"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// upstream is all that serves one cluster, or one set of standbys. A row goes from sessions to engine, and out on a
+// backend of pool. Upstreams share no backend, queue or room, so that one's failure holds up no other.
+type upstream struct {
+	hosts    *backend.Upstream
+	pool     *pool.Pool
+	barrier  *barrier.Barrier
+	engine   *merge.Engine
+	hub      *notify.Hub
+	sessions *session.Manager
+	relay    *replication.Relay
+
+	metrics prometheus.Registerer // adds the upstream's name, if the node has several
+	log     *slog.Logger          // likewise
+}
+
+// newUpstream starts one of the given number.
+func (n *node) newUpstream(cfg *config.Config, among int) (u *upstream, err error) {
+	u = &upstream{metrics: n.metrics, log: n.log}
+	if among > 1 {
+		own := prometheus.NewRegistry() // the node's takes no metric both with and without a label
+		n.allMetrics = append(n.allMetrics, own)
+		u.metrics, u.log = prometheus.WrapRegistererWith(prometheus.Labels{"upstream": cfg.Name}, own), n.log.With("upstream", cfg.Name)
+	}
+	if u.hosts, err = backend.NewUpstream(cfg.Backend, u.log); err != nil {
+		return nil, err
+	}
+	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
+		return nil, err
+	}
+	u.pool.SetNodeID(cfg.Cancel.NodeID)
+	u.engine = merge.New(cfg.Merge, u.pool, u.metrics, u.log)
+	u.hub = notify.New(u.pool, u.metrics, u.log)
+	u.barrier = barrier.New(u.pool, u.hosts, u.metrics)
+	room := memory.New(cfg.Memory.Part(among), u.metrics, u.log)
+	u.sessions = session.New(cfg.Session, u.pool, u.barrier, u.engine, u.hub, n.cancels, room, u.metrics, u.log)
+	u.relay = replication.New(u.pool, u.barrier, n.cancels, u.metrics, u.log)
+	return u, nil
+}
+
+// prepareReload changes nothing until apply is called.
+func (u *upstream) prepareReload(cfg *config.Config) (apply func(), err error) {
+	if err := u.pool.Vet(cfg.Pool); err != nil {
+		return nil, err
+	}
+	applyHosts, err := u.hosts.Reread()
+	return func() {
+		applyHosts()
+		u.pool.Reload(cfg.Pool)
+		u.sessions.Reload(cfg.Session)
+	}, err
+}

@@ -1,0 +1,90 @@
+package auth
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// ConsoleDatabase is the name under which clients reach the console. With a dot and an upstream's name behind it, that
+// of a further upstream. Such a login is checked against the database in the upstream's URL.
+const ConsoleDatabase = "pgcarpool"
+
+// Route is a name that clients may ask for, and the database that it stands for.
+type Route struct{ Name, Database string }
+
+// UnmarshalText reads NAME or NAME=DATABASE.
+func (r *Route) UnmarshalText(text []byte) error {
+	var aliased bool
+	if r.Name, r.Database, aliased = strings.Cut(string(text), "="); !aliased {
+		r.Database = r.Name
+	}
+	for _, name := range []string{r.Name, r.Database} {
+		if name == "" || len(name) > maxName || name != strings.TrimSpace(name) || strings.ContainsAny(name, `"=*`) {
+			return fmt.Errorf("%q is not NAME or ALIAS=DATABASE, with names of up to 63 bytes that have no quotes, * or surrounding space", text)
+		}
+	}
+	if first, _, _ := strings.Cut(r.Name, "."); first == ConsoleDatabase {
+		return fmt.Errorf("%q is kept for the console", r.Name)
+	}
+	return nil
+}
+
+func (r Route) String() string {
+	if r.Name == r.Database {
+		return r.Name
+	}
+	return r.Name + "=" + r.Database
+}
+
+// Upstream is one place to which a gate leads.
+type Upstream struct {
+	Name    string
+	Config  Config // of which Query and Databases count
+	DB      Database
+	Metrics prometheus.Registerer
+	Log     *slog.Logger
+}
+
+// realm is what a gate knows of one upstream's roles. Realms share nothing, since a name may be another's role in each.
+type realm struct {
+	index   int
+	db      Database
+	live    *liveAuthority
+	console consoleMemory
+	trials  chan struct{} // of replication logins
+}
+
+// destination is where a client's name for a database leads.
+type destination struct {
+	*realm
+	database string
+	console  bool
+}
+
+func (g *Gate) add(index int, u Upstream) {
+	r := &realm{index: index, db: u.DB, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log), trials: make(chan struct{}, maxReplicationTrials)}
+	u.DB.SetJudge(r.live.judge)
+	if index == 0 {
+		g.fallback, g.consoles[ConsoleDatabase] = r, r
+	} else {
+		g.consoles[ConsoleDatabase+"."+u.Name] = r
+	}
+	for _, route := range u.Config.Databases {
+		g.routes[route.Name] = destination{realm: r, database: route.Database}
+	}
+}
+
+func (g *Gate) route(name string, kind backend.Replication) destination {
+	if r := g.consoles[name]; r != nil && kind == backend.NoReplication {
+		return destination{realm: r, database: r.db.Own().Database, console: true}
+	}
+	if to, listed := g.routes[name]; listed {
+		return to
+	}
+	return destination{realm: g.fallback, database: name}
+}
