@@ -24,6 +24,7 @@ The first two were judged on paper.
   [a second backend is opened](bugs/tenant-ended-after-password-change.md), while there is room.
 - **`application_name`** often differs for each client, so no backend logs in with it. A `SET` follows each command that resets it. After
   a reset inside a query the setting's source tells exactly whether it is needed, but only once that query has ended.
+  So a client with such a query is [the exception](bugs/query-reset-the-name-to-nothing.md).
 
 ## Wrong guesses
 

@@ -28,13 +28,14 @@ const codeReservedName = "42602"
 
 // need is what a request asks of the pool.
 type need struct {
-	class    pool.Class
-	table    pool.Table
-	first    *prepared.Statement // its first, if that is known
-	params   [][]byte
-	runs     bool          // first is about to run, and not only to be prepared
-	limit    time.Duration // on the wait, in place of the client's own
-	deadline time.Time     // of a replay that has one
+	class     pool.Class
+	table     pool.Table
+	first     *prepared.Statement // its first, if that is known
+	params    [][]byte
+	runs      bool          // first is about to run, and not only to be prepared
+	overtaken bool          // by another statement, which is bound ahead of it
+	limit     time.Duration // on the wait, in place of the client's own
+	deadline  time.Time     // of a replay that has one
 }
 
 // needOf looks at the first message of a request.
@@ -52,7 +53,7 @@ func (s *session) needOf(typ byte, body []byte) need {
 			if typ, body, rest, whole = wire.Cut(rest); !whole {
 				break
 			} else if n.runs = typ == wire.MsgBind && s.bind.Decode(body) == nil; n.runs {
-				n.params = s.bind.Params
+				n.params, n.overtaken = s.bind.Params, !bytes.Equal(s.bind.Statement, s.parse.Name)
 			}
 		}
 	case typ == wire.MsgBind && s.bind.Decode(body) == nil:
@@ -110,21 +111,25 @@ func (s *session) attach(n need) *wire.Error {
 		defer stop()
 	}
 	s.leasedAt = plain.Now()
-	want, first := s.settings, s.proveFirst(n)
-	pins := s.pinsAhead(first)
-	for _, names := range [...][]string{first.Settings, first.Locals} {
-		for _, name := range names { // so a backend that has had them suits
-			if _, set := want.Get(name); !set && backend.IsCustom(name) {
-				want = want.With(name, "")
-			}
-		}
+	first := s.proveFirst(n)
+	want, presumed := s.presume(n, first)
+	pins, mayName := s.pinsAhead(first), true
+	if n.first != nil {
+		s.noteNameReset(s.summaryOf(n.first), &first.State)
 	}
 	for refusals, began := 0, time.Now(); ; {
 		if s.cancelled.Load() {
 			return errCancelled()
 		}
-		held, err := s.takeBackend(ctx, n, want, pins)
-		if err != nil {
+		login, named := s.fullLogin(), s.resetsName && mayName
+		if named {
+			login.Startup = s.startup.With(s.named)
+		}
+		held, err := s.takeBackend(ctx, n, login, want, pins)
+		if err != nil && named && asServerError(err).Severity == "FATAL" { // the server refuses the login, which may have backends left
+			mayName = false
+			continue
+		} else if err != nil {
 			return waitError(ctx, explainPin(err, s.causeOf(first)))
 		}
 		s.lease.Attach(held, pins)
@@ -137,7 +142,11 @@ func (s *session) attach(n need) *wire.Error {
 		} else if err == nil {
 			err = s.setUp(n)
 		}
-		if err == nil {
+		if err == nil && s.resetsName && mayName && !named && !held.Irreplaceable(ctx) { // by definitions that it has just read
+			s.discard()
+			continue
+		} else if err == nil {
+			s.link.presumed = presumed
 			return nil
 		}
 		s.discard()
@@ -194,14 +203,14 @@ func (s *session) refusesCreating(kinds plain.Kinds) bool {
 	return true
 }
 
-func (s *session) takeBackend(ctx context.Context, n need, want backend.Settings, pins bool) (*pool.Lease, error) {
+func (s *session) takeBackend(ctx context.Context, n need, login backend.Login, want backend.Settings, pins bool) (*pool.Lease, error) {
 	if n.class == pool.Session {
 		s.m.metrics.leases.Inc()
 	}
 	if pins {
-		return s.m.pool.AcquirePinned(ctx, s.fullLogin(), want)
+		return s.m.pool.AcquirePinned(ctx, login, want)
 	}
-	return s.m.pool.AcquireFor(ctx, n.class, n.table, s.fullLogin(), want)
+	return s.m.pool.AcquireFor(ctx, n.class, n.table, login, want)
 }
 
 // meet reads what must be known of a backend that no session has had since it took its kind.
@@ -254,6 +263,7 @@ func (s *session) leadUpToTransaction(n need) error {
 	}
 	if n.first != nil {
 		if v := s.resolve(n.first, n.params); (n.runs || v.Level == plain.Listed) && !s.miscompiled(v) {
+			s.noteNameReset(n.first.Summary, &v.State)
 			if err := s.fitText(n.first, v, true, false); err != nil {
 				return err
 			}

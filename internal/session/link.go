@@ -18,7 +18,7 @@ type link struct {
 
 	unnamed *prepared.Statement // what the unnamed statement is, if that is known
 
-	defaultRole, defaultPath string // what RESET gives; the role is empty until they have been read
+	defaultRole, defaultPath, defaultName string // what RESET gives; the role is empty until they have been read
 
 	counts
 
@@ -50,6 +50,7 @@ type transaction struct {
 	check     checkState
 	draws     drawsState
 	ownership ownership
+	presumed  presumed
 	survey    carry.Survey // for the text last admitted
 	inFlight
 	durability

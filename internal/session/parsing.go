@@ -42,9 +42,9 @@ func (s *session) deriveParsing() {
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
 func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
+	l.resets = l.resets || len(v.Defaults) > 0 || setsName(&v.State)
 	if adjusts(v) {
 		l.noteAdjusted()
-		l.resets = l.resets || len(v.Defaults) > 0
 	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.noteAdjusted()
 	}

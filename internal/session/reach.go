@@ -119,6 +119,7 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	}
 	s.noteOwner(v)
 	s.noteAssigned(summary, &v.State)
+	s.noteNameReset(summary, &v.State)
 	s.noteCompiled(v)
 	if l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && (summary.Runs || summary.Has(classify.Copy)) { // no proof may see the new table
 		l.reach.Kinds |= plain.Draws | plain.DrawsAny

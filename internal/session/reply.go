@@ -193,6 +193,9 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		s.out = wire.Append(s.out, typ, body)
 		l.noteAnswer(nil)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
+		if len(l.presumed) > 0 && l.completed && !l.failed {
+			l.presumed = l.presumed.advance()
+		}
 		switch typ {
 		case wire.MsgCommandComplete:
 			l.noteResult(o, body)

@@ -61,6 +61,10 @@ func (s *session) keepSettings() error {
 	s.lease.Save()
 	s.reportParams()
 	s.holds |= carry.Setting
+	if s.lease.Rest(); s.awaitPin() != nil { // nothing is lost: its next request resets the setting, finds it allowed, or is refused
+		s.discard()
+		return nil
+	}
 	return s.pin()
 }
 

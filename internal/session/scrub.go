@@ -15,7 +15,7 @@ func (s *session) leavesOnlyDraws() bool {
 
 // madeNames reports whether the statements may have set a custom setting locally that the client has not had. Its name stays.
 func (s *session) madeNames() bool {
-	return slices.ContainsFunc(s.link.reach.Locals, func(name string) bool { return backend.IsCustom(name) && !s.knows(name) })
+	return slices.ContainsFunc(s.link.reach.Locals, s.isNewCustom)
 }
 
 // giveBack takes a backend whose client has its answer through the rest of its phases: to the pool, to a pin, or to

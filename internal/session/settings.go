@@ -43,6 +43,7 @@ type environment struct {
 	dialect          sqltext.Dialect
 	asciiSafe        bool             // no byte of a multibyte character looks like ASCII
 	superuser        bool             // at its login
+	resetsName       bool             // it has had a query that resets application_name, so its backends log in with that too
 	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
@@ -118,11 +119,12 @@ func (e *environment) watch(p *login.Profile) {
 	e.watched, e.statementTimeout, e.idleTimeout = p, p.StatementTimeout, p.IdleSessionTimeout
 }
 
-// readDefaults learns what RESET gives on the backend for the role and the search path.
+// readDefaults learns what RESET gives on the backend for the role, the search path and application_name.
 func (s *session) readDefaults() error {
-	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.set_config('search_path', NULL, true), pg_catalog.set_config('role', NULL, true)")
+	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.set_config('search_path', NULL, true), pg_catalog.set_config('role', NULL, true), " +
+		"pg_catalog.set_config('application_name', NULL, true)")
 	for _, row := range rows {
-		s.link.defaultPath, s.link.defaultRole = row[0], row[1]
+		s.link.defaultPath, s.link.defaultRole, s.link.defaultName = row[0], row[1], row[2]
 	}
 	return err
 }
@@ -204,7 +206,7 @@ WHERE source = 'session' OR name LIKE '%.%' OR pg_catalog.lower(name) = ANY (` +
 func (s *session) probeSettings(f *plain.State) error {
 	names := slices.Clone(f.Settings)
 	for _, name := range f.Locals {
-		if backend.IsCustom(name) && !s.knows(name) {
+		if s.isNewCustom(name) {
 			names = append(names, name)
 		}
 	}
@@ -241,7 +243,7 @@ func (s *session) probeSettings(f *plain.State) error {
 		next = next.Without(roleSetting)
 	}
 	s.link.conn.Adopt(next)
-	if next != s.settings {
+	if next = s.link.presumed.withdraw(next); next != s.settings {
 		s.setSettings(next)
 	}
 	s.assigned = s.valued
@@ -486,31 +488,4 @@ func (s *session) leftBy(n need) backend.Settings {
 // isPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (s *session) isPristine(discards bool) bool {
 	return s.valued == s.named || !discards && s.valued.Without(roleSetting).Without(userSetting) == s.named
-}
-
-// A backend has not logged in with the client's application_name, so a RESET of that one setting must be completed.
-
-// namingSQL returns the statement that must follow a command, or "". It takes no snapshot.
-func (s *session) namingSQL(c *classify.Command) string {
-	name, named := s.named.Get(applicationName)
-	switch {
-	case !named || c.Verb != classify.ResetAll && c.Verb != classify.ResetName:
-		return ""
-	case c.Local:
-		return "SET LOCAL application_name = " + sqltext.QuoteLiteral(name)
-	}
-	return "SET application_name = " + sqltext.QuoteLiteral(name)
-}
-
-// restoreName is for the resets that no statement can follow at once: DISCARD ALL, and those inside a query.
-func (s *session) restoreName(f *plain.State) (err error) {
-	name, named := s.named.Get(applicationName)
-	resets := func(local bool) bool {
-		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, applicationName) && d.Local == local })
-	}
-	if named && s.link.conn.Param(applicationName) != name && (resets(false) || resets(true)) {
-		_, err = s.ask(fmt.Sprintf(`SELECT pg_catalog.set_config(name, %s, %t) FROM pg_catalog.pg_show_all_settings()
-WHERE pg_catalog.texteq(name, 'application_name') AND pg_catalog.textne(source, 'session')`, sqltext.QuoteLiteral(name), !resets(false)))
-	}
-	return err
 }

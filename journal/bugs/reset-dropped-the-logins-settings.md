@@ -15,8 +15,6 @@ refused, and `-c seed` and `-c session_authorization`, which the server ignores,
 **Cost.** Clients with different parameters share no backend for what passes through. After a change of password, a client with a custom
 setting among them needs a backend that was opened before.
 
-**Still open.** `wrong-function-resets-application-name-to-nothing`: backends do not log in with that name, or clients that differ only in it would share none. So it comes back only after the query.
-The function resets and reads with no message in between, so only the backend's reset value could mend it. Tried on a live connection: `SET`, `UPDATE pg_settings` of `setting` and of `reset_val`, and
-`ALTER ROLE .. SET` all leave that empty. A reload would change it for all clients at once. That leaves a login with the name, which would split the pool by name.
+`application_name` has [a fix of its own](query-reset-the-name-to-nothing.md).
 
 **Test.** test/sessions/testdata/startup.txt; `TestClientsThatDifferInTheirNamesShareBackends` and `TestRotatedPasswordWithStartupParameters` in test/access.

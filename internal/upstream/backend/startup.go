@@ -28,6 +28,13 @@ func ReadStartup(params map[string]string) (s Startup, named Settings) {
 // WholeStartup is ReadStartup for a backend that serves one client alone, and so can have its ApplicationName too.
 func WholeStartup(params map[string]string) Startup { return startupOf(params) }
 
+// With returns s with further parameters.
+func (s Startup) With(more Settings) Startup {
+	params := maps.Collect(s.params.All())
+	maps.Insert(params, more.All())
+	return startupOf(params)
+}
+
 func startupOf(params map[string]string) Startup {
 	var pairs strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(params)) {

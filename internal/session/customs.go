@@ -1,0 +1,52 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// A backend never forgets the name of a custom setting. So it suits a client that lacks the name only if that is sure to
+// make it before anything can read it.
+
+// isNewCustom reports whether a name is that of a custom setting which the client has not had.
+func (e *environment) isNewCustom(name string) bool { return backend.IsCustom(name) && !e.knows(name) }
+
+// presumed is the new custom settings that a lease's first commands are sure to make, for each that has yet to succeed.
+type presumed [][]string
+
+// presume returns the settings by which a request asks for a backend, given the verdict on its first statement.
+func (s *session) presume(n need, first *plain.Verdict) (want backend.Settings, p presumed) {
+	want = s.settings
+	makes := slices.ContainsFunc(first.Settings, s.isNewCustom) || slices.ContainsFunc(first.Locals, s.isNewCustom)
+	if !makes || n.overtaken {
+		return want, nil
+	}
+	for _, names := range n.first.Claim.LeadingCustoms() {
+		names = slices.DeleteFunc(names, s.knows)
+		for _, name := range names {
+			want = want.With(name, "")
+		}
+		p = append(p, names)
+	}
+	return want, p
+}
+
+// advance follows a command that has succeeded.
+func (p presumed) advance() presumed {
+	for i := 1; i < len(p); i++ {
+		p[i] = slices.DeleteFunc(p[i], func(name string) bool { return slices.Contains(p[0], name) })
+	}
+	return p[1:]
+}
+
+// withdraw returns the settings that were read back, less the names that are there only by another client's doing.
+func (p presumed) withdraw(settings backend.Settings) backend.Settings {
+	for _, name := range slices.Concat(p...) {
+		if value, _ := settings.Get(name); value == backend.Unset || value == "" {
+			settings = settings.Without(name)
+		}
+	}
+	return settings
+}

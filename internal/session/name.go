@@ -1,0 +1,61 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// A backend has mostly not logged in with the client's application_name, so a RESET of that one setting must be completed.
+// No statement fits behind a reset inside a query, so that takes a backend which has.
+
+// resetsNameWithin reports whether a statement may reset the name other than by a command of its own.
+func resetsNameWithin(summary *classify.Summary, f *plain.State) bool {
+	return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, applicationName) }) &&
+		(f.Kinds.Has(plain.RunsCode) || !summary.Has(classify.ResetName, classify.ResetAll, classify.DiscardAll))
+}
+
+// setsName reports whether statements may set the name. By set_config that is a reset, if the value turns out NULL.
+func setsName(f *plain.State) bool {
+	return slices.Contains(f.Settings, applicationName) || slices.Contains(f.Locals, applicationName)
+}
+
+// noteNameReset takes the verdict on a statement that is about to run.
+func (s *session) noteNameReset(summary *classify.Summary, f *plain.State) {
+	s.resetsName = s.resetsName || resetsNameWithin(summary, f) && s.named != backend.Settings{}
+}
+
+// namingSQL returns the statement that must follow a command, or "". It takes no snapshot.
+func (s *session) namingSQL(c *classify.Command) string {
+	name, named := s.named.Get(applicationName)
+	switch {
+	case !named || c.Verb != classify.ResetAll && c.Verb != classify.ResetName:
+		return ""
+	case c.Local:
+		return "SET LOCAL application_name = " + sqltext.QuoteLiteral(name)
+	}
+	return "SET application_name = " + sqltext.QuoteLiteral(name)
+}
+
+// restoreName is for the resets that no statement can follow at once: DISCARD ALL, and those inside a query.
+func (s *session) restoreName(f *plain.State) error {
+	l := s.link
+	name, named := s.named.Get(applicationName)
+	resets := func(local bool) bool {
+		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, applicationName) && d.Local == local })
+	}
+	spelt, now := resets(false) || resets(true), l.conn.Param(applicationName)
+	if due := spelt && now != name || (spelt || l.runs && setsName(f)) && now == l.defaultName; !named || !due {
+		return nil
+	}
+	lasts := resets(false) || s.tx == wire.TxIdle
+	rows, err := s.ask(fmt.Sprintf(`SELECT pg_catalog.set_config(name, %s, %t) FROM pg_catalog.pg_show_all_settings()
+WHERE pg_catalog.texteq(name, 'application_name') AND pg_catalog.textne(source, 'session')`, sqltext.QuoteLiteral(name), !lasts))
+	s.resetsName = s.resetsName || l.runs && len(rows) > 0
+	return err
+}
