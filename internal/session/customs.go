@@ -23,7 +23,13 @@ func (s *session) presume(n need, first *plain.Verdict) (want backend.Settings, 
 	if !makes || n.overtaken {
 		return want, nil
 	}
-	for _, names := range n.first.Claim.LeadingCustoms() {
+	if first.Kinds.Has(plain.RunsCode) { // which may have been replaced
+		if _, err := s.refresh(s.aside(), s.leasedAt, []*plain.Verdict{first}); err != nil {
+			return want, nil
+		}
+		first = s.resolve(n.first, n.params)
+	}
+	for _, names := range n.first.Claim.LeadingCustoms(first, n.params) {
 		names = slices.DeleteFunc(names, s.knows)
 		for _, name := range names {
 			want = want.With(name, "")

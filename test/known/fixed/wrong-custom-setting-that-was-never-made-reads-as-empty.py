@@ -8,9 +8,14 @@ def case(site):
     server.sql(
         "CREATE FUNCTION sign_in(who text) RETURNS void LANGUAGE plpgsql AS $$BEGIN IF who != '' THEN PERFORM set_config('app.who', who, false); END IF; END$$"
     )
+    enter = "CREATE OR REPLACE FUNCTION enter(who text) RETURNS void STRICT LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.who', who, false){}; END$$"
+    server.sql(enter.format(""))
     read = "SELECT current_setting('app.who', true)"
     firsts = (
         ("SELECT sign_in('')",),
+        ("SELECT enter('')",),
+        ("SELECT enter(NULL)",),
+        ("SELECT enter($1)", None),
         (read + ", set_config('app.who', 'bob', true)",),
         (read + "; SET app.who = 'bob'",),
         ("SELECT set_config('app.who', 'bob', false) WHERE false",),
@@ -37,11 +42,13 @@ def case(site):
         return seen, pid
 
     proxy = site.proxy(server)
-    pids = {visit(proxy, *first)[1] for first in (("SET app.who = 'ann'",), firsts[-2]) * 10}
-    expect(len(pids) < 10, f"20 clients took {len(pids)} backends")
+    pids = {visit(proxy, *first)[1] for first in (("SET app.who = 'ann'",), ("SELECT enter('ann')",), firsts[-2]) * 10}
+    expect(len(pids) < 10, f"30 clients took {len(pids)} backends")
     for first in firsts:
         visit(proxy, "SELECT sign_in('ann')")
         same(visit(server, *first)[0], visit(proxy, *first)[0], first[0])
+    server.sql(enter.format(" WHERE false"))
+    same(*(visit(endpoint, "SELECT enter('bob')")[0] for endpoint in (server, proxy)), "a replaced function")
 
 
 main(case)
