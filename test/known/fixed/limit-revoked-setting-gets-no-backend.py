@@ -32,7 +32,7 @@ def case(site):
     for client, sql in ((inserter, "INSERT INTO note VALUES (2)"), (writer, "DELETE FROM note")):
         reply = client.query(sql)
         expect(reply.code == "42501" and "log_statement" in reply.errors[0]["M"] and "Connect again" in reply.errors[0].get("H", ""), f"{sql}: {reply}")
-        same(("FATAL", []), (reply.errors[0]["S"], reply.tags))
+        expect(not reply.tags and client.query("SELECT 2").end in ("closed", "reset"), f"the session outlives {sql}")
     same([("1",)], server.sql("TABLE note"))
 
     server.sql(grant)
