@@ -40,6 +40,6 @@ Both happen with no node too.
 
 ## Still open
 
-Behind a balancer, a client that has read much still gets 57P01 until its time to read is over. The node cannot tell it from one that sends without reading,
+Behind a balancer, a client that has read much, and ignores two FATAL errors, still waits for the close until its time to read is over. The node cannot tell it from one that sends without reading,
 whose reply the balancer's reset would cut off; [closing on it was tried and undone](bugs/drain-refused-a-reader-for-half-a-minute.md).
 Counting only the replies to writes would not help, since a write's reply queues behind the reads before it (judged on paper).

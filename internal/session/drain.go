@@ -24,6 +24,10 @@ const (
 	mostBehind = time.Minute
 )
 
+// mostRefusals is enough for a statement, and for the rollback or ping by which a pool then finds its connection broken.
+// A client that asks again goes by the close alone. Its request waits for that, or all its others would fail meanwhile.
+const mostRefusals = 2
+
 // noteWritten moves the time by which a slow client has read its replies.
 func (s *session) noteWritten(bytes int) {
 	now := time.Now()
@@ -41,6 +45,7 @@ func (s *session) seeOff() error {
 	}
 	s.setState(Idle)
 	readBy, status := s.readBy, byte(wire.TxIdle)
+	var refused int
 	var told, silent bool
 	var begun, failed bool // of the present request
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
@@ -69,6 +74,8 @@ func (s *session) seeOff() error {
 				until = later(until, time.Now().Add(parting))
 			} else {
 				s.out, until, begun = wire.AppendReadyForQuery(s.out, status), readBy, false
+				refused++
+				silent = refused == mostRefusals
 			}
 		default: // the end of its request is on the way
 			until, begun = later(until, time.Now().Add(parting)), true

@@ -11,3 +11,11 @@ But behind a balancer, a client that sends without reading looks the same. A mod
 (`wrong-drain-behind-haproxy-cuts-the-reply-of-a-pipelining-client`). A lost outcome is worse than true refusals.
 
 **Since then** the node stays that long [only behind a balancer](../endings.md).
+
+**Behind a balancer** (`wrong-drain-behind-a-balancer-fails-a-readers-statements-for-seconds`), each prompt refusal let the client fail one more statement.
+The node now refuses two requests, and gives the rest only the close. After a read of 1 MB, postgres.js lost two or three inserts, by its version, and not one every 20 ms.
+One refusal would be too few (judged on paper): a pool that rolls back or pings after an error would wait, where it now drops the connection at once.
+The test is `TestDrainStopsAnsweringAClientThatIgnoresItsRefusals`.
+
+**Still open** is the wait (`hang-drain-behind-a-balancer-holds-a-reader-for-seconds`): the last of those inserts waited 8.5 s for the close. Closing sooner is the attempt that was undone above.
+Nothing that a client sends proves what it has read.

@@ -1,7 +1,4 @@
-"""A client has just read 1 MB when its node, which has a drain-delay, drains; its statements get 57P01 for 8 s before it moves to another node.
-
-Control: it has read 1 KB.
-"""
+"""A postgres.js client that has just read 1 MB leaves a draining node that has a drain-delay after at most three errors."""
 
 import json
 import os
