@@ -99,7 +99,17 @@ func (s *session) adoptChannels(listed []string) error {
 	if len(kept) == 0 {
 		return nil
 	}
+	if s.link.mayLackOwnNotifications() {
+		return s.handOver(listed, kept)
+	}
 	return s.leaveToHub()
+}
+
+// mayLackOwnNotifications reports whether only a mark shows that the backend and the hub have had all that the client sent.
+// Since PostgreSQL 19 a commit wakes no listener that another is about to wake, not even its own backend.
+func (l *link) mayLackOwnNotifications() bool {
+	const wakesLate = 19
+	return l.conn.MayBeAtLeast(wakesLate) && (l.reach.Kinds.Has(plain.Notifies) || !l.holds(l.check == passed))
 }
 
 // leaveToHub ends the listening of a backend that has had no notification which the hub lacks.
@@ -120,13 +130,17 @@ func (s *session) leaveToHub() error {
 // The hub has had those that are kept all along.
 func (s *session) handOver(channels []string, kept map[string]bool) error {
 	l, mark := s.link, newName()
-	if e := s.listen(s.ctx, append(channels, mark)); e != nil { // it has committed, so a cancel is too late
+	if e := s.listen(s.ctx, channels); e != nil { // it has committed, so a cancel is too late
 		return e
+	}
+	if err := s.listener.ListenForMark(s.ctx, mark); err != nil {
+		return waitError(s.ctx, err)
 	}
 	defer s.listener.Unlisten(mark)
 	// A commit that notifies keeps all others from doing so, for as long as it waits for a standby. Then none is under way.
+	// Nor is any while the server's queue is full.
 	err := s.sendMark(mark, markPatience)
-	if wire.HasCode(err, wire.CodeLockTimeout) {
+	if wire.HasCode(err, wire.CodeLockTimeout) || wire.HasCode(err, queueFull) {
 		if !l.channel.Overflowed() && carry.AllOn(l.channel.Received, kept) {
 			return s.leaveToHub()
 		}
@@ -155,7 +169,10 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	return err
 }
 
-const markPatience = "'200ms'"
+const (
+	markPatience = "'200ms'"
+	queueFull    = "54000"
+)
 
 // sendMark notifies a channel, and returns when the backend has read the queue up to there.
 func (s *session) sendMark(mark, lockTimeout string) error {

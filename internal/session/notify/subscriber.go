@@ -34,7 +34,16 @@ type Subscriber struct {
 // Listen returns once the client listens on the channels: it will get every notification that is committed after
 // that, and on a new channel none that was committed before the call. If Listen fails, nothing has changed.
 func (s *Subscriber) Listen(ctx context.Context, channels ...string) error {
-	r, err := s.startListen(channels)
+	return s.listen(ctx, channels, maxChannels)
+}
+
+// ListenForMark is Listen for the channel that SyncTo waits on, which does not count as one of the client's.
+func (s *Subscriber) ListenForMark(ctx context.Context, mark string) error {
+	return s.listen(ctx, []string{mark}, maxChannels+1)
+}
+
+func (s *Subscriber) listen(ctx context.Context, channels []string, limit int) error {
+	r, err := s.startListen(channels, limit)
 	if r == nil {
 		return err
 	}
@@ -47,7 +56,7 @@ func (s *Subscriber) Listen(ctx context.Context, channels ...string) error {
 	return err
 }
 
-func (s *Subscriber) startListen(channels []string) (*request, error) {
+func (s *Subscriber) startListen(channels []string, limit int) (*request, error) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
 	added := slices.DeleteFunc(slices.Clone(channels), func(name string) bool { return s.channels[name] > 0 })
@@ -58,7 +67,7 @@ func (s *Subscriber) startListen(channels []string) (*request, error) {
 		return nil, wire.Errorf("57P01", "pgcarpool is shutting down")
 	case len(added) == 0:
 		return nil, nil
-	case len(s.channels)+len(added) > maxChannels:
+	case len(s.channels)+len(added) > limit:
 		return nil, wire.Errorf("54000", "pgcarpool: a client cannot listen on more than %d channels", maxChannels)
 	}
 	if s.feed == nil {

@@ -29,7 +29,7 @@ var (
 var builtins = func() map[string]conduct {
 	sections := map[string]conduct{
 		"[steady]": {}, "[varies]": {kinds: varies}, "[writes]": {kinds: varies | Writes}, "[locks]": {kinds: varies | Locks | Keeps},
-		"[releases]": {kinds: varies | Releases}, "[statements]": {kinds: varies | ReadsStatements},
+		"[releases]": {kinds: varies | Releases}, "[statements]": {kinds: varies | ReadsStatements}, "[notifies]": {kinds: varies | Writes | Notifies},
 		"[unlistable]": leavesState, "[unseen]": runsUnseen, "[other]": notKnown,
 	}
 	table := map[string]conduct{

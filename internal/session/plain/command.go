@@ -31,7 +31,7 @@ func (s *scanner) command(c cursor) {
 	case "show", "fetch", "move":
 		s.Kinds |= varies
 	case "notify":
-		s.Kinds |= Writes
+		s.Kinds |= Writes | Notifies
 	case "call":
 		s.expression(rest)
 	case "do":

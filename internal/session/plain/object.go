@@ -85,7 +85,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	case catalog.Refresh:
 		on(maintain).addTree(p.Tree)
 	case catalog.Rule:
-		on(map[string]use{"2": update, "3": insert, "4": remove}[p.Sort]).addTree(p.Tree)
+		rule := on(map[string]use{"2": update, "3": insert, "4": remove}[p.Sort])
+		rule.addTree(p.Tree)
+		rule.Kinds |= Notifies // its action may be NOTIFY
 	case catalog.Default:
 		on(fill).addTree(p.Tree)
 	case catalog.Check:

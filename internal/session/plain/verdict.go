@@ -62,6 +62,7 @@ const (
 	Lingers                                      // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof sees it
 	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
 	Unseen                                       // on an Owner: it runs code that could not be read
+	Notifies                                     // may send a notification
 
 	escapes // turns standard_conforming_strings off
 	queries // has an expression

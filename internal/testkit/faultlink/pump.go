@@ -95,6 +95,7 @@ func (p *pump) judge(raw []byte) Action {
 
 func (p *pump) apply(a Action, raw []byte) {
 	p.link.sleep(a.Stall)
+	p.send([]byte(a.Ahead))
 	n := [...]int{Whole: len(raw), Half: len(raw) / 2, Nothing: 0}[a.Send]
 	// A fault begins before the message goes, or a quick answer could overtake it.
 	switch a.Then {

@@ -53,6 +53,7 @@ type Rule func(Message) Action
 // all earlier messages have been sent. The zero Action forwards the message.
 type Action struct {
 	Stall time.Duration // hold up this direction first
+	Ahead string        // whole messages to send ahead of this one
 	Send  Portion       // how much of the message goes before Then
 	Then  Fault
 }

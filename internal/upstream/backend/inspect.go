@@ -110,9 +110,7 @@ func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
 // mayHaveLoginTrigger reports whether code may have run at c's login. What that has left is meant for one client.
 func (c *Conn) mayHaveLoginTrigger() bool {
 	const first = 17
-	var major int
-	_, err := fmt.Sscanf(c.Param("server_version"), "%d", &major)
-	return err != nil || major >= first
+	return c.MayBeAtLeast(first)
 }
 
 // judge reads writableSQL's columns, and says why their server is not the one to use.
