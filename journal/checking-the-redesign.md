@@ -82,7 +82,7 @@ Not checked: power loss, full disks, dropped packets, `LISTEN`, two-phase commit
 | Behind a fence, `PAUSE` waited out `session-silence` in 5 of 34 runs | It never returned | Fixed |
 | With the standby away and the budget full, the barrier took the node's only own backend. No login got in, not even to the console, until the commits ended | No barrier of that kind | Fixed: it had shown in 1 of 25 returns of an old primary, and then did in none of 58 |
 | A custom setting that a function could have made, but did not, reads as `''` | Yes | Open |
-| A backend that is lost between a named Parse and its Bind ends the session with 08006 | The campaign flags the like there | Open; nothing has run |
+| A backend that is lost between a named Parse and its Bind ends the session with 08006 | The campaign flags the like there | Fixed |
 | A failover while the standby is behind ends idle clients, even if it lacks only rollbacks and commits that nobody was told of: 12 of 12 | No such rule | The manual now says so |
 
 Two wrong guesses. A login that hung while the standby was away was the check's own fault: it had given the role a password. And a run with a quarter

@@ -50,7 +50,7 @@ Each was tried on PostgreSQL 18.
 | Bug | Attempt | Result |
 |---|---|---|
 | `lastval()` fails with 55000 behind a `setval` in its own statement, or behind an insert and a `DROP` | The renewals above | They mend three of the case's five plays. None fits inside a statement, and one behind a `DROP` finds no sign of a draw |
-| A statement whose table is gone is not listed | Lending an empty statement under its name | The case passes, but the list gives `''` as its text, and a function's `EXECUTE` would run that in place of failing. No backend takes a text that does not parse |
+| A function does not find a statement whose table is gone (`wrong-function-misses-a-statement-whose-table-is-gone`; [the client's own query does](bugs/broken-statement-was-not-listed.md)) | Lending an empty statement under its name | The case passes, but the list gives `''` as its text, and a function's `EXECUTE` would run that in place of failing. No backend takes a text that does not parse |
 | A notification does not have the ID that its sender got at login | Naming the client that last leased the sending backend | The case passes. With 16 senders, 279 of 1,600 notifications named another client, which is worse. And a node cannot know who held another node's backend |
 | A prepared statement misses that its column has become a domain, or has another collation | Reading `result_types` of `pg_prepared_statements`, on the server alone | It shows the domain and not the collation. PostgreSQL 15 lacks it, and it would add a query to each Parse |
 | `statement_timestamp()` is later than `now()` while the standby is away | Leaving the query as it came; and, on the server alone, putting `BEGIN` into its text | The first read had no answer after 5 s, as it waits for that standby. The second has equal times, but `current_query()` shows the `BEGIN` |

@@ -126,8 +126,8 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	}
 	if o.copies != nil && (e.Code == wire.CodeLockTimeout || e.Code == wire.CodeDeadlock) { // a server that keeps the statement locks its tables without parsing
 		body = carry.EditPosition(body, func(int) int { return 0 })
-	} else if o.copies != nil {
-		body = carry.EditPosition(body, func(position int) int { return position + o.copies.Offset })
+	} else if o.shift != 0 {
+		body = carry.EditPosition(body, func(position int) int { return position + int(o.shift) })
 	}
 	s.out = wire.Append(s.out, wire.MsgErrorResponse, body)
 }

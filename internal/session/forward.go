@@ -68,6 +68,9 @@ func (s *session) forward(typ byte, body []byte) error {
 }
 
 func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
+	if simple || typ == wire.MsgBind {
+		s.link.outlivePreparing()
+	}
 	if s.link.broken != nil {
 		return errBackendLost
 	}

@@ -98,6 +98,6 @@ func (s *session) placeCopy(st *prepared.Statement, want profile) *keptCopy {
 	k.profile, k.desc, k.parsed, l.kept[text] = want, st.Desc, plain.Now(), k
 	l.close(wire.KindStatement, k.name, op{hidden: true})
 	l.send = wire.AppendParse(l.send, k.name, st.SQL, st.Desc.Params)
-	l.push(op{typ: wire.MsgParse, hidden: true, copies: st, undone: func() { k.parsed = 0 }})
+	l.push(op{typ: wire.MsgParse, hidden: true, copies: st, shift: int32(st.Offset), undone: func() { k.parsed = 0 }})
 	return k
 }

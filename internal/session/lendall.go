@@ -38,6 +38,9 @@ func (s *session) lendAll() error {
 		if err != nil {
 			return err
 		}
+		if s.statements.Copy(st) == prepared.Absent {
+			l.close(wire.KindStatement, ownName, op{hidden: true}) // or its failed PREPARE would be listed
+		}
 	}
 	return nil
 }
@@ -53,6 +56,7 @@ func (s *session) underSavepoint(queue func() error) error {
 		return err
 	}
 	if s.tx == wire.TxFailed {
+		l.close(wire.KindPortal, ownName, op{hidden: true}) // which a failed PREPARE has left
 		l.run("ROLLBACK TO " + name)
 		s.tx = wire.TxOpen
 	}
@@ -89,7 +93,8 @@ func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
 	}
 	defer s.asBefore(st)()
 	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-	l.runAs(string(st.Source), op{hidden: true, copies: st})
+	source, shift := prepared.Indent(st.Source, st.SourceOffset)
+	l.runAs(string(source), op{hidden: true, copies: st, shift: int32(shift)})
 	s.statements.SetCopy(st, prepared.Unchecked)
 	l.noteLent(name)
 	return nil

@@ -93,7 +93,9 @@ type inFlight struct {
 	inText   map[int]string // the PREPARE of what they execute
 	renewals map[int]string // or else what tells its calls which values the backend lacks
 
-	named int // statements that the client has asked to prepare under a name
+	listings []*prepared.Statement // what the text last admitted runs, if that must be told of statements that the backend lacks
+
+	named int // statements that the client has asked to prepare under a name, since it last asked to run one
 
 	noticed int // where the last notice ends in session.out, so that no search for the last reply need go further back
 

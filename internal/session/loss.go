@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 )
 
 // Some drivers take a FATAL error or a closed socket for a stale connection, and send the statement again
@@ -125,7 +126,7 @@ func beforeSuccess(out []byte) []byte {
 	return out
 }
 
-// halfPrepared reports whether a request has prepared a statement, and would now fail. A server never does that and goes on,
+// halfPrepared reports whether a request has only prepared a statement, and would now fail. A server never does that and goes on,
 // so a driver would take the name for free, and get 42P05 from then on.
 func (s *session) halfPrepared() bool {
 	l := s.link
@@ -136,6 +137,14 @@ func (s *session) halfPrepared() bool {
 		}
 	}
 	return done > 0 && !l.failed && l.owesReply()
+}
+
+// outlivePreparing comes before a message that a server may fail too, while the statements prepared ahead of it stay.
+// A frozen one cannot stay without its backend.
+func (l *link) outlivePreparing() {
+	if !l.reach.Kinds.Has(plain.Statements) {
+		l.named = 0
+	}
 }
 
 // surviveLoss fails a request that has certainly stored nothing, with e unless it has had its error. The session has lost nothing.

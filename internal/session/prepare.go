@@ -167,7 +167,7 @@ func (s *session) setCopy(name []byte, st *prepared.Statement, c prepared.Copy) 
 
 // has reports whether the backend has at least such a copy of a statement, and one that needs no rewriting.
 func (s *session) has(name []byte, st *prepared.Statement, least prepared.Copy) bool {
-	rewritten := s.isRewritten(st)
+	rewritten := s.isRewritten(st) || slices.Contains(s.link.listings, st)
 	return st.Native || s.copyOf(name, st) >= least && !rewritten
 }
 
@@ -182,7 +182,11 @@ func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as
 	if len(name) > 0 {
 		l.close(wire.KindStatement, name, op{hidden: true})
 	}
-	l.parseAs(name, sql, st.Params(), op{hidden: true, copies: st, edited: edits})
+	shift := st.Offset
+	if as != prepared.StandIn {
+		sql, shift = prepared.Indent(sql, shift)
+	}
+	l.parseAs(name, sql, st.Params(), op{hidden: true, copies: st, edited: edits, shift: int32(shift)})
 	s.setCopy(name, st, as)
 }
 
@@ -305,7 +309,11 @@ func (s *session) forwardBind(body []byte) error {
 	var room [128]byte
 	l.relay(wire.MsgBind, wire.AppendString(wire.AppendString(room[:0], b.Portal), name), body[len(b.Portal)+len(b.Statement)+2:])
 	l.bound, l.admitted = true, st
-	l.push(op{typ: wire.MsgBind, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)})
+	o := op{typ: wire.MsgBind, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)}
+	if st != nil && st.Offset > 0 && !slices.Equal(name, b.Statement) { // a kept copy is not indented
+		o.shift = int32(st.Offset)
+	}
+	l.push(o)
 	l.notePortal(b.Portal, st)
 	return nil
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"regexp"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -18,6 +19,9 @@ const acceptDDL = "SELECT FROM pg_catalog.pg_get_object_address('schema', '{pg_c
 // nil, unless it reads a sequence's last value, or has a RESET of application_name, a PREPARE that may
 // follow a change of settings, a CREATE SCHEMA that may follow a wait, or an EXECUTE that needs its PREPARE.
 func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
+	if slices.Contains(s.link.listings, st) {
+		return s.completeListing(st)
+	}
 	calls := st.Summary.SequenceCalls
 	var inText, renewals map[int]string
 	if st == &s.query {

@@ -65,6 +65,8 @@ type op struct {
 	splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
 	refreshes bool // its row is for session.parsing
 
+	shift int32 // the characters that the client had ahead of the text, which an error's position must count
+
 	stmt     *prepared.Statement
 	copies   *prepared.Statement // of which the backend has no sound copy unless this op succeeds
 	name     []byte              // the client's name for a statement, if this op changes what that stands for

@@ -18,9 +18,10 @@ type Statement struct {
 	SQL      []byte
 	Declared []uint32
 	Reading
-	Source []byte             // the whole PREPARE, if that made it
-	Offset int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
-	Desc   *merge.Description // what its Parse fixed; nil if that is not known
+	Source       []byte             // the whole PREPARE, if that made it
+	Offset       int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
+	SourceOffset int                // and those before Source
+	Desc         *merge.Description // what its Parse fixed; nil if that is not known
 
 	Summary    *classify.Summary // valid if Classified
 	Claim      plain.Statement   // so is this
@@ -69,6 +70,18 @@ func (st *Statement) Params() []uint32 {
 		return st.Desc.Params
 	}
 	return st.Declared
+}
+
+// maxIndent bounds what Indent adds, since a script may have many a PREPARE.
+const maxIndent = 8 << 10
+
+// Indent moves a text to its offset in the client's Query, and returns by how much it falls short. The server analyses
+// a copy again after DDL, and then nothing tells whether an error's position is in that or in the EXECUTE.
+func Indent(text []byte, offset int) (indented []byte, short int) {
+	if offset == 0 || offset > maxIndent {
+		return text, offset
+	}
+	return append(bytes.Repeat([]byte{' '}, offset), text...), 0
 }
 
 // measure returns the memory of all that the client can make large.

@@ -1,4 +1,4 @@
-"""The table of a prepared statement is dropped, and `pg_prepared_statements` no longer lists it.
+"""The table of a prepared statement is dropped, and `pg_prepared_statements` must still list it.
 
 Control: the table is not dropped.
 """

@@ -1,0 +1,26 @@
+"""The table of a prepared statement is dropped, and a function no longer finds it in `pg_prepared_statements`.
+
+Control: the table is not dropped.
+"""
+
+from rig import CONTROL, SYNC, Parse, main, same
+
+CREATE = "CREATE TABLE IF NOT EXISTS made (n int)"
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE FUNCTION names() RETURNS SETOF text LANGUAGE sql AS 'SELECT name FROM pg_prepared_statements'")
+
+    def play(endpoint):
+        server.sql(CREATE)
+        client = endpoint.wire()
+        client.send(Parse("SELECT * FROM made WHERE n = $1", "s"), SYNC).read()
+        if not CONTROL:
+            server.sql("DROP TABLE made")
+        return client.must("SELECT names()")
+
+    same(play(server), play(site.proxy(server)))
+
+
+main(case)
