@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
@@ -94,6 +95,7 @@ type inFlight struct {
 	renewals map[int]string // or else what tells its calls which values the backend lacks
 
 	listings []*prepared.Statement // what the text last admitted runs, if that must be told of statements that the backend lacks
+	listed   *merge.Description    // and then that text's own result
 
 	named int // statements that the client has asked to prepare under a name, since it last asked to run one
 

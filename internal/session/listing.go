@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/plain"
@@ -18,18 +20,21 @@ import (
 
 const listingView = "pg_prepared_statements"
 
-// noteListings follows lendAll.
-func (s *session) noteListings(text *prepared.Statement) {
+// noteListings follows lendAll. The caller must check s.skipping.
+func (s *session) noteListings(text *prepared.Statement) error {
 	l, lacks := s.link, false
 	for _, st := range s.statements.Named {
 		lacks = lacks || s.statements.Copy(st) < prepared.Unchecked
 	}
-	if !lacks || !s.asciiSafe || l.conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
-		return
+	if !lacks || text.Summary.Count != 1 || text == &s.query && text.Summary.Params ||
+		!s.asciiSafe || l.conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
+		return nil
 	}
 	note := func(st *prepared.Statement) {
-		if summary := s.summaryOf(st); summary.Count == 1 && !s.isRewritten(st) && s.resolve(st, nil).Kinds.Has(plain.ReadsStatements) {
-			l.listings = append(l.listings, st)
+		if !s.isRewritten(st) && s.resolve(st, nil).Kinds.Has(plain.ReadsStatements) {
+			if _, edits := s.completeListing(st); edits != nil {
+				l.listings = append(l.listings, st)
+			}
 		}
 	}
 	note(text)
@@ -38,6 +43,32 @@ func (s *session) noteListings(text *prepared.Statement) {
 			note(st)
 		}
 	}
+	if l.listings == nil {
+		return nil
+	}
+	l.close(wire.KindStatement, ownName, op{hidden: true})
+	l.parseAs(ownName, text.SQL, text.Params(), op{hidden: true})
+	l.describe(wire.KindStatement, ownName, op{hidden: true, learns: true})
+	l.close(wire.KindStatement, ownName, op{hidden: true})
+	err := s.catchUp()
+	l.listed = &merge.Description{Fields: l.answer.fields}
+	return err
+}
+
+// appendUnedited relays such a query's RowDescription as that of the client's own text, since a UNION hides its columns' origins.
+func appendUnedited(out, body []byte, unedited *merge.Description) []byte {
+	fields, err := wire.DecodeRowDescription(body)
+	if err != nil || !prepared.SameResult(fields, unedited.Fields) {
+		return wire.Append(out, wire.MsgRowDescription, body)
+	}
+	const origin, rest = 6, 12 // the bytes behind a field's name
+	want := wire.AppendRowDescription(nil, unedited.Fields, nil)[wire.HeaderLen:]
+	body, at := slices.Clone(body), 2
+	for _, f := range fields {
+		at += len(f.Name) + 1
+		at += copy(body[at:at+origin], want[at:]) + rest
+	}
+	return wire.Append(out, wire.MsgRowDescription, body)
 }
 
 // completeListing is rewrite for such a query. It leaves alone a text whose meaning the WITH query might change.

@@ -348,9 +348,10 @@ func (s *session) forwardDescribe(body []byte) error {
 	l := s.link
 	var target wire.Target
 	if target.Decode(body) != nil || target.Kind != wire.KindStatement {
-		l.pass(body, op{typ: wire.MsgDescribe})
+		l.pass(body, op{typ: wire.MsgDescribe, unedited: l.listed})
 		return nil
 	}
+	l.listings = nil
 	st := s.statements.Get(target.Name)
 	if st != nil {
 		if err := s.leadUpToParse(st); err != nil {

@@ -99,7 +99,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.executeUnnamed(st)
 		return s.forwardSync()
 	}
-	l.query(sql, op{stmt: st, edited: edits, splits: !inBlock && st.Summary.Count == 1})
+	l.query(sql, op{stmt: st, edited: edits, unedited: l.listed, splits: !inBlock && st.Summary.Count == 1})
 	l.bound = true
 	return s.conclude()
 }

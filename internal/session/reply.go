@@ -189,6 +189,8 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		if err := l.answer.add(o, typ, body); err != nil {
 			return l.lose(err)
 		}
+	case o.unedited != nil && typ == wire.MsgRowDescription:
+		s.out = appendUnedited(s.out, body, o.unedited)
 	case typ != wire.MsgNoData || !l.converted:
 		s.out = wire.Append(s.out, typ, body)
 		l.noteAnswer(nil)

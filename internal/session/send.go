@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -74,6 +75,7 @@ type op struct {
 	replaced *prepared.Statement // what the client's name, or that portal, stood for before
 	reason   *wire.Error         // replaces the server's error
 	edited   *carry.Edited       // how the text differs from the client's
+	unedited *merge.Description  // the result of the client's text, if a listing has been added
 	swallows int                 // so many of the Query's next statements are ones that the session has added
 	undone   func()              // takes back what queuing it has changed, if it fails or is skipped
 	done     int                 // statements of a Query that have completed

@@ -21,7 +21,7 @@ import (
 // lendStatements lends the statements that a text names.
 func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) error {
 	l, summary := s.link, text.Summary
-	if l.inText, l.renewals, l.listings = nil, nil, nil; s.refusesCreating(kindsOf(v)) {
+	if l.inText, l.renewals, l.listings, l.listed = nil, nil, nil, nil; s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
 	if len(summary.Commands) == 0 && !s.seesStatements(v) {
@@ -35,7 +35,9 @@ func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) err
 		if err := s.lendAll(); err != nil {
 			return err
 		}
-		s.noteListings(text)
+		if err := s.noteListings(text); err != nil {
+			return err
+		}
 	}
 	if summary.Runs && summary.Has(classify.DeallocateAll) { // if the commit fails, only the backend's list will show it
 		if err := s.lendAllNames(); err != nil {

@@ -5,7 +5,7 @@ Case: `wrong-statement-whose-table-is-gone-is-missed`.
 **Cause.** `pg_prepared_statements` lists a backend's statements, and no backend takes a text that no longer parses.
 
 **Fix.** While a statement cannot be lent, a lone `SELECT` that names the view gets a `WITH` query of the view's name, which adds the missing rows.
-That shadows each use, so aliases and joins need no parsing. No other query changes. The result's columns then have no table's OID, as for any `UNION`.
+That shadows each use, so aliases and joins need no parsing. No other query changes. The first version lost the columns' origins in its `UNION`, which an older test caught. They are now taken from a Describe of the client's own text.
 
 **Found on the way.** Lending such a statement by `PREPARE` left the node's own statement in the list. In a block it also left the node's portal, which failed the transaction with 42P03. Both are now closed.
 
