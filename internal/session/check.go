@@ -31,6 +31,7 @@ type counts struct {
 	markedAt plain.Moment
 	movedAt  plain.Moment // since then it has read no definition for a client
 	deniedAt time.Time    // when the server last refused its role the mark
+	naming   naming
 }
 
 // markLife is how long a mark serves for new transactions. A second after it, the server zeroes the counts by itself.

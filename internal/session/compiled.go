@@ -94,6 +94,8 @@ func (s *session) compilesAlike(n need) bool {
 	since := max(s.loggedIn, s.calls.latestNew, s.catalog.lastChange(), plain.Now()-typesLife)
 	if s.calls.areNew(first) {
 		since = plain.Now()
+	} else if kindsOf(first).Has(plain.RunsCode) || s.begin != "" { // it may reach a function that it has not yet
+		since = max(since, s.quietSince(kept.types))
 	}
 	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == closedCatalog }
 	if slices.ContainsFunc(kept.types, stale) {
@@ -101,4 +103,19 @@ func (s *session) compilesAlike(n need) bool {
 	}
 	changed, err := s.refresh(s.askCatalog, since, kept.types)
 	return !changed && err == nil && !slices.ContainsFunc(kept.types, stale)
+}
+
+// quietSince returns a moment between which and the client's request no relation has changed. The backend is idle.
+func (s *session) quietSince(verdicts []*plain.Verdict) plain.Moment {
+	oldest := s.leasedAt
+	for _, v := range verdicts {
+		oldest = min(oldest, v.Verified())
+	}
+	if s.catalog.lull.covers(oldest, s.leasedAt) {
+		return 0
+	}
+	_, _ = s.lookAtNames(nil, true) // a loss shows at the next exchange
+	w := &s.link.naming
+	w.answered = w.answered && s.link.conn.Settings() == s.settings // it may still have its last client's
+	return w.quietSince
 }

@@ -80,6 +80,7 @@ type Manager struct {
 type database struct {
 	plain.Prover
 	customs carry.Customs
+	lull    lull
 	reading chan struct{} // full while a session reads definitions
 	changed atomic.Int64  // the plain.Moment of the last DDL through this node
 }

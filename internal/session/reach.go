@@ -49,6 +49,9 @@ type reach struct {
 	vanishes bool // what one defines may be out of sight by the end
 	ranCode  bool // one has begun to run a function
 	doubted  bool // the check has not confirmed them
+
+	vetted *plain.Verdict // the last whose names were found to hold
+	looks  int            // at names
 }
 
 func (r *reach) reset() {
@@ -283,8 +286,8 @@ func (s *session) review() error {
 		s.noteOwner(v)
 		s.noteCompiled(v)
 	}
-	// It may have run a third version, which no sweep is sure to clear. That is too unlikely to end a whole login for.
-	l.unfit = l.unfit || changed && !defines && l.broken == nil && !s.lease.Irreplaceable(s.ctx)
+	// It may have run a third version, which no sweep is sure to clear.
+	l.unfit = l.unfit || changed && !defines
 	if path := l.defaultPath; l.broken == nil && s.readDefaults() == nil && l.defaultPath != path { // names were proved in the wrong schemas
 		l.unfit = true
 	}

@@ -66,7 +66,7 @@ type Statement struct {
 }
 
 // Statements is how many there are.
-const Statements = 12
+const Statements = 13
 
 // Forget makes a backend forget its sequences' values. It needs no Sync behind it, so that a failure stops what follows.
 var Forget = []Statement{{8, "BEGIN ISOLATION LEVEL READ COMMITTED"}, {9, "DISCARD SEQUENCES"}, {10, "COMMIT"}}

@@ -16,7 +16,6 @@ type Backend interface {
 	Release()
 	Discard()
 	PinWait(ctx context.Context) error
-	Irreplaceable(ctx context.Context) bool
 	Unpin()
 	Rest()
 	Rouse(ctx context.Context) error
@@ -99,9 +98,6 @@ func (l *Lease) Counted() bool { return l.counted }
 
 // Keep pins a backend that is Counted.
 func (l *Lease) Keep() { l.phase.fire(keep) }
-
-// Irreplaceable reports whether the backend is the last of a login that the server no longer accepts. Any other is closed after this lease.
-func (l *Lease) Irreplaceable(ctx context.Context) bool { return l.backend.Irreplaceable(ctx) }
 
 // Rest tells the pool that the client is between transactions, so that a pause does not wait for it.
 func (l *Lease) Rest() { l.backend.Rest() }

@@ -19,6 +19,8 @@ type object struct {
 	many      bool // the search path must decide
 	namesakes int  // relations and types
 	own       bool // it has something that is neither built in nor a known extension's
+	scalar    bool // it has a type that is not a row's
+	defers    bool // it has a trigger that can be deferred
 	effects   []effect
 	functions []*function
 	types     []uint32       // that its values have
@@ -96,6 +98,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		on(fill).draws(p.OID)
 	case catalog.Trigger:
 		o.addTrigger(p)
+		o.defers = o.defers || p.Deferrable
 	case catalog.Referrer:
 		addReferrer(p, on)
 	case catalog.Foreign:
@@ -140,7 +143,7 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 
 func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
-		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
+		o.namesakes, o.types, o.own, o.scalar = o.namesakes+1, append(o.types, p.Type), true, true
 	}
 	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching
 	made.addTree(p.Tree)
