@@ -14,8 +14,11 @@ OBJECTS = [
     ("CREATE DOMAIN old.d AS numeric(3, 1)", "CAST(1.26 AS d)", "CREATE DOMAIN new.d AS numeric(3, 2)"),
     (CONFIG.format("old", "simple"), "to_tsvector('c', 'cats')", CONFIG.format("new", "english")),
     ('CREATE COLLATION old.c FROM "C"', "pg_collation_for('a' COLLATE c)", 'CREATE COLLATION new.c FROM "C"'),
-    ("CREATE TABLE old.m (n numeric(3, 1)); CREATE FUNCTION old.g() RETURNS text LANGUAGE plpgsql AS 'DECLARE n old.m.n%TYPE := 1.26; BEGIN RETURN n; END'",
-     "g()", "ALTER TABLE old.m ALTER n TYPE numeric(3, 2)"),
+    (
+        "CREATE TABLE old.m (n numeric(3, 1));CREATE FUNCTION old.g() RETURNS text LANGUAGE plpgsql AS 'DECLARE n old.m.n%TYPE := 1.26; BEGIN RETURN n; END'",
+        "g()",
+        "ALTER TABLE old.m ALTER n TYPE numeric(3, 2)",
+    ),
 ]
 SETUP = """
 DROP SCHEMA IF EXISTS old, new CASCADE; CREATE SCHEMA old; CREATE SCHEMA new; {};
