@@ -17,8 +17,8 @@ a heavily loaded machine, so only large differences mean anything.
 | | One call, 200 clients | One call, 4 clients | `BEGIN`, a select, the call, `COMMIT`; 200 clients |
 |---|---|---|---|
 | Before, and wrong | 5,096, 4,964, 3,528 | 2,305, 2,868, 2,387 | 1,952, 2,317, 3,017 |
-| Drop the plans at each change of client | 2,668, 2,429, 1,969 | 1,286, 2,185, 1,850 | 1,190, 1,732, 1,649 |
-| **Look first** (chosen) | 3,795, 5,223, 3,870 | 1,311, 1,945, 2,080 | 1,334, 1,713, 2,001 |
+| **Drop the plans at each change of client** (chosen) | 2,668, 2,429, 1,969 | 1,286, 2,185, 1,850 | 1,190, 1,732, 1,649 |
+| Look first ([patch](look-at-names.patch)) | 3,795, 5,223, 3,870 | 1,311, 1,945, 2,080 | 1,334, 1,713, 2,001 |
 
 The second is the third with `namesHold` always false.
 
@@ -35,7 +35,8 @@ and that look is not shared.
 Where a look proves nothing, the plans are dropped: behind the first statement under `REPEATABLE READ` or `SERIALIZABLE`, at a `FETCH`, ahead of a deferrable trigger or of a Bind
 without its Execute, with `pg_catalog` late in the path, and for a type's name under a function's own path or role.
 
-## Still open
+## The choice
 
-`wrong-name-changes-while-its-call-runs`: the namesake is committed after the request has arrived and before the function reaches it. No look ahead can see that, and one behind comes after the commit.
-Dropping the plans at each change of client leaves no such window, but halved the queue's rate above.
+The look leaves `wrong-name-changes-while-its-call-runs`: the namesake is committed after the request has arrived and before the function reaches it, as when the call waits for a migration's lock.
+No look ahead can see that, and one behind comes after the commit. Dropping the plans at each change of client leaves no such window. It halves the queue's rate above, but a right answer comes first, and
+it deletes most of the look. Only the look at relations remains, for the types that a function has compiled.

@@ -23,7 +23,7 @@ const (
 	Check    Kind = "check"    // a Tree that is run for each row that is stored
 	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
 	Identity Kind = "identity" // the OID of its sequence
-	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child, Deferrable and Words; its table's Schema and Name if there is but one
+	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
 	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
 	Routine  Kind = "function" // Function
@@ -47,8 +47,7 @@ type Part struct {
 	Events       int      // pg_trigger.tgtype
 	Arguments    string   // in hexadecimal, each ending in a zero
 	Child        bool     // it is a partition's or a child's
-	Deferrable   bool
-	Words        bool // the names of the table and its schema have only letters, digits and underscores
+	Words        bool     // the names of the table and its schema have only letters, digits and underscores
 	Tags         []string
 	Function     *Function
 }

@@ -72,7 +72,7 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT 'trigger', concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
-      'Child', NOT f.root, 'Deferrable', tgdeferrable, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
+      'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'
   UNION ALL

@@ -114,8 +114,6 @@ func (s *session) quietSince(verdicts []*plain.Verdict) plain.Moment {
 	if s.catalog.lull.covers(oldest, s.leasedAt) {
 		return 0
 	}
-	_, _ = s.lookAtNames(nil, true) // a loss shows at the next exchange
-	w := &s.link.naming
-	w.answered = w.answered && s.link.conn.Settings() == s.settings // it may still have its last client's
-	return w.quietSince
+	s.lookAtNames()
+	return s.link.naming.quietSince
 }

@@ -14,8 +14,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// A backend keeps the plans of its functions from one client to the next. A plan holds what its maker's settings and role
-// made of a text, and the tables that its names stood for then. So it serves only a client that could have made it.
+// A backend keeps the plans of its functions from one lease to the next. A plan holds what its maker's settings and role
+// made of a text, and the tables that its names stood for then. The server does not plan anew when
+// a namesake comes to hide one, which it may do in the middle of a call. So a plan serves only the client that has made it.
 
 // sharing says whose the statements and plans on a backend are.
 type sharing uint8
@@ -32,10 +33,8 @@ type profile struct{ settings, parsing backend.Settings }
 // plans is what is known of those of a backend's functions.
 type plans struct {
 	profile
-	since   plain.Moment // when the first was made; zero if there is none
-	changes uint64       // of definitions, by then
-	heard   plain.Moment // the backend then knew of all DDL up to here
-	maker   uint32       // the client that has made them all, if one has
+	since plain.Moment // when the first was made; zero if there is none
+	maker uint32       // the client that has made them
 }
 
 // calls is what a client has run. A session of its own would have planned each function at its first call.
@@ -87,7 +86,7 @@ func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, earl
 	return s.fitPlans(text.Summary, v, idle, early && (!text.Summary.Runs || s.tx == wire.TxFailed)) // a failed SET TRANSACTION is better than a wrong plan
 }
 
-// planLife bounds how long a client's own plans miss a table that is made elsewhere, earlier in its search path.
+// planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
 const planLife = plain.Moment(time.Minute)
 
 func (p *plans) expire() {
@@ -129,26 +128,13 @@ func (l *link) withdraw() {
 	l.kept, l.own = nil, 0
 }
 
-// plansSuit reports whether the backend's plans may serve a statement.
-func (s *session) plansSuit(v *plain.Verdict, idle, early bool) (bool, error) {
+// plansSuit reports whether the backend's plans may serve the client.
+func (s *session) plansSuit() bool {
 	l, p := s.link, &s.link.plans
 	if p.since == 0 || l.sharing == private {
-		return true, nil
+		return true
 	}
-	if l.sharing != shared || p.profile != s.profile() || p.since < max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife) {
-		return false, nil
-	}
-	if p.maker == s.pid {
-		return true, nil
-	}
-	// A look at the names misses a new cast, so all definitions are verified at a client's first call. One query serves all backends.
-	if p.maker = 0; idle && p.since < s.calls.latestNew {
-		_, _ = s.refresh(s.askCatalog, s.calls.latestNew, []*plain.Verdict{v})
-	}
-	if p.changes != s.catalog.Changes() || max(p.since, v.Verified()) < s.calls.latestNew {
-		return false, nil
-	}
-	return s.namesHold(v, idle, early)
+	return l.sharing == shared && p.maker == s.pid && p.profile == s.profile() && p.since >= max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife)
 }
 
 // fitPlans comes ahead of a statement, and drops the plans that it must not meet. idle says that no message of the
@@ -159,24 +145,15 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 		l.withdraw()
 	}
 	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
-	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn || l.reach.ranCode && v.Fetches()
+	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn
 	l.reach.ranCode = l.reach.ranCode || runsCode && !idle && !early
-	if idle && !runsCode && l.plans.since != 0 && l.plans.maker != s.pid && s.begin != "" && !s.canLook() { // so that a later statement can look
-		if _, err := s.lookAtNames(nil, true); err != nil {
-			return err
-		}
-	}
 	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
 		return nil
 	}
 	if runsCode {
 		s.calls.note(v)
 	}
-	suit, err := s.plansSuit(v, idle, early)
-	if err != nil || s.skipping {
-		return err
-	}
-	if !suit {
+	if !s.plansSuit() {
 		if early {
 			l.withdraw()
 			return nil
@@ -189,7 +166,7 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 		l.sharing = private
 	}
 	if l.plans.since == 0 && runsCode {
-		l.plans = plans{profile: s.profile(), since: plain.Now(), changes: s.catalog.Changes(), heard: s.leasedAt, maker: s.pid}
+		l.plans = plans{profile: s.profile(), since: plain.Now(), maker: s.pid}
 	}
 	return nil
 }

@@ -49,9 +49,6 @@ type reach struct {
 	vanishes bool // what one defines may be out of sight by the end
 	ranCode  bool // one has begun to run a function
 	doubted  bool // the check has not confirmed them
-
-	vetted *plain.Verdict // the last whose names were found to hold
-	looks  int            // at names
 }
 
 func (r *reach) reset() {

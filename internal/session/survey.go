@@ -104,14 +104,8 @@ func (s *session) askAhead(sql string, byItself bool) ([][]string, error) {
 		}
 		return nil, nil
 	}
-	l.runAs(sql, op{hidden: true, asked: true})
-	return s.takeAnswerAhead()
-}
-
-// takeAnswerAhead is takeAnswer inside the client's transaction, which gets any error.
-func (s *session) takeAnswerAhead() ([][]string, error) {
-	l := s.link
 	l.answer = answer{rows: [][]string{}}
+	l.runAs(sql, op{hidden: true, asked: true})
 	err := s.catchUp()
 	a := l.answer
 	if l.answer = (answer{}); a.err != nil {

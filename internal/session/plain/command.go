@@ -30,7 +30,6 @@ func (s *scanner) command(c cursor) {
 		}
 	case "show", "fetch", "move":
 		s.Kinds |= varies
-		s.fetches = s.fetches || verb != "show"
 	case "notify":
 		s.Kinds |= Writes | Notifies
 	case "call":

@@ -42,7 +42,6 @@ type facts struct {
 	operators []string
 	assumed   []string   // the built-in names that values have been computed from
 	executes  bool       // it has an EXECUTE, so those must be what they seem
-	fetches   bool       // it moves a cursor
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
 	gives     frame      // to what it reaches

@@ -19,8 +19,6 @@ type object struct {
 	many      bool // the search path must decide
 	namesakes int  // relations and types
 	own       bool // it has something that is neither built in nor a known extension's
-	scalar    bool // it has a type that is not a row's
-	defers    bool // it has a trigger that can be deferred
 	effects   []effect
 	functions []*function
 	types     []uint32       // that its values have
@@ -98,7 +96,6 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		on(fill).draws(p.OID)
 	case catalog.Trigger:
 		o.addTrigger(p)
-		o.defers = o.defers || p.Deferrable
 	case catalog.Referrer:
 		addReferrer(p, on)
 	case catalog.Foreign:
@@ -143,7 +140,7 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 
 func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
-		o.namesakes, o.types, o.own, o.scalar = o.namesakes+1, append(o.types, p.Type), true, true
+		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
 	}
 	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching
 	made.addTree(p.Tree)

@@ -67,7 +67,6 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
 	}
-	p.noteTypeNames(v)
 	return v, w.asked
 }
 

@@ -154,8 +154,6 @@ type Verdict struct {
 	objects    []*object // all that it rests on
 	missing    []catalog.Key
 	generation uint64
-	typeNames  []string
-	elusive    bool // its code may find other types than those, or run with a later statement
 }
 
 // Moment orders reads of the catalog and the ends of transactions. Zero is before all others.
