@@ -40,3 +40,7 @@ without its Execute, with `pg_catalog` late in the path, and for a type's name u
 The look leaves `wrong-name-changes-while-its-call-runs`: the namesake is committed after the request has arrived and before the function reaches it, as when the call waits for a migration's lock.
 No look ahead can see that, and one behind comes after the commit. Dropping the plans at each change of client leaves no such window. It halves the queue's rate above, but a right answer comes first, and
 it deletes most of the look. Only the look at relations remains, for the types that a function has compiled.
+
+The look had a side effect: it took a lock, at which a backend hears of others' DDL. Without it, one play differed: a text search configuration that is hidden in the middle of a
+transaction. That comes from the backend's cache of the catalog, which no reset clears, and not from a plan. A direct session that has ever used the name does the same, so it is a stated limit
+(`limit-transaction-hears-of-a-namesake-at-its-next-lock`). Tables are not affected, since looking one up takes a lock.

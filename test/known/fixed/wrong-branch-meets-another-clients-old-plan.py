@@ -68,7 +68,7 @@ def case(site):
     server = site.postgres()
     server.sql("ALTER DATABASE postgres SET search_path = new, old")
     node = site.proxy(server)
-    for objects, way in [(TABLE, way) for way in WAYS] + [(objects, WAYS[0]) for objects in OBJECTS] + [(OBJECTS[4], SNAPSHOT)]:
+    for objects, way in [(TABLE, way) for way in WAYS] + [(objects, WAYS[0]) for objects in OBJECTS] + [(OBJECTS[0], SNAPSHOT)]:
         same(play(server, server, objects, way), play(server, node, objects, way), f"{objects[1]} in {way}")
 
 
