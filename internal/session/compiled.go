@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A backend compiles a PL/pgSQL function when it first runs it, and no reset makes it do so again. What it has then

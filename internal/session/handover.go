@@ -5,9 +5,9 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 )
 
 // A leased backend listens on its session's channels, beside the hub. So whatever a statement does with them, in a

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // Some drivers take a FATAL error or a closed socket for a stale connection, and send the statement again

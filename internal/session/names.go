@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 )
 
 // A client's own backend would read a %TYPE when it first reaches the function, which may be at any call. So what another

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 

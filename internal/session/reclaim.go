@@ -8,8 +8,8 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 

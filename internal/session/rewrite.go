@@ -5,9 +5,9 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A client that has part of a message can only be reset, and some drivers answer a reset by sending their statement again.

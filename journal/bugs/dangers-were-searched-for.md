@@ -7,4 +7,4 @@ a trigger behind a cascade, a catalog that could not be read, or on 19 a functio
 
 **Fix:** package `plain` is a whitelist, and what it does not understand makes an owner. See [proof.md](../proof.md).
 
-**Test:** `TestVerdicts`, `TestGeneratedCode`, `TestListsCoverTheServer` and `FuzzNames` in `internal/session/plain`.
+**Test:** `TestVerdicts`, `TestGeneratedCode`, `TestListsCoverTheServer` and `FuzzNames` in `internal/plain`.

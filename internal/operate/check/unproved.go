@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 

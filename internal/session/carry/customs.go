@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A probe of the values that a backend has drawn gives "0 value" for lastval, then "OID value" for each currval, each

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
