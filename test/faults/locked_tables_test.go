@@ -8,9 +8,10 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// Their rows take half of the backends, and no more.
+// Their rows take half of the backends, and no more. The last of those go only to tables that have none, so there must
+// be more tables than that half for it to be filled whatever the order of the rows.
 func TestRowsOfManyLockedTablesLeaveRoomForOthers(t *testing.T) {
-	const tables, each = 11, 8
+	const tables, each = 13, 8
 	r := newRig(t, harness.Newest(t), "--max-backends", "24")
 	holder := r.db.Dial(t)
 	var clients []*harness.Client
@@ -31,6 +32,7 @@ func TestRowsOfManyLockedTablesLeaveRoomForOthers(t *testing.T) {
 	}
 	r.awaitBlocked(len(clients), 12)
 	r.expectServed()
+	r.awaitBlocked(len(clients), 12) // no lease has ended, so the count was not on its way up
 
 	holder.MustQuery(t, "COMMIT")
 	for _, c := range clients {
