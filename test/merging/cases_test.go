@@ -82,19 +82,11 @@ func TestCases(t *testing.T) {
 	})
 }
 
-// A node cuts its batches smaller after a slow flush, which a busy machine can cause at any time. So a test
-// that needs a batch of some size may gather its rows so often. The answers are checked each time.
-const gatherings = 3
-
 func (s *stage) run(c testCase) {
 	s.t.Helper()
 	c.how.check(s, s.compare(c.inserts, true), false) // these waited for a plan, and may leave one at a time
 	r := s.compare(c.inserts, false)
 	c.checkCodes(s.t, r)
 	c.how.check(s, r, false)
-	r = s.compare(c.inserts, true)
-	for try := 1; try < gatherings && c.how == merges && r.biggest < 2; try++ {
-		r = s.compare(c.inserts, true)
-	}
-	c.how.check(s, r, true)
+	c.how.check(s, s.compare(c.inserts, true), true)
 }

@@ -70,16 +70,9 @@ func (s *copyStage) bulk(inserts []insert, change string) (*round, bool) {
 func TestCopy(t *testing.T) {
 	t.Parallel()
 	eachCase(t, "copy", func(t *testing.T, pg *harness.Postgres, c testCase) {
-		var (
-			s      *copyStage
-			r      *round
-			copied bool
-		)
-		for try := 0; try == 0 || try < gatherings && c.how == "copies" && !copied; try++ {
-			s = newCopyStage(t, pg, c.schema)
-			s.compare(c.inserts[:1], false)
-			r, copied = s.bulk(c.inserts, c.change)
-		}
+		s := newCopyStage(t, pg, c.schema)
+		s.compare(c.inserts[:1], false)
+		r, copied := s.bulk(c.inserts, c.change)
 		c.checkCodes(t, r)
 		if copied != (c.how == "copies") {
 			t.Errorf("want %q, but COPY was tried: %v (%s)", c.how, copied, r.summary())
