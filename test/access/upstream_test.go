@@ -54,6 +54,7 @@ func TestFailover(t *testing.T) {
 		expect(t, "the host in use", value(clients[0], where), s.Addr)
 		expect(t, "insert", value(clients[0], insert), "app")
 
+		awaitStandby(t, s)
 		harness.Must(t, s.Crash())
 		awaitUnready(t, proxy)
 		harness.Must(t, clients[0].Send(harness.Query(insert)))
