@@ -214,7 +214,8 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		if e, refused := wire.Refusal(result.Err); refused {
 			cause = e.Code // its message may quote a value
 		}
-		f.engine.log.Debug("a flush rolled back", "rows", result.Sent, "cause", cause, "careful", f.job.Careful, "remedied", result.Remedied)
+		f.engine.log.Debug("a flush rolled back", "rows", result.Sent, "cause", cause, "careful", f.job.Careful, "remedied", result.Remedied,
+			"retry", f.queue.key.part == retries)
 	}
 	if len(next.Uncertain) > 0 {
 		f.engine.log.Warn("a flush has an uncertain outcome", "table", next.Uncertain[0].shape.Plan.Table.QualifiedName(),

@@ -3,6 +3,7 @@ package merging
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,19 +161,28 @@ func TestBatchMatesLoseOneWaitForEachBlocker(t *testing.T) {
 				for k := range rows {
 					steps = append(steps, harness.Extended(upsert, 500+k, 0))
 				}
-				before, clients := s.metrics(), s.gather(s.proxied(), steps...)
+				clients := s.gather(s.proxied(), steps...)
 				for _, client := range slices.Concat(clients[:blocked], clients[blocked+1:]) {
 					expect(t, client, "")
 				}
 				// One flush meets the lock, and a second names the row. Halving would need five.
-				if lost := s.metrics().Since(before).Flushes("rolled_back"); lost > 2 {
+				if lost := s.rollbacksButRetries(); lost == 0 || lost > 2 {
 					s.t.Errorf("one blocked row cost its batch %d flushes", lost)
 				}
 				holder.MustQuery(t, "COMMIT")
 				expect(t, clients[blocked], "")
-			}, fewBackends...)
+			}, slices.Concat(fewBackends, debugLog)...)
 		})
 	}
+}
+
+// rollbacksButRetries counts the flushes that have rolled back. It leaves out the retries of blocked rows, which
+// run apart for as long as those wait for a backend. The node must have debugLog.
+func (s *stage) rollbacksButRetries() int {
+	s.t.Helper()
+	counted := s.metrics().Flushes("rolled_back")
+	harness.Eventually(s.t, "each rollback to be logged", func() bool { return strings.Count(s.proxy.Log(s.t), " retry=") >= counted })
+	return strings.Count(s.proxy.Log(s.t), " retry=false")
 }
 
 // TestShortWaitsDoNotAddUp makes a flush wait a little for each of its rows in
