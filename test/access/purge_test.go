@@ -166,8 +166,11 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 				}
 				links := link.Links()
 				links[slices.IndexFunc(links, func(l *faultlink.Link) bool { return fmt.Sprint(l.PID()) == pid })].Freeze()
-				s.exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'")
-				harness.Eventually(t, "the purge to be over", func() bool { return len(s.admin.Rows(t, appBackends)) == 0 })
+				purged := s.admin.Value(t, "SELECT array_agg(pid) FROM ("+appBackends+") app")
+				s.exec(t, "SELECT pg_terminate_backend(pid) FROM unnest('"+purged+"'::int[]) pid")
+				harness.Eventually(t, "the purge to be over", func() bool { // the node may already have opened another backend
+					return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE pid = ANY ('"+purged+"')") == "0"
+				})
 
 				expect(t, "the intruder is cut off", intruder.Do(slices.Repeat(harness.Query(sql), 5)).Broken(), true)
 				fresh.MustQuery(t, sql)
