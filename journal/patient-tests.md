@@ -40,7 +40,7 @@ The race detector found nothing in internal/ or in the short campaign when it wa
 |---|---|---|
 | `TestColumnIsRetypedUnderLoad` | Its DDL held the table for over 25 ms, so six rows were rightly blocked | Its flushes outwait locks. All rows must now merge with many flushes too, where nine in ten had to |
 | `TestSwitchoverIsFollowed..` | Inferred: it promoted a standby that had yet to stream, and the node rightly ended its clients for the lost commits | The standby must catch up first |
-| `TestRowsOfManyLockedTablesLeaveRoomForOthers` | Not found. It never saw 76 parked rows beside 12 that wait, and passed 40 more runs on one or two cores | It logs its counts |
+| `TestRowsOfManyLockedTablesLeaveRoomForOthers` | The last three of 12 backends go only to tables that have none. If each of its 11 tables got one first, no row could have the twelfth. Sending the rows in that order showed it | It locks 13 tables, and counts again after another client is served |
 
 ## Two whole runs side by side
 
@@ -48,3 +48,15 @@ The race detector found nothing in internal/ or in the short campaign when it wa
 |---|---|---|
 | `TestCases`, "an explicit transaction" | It gathered its rows by `PAUSE`. A `BEGIN` reaches the server after 100 ms, and the pause then rightly waited for it | Rows in a transaction are sent with no pause. They never merged |
 | The drivers' `TestInserts` | Inferred: of four rows two took a flush each, and the other two were cut into two batches when both flushes ended together | The node has one flush at a time. The demand is unchanged |
+
+## A node that is late on purpose
+
+Overload alone mostly finds limits on speed: at some forty tests on four cores, `initdb` took over a minute. So the tests also ran against
+builds that sleep 40 ms, half of the time, behind a reply and around a lease. Those need no overload.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen` | It waited for the role to have no backend. The node soon opens one, to end the statement of a client that it has evicted | It waits for the purged processes to end |
+| `TestBatchMatesLoseOneWaitForEachBlocker` | Inferred: it also counted the blocked row's own retry, which follows 50 ms without a backend and holds up no other row | The debug log tells retries apart. The limit is unchanged, and a count of none now fails |
+| `TestFailover` | Found by reading: a health check could see a commit that the standby lacked at the crash | The standby must catch up first |
+| `TestCases`, `TestCopy` | They gathered their rows up to three times, since a slow flush makes batches smaller. With 10 s for a slow flush, none does | They gather once |
