@@ -58,5 +58,6 @@ builds that sleep 40 ms, half of the time, behind a reply and around a lease. Th
 |---|---|---|
 | `TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen` | It waited for the role to have no backend. The node soon opens one, to end the statement of a client that it has evicted | It waits for the purged processes to end |
 | `TestBatchMatesLoseOneWaitForEachBlocker` | Inferred: it also counted the blocked row's own retry, which follows 50 ms without a backend and holds up no other row | The debug log tells retries apart. The limit is unchanged, and a count of none now fails |
+| `TestPauseRefusesAWriteOnAReplicationConnectionInTheEnd` | Its `backend-wait` of 1 ms also bounded the look-ups of its logins | It sets that by a reload, after the logins |
 | `TestFailover` | Found by reading: a health check could see a commit that the standby lacked at the crash | The standby must catch up first |
 | `TestCases`, `TestCopy` | They gathered their rows up to three times, since a slow flush makes batches smaller. With 10 s for a slow flush, none does | They gather once |

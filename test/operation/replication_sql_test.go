@@ -126,9 +126,11 @@ func (s site) cancelIfHeld(t *testing.T, client *harness.Client, sql string) (re
 
 func TestPauseRefusesAWriteOnAReplicationConnectionInTheEnd(t *testing.T) {
 	t.Parallel()
-	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--backend-wait", "1ms")
+	config := tempFile(t, "")
+	s, _, logical := logicalSite(t, harness.Installs(t)[0], map[string]string{}, "--config", config)
 	client := logical.Dial(t)
-	s.console.Exec(t, "PAUSE")
+	writeFile(t, config, "backend-wait = '1ms'") // only after the logins, which it would bound too
+	s.console.Exec(t, "PAUSE", "RELOAD")
 	for _, sql := range []string{insertEvent, "SELECT add()"} {
 		wantCode(t, client.Query(sql), "57P03")
 		client.MustQuery(t, "BEGIN")
