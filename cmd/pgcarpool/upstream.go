@@ -45,7 +45,8 @@ func (n *node) newUpstream(cfg *config.Config, among int) (u *upstream, err erro
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
 	}
-	u.pool.SetNodeID(cfg.Cancel.NodeID)
+	u.pool.Introduce(n.cancels, cfg.Advertised())
+	n.cancels.Consult(u.pool)
 	u.engine = merge.New(cfg.Merge, u.pool, u.metrics, u.log)
 	u.hub = notify.New(u.pool, u.metrics, u.log)
 	u.barrier = barrier.New(u.pool, u.hosts, u.metrics)

@@ -86,7 +86,7 @@ func (m *Manager) clientOf(ctx context.Context, pid uint32) (*session, *wire.Err
 	defer stop()
 	if others, err := m.pool.Namesakes(ctx); err != nil || others > 0 {
 		e = wire.Errorf("0A000", "pgcarpool cannot tell whose process ID %d is, since another node may have the same node-id", pid)
-		e.Hint = "Give each node a node-id of its own."
+		e.Hint = "Restart one of them, with no node-id or with one of its own."
 		return nil, e
 	}
 	return target, nil

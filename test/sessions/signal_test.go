@@ -10,7 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// Each of these has a server of its own, since other tests' nodes have the same node-id.
+// Each of these has a server of its own, since other tests' nodes may have the same node-id.
 func eachLoneNode(t *testing.T, test func(t *testing.T, s *stage, pg *harness.Postgres)) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
@@ -98,7 +98,7 @@ func TestTerminateByProcessIDFollowsTheServersRules(t *testing.T) {
 func TestProcessIDIsRefusedWhereItsOwnerIsInDoubt(t *testing.T) {
 	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
 		near, caller := s.proxied.Dial(t), s.proxied.Dial(t)
-		far := s.behind.Via(harness.StartProxy(t, pg.URL).Addr).Dial(t)
+		far := s.behind.Via(harness.StartProxy(t, pg.URL, fmt.Sprint("--node-id=", near.PID>>22)).Addr).Dial(t)
 		for _, target := range []*harness.Client{near, far} {
 			expectEnding(t, caller.Query(fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID)), "0A000", "I")
 			target.MustQuery(t, "SELECT 2")

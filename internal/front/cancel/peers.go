@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,14 +20,18 @@ const (
 
 // Config names this node and the others behind the same balancer.
 type Config struct {
-	NodeID int            `name:"node-id" default:"1" help:"This node's number in cancel keys, from 1 to 255. Nodes behind one balancer need different numbers."`
-	Peers  map[int]string `name:"peers" mapsep:"," placeholder:"ID=HOST:PORT,..." help:"The nodes to which cancel requests are forwarded. All nodes can share one list."`
+	NodeID    int            `name:"node-id" help:"This node's number in cancel keys, from 1 to 255. Without it, or at 0, the node draws one that no other has, or takes 1 if peers is given."`
+	Peers     map[int]string `name:"peers" mapsep:"," placeholder:"ID=HOST:PORT,..." help:"The nodes to which cancel requests are forwarded. All nodes can share one list. Without it, they find each other through the database."`
+	Advertise string         `name:"advertise" placeholder:"IP:PORT" help:"Where other nodes can reach this one. Without it, at its listen address, or if that has no host, at the one from which it reaches the database."`
 }
 
 // Validate names the first setting that is out of range.
 func (c Config) Validate() error {
-	if c.NodeID < 1 || c.NodeID > maxNodeID {
+	if c.NodeID < 0 || c.NodeID > maxNodeID {
 		return fmt.Errorf("node-id: %d is not from 1 to %d", c.NodeID, maxNodeID)
+	}
+	if address, err := netip.ParseAddrPort(c.Advertise); c.Advertise != "" && (err != nil || !address.Addr().Is4()) {
+		return fmt.Errorf("advertise: %q is not an IPv4 address and a port; with IPv6, leave it out or give peers", c.Advertise)
 	}
 	for id, addr := range c.Peers {
 		if id < 1 || id > maxNodeID {

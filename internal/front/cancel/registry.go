@@ -5,6 +5,7 @@
 package cancel
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -63,15 +64,21 @@ type Registry struct {
 	requests *prometheus.CounterVec
 	forwards chan struct{} // one element for each forward under way
 
+	directories []*directory
+
 	mu      sync.Mutex
+	id      int
 	entries map[uint32]entry
 }
 
-// New returns an empty registry. The zero Config is node 1 with no peers.
+// New returns an empty registry.
 func New(cfg Config, reg prometheus.Registerer, log *slog.Logger) *Registry {
-	cfg.NodeID = max(cfg.NodeID, 1)
+	if len(cfg.Peers) > 0 {
+		cfg.NodeID = max(cfg.NodeID, 1)
+	}
 	return &Registry{
 		cfg: cfg,
+		id:  cmp.Or(cfg.NodeID, 1+mathrand.N(maxNodeID)),
 		log: log,
 		requests: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "pgcarpool_cancel_requests_total",
@@ -106,7 +113,7 @@ func (r *Registry) add(e entry) uint32 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for {
-		pid := uint32(r.cfg.NodeID)<<slotBits | mathrand.Uint32N(1<<slotBits)
+		pid := uint32(r.id)<<slotBits | mathrand.Uint32N(1<<slotBits)
 		if _, taken := r.entries[pid]; !taken {
 			r.entries[pid] = e
 			return pid
@@ -122,20 +129,28 @@ func (r *Registry) Cancel(ctx context.Context, key Key) {
 }
 
 func (r *Registry) route(ctx context.Context, key Key) (outcome string) {
-	if key.node() == r.cfg.NodeID {
-		return r.deliver(key)
+	outcome = "unknown_node"
+	mine := key.node() == r.NodeID()
+	if mine {
+		outcome = r.deliver(key)
 	}
 	// The mark stops a wrong list of peers from passing a request round for ever.
-	peer, known := r.cfg.Peers[key.node()]
-	if !known || key.PID&forwarded != 0 {
-		return "unknown_node"
+	if outcome == "delivered" || key.PID&forwarded != 0 {
+		return outcome
+	}
+	peers := r.known(key.node())
+	if len(peers) == 0 && !mine && IsClientPID(key.PID) {
+		peers = r.search(ctx, key.node())
 	}
 	key.PID |= forwarded
-	if err := r.forward(ctx, peer, key); err != nil {
-		r.log.Warn("cannot forward a cancel request", "peer", peer, "error", err)
-		return "forward_failed"
+	for _, peer := range peers {
+		outcome = "forwarded"
+		if err := r.forward(ctx, peer, key); err != nil {
+			r.log.Warn("cannot forward a cancel request", "peer", peer, "error", err)
+			outcome = "forward_failed"
+		}
 	}
-	return "forwarded"
+	return outcome
 }
 
 func (r *Registry) deliver(key Key) (outcome string) {

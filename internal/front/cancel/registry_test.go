@@ -1,6 +1,7 @@
 package cancel
 
 import (
+	"cmp"
 	"log/slog"
 	"net"
 	"slices"
@@ -82,7 +83,7 @@ func TestProcessIDsAreDistinctAndNeverABackends(t *testing.T) {
 		seen := map[uint32]bool{}
 		for range 50_000 {
 			key, _ := r.Register(0, nil)
-			if seen[key.PID] || key.PID < 1<<22 || key.PID >= forwarded || key.node() != max(id, 1) {
+			if seen[key.PID] || key.PID < 1<<22 || key.PID >= forwarded || key.node() != cmp.Or(id, r.NodeID()) {
 				t.Fatalf("node %d issued process ID %#x (seen before: %v)", id, key.PID, seen[key.PID])
 			}
 			seen[key.PID] = true
@@ -129,7 +130,7 @@ func TestDeadPeerIsCounted(t *testing.T) {
 }
 
 func TestValidate(t *testing.T) {
-	for _, bad := range []Config{{}, {NodeID: 256}, {NodeID: 1, Peers: map[int]string{0: "a:1"}}, {NodeID: 1, Peers: map[int]string{2: "a"}}} {
+	for _, bad := range []Config{{NodeID: -1}, {Advertise: "a:1"}, {NodeID: 256}, {NodeID: 1, Peers: map[int]string{0: "a:1"}}, {NodeID: 1, Peers: map[int]string{2: "a"}}} {
 		if bad.Validate() == nil {
 			t.Errorf("%v was accepted", bad)
 		}

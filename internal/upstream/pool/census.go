@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -46,7 +47,7 @@ const (
 'Prepares', pg_catalog.current_setting('max_prepared_transactions') <> '0',
 'Standbys', pg_catalog.current_setting('synchronous_standby_names') <> '',
 'Alive', pg_catalog.json_agg(pid) FILTER (WHERE pid = ANY ($1::int[])),
-'Nodes', pg_catalog.json_agg(pg_catalog.json_build_object('Name', application_name,
+'Nodes', pg_catalog.json_agg(pg_catalog.json_build_object('Name', application_name, 'From', client_addr,
 	'Peer', usesysid = pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))))
 	FILTER (WHERE pg_catalog.starts_with(application_name, '` + nodePrefix + `')))
 FROM pg_catalog.pg_stat_get_activity(NULL)`
@@ -59,6 +60,7 @@ type census struct {
 	Alive    []uint32
 	Nodes    []struct {
 		Name string
+		From netip.Addr
 		Peer bool // it has the same role as this node, so no stranger can have chosen the name
 	}
 }
@@ -68,6 +70,7 @@ type node struct {
 	id, holds, claims int
 	most              int // its max-backends, or 0
 	peer              bool
+	address           netip.AddrPort // of a peer, if it shows one
 }
 
 func isNodeName(name string) bool { return strings.HasPrefix(name, nodePrefix) }
@@ -77,9 +80,12 @@ func (c *census) others(self string) map[string]node {
 	nodes := map[string]node{}
 	for _, shown := range c.Nodes {
 		n, instance := node{peer: shown.Peer}, ""
-		if read, _ := fmt.Sscanf(shown.Name, nodeFormat+maxFormat, &n.id, &instance, &n.holds, &n.claims, &n.most); read >= 4 && instance != self {
+		if read, _ := fmt.Sscanf(shown.Name, nodeFormat+maxFormat, &n.id, &instance, &n.holds, &n.claims, &n.most); read >= 4 && !strings.HasPrefix(instance, self) {
 			n.holds, n.claims = max(n.holds, nodes[instance].holds), max(n.claims, nodes[instance].claims)
 			n.most = max(n.most, nodes[instance].most)
+			if n.address = nodes[instance].address; shown.Peer {
+				n.address = readAddress(instance, shown.From)
+			}
 			nodes[instance] = n
 		}
 	}
@@ -90,39 +96,14 @@ func readCensus(rows [][]string) (c census, err error) {
 	return c, json.Unmarshal([]byte(rows[0][0]), &c)
 }
 
-// SetNodeID sets the ID that this node shows to others.
-func (p *Pool) SetNodeID(id int) {
-	p.mu.Lock()
-	defer p.unlock()
-	p.nodeID = id
-	p.askForCensus()
-}
-
-// Namesakes returns how many other nodes with this one's ID are connected to the primary now.
-func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
-	rows, err := p.queryOwn(ctx, (*backend.Conn).QueryPrepared, censusSQL, "{}")
-	if err != nil {
-		return 0, err
-	}
-	c, err := readCensus(rows)
-	p.mu.Lock()
-	defer p.unlock()
-	for _, other := range c.others(p.instance) {
-		if other.id == p.nodeID {
-			n++
-		}
-	}
-	return n, err
-}
-
 func (p *Pool) askForCensus() { p.monitor.Hurry() }
 
 // takeCensus shows this node's figures, reads the others', and returns when to do so again.
 func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
 	defer cancel()
-	for range 2 { // a new claim is shown at once, and is then granted
-		name, asked, pids := p.describe()
+	for range 3 { // a new ID or claim is shown at once, and the claim is then granted
+		name, asked, pids := p.describe(conn.LocalIP())
 		if conn.Param(backend.ApplicationName) != name {
 			_, err = conn.QueryPrepared(ctx, nameSQL, name)
 		}
@@ -148,7 +129,7 @@ func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 }
 
 // describe returns this node's name, and the slots that have a process, with their IDs as an array.
-func (p *Pool) describe() (name string, asked []*slot, pids string) {
+func (p *Pool) describe(local netip.Addr) (name string, asked []*slot, pids string) {
 	p.mu.Lock()
 	defer p.unlock()
 	var list []string
@@ -157,14 +138,15 @@ func (p *Pool) describe() (name string, asked []*slot, pids string) {
 			asked, list = append(asked, s), append(list, fmt.Sprint(s.conn.PID))
 		}
 	}
-	name = fmt.Sprintf(nodeFormat, p.nodeID, p.instance, len(asked), p.claim.shown)
+	id, instance := p.identity(local)
+	name = fmt.Sprintf(nodeFormat, id, instance, len(asked), p.claim.shown)
 	if most := p.config.MaxBackends; most != 0 {
-		name = fmt.Sprintf(nodeFormat+maxFormat, p.nodeID, p.instance, len(asked), 0, min(most, mostAutomatic))
+		name = fmt.Sprintf(nodeFormat+maxFormat, id, instance, len(asked), 0, min(most, mostAutomatic))
 	}
 	return name, asked, "{" + strings.Join(list, ",") + "}"
 }
 
-// applyCensus returns when the next is due: 0 if the node has raised its claim.
+// applyCensus returns when the next is due: 0 if the node has raised its claim or changed its ID.
 func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 	p.mu.Lock()
 	defer p.unlock()
@@ -175,6 +157,9 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
 			p.missProcess(s, now)
 		}
+	}
+	if p.meet(others) {
+		return 0
 	}
 	next = censusInterval + time.Duration(len(others))*censusPerNode
 	if p.count(func(s *slot) bool { return s.state == lingering }) > 0 {

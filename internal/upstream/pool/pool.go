@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -48,7 +49,9 @@ type Pool struct {
 	ledger
 	deferred []func() // what unlock runs
 	answered *request // whom unlock wakes
-	nodeID   int
+	self     Self     // nil until Introduce
+	listen   netip.AddrPort
+	peers    map[string]node // at the last count
 	judge    Judge
 	claim    claim
 	senders  int          // replication connections, which have no slots
@@ -71,7 +74,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	}
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache,
-		instance: rand.Text()[:10], claim: claim{leastAutomatic, leastAutomatic},
+		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic},
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
 	p.ctx, p.stop = context.WithCancel(context.Background())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -364,12 +365,18 @@ func TestUnreadLogHoldsUpNoLease(t *testing.T) {
 	acquire(t, p, pool.Flush, p.Own(), none).Release()
 }
 
+type fixedID int
+
+func (id fixedID) NodeID() int { return int(id) }
+
+func (fixedID) Avoid([]int) {}
+
 func TestNamesakesAreCounted(t *testing.T) {
 	t.Parallel()
 	var nodes []*pool.Pool
 	for _, id := range []int{201, 201, 202} {
 		p, _, _ := startFor(t, 4)
-		p.SetNodeID(id)
+		p.Introduce(fixedID(id), netip.AddrPort{})
 		nodes = append(nodes, p)
 	}
 	for i, want := range []int{1, 1, 0} {

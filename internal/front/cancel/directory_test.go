@@ -1,0 +1,72 @@
+package cancel
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type fakeDirectory struct {
+	peers    []string
+	searches atomic.Int64
+}
+
+func (d *fakeDirectory) Peers(int) []string { return d.peers }
+
+func (d *fakeDirectory) FindPeers(context.Context) error {
+	d.searches.Add(1)
+	return nil
+}
+
+func TestOnlyAnUnusedDrawnNumberChanges(t *testing.T) {
+	drawn, given, used := newRegistry(0, nil), newRegistry(9, nil), newRegistry(0, nil)
+	used.Register(0, nil)
+	for _, r := range []*Registry{drawn, given, used, newRegistry(0, map[int]string{2: "a:1"})} {
+		want, free := r.NodeID(), r.NodeID()%maxNodeID+1
+		var taken []int
+		for id := 1; id <= maxNodeID; id++ {
+			if id != free {
+				taken = append(taken, id)
+			}
+		}
+		if r == drawn {
+			want = free
+		}
+		if r.Avoid(taken); r.NodeID() != want {
+			t.Errorf("%+v: the number is %d, want %d", r.cfg, r.NodeID(), want)
+		}
+	}
+}
+
+func TestRequestReachesANamesake(t *testing.T) {
+	entrance, other, owner := newRegistry(5, nil), newRegistry(5, nil), newRegistry(5, nil)
+	d := new(fakeDirectory)
+	for _, r := range []*Registry{other, owner} {
+		l := listen(t)
+		go serve(t, l, r)
+		d.peers = append(d.peers, l.Addr().String())
+	}
+	entrance.Consult(d)
+	key, _ := owner.Register(0, func() {})
+	entrance.Cancel(t.Context(), key)
+	wantOutcome(t, owner, "delivered", 1)
+	wantOutcome(t, other, "unknown_key", 1)
+}
+
+func TestFalseKeysShareTheirSearches(t *testing.T) {
+	r, d := newRegistry(1, nil), new(fakeDirectory)
+	r.Consult(d)
+	key, _ := newRegistry(2, nil).Register(0, nil)
+	began := time.Now()
+	var flood sync.WaitGroup
+	for range 1000 {
+		flood.Go(func() { r.Cancel(t.Context(), key) })
+	}
+	flood.Wait()
+	wantOutcome(t, r, "unknown_node", 1000)
+	if n, most := d.searches.Load(), int64(time.Since(began)/searchGap); n < 1 || n > most {
+		t.Errorf("%d searches, want 1 to %d", n, most)
+	}
+}

@@ -1,0 +1,117 @@
+package pool
+
+import (
+	"context"
+	"encoding/base64"
+	"net/netip"
+	"strings"
+)
+
+// The census also tells each node where the others take cancel requests. The server keeps 63 bytes of a name, which leaves
+// 16 for a node's instance and address. An IPv4 address is in there, since the server may see only that of a NAT.
+// An IPv6 one does not fit, and is taken to be the one that the server sees.
+const instanceLen = 7
+
+// Self is a node's number in cancel keys. Its methods are called with the pool locked.
+type Self interface {
+	NodeID() int
+	// Avoid takes the other nodes' numbers, and may change this one's.
+	Avoid(taken []int)
+}
+
+// Introduce has the pool show a node's number, and the address at which it listens, if any.
+func (p *Pool) Introduce(self Self, listen netip.AddrPort) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.self, p.listen = self, listen
+	p.askForCensus()
+}
+
+// identity takes the address from which the node reaches the server. It needs p.mu.
+func (p *Pool) identity(local netip.Addr) (id int, instance string) {
+	if p.self == nil {
+		return 0, p.instance
+	}
+	return p.self.NodeID(), p.instance + "@" + spellAddress(p.listen, local)
+}
+
+func spellAddress(listen netip.AddrPort, local netip.Addr) string {
+	ip := listen.Addr().Unmap()
+	if !ip.IsValid() || ip.IsUnspecified() {
+		ip = local
+	}
+	if !ip.Is4() {
+		ip = netip.Addr{}
+	}
+	packed, _ := netip.AddrPortFrom(ip, listen.Port()).MarshalBinary() // never fails
+	return base64.RawURLEncoding.EncodeToString(packed)
+}
+
+// readAddress returns the zero value if an instance shows none.
+func readAddress(instance string, seen netip.Addr) (address netip.AddrPort) {
+	_, spelt, _ := strings.Cut(instance, "@")
+	packed, err := base64.RawURLEncoding.DecodeString(spelt)
+	if err != nil || address.UnmarshalBinary(packed) != nil || address.Port() == 0 {
+		return netip.AddrPort{}
+	} else if !address.Addr().IsValid() {
+		return netip.AddrPortFrom(seen, address.Port())
+	}
+	return address
+}
+
+// meet reports whether the node has changed its number. It needs p.mu.
+func (p *Pool) meet(others map[string]node) (changed bool) {
+	if p.peers = others; p.self == nil {
+		return false
+	}
+	var taken []int
+	for _, other := range others {
+		taken = append(taken, other.id)
+	}
+	before := p.self.NodeID()
+	p.self.Avoid(taken)
+	return p.self.NodeID() != before
+}
+
+// FindPeers reads which other nodes are connected to the server now.
+func (p *Pool) FindPeers(ctx context.Context) error {
+	_, err := p.readPeers(ctx)
+	return err
+}
+
+func (p *Pool) readPeers(ctx context.Context) (map[string]node, error) {
+	rows, err := p.queryOwnPrepared(ctx, censusSQL, "{}")
+	if err != nil {
+		return nil, err
+	}
+	c, err := readCensus(rows)
+	p.mu.Lock()
+	defer p.unlock()
+	p.peers = c.others(p.instance)
+	return p.peers, err
+}
+
+// Peers returns the addresses of the other nodes that had a number at the last count.
+func (p *Pool) Peers(id int) (addresses []string) {
+	p.mu.Lock()
+	defer p.unlock()
+	for _, other := range p.peers {
+		if other.id == id && other.address.IsValid() {
+			addresses = append(addresses, other.address.String())
+		}
+	}
+	return addresses
+}
+
+// Namesakes returns how many other nodes with this one's ID are connected to the primary now.
+func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
+	others, err := p.readPeers(ctx)
+	p.mu.Lock()
+	defer p.unlock()
+	for _, other := range others {
+		if p.self != nil && other.id == p.self.NodeID() {
+			n++
+		}
+	}
+	return n, err
+}
