@@ -17,6 +17,8 @@ type ClientInfo struct {
 	TLS         bool
 	Application string
 	State       State
+	InState     time.Duration
+	Spent       [states]time.Duration // in each state, since its login
 	Connected   time.Time
 	PinReason   string // empty unless the session keeps a backend to itself
 	PinnedSince time.Time
@@ -33,6 +35,7 @@ const (
 	Waiting // for a backend
 	Active  // on a backend
 	IdleInTransaction
+	states
 )
 
 func (s State) String() string {
@@ -42,6 +45,7 @@ func (s State) String() string {
 // published is the part of a session that other goroutines may read.
 type published struct {
 	state       atomic.Uint32
+	activity    activity
 	backend     atomic.Uint32
 	application atomic.Pointer[string]
 	pin         atomic.Pointer[pinInfo]
@@ -51,8 +55,6 @@ type pinInfo struct {
 	reason string
 	since  time.Time
 }
-
-func (s *session) setState(state State) { s.published.state.Store(uint32(state)) }
 
 func (s *session) state() State { return State(s.published.state.Load() &^ sweptFlag) }
 
@@ -76,6 +78,7 @@ func (s *session) info() ClientInfo {
 		Addr: s.client.Raw.RemoteAddr().String(), TLS: s.client.Conn != s.client.Raw,
 		State: s.state(), BackendPID: s.published.backend.Load(), Connected: s.connected,
 	}
+	info.InState, info.Spent = s.published.activity.read(info.State)
 	if name := s.published.application.Load(); name != nil {
 		info.Application = *name
 	}

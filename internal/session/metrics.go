@@ -6,6 +6,7 @@ import (
 )
 
 type metrics struct {
+	traffic *traffic
 	leases  prometheus.Counter
 	builtin prometheus.Counter
 	owners  *prometheus.CounterVec
@@ -17,6 +18,7 @@ type metrics struct {
 func newMetrics(reg prometheus.Registerer) metrics {
 	f := promauto.With(reg)
 	m := metrics{
+		traffic: newTraffic(f),
 		leases: f.NewCounter(prometheus.CounterOpts{
 			Name: "pgcarpool_session_leases_total",
 			Help: "Backends taken to pass a statement or transaction through.",

@@ -48,6 +48,7 @@ type session struct {
 	readBy       time.Time // when even a slow client has read its replies
 	readDelay    readDelay
 	owed         owed
+	series       *series // nil until a request has passed through
 
 	// Where the client is in the protocol.
 	tx          byte              // the last ReadyForQuery's status
@@ -231,6 +232,7 @@ func (s *session) ready() error {
 		s.opening = ""
 	}
 	s.noteAnswered()
+	s.countRequest()
 	s.out = wire.AppendReadyForQuery(s.out, s.tx)
 	return s.sendReplies()
 }

@@ -5,38 +5,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/recent"
 )
-
-// searchGap keeps a flood of false keys from keeping a server busy.
-const searchGap = 50 * time.Millisecond
 
 // Directory knows the other nodes that use one upstream.
 type Directory interface {
 	// Peers returns the addresses of those with a number. It does no I/O, since a cancel is most wanted when the database is stuck.
 	Peers(id int) []string
-	// FindPeers brings that up to date.
+	// FindPeers brings that up to date. Anyone can have it called, so it must bound its own rate.
 	FindPeers(context.Context) error
 }
 
-// directory shares one search among all who wait for it.
-type directory struct {
-	Directory
-	searches recent.Cache[struct{}, struct{}]
-}
-
 // Consult adds a directory. It must come before the first Cancel.
-func (r *Registry) Consult(given Directory) {
-	d := &directory{Directory: given}
-	d.searches.MaxAge, d.searches.Capacity = time.Minute, 1
-	d.searches.Load = func(struct{}) (struct{}, error) {
-		time.Sleep(searchGap)
-		return struct{}{}, d.FindPeers(context.Background()) // the pool bounds its time
-	}
-	r.directories = append(r.directories, d)
-}
+func (r *Registry) Consult(d Directory) { r.directories = append(r.directories, d) }
 
 // known returns where the other nodes with a number are. Two that start at one moment may have drawn the same.
 func (r *Registry) known(id int) (addresses []string) {
@@ -56,7 +36,7 @@ func (r *Registry) search(ctx context.Context, id int) []string {
 	var searching sync.WaitGroup
 	for _, d := range r.directories {
 		searching.Go(func() {
-			if _, err := d.searches.GetSince(ctx, struct{}{}, time.Now()); err == nil && len(d.Peers(id)) > 0 {
+			if d.FindPeers(ctx) == nil && len(d.Peers(id)) > 0 {
 				stop()
 			}
 		})

@@ -2,21 +2,20 @@ package cancel
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
 type fakeDirectory struct {
 	peers    []string
-	searches atomic.Int64
+	hidden   []string // until a search
+	searches int
 }
 
 func (d *fakeDirectory) Peers(int) []string { return d.peers }
 
 func (d *fakeDirectory) FindPeers(context.Context) error {
-	d.searches.Add(1)
+	d.peers, d.searches = d.hidden, d.searches+1
 	return nil
 }
 
@@ -55,18 +54,16 @@ func TestRequestReachesANamesake(t *testing.T) {
 	wantOutcome(t, other, "unknown_key", 1)
 }
 
-func TestFalseKeysShareTheirSearches(t *testing.T) {
-	r, d := newRegistry(1, nil), new(fakeDirectory)
-	r.Consult(d)
-	key, _ := newRegistry(2, nil).Register(0, nil)
-	began := time.Now()
-	var flood sync.WaitGroup
-	for range 1000 {
-		flood.Go(func() { r.Cancel(t.Context(), key) })
+func TestOnlyAnUnknownNumberIsSearchedFor(t *testing.T) {
+	entrance, owner, l := newRegistry(1, nil), newRegistry(2, nil), listen(t)
+	go serve(t, l, owner)
+	d := &fakeDirectory{hidden: []string{l.Addr().String()}}
+	entrance.Consult(d)
+	key, _ := owner.Register(0, func() {})
+	for _, k := range []Key{{PID: 1234}, key, key} {
+		entrance.Cancel(t.Context(), k)
 	}
-	flood.Wait()
-	wantOutcome(t, r, "unknown_node", 1000)
-	if n, most := d.searches.Load(), int64(time.Since(began)/searchGap); n < 1 || n > most {
-		t.Errorf("%d searches, want 1 to %d", n, most)
+	if wantOutcome(t, owner, "delivered", 2); d.searches != 1 {
+		t.Errorf("%d searches, want 1", d.searches)
 	}
 }

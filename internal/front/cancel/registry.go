@@ -64,7 +64,7 @@ type Registry struct {
 	requests *prometheus.CounterVec
 	forwards chan struct{} // one element for each forward under way
 
-	directories []*directory
+	directories []Directory
 
 	mu      sync.Mutex
 	id      int

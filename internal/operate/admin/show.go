@@ -28,14 +28,6 @@ func clientColumns(more ...column[session.ClientInfo]) []column[session.ClientIn
 	}, append(more, pid("backend_pid", func(r row) uint32 { return r.BackendPID }))...)
 }
 
-func (u *upstream) showClients(context.Context) table {
-	type row = session.ClientInfo
-	return tabulate(u.Sessions.Clients(), clientColumns(
-		boolean("tls", func(r row) bool { return r.TLS }),
-		age("connected_s", func(r row) time.Time { return r.Connected }),
-	)...)
-}
-
 func (u *upstream) showPins(context.Context) table {
 	type row = session.ClientInfo
 	pinned := slices.DeleteFunc(u.Sessions.Clients(), func(r row) bool { return r.PinReason == "" })

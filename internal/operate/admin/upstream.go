@@ -16,6 +16,7 @@ import (
 // Backends is what the console needs of the pool.
 type Backends interface {
 	Own() backend.Login
+	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
 	Snapshot() pool.Snapshot
 	Available() error
 	Paused() bool

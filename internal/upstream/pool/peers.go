@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"net/netip"
 	"strings"
+	"time"
 )
 
 // The census also tells each node where the others take cancel requests. The server keeps 63 bytes of a name, which leaves
@@ -73,10 +74,18 @@ func (p *Pool) meet(others map[string]node) (changed bool) {
 	return p.self.NodeID() != before
 }
 
-// FindPeers reads which other nodes are connected to the server now.
+// FindPeers reads which other nodes are connected to the server now. Callers share one query.
 func (p *Pool) FindPeers(ctx context.Context) error {
-	_, err := p.readPeers(ctx)
+	_, err := p.searches.GetSince(ctx, struct{}{}, time.Now())
 	return err
+}
+
+// searchGap keeps a flood of false cancel keys from keeping the server busy.
+const searchGap = 50 * time.Millisecond
+
+func (p *Pool) search(struct{}) (map[string]node, error) {
+	time.Sleep(searchGap)
+	return p.readPeers(p.ctx)
 }
 
 func (p *Pool) readPeers(ctx context.Context) (map[string]node, error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgcarpool/pgcarpool/internal/recent"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
@@ -38,6 +39,7 @@ type Pool struct {
 	reloads    login.Reloads
 	stamps     login.Stamps
 	profiles   *login.Profiles
+	searches   recent.Cache[struct{}, map[string]node]
 	loginCache time.Duration
 	instance   string // tells this process from all other nodes
 
@@ -82,6 +84,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryOwnPrepared, &p.reloads, log
 	p.profiles = login.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
+	p.searches.MaxAge, p.searches.Capacity, p.searches.Load = time.Minute, 1, p.search
 	p.resize()
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
