@@ -9,12 +9,8 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // errNotMerged ends explain with a status of its own, for scripts.
@@ -24,9 +20,8 @@ var errNotMerged = errors.New("the statement is not merged")
 var driverPlaceholder = regexp.MustCompile(`[(,]\s*(\?|%[s(]|:\w)`)
 
 type explainCommand struct {
-	config.Config
-	Set       map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"A setting of the client's session, such as search_path or role. May be repeated."`
-	Statement string            `arg:"" help:"The INSERT as the application sends it, with literals or $1, $2; - reads it from standard input."`
+	asClient
+	Statement string `arg:"" help:"The INSERT as the application sends it, with literals or $1, $2; - reads it from standard input."`
 }
 
 func (cmd *explainCommand) Run() error {
@@ -80,33 +75,13 @@ func (args arguments) withoutFalseFlags() arguments {
 func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	ctx, stop := context.WithTimeout(context.Background(), commandTimeout)
 	defer stop()
-	log, metrics := errorLog(&cmd.Config), prometheus.NewRegistry()
-	upstream, err := backend.NewUpstream(cmd.Backend, log)
+	p, err := cmd.open(ctx)
 	if err != nil {
 		return merge.Explanation{}, err
 	}
-	// The pool would wait for a database that is down.
-	probe, err := upstream.Dial(ctx, upstream.Own(), backend.Own)
-	if err != nil {
-		return merge.Explanation{}, fmt.Errorf("log in to the database: %w", err)
-	}
-	probe.Quit()
-
-	backends, err := pool.New(cmd.Pool, upstream, metrics, log)
-	if err != nil {
-		return merge.Explanation{}, err
-	}
-	defer backends.Close()
-	leave := backends.Join(upstream.Own(), func() {})
+	defer p.close()
+	own := p.hosts.Own()
+	leave := p.pool.Join(own, func() {})
 	defer leave()
-	engine := merge.New(cmd.Merge, backends, metrics, log)
-	defer engine.Close()
-	engine.SetMergingOff(cmd.Admin.MergingOff())
-
-	settings := backend.Settings{}.With("client_encoding", "UTF8")
-	for name, value := range cmd.Set {
-		settings = settings.With(name, value)
-	}
-	login := backend.Login{Database: upstream.Own().Database, User: upstream.Own().User}
-	return engine.Explain(ctx, login, settings, cmd.Statement)
+	return p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
 }

@@ -28,6 +28,7 @@ type commandLine struct {
 	Serve   serveCommand   `cmd:"" help:"Run a node."`
 	Check   checkCommand   `cmd:"" help:"Test the settings against the database."`
 	Explain explainCommand `cmd:"" help:"Say whether an INSERT would be merged, and if not, why. Writes nothing."`
+	Advise  adviseCommand  `cmd:"" help:"Estimate from pg_stat_statements what would merge, and what that would gain. Writes nothing."`
 }
 
 // arguments are the process's. A reload parses them again.

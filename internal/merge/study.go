@@ -189,7 +189,7 @@ func describe(b *flush.Backend, f form) (*Description, error) {
 // message could quote a value, so it stays out of the reason, which is reported widely.
 func asRefusal(err error) error {
 	if errors.Is(err, catalog.ErrNoTable) {
-		return &plan.Refusal{Reason: err.Error(), Hint: "Check the database, the role and search_path."}
+		return &plan.Refusal{Reason: err.Error(), Hint: "Check the database, the role and search_path.", Unread: true}
 	}
 	if errors.Is(err, catalog.ErrEncoding) {
 		return &plan.Refusal{Reason: err.Error(), Hint: "Use UTF8."}
@@ -202,6 +202,7 @@ func asRefusal(err error) error {
 		return &plan.Refusal{
 			Reason: "the server does not accept it as it is (SQLSTATE " + e.Code + ")",
 			Hint:   "The server says: " + e.Message,
+			Unread: true,
 		}
 	}
 	return err

@@ -3,7 +3,6 @@ package cancel
 import (
 	"context"
 	"testing"
-	"time"
 )
 
 type fakeDirectory struct {

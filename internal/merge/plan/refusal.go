@@ -9,6 +9,8 @@ import (
 
 // Refusal says why a statement does not merge, in words for users.
 type Refusal struct {
+	Unread bool // the server cannot make the statement out, so it may merge for a client with other types or settings
+
 	Reason string
 	Hint   string     // what would change it
 	More   []*Refusal // the other causes that were found

@@ -23,14 +23,7 @@ const (
 func unproved(ctx context.Context, conn *backend.Conn, database string, vouched []string) (findings []Finding) {
 	var prover plain.Prover
 	prover.Vouch(vouched)
-	found, err := prover.Audit(func(sql string, args ...string) ([][]string, error) {
-		if _, err := conn.Script(ctx, "BEGIN; "+strings.Join(catalog.Shield(), "; ")); err != nil {
-			return nil, err
-		}
-		rows, err := conn.Query(ctx, sql, args...)
-		_, ended := conn.Script(ctx, "ROLLBACK")
-		return rows, cmp.Or(err, ended)
-	})
+	found, err := prover.Audit(Asker(ctx, conn))
 	for _, u := range found[:min(len(found), maxCauses)] {
 		users := strings.Join(u.Through[:min(len(u.Through), maxThrough)], ", ")
 		if more := len(u.Through) - maxThrough; more > 0 {
@@ -45,4 +38,16 @@ func unproved(ctx context.Context, conn *backend.Conn, database string, vouched 
 		findings = append(findings, sharing.is(Warning, "not tested in database %q: %v", database, err))
 	}
 	return findings
+}
+
+// Asker lets a proof read the catalog on an idle backend.
+func Asker(ctx context.Context, conn *backend.Conn) catalog.Ask {
+	return func(sql string, args ...string) ([][]string, error) {
+		if _, err := conn.Script(ctx, "BEGIN; "+strings.Join(catalog.Shield(), "; ")); err != nil {
+			return nil, err
+		}
+		rows, err := conn.Query(ctx, sql, args...)
+		_, ended := conn.Script(ctx, "ROLLBACK")
+		return rows, cmp.Or(err, ended)
+	}
 }

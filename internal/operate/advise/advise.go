@@ -1,0 +1,50 @@
+// Package advise estimates what a node would do for a cluster's present work. It writes nothing.
+//
+// It decides nothing about a statement by itself: the merge engine says whether one merges, and the sessions'
+// proof whether its client would keep a backend.
+package advise
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// Adviser has the parts of a node that serves no client.
+type Adviser struct {
+	Upstream *backend.Upstream
+	Pool     *pool.Pool
+	Engine   *merge.Engine
+	Settings backend.Settings // that clients are taken to have
+	Vouched  []string         // plain-functions
+	Top      int              // how many statements are judged
+	Watch    time.Duration    // for how long sessions are sampled
+}
+
+// Run reads the statistics and judges the costliest statements.
+func (a Adviser) Run(ctx context.Context) (*Report, error) {
+	conn, err := a.Upstream.Dial(ctx, a.Upstream.Own(), backend.Own)
+	if err != nil {
+		return nil, fmt.Errorf("log in to the database: %w", err)
+	}
+	defer conn.Quit()
+	r, err := readStatistics(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.watch(ctx, conn, a.Watch); err != nil {
+		return nil, fmt.Errorf("watch the sessions: %w", err)
+	}
+	byDatabase := map[string][]*statement{}
+	for _, st := range r.statements[:min(a.Top, len(r.statements))] {
+		byDatabase[st.Database] = append(byDatabase[st.Database], st)
+	}
+	for database, statements := range byDatabase {
+		a.judgeIn(ctx, database, statements)
+	}
+	return r, ctx.Err()
+}

@@ -1,0 +1,69 @@
+package advise
+
+import (
+	"context"
+	"regexp"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/operate/check"
+	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+func (a Adviser) judgeIn(ctx context.Context, database string, statements []*statement) {
+	login := a.Upstream.Own()
+	login.Database = database
+	conn, err := a.Upstream.Dial(ctx, login, backend.Own)
+	if err != nil {
+		for _, st := range statements {
+			st.unknown = err.Error()
+		}
+		return
+	}
+	defer conn.Quit()
+	leave := a.Pool.Join(login, func() {})
+	defer leave()
+	var prover plain.Prover
+	prover.Vouch(a.Vouched)
+
+	var proved []*statement
+	var verdicts []*plain.Verdict
+	for _, st := range statements {
+		if st.Hidden {
+			st.unknown = "another role's statement is hidden; grant pg_read_all_stats to " + login.User
+			continue
+		}
+		sql := typedLiteral.ReplaceAllString(st.SQL, "$2::$1")
+		a.explain(ctx, st, sql)
+		claim := plain.Parse([]byte(sql), dialect, nil)
+		proved, verdicts = append(proved, st), append(verdicts, prover.Prove(&claim, nil, func() []string { return []string{plain.Unknown} }))
+	}
+	_, _ = prover.Refresh(check.Asker(ctx, conn), 0, verdicts) // what it cannot settle makes an owner, as in a session
+	for i, v := range verdicts {
+		if v.Level == plain.Owner {
+			proved[i].owner = v.Cause.String()
+		} else if v.Kinds.Has(plain.Keeps) {
+			proved[i].owner = "it leaves a session's lock, a held cursor or a temporary object, for as long as that lasts"
+		}
+	}
+}
+
+// typedLiteral finds what the extension has made of interval '1 day', which is no longer SQL.
+var typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time|timestamp|timestamptz|uuid|jsonb?|numeric)\s+(\$\d+)`)
+
+// explain asks as the statement's role, since rights and row security count.
+func (a Adviser) explain(ctx context.Context, st *statement, sql string) {
+	login, settings := backend.Login{Database: st.Database, User: a.Upstream.Own().User}, a.Settings
+	if st.Path != "" {
+		settings = backend.Settings{}.With("search_path", st.Path).Overlay(settings)
+	}
+	x, err := a.Engine.Explain(ctx, login, settings.With("role", st.Role), sql)
+	if err != nil {
+		st.unknown = err.Error()
+	} else if i := slices.IndexFunc(x.Causes, func(c *plan.Refusal) bool { return c.Unread }); i >= 0 {
+		st.unknown = x.Causes[i].Reason + ". " + x.Causes[i].Hint
+	} else {
+		st.judged, st.causes = true, x.Causes
+	}
+}

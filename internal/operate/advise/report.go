@@ -1,0 +1,131 @@
+package advise
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+// Limits on what is printed.
+const (
+	maxListed  = 10 // statements in each part
+	maxSQL     = 110
+	leastShare = 0.001 // of the work, for a statement that only passes through
+)
+
+// Report is what Run has found.
+type Report struct {
+	statements     []*statement          // the costliest first
+	begins, writes map[[2]string]float64 // calls, by database and role
+	countsBegins   bool
+}
+
+// fate is what a node would do with a statement.
+type fate uint8
+
+const (
+	merged fate = iota
+	mergedIfAlone
+	keptByTransaction
+	passedWrite
+	unjudged
+	passedRead
+)
+
+var headings = [...]string{
+	merged:            "Would merge",
+	mergedIfAlone:     "Would merge outside a transaction, but may run in one",
+	keptByTransaction: "Would merge in autocommit, but were seen only in transactions",
+	passedWrite:       "Writes that would pass through",
+	unjudged:          "Not judged",
+	passedRead:        "Reads and other statements, which pass through",
+}
+
+func (r *Report) fateOf(st *statement) fate {
+	switch {
+	case st.merges():
+		return [...]fate{alone: merged, unsure: mergedIfAlone, inTransaction: keptByTransaction}[r.placeOf(st)]
+	case !st.judged && (st.Writes || st.Hidden):
+		return unjudged
+	case st.Writes:
+		return passedWrite
+	}
+	return passedRead
+}
+
+const unseen = `
+The range is for hundreds of busy clients and a server whose CPU is the limit, beside a few direct connections.
+With few clients, or CPU to spare, the rate does not rise. It cannot see:
+  - transactions, but for the count of BEGIN and the sessions that were sampled just now;
+  - pipelines and queries of several statements, which pass through;
+  - values, and settings that clients make; give those by --set;
+  - how much of a statement's time was a wait for a lock or a disk.
+`
+
+func (r *Report) String() string {
+	if len(r.statements) == 0 {
+		return "pg_stat_statements is empty. Let the application run, and ask again.\n"
+	}
+	var text strings.Builder
+	text.WriteString(r.verdict())
+	for f, heading := range headings {
+		r.list(&text, heading, func(st *statement) bool { return r.fateOf(st) == fate(f) }, func(st *statement, share float64) (notes []string, listed bool) {
+			for _, cause := range st.causes {
+				notes = append(notes, "Cause: "+cause.Reason+". "+cause.Hint)
+			}
+			if !st.judged {
+				notes = append(notes, "Cause: "+cmp.Or(st.unknown, "it is beyond --top"))
+			}
+			return notes, fate(f) != passedRead && share >= leastShare
+		})
+	}
+	r.list(&text, "Of all these, the ones whose clients may each keep a backend", func(st *statement) bool { return st.owner != "" },
+		func(st *statement, _ float64) ([]string, bool) { return []string{"Cause: " + st.owner + "."}, true })
+	return text.String() + unseen
+}
+
+func (r *Report) verdict() string {
+	low, high := r.gain(worst), r.gain(best)
+	verdict := "A gain is likely"
+	if high <= 1 {
+		verdict = "There is no gain"
+	} else if low <= 1 {
+		verdict = "It may gain or lose, so try it"
+	}
+	return fmt.Sprintf("%s: through pgcarpool, this server could do %.1f to %.1f times as much of its present work.\n", verdict, low, high)
+}
+
+// list writes one part, unless no statement belongs there.
+func (r *Report) list(text *strings.Builder, heading string, belongs func(*statement) bool, describe func(st *statement, share float64) (notes []string, listed bool)) {
+	var total, sum float64
+	var members []*statement
+	for _, st := range r.statements {
+		if total += r.cost(st); belongs(st) {
+			members, sum = append(members, st), sum+r.cost(st)
+		}
+	}
+	if len(members) == 0 {
+		return
+	}
+	fmt.Fprintf(text, "\n%s: %.0f%% of the work\n", heading, 100*sum/total)
+	shown := 0
+	for _, st := range members {
+		share := r.cost(st) / total
+		if notes, listed := describe(st, share); listed && shown < maxListed {
+			shown++
+			fmt.Fprintf(text, "%6.1f%%  %s\n", 100*share, oneLine(fmt.Sprintf("%.0f calls by %s in %s: %.*s", st.Calls, st.Role, st.Database, maxSQL, oneLine(st.SQL))))
+			for _, note := range notes {
+				fmt.Fprintf(text, "%9s%s\n", "", oneLine(note))
+			}
+		}
+	}
+	if shown > 0 && shown < len(members) {
+		fmt.Fprintf(text, "%9sand %d more\n", "", len(members)-shown)
+	}
+}
+
+// oneLine also keeps a client's text from steering the terminal.
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }), " ")
+}
