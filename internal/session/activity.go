@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // activity is how a session has spent its time. It reads the clock once at each change of state.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // otherLogins are the labels of all that have no series of their own.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/operate/check"
-	"github.com/pgcarpool/pgcarpool/internal/session/plain"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
