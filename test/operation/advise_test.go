@@ -29,10 +29,11 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		wantRun(t, advise, 1, "shared_preload_libraries", "CREATE EXTENSION")
 
 		pg.Admin().Exec(t, `CREATE SCHEMA "Stats"; CREATE EXTENSION pg_stat_statements SCHEMA "Stats";
-			CREATE ROLE app LOGIN; ALTER ROLE app SET search_path = shop; CREATE ROLE stranger LOGIN`)
+			CREATE ROLE app LOGIN; ALTER ROLE app SET search_path = shop; CREATE ROLE stranger LOGIN; GRANT USAGE ON SCHEMA "Stats" TO stranger`)
 		app := pg.NewDatabase(t, "CREATE SCHEMA shop AUTHORIZATION app").As("app", "")
 		app.Exec(t, createEvents, createAudited, "CREATE TABLE leases (until timestamptz); CREATE TABLE orders (n int); CREATE TABLE maybe (n int)",
-			"CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (SELECT 'SELECT ' || count(*) FROM orders); END$$")
+			"CREATE TABLE jobs AS SELECT 'SELECT' AS sql",
+			"CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (SELECT sql FROM jobs); END$$")
 		pg.Admin().Exec(t, `SELECT "Stats".pg_stat_statements_reset()`)
 		play := func(statements ...string) { // its session stays, and shows the last
 			client := app.Dial(t)
@@ -58,9 +59,10 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		wantMentions(t, adviceUnder(t, report, "but may run in one"), "INSERT INTO maybe")
 		wantMentions(t, adviceUnder(t, report, "only in transactions"), "INSERT INTO orders")
 		wantMentions(t, adviceUnder(t, report, "Writes that would pass through"), "INSERT INTO audited", "Cause: ")
+		wantMentions(t, adviceUnder(t, report, "settle it"), "set_config")
 		owners := adviceUnder(t, report, "keep a backend")
 		if wantMentions(t, owners, "function shop.run", "pg_advisory_lock"); strings.Count(owners, "calls by app") != 2 {
-			t.Errorf("more than two statements are said to keep a backend")
+			t.Error("more than two statements are said to keep a backend")
 		}
 
 		wantRun(t, []string{"advise", "--upstream", pg.Admin().As("stranger", "").URL(), "--watch=0s"}, 0, "Not judged", "grant pg_read_all_stats")

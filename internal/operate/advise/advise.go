@@ -46,5 +46,10 @@ func (a Adviser) Run(ctx context.Context) (*Report, error) {
 	for database, statements := range byDatabase {
 		a.judgeIn(ctx, database, statements)
 	}
+	for _, st := range r.statements {
+		if st.owner != "" && !st.byValues {
+			r.owning[st.login()] = true
+		}
+	}
 	return r, ctx.Err()
 }

@@ -62,6 +62,9 @@ func (r *Report) gain(o outlook) float64 {
 		} else if !st.judged && st.Writes && r.placeOf(st) != inTransaction {
 			merged = o.unsure
 		}
+		if r.owning[st.login()] { // nothing of a client merges while it keeps a backend
+			merged *= o.unsure
+		}
 		before += cost
 		after += merged*max(cost/o.mergedGain, st.Millis*o.mergedShare) + (1-merged)*cost/o.passedRate
 	}

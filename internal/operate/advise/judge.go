@@ -4,6 +4,7 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/operate/check"
@@ -41,10 +42,10 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 	}
 	_, _ = prover.Refresh(check.Asker(ctx, conn), 0, verdicts) // what it cannot settle makes an owner, as in a session
 	for i, v := range verdicts {
-		if v.Level == plain.Owner {
-			proved[i].owner = v.Cause.String()
+		if st := proved[i]; v.Level == plain.Owner {
+			st.owner, st.byValues = v.Cause.String(), v.Cause.Object == "" && strings.Contains(st.SQL, "$1")
 		} else if v.Kinds.Has(plain.Keeps) {
-			proved[i].owner = "it leaves a session's lock, a held cursor or a temporary object, for as long as that lasts"
+			st.owner = "it leaves a session's lock, a held cursor or a temporary object, for as long as that lasts"
 		}
 	}
 }

@@ -18,6 +18,7 @@ const (
 type Report struct {
 	statements     []*statement          // the costliest first
 	begins, writes map[[2]string]float64 // calls, by database and role
+	owning         map[[2]string]bool    // some client of that login may keep a backend
 	countsBegins   bool
 }
 
@@ -80,8 +81,9 @@ func (r *Report) String() string {
 			return notes, fate(f) != passedRead && share >= leastShare
 		})
 	}
-	r.list(&text, "Of all these, the ones whose clients may each keep a backend", func(st *statement) bool { return st.owner != "" },
-		func(st *statement, _ float64) ([]string, bool) { return []string{"Cause: " + st.owner + "."}, true })
+	cause := func(st *statement, _ float64) ([]string, bool) { return []string{"Cause: " + st.owner + "."}, true }
+	r.list(&text, "Of all these, the ones whose clients may each keep a backend", func(st *statement) bool { return st.owner != "" && !st.byValues }, cause)
+	r.list(&text, "The ones that may do so unless their values, which the statistics hide, settle it", func(st *statement) bool { return st.byValues }, cause)
 	return text.String() + unseen
 }
 

@@ -25,12 +25,14 @@ const (
 FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 
 	// statementsSQL takes the extension's schema. A role that is taken does not bring its search_path, so that is read too.
+	// The last condition leaves out this program's own queries.
 	statementsSQL = `SELECT pg_catalog.json_build_object('Database', datname, 'Role', rolname, 'SQL', query,
 'Key', pg_catalog.concat_ws(' ', dbid, userid, queryid), 'Hidden', queryid IS NULL,
 'Calls', calls, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M',
 'Path', (SELECT pg_catalog.substr(entry, 13) FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) entry
   WHERE setrole IN (0, userid) AND setdatabase IN (0, dbid) AND entry LIKE 'search_path=%%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1))
-FROM %s.pg_stat_statements JOIN pg_catalog.pg_database d ON d.oid = dbid JOIN pg_catalog.pg_roles r ON r.oid = userid WHERE toplevel AND calls > 0`
+FROM %s.pg_stat_statements JOIN pg_catalog.pg_database d ON d.oid = dbid JOIN pg_catalog.pg_roles r ON r.oid = userid
+WHERE toplevel AND calls > 0 AND (rolname = SESSION_USER AND query ~ 'pg_catalog') IS NOT TRUE`
 
 	// sessionsSQL gives each waiting session's last statement, and whether that has left a transaction open.
 	sessionsSQL = `SELECT DISTINCT pg_catalog.concat_ws(' ', datid, usesysid, query_id), state <> 'idle'
@@ -50,10 +52,11 @@ type statement struct {
 
 	seenAlone, seenInTransaction bool
 
-	judged  bool
-	unknown string          // why it is not, if that was tried
-	causes  []*plan.Refusal // why it passes through
-	owner   string          // why its client may keep a backend
+	judged   bool
+	unknown  string          // why it is not, if that was tried
+	causes   []*plan.Refusal // why it passes through
+	owner    string          // why its client may keep a backend
+	byValues bool            // that may be only for want of its values
 }
 
 func (st *statement) merges() bool { return st.judged && len(st.causes) == 0 }
@@ -80,7 +83,7 @@ func readStatistics(ctx context.Context, conn *backend.Conn) (*Report, error) {
 	case err != nil:
 		return nil, fmt.Errorf("read pg_stat_statements: %w", err)
 	}
-	r := &Report{countsBegins: extension[0][1] == "on", begins: map[[2]string]float64{}, writes: map[[2]string]float64{}}
+	r := &Report{countsBegins: extension[0][1] == "on", begins: map[[2]string]float64{}, writes: map[[2]string]float64{}, owning: map[[2]string]bool{}}
 	for _, row := range rows {
 		st := new(statement)
 		if err := json.Unmarshal([]byte(row[0]), st); err != nil {
