@@ -12,7 +12,7 @@ import (
 )
 
 type seedsCmd struct {
-	Seeds   []uint64         `arg:"" help:"The seeds of the workloads."`
+	Seeds   []uint64         `arg:"" help:"The seeds of the workloads. With --form history they are all like the main job."`
 	Options scenario.Options `embed:""`
 }
 
@@ -26,7 +26,9 @@ func (c *seedsCmd) Run(ctx context.Context) error {
 	var failure error
 	for i := 0; i < len(c.Seeds) && ctx.Err() == nil; i++ {
 		seed, o := c.Seeds[i], c.Options
-		o.Workload.Form, o.Workload.Seed = workload.Drawn, seed
+		if o.Workload.Seed = seed; o.Workload.Form != workload.History {
+			o.Workload.Form = workload.Drawn
+		}
 		fmt.Fprintln(os.Stderr, "== seed", seed)
 		r, err := scenario.Run(ctx, o, os.Stderr)
 		if err != nil {

@@ -29,7 +29,7 @@ func (c *workersCmd) Run(ctx context.Context) (err error) {
 	if c.Cluster.Proxies < 1 || c.Rounds < 1 || c.Cluster.Unmerged || c.Cluster.StallEvery != 0 {
 		return errors.New("workers needs a proxy and a round, and takes neither --unmerged nor --stall-every")
 	}
-	c.Cluster.OwnBudget, c.Cluster.LongestLoad = true, c.WarmUp+c.Duration
+	c.Cluster.LongestLoad = c.WarmUp + c.Duration
 	local, err := cluster.Start(ctx, c.Cluster)
 	if err != nil {
 		return err

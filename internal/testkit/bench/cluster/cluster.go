@@ -25,7 +25,7 @@ import (
 type Options struct {
 	Binary      string            `help:"The proxy to run; by default the pgcarpool beside this program." type:"path"`
 	Proxies     int               `default:"3" help:"Proxy processes to start."`
-	MaxBackends int               `help:"Each proxy's --max-backends; by default 24, or fewer so that all have 400 at most."`
+	MaxBackends int               `help:"Each proxy's --max-backends; by default they choose their own."`
 	Cores       int               `help:"The database's processors; by default 8. It gets half of this program's at most."`
 	Unmerged    bool              `help:"Also start as many proxies with merging off, to compare with."`
 	ProxyFlag   []string          `sep:"none" help:"A further argument for each proxy, in which {n} is its number; may be repeated." placeholder:"ARG"`
@@ -37,7 +37,6 @@ type Options struct {
 	RoundTrip   time.Duration     `help:"Round trip added to every connection to the database."`
 	StallEvery  int               `help:"Stall one flush in this many for 200 ms, and leave its rows out of the latency."`
 
-	OwnBudget   bool          `kong:"-"` // without MaxBackends, the proxies choose their budgets themselves
 	ProxyCores  int           `kong:"-"` // if not zero, the most processors for all proxies
 	ProxyLog    io.Writer     `kong:"-"` // nil means standard error
 	LongestLoad time.Duration `kong:"-"` // decides how much WAL is made ready
@@ -54,8 +53,8 @@ type Cluster struct {
 	Unmerged []*Proxy
 }
 
-// mostBackends is the database connections that all proxies share by default.
-const mostBackends = 400
+// The database has room for so many connections of each proxy that chooses its own budget, and of all together.
+const largestOwnBudget, mostBackends = 100, 400
 
 // Start starts a cluster, and confines this process to the processors left for the load.
 func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
@@ -65,8 +64,6 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if o.TLS && o.StallEvery > 0 {
 		return nil, errors.New("flushes cannot be stalled inside TLS")
 	}
-	o.OwnBudget = o.OwnBudget && o.MaxBackends == 0
-	o.MaxBackends = cmp.Or(o.MaxBackends, min(24, mostBackends/max(1, o.Proxies)))
 	c := &Cluster{Layout: divide(allowed(), cmp.Or(o.Cores, databaseCores))}
 	if l := &c.Layout; 0 < o.ProxyCores && o.ProxyCores < len(l.Proxies) {
 		l.Proxies, l.Load = l.Proxies[:o.ProxyCores], slices.Concat(l.Proxies[o.ProxyCores:], l.Load)
@@ -94,11 +91,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 	relayed := o.RoundTrip > 0 || o.StallEvery > 0
 	const others = 280 // direct clients, probes and the audit
-	backends := o.Proxies * o.MaxBackends
-	if o.OwnBudget {
-		const largestOwnBudget = 100
-		backends = o.Proxies * largestOwnBudget
-	}
+	backends := cmp.Or(o.Proxies*o.MaxBackends, min(o.Proxies*largestOwnBudget, mostBackends))
 	if o.Unmerged {
 		backends *= 2
 	}
@@ -139,9 +132,6 @@ func (c *Cluster) startProxies(ctx context.Context, o Options) (started []*Proxy
 		options := ProxyOptions{
 			Binary: o.Binary, Upstream: upstream.String(), MaxBackends: o.MaxBackends,
 			CPUs: c.Layout.Proxies.Share(i, o.Proxies), Log: cmp.Or[io.Writer](o.ProxyLog, os.Stderr),
-		}
-		if o.OwnBudget {
-			options.MaxBackends = 0
 		}
 		if o.TLS {
 			options.Flags = proxyTLSFlags(c.Database)

@@ -23,12 +23,13 @@ const (
 	maxRoom    = 50_000_000 // attempts, or 3 GB, for which a process makes room before it starts
 )
 
-// client is one connection's state. Only its goroutine touches it, but for answered.
+// client is one connection's state. Only its goroutine touches it, but for the counts.
 type client struct {
 	run      *Run
 	id       int
 	mode     mode
 	answered atomic.Int64
+	slow     atomic.Int64
 
 	node      int
 	conn      net.Conn // nil while disconnected
@@ -149,6 +150,9 @@ func (c *client) loop(ctx context.Context) {
 		}
 		if c.send(due, now) != nil {
 			c.failOver()
+		}
+		if slow := c.run.config.Slow; slow.Over > 0 && due >= slow.From && c.attempts[len(c.attempts)-1].Done-due > slow.Over {
+			c.slow.Add(1)
 		}
 		c.next += time.Duration(float64(c.run.interval) * c.run.workload.Gap(&c.rows[0]))
 		c.answered.Store(int64(len(c.attempts)))

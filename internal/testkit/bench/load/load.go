@@ -37,12 +37,16 @@ type Config struct {
 	Duration time.Duration `kong:"-"` // zero runs until Stop
 	Limit    int           `kong:"-"` // attempts after which a client sits idle; zero is no limit
 	StartAt  time.Time     `kong:"-"` // zero starts once all clients have connected
+	Slow     Slow          `kong:"-"`
 	Dialers  int           `kong:"-"` // first connections under way at once; zero means 64
 
 	// Of the workload's clients, this process runs those whose number is Machine modulo Machines.
 	Machine  int `kong:"-"`
 	Machines int `kong:"-"`
 }
+
+// Slow says which attempts Run.Slow counts: those that are due from some time on, and take over another.
+type Slow struct{ From, Over time.Duration }
 
 func (c *Config) complete(w *workload.Workload) error {
 	if c.Timeout == 0 {
@@ -158,6 +162,14 @@ func (r *Run) Began() time.Time { return r.began }
 func (r *Run) Answered() (n int64) {
 	for _, c := range r.clients {
 		n += c.answered.Load()
+	}
+	return n
+}
+
+// Slow returns how many attempts have been slow so far.
+func (r *Run) Slow() (n int64) {
+	for _, c := range r.clients {
+		n += c.slow.Load()
 	}
 	return n
 }

@@ -27,8 +27,8 @@ type Activity struct {
 const activitySQL = `SELECT backend_type = 'checkpointer', coalesce(state = 'active', false), coalesce(wait_event, 'CPU'), count(*)
 	FROM pg_stat_activity WHERE backend_type IN ('client backend', 'checkpointer') AND pid <> pg_backend_pid() GROUP BY 1, 2, 3`
 
-func (a *Activity) sampleUntil(ctx context.Context, pool *pgxpool.Pool, end time.Time) error {
-	for time.Now().Before(end) {
+func (a *Activity) sampleUntil(ctx context.Context, pool *pgxpool.Pool, end time.Time, enough func() bool) error {
+	for time.Now().Before(end) && !enough() {
 		if a.sample(ctx, pool) != nil {
 			a.Missed++
 		}
@@ -37,6 +37,14 @@ func (a *Activity) sampleUntil(ctx context.Context, pool *pgxpool.Pool, end time
 		}
 	}
 	return nil
+}
+
+func (a *Activity) add(more Activity) {
+	a.Samples, a.Missed, a.Checkpointing = a.Samples+more.Samples, a.Missed+more.Missed, a.Checkpointing+more.Checkpointing
+	a.Backends = max(a.Backends, more.Backends)
+	for event, n := range more.Waits {
+		a.Waits[event] += n
+	}
 }
 
 func (a *Activity) sample(ctx context.Context, pool *pgxpool.Pool) error {

@@ -18,6 +18,8 @@ type Probe struct {
 	URL        string   // the database
 	Postmaster int      // its process ID if it runs on this machine, or 0
 	Metrics    []string // each proxy's HTTP address
+	// Enough, if set, is asked after each sample whether to end the window early.
+	Enough func() bool
 }
 
 // Usage is what happened between two times.
@@ -29,6 +31,7 @@ type Usage struct {
 	Proxies     Counters  // of the proxies that answered at both ends
 	Silent      int       // proxies that did not
 	Memory      []float64 // the proxies' resident bytes at the end of each interval
+	Intervals   []Usage   // each by itself
 	Activity
 }
 
@@ -55,21 +58,33 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 	}
 	wal := walPosition(ctx, pool)
 	first, own, database := p.scrape(ctx), ownCPU(), TreeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
-	for passed := time.Duration(0); passed < window; {
-		passed = min(passed+interval, window)
-		if err := u.sampleUntil(ctx, pool, from.Add(passed)); err != nil {
+	last := first
+	for passed := time.Duration(0); passed < u.Window; {
+		before, part := *u, Usage{Window: min(interval, window-passed), Activity: Activity{Waits: map[string]int{}}}
+		if err := part.sampleUntil(ctx, pool, from.Add(passed+part.Window), p.hasEnough); err != nil {
 			return nil, err
 		}
+		if p.hasEnough() {
+			part.Window = min(part.Window, (time.Since(from)-passed).Truncate(time.Millisecond)+time.Millisecond)
+			u.Window = passed + part.Window
+		}
+		passed += part.Window
+		u.add(part.Activity)
 		u.DatabaseCPU, u.OwnCPU = TreeCPU(p.Postmaster)-database, ownCPU()-own
 		if now := walPosition(ctx, pool); wal > 0 && now > 0 {
 			u.WAL = now - wal
 		}
 		var memory float64
-		u.Proxies, memory, u.Silent = growth(first, p.scrape(ctx))
-		u.Memory = append(u.Memory, memory)
+		now := p.scrape(ctx)
+		u.Proxies, memory, u.Silent = growth(first, now)
+		part.Proxies, _, _ = growth(last, now)
+		part.DatabaseCPU, part.WAL, last = u.DatabaseCPU-before.DatabaseCPU, u.WAL-before.WAL, now
+		u.Memory, u.Intervals = append(u.Memory, memory), append(u.Intervals, part)
 	}
 	return u, nil
 }
+
+func (p *Probe) hasEnough() bool { return p.Enough != nil && p.Enough() }
 
 // walPosition returns the bytes of WAL that the database has made, or 0 if it does not answer.
 func walPosition(ctx context.Context, pool *pgxpool.Pool) (bytes int64) {

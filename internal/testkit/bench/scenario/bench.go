@@ -159,6 +159,7 @@ func (b *Bench) withTables(ctx context.Context, clients int, f func(*workload.Wo
 func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64, timing Timing) (m *Measurement, err error) {
 	config := b.options.Load
 	config.URL, config.Addrs, config.Rate, config.Duration = b.url, t.Addrs, rate, timing.WarmUp+timing.Duration
+	config.Slow = load.Slow{From: timing.WarmUp, Over: timing.limit}
 	err = b.withTables(ctx, clients, func(w *workload.Workload) error {
 		stalled, disturb := b.stallFlushes(), disturbances[b.options.Disturb]
 		if err := workload.Exec(ctx, b.url, expand(disturb.setUp, w, 0)...); err != nil {
@@ -182,7 +183,11 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 			beside.Go(func() error { return disturb.run(ctx, b.url, t, w, i, window.Add(timing.Duration)) })
 		}
 		stopProgress := b.showProgress(t.Name, run)
-		usage, err := b.probe(t).Watch(ctx, window, timing.Duration, timing.Every)
+		watcher := b.probe(t)
+		if timing.limit > 0 && !delaysRows(w) && stalled == nil && disturb.connections == 0 {
+			watcher.Enough = func() bool { return float64(run.Slow()) > 0.0101*rate*timing.Duration.Seconds() }
+		}
+		usage, err := watcher.Watch(ctx, window, timing.Duration, timing.Every)
 		log := run.Stop()
 		stopProgress()
 		if err := errors.Join(err, run.Err(), beside.Wait()); err != nil {
@@ -197,8 +202,9 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 				return err
 			}
 		}
-		m = &Measurement{Target: t.Name, Offered: rate, Usage: usage, DatabaseCores: b.cores}
-		return m.Assess(ctx, b.url, w, []*record.Log{log}, timing, stalled.contains)
+		m = &Measurement{Target: t.Name, Offered: rate, Usage: usage, DatabaseCores: b.cores, cutShort: usage.Window < timing.Duration}
+		timing.Duration = usage.Window
+		return m.Assess(ctx, b.url, w, []*record.Log{log}, timing, stalled)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s with %d clients: %w", t.Name, clients, err)

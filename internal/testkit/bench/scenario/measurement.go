@@ -25,17 +25,30 @@ type Measurement struct {
 	Rarest   *record.Summary // the last tenth of the tables; nil with one table
 	Timeline []*record.Summary
 	Audit    *audit.Report
+	// Apart has the attempts that no flush answers: those with an error, and selects and transactions.
+	Apart struct{ Bad, Other *record.Summary }
+
+	cutShort bool // its p99 was already past the limit
 }
+
+func hasOutsizeRows(w *workload.Workload) bool {
+	const ordinaryPayload = 64 << 10
+	return w.Large < 0.5 && w.LargePayload > ordinaryPayload
+}
+
+// delaysRows reports whether a workload has rows that are left out of the latency.
+func delaysRows(w *workload.Workload) bool { return w.Held > 0 || hasOutsizeRows(w) }
 
 // Assess fills in the measurement from the clients' records. Latency leaves out
 // the rows that the scenario itself delayed: stalled ones, held ones, and large
 // ones, unless they are the majority or within 64 KB.
 func (m *Measurement) Assess(ctx context.Context, url string, w *workload.Workload, logs []*record.Log, t Timing, stalled func(record.Token) bool) (err error) {
-	const ordinaryPayload = 64 << 10
-	outsize := w.Large < 0.5 && w.LargePayload > ordinaryPayload
-	exclude := func(token record.Token, a *record.Attempt) bool {
-		row := w.Row(token, a.Due)
-		return row.Kind == workload.Held || (row.Large && outsize) || (stalled != nil && stalled(token))
+	var exclude record.Filter
+	if delaysRows(w) || stalled != nil {
+		exclude = func(token record.Token, a *record.Attempt) bool {
+			row := w.Row(token, a.Due)
+			return row.Kind == workload.Held || (row.Large && hasOutsizeRows(w)) || (stalled != nil && stalled(token))
+		}
 	}
 	end := t.WarmUp + t.Duration
 	m.Clients, m.Summary = w.Clients, record.SummarizeAll(logs, t.WarmUp, end, exclude, nil)
@@ -44,7 +57,16 @@ func (m *Measurement) Assess(ctx context.Context, url string, w *workload.Worklo
 			return int(w.Sent(token, a).Table) >= w.Tables*9/10
 		})
 	}
-	m.Timeline = t.Intervals(logs, exclude)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { m.Timeline = t.Intervals(logs, exclude) })
+	beside.Go(func() {
+		m.Apart.Bad = record.SummarizeAll(logs, t.WarmUp, end, exclude, func(_ record.Token, a *record.Attempt) bool { return a.Outcome == record.Failed })
+		m.Apart.Other = record.SummarizeAll(logs, t.WarmUp, end, exclude, func(token record.Token, a *record.Attempt) bool {
+			row := w.Row(token, a.Due)
+			return row.Kind == workload.Select || row.InTransaction
+		})
+	})
 	m.Audit, err = audit.Check(ctx, url, w, logs...)
 	return err
 }
@@ -68,7 +90,7 @@ func (t Timing) Intervals(logs []*record.Log, exclude record.Filter) []*record.S
 
 // Within reports whether the load was served in full, with a p99 of at most limit.
 func (m *Measurement) Within(limit time.Duration) bool {
-	return m.Summary.Latency(99) <= limit && m.Summary.Refused+m.Summary.Uncertain == 0
+	return !m.cutShort && m.Summary.Latency(99) <= limit && m.Summary.Refused+m.Summary.Uncertain == 0
 }
 
 // PerRow returns microseconds for each successful statement.
@@ -99,6 +121,7 @@ func (m *Measurement) Figures() string {
 	add(u.Silent > 0, "silent=%d", u.Silent)
 	add(u.Missed > 0, "unsampled=%d", u.Missed)
 	add(u.Checkpointing > 0, "ckpt")
+	add(m.cutShort, "stopped=%v", u.Window.Round(100*time.Millisecond))
 	add(m.Audit.Refused > 0, "refused=%d", m.Audit.Refused)
 	add(m.Audit.Uncertain > 0, "uncertain=%d", m.Audit.Uncertain)
 	return strings.Join(parts, " ")
@@ -110,6 +133,9 @@ func (m *Measurement) Costs() string {
 	text := fmt.Sprintf("waits=%s backends=%d load=%.0fus", u.TopWaits(4), u.Backends, m.PerRow(u.OwnCPU))
 	if m.Offered > 0 {
 		text += " late=" + Milliseconds(m.Summary.Lateness(99))
+	}
+	if a := m.Apart; a.Bad != nil {
+		text += fmt.Sprintf(" bad=%s other=%s", latencies(a.Bad), latencies(a.Other))
 	}
 	if p := u.Proxies; p.Inserts > 0 {
 		text += fmt.Sprintf(" allocs=%.1f aborted=%.1f%%", p.Allocations/p.Inserts, 100*(p.Flushes-p.Committed)/max(p.Flushes, 1))
@@ -128,8 +154,10 @@ func (m *Measurement) String() string {
 	var passed time.Duration
 	for i, s := range m.Timeline {
 		passed += s.Window
-		fmt.Fprintf(&text, "  to %v: %s/s ms=%s refused=%d uncertain=%d memory=%.0fMB\n",
-			passed, Thousands(s.Rate()), latencies(s), s.Refused, s.Uncertain, m.Usage.Memory[i]/1e6)
+		u := &m.Usage.Intervals[i]
+		part := Measurement{Usage: u, DatabaseCores: m.DatabaseCores, Summary: s, Audit: &audit.Report{Refused: s.Refused, Uncertain: s.Uncertain}}
+		fmt.Fprintf(&text, "  to %v: %s wal=%.0fMB aborts=%.0f waits=%s backends=%d late=%s memory=%.0fMB\n", passed, part.Figures(),
+			float64(u.WAL)/1e6, u.Proxies.Flushes-u.Proxies.Committed, u.TopWaits(3), u.Backends, Milliseconds(s.Lateness(99)), m.Usage.Memory[i]/1e6)
 	}
 	return text.String()
 }

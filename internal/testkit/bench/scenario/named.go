@@ -17,7 +17,8 @@ const (
 	bad   = "--no-bulk " // 1% of rows are bad by default
 	clean = "--no-bulk --bad 0 "
 	fixed = bad + "--rate 70000 --no-ceiling "
-	mixed = clean + "--clients 256 "
+	only  = "--selects 0 --transactions 0 " // 1% is other work by default
+	mixed = clean + only + "--clients 256 "
 )
 
 // Catalog lists the scenarios behind the published figures.
@@ -35,8 +36,8 @@ func Catalog() []Named {
 		{"main", "locks", fixed + "--held 0.0001"},
 		{"main", "stalls", fixed + "--stall-every 100"},
 
-		{"pooler", "alone", clean + "--clients 1 --proxies 1"},
-		{"pooler", "select1", clean + "--clients 1 --proxies 1 --selects 1"},
+		{"pooler", "alone", clean + only + "--clients 1 --proxies 1"},
+		{"pooler", "select1", clean + only + "--clients 1 --proxies 1 --selects 1"},
 		{"pooler", "selects", mixed + "--selects 1"},
 		{"pooler", "transactions", mixed + "--transactions 1"},
 		{"pooler", "half", bad + "--transactions 0.5"},
@@ -48,8 +49,8 @@ func Catalog() []Named {
 		{"forms", "temporal", bad + "--form temporal"},
 		{"forms", "wide", bad + "--form wide"},
 		{"forms", "contested", bad + "--contested 0.002"},
-		{"forms", "insert-only", bad + "--rights insert"},
-		{"forms", "insert-sequence", bad + "--rights insert-sequence"},
+		{"forms", "insert-only", bad + only + "--rights insert"},
+		{"forms", "insert-sequence", bad + only + "--rights insert-sequence"},
 
 		{"modes", "text", bad + "--mode text"},
 		{"modes", "limit", bad + "--mode limit"},
@@ -57,7 +58,7 @@ func Catalog() []Named {
 		{"modes", "describe", bad + "--mode describe"},
 		{"modes", "deallocate", bad + "--mode deallocate"},
 		{"modes", "literal", bad + "--mode literal"},
-		{"modes", "pipeline", bad + "--pipeline 4"},
+		{"modes", "pipeline", bad + only + "--pipeline 4"},
 		{"modes", "tls", bad + "--tls --scram"},
 
 		{"sizes", "row50", clean + "--payload 50 --large 0"},
@@ -85,7 +86,7 @@ func Catalog() []Named {
 
 // loads lists the loads that must never be much slower than with merging off, or than their plainest equivalent.
 func loads() (all []Named) {
-	const brief = "--no-bulk --unmerged --clients 1000 --direct 64 --warm-up 1s --duration 3s --step 2s "
+	const brief = only + "--no-bulk --unmerged --clients 1000 --direct 64 --warm-up 1s --duration 3s --step 2s "
 	const partitions = " --read-back 0 --pg-setting max_locks_per_transaction=512"
 	group := func(group, common string, loads ...string) {
 		for _, load := range loads {

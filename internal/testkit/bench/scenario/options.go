@@ -19,6 +19,8 @@ type Timing struct {
 	WarmUp   time.Duration `default:"2s" help:"Load before the measured time."`
 	Duration time.Duration `default:"10s" help:"Measured time."`
 	Every    time.Duration `help:"Also report throughput, latency and proxy memory for each interval of this length."`
+
+	limit time.Duration // if not zero, a fixed rate ends early once its p99 is sure to exceed this
 }
 
 // Check reports lengths that make no sense.
@@ -31,7 +33,7 @@ func (t Timing) Check() error {
 
 // Options describe a scenario.
 type Options struct {
-	Workload workload.Spec   `embed:"" group:"Workload"`
+	Workload workload.Spec   `embed:"" group:"Workload" set:"selects=0.0075" set:"transactions=0.0025"` //nolint:staticcheck // kong takes a tag for each variable
 	Load     load.Config     `embed:"" group:"Load"`
 	Timing   Timing          `embed:"" group:"Load"`
 	Cluster  cluster.Options `embed:"" group:"Local cluster"`
@@ -50,7 +52,7 @@ type Options struct {
 	Saturate   bool          `group:"Measurements" help:"With --rate, also measure the closed loop."`
 	Beside     string        `group:"Measurements" placeholder:"FORM[/MODE]" help:"Also measure this form and mode through the proxies."`
 	CPUProfile string        `group:"Measurements" name:"cpu-profile" type:"path" help:"Write the first proxy's CPU profile of its last measurement to this file."`
-	Search     time.Duration `group:"Measurements" help:"Find the highest fixed rate whose p99 is at most this for the whole --duration." placeholder:"P99"`
+	Search     time.Duration `group:"Measurements" help:"Find the highest fixed rate whose p99 is at most this for the whole --duration. It begins at --rate, or just under saturation." placeholder:"P99"`
 	Step       time.Duration `group:"Measurements" default:"3s" help:"Measured time of each ceiling, step of a search, and point of a sweep."`
 	Idle       int           `group:"Measurements" help:"Further connections, which insert one row and then sit idle during the run."`
 	Storm      int           `group:"Measurements" help:"Further connections, which all log in at once when the measured time begins."`
@@ -82,10 +84,14 @@ const longestBeforeSearch = 10 * time.Second
 
 // rates returns the rates to measure before any search. Zero is the closed loop.
 func (o *Options) rates() []float64 {
-	if o.Load.Rate > 0 && (o.Saturate || o.Search > 0) {
-		return []float64{0, o.Load.Rate}
+	var rates []float64
+	if o.Load.Rate == 0 || o.Saturate {
+		rates = append(rates, 0)
 	}
-	return []float64{o.Load.Rate}
+	if o.Load.Rate != 0 && o.Search == 0 {
+		rates = append(rates, o.Load.Rate)
+	}
+	return rates
 }
 
 // counts is a list that a repeated flag replaces; kong would add to a plain slice.

@@ -65,7 +65,11 @@ func (b *Bench) measureProxies(ctx context.Context, r *Result) (err error) {
 	if o.Search == 0 {
 		return nil
 	}
-	m, err := b.highestRate(ctx, b.Proxies, r.Proxies[0].Summary.Rate(), o.Search)
+	first := o.Load.Rate
+	if first == 0 {
+		first = 0.9 * max(r.Proxies[0].Summary.Rate(), 1)
+	}
+	m, err := b.highestRate(ctx, b.Proxies, first, o.Search)
 	r.Proxies = append(r.Proxies, m)
 	return err
 }

@@ -32,13 +32,13 @@ func (s *tokenSet) contains(token record.Token) bool {
 	return s.tokens[token]
 }
 
-// stallFlushes starts stalling flushes if the options ask for it. A flush may
+// stallFlushes starts stalling flushes if the options ask for it, and then returns the test for their rows. A flush may
 // carry its rows in any message up to its Sync, as a COPY does.
-func (b *Bench) stallFlushes() *tokenSet {
+func (b *Bench) stallFlushes() func(record.Token) bool {
 	s := &tokenSet{tokens: map[record.Token]bool{}}
 	every := b.options.Cluster.StallEvery
 	if every == 0 {
-		return s
+		return nil
 	}
 	var stalled sync.Map // the links whose current flush was stalled
 	stall := faultlink.StallFlushes(every, stallLength, func(m faultlink.Message) { stalled.Store(m.Link, true) })
@@ -52,5 +52,5 @@ func (b *Bench) stallFlushes() *tokenSet {
 		}
 		return action
 	})
-	return s
+	return s.contains
 }

@@ -23,7 +23,7 @@ import (
 
 // Spec describes a workload. Shares are fractions of all attempts.
 type Spec struct {
-	Form    string `default:"returning" help:"Table and statement, such as returning, upsert or counter; drawn takes a whole workload from --seed."`
+	Form    string `default:"returning" help:"Table and statement, such as returning, upsert or counter; drawn and history take a whole workload from --seed."`
 	Uniform bool   `default:"${uniform=false}" help:"Make all clients alike: one driver, RETURNING list and time zone, an even pace, keys that never end, and no duplicates but their own."`
 	Clients int    `default:"4000" help:"Connections that send statements, on all machines together."`
 
@@ -31,8 +31,8 @@ type Spec struct {
 	Repeats      float64 `default:"0.1" help:"With ON CONFLICT, the share of rows that repeat their client's previous key."`
 	Contested    float64 `default:"0" help:"Share of rows whose key other clients use in the same 10 ms."`
 	Held         float64 `default:"0" help:"Share of rows whose key another transaction holds for up to 2 s."`
-	Transactions float64 `default:"0" help:"Share of statements sent between BEGIN and COMMIT."`
-	Selects      float64 `default:"0" help:"Share of statements that are selects by primary key."`
+	Transactions float64 `default:"${transactions=0}" help:"Share of statements sent between BEGIN and COMMIT."`
+	Selects      float64 `default:"${selects=0}" help:"Share of statements that are selects by primary key."`
 	ReadBack     float64 `default:"0.001" help:"Share of acknowledged rows that their client selects at once."`
 
 	Sizes     `embed:""`
@@ -122,12 +122,15 @@ const (
 func New(s Spec) (*Workload, error) {
 	w := &Workload{Spec: s, Drivers: []string{"prepared", "text", "unnamed", "prepared", "text", "simple", "limit"}}
 	var chosen []*form
-	if f, ok := forms[s.Form]; ok {
+	switch f, ok := forms[s.Form]; {
+	case ok:
 		chosen = []*form{f}
-	} else if s.Form == Drawn {
+	case s.Form == Drawn:
 		chosen = w.drawForms()
-	} else {
-		return nil, fmt.Errorf("form %q is not %s or one of %v", s.Form, Drawn, Forms())
+	case s.Form == History:
+		chosen = w.drawHistory()
+	default:
+		return nil, fmt.Errorf("form %q is not %s, %s or one of %v", s.Form, Drawn, History, Forms())
 	}
 	for i, f := range chosen {
 		if err := w.check(f); err != nil {
