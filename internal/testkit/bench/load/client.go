@@ -85,7 +85,7 @@ func (c *client) connect(ctx context.Context) error {
 	nodes := len(c.run.dialer.configs)
 	var last error
 	for try := 1; ; try++ {
-		conn, err := c.run.dialer.dial(ctx, c.node, c.run.workload.Role(c.id), c.run.workload.Settings(c.id))
+		conn, err := c.run.dialer.dial(ctx, c.node, c.run.workload.Role(c.id), c.run.workload.Settings(c.id), c.run.workload.SetUp(c.id))
 		if err == nil {
 			c.conn, c.in = conn, wire.NewReader(conn, readBuffer, maxReply)
 			c.prepared, c.refreshed = make([]bool, c.run.workload.Statements()), -time.Hour

@@ -56,7 +56,7 @@ func retarget(base *pgconn.Config, addr string) (*pgconn.Config, error) {
 }
 
 // dial returns a connection that is ready for a query. An empty role is the URL's.
-func (d *dialer) dial(ctx context.Context, node int, role string, settings map[string]string) (net.Conn, error) {
+func (d *dialer) dial(ctx context.Context, node int, role string, settings map[string]string, setUp []string) (net.Conn, error) {
 	config := d.configs[node].Copy()
 	maps.Copy(config.RuntimeParams, settings)
 	if role != "" {
@@ -65,6 +65,11 @@ func (d *dialer) dial(ctx context.Context, node int, role string, settings map[s
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	for _, sql := range setUp {
+		if err := conn.Exec(ctx, sql).Close(); err != nil {
+			return nil, errors.Join(err, conn.Close(ctx))
+		}
 	}
 	// After a slow write pgconn leaves a reader running, which would swallow our first reply.
 	if err := conn.SyncConn(ctx); err != nil {

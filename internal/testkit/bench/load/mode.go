@@ -109,7 +109,8 @@ func (m *mode) appendBind(dst []byte, w *workload.Workload, r *workload.Row) []b
 	if m.literals {
 		dst = append(dst, 0, 0, 0, 0) // no formats and no values
 	} else {
-		dst = w.AppendParams(append(dst, 0, 1, 0, byte(m.format)), r, m.format)
+		format := r.Format(m.format)
+		dst = w.AppendParams(append(dst, 0, 1, 0, byte(format)), r, format)
 	}
 	return wire.End(append(dst, 0, 1, 0, byte(m.format)), mark)
 }

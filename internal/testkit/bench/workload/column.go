@@ -22,17 +22,18 @@ type column struct {
 	nullable bool    // the column that a BadNull row leaves NULL
 	nulls    float64 // the share of good rows that leave it NULL
 	defaults bool    // its literal for NULL is DEFAULT
-	zoned    bool    // the server's text for it depends on the time zone
+	zoned    bool    // the server's text for it depends on a setting, or is not what was sent
 	stored   string  // SQL that gives what was sent, if that is not simply the column
 	ofKey    bool    // rows with one key have one value, so an upsert need not set it
 	salt     uint64  // sets its values apart from those of other columns of its type
 	encoder  encoder
+	bad      spoilt
 }
 
 type encoder func(dst []byte, w *Workload, r *Row, f wire.Format) []byte
 
 func (c *column) null(r *Row) bool {
-	return (c.nullable && r.Kind == BadNull) || (c.nulls > 0 && chance(c.hash(r), drawNull) < c.nulls)
+	return (c.nullable && r.Kind == BadNull) || (c.nulls > 0 && chance(c.hash(r), drawNull) < c.nulls && !c.isVictim(r))
 }
 
 // hash is the source of the column's value in a row.
@@ -47,6 +48,9 @@ func (c *column) hash(r *Row) uint64 {
 }
 
 func (c *column) encode(dst []byte, w *Workload, r *Row, f wire.Format) []byte {
+	if c.isVictim(r) {
+		return append(dst, c.bad[r.Kind]...)
+	}
 	own := r.hash
 	r.hash = c.hash(r)
 	dst = c.encoder(dst, w, r, f)
@@ -72,7 +76,7 @@ func (c *column) appendLiteral(dst []byte, w *Workload, r *Row) []byte {
 		return append(dst, "DEFAULT"...)
 	case c.null(r):
 		return append(dst, "NULL"...)
-	case c.bare:
+	case c.bare && (r.Kind != BadSyntax || !c.isVictim(r)):
 		return c.encode(dst, w, r, wire.Text)
 	}
 	dst = c.encode(append(dst, '\''), w, r, wire.Text)
@@ -99,6 +103,8 @@ func integerColumn(name, ddl string, width int, value func(*Row) int64) column {
 		switch {
 		case f == wire.Text:
 			return strconv.AppendInt(dst, value(r), 10)
+		case width == 2:
+			return binary.BigEndian.AppendUint16(dst, uint16(value(r)))
 		case width == 4:
 			return binary.BigEndian.AppendUint32(dst, uint32(value(r)))
 		}

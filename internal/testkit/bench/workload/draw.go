@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ func (w *Workload) drawForms() (drawn []*form) {
 	for i := range w.Drivers {
 		w.Drivers[i] = habits[i%len(habits)]
 	}
+	w.drawSessions(random)
 	for range w.Tables {
 		drawn = append(drawn, drawForm(random))
 	}
@@ -43,6 +45,7 @@ type draft struct {
 	method    string   // PARTITION BY
 	indexable []string // what further indexes may be on
 	updated   []string // the columns that an upsert sets
+	secondKey string   // CREATE UNIQUE INDEX
 	indexes   int
 }
 
@@ -56,6 +59,7 @@ func drawForm(random *rand.Rand) *form {
 	d.drawKeys()
 	d.drawParent()
 	d.drawPartitions()
+	d.drawSecondKey()
 	d.drawColumns()
 	d.drawIndexes()
 	d.drawStatement()
@@ -122,13 +126,13 @@ func (d *draft) drawColumns() {
 	}
 	total := 6 + pick(d.random, d.random.IntN(8), d.random.IntN(25))
 	for len(d.columns)+len(d.defaults)+min(1, len(d.id)) < total {
-		c := pick(d.random, ordinaryColumns...)
+		c := pick(d.random, drawnColumns...)
 		c.name, c.salt, c.ofKey = fmt.Sprint(c.name, len(d.columns)), d.random.Uint64()|1, d.random.IntN(2) == 0
+		c.ddl = strings.ReplaceAll(c.ddl, "{column}", c.name)
+		d.allow(slices.Sorted(maps.Keys(c.bad))...)
 		switch {
 		case c.ddl == limitedDDL:
-			if !slices.Contains(d.bad, BadLength) {
-				d.bad = append(d.bad, BadLength)
-			}
+			d.allow(BadLength)
 		case d.random.IntN(2) == 0:
 			c.nulls = pick(d.random, 0.05, 0.3, 0.8)
 		default:
@@ -145,14 +149,33 @@ func (d *draft) drawColumns() {
 	}
 }
 
+func (d *draft) allow(kinds ...Kind) {
+	for _, kind := range kinds {
+		if !slices.Contains(d.bad, kind) {
+			d.bad = append(d.bad, kind)
+		}
+	}
+}
+
+// drawSecondKey gives some tables a further unique index, as ORMs write them for a name without case or for soft deletes.
+func (d *draft) drawSecondKey() {
+	if d.conflict == Reject && d.method == "" && d.random.IntN(4) == 0 {
+		d.columns = append(d.columns, column{name: "email", ddl: "varchar(254) NOT NULL", ofKey: true, salt: 1, encoder: encodeEmail})
+		d.defaults = append(d.defaults, "deleted_at timestamp(6)")
+		d.secondKey = "CREATE UNIQUE INDEX ON {table} " + pick(d.random, "(email)", "(lower(email))", "(email) WHERE deleted_at IS NULL")
+	}
+}
+
 func (d *draft) indexesOn(c *column) []string {
 	switch kind, _, _ := strings.Cut(c.ddl, " "); {
-	case kind == "json":
+	case kind == "json", kind == "point":
 		return nil
 	case kind == "text[]":
 		return []string{"USING gin (" + c.name + ")"}
 	case c.nulls > 0:
 		return []string{fmt.Sprintf("(%s) WHERE %[1]s IS NOT NULL", c.name)}
+	case kind == "varchar(255)":
+		return []string{"(" + c.name + ")", "(" + c.name + " varchar_pattern_ops)"}
 	case kind == "text":
 		return []string{"(lower(" + c.name + "))"}
 	}
@@ -174,6 +197,9 @@ func (d *draft) drawIndexes() {
 	}
 	if d.conflict == Reject && key == "event_id" && d.method == "" && d.random.IntN(2) == 0 {
 		add("ALTER TABLE {table} ADD UNIQUE (workflow_id, seq)")
+	}
+	if d.secondKey != "" {
+		add(d.secondKey)
 	}
 	total := 1 + pick(d.random, d.random.IntN(4), d.random.IntN(8))
 	for _, i := range d.random.Perm(len(d.indexable)) {

@@ -149,8 +149,8 @@ var ownTypes = []string{
 const limitedDDL = "varchar(16)"
 
 var wideColumns = []column{
-	{name: "state", ddl: "{schema}.state", encoder: oneOf("queued", "running", "done")},
-	integerColumn("progress", "{schema}.percent", 4, func(r *Row) int64 { return int64(r.hash % 101) }),
+	{name: "state", ddl: "{schema}.state", encoder: oneOf("queued", "running", "done"), bad: spoilt{BadSyntax: "paused"}},
+	integerColumn("progress", "{schema}.percent", 4, func(r *Row) int64 { return int64(r.hash % 101) }).spoiltBy(spoilt{BadRule: "101"}),
 	amountColumn,
 	{name: "tags", ddl: "text[]", cast: "::text[]", encoder: encodeTags},
 	{name: "digest", ddl: "bytea", cast: "::bytea", encoder: bytea(encodeUUID)},
@@ -160,17 +160,17 @@ var wideColumns = []column{
 }
 
 var (
-	amountColumn = column{name: "amount", ddl: "numeric(12, 4)", bare: true, encoder: encodeAmount}
-	dueColumn    = column{name: "due_at", ddl: "timestamptz", cast: "::timestamptz", zoned: true, encoder: encodeTime}
-	scoreColumn  = column{name: "score", ddl: "float8", bare: true, encoder: encodeScore}
+	amountColumn = column{name: "amount", ddl: "numeric(12, 4)", bare: true, encoder: encodeAmount, bad: spoilt{BadSyntax: "1,50", BadRange: "123456789.5"}}
+	dueColumn    = column{name: "due_at", ddl: "timestamptz", cast: "::timestamptz", zoned: true, encoder: encodeTime, bad: spoiltTime}
+	scoreColumn  = column{name: "score", ddl: "float8", bare: true, encoder: encodeScore, bad: spoilt{BadSyntax: "null"}}
 	noteColumn   = column{name: "note", ddl: "text", encoder: encodeNote}
-	countColumn  = integerColumn("count", "int", 4, func(r *Row) int64 { return int64(r.hash % 1000) })
-	totalColumn  = integerColumn("total", "bigint", 8, func(r *Row) int64 { return int64(r.hash >> 24) })
+	countColumn  = integerColumn("count", "int", 4, func(r *Row) int64 { return int64(r.hash % 1000) }).spoiltBy(spoiltInteger)
+	totalColumn  = integerColumn("total", "bigint", 8, func(r *Row) int64 { return int64(r.hash >> 24) }).spoiltBy(spoiltInteger)
 
 	// ordinaryColumns has each type about as often as schemas do.
 	ordinaryColumns = append([]column{
 		noteColumn, noteColumn, noteColumn, countColumn, countColumn, totalColumn, totalColumn, dueColumn,
-		{name: "ref", ddl: "uuid", cast: "::uuid", encoder: encodeUUID},
+		{name: "ref", ddl: "uuid", cast: "::uuid", encoder: encodeUUID, bad: spoilt{BadSyntax: "undefined"}},
 		{name: "flag", ddl: "boolean", encoder: encodeFlag},
 		scoreColumn,
 	}, wideColumns...)

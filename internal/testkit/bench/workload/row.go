@@ -31,11 +31,17 @@ const (
 	BadLength
 	BadParent
 	BadPartition
+	BadSyntax // these spoil the value of one column; see spoil.go
+	BadRange
+	BadTime
+	BadField
+	BadRule
 )
 
 var kindCodes = [...]string{
 	BadCheck: "23514", BadNull: "23502", BadText: "22P02",
 	BadLength: "22001", BadParent: "23503", BadPartition: "23514",
+	BadSyntax: "22P02", BadRange: "22003", BadTime: "22007", BadField: "22008", BadRule: "23514",
 }
 
 // Invalid reports whether the database must reject a row of this kind.
@@ -56,8 +62,9 @@ type Row struct {
 	InTransaction bool
 	ReadBack      bool
 
-	small bool // it has next to no payload
-	hash  uint64
+	small  bool // it has next to no payload
+	hash   uint64
+	victim string // the column whose value it spoils
 }
 
 const (
@@ -94,7 +101,7 @@ const (
 // Row returns the plan of an attempt.
 func (w *Workload) Row(token record.Token, due time.Duration) Row {
 	r := Row{Token: token, hash: w.hash(token)}
-	r.Kind = w.kind(r.hash)
+	r.Kind = w.kind(token, r.hash)
 	r.Large = chance(r.hash, drawLarge) < w.Large
 	r.InTransaction = chance(r.hash, drawTransaction) < w.Transactions
 	switch r.Kind {
@@ -116,6 +123,7 @@ func (w *Workload) Row(token record.Token, due time.Duration) Row {
 	if r.Kind == BadParent {
 		r.Workflow = int32(w.Workflows + orphanWorkflow)
 	}
+	r.victim = w.tables[r.Table].victim(&r)
 	r.ReadBack = r.Kind == Fresh && chance(r.hash, drawReadBack) < w.ReadBack
 	return r
 }
@@ -155,12 +163,12 @@ func (w *Workload) HolderRow(slot, i int) Row {
 
 func (w *Workload) hash(token record.Token) uint64 { return mix(mix(w.Seed) ^ uint64(token)) }
 
-func (w *Workload) kind(hash uint64) Kind {
+func (w *Workload) kind(token record.Token, hash uint64) Kind {
 	f := w.tables[w.tableOf(hash)].form
 	switch u := chance(hash, drawKind); {
 	case chance(hash, drawSelect) < w.Selects:
 		return Select
-	case u < w.Bad:
+	case u < w.Bad, token.Client() < w.BadClients:
 		return f.bad[draw(hash, drawBad)%uint64(len(f.bad))]
 	case u < w.Bad+w.Contested:
 		return Contested
@@ -188,7 +196,7 @@ func (w *Workload) earlierKey(r *Row, before record.Token) (Kind, Key) {
 	f := w.tables[w.tableOf(r.hash)].form
 	for back := 1; back <= min(reach, before.Index()); back++ {
 		earlier := before - record.Token(back)
-		if hash := w.hash(earlier); w.kind(hash) == Fresh && w.tables[w.tableOf(hash)].form == f {
+		if hash := w.hash(earlier); w.kind(earlier, hash) == Fresh && w.tables[w.tableOf(hash)].form == f {
 			return r.Kind, w.freshKey(earlier)
 		}
 	}

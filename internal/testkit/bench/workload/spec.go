@@ -35,6 +35,7 @@ type Spec struct {
 	Selects      float64 `default:"${selects=0}" help:"Share of statements that are selects by primary key."`
 	ReadBack     float64 `default:"0.001" help:"Share of acknowledged rows that their client selects at once."`
 
+	BadRows   `embed:""`
 	Sizes     `embed:""`
 	Workflows int `default:"100000" help:"Live workflows; their use follows Zipf's law."`
 
@@ -106,9 +107,10 @@ type Workload struct {
 	Base    int32    // rows with a Seq from 1 to this are from before the run
 	Drivers []string // the protocol modes that clients have in turn
 
-	tables []table
-	lookup statement
-	filler []byte // payloads are cut from this
+	tables   []table
+	lookup   statement
+	underORM map[string]bool // by driver
+	filler   []byte          // payloads are cut from this
 }
 
 // Clients have the drivers, time zones and RETURNING lists in cycles whose lengths are primes,
@@ -137,6 +139,9 @@ func New(s Spec) (*Workload, error) {
 			return nil, err
 		}
 		chosen[i] = f.suit(&w.Spec)
+		if err := w.narrow(chosen[i]); err != nil {
+			return nil, err
+		}
 	}
 	if w.insertOnly() {
 		w.ReadBack = 0
