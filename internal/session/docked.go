@@ -15,7 +15,7 @@ import (
 type habit int8
 
 const (
-	outOfHabit   habit = -8 // after any other request, so that a client that mixes them stays undocked
+	outOfHabit   habit = -8 // after other requests in close succession, so that a client that mixes them stays undocked
 	dockingHabit habit = 2
 	firmHabit    habit = 8
 
@@ -28,6 +28,15 @@ func (h *habit) note(r *request, result *merge.Result) {
 		*h = min(*h+1, firmHabit)
 	} else {
 		*h = max(*h-1, min(*h, 0))
+	}
+}
+
+// interrupt takes the start of a transaction that passes through. A client that seldom sends one docks again after its next insert.
+func (h *habit) interrupt() {
+	if *h == firmHabit {
+		*h = dockingHabit - 1
+	} else {
+		*h = outOfHabit
 	}
 }
 

@@ -84,10 +84,11 @@ type database struct {
 	lull    lull
 	reading chan struct{} // full while a session reads definitions
 	changed atomic.Int64  // the plain.Moment of the last DDL through this node
+	read atomic.Int64 // and of the last look-up
 }
 
 // takeTurn waits briefly for another session's look-up, and returns what ends the turn. After DDL, or when many backends are new,
-// all want the same one, and planning it takes the server milliseconds.
+// all want the same one.
 func (d *database) takeTurn() (end func()) {
 	const patience = 100 * time.Millisecond
 	select {
@@ -96,6 +97,13 @@ func (d *database) takeTurn() (end func()) {
 	case <-time.After(patience):
 		return func() {}
 	}
+}
+
+// noteRead takes a look-up, and reports whether another has just gone before it.
+func (d *database) noteRead() (often bool) {
+	now := int64(plain.Now())
+	last := d.read.Swap(now)
+	return last != 0 && now-last < int64(time.Second)
 }
 
 func (d *database) lastChange() plain.Moment { return plain.Moment(d.changed.Load()) }

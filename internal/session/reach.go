@@ -202,16 +202,33 @@ const asideTimeout = 2 * time.Second
 // aside returns a catalog.Ask for when the client has no backend, or one that is in a transaction, or lost.
 func (s *session) aside() catalog.Ask {
 	deadline := time.Now().Add(asideTimeout)
-	return func(sql string, args ...string) ([][]string, error) {
+	return func(sql string, args ...string) (rows [][]string, err error) {
 		ctx, cancel := context.WithDeadline(s.waitContext(), deadline)
 		defer cancel()
-		sql = strings.Replace(sql, "$1", sqltext.QuoteLiteral(args[0]), 1)
-		return s.m.pool.ScriptAs(ctx, s.client.Login, strings.Join(append(catalog.Shield(), sql), ";"))
+		err = s.m.pool.WithLogin(ctx, s.client.Login, func(ctx context.Context, conn *backend.Conn) error {
+			rows, err = conn.QueryPreparedBehind(ctx, catalog.Shield(), sql, args...)
+			return err
+		})
+		return rows, err
 	}
 }
 
-// askCatalog is a catalog.Ask.
+// askCatalog is a catalog.Ask for a client whose backend is idle. Planning a look-up costs twenty times as much as running it,
+// and that backend would keep no plan. So one that no client uses does it, if there is one, or if look-ups come often.
 func (s *session) askCatalog(sql string, args ...string) ([][]string, error) {
+	often := s.catalog.noteRead()
+	if ready, room := s.m.pool.Aside(s.client.Login); ready || room && often {
+		if rows, err := s.aside()(sql, args...); err == nil {
+			s.link.sync(op{hidden: true, asked: true})
+			_, _ = s.takeAnswer() // so that the caller knows of a loss meanwhile
+			return rows, nil
+		}
+	}
+	return s.askShielded(sql, args...)
+}
+
+// askShielded is a catalog.Ask on the client's own backend.
+func (s *session) askShielded(sql string, args ...string) ([][]string, error) {
 	l, own := s.link, op{hidden: true, asked: true}
 	l.reads = "" // its own reads are counted too
 	for _, statement := range catalog.Shield() {

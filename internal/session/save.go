@@ -148,7 +148,7 @@ func (s *session) takeSparePin() bool {
 
 // connectionLimits returns none if the role may not read them.
 func (s *session) connectionLimits() (limits pool.ConnectionLimits) {
-	rows, _ := s.askCatalog("SELECT rolconnlimit, datconnlimit FROM pg_roles, pg_database WHERE rolname = SESSION_USER AND datname = current_database()")
+	rows, _ := s.askShielded("SELECT rolconnlimit, datconnlimit FROM pg_roles, pg_database WHERE rolname = SESSION_USER AND datname = current_database()")
 	for _, row := range rows {
 		limits.Role, _ = strconv.Atoi(row[0])
 		limits.Database, _ = strconv.Atoi(row[1])

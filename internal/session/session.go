@@ -205,8 +205,8 @@ func (s *session) serveNext() error {
 		if done, err := s.serveLocally(); done || err != nil {
 			return err
 		}
+		s.habit.interrupt()
 	}
-	s.habit = outOfHabit
 	return s.passMessage()
 }
 

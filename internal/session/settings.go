@@ -366,7 +366,7 @@ func (s *session) probeAllSettings() error {
 	l, before := s.link, s.settings
 	state := plain.State{Kinds: plain.AnySetting}
 	state.Add(&l.reach.State)
-	names, err := s.catalog.customs.Names(s.askCatalog, s.doubtedSince())
+	names, err := s.catalog.customs.Names(s.askShielded, s.doubtedSince())
 	if err != nil && !isDenial(err) {
 		return err
 	}

@@ -40,7 +40,7 @@ func TestSessionOutlivesABackendThatHeldNothingOfItsOwn(t *testing.T) {
 					if m.Is(faultlink.ToServer, 'Q') && string(m.Body) == c.statement+"\x00" && victim.CompareAndSwap(nil, m.Link) {
 						return faultlink.Action{Stall: time.Nanosecond} // so that it is sent by itself
 					}
-					if m.Link == victim.Load() && m.Is(faultlink.ToServer, c.typ) && bytes.Contains(m.Body, []byte(c.text)) {
+					if victim.Load() != nil && m.Is(faultlink.ToServer, c.typ) && bytes.Contains(m.Body, []byte(c.text)) { // a look-up may use another backend
 						held.Store(true)
 						<-terminated.Done()
 					}

@@ -14,18 +14,26 @@ func (c *Conn) Query(ctx context.Context, sql string, args ...string) (rows [][]
 	return c.run(ctx, wire.AppendParse(nil, "", sql, nil), "", args)
 }
 
-// QueryPrepared is Query for a statement that an Own backend runs often.
+// QueryPrepared is Query for a statement that an Own or Internal backend runs often.
 func (c *Conn) QueryPrepared(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
-	i := slices.Index(c.prepared, sql)
-	if i < 0 {
-		i = len(c.prepared)
-		parse := wire.AppendSync(wire.AppendParse(nil, preparedName(i), sql, nil))
-		if _, err := c.exchangeRows(ctx, parse); err != nil {
-			return nil, err
-		}
+	return c.QueryPreparedBehind(ctx, nil, sql, args...)
+}
+
+// QueryPreparedBehind is QueryPrepared in one transaction with leading statements, which return no rows.
+func (c *Conn) QueryPreparedBehind(ctx context.Context, leading []string, sql string, args ...string) (rows [][]string, err error) {
+	var request []byte
+	for _, statement := range leading {
+		request = appendRun(wire.AppendParse(request, "", statement, nil))
+	}
+	if i := slices.Index(c.prepared, sql); i >= 0 {
+		return c.run(ctx, request, preparedName(i), args)
+	}
+	name := preparedName(len(c.prepared)) // which a failed first run may have left
+	request = wire.AppendParse(wire.AppendClose(request, wire.KindStatement, name), name, sql, nil)
+	if rows, err = c.run(ctx, request, name, args); err == nil {
 		c.prepared = append(c.prepared, sql)
 	}
-	return c.run(ctx, nil, preparedName(i), args)
+	return rows, err
 }
 
 func preparedName(i int) string { return "pgcarpool own " + strconv.Itoa(i) }

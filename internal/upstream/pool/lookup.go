@@ -77,20 +77,42 @@ func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args
 	return rows, err
 }
 
-// ScriptAs runs harmless statements under a client's login, on a backend that no client uses. It gives up
+// WithLogin runs a harmless exchange under a client's login, on a backend that no client uses. It gives up
 // after a second if the login is at its connection limit, since the caller may hold the only backend.
-func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
+func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func(context.Context, *backend.Conn) error) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
 	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
-	err = p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
-		if rows, err = conn.Script(ctx, sql); ctx.Err() != nil {
+	return p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
+		err := exchange(ctx, conn)
+		if ctx.Err() != nil {
 			go p.stopAbandoned(conn)
 		}
 		return err
 	})
+}
+
+// ScriptAs is WithLogin for some statements.
+func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
+	err = p.WithLogin(ctx, login, func(ctx context.Context, conn *backend.Conn) error {
+		rows, err = conn.Script(ctx, sql)
+		return err
+	})
 	return rows, err
+}
+
+// Aside reports whether WithLogin would now find a backend that is ready, and whether there is room for a new one.
+func (p *Pool) Aside(login backend.Login) (ready, room bool) {
+	p.mu.Lock()
+	defer p.unlock()
+	g := p.groupFor(login, backend.Internal)
+	q := g.queue(use{class: Lookup, kind: backend.Internal, defaults: login.Defaults, startup: login.Startup})
+	if q.requests.Len() > 0 || !p.admits(q, time.Now()) {
+		return false, false
+	}
+	ready = g.has(func(s *slot) bool { return s.kind == backend.Internal && s.state == idle && s.startup == q.startup })
+	return ready, !g.limited() && 2*len(p.slots) < p.budget.places()
 }
 
 // stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.
