@@ -52,3 +52,13 @@ In the proxy, system calls are 55% of a select's time, and the proof 1%.
 - That a Parse runs nothing. An array's literal runs its domain's checks, so such a Parse is followed by a sweep if its statement may leave anything.
 - That a failed check is rare enough to use any old mark of the server's commits. A read on a cold backend then waited for an absent standby.
 - That the proxy's own look-ups should count as moves. They read the catalogs, so each comparison would have called for the next. They only void the mark.
+
+## A first use is no longer a sweep
+
+A profile of drawn workloads with partitions, 4 to 7 s after their start, gave pass-through 30 to 45% of the server. Each of a hundred backends failed its check once for each partition,
+and each failure planned the look-up of versions anew. Two changes:
+
+1. **Look-ups stay prepared on a backend that no client uses.** The client's own cannot keep them, since a failed check ends in a scrub. In 3 s of one run each, 76 look-ups took the server 491 ms before, and 80 took 28 ms after.
+   The client's backend still does it where no other is at hand, so that a small budget or a connection limit costs no wait.
+2. **A failed check asks why.** If the backend has read only `pg_class` and tables' constraints, and [has heard of no change to any relation](new-names.md#the-look) since before the proofs were verified, what it read is what was proved.
+   Unlike the old signs of DDL this is a whitelist: any read of a function, type, cast, operator, schema or domain's check is still a sweep. So is any read after an `ANALYZE`.

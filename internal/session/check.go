@@ -26,10 +26,11 @@ const (
 // counts is what is known of a backend's reads of the catalog.
 type counts struct {
 	reads    lease.Reads       // as of its last mark or check; empty if it needs a mark
+	others   lease.Reads       // of all but relations, as of its last mark
 	drawn    map[uint32]string // the reads of each sequence's page since the mark
 	hasDrawn bool              // it has the values that its last client has drawn
 	markedAt plain.Moment
-	movedAt  plain.Moment // since then it has read no definition for a client
+	movedAt  plain.Moment // it has read no definition for a client that is newer than this
 	deniedAt time.Time    // when the server last refused its role the mark
 	naming   naming
 }
@@ -61,7 +62,7 @@ func (s *session) mark() error {
 	}
 	if err == nil {
 		row := rows[len(rows)-1]
-		l.reads, l.defaultPath = lease.Reads(row[lease.ReadsColumn]), row[lease.PathColumn]
+		l.reads, l.others, l.defaultPath = lease.Reads(row[lease.ReadsColumn]), lease.Reads(row[lease.OthersColumn]), row[lease.PathColumn]
 	}
 	if isDenial(err) {
 		l.deniedAt = time.Now()
@@ -170,11 +171,10 @@ func (s *session) checked() bool {
 // judge takes the check's row, if there is one.
 func (s *session) judge(row []string) bool {
 	l := s.link
-	if row != nil {
-		l.noteRoles(row)
-	}
-	if row == nil || lease.Reads(row[lease.ReadsColumn]) != l.reads {
+	if row == nil {
 		l.reads, l.movedAt, l.draws = "", plain.Now(), drawsUnread
+	} else if l.noteRoles(row); lease.Reads(row[lease.ReadsColumn]) != l.reads {
+		l.reads, l.movedAt, l.draws = "", max(l.movedAt, s.readSince()), drawsUnread
 	}
 	since := s.doubtedSince()
 	doubted := func(v *plain.Verdict) bool { return v.Verified() <= since || v.Proved() >= l.began }

@@ -84,7 +84,7 @@ type database struct {
 	lull    lull
 	reading chan struct{} // full while a session reads definitions
 	changed atomic.Int64  // the plain.Moment of the last DDL through this node
-	read atomic.Int64 // and of the last look-up
+	read    atomic.Int64  // and of the last look-up
 }
 
 // takeTurn waits briefly for another session's look-up, and returns what ends the turn. After DDL, or when many backends are new,

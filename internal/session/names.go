@@ -39,20 +39,34 @@ func (q *lull) covers(from, until plain.Moment) bool {
 	return q.from <= from && until <= q.until
 }
 
-// lookAtNames asks an idle backend whether a relation has changed since its last look. A loss shows at the next exchange.
-func (s *session) lookAtNames() {
+// lookAtNames asks an idle backend whether a relation has changed since its last look, and returns its reads of all else.
+// A loss shows at the next exchange.
+func (s *session) lookAtNames() (others lease.Reads) {
 	l, w, own, sent := s.link, &s.link.naming, op{hidden: true, asked: true}, plain.Now()
+	quiet := false
 	if time.Since(w.refusedAt) >= forbiddenFor {
 		l.undefer()
 		l.executeOwn(lease.Names, own)
 		l.sync(own)
-		rows, err := s.takeAnswer()
-		if err == nil && len(rows) == 1 && rows[0][0] == "t" {
-			s.catalog.lull.add(w.quietSince, sent)
-			return
+		if rows, err := s.takeAnswer(); err == nil && len(rows) == 1 {
+			quiet, others = rows[0][0] == "t", lease.Reads(rows[0][1])
 		} else if isDenial(err) {
 			w.refusedAt = time.Now()
 		}
 	}
-	w.quietSince = plain.Now()
+	if quiet && w.quietSince != 0 { // a converted backend may have been asked before
+		s.catalog.lull.add(w.quietSince, sent)
+	} else {
+		w.quietSince = plain.Now()
+	}
+	return others
+}
+
+// readSince is for an idle backend that has read definitions since its mark. It returns a moment since which those have not changed.
+// Mostly it has only met a table or a partition for the first time, and then the proofs hold.
+func (s *session) readSince() plain.Moment {
+	if others := s.lookAtNames(); others == "" || others != s.link.others {
+		return plain.Now()
+	}
+	return s.link.naming.quietSince
 }

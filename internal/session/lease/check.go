@@ -18,7 +18,10 @@ import (
 type Reads string
 
 // catalogs are those from which a backend takes what it runs.
-var catalogs = []string{"pg_class", "pg_proc", "pg_type", "pg_constraint", "pg_cast", "pg_operator", "pg_namespace"}
+var catalogs = []string{"pg_class", "pg_constraint", "pg_proc", "pg_type", "pg_cast", "pg_operator", "pg_namespace"}
+
+// ofRelations is how many of them, from the first, a backend reads when it first uses a table.
+const ofRelations = 2
 
 // eachCatalog fills in a format for each of them.
 func eachCatalog(format string) (texts []string) {
@@ -36,10 +39,16 @@ var (
 	scans  = eachCatalog("pg_catalog.pg_stat_get_xact_numscans('%s'::pg_catalog.regclass)")
 	blocks = eachCatalog("pg_catalog.pg_stat_get_xact_blocks_fetched('%s'::pg_catalog.regclass)")
 
-	// readsSQL is an expression for the backend's Reads. A reload of the configuration counts too, since it may change the search path.
-	readsSQL = "CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on') THEN " +
-		sum([]string{"pg_catalog.int8shl(" + sum(scans) + ", 40)", sum(blocks), loadedSQL}) + " END"
+	readsSQL = countsSQL(blocks)
+	// othersSQL leaves out the reads of relations and their constraints. A domain's are found by an index of their own.
+	othersSQL = countsSQL(append([]string{"pg_catalog.pg_stat_get_xact_numscans('pg_catalog.pg_constraint_contypid_index'::pg_catalog.regclass)"}, blocks[ofRelations:]...))
 )
+
+// countsSQL returns an expression for Reads. A reload of the configuration counts too, since it may change the search path.
+func countsSQL(terms []string) string {
+	return "CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on') THEN " +
+		sum([]string{"pg_catalog.int8shl(" + sum(scans) + ", 40)", sum(terms), loadedSQL}) + " END"
+}
 
 // rolesSQL is not zero if the backend has read of roles since its counts were zeroed. Asking for any membership makes it
 // read what has changed. A plan outlasts the revoking of a role that let it into a schema.
@@ -56,7 +65,8 @@ const (
 	RolesColumn
 	DrawsColumn // of a Check: the first of those of the sequences
 
-	PathColumn = DrawsColumn // of a Mark: the search path that RESET gives
+	PathColumn   = DrawsColumn    // of a Mark: the search path that RESET gives
+	OthersColumn = PathColumn + 1 // and the Reads of all but relations
 )
 
 // Statement is one that a backend keeps prepared.
@@ -83,7 +93,7 @@ var (
 
 	Mark = Statement{2, "SELECT CASE WHEN pg_catalog.int4ne(pg_catalog.num_nulls(" + strings.Join(eachCatalog("(SELECT xmin FROM %s LIMIT 1)"), ", ") + "), 0) THEN NULL" +
 		" WHEN pg_catalog.int84gt(LEAST(" + strings.Join(scans, ", ") + "), 0) THEN " + readsSQL + " END, " + rolesSQL +
-		", pg_catalog.set_config('search_path', NULL, true)"}
+		", pg_catalog.set_config('search_path', NULL, true), " + othersSQL}
 )
 
 // MaxSequences is the most that a Check reads.
