@@ -82,3 +82,26 @@ func TestStandbysStandInForEachOther(t *testing.T) {
 	wantRefusal(t, replica, "57P03")
 	into(replica, "postgres").Exec(t, insertEvent)
 }
+
+// No DDL passes through a standby's upstream, so only the check behind each transaction can notice it.
+func TestReplayedDefinitionLeaksNothingOnAStandby(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		_, replica, _ := withStandbys(t, install)
+		define := func(body string) {
+			into(replica, "postgres").Exec(t, "CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE sql AS $$"+body+"$$")
+			harness.Eventually(t, "the standby to replay that", func() bool {
+				return len(replica.Rows(t, "SELECT 1 FROM pg_proc WHERE prosrc = $$"+body+"$$")) == 1
+			})
+		}
+		caller, bystander := replica.Dial(t), replica.Dial(t)
+		define("SELECT 'harmless'")
+		for range 3 {
+			caller.MustQuery(t, "SELECT f()")
+		}
+		define("SELECT set_config('work_mem', '7MB', false)")
+		caller.MustQuery(t, "SELECT f()")
+		wantRows(t, bystander.MustQuery(t, "SELECT current_setting('work_mem')"), "4MB")
+		wantRows(t, caller.MustQuery(t, "SELECT current_setting('work_mem')"), "7MB")
+	})
+}
