@@ -29,7 +29,7 @@ var (
 
 // unavailable is what a client hears of an outage. The cause names hosts, so it stays in the log.
 func unavailable() *wire.Error {
-	e := wire.Errorf(codeUnavailable, "the proxy cannot reach a writable database")
+	e := wire.Errorf(codeUnavailable, "the proxy cannot reach a usable database")
 	e.Hint = "The proxy's log gives the cause."
 	return e
 }

@@ -80,7 +80,11 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 		p.dropAbandoned()
 	}
 	if p.outage.Extend(cause, now) {
-		p.note(slog.LevelError, "cannot reach a writable database", "error", cause)
+		message := "cannot reach a writable database"
+		if p.upstream.Config().Standby {
+			message = "cannot reach a standby"
+		}
+		p.note(slog.LevelError, message, "error", cause)
 	}
 	p.refuseQueued(func(q *queue) error {
 		if q.class != Lookup {

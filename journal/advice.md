@@ -1,0 +1,45 @@
+# Estimating the gain before adopting
+
+Nothing told a user beforehand whether the proxy would help, and for some applications it costs. `explain` judged one statement at a time.
+
+## What decides
+
+`advise` hands each statement's text to `Engine.Explain` and to the sessions' proof. A quicker analyser of its own would go wrong whenever the rules for merging changed.
+
+`pg_stat_statements` damages texts in two ways. It turns `interval '1 day'` into `interval $1`, which is not SQL, so that is turned back into a cast.
+And it hides values, so the first version said that every `set_config($1, $2, $3)` would keep a backend. Such statements now have a list of their own.
+One that the server cannot parse is "not judged", never "does not merge".
+
+## Transactions
+
+The statistics do not say whether a statement ran in a transaction, and that decides everything.
+
+| Option | Verdict |
+|---|---|
+| Count `BEGIN`s | It settles only the case of none. With as many as inserts, the range is 0.4 to over 1 |
+| Guess the inserts for each transaction | A narrow range with nothing behind it |
+| **Also sample `pg_stat_activity`** | An idle session shows its last statement's `query_id`, and whether that has left a transaction open. What is never seen keeps the wide range |
+
+## The model, and its check
+
+A statement costs its execution time, 50 µs for the call and 150 µs for a commit that has written. What merges gets 2.5 to 8 times cheaper, but keeps a quarter to all
+of its execution time. The rest runs at 0.4 to 0.9 of its direct rate. These were set from earlier figures before the runs below, and not changed after.
+
+PostgreSQL 18 had two cores and `fsync` on, the node six and pgbench four. `advise` ran 2 s into a load of 32 direct clients. Direct runs took 2 s. The proxied rate is of seconds 3 to 9, with 1,000 clients.
+Statements were prepared, but for the last load. Each was run once.
+
+| Load | Direct, 32 | Direct, 64 | Proxied | Ratio | Estimate |
+|---|---|---|---|---|---|
+| Insert with `RETURNING`, two indexes | 18,516 | 13,676 | 133,841 | 7.2 | 2.5 to 8.0 |
+| Half that, half reads by key | 18,584 | 13,925 | 46,663 | 2.5 | 1.1 to 2.7 |
+| 5% that | 41,865 | 30,718 | 31,553 | 0.75 | 0.5 to 1.1 |
+| `BEGIN`, that insert, `COMMIT` | 7,650 | 6,105 | 6,166 | 0.81 | 0.4 to 0.9 |
+| TPC-B at scale 10 | 4,707 | 3,736 | 3,211 | 0.68 | 0.4 to 0.9 |
+| Upsert over a million keys | 16,917 | 12,595 | 96,704 | 5.7 | 2.5 to 8.0 |
+| 400 bytes, a random UUID and three more indexes | 11,087 | 9,117 | 59,414 | 5.4 | 2.5 to 8.0 |
+| 80% upserts, 10% reads, 10% transactions | 9,212 | 7,922 | 29,061 | 3.2 | 1.4 to 3.8 |
+
+All eight fell inside, most in the upper half. That is the easy case: tables were small, no row was bad, and the node had three times the server's cores. Fewer than 32 direct connections
+were not tried, and may be faster on two cores. The ranges are wide, up to a factor of 3.2, so the check shows little more than that the verdict is right.
+
+The last load first ran with prepared statements, and stalled for 30 s. All 75 backends were idle in transactions, whose pgbench threads were blocked in another client's Parse.
