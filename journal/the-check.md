@@ -63,3 +63,6 @@ and each failure planned the look-up of versions anew. Two changes:
 2. **A failed check asks why.** If the backend has read only `pg_class` and tables' constraints, and [has heard of no change to any relation](new-names.md#the-look) since before the proofs were verified, what it read is what was proved.
    Unlike the old signs of DDL this is a whitelist: any read of a function, type, cast, operator, schema or domain's check is still a sweep. So is any read after an `ANALYZE`.
    On a drawn workload with eight partitions, 7 to 10 s after the start, sweeps fell from 461 to 26, and the last two seconds' rate rose from 24,000 to 42,000 rows/s. That is one run each, on a busy machine.
+
+With a hundred tables and a full pool, look-ups were still planned 98 times in 3 s, for 4.4 s of the server's time: their backend was the first to be evicted, and sessions that had queued for 100 ms all
+went ahead on their own. That backend is now worth as much as a login's last, and the queue is left only if it does not move. They then no longer showed among the costliest statements. The rate did not rise, since the flushes of a hundred tables were the limit.

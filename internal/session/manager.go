@@ -83,19 +83,26 @@ type database struct {
 	customs carry.Customs
 	lull    lull
 	reading chan struct{} // full while a session reads definitions
+	turns   atomic.Uint64 // at that, so far
 	changed atomic.Int64  // the plain.Moment of the last DDL through this node
 	read    atomic.Int64  // and of the last look-up
 }
 
-// takeTurn waits briefly for another session's look-up, and returns what ends the turn. After DDL, or when many backends are new,
-// all want the same one.
+// takeTurn waits for other sessions' look-ups, unless one is stuck, and returns what ends the turn. After DDL, or when many
+// backends are new, all want the same one.
 func (d *database) takeTurn() (end func()) {
-	const patience = 100 * time.Millisecond
-	select {
-	case d.reading <- struct{}{}:
-		return func() { <-d.reading }
-	case <-time.After(patience):
-		return func() {}
+	const patience = 200 * time.Millisecond
+	for {
+		before := d.turns.Load()
+		select {
+		case d.reading <- struct{}{}:
+			d.turns.Add(1)
+			return func() { <-d.reading }
+		case <-time.After(patience):
+			if d.turns.Load() == before {
+				return func() {}
+			}
+		}
 	}
 }
 

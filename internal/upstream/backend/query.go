@@ -36,6 +36,9 @@ func (c *Conn) QueryPreparedBehind(ctx context.Context, leading []string, sql st
 	return rows, err
 }
 
+// HasPrepared reports whether an idle backend keeps such a statement.
+func (c *Conn) HasPrepared() bool { return len(c.prepared) > 0 }
+
 func preparedName(i int) string { return "pgcarpool own " + strconv.Itoa(i) }
 
 // run sends request and then an execution of a statement.

@@ -112,7 +112,8 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 		return false, false
 	}
 	ready = g.has(func(s *slot) bool { return s.kind == backend.Internal && s.state == idle && s.startup == q.startup })
-	return ready, !g.limited() && 2*len(p.slots) < p.budget.places()
+	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= 2*roomyShare
+	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }
 
 // stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.

@@ -43,9 +43,9 @@ func (s *slot) cost() int {
 		return 4
 	case s.group.refusal != nil, s.guards(), s.witnesses():
 		return 3 // another could not take its place
-	case !s.kind.ServesClients():
+	case !s.kind.ServesClients() && (s.kind == backend.Own || s.conn == nil || !s.conn.HasPrepared()):
 		return 0
-	case s.hasTwin():
+	case s.hasTwin() && s.kind.ServesClients():
 		return 1
 	}
 	return 2
