@@ -52,8 +52,9 @@ type Part struct {
 	Function     *Function
 }
 
-// Function is a function, procedure or aggregate. One that is BuiltIn has only its Name, Volatility and Internal.
+// Function is a function, procedure or aggregate. One that is BuiltIn has only its Name, Volatility, Internal and Result.
 type Function struct {
+	OID          uint32
 	Schema, Name string
 	BuiltIn      bool
 	Volatility   string // pg_proc.provolatile

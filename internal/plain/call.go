@@ -24,6 +24,9 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
 	}
+	if w.work != nil {
+		w.noteCall(o, u, args)
+	}
 	for _, f := range o.functions {
 		switch {
 		case !u.has(invoke) && (!f.takesOne() || f.Name == "set_config" && f.BuiltIn):
@@ -49,6 +52,12 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
+	var caller *function
+	if k := w.work; k != nil {
+		w.noteFunction(f, outer)
+		caller, k.within = k.within, f
+		defer func() { k.within = caller }()
+	}
 	include(&w.searched, f.schemas...)
 	w.once(&f.outline)
 	switch {
@@ -59,8 +68,12 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	case f.body == nil:
 	case !w.claim.dialect.StandardStrings && strings.Contains(f.Source, `\`):
 		w.behave(w.where, conduct{Unseen, "has a backslash, while standard_conforming_strings is off"})
+	case w.work != nil && caller == nil:
+		w.follow(f, t, true)
 	case w.needs(f) && w.scans < maxScans && (t != nil || f.bind(args) != nil):
 		w.add(w.specialize(f, f.bind(args), t))
+	case w.work != nil:
+		w.follow(f, t, false)
 	default:
 		w.once(f.body)
 	}
@@ -100,7 +113,7 @@ func (w *walk) specialize(f *function, args []argument, t *trigger) *facts {
 	}
 	scan := func() *facts {
 		w.scans++
-		return f.scan(standard, given, t)
+		return f.scan(given, t, w.work != nil)
 	}
 	body := scan()
 	for i, arg := range args {

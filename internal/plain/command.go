@@ -2,6 +2,7 @@ package plain
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -19,9 +20,13 @@ func (s *scanner) command(c cursor) {
 		if !s.setIfKnown(c) && !s.setEach(c) {
 			s.query(c)
 		}
+		s.noteChange(c)
 		return
 	}
 	verb, rest := c.word(), *c.next()
+	if s.detail != nil {
+		s.unusual("has the command " + strings.ToUpper(verb))
+	}
 	switch verb {
 	case "begin", "start", "end", "abort", "savepoint", "release", "checkpoint", "lock", "wait":
 	case "commit", "rollback":

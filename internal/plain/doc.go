@@ -15,5 +15,7 @@
 // A Verdict holds for the definitions that it rests on. Its user must learn whether those still held when the
 // statement ran: see Verdict.Verified and Prover.Refresh.
 //
+// Study makes the same walk for merging, and notes all that a function does inside its transaction: see Work.
+//
 // Functions in C are taken at their word, and so are those that the operator vouches for.
 package plain

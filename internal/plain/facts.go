@@ -26,6 +26,7 @@ const (
 	typed                        // makes values of its type
 	declare                      // gives it to a variable as its type
 	native                       // relies on its being the built-in one
+	consult                      // has read, and not just as the target of a write
 
 	write = insert | update | remove | truncate
 )
@@ -35,6 +36,7 @@ func (u use) has(some use) bool { return u&some != 0 }
 // facts is what some code does by itself, and what it names.
 type facts struct {
 	State
+	deeds
 	why       string // the first thing that makes it an Owner
 	refs      map[catalog.Key]use
 	keys      []catalog.Key // of refs, in the order of the text

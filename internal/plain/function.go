@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -47,7 +46,7 @@ func newFunction(d *catalog.Function) *function {
 	case d.Tree != "":
 		f.outline.Kinds |= RunsCode
 	case d.Language != "c" && d.Language != "internal":
-		f.body = f.scan(standard, nil, nil)
+		f.body = f.scan(nil, nil, false)
 	}
 	return f
 }
@@ -145,7 +144,7 @@ func (f *function) bind(args []argument) []argument {
 }
 
 // scan returns the facts of f's source, given the values of its parameters or its trigger, if those are known.
-func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
+func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
 	vars := new(scope)
 	vars.enter(f.Name)
 	for i, n := 0, 0; i < len(f.Types); i++ {
@@ -155,14 +154,19 @@ func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
 		}
 		if output := f.mode(i) == "o" || f.mode(i) == "t"; !output || f.Language != "sql" {
 			n++
-			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i))
+			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i)).timeless = catalog.Timeless(f.Types[i])
 		}
 	}
 	if f.Result == triggerOID {
 		declareTrigger(vars, t)
 	}
-	s := newScanner(d, fromBody)
-	s.kept = true
+	s := newScanner(standard, fromBody)
+	if s.kept = true; detailed {
+		s.detail = &detail{result: f.Result, row: vars.find("new")}
+		if f.Result != triggerOID {
+			s.detail.row = nil
+		}
+	}
 	s.code(f.Language, f.Source, vars)
 	return s.facts
 }
@@ -170,15 +174,19 @@ func (f *function) scan(d sqltext.Dialect, given []value, t *trigger) *facts {
 const triggerOID = 2279
 
 func declareTrigger(vars *scope, t *trigger) {
-	arguments := unknown
+	arguments, operations := unknown, texts("INSERT", "UPDATE", "DELETE", "TRUNCATE")
 	if t == nil {
 		t = &trigger{schema: unknown, table: unknown}
-	} else {
+	}
+	if t.operations != nil {
+		operations = texts(t.operations...)
+	}
+	if t.arguments != nil {
 		arguments = arrayOf(texts(t.arguments...))
 		arguments.items = t.arguments
 	}
 	vars.declare(rowType, rowFrom(0), "new", "old") // the server compiles a function anew for each trigger
-	vars.declare(textType, texts("INSERT", "UPDATE", "DELETE", "TRUNCATE"), "tg_op")
+	vars.declare(textType, operations, "tg_op")
 	vars.declare(textType, texts("BEFORE", "AFTER", "INSTEAD OF"), "tg_when")
 	vars.declare(textType, texts("ROW", "STATEMENT"), "tg_level")
 	vars.declare(nameType, t.schema, "tg_table_schema")

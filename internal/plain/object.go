@@ -21,6 +21,8 @@ type object struct {
 	own       bool // it has something that is neither built in nor a known extension's
 	effects   []effect
 	functions []*function
+	relations []catalog.Object
+	wraps     bool           // it has a type that is made of another, which may be a time
 	types     []uint32       // that its values have
 	global    []catalog.Part // of the ambient object
 }
@@ -36,7 +38,8 @@ type effect struct {
 type trigger struct {
 	function      uint32
 	schema, table value
-	arguments     []string
+	arguments     []string // nil if they are not known
+	operations    []string // likewise
 	followsWrite  bool
 }
 
@@ -120,7 +123,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 }
 
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
-	o.namesakes++
+	o.namesakes, o.relations = o.namesakes+1, append(o.relations, catalog.Object{OID: p.OID, Name: p.Name})
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
 	if isOwn(p.OID) {
@@ -146,6 +149,7 @@ func (o *object) addType(p catalog.Part, made, declared *facts) {
 	made.addTree(p.Tree)
 	for _, oid := range p.Types {
 		made.referOID(oid, typed)
+		o.wraps = o.wraps || oid != 0 && !catalog.Timeless(oid)
 	}
 	for _, oid := range p.Calls {
 		made.referOID(oid, invoke)

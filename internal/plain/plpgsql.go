@@ -78,6 +78,7 @@ func (p *program) block(label string) {
 		anywhere := p.vars.watch(p.sequence)
 		ends := p.vars.state
 		for handles := p.c.take("exception"); handles && p.c.take("when"); {
+			p.unusual("catches errors")
 			p.c.takeUntil("then")
 			p.expect("then")
 			if !p.step(p.vars.size()) {
@@ -113,11 +114,13 @@ func (p *program) declaration(c cursor) {
 		}
 		if p.vars.declare(otherType, unknown, name[0]); other != nil {
 			p.vars.names[len(p.vars.names)-1][name[0]] = other
+			p.rowAssigned = p.rowAssigned || other.datatype == rowType
 		}
 		return
 	}
 	if ahead := c; ahead.takeAny("no", "scroll", "cursor") && c.has("cursor") {
 		p.declaredType(c.takeUntil("for", "is"))
+		p.unusual("has a cursor")
 		p.later(*c.next())
 		p.vars.declare(otherType, unknown, name[0])
 		return
@@ -126,6 +129,7 @@ func (p *program) declaration(c cursor) {
 	spelt := c.takeUntil(":=", "=", "default", "not", "collate")
 	p.declaredType(spelt)
 	copies := spelt.has("%", "type") && (spelt.tok.Kind == sqltext.Param || p.vars.isRecord(variableAt(&spelt)))
+	timeless, intact := isTimelessName(spelt), keepsIntact(spelt)
 	t, held := p.takeType(&spelt), null
 	if copies {
 		t = polymorphicType
@@ -138,7 +142,13 @@ func (p *program) declaration(c cursor) {
 	if t == recordType && c.done() {
 		held = value{row: true}
 	}
-	p.vars.declare(t, t.hold(held), name[0])
+	carried := p.payloadOf(*c.next())
+	if !timeless && t != recordType {
+		p.feed("", *c.next())
+	}
+	v := p.vars.declare(t, t.hold(held).carrying(nil), name[0])
+	v.timeless, v.intact = timeless, intact
+	p.carry(v, carried)
 }
 
 // declaredType refers to the types in a declaration. That of a column stands for its table.
@@ -279,6 +289,9 @@ func (p *program) skip() {
 func (p *program) condition(c cursor) (holds, known bool) {
 	p.scan(c)
 	p.columns = false
+	if holds, known := p.testsOperation(c); known {
+		return holds, true
+	}
 	if v, ok := p.term(&c); !ok || !v.isNull() {
 		return false, false
 	}
@@ -326,6 +339,7 @@ func (p *program) loopHead(c cursor) {
 		if !c.take("in", "array") {
 			p.fail()
 		}
+		p.noteStores(targets, c)
 		p.receive(targets, []value{p.value(c).elements()})
 	case c.take("for"):
 		targets := c.takeUntil("in")
@@ -334,6 +348,7 @@ func (p *program) loopHead(c cursor) {
 		switch ahead.takeUntil(".."); {
 		case c.take("execute"):
 			p.dynamic(c)
+			p.noteStores(targets, anything)
 			p.forget(targets)
 		case ahead.is(".."):
 			p.scan(c)

@@ -58,11 +58,16 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	w := (&survey{Prover: p, claim: c, met: map[catalog.Key]bool{}, needy: map[*function]bool{}}).newWalk()
-	w.all(c.facts)
+	var work *Work
+	if c.root != nil {
+		work = w.study(c.root)
+	} else {
+		w.all(c.facts)
+	}
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, missing: w.missing, generation: p.generation.Load()}
+	v := &Verdict{State: w.State, Work: work, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, missing: w.missing, generation: p.generation.Load()}
 	if v.Kinds &^= escapes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})

@@ -63,7 +63,9 @@ func (s *scanner) expression(c cursor) {
 func (s *scanner) wide(c cursor, u use) { s.read(&reader{c: c, brackets: []bracket{{}}, ddl: u}) }
 
 func (s *scanner) read(r *reader) {
-	r.scanner, s.Kinds = s, s.Kinds|queries
+	if r.scanner, s.Kinds = s, s.Kinds|queries; s.detail != nil {
+		s.noteWords(r.c)
+	}
 	for !r.c.done() {
 		word := r.c.word()
 		switch r.implies(word); {
@@ -80,7 +82,7 @@ func (s *scanner) read(r *reader) {
 	for _, key := range r.targets {
 		s.refer(key, r.alsoDone)
 	}
-	if r.holeFields && r.callsFrom {
+	if s.scalarFields = s.scalarFields || r.callsFrom; r.holeFields && r.callsFrom {
 		s.refuse("splices in a name that may be a function's", Unseen)
 	}
 }
@@ -250,7 +252,7 @@ func (r *reader) name(word string) {
 	if r.keyword(word, previous, writing); at == afterAs && r.ddl == 0 {
 		return
 	}
-	r.resolve(parts, at, hole, previous == "set" && r.c.is("="))
+	r.resolve(parts, at, hole, previous == "set" && r.c.is("="), writing != 0)
 }
 
 // noteField notes a field of a record whose type may change, since a plan holds the first that it meets.
@@ -307,8 +309,9 @@ func (r *reader) maySetSettings() bool {
 }
 
 // resolve refers to all that a name may stand for. The cursor has passed it.
-func (r *reader) resolve(parts []string, at position, hole, assigned bool) {
+func (r *reader) resolve(parts []string, at position, hole, assigned, written bool) {
 	if at == afterValue {
+		r.scalarFields = true
 		r.fields(parts, hole)
 		return
 	}
@@ -329,6 +332,9 @@ func (r *reader) resolve(parts []string, at position, hole, assigned bool) {
 		u = u&^invoke | coerce
 		r.callsFrom = r.callsFrom || r.level().from && (r.ddl == 0 || r.level().query) || at == inFrom
 		r.call(keyOf(parts), r.arguments(parts[len(parts)-1]))
+	}
+	if u.has(read) && !written {
+		u |= consult
 	}
 	if u != 0 {
 		r.use(parts, u)

@@ -12,11 +12,12 @@ type scanner struct {
 	*facts
 	dialect sqltext.Dialect
 	origin  origin
-	kept    bool   // the server may keep its plans
-	depth   int    // of texts within texts
-	steps   *int   // what is left of maxSteps
-	vars    *scope // nil unless it is a body
-	rows    []bool // for each parameter of a template, whether it is a row
+	kept    bool    // the server may keep its plans
+	depth   int     // of texts within texts
+	steps   *int    // what is left of maxSteps
+	vars    *scope  // nil unless it is a body
+	rows    []bool  // for each parameter of a template, whether it is a row
+	detail  *detail // nil unless its deeds are wanted
 
 	columns  bool // a word may be a column, and so is no variable for certain
 	untagged bool // the client does not see the statement's command tag
@@ -49,7 +50,11 @@ func (s *scanner) inner(o origin) *scanner {
 		s.tooLarge()
 		return nil
 	}
-	return &scanner{facts: s.facts, dialect: s.dialect, origin: o, depth: s.depth + 1, steps: s.steps}
+	inner := &scanner{facts: s.facts, dialect: s.dialect, origin: o, depth: s.depth + 1, steps: s.steps}
+	if s.detail != nil {
+		inner.detail = new(detail)
+	}
+	return inner
 }
 
 // step reports whether there is time to handle so many more bytes of a body, a template or a value.

@@ -3,7 +3,11 @@ package plain
 import "maps"
 
 // variable is one of a body's variables or parameters.
-type variable struct{ datatype datatype }
+type variable struct {
+	datatype datatype
+	timeless bool // its type is known to hold no time
+	intact   bool // see keepsIntact
+}
 
 // state is what variables hold at some point of a body. One that is missing is not known.
 type state map[*variable]value
@@ -44,7 +48,7 @@ func (s *scope) find(name string) *variable {
 }
 
 // declare makes a variable, and gives it one or more names.
-func (s *scope) declare(t datatype, held value, names ...string) {
+func (s *scope) declare(t datatype, held value, names ...string) *variable {
 	if s.state == nil {
 		s.state = state{}
 	}
@@ -56,6 +60,7 @@ func (s *scope) declare(t datatype, held value, names ...string) {
 	for _, name := range names {
 		s.names[len(s.names)-1][name] = v
 	}
+	return v
 }
 
 // labelled finds a variable behind its block's label. A nearer variable of the label's name may be a record.
@@ -90,7 +95,7 @@ func (s *scope) valueOf(parts ...string) value {
 
 func (s *scope) assign(name string, held value) {
 	if v := s.find(name); v != nil {
-		s.store(v, v.datatype.hold(held))
+		s.store(v, v.datatype.hold(held).carrying(nil))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 func (p *program) receiveRow(targets, query cursor) {
 	list, _ := targets.split(",")
+	p.noteStores(targets, query)
 	p.columns = false
 	if p.vars.isRecord(variableAt(&targets)) && targets.next().done() {
 		p.receive(targets, []value{rowFrom(targets.tok.Start)})
@@ -53,7 +54,8 @@ func (p *program) assignment(c cursor) {
 		p.fail()
 	}
 	name, held := variableAt(&target), p.value(c)
-	old, rest := p.vars.valueOf(name), *target.next()
+	old, rest, carried := p.vars.valueOf(name), *target.next(), p.payloadOf(c)
+	p.noteStores(target, c)
 	if target.has("[") {
 		p.scan(target)
 	}
@@ -63,6 +65,7 @@ func (p *program) assignment(c cursor) {
 			held = old.repeated(concat(parts[1:]...))
 		}
 		p.vars.assign(name, held)
+		p.carry(p.vars.find(name), carried)
 	case element && rest.done() && !index.has(":"):
 		p.vars.assign(name, arrayOf(old.elements().or(held.scalar())))
 	default:
@@ -73,6 +76,7 @@ func (p *program) assignment(c cursor) {
 // simple follows a statement that holds no other.
 func (p *program) simple(c cursor) {
 	rest := *c.next()
+	p.noteSimple(c.word(), rest)
 	switch c.word() {
 	case "null", "commit", "rollback", "close":
 	case "perform", "assert":
@@ -146,6 +150,7 @@ func (p *program) dynamic(c cursor) {
 	}
 	p.execute(command, rows)
 	for _, target := range targets {
+		p.noteStores(target, anything)
 		p.forget(target)
 	}
 }
@@ -174,4 +179,5 @@ func (p *program) sql(c cursor) {
 	rest := newCursor(slices.Concat(p.source[c.tok.Start:into.tok.Start], []byte(" "), p.source[after.tok.Start:c.limit]), p.dialect)
 	p.command(rest)
 	p.receiveRow(targets.upTo(&after), rest)
+	p.noteReturning(targets.upTo(&after), rest)
 }

@@ -100,6 +100,7 @@ type Path func() []string
 // claim is a statement apart from its text.
 type claim struct {
 	facts   *facts
+	root    *Root
 	dialect sqltext.Dialect
 	values  map[input]value // any other is not known
 	schemas []string

@@ -26,6 +26,7 @@ func (f *facts) addTree(text string) {
 			t.moving[n] = true
 		}
 		t.node(n)
+		f.noteNode(n)
 	}
 	for _, oid := range t.written {
 		f.refer(catalog.ByOID(oid), t.alsoDone)
@@ -105,7 +106,7 @@ func (t *treeReader) relation(oid, rights uint32) {
 			u |= does
 		}
 	}
-	if t.refer(catalog.ByOID(oid), u); u != read {
+	if t.refer(catalog.ByOID(oid), u|consult); u != read {
 		include(&t.written, oid)
 	}
 }

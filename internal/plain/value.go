@@ -30,11 +30,12 @@ func hasHole(text string) bool { return strings.Contains(text, holePrefix) }
 
 // value is all that an expression may yield, as text.
 type value struct {
-	alts  []string // sorted. Of an array: its elements. Of a row: the places that may have given it its type
-	null  bool     // it may be NULL
-	array bool
-	row   bool
-	items []string // an array's elements from index 0, if they are known. Of a table's OID: how it may be printed
+	alts    []string // sorted. Of an array: its elements. Of a row: the places that may have given it its type
+	null    bool     // it may be NULL
+	array   bool
+	row     bool
+	items   []string // an array's elements from index 0, if they are known. Of a table's OID: how it may be printed
+	payload *payload // what a variable's value would be as one, if that is known
 }
 
 // Limits past which a value is not known.
@@ -96,7 +97,8 @@ func (v value) isNull() bool { return v.null && len(v.alts) == 0 && !v.array && 
 func (v value) isUnknown() bool { return !v.array && slices.Equal(v.alts, unknown.alts) }
 
 func (v value) equal(w value) bool {
-	return v.null == w.null && v.array == w.array && v.row == w.row && slices.Equal(v.alts, w.alts) && slices.Equal(v.items, w.items)
+	return v.null == w.null && v.array == w.array && v.row == w.row && slices.Equal(v.alts, w.alts) && slices.Equal(v.items, w.items) &&
+		v.payload.equal(w.payload)
 }
 
 func (v value) orNull(maybe bool) value {
@@ -110,9 +112,9 @@ func (v value) or(w value) value {
 	case v.equal(w):
 		return v
 	case v.isNull():
-		return w.orNull(true)
+		return w.orNull(true).carrying(nil)
 	case w.isNull():
-		return v.orNull(true)
+		return v.orNull(true).carrying(nil)
 	case v.array != w.array, v.row != w.row:
 		return unknown
 	}

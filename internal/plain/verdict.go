@@ -149,6 +149,8 @@ type Verdict struct {
 
 	// Unread is set on an Owner only for want of definitions, which Refresh reads.
 	Unread bool
+	// Work is set if the verdict comes from Study.
+	Work *Work
 
 	claim      claim     // what was to be proved
 	objects    []*object // all that it rests on

@@ -35,6 +35,7 @@ type walk struct {
 type survey struct {
 	*Prover
 	claim   claim
+	work    *Work // nil unless the claim has a root
 	reached []*object
 	missing []catalog.Key
 	met     map[catalog.Key]bool
@@ -144,7 +145,9 @@ func (w *walk) add(f *facts) {
 	if w.Add(&f.State); f.Kinds.Has(RunsCode) && f.Kinds.Has(Temporary|Definitions) {
 		w.Kinds |= DefinesWithin
 	}
-	w.behave(w.where, conduct{f.Kinds, f.why})
+	if w.behave(w.where, conduct{f.Kinds, f.why}); w.work != nil {
+		w.noteDeeds(f)
+	}
 	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
 		w.behave("", conduct{Unseen, "reaches too much to be proved"})
 	} else {
@@ -225,6 +228,9 @@ func (w *walk) visit(key catalog.Key, u use) {
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.visit(key, u) })
 	}
+	if w.work != nil {
+		w.noteUse(o, u)
+	}
 	if u.has(native) && (o.own || o.many || slices.ContainsFunc(o.global, redefinesConcatenation)) {
 		w.behave(w.where, conduct{Unseen, "relies on " + cmp.Or(key.Name, "||") + ", which has a namesake"})
 	}
@@ -257,11 +263,15 @@ func (w *walk) effect(e *effect, u use) {
 		}
 	}
 	if e.trigger != nil {
-		w.fire(e.trigger)
+		w.fire(e.trigger, u)
 	}
 }
 
-func (w *walk) fire(t *trigger) {
+func (w *walk) fire(t *trigger, u use) {
+	if w.work != nil && u&write == insert {
+		t = new(*t)
+		t.operations = []string{"INSERT"}
+	}
 	under, skipped := w.under, w.Kinds&SkipsWithin
 	if t.followsWrite {
 		w.under |= written
@@ -331,6 +341,9 @@ func (w *walk) hook(p catalog.Part) {
 		return
 	}
 	if p.OID != 0 {
+		if w.work != nil {
+			w.work.refuse("", "may use an operator or a cast of the database's own")
+		}
 		w.under = w.operators[p.Sort]
 		w.visit(catalog.ByOID(p.OID), invoke)
 		w.under = 0

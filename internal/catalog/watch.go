@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+// Watch is a set of catalog rows, present or to come, that are not built in. Unlike Versions, it is cheap enough to
+// be read by each transaction. It has only a relation's own row, and none of its parts.
+type Watch map[selection][]string
+
+// selection takes the rows whose column has one of some values.
+type selection struct{ table, column, condition string }
+
+// Add adds the rows of a catalog that have one of some values in a column.
+func (w Watch) Add(table, column string, values ...string) {
+	w.add(selection{table, column, ""}, values...)
+}
+
+func (w Watch) add(s selection, values ...string) {
+	for _, value := range values {
+		w[s] = append(w[s], sqltext.QuoteLiteral(value))
+	}
+}
+
+// Functions adds those that a key stands for.
+func (w Watch) Functions(k Key) { w.key("pg_proc", "pro", k, "") }
+
+// Relations adds those that a key stands for.
+func (w Watch) Relations(k Key) { w.key("pg_class", "rel", k, " AND relpersistence <> 't'") }
+
+// Types adds those that a key stands for, but for row types.
+func (w Watch) Types(k Key) { w.key("pg_type", "typ", k, " AND typtype <> 'c'") }
+
+func (w Watch) key(table, prefix string, k Key, condition string) {
+	if k.Schema != "" {
+		condition += fmt.Sprintf(" AND %snamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = %s)", prefix, sqltext.QuoteLiteral(k.Schema))
+	}
+	switch k.Form {
+	case Named, Everywhere:
+		w.add(selection{table, prefix + "name", condition}, k.Name)
+	case Numbered:
+		if k.OID >= FirstUserOID {
+			w.Add(table, "oid", strconv.Itoa(int(k.OID)))
+		}
+	default: // any name
+		w.add(selection{table, "true", condition}, "true")
+	}
+}
+
+// Join adds all of another.
+func (w Watch) Join(other Watch) {
+	for s, values := range other {
+		w[s] = append(w[s], values...)
+	}
+}
+
+// SQL returns expressions of which one changes whenever such a row is made, changed or dropped.
+func (w Watch) SQL() (expressions []string) {
+	for s, values := range w {
+		expressions = append(expressions, fmt.Sprintf(
+			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d%s ORDER BY oid::pg_catalog.int8)",
+			s.table, s.column, strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ", "), FirstUserOID, s.condition))
+	}
+	slices.Sort(expressions)
+	return expressions
+}

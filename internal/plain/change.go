@@ -1,0 +1,85 @@
+package plain
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+// Change is an UPDATE of one table, or an upsert.
+type Change struct {
+	Upsert bool
+	Equal  []Equality // of its WHERE, which is an AND
+	Sets   []string
+
+	table catalog.Key
+}
+
+// Equality is a test of a column against a value that is the same for all rows, unless Variable is a column too.
+type Equality struct{ Column, Variable string }
+
+// noteChange takes a statement, if it updates. One that is not understood, or is inside another, leaves BlindUpdates.
+func (s *scanner) noteChange(c cursor) {
+	if s.detail == nil || !c.has("update") {
+		return
+	}
+	change := Change{Upsert: c.take("insert", "into")}
+	known := change.Upsert || c.take("update")
+	c.take("only")
+	name := c.takeName()
+	head := c.takeUntil("set")
+	own := variableAt(&head)
+	if change.Upsert {
+		known = !head.takeUntil("do").has("update")
+	} else if head.take("as"); !head.done() {
+		own = variableAt(&head)
+	} else if name != nil {
+		own = name[len(name)-1]
+	}
+	known = known && name != nil && c.take("set") && !c.has("update")
+	items, _ := c.takeOperand("from", "where", "returning").split(",")
+	for _, item := range items {
+		known, change.Sets = known && item.atName(), append(change.Sets, variableAt(&item))
+	}
+	if !known || c.is("from") || !change.Upsert && !head.next().done() || slices.ContainsFunc(append(change.Sets, name...), hasHole) {
+		s.traits |= BlindUpdates
+		return
+	}
+	if change.table = keyOf(name); c.take("where") && !change.Upsert {
+		change.Equal = s.equalities(c.takeOperand("returning"), own)
+	}
+	s.changes = append(s.changes, change)
+}
+
+// equalities reads a condition on the table that is called own.
+func (s *scanner) equalities(where cursor, own string) (found []Equality) {
+	if rest := where; !rest.takeOperand("or", "between").done() && !rest.done() {
+		return nil
+	}
+	tests, _ := where.split("and")
+	for _, c := range tests {
+		column := c.takeName()
+		if len(column) == 2 && column[0] == own {
+			column = column[1:]
+		} else if len(column) != 1 || s.vars.find(column[0]) != nil {
+			continue
+		}
+		if !c.take("=") {
+			continue
+		}
+		e, constant := Equality{Column: column[0]}, isLiteral(c.tok) || c.tok.Kind == sqltext.Param
+		switch value := c.takeName(); {
+		case constant:
+			c.advance()
+		case len(value) == 1 && s.vars.find(value[0]) != nil:
+			e.Variable = value[0]
+		case len(value) != 2 || !s.isRow(value[0]) || value[0] == own:
+			continue
+		}
+		if c.done() {
+			found = append(found, e)
+		}
+	}
+	return found
+}
