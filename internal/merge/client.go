@@ -147,7 +147,9 @@ func (c *Client) lane() pool.Table {
 const (
 	reasonBulky     = "it may read the session's custom settings, which take more than 8 KiB"
 	reasonChanging  = "its table keeps changing"
-	reasonResting   = "most of its rows have lately failed or waited in their batches"
+	reasonCompiles  = "it runs a function, and the session has a setting for PL/pgSQL"
+	reasonListens   = "it may notify, and the session listens"
+	reasonResting   = "most of its rows have lately failed, waited or been slow in their batches"
 	reasonUnstudied = "its form has not been studied yet"
 )
 
@@ -180,6 +182,10 @@ func (c *Client) attempt() {
 		c.pass(reasonOff)
 	case v.plan.ReadsSettings && c.scopes.customBytes > maxCustomBytes:
 		c.pass(reasonBulky)
+	case v.plan.Code != nil && c.scopes.compiles:
+		c.pass(reasonCompiles)
+	case v.plan.Code != nil && v.plan.Code.Notifies && c.request.Listens:
+		c.pass(reasonListens)
 	case v.shape.isResting(c.row.arrived):
 		c.pass(reasonResting)
 	default:

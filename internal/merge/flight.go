@@ -185,7 +185,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	for _, r := range group.Rows {
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
-		job.InTurn = job.InTurn || f.queue.key.part == firstStripe && began < r.shape.inTurnTill.load() && began >= r.shape.noTurnTill.load()
+		job.InTurn = job.InTurn || f.queue.key.part == firstStripe && r.shape.takesTurns(began)
 	}
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
@@ -315,6 +315,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	switch {
 	case result.End == batch.Committed:
 		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
+		f.chargeForTime(rows, result, now)
 	case result.End == batch.Uncertain:
 	case result.NoTurn:
 		for _, r := range rows {

@@ -28,6 +28,8 @@ type Request struct {
 	StatementTimeout time.Duration
 	// Waited is how much of the park timeout has passed before the request could be read.
 	Waited time.Duration
+	// Listens says that the client has used LISTEN, and so must get its own notifications as such.
+	Listens bool
 }
 
 var noParams wire.Bind
@@ -93,6 +95,9 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 	}
 	for i, drawn := range row.Sequences {
 		r.Sequences = append(r.Sequences, SequenceValue{OID: v.plan.Sequences[i].OID, Value: drawn.Value, Readable: drawn.Readable})
+	}
+	for _, drawn := range row.CodeDraws {
+		r.Sequences = append(r.Sequences, SequenceValue{OID: drawn.OID, Value: drawn.Value, Readable: drawn.Readable})
 	}
 }
 

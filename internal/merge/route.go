@@ -80,11 +80,17 @@ func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill
 // route returns the key of the queue in which a row should park now.
 func (r *row) route(now time.Duration) queueKey {
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
+	code := r.shape.Plan.Code
+	if code != nil && code.Notifies {
+		key.shape = r.shape
+	}
 	switch loose := r.shape.looseKeys.Load(); {
 	case now < r.shape.inTurnTill.load():
 		key.part = firstStripe
 	case r.blockedAt != 0, r.likelyBlocked:
 		key.part = retries
+	case code != nil && code.Turn != 0:
+		key.table, key.part = code.Turn, firstStripe
 	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
 		key.part = firstStripe + part(r.Key()%stripeCount)
 	case r.bytes > largeRow:

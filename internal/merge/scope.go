@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"strings"
 	"unique"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -31,6 +32,7 @@ type scopes struct {
 	zone, planMode, path string
 	schemas              []string // see parsePath
 	customBytes          int
+	compiles             bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
 }
 
 // Queues keep their scopes alive, and are bounded only in number. So an insert that may read more custom settings than this passes through.
@@ -68,6 +70,7 @@ func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.D
 	s.custom = unique.Make(scope{login: login, settings: settings, dialect: dialect})
 	for name, value := range settings.All() {
 		if backend.IsCustom(name) {
+			s.compiles = s.compiles || strings.HasPrefix(name, "plpgsql.")
 			s.customBytes += len(name) + len(value)
 			settings = settings.Without(name)
 		}

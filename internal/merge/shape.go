@@ -55,4 +55,27 @@ func (s *shape) spend(cost int64, now time.Duration) {
 	s.restingTill.store(now + rest)
 }
 
+// slowRowsAFlush rows, each of which takes longer than running it alone would, make a slow flush.
+const slowRowsAFlush = 25
+
+// chargeForTime makes shapes pay for statements of their own that keep each other waiting for longer than a commit would.
+func (f *flight) chargeForTime(rows []*row, result *flush.Result, now time.Duration) {
+	own := result.Rows[flush.Own]
+	cost := int64(result.Running * slowRowsAFlush / f.engine.config.Limits.SlowFlush)
+	if own == 0 || cost <= int64(len(rows)) {
+		return
+	}
+	for _, r := range rows {
+		if r.shape.Plan.OwnOnly {
+			r.shape.spend(1+cost/int64(own), now)
+		}
+	}
+}
+
+// takesTurns reports whether its flushes should, on all nodes together.
+func (s *shape) takesTurns(now time.Duration) bool {
+	code := s.Plan.Code
+	return (now < s.inTurnTill.load() || code != nil && code.Turn != 0) && now >= s.noTurnTill.load()
+}
+
 func (s *shape) isResting(now time.Duration) bool { return now < s.restingTill.load() }

@@ -176,7 +176,7 @@ func (c *Client) verdict(t *template) (_ *verdict, stop *Result) {
 }
 
 // lendable reports whether a plan holds for a role with other rights.
-func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity }
+func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity && v.plan.Code == nil }
 
 // await waits for a study while the row could not run alone, and otherwise for at most patience. It returns nil unless
 // the statement must stop.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"slices"
@@ -52,7 +53,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planne
 		ISODates:  strings.HasPrefix(b.Param("DateStyle"), "ISO"),
 		Shares:    isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
 		SharesLSN: e.config.ShareLSN, QuietExtensions: e.config.QuietExtensions,
-	}, f, s.pathless)
+	}, f, s)
 	if b.Lost() || isLockTimeout(err) {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planne
 }
 
 // planOn completes in with what the server says about f, and builds the plan.
-func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, pathless bool) (*planned, error) {
+func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s scope) (*planned, error) {
 	own, err := describe(b, f)
 	if err != nil {
 		return nil, err
@@ -87,6 +88,10 @@ func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, pathl
 	if in.Names, p.identity.Condition, err = resolve(b, recent, ask); err != nil {
 		return nil, err
 	}
+	proved, err := in.Names.Prove(b, in.Table, plan.Events(in.Insert), s.dialect)
+	if err != nil {
+		return nil, err
+	}
 	if err := vetNeeds(b, f.needs); err != nil {
 		return nil, err
 	}
@@ -99,7 +104,12 @@ func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, pathl
 	if p.plan, p.binding, err = plan.Build(in); err != nil {
 		return nil, err
 	}
-	if pathless {
+	if code := p.plan.Code; code != nil {
+		if p.identity.RunsCode, conditions = true, append(conditions, cmp.Or(proved, "true")); len(code.Sequences) > 0 {
+			conditions = append(conditions, catalog.CountsSQL)
+		}
+	}
+	if s.pathless {
 		condition, err := vetPathless(b, p.plan, f, ask)
 		if err != nil {
 			return nil, err

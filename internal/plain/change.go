@@ -54,7 +54,8 @@ func (s *scanner) noteChange(c cursor) {
 
 // equalities reads a condition on the table that is called own.
 func (s *scanner) equalities(where cursor, own string) (found []Equality) {
-	if rest := where; !rest.takeOperand("or", "between").done() && !rest.done() {
+	rest := where
+	if rest.takeOperand("or", "between"); !rest.done() {
 		return nil
 	}
 	tests, _ := where.split("and")

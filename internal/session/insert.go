@@ -26,7 +26,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 	}
 	s.request = merge.Request{
 		SQL: st.SQL, Params: st.Params(), Described: st.Desc, JustParsed: s.statements.IsNew(st),
-		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(),
+		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(), Listens: s.listener != nil,
 	}
 	if r.binds {
 		s.request.Bind = &s.bind

@@ -1,96 +1,142 @@
 package catalog
 
 import (
-	"regexp"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-// IMMUTABLE is only a promise: such a function may still read tables, call nextval or send notices. So a user's
-// function counts as Pure only if its body can be read, and is one expression that calls nothing but Pure functions.
-// The server keeps the result of such a call on constants, so the body must not read a client's custom setting either.
+// Server is a backend with its client's role and settings.
+type Server interface {
+	Query(sql, param string) ([]byte, error)
+	Ask(sql string, args ...string) ([][]string, error)
+	Evaluate(expression string) (string, error)
+}
 
-// addBodies adds what the bodies of n's functions mention, and reports whether there are any.
-func (a *Ask) addBodies(n *Names) (found bool) {
-	for _, f := range n.Functions {
-		if e, ok := sqltext.ParseBody(f.Body); ok {
-			a.Add(e)
-			a.Types, a.Strings, found = append(a.Types, f.Types...), true, true
+// MaxReached is the most tables that the functions of one statement may write. Each is read like the statement's own.
+const MaxReached = 16
+
+// Prove gives n's functions in SQL and PL/pgSQL their Work, and reads the tables and sequences that those use. operations
+// are the events at which the statement may fire triggers. The answer holds while the condition and t's Version do, which it widens.
+func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (condition string, err error) {
+	var roots []plain.Root
+	var coded []*Function
+	for i := range n.Functions {
+		if f := &n.Functions[i]; f.Coded && f.Asked != "" {
+			root := plain.Root{Function: f.OID}
+			if f.Types[0] == triggerOID {
+				root.Operations = events.operations()
+			}
+			roots, coded = append(roots, root), append(coded, f)
 		}
 	}
-	return found
-}
-
-// Add adds what an expression mentions.
-func (a *Ask) Add(e sqltext.Expr) {
-	a.Functions = append(a.Functions, e.Funcs...)
-	a.Operators = append(a.Operators, e.Operators...)
-	a.Sequences = append(a.Sequences, e.Sequences...)
-	a.TypeNames = append(a.TypeNames, TypeNames(e)...)
-}
-
-// TypeNames lists the types that e may cast to. A cast can be written as a call.
-func TypeNames(e sqltext.Expr) (names []string) {
-	for _, f := range e.Funcs {
-		names = append(names, f.String())
+	if roots == nil {
+		return "", nil
 	}
-	for _, t := range e.Types {
-		names = append(names, t.SQL)
+	schemas, err := searchPath(s)
+	if err != nil {
+		return "", err
 	}
-	return names
+	var prover plain.Prover
+	verdicts := plain.Study(roots, d, schemas)
+	if _, err := prover.Refresh(s.Ask, 0, verdicts); err != nil {
+		return "", err
+	}
+	watch := catalog.Watch{}
+	var relations []uint32
+	for i, v := range verdicts {
+		if coded[i].Work = v.Work; v.Work.Refusal.Why == "" {
+			watch.Join(v.Work.Watch)
+			relations = slices.Concat(relations, v.Work.Relations, v.Work.Sequences)
+		}
+	}
+	if len(watch) == 0 {
+		return "", nil
+	}
+	if err := n.readReached(s.Query, t, relations); err != nil {
+		return "", err
+	}
+	digest := "pg_catalog.concat(" + strings.Join(watch.SQL(), ", ") + ")"
+	value, err := s.Evaluate(digest)
+	if err != nil {
+		return "", err
+	}
+	// The version and the digest stand for what was proved only if that has lasted until now.
+	if changed, err := prover.Refresh(s.Ask, plain.Now(), verdicts); changed || err != nil {
+		return "", cmp.Or(err, ErrChanging)
+	}
+	return digest + " = " + sqltext.QuoteLiteral(value), nil
 }
 
-// timelessFunctions are common in such bodies, and neither take nor give a time.
-var timelessFunctions = []string{"lower", "upper", "md5", "length", "btrim", "abs", "left", "right", "substr", "replace", "split_part"}
+const triggerOID = 2279
 
-// readBodies sets Transparent and Timed. earlier has the bodies whose names were asked for.
-func (n *Names) readBodies(earlier *Names) {
-	for i := range n.Functions {
-		f := &n.Functions[i]
-		e, ok := sqltext.ParseBody(f.Body)
-		asked := func(g Function) bool { return g.Body == f.Body && slices.Equal(g.Types, f.Types) }
-		qualified := func(ref sqltext.ColumnRef) bool { return ref.Table != "" } // it could be a call
-		if !ok || !slices.ContainsFunc(earlier.Functions, asked) || slices.ContainsFunc(e.Columns, qualified) || slices.Contains(e.Operators, "@@") {
+func searchPath(s Server) (schemas []string, err error) {
+	text, err := s.Evaluate("pg_catalog.array_to_json(pg_catalog.current_schemas(true))")
+	if err != nil {
+		return nil, err
+	}
+	return schemas, decode([]byte(text), &schemas)
+}
+
+// readReached fills in n.Reached and n.Drawn, and makes t's Version cover them and some more relations.
+func (n *Names) readReached(query Query, t *Table, relations []uint32) (err error) {
+	if len(relations) == 0 {
+		return nil
+	}
+	n.Reached = map[uint32]*Table{}
+	read := []*Table{new(*t)}
+	for _, oid := range n.written() {
+		reached, err := readTable(query, strconv.Itoa(int(oid)))
+		if err != nil {
+			return err
+		}
+		n.Reached[oid], read, relations = reached, append(read, reached), append(relations, reached.Relations()...)
+		t.Deferred = t.Deferred || reached.Deferred
+	}
+	t.Related = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Related, relations))))
+	if t.Version, err = ReadVersion(query, t); err != nil {
+		return err
+	}
+	for _, earlier := range read {
+		if version, err := ReadVersion(query, earlier); version != earlier.Version {
+			return cmp.Or(err, ErrChanging)
+		}
+	}
+	sequences, err := query(drawnSQL, t.RelationList())
+	if err != nil {
+		return err
+	}
+	t.Fingerprint = sha256.Sum256(fmt.Append(nil, t.Fingerprint, t.Version, string(sequences)))
+	return json.Unmarshal(sequences, n)
+}
+
+// written lists at most MaxReached of the tables that n's functions write.
+func (n *Names) written() (oids []uint32) {
+	for _, f := range n.Functions {
+		if f.Work == nil || f.Work.Refusal.Why != "" {
 			continue
 		}
-		types := slices.Clone(f.Types)
-		for _, t := range e.Types {
-			types = append(types, n.TypeNames[t.SQL])
-		}
-		f.Timed = mayHoldTimes(types) || slices.ContainsFunc(e.Funcs, func(name sqltext.Name) bool { return !slices.Contains(timelessFunctions, name.Name) })
-		impure := func(name sqltext.Name) bool { return name.Name == "current_setting" || !n.callsOnlyPure(name.Name) }
-		fixesTime := (mayHoldTimes(types) || slices.ContainsFunc(e.Funcs, n.takesTimes)) && mayHaveLocalTime(f.Body)
-		f.Transparent = !slices.ContainsFunc(e.Funcs, impure) && !fixesTime
-	}
-}
-
-func mayHoldTimes(types []uint32) bool {
-	return slices.ContainsFunc(types, func(oid uint32) bool { return !slices.Contains(timeless, oid) })
-}
-
-// takesTimes reports whether a call could take or give a time.
-func (n *Names) takesTimes(name sqltext.Name) bool {
-	return !slices.Contains(timelessFunctions, name.Name) &&
-		slices.ContainsFunc(n.Functions, func(f Function) bool { return f.Asked == name.Name && mayHoldTimes(f.Types) })
-}
-
-// zonelessString matches a string with no digits but those of a format, a plain interval, and a time with its offset.
-var zonelessString = regexp.MustCompile(`(?i)^((\D|HH12|HH24)*|\d+ (second|minute|hour|day|week|month|year)s?|\d{4}-\d\d-\d\d[ T][\d:.]+(Z|[+-]\d\d(:\d\d)?))$`)
-
-// mayHaveLocalTime reports whether a string in a body could be a local time. The server reads that when it compiles the body, in the zone of whichever row comes first.
-func mayHaveLocalTime(body string) bool {
-	lexer := sqltext.NewLexer([]byte(body), sqltext.Dialect{StandardStrings: true, UTF8: true})
-	for token := lexer.Next(); token.Kind != sqltext.EOF; token = lexer.Next() {
-		if value, ok := lexer.StringValue(token); token.Kind == sqltext.String && (!ok || !zonelessString.MatchString(value)) {
-			return true
+		for _, t := range f.Work.Tables {
+			if (t.Inserts || t.Updates) && !slices.Contains(oids, t.OID) {
+				oids = append(oids, t.OID)
+			}
 		}
 	}
-	return false
+	return oids[:min(len(oids), MaxReached)]
 }
 
-// callsOnlyPure reports whether a name stands for some function, and only for native ones that are Pure.
-func (n *Names) callsOnlyPure(name string) bool {
-	return slices.ContainsFunc(n.Functions, func(f Function) bool { return f.Asked == name }) &&
-		!slices.ContainsFunc(n.Functions, func(f Function) bool { return f.Asked == name && (!f.Native || f.Effect() != Pure) })
-}
+// CountsSQL is true if a backend can tell how often it has drawn from a sequence.
+const CountsSQL = `pg_catalog.current_setting('track_counts')::pg_catalog.bool`
+
+const drawnSQL = `SELECT pg_catalog.json_build_object(
+  'counts', ` + CountsSQL + ` AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_blocks_fetched(pg_catalog.oid)', 'EXECUTE'),
+  'drawn', (SELECT pg_catalog.json_object_agg(seqrelid, ` + sequenceSQL + ` ORDER BY seqrelid)
+    FROM pg_catalog.pg_sequence WHERE seqrelid = ANY ($1::pg_catalog.oid[])))`

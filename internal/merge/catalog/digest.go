@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -38,23 +39,13 @@ func (n *Names) Digest(ask *Ask) string {
 		}
 	}
 
-	var parts []string
-	watch := func(catalog, column string, keys []string) {
-		if len(keys) == 0 {
-			return
-		}
-		keys = slices.Compact(slices.Sorted(slices.Values(keys)))
-		for i, key := range keys {
-			keys[i] = sqltext.QuoteLiteral(key)
-		}
-		parts = append(parts, fmt.Sprintf("ARRAY(SELECT xmin FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d ORDER BY oid::pg_catalog.int8)",
-			catalog, column, strings.Join(keys, ", "), FirstUserOID))
-	}
-	watch("pg_type", "oid", domains)
-	watch("pg_constraint", "contypid", domains)
-	watch("pg_enum", "enumtypid", enums)
-	watch("pg_proc", "proname", functions)
-	watch("pg_operator", "oprname", ask.Operators)
+	watch := catalog.Watch{}
+	watch.Add("pg_type", "oid", domains...)
+	watch.Add("pg_constraint", "contypid", domains...)
+	watch.Add("pg_enum", "enumtypid", enums...)
+	watch.Add("pg_proc", "proname", functions...)
+	watch.Add("pg_operator", "oprname", ask.Operators...)
+	parts := watch.SQL()
 	if ask.Strings && slices.ContainsFunc(functions, func(name string) bool { return strings.HasSuffix(name, "to_tsvector") }) {
 		parts = append(parts, "ARRAY(SELECT xmin FROM pg_catalog.pg_ts_config ORDER BY oid::pg_catalog.int8)")
 	}

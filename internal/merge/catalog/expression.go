@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
 // Expression is stored code that an insert can run.
@@ -30,6 +30,7 @@ type Expression struct {
 	// Zoned says that TimeZone may matter to what is not among Calls: a cast through text, a comparison of rows, or SQL/JSON.
 	Zoned       bool
 	RowOperator bool // compares rows with a user's operator, which is not among Calls
+	SystemID    bool // names xmin or its like
 	Lazy        bool // may leave some of its calls out
 }
 
@@ -50,14 +51,6 @@ const (
 	lastClockOperation = 8  // LOCALTIMESTAMP(p); CURRENT_USER and its like follow
 	schemaOperation    = 14 // CURRENT_SCHEMA, which is the last
 )
-
-// timeless lists types that have nothing to do with the clock or the time zone.
-var timeless = []uint32{
-	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID,
-	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.NameOID, pgtype.ByteaOID, pgtype.UUIDOID,
-	pgtype.JSONOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.CIDROID, pgtype.IntervalOID,
-	pgtype.TextArrayOID, pgtype.Int4ArrayOID, pgtype.Int8ArrayOID, pgtype.UUIDArrayOID,
-}
 
 // typeFields give the types of the nodes at which a value can enter an expression, or change its type.
 var typeFields = []string{":vartype", ":consttype", ":funcresulttype", ":opresulttype", ":resulttype", ":refrestype", ":typeId", ":typid"}
@@ -89,7 +82,7 @@ func (e *Expression) readTree(tree string) {
 			continue
 		}
 		e.readField(w)
-		hasTimes = hasTimes || slices.Contains(typeFields, w[0]) && !slices.Contains(timeless, w.number(1))
+		hasTimes = hasTimes || slices.Contains(typeFields, w[0]) && !catalog.Timeless(w.number(1))
 	}
 	e.Subquery, e.Lazy = all&subquery != 0, all&lazy != 0
 	e.Zoned = all&zoned != 0 || all&converts != 0 && (hasTimes || e.Clock)
@@ -136,6 +129,8 @@ func (e *Expression) readField(w words) {
 		for ahead := 2; w.number(ahead) != 0; ahead++ {
 			e.RowOperator = e.RowOperator || w.number(ahead) >= FirstUserOID
 		}
+	case ":varattno":
+		e.SystemID = e.SystemID || len(w) > 1 && slices.Contains([]string{"-2", "-3", "-4", "-5"}, w[1])
 	case ":funcid", ":opfuncid":
 		if value != 0 {
 			e.Calls = append(e.Calls, value)
@@ -144,12 +139,12 @@ func (e *Expression) readField(w words) {
 		e.Constant = cmp.Or(e.Constant, value)
 		e.addUsersType(value)
 	case ":typid": // SQL/JSON's RETURNING, which reads text
-		e.ClockText = e.ClockText || !slices.Contains(timeless, value)
+		e.ClockText = e.ClockText || !catalog.Timeless(value)
 		e.addUsersType(value)
 	case ":resulttype":
 		e.Casts = append(e.Casts, value)
 		if len(w) > 2 && w[2] == ":resultcollid" { // only COERCEVIAIO has no modifier between them
-			e.ClockText = e.ClockText || !slices.Contains(timeless, value)
+			e.ClockText = e.ClockText || !catalog.Timeless(value)
 		}
 	}
 }

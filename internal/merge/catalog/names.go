@@ -4,9 +4,9 @@ import (
 	_ "embed" // for the queries
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 //go:embed names.sql
@@ -38,12 +38,36 @@ type Ask struct {
 	Spelled []string `json:"-"`
 }
 
+// Add adds what an expression mentions.
+func (a *Ask) Add(e sqltext.Expr) {
+	a.Functions = append(a.Functions, e.Funcs...)
+	a.Operators = append(a.Operators, e.Operators...)
+	a.Sequences = append(a.Sequences, e.Sequences...)
+	a.TypeNames = append(a.TypeNames, TypeNames(e)...)
+}
+
+// TypeNames lists the types that e may cast to. A cast can be written as a call.
+func TypeNames(e sqltext.Expr) (names []string) {
+	for _, f := range e.Funcs {
+		names = append(names, f.String())
+	}
+	for _, t := range e.Types {
+		names = append(names, t.SQL)
+	}
+	return names
+}
+
 // Names answers an Ask.
 type Names struct {
 	TypeNames map[string]uint32
 	Types     map[uint32]*Type // with the types under and inside those asked for, and those that their checks cast to
 	Functions []Function
 	Sequences map[string]Sequence
+
+	// From Prove:
+	Reached map[uint32]*Table   `json:"-"` // the tables that the functions write
+	Drawn   map[uint32]Sequence // among them, those that the functions draw from
+	Counts  bool                // CountsSQL holds, and the role may ask
 }
 
 // Type is a data type.
@@ -99,10 +123,10 @@ type Function struct {
 	Extension  string   // that has it, if it is written in C; or else its library
 	Types      []uint32 // of its result and arguments
 
-	// Of a user's IMMUTABLE function that a stored expression calls:
-	Body        string
-	Transparent bool `json:"-"` // the body is one Pure expression
-	Timed       bool `json:"-"` // which may depend on TimeZone, or read the word "now" in an argument
+	OID   uint32
+	Coded bool // it is a user's, in SQL or PL/pgSQL
+	InSQL bool
+	Work  *plain.Work `json:"-"` // of one that is Coded; see Prove
 }
 
 // Values of Function.Volatility.
@@ -111,20 +135,8 @@ const (
 	Stable    = "s"
 )
 
-// Resolve answers ask, after adding to it what the bodies of its functions mention.
+// Resolve answers ask.
 func Resolve(query Query, ask *Ask) (*Names, error) {
-	first, err := resolve(query, ask)
-	if err != nil || !ask.addBodies(first) {
-		return first, err
-	}
-	names, err := resolve(query, ask)
-	if err == nil {
-		names.readBodies(first)
-	}
-	return names, err
-}
-
-func resolve(query Query, ask *Ask) (*Names, error) {
 	param, err := json.Marshal(ask)
 	if err != nil {
 		return nil, err
@@ -134,12 +146,5 @@ func resolve(query Query, ask *Ask) (*Names, error) {
 		return nil, fmt.Errorf("resolving names: %w", err)
 	}
 	names := &Names{}
-	err = decode(text, names)
-	for i := range names.Functions {
-		// IMMUTABLE is only a promise here too: LANGUAGE internal can give timestamptz_date a new name.
-		if f := &names.Functions[i]; f.Native && !f.BuiltIn && f.Volatility == Immutable && f.Stored {
-			f.Timed = slices.ContainsFunc(f.Types, func(oid uint32) bool { return oid < FirstUserOID && !slices.Contains(timeless, oid) })
-		}
-	}
-	return names, err
+	return names, decode(text, names)
 }

@@ -72,11 +72,8 @@ SELECT pg_catalog.json_build_object(
       'asked', asked, 'stored', asked = p.oid::text, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
       'extension', {{extension of p}},
       'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
-      -- Only of those that a stored expression calls. Printing a body that names a table would wait for its lock.
-      'body', CASE WHEN p.oid >= 16384 AND asked = p.oid::text AND provolatile = 'i' AND proconfig IS NULL AND pronargdefaults = 0
-                    AND (SELECT lanname IN ('sql', 'plpgsql') FROM pg_catalog.pg_language WHERE oid = prolang) THEN
-        CASE WHEN prosqlbody IS NULL THEN prosrc
-             WHEN prosqlbody::text NOT LIKE '%{RANGETBLENTRY %' THEN pg_catalog.pg_get_function_sqlbody(p.oid) END END,
+      'oid', p.oid::int8, 'inSQL', prolang = 14,
+      'coded', p.oid >= 16384 AND prokind = 'f' AND (SELECT lanname IN ('sql', 'plpgsql') FROM pg_catalog.pg_language WHERE oid = prolang),
       'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
         AND coalesce(proargdefaults::text !~ '[{](?!CONST )', true))
     -- OFFSET keeps the planner from hashing every function there is.

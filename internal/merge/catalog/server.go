@@ -23,7 +23,7 @@ var unknownColumnsSQL = func() string {
 	}
 	// With <> ALL, the planner would spend 2 ms on estimates for the names.
 	list := func(words []string) string { return sqltext.QuoteLiteral("{" + strings.Join(words, ",") + "}") }
-	return fmt.Sprintf(`SELECT 'the server has catalog column ' || pg_catalog.min(attname::text) || ', which pgcarpool does not know', false
+	return fmt.Sprintf(`SELECT 'the server has catalog column ' || pg_catalog.min(attname::text) || ', which pgcarpool does not know'
   FROM pg_catalog.pg_attribute WHERE attrelid = ANY (%s::regclass[]::oid[]) AND attnum > 0 AND NOT attisdropped
     AND attname NOT IN (SELECT pg_catalog.unnest(%s::name[]))`,
 		list(catalogs), list(columns))

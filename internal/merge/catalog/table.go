@@ -63,6 +63,7 @@ type Table struct {
 	Name           string
 	Partitioned    bool
 	Partition      bool
+	HasChildren    bool     // by inheritance, or has had some lately
 	OneSnapshot    bool     // transactions are REPEATABLE READ by default
 	RowSecurity    bool     // policies apply to the role
 	HasRowSecurity bool     // they may apply to some role
@@ -78,13 +79,13 @@ type Table struct {
 	Extensions     []string // that have its access method, or the operator classes of its indexes and partition keys
 	Casts          string   // see SameCasts
 
-	Obstacles       []string // why no insert may merge
-	UpdateObstacles []string // why, besides, no ON CONFLICT DO UPDATE may
+	Obstacles []string // why no insert may merge
 
 	Columns     []Column
 	Expressions []Expression
 	Checks      []string // the conditions of its enforced CHECK constraints
 	Keys        []Key
+	Triggers    []Trigger
 	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
 }
 
@@ -149,7 +150,12 @@ type ForeignKey struct {
 
 // ReadTable reads the table that name stands for.
 func ReadTable(query Query, name sqltext.Name) (*Table, error) {
-	text, err := query(tableSQL, name.String())
+	return readTable(query, name.String())
+}
+
+// readTable also takes an OID, which needs no right on the table's schema.
+func readTable(query Query, name string) (*Table, error) {
+	text, err := query(tableSQL, name)
 	if err != nil {
 		return nil, fmt.Errorf("reading table %s: %w", name, err)
 	}

@@ -1,4 +1,4 @@
--- Everything about the table named by $1 that decides whether and how inserts
+-- Everything about the table whose name or OID is $1 that decides whether and how inserts
 -- merge, as one JSON value. Every list is ordered, so that equal facts give
 -- equal text. It is null if there is no such table. No row comes back if DDL has
 -- just given the name another table, since to_regclass ignores the snapshot.
@@ -6,10 +6,12 @@
 -- The catalogs' statistics say little about a table with thousands of partitions,
 -- so there are no joins to misplan: only look-ups by a key, or by an array of keys.
 -- No partition is locked.
-WITH RECURSIVE target AS (
-  SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition,
+WITH RECURSIVE named AS (
+  SELECT CASE WHEN $1 ~ '^[0-9]' THEN $1::oid ELSE pg_catalog.to_regclass($1)::oid END AS oid
+), target AS (
+  SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition, relhassubclass,
          coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) AS root, pg_catalog.row_security_active(oid) AS secured
-  FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass($1)
+  FROM pg_catalog.pg_class WHERE oid = (SELECT oid FROM named)
 ), own_constraints AS (
   -- Without the copies that a foreign key has for its parent's partitions. Older servers lack the two flags.
   SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
@@ -65,7 +67,7 @@ WITH RECURSIVE target AS (
   SELECT ARRAY(
     SELECT c FROM (SELECT indclass FROM indexes UNION ALL SELECT partclass FROM partition_keys) k, pg_catalog.unnest(indclass) c WHERE c >= 16384) AS oids
 ), triggers AS (
-  SELECT tgrelid, tgname, tgtype, tgconstraint, NOT tgisinternal AND tgenabled <> 'D' AS users
+  SELECT tgrelid, tgname, tgfoid, tgqual, tgtype, tgconstraint, NOT tgisinternal AND tgenabled <> 'D' AS users
   FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ((SELECT oids FROM members)::oid[])
 ), referenced AS (
   -- The columns to which foreign keys point. A null stands for a generated one, which may depend on any.
@@ -104,33 +106,29 @@ WITH RECURSIVE target AS (
   SELECT 'policy ' || polname, NULL, pg_catalog.concat(polqual::text, polwithcheck::text),
          pg_catalog.concat(pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
   FROM pg_catalog.pg_policy WHERE polrelid = (SELECT oid FROM target WHERE secured) AND polcmd <> 'd'
-), obstacles(text, only_updates) AS (
-  SELECT pg_catalog.min(relname::text) || cause, false FROM (
+), obstacles(text) AS (
+  SELECT pg_catalog.min(relname::text) || cause FROM (
     SELECT relname, CASE
       WHEN relpersistence = 't' THEN ' is temporary' WHEN relkind NOT IN ('r', 'p') THEN ' is a view or foreign table'
       WHEN relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid) THEN ' has a rule' END AS cause
     FROM pg_catalog.pg_class c WHERE oid = ANY ((SELECT oids FROM members)::oid[])) causes
   WHERE cause IS NOT NULL GROUP BY cause
   UNION ALL
-  -- Triggers on INSERT, and those on UPDATE.
-  SELECT pg_catalog.min(tgrelid)::regclass::text || ' has trigger ' || tgname, tgtype & 4 = 0
-  FROM triggers WHERE users AND tgtype & 20 <> 0 GROUP BY tgname, tgtype & 4
+  SELECT 'constraint ' || pg_catalog.min(conname::text) || ' is deferrable' FROM constraints WHERE condeferrable AND contype IN ('p', 'u', 'x')
   UNION ALL
-  SELECT 'constraint ' || pg_catalog.min(conname::text) || ' is deferrable', false FROM constraints WHERE condeferrable AND contype IN ('p', 'u', 'x')
-  UNION ALL
-  SELECT 'a partition''s own foreign key ' || pg_catalog.min(conname::text) || ' points back at the table', false FROM constraints
+  SELECT 'a partition''s own foreign key ' || pg_catalog.min(conname::text) || ' points back at the table' FROM constraints
   WHERE contype = 'f' AND conparentid = 0 AND NOT own AND pg_catalog.pg_partition_root(confrelid) = (SELECT root FROM target)
   UNION ALL
-  SELECT 'foreign key ' || conname || ' has a PERIOD and points back at the table', false FROM own_constraints
+  SELECT 'foreign key ' || conname || ' has a PERIOD and points back at the table' FROM own_constraints
   WHERE period AND coalesce(pg_catalog.pg_partition_root(confrelid)::oid, confrelid) = (SELECT root FROM target)
   UNION ALL
   -- The keys that foreignKeys leaves out must not compare a local time with an absolute one.
-  SELECT 'foreign key ' || pg_catalog.min(conname::text) || ' compares times of different types', false FROM constraints
+  SELECT 'foreign key ' || pg_catalog.min(conname::text) || ' compares times of different types' FROM constraints
   WHERE contype = 'f' AND (NOT own AND conparentid = 0 OR oid = ANY (ARRAY(SELECT oid FROM own_constraints WHERE period))) AND EXISTS (
     SELECT FROM pg_catalog.pg_operator o WHERE o.oid = ANY (operators) AND (SELECT provolatile <> 'i' FROM pg_catalog.pg_proc WHERE oid = oprcode))
   UNION ALL
   -- No expression shows what an operator class or a constraint's operators call.
-  SELECT 'a key compares values with function ' || pg_catalog.min(proname::text), false FROM pg_catalog.pg_proc
+  SELECT 'a key compares values with function ' || pg_catalog.min(proname::text) FROM pg_catalog.pg_proc
   WHERE oid = ANY (ARRAY(
       SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (ARRAY(SELECT pg_catalog.unnest(operators) FROM constraints))
       UNION ALL
@@ -140,9 +138,9 @@ WITH RECURSIVE target AS (
   UNION ALL
   {{unknown columns}}
   UNION ALL
-  VALUES (CASE WHEN pg_catalog.current_setting('default_transaction_isolation') = 'serializable' THEN 'transactions are SERIALIZABLE' END, false),
-         (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END, false),
-         (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END, false)
+  VALUES (CASE WHEN pg_catalog.current_setting('default_transaction_isolation') = 'serializable' THEN 'transactions are SERIALIZABLE' END),
+         (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END),
+         (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END)
 ), keys AS (
   SELECT pg_catalog.min(indexrelid) AS oid, name, plain, columns FROM (
     SELECT indexrelid,
@@ -179,6 +177,7 @@ SELECT pg_catalog.json_build_object(
   'unlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relpersistence <> 'p'),
   'decodable', {{decodable}},
   'partition', t.relispartition,
+  'hasChildren', t.relkind = 'r' AND t.relhassubclass,
   'readable', pg_catalog.has_table_privilege(t.oid, 'SELECT') AND NOT t.secured,
   'timescale', EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb'),
   'extensions', ARRAY(
@@ -193,8 +192,13 @@ SELECT pg_catalog.json_build_object(
   'casts', {{casts}},
   'members', (SELECT oids::int8[] FROM members),
   'related', (SELECT oids::int8[] FROM related),
-  'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL AND NOT only_updates ORDER BY 1),
-  'updateObstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL AND only_updates ORDER BY 1),
+  'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL ORDER BY 1),
+  'triggers', ARRAY(
+    SELECT pg_catalog.json_build_object(
+      'name', tgname, 'function', tgfoid::int8, 'events', tgtype & 28, 'forRow', tgtype & 1 <> 0, 'before', tgtype & 2 <> 0, 'constraint', constrains,
+      'when', pg_catalog.json_build_object('place', 'the condition of trigger ' || tgname, 'tree', tree))
+    FROM (SELECT DISTINCT tgname, tgfoid, tgtype, tgconstraint <> 0 AS constrains, tgqual::text AS tree FROM triggers WHERE users) own
+    ORDER BY tgname, tgfoid, tgtype, constrains, tree),
   'columns', ARRAY(
     SELECT pg_catalog.json_build_object(
       'name', attname, 'number', attnum, 'type', atttypid::int8, 'modifier', atttypmod, 'collation', attcollation::int8,
@@ -226,4 +230,4 @@ SELECT pg_catalog.json_build_object(
     FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid))
 FROM target t
 UNION ALL
-SELECT 'null' WHERE pg_catalog.to_regclass($1) IS NULL
+SELECT 'null' FROM named WHERE oid IS NULL

@@ -122,7 +122,7 @@ func TestPartitionsAddNoFacts(t *testing.T) {
 		harness.Must(t, db.Pgx(t).PgConn().Exec(t.Context(), "BEGIN; LOCK t7").Close())
 		table := read(t, queryOn(t, db.Pgx(t)), "t")
 		same(t, "keys", table.Keys, []catalog.Key{{Constraint: "t_pkey", Columns: []string{"k"}, Plain: true}, {Columns: []string{"a"}}})
-		same(t, "obstacles", table.UpdateObstacles, []string{"t has trigger skip"})
+		same(t, "triggers", len(table.Fired(catalog.OnUpdate)), 1)
 		same(t, "members and expressions", []int{len(table.Members), len(table.Expressions)}, []int{31, 5})
 	})
 }

@@ -25,6 +25,12 @@ var aloneSetUp = Statement{
 	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
+// RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do.
+func (r *Row) RunsAlone() bool {
+	code := r.Form.Shape.Plan.Code
+	return code == nil || len(code.Sequences) == 0 && !code.HoldsZone && !code.CustomPlans
+}
+
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
 func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	p := &b.program
@@ -51,6 +57,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	p.prepare(&shape.currvals, step{}) // now, since a failure would skip that
 	p.call(&aloneSetUp, milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode))
 	p.limitTime()
+	p.fitPlans()
 	if shape.Plan.DropsCache {
 		p.call(&dropSequences)
 	}
@@ -77,7 +84,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	p.conclude([]*Table{shape.Table}, nil)
 	p.sync()
 	// An error is the client's own only if the table is still one whose inserts cannot tell this backend from the client's.
-	p.check(shape.Table, nil)
+	p.check(shape.Table, func(p *program, s *step) error { p.backend.checked(s.table); return nil })
 	if len(r.Sequences) > 0 { // a failed insert has drawn too
 		p.readDraws(r)
 	}
@@ -123,6 +130,7 @@ func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 	case !f.bound && inClass(e, classData, classIntegrity) && (simple || f.step.parses == nil):
 		v.Refusal, v.Unbound, r.Sequences = e, true, r.Sequences[:0]
 	case !f.bound || after.failure != nil:
+	case r.table().runsCode && e.Field(wire.FieldContext) != "": // a function may have failed before the row had drawn
 	case r.table().facts.Deferred && e.Code == codeForeignKey: // alone it could have come at the commit
 	case inClass(e, classIntegrity) && e.Field(wire.FieldTable) != "": // the row was complete
 		v.Refusal = e

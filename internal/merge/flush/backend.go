@@ -73,6 +73,7 @@ type Backend struct {
 	sweep    bool                  // a table may have been retired
 	clock    uint64                // counts uses of statements
 
+	ran     ranCode
 	program program
 }
 
@@ -90,8 +91,9 @@ func On(conn *backend.Conn, patience Patience) *Backend {
 // Lost reports whether the connection must be discarded.
 func (b *Backend) Lost() bool { return b.lost }
 
-// Rest readies b to stand idle, so that it keeps no client's row and no large read buffer alive.
+// Rest readies b to stand idle, so that it keeps no client's row and no large read buffer alive. It may find that b is Lost.
 func (b *Backend) Rest() {
+	b.vouchForCode()
 	p := &b.program
 	clear(p.values[:cap(p.values)])
 	clear(p.steps)

@@ -14,7 +14,10 @@ func (e ending) committed() bool { return e.failure == nil && e.uncertain == nil
 // for the disk or the standby. If no row was logged with it, this commit has waited for nothing either.
 func (b *Backend) vouch(rows ...*Row) error {
 	logged := func(r *Row) bool { return r.Fate == Stored && !r.table().facts.Unlogged }
-	skipped := func(r *Row) bool { return r.Fate == Skipped }
+	skipped := func(r *Row) bool {
+		code := r.Form.Shape.Plan.Code
+		return r.Fate == Skipped || code != nil && code.Skips
+	}
 	if slices.ContainsFunc(rows, logged) || !slices.ContainsFunc(rows, skipped) {
 		return nil
 	}

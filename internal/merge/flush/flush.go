@@ -45,6 +45,8 @@ type Result struct {
 	Err  error // why it did not commit
 	// Worked is the server's time from the transaction's start to its commit, if it got that far.
 	Worked time.Duration
+	// Running is Worked without the wait for its turn.
+	Running time.Duration
 	// Rows counts those sent in each Encoding.
 	Rows [Encodings]int
 	// NoTurn says that it has failed for want of its turn.
@@ -100,13 +102,14 @@ func (p *program) setUp() {
 		p.call(&readCommitted)
 	}
 	p.limitTime()
+	p.fitPlans()
 	if p.job.InTurn && len(p.rows) > 1 {
 		p.takeTurn()
 	}
 	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}
-	if needs(func(p *plan.Plan) bool { return hasPartitionedParent(p.Table) }) {
+	if needs(func(p *plan.Plan) bool { return hasPartitionedParent(p.Table) || p.Code != nil && p.Code.CustomPlans }) {
 		p.set("plan_cache_mode", []byte(customPlans))
 	}
 	if needs(func(p *plan.Plan) bool { return p.DropsCache }) {
@@ -173,5 +176,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Rows: p.sent, Repeats: p.repeats}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Running: max(0, p.worked-p.turnTook), Rows: p.sent, Repeats: p.repeats}
 }

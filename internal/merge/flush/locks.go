@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -40,14 +41,22 @@ func (b *Backend) ParentIsLocked(s *Shape, wait time.Duration) bool {
 // turnWait is how long a flush waits for its turn. With its rows' own waits it must stay below Patience.age.
 const turnWait = 200 * time.Millisecond
 
-var turnStatement = Statement{SQL: "SELECT FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
+var turnStatement = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp() FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
 
-// takeTurn queues a wait for all nodes' other flushes that take turns at the first row's table.
+// takeTurn queues a wait for all nodes' other flushes that take turns at the first row's table, or at that which its functions update.
 func (p *program) takeTurn() {
 	const prefix = "pgcp"
-	key := appendInt32([]byte(prefix), int(p.rows[0].table().facts.OID))
+	first := p.rows[0].Form.Shape.Plan
+	table := first.Table.OID
+	if first.Code != nil {
+		table = cmp.Or(first.Code.Turn, table)
+	}
+	key := appendInt32([]byte(prefix), int(table))
 	p.set("lock_timeout", milliseconds(turnWait))
-	p.query(&turnStatement, step{role: forTurn}, key)
+	p.query(&turnStatement, step{role: forTurn, onRow: func(p *program, _ *step) error {
+		p.turnTook = time.Duration(readDraw(p.values[len(p.values)-1]).Value-readDraw(p.values[0]).Value) * time.Microsecond
+		return nil
+	}}, key)
 	p.set("lock_timeout", milliseconds(p.backend.patience.Lock))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -46,6 +47,29 @@ func (b *Backend) Query(sql, param string) (result []byte, err error) {
 		return nil, failure.err
 	}
 	return result, nil
+}
+
+// Ask is a catalog.Ask, for one parameter. It too keeps sql prepared.
+func (b *Backend) Ask(sql string, args ...string) (rows [][]string, err error) {
+	p := &b.program
+	p.begin()
+	for _, statement := range catalog.Shield() {
+		p.call(b.constant(statement))
+	}
+	keep := step{onRow: func(p *program, _ *step) error {
+		row := make([]string, len(p.values))
+		for i, v := range p.values {
+			row[i] = string(v)
+		}
+		rows = append(rows, row)
+		return nil
+	}}
+	bind := wire.Bind{Statement: p.add(b.constant(sql, pgtype.TextOID), keep), Params: [][]byte{[]byte(args[0])}}
+	p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
+	if failure := p.runHarmless(); failure != nil {
+		return nil, failure.err
+	}
+	return rows, nil
 }
 
 // unnamed stands for the statement that has no name.

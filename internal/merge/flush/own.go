@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -27,16 +26,18 @@ func (p *program) boundWaits(first int) {
 
 // own queues a statement for each row of a piece.
 func (p *program) own(piece *piece) {
+	p.noteCounts(p.rows[piece.first].Form.Shape)
 	for place := piece.first; place < piece.end; place++ {
 		r := p.rows[place]
 		form, shape := r.Form, r.Form.Shape
 		p.boundWaits(place)
-		if r.encoding, r.zoned = Own, r.zoned || form.zonedText; shape.Plan.Conflict != plan.NoClause {
+		if r.encoding, r.zoned = Own, r.zoned || form.zonedText; shape.Plan.MaySkip() {
 			r.Fate = Skipped
 		}
 		if r.zoned {
 			p.enter(r.zone())
 		}
+		p.fitZone(r)
 		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
 		if s := p.shaped(shape); r.looksUp && !s.locked {
 			p.lock(s)
@@ -58,12 +59,13 @@ func (p *program) own(piece *piece) {
 		if len(r.Sequences) > ownDraws(r) { // a skipped row has drawn too, but returns nothing
 			p.readDraws(r)
 		}
+		p.readCodeDraws(r)
 	}
 }
 
 // ownDraws returns how many values follow the client's in the result of a row's own statement.
 func ownDraws(r *Row) int {
-	if r.Form.Shape.Plan.Conflict != plan.NoClause {
+	if r.Form.Shape.Plan.MaySkip() {
 		return 0
 	}
 	return len(r.Sequences)

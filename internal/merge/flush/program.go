@@ -42,7 +42,9 @@ type program struct {
 	guardsTook time.Duration // on the server, in the prelude
 	bind       wire.Bind
 	scratch    []byte
+	counts     []int64 // see draws.go
 	worked     time.Duration
+	turnTook   time.Duration // of that
 }
 
 // role is what a step is for, which decides what its failure means.
@@ -71,6 +73,7 @@ type step struct {
 
 	parses         *Statement
 	bindOnly       bool
+	dropsPlans     bool
 	testsSequences bool                            // it is forCheck, but of the values that are left
 	early          bool                            // its row gets the notices of its Parse and Bind too
 	onRow          func(p *program, s *step) error // reads p.values
@@ -94,7 +97,7 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 
 func (p *program) begin() {
 	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
-	p.waits, p.worked, p.clock.current = 0, 0, BaseZone
+	p.waits, p.worked, p.turnTook, p.clock.current = 0, 0, 0, BaseZone
 	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
 }
 
@@ -204,6 +207,9 @@ func (p *program) skipToSync() {
 	for ; p.next < len(p.steps) && p.steps[p.next].role != forCommit; p.next++ {
 		if s := p.steps[p.next].parses; s != nil {
 			p.backend.forget(s)
+		}
+		if ran := &p.backend.ran; p.steps[p.next].dropsPlans {
+			ran.planned, ran.doubted = true, true
 		}
 	}
 	p.bound, p.returned = false, 0

@@ -26,6 +26,7 @@ type Row struct {
 	Reply     []byte      // the client's DataRow message, if the row is stored and it asked for one
 	Notices   []byte      // whole messages
 	Sequences []Draw      // one for each of the plan's
+	CodeDraws []CodeDraw  // what its functions have drawn since, the last at the end
 
 	// What its cells allow; see Prepare.
 	zoned, copyable, ownOnly, looksUp bool
@@ -128,7 +129,7 @@ func (r *Row) ParentKey() uint64 {
 // reset gives the row the fate that it has unless the server says otherwise.
 func (r *Row) reset(fate Fate) {
 	sequences := r.Form.Shape.Plan.Sequences
-	r.Fate, r.Guard, r.Reply, r.Notices = fate, 0, r.Reply[:0], nil
+	r.Fate, r.Guard, r.Reply, r.Notices, r.CodeDraws = fate, 0, r.Reply[:0], nil, r.CodeDraws[:0]
 	r.Sequences = slices.Grow(r.Sequences[:0], len(sequences))[:len(sequences)]
 	clear(r.Sequences)
 }
@@ -136,9 +137,7 @@ func (r *Row) reset(fate Fate) {
 // readDraws takes the values of plan.Currvals.
 func (r *Row) readDraws(values [][]byte) {
 	for i, v := range values {
-		if r.Sequences[i].Readable = len(v) == 8; r.Sequences[i].Readable {
-			r.Sequences[i].Value = int64(binary.BigEndian.Uint64(v))
-		}
+		r.Sequences[i] = readDraw(v)
 	}
 }
 

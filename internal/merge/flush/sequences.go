@@ -16,15 +16,16 @@ const lastValues = 8192
 // whether one is short enough to get there by itself. Its SQL is empty if there is no sequence that can be tested.
 func ampleStatement(p *plan.Plan) (ample Statement, short bool) {
 	var terms []string
-	for _, s := range p.Sequences {
-		if !s.Readable || s.Cycles {
+	for i, s := range p.AllSequences() {
+		isShort := float64(s.Max)-float64(s.Min) < 1<<33
+		if !s.Readable || s.Cycles || i >= len(p.Sequences) && !isShort { // a function may never draw, and so never show its position
 			continue
 		}
 		end := s.Max
 		if s.Increment < 0 {
 			end = s.Min
 		}
-		short = short || float64(s.Max)-float64(s.Min) < 1<<33
+		short = short || isShort
 		terms = append(terms, fmt.Sprintf(
 			"CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN "+
 				"('%[2]d'::pg_catalog.numeric - COALESCE(pg_catalog.pg_sequence_last_value(%[1]s), %[3]s)) / (%[4]d) > %[5]d ELSE true END",

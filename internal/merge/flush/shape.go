@@ -17,16 +17,17 @@ type Shape struct {
 	Plan   *plan.Plan
 	Guards GuardState
 
-	id       uint64
-	lock     Statement
-	copyIn   Statement
-	currvals Statement
-	draw     Statement
-	ample    Statement // see sequences.go; its SQL may be empty
-	short    bool
-	params   int    // of the statement for many rows
-	drawn    int    // Plan.Drawn
-	idType   uint32 // of the column that takes that in a COPY
+	id                uint64
+	lock              Statement
+	copyIn            Statement
+	currvals          Statement
+	draw              Statement
+	ample             Statement // see sequences.go; its SQL may be empty
+	counts, codeDraws Statement // see draws.go; likewise
+	short             bool
+	params            int    // of the statement for many rows
+	drawn             int    // Plan.Drawn
+	idType            uint32 // of the column that takes that in a COPY
 	// An encoding is suspended if the server refuses its statement, whatever the rows.
 	refusedTill [Encodings]atomic.Int64
 
@@ -46,7 +47,7 @@ var shapeIDs atomic.Uint64
 
 // ShapeKey is equal for the plans on one table that can share a Shape.
 func ShapeKey(p *plan.Plan) string {
-	return fmt.Sprint(p.SQL(plan.Variant{Guards: p.Guards}), p.OwnParams(), p.Sequences, p.SkipIsAnswer, p.OncePerKey, p.Zoned, p.OwnOnly, p.Copy != nil)
+	return fmt.Sprint(p.SQL(plan.Variant{Guards: p.Guards}), p.OwnParams(), p.Sequences, p.SkipIsAnswer, p.OncePerKey, p.Zoned, p.OwnOnly, p.Copy != nil, p.Code)
 }
 
 // NewShape returns the Shape of a plan.
@@ -58,6 +59,9 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 	}
 	s.Guards.exist = p.Guards
 	s.ample, s.short = ampleStatement(p)
+	if p.Code != nil && len(p.Code.Sequences) > 0 {
+		s.counts, s.codeDraws = countStatements(p.Code)
+	}
 	if p.Copy != nil {
 		s.copyIn, s.draw = Statement{SQL: p.Copy.SQL, light: true}, drawStatement(p)
 		for _, column := range p.Copy.Columns {
@@ -66,7 +70,7 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 			}
 		}
 	}
-	for _, statement := range []*Statement{&s.lock, &s.copyIn, &s.currvals, &s.draw, &s.ample} {
+	for _, statement := range []*Statement{&s.lock, &s.copyIn, &s.currvals, &s.draw, &s.ample, &s.counts, &s.codeDraws} {
 		statement.table = t
 	}
 	return s

@@ -41,8 +41,9 @@ var (
 // compared on this backend, nothing has changed since. Only if it does not is
 // the version compared again, so that ANALYZE and the like fail no flush.
 type Table struct {
-	facts *catalog.Table
-	check Statement
+	facts    *catalog.Table
+	check    Statement
+	runsCode bool
 
 	retired  atomic.Bool
 	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
@@ -54,6 +55,7 @@ type Table struct {
 type Identity struct {
 	Name      sqltext.Name // as clients write it; another table may come to shadow it
 	Condition string       // SQL that must stay true, or empty
+	RunsCode  bool         // the condition covers functions that its rows run
 }
 
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
@@ -66,7 +68,7 @@ func failUnless(condition, why string) string {
 
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
-	t := &Table{facts: facts}
+	t := &Table{facts: facts, runsCode: id.RunsCode}
 	t.verified.Store(int64(read))
 	var relations []string
 	for _, oid := range facts.Relations() {
@@ -157,6 +159,7 @@ func readStamp(p *program, s *step) error {
 		return errMismatch
 	}
 	copy(p.backend.prepared[&s.table.check].stamp, p.values[0])
+	p.backend.checked(s.table)
 	return nil
 }
 
@@ -177,6 +180,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		if there := b.use(&t.check); there != nil && there.stamp != nil && there.epoch == f.epoch {
 			continue
 		}
+		b.ran.doubted = b.ran.doubted || t.runsCode && b.prepared[&t.check] == nil // a name may have come to mean something else
 		if findings = append(findings, new(f)); len(findings) == 1 {
 			b.sweep = true // a new table is likely an old one's successor
 			p.begin()

@@ -17,6 +17,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 	for _, e := range table.Expressions {
 		ask.Calls, ask.Types = append(ask.Calls, e.Calls...), append(ask.Types, e.Casts...)
 	}
+	for _, t := range table.Fired(Events(insert)) {
+		ask.Calls, ask.Types = slices.Concat(ask.Calls, t.When.Calls, []uint32{t.Function}), append(ask.Types, t.When.Casts...)
+	}
 	slices.Sort(ask.Calls)
 	ask.Calls = slices.Compact(ask.Calls)
 	for _, e := range slices.Concat(insert.Values, tail(insert)) {

@@ -36,7 +36,12 @@ func (b *builder) buildConflict() {
 		p.Conflict, p.conflict = DoNothing, p.conflict+" DO NOTHING"
 		return
 	}
-	b.refusals = append(b.refusals, Obstacles(b.Table.UpdateObstacles)...)
+	var assigned []string
+	for _, a := range conflict.Set {
+		assigned = append(assigned, a.Column)
+	}
+	b.vetAssigned(key)
+	b.noteExactKey(key, assigned)
 	if b.timed(key) {
 		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
 	}
@@ -47,11 +52,11 @@ func (b *builder) buildConflict() {
 // comparesTimes reports whether a condition could decline a row because another has had the same time.
 func (b *builder) comparesTimes(where sqltext.Expr) bool {
 	_, readsClock := b.withRowTime(where.SQL(slotSQL))
-	return readsClock || slices.ContainsFunc(where.Columns, func(ref sqltext.ColumnRef) bool {
+	return readsClock || b.callsShared(funcNames(where)) || slices.ContainsFunc(where.Columns, func(ref sqltext.ColumnRef) bool {
 		assigned := func(a sqltext.Assignment) bool {
 			_, timed := b.withRowTime(a.Value.SQL(slotSQL))
 			fromTimed := func(from sqltext.ColumnRef) bool { return b.columns[from.Name] == nil || b.timed([]string{from.Name}) }
-			return a.Column == ref.Name && (timed || a.Value.Default || slices.ContainsFunc(a.Value.Columns, fromTimed))
+			return a.Column == ref.Name && (timed || b.callsShared(funcNames(a.Value)) || a.Value.Default || slices.ContainsFunc(a.Value.Columns, fromTimed))
 		}
 		c := b.columns[ref.Name] // nil for xmin and the like
 		return c == nil || c.Generated || c.timed || slices.ContainsFunc(b.Insert.Conflict.Set, assigned)

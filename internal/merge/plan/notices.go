@@ -13,17 +13,13 @@ import (
 
 // quietExtensions send no notice while a row is stored, by their source, except in the functions that catalog calls Unsafe.
 var quietExtensions = []string{
-	"bloom", "btree_gin", "btree_gist", "citext", "cube", "earthdistance", "fuzzystrmatch", "hstore", "intarray", "isn", "ltree",
+	"bloom", "btree_gin", "btree_gist", "citext", "cube", "earthdistance", "fuzzystrmatch", "hstore", "intarray", "isn", "ltree", "moddatetime",
 	"pg_trgm", "pgcrypto", "seg", "uuid-ossp", "vector",
 }
 
 // vetExtensions refuses all other code in C. A type's input would send its notice with the wrong context even in a row's own statement.
 func (b *builder) vetExtensions() {
-	vet := func(extension string) {
-		if extension != "" && !slices.Contains(quietExtensions, extension) && !slices.Contains(b.QuietExtensions, extension) {
-			b.note(refuse("If its notices may be lost, name it in quiet-extensions.", "it may run code of %s, which could send a notice", extension))
-		}
-	}
+	vet := b.vetExtension
 	for _, extension := range b.Table.Extensions {
 		vet(extension)
 	}
@@ -36,6 +32,12 @@ func (b *builder) vetExtensions() {
 		if f.Asked != "" || !slices.ContainsFunc(f.Types, absent) {
 			vet(f.Extension)
 		}
+	}
+}
+
+func (b *builder) vetExtension(extension string) {
+	if extension != "" && !slices.Contains(quietExtensions, extension) && !slices.Contains(b.QuietExtensions, extension) {
+		b.note(refuse("If its notices may be lost, name it in quiet-extensions.", "it may run code of %s, which could send a notice", extension))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // Input is a client's statement, with what the server says about it.
@@ -27,6 +28,8 @@ type Input struct {
 	ISODates     bool // DateStyle writes them so
 	// Shares says that the user accepts a shared transaction on this table, also where that shows.
 	Shares bool
+	// SharesCall says that the statement calls a function which the user has named so. It may then read, and take locks.
+	SharesCall bool
 	// SharesLSN says that the user accepts rows with one LSN in logical decoding.
 	SharesLSN bool
 	// QuietExtensions are those whose notices the user can do without.
@@ -73,6 +76,7 @@ type Plan struct {
 	// Guards lists the guards that exist for this plan.
 	Guards Guards
 
+	Code *Code // nil unless it runs a trigger, or a function in SQL or PL/pgSQL
 	Copy *Copy // nil if a COPY cannot stand in
 
 	// The pieces of the statement for one row.
@@ -83,6 +87,9 @@ type Plan struct {
 	conflict   string
 	conditions map[Guards]string
 }
+
+// MaySkip reports whether a row's statement may succeed with a count of 0.
+func (p *Plan) MaySkip() bool { return p.Conflict != NoClause || p.Code != nil && p.Code.Drops }
 
 // listed is a column that a statement names.
 type listed struct {
@@ -151,6 +158,13 @@ type builder struct {
 	rulesZoned bool               // a check, a policy or a domain depends on TimeZone
 	refusals   []*Refusal
 	sharesTime bool // all rows of a flush get its now()
+
+	// Of its Code:
+	works        []*plain.Work
+	sharesCode   bool     // it reads the transaction's time or ID
+	drawsEarly   bool     // it may draw before the statement's own columns do
+	actsInValues bool     // it does more than compute, and not only in triggers
+	exactKey     []string // see noteExactKey
 }
 
 // Build plans a statement. Its error is a *Refusal or catalog.ErrChanging.
@@ -160,7 +174,10 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if err := b.vetFacts(); err != nil {
 		return nil, nil, err
 	}
-	for _, step := range []func(){b.vetTable, b.vetExtensions, b.vetStatement, b.vetClock, b.buildRow, b.buildConflict, b.buildReturning, b.buildGuards} {
+	for _, step := range []func(){
+		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
+		b.buildRow, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
+	} {
 		step()
 	}
 	if len(b.refusals) > 0 {

@@ -112,10 +112,14 @@ func (b *builder) returnedColumn(e sqltext.Expr) *column {
 // Currvals returns, for each of the plan's sequences, the value last drawn, or NULL if the role may not read that.
 func (p *Plan) Currvals() (items []string) {
 	for _, s := range p.Sequences {
-		items = append(items, fmt.Sprintf(
-			"CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN pg_catalog.currval(%[1]s) END", Regclass(s.OID)))
+		items = append(items, Currval(s.OID))
 	}
 	return items
+}
+
+// Currval is one of those.
+func Currval(sequence uint32) string {
+	return fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN pg_catalog.currval(%[1]s) END", Regclass(sequence))
 }
 
 // Drawn returns the index of the sequence whose values are drawn first, or -1.

@@ -102,7 +102,7 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 	if c.sql, c.listed, err = b.defaultSQL(def); err != nil {
 		return err
 	}
-	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def)
+	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || b.callsShared(askedBy(def))
 	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
 	if c.zoned = b.storedZoned(def); c.isRowTime(c.sql) {
 		c.zoned = c.Type != timestamptzOID
@@ -118,7 +118,11 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 
 func (b *builder) fillGiven(c *column) (err error) {
 	e := *c.given
-	if err := b.vetCalls(e); err != nil {
+	at := inValue
+	if b.Insert.Select {
+		at = inTail
+	}
+	if err := b.vetCalls(e, at); err != nil {
 		return err
 	}
 	if slot, ok, err := b.directSlot(c, e); ok || err != nil {
@@ -129,6 +133,7 @@ func (b *builder) fillGiven(c *column) (err error) {
 		return err
 	}
 	c.fresh, c.zoned = b.hasEffect(catalog.Fresh, funcNames(e)...), b.zoned(e, c)
+	c.timed = c.timed || b.callsShared(funcNames(e))
 	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
 	var sequences []catalog.Sequence
 	for _, name := range e.Sequences {
@@ -167,12 +172,16 @@ func (b *builder) expression(e sqltext.Expr, target *column, slots *[]int) (sql 
 // A flush that rolls back wastes its rows' values. A shorter sequence than this is shared only if its end can be seen coming.
 const shortSequence = 1 << 20
 
+func isShortAndUnseen(s catalog.Sequence) bool {
+	return !s.Readable && !s.Cycles && float64(s.Max)-float64(s.Min) < shortSequence
+}
+
 // draw records the sequences behind a column's value. If the value is nothing
 // but a draw, and the role could make it, many rows' draws are made first.
 func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) error {
 	for _, s := range sequences {
 		s = withinType(s, c.base.OID)
-		if !s.Readable && !s.Cycles && (float64(s.Max)-float64(s.Min)) < shortSequence {
+		if isShortAndUnseen(s) {
 			return refuse("Grant USAGE on the sequence, or make it longer.", "column %s draws from a short sequence whose position the role may not read", c.Name)
 		}
 		c.fresh = true

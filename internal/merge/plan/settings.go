@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // Clients' time zones and custom settings divide their rows only where the insert could read them.
@@ -14,22 +15,29 @@ import (
 
 // callsTimed reports whether a user's function may read the word "now" in a value.
 func (b *builder) callsTimed() bool {
-	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed })
+	return slices.ContainsFunc(b.Names.Functions, catalog.Function.Timed)
 }
 
 // noteSettings sets ReadsSettings and ReadsPath.
 func (b *builder) noteSettings() {
 	showsPath := func(e catalog.Expression) bool { return e.Schema || e.Zoned } // Zoned for a regclass as text
 	for _, f := range b.Names.Functions {
-		b.plan.ReadsSettings = b.plan.ReadsSettings || f.Name == "current_setting" || !f.BuiltIn
+		b.plan.ReadsSettings = b.plan.ReadsSettings || readsSettings(f)
 	}
 	for _, t := range b.Names.Types { // an extension's input function may read its own settings
 		b.plan.ReadsSettings = b.plan.ReadsSettings || t.OID >= catalog.FirstUserOID && t.Kind == catalog.KindBase && t.Element == 0
 		b.plan.ReadsPath = b.plan.ReadsPath || strings.HasPrefix(t.SQL, `pg_catalog."reg`) || slices.ContainsFunc(t.Rules, showsPath)
 	}
-	b.plan.ReadsPath = b.plan.ReadsPath || b.plan.ReadsSettings ||
+	b.plan.ReadsPath = b.plan.ReadsPath || b.plan.ReadsSettings || b.plan.Code != nil ||
 		slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Name == "current_schema" }) ||
 		slices.ContainsFunc(b.Table.Expressions, showsPath)
+}
+
+func readsSettings(f catalog.Function) bool {
+	if f.Work == nil {
+		return f.Name == "current_setting" || !f.BuiltIn
+	}
+	return f.Work.Has(plain.ReadsCustom|plain.OwnTypes) || slices.ContainsFunc(f.Work.Calls, func(call plain.Call) bool { return !call.BuiltIn })
 }
 
 var comparisons = []string{"=", "<>", "<", ">", "<=", ">="}

@@ -65,7 +65,7 @@ func (b *builder) directSlot(c *column, e sqltext.Expr) (slot int, ok bool, err 
 		return 0, false, nil
 	}
 	source.Param = plain.Param - 1
-	source.Codec.Modifier, source.Codec.NotNull = c.base.modifier, c.NotNull || c.base.notNull
+	source.Codec.Modifier, source.Codec.NotNull = c.base.modifier, c.base.notNull || c.NotNull && b.assigner(Events(b.Insert), c.Name) == nil
 	slot, err = b.addSlot(c.base.Type, source)
 	return slot, true, err
 }

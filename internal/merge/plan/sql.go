@@ -94,9 +94,9 @@ func (p *Plan) ownSQL(returned []Returned) string {
 	default:
 		parts = append(parts, "DEFAULT VALUES")
 	}
-	if p.Conflict == NoClause {
+	if !p.MaySkip() {
 		returning = slices.Concat(returning, p.Currvals())
-	} else {
+	} else if p.Conflict != NoClause {
 		parts = append(parts, p.conflict)
 	}
 	if len(returning) > 0 {

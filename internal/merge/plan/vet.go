@@ -13,8 +13,7 @@ import (
 
 const hintBuiltIn = "Use only built-in functions that read no table and change nothing, or compute the value in the application."
 
-const hintStored = "Use only functions that read no table and change nothing: built-in ones, or IMMUTABLE ones in SQL or PL/pgSQL " +
-	"that return a single expression over built-in ones."
+const hintStored = "Use only functions that read no table and change nothing: built-in ones, or your own in SQL or PL/pgSQL."
 
 const tsqueryOID = 3615
 
@@ -72,7 +71,8 @@ func (b *builder) vetFacts() error {
 	noType := func(oid uint32) bool { return b.Names.Types[oid] == nil }
 	untyped := func(c catalog.Column) bool { return noType(c.Type) }
 	if len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
-		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) {
+		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) ||
+		slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool { return b.functionOf(t) == nil }) {
 		return catalog.ErrChanging
 	}
 	return nil
@@ -107,6 +107,9 @@ func (b *builder) rules() (all []*catalog.Expression) {
 			all = append(all, e)
 		}
 	}
+	for _, t := range b.triggers() {
+		all = append(all, &t.When)
+	}
 	for _, oid := range slices.Sorted(maps.Keys(b.Names.Types)) {
 		for i := range b.Names.Types[oid].Rules {
 			all = append(all, &b.Names.Types[oid].Rules[i])
@@ -124,11 +127,16 @@ func (b *builder) foldsTimed(e *catalog.Expression) bool {
 	if strings.HasPrefix(e.Place, "policy ") { // the planner may put the statement's values in the columns' place
 		folded = e.Calls
 	}
-	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed && slices.Contains(decimal(folded), f.Asked) })
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed() && slices.Contains(decimal(folded), f.Asked) })
 }
 
 // vetStored checks an expression of the table, which depends on so many sequences. It may draw once.
 func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
+	if e.Column == 0 {
+		b.vetCode(askedBy(e), inRule, e.Place)
+	} else {
+		b.vetCode(askedBy(e), inValue, e.Place)
+	}
 	effect, name := b.effect(askedBy(e)...)
 	switch draws := b.calls(e, "nextval"); {
 	case effect == catalog.Unsafe:
@@ -145,6 +153,8 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 		return refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
 	case draws != sequences || draws > 1 || draws > 0 && e.Lazy:
 		return refuse("Call nextval once, on a constant, in the column's own default.", "%s calls nextval in a way that cannot be followed", e.Place)
+	case e.SystemID:
+		return b.shows("%s reads a transaction ID, which the rows of a transaction share", e.Place)
 	case effect == catalog.Transaction:
 		return b.shows("%s calls function %s, whose result the rows of a transaction share", e.Place, name)
 	}
@@ -152,7 +162,8 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 }
 
 // vetCalls checks the functions in one of the client's expressions.
-func (b *builder) vetCalls(e sqltext.Expr) error {
+func (b *builder) vetCalls(e sqltext.Expr, at site) error {
+	b.vetClientCode(funcNames(e), at, len(e.Params) > 0)
 	if slices.Contains(e.Operators, "@@") {
 		return errSearchQuery
 	}
@@ -187,7 +198,7 @@ func (b *builder) vetStatement() {
 		}
 	}
 	for _, e := range tail(b.Insert) {
-		b.note(b.vetCalls(e))
+		b.note(b.vetCalls(e, inTail))
 		if len(e.Sequences) > 0 {
 			b.note(refuse("Draw the value in VALUES.", "nextval is called outside VALUES"))
 		}

@@ -45,22 +45,3 @@ func TestConstantOf(t *testing.T) {
 		}
 	}
 }
-
-func TestParseBody(t *testing.T) {
-	for body, want := range map[string]string{
-		"\nBEGIN\n  RETURN s::timestamptz at time zone 'UTC';\nEND\n": "s::timestamptz at time zone 'UTC'",
-		"select lower($1) as l;":                                         "lower($1)",
-		"RETURN ((p ->> 'a'::text))::integer":                            "((p ->> 'a'::text))::integer",
-		"BEGIN ATOMIC\n SELECT (a + 1) AS n;\nEND":                       "(a + 1)",
-		"select 1 from t":                                                "",
-		"select 1; select f()":                                           "",
-		"begin return 'now'::date; end":                                  "",
-		"begin perform f(); return 1; end":                               "",
-		"declare n int := f(); begin return n; end":                      "",
-		"begin return 1 / n; exception when others then return f(); end": "",
-	} {
-		if e, ok := ParseBody(body); ok != (want != "") || ok && exprText(e) != want {
-			t.Errorf("%q: got %q and %t", body, exprText(e), ok)
-		}
-	}
-}

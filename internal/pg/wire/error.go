@@ -53,6 +53,7 @@ func DecodeError(body []byte) *Error {
 
 // The tags of further fields.
 const (
+	FieldContext    = 'W'
 	FieldTable      = 't' // whose constraint has failed
 	FieldConstraint = 'n'
 	FieldRoutine    = 'R' // the server's function that raised the error

@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+)
+
+// A flush runs its rows' functions one after another, so each sees what it would if they had committed in that order.
+// A function may append, and update a row by its key. It may not read, since a flush keeps other flushes from seeing
+// its rows for much longer than a lone write does, and a test such as NOT EXISTS would then seldom hold.
+
+// vetWrites checks what a function does with tables.
+func (b *builder) vetWrites(work *plain.Work) error {
+	code := b.plan.Code
+	for _, t := range work.Tables {
+		switch facts := b.Names.Reached[t.OID]; {
+		case t.Deletes:
+			return refuse("Delete in a statement of its own.", "%s deletes from %s", t.From, t.Name)
+		case t.Reads && !b.SharesCall:
+			return refuse("Look the value up in the application, and send it.", "%s reads %s", t.From, t.Name)
+		case !t.Inserts && !t.Updates:
+		case facts == nil:
+			return refuse("Write fewer.", "its functions may write more than %d tables", catalog.MaxReached)
+		default:
+			if err := cmp.Or(b.vetWritten(work, t, facts), b.vetUpdated(work, t, facts)); err != nil {
+				return err
+			}
+			code.Written = append(code.Written, t.OID)
+		}
+		if (t.Reads || t.Updates) && b.Table.OneSnapshot {
+			return refuse("Set default_transaction_isolation to read committed for the clients that write.",
+				"%s reads or updates %s, and transactions are REPEATABLE READ", t.From, t.Name)
+		}
+	}
+	if work.Has(plain.Conflicts) && b.sharesCode {
+		return refuse("Use clock_timestamp(), and no transaction ID.", "%s has a conflict clause, whose key could be made of the transaction's time or ID", work.Where[plain.Conflicts])
+	}
+	code.Skips = code.Skips || work.Has(plain.Conflicts) || b.SharesCall
+	return nil
+}
+
+// vetWritten holds a table that a function writes to the rules for the statement's own. The proof has followed its expressions and triggers.
+func (b *builder) vetWritten(work *plain.Work, t *plain.Table, facts *catalog.Table) error {
+	if len(facts.Obstacles) > 0 {
+		return Obstacles(facts.Obstacles)[0]
+	}
+	// Rows of concurrent flushes have the same time more often than rows that run alone.
+	hasTime := func(k catalog.Key) bool {
+		return slices.ContainsFunc(k.Columns, func(name string) bool {
+			return facts.Column(name).Type == timestamptzOID || facts.Column(name).Type == pgtype.TimestampOID
+		})
+	}
+	if work.Kinds.Has(plain.SkipsWithin|plain.SkipsAfterWrite) && slices.ContainsFunc(facts.Keys, hasTime) {
+		return refuse("Leave the time out of the key, or DO NOTHING out of the function.", "%s may skip a row of %s, whose key has a time", t.From, t.Name)
+	}
+	events := catalog.OnInsert
+	if t.Updates {
+		events |= catalog.OnUpdate | catalog.OnDelete
+	}
+	for _, trigger := range facts.Fired(events) {
+		if trigger.Constraint {
+			return errConstraintTrigger(facts, trigger)
+		}
+	}
+	return nil
+}
+
+// vetUpdated admits counters: updates of one row each, which leave its keys alone.
+func (b *builder) vetUpdated(work *plain.Work, t *plain.Table, facts *catalog.Table) error {
+	if !t.Updates {
+		return nil
+	}
+	const hint = "Write it as UPDATE .. WHERE key = NEW.column, or as an upsert, and leave the key alone."
+	if code := b.plan.Code; code.Turn == 0 || t.OID < code.Turn {
+		code.Turn = t.OID
+	}
+	switch {
+	case facts.HasChildren:
+		return refuse("Use partitions in place of inheritance.", "%s updates %s, from which other tables inherit", t.From, t.Name)
+	case facts.Deferred:
+		return refuse("Make the foreign key INITIALLY IMMEDIATE.", "%s updates %s, which has a deferred constraint", t.From, t.Name)
+	case work.Has(plain.BlindUpdates):
+		return refuse(hint, "%s updates rows other than by their key", work.Where[plain.BlindUpdates])
+	}
+	for _, change := range t.Changes {
+		referenced := func(name string) bool { return facts.Column(name) != nil && facts.Column(name).Referenced }
+		if !change.Upsert && !findsOneRow(change, facts) || slices.ContainsFunc(change.Sets, referenced) {
+			return refuse(hint, "%s updates %s other than by its key", t.From, t.Name)
+		}
+	}
+	return nil
+}
+
+func findsOneRow(change plain.Change, facts *catalog.Table) bool {
+	free := func(name string) bool {
+		return !slices.ContainsFunc(change.Equal, func(e plain.Equality) bool { return e.Column == name && facts.Column(e.Variable) == nil })
+	}
+	return slices.ContainsFunc(facts.Keys, func(k catalog.Key) bool { return k.Plain && !slices.ContainsFunc(k.Columns, free) })
+}
