@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -43,12 +44,39 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 			return x.add(err)
 		}
 		x.addCauses(plan.Obstacles(table.Obstacles)...)
+		if len(x.Causes) > 0 && len(table.Fired(catalog.OnInsert)) > 0 {
+			x.addCauses(e.triggerCauses(b, in, name)...)
+		}
 		if e.switches.off(table) {
 			x.addCauses(&plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."})
 		}
 		return nil
 	})
 	return x, err
+}
+
+// triggerCauses returns those that a table's triggers give to any insert.
+func (e *Engine) triggerCauses(b *flush.Backend, in scope, table sqltext.Name) []*plan.Refusal {
+	var x Explanation
+	_ = x.add(e.explainForm(&x, b, in, []byte("INSERT INTO "+table.String()+" DEFAULT VALUES"))) // the statement has a cause already
+	return slices.DeleteFunc(x.Causes, func(r *plan.Refusal) bool { return !strings.HasPrefix(r.Reason, plan.TriggerCause) })
+}
+
+// limitsOf says what a statement's functions mean for its batches.
+func limitsOf(code *plan.Code) (limits []string) {
+	if code.Notifies {
+		limits = append(limits, "It notifies, so its rows share a commit only with each other, and pass through for a client that has used LISTEN.")
+	}
+	if code.Turn != 0 {
+		limits = append(limits, "A function locks rows, so its batches take turns.")
+	}
+	if code.HoldsZone {
+		limits = append(limits, "A function may have a local time as a constant, so it is planned again whenever the next row has another TimeZone.")
+	}
+	if code.CustomPlans {
+		limits = append(limits, "It gives values to a function in SQL, so each row is planned anew. One in PL/pgSQL would not need that.")
+	}
+	return limits
 }
 
 func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
@@ -69,6 +97,9 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	if p.plan.OwnOnly {
 		x.SQL, x.Limits = p.binding.Own, append(x.Limits, "Rows share a commit, but each needs a statement of its own.")
 	}
+	if p.plan.Code != nil {
+		x.Limits = append(x.Limits, limitsOf(p.plan.Code)...)
+	}
 	if p.plan.ReadsSettings {
 		x.Limits = append(x.Limits, "It may read custom settings, so only clients with the same values of those share a batch.")
 	}
@@ -76,7 +107,7 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 		x.Limits = append(x.Limits, "It draws from a sequence with a CACHE, and each batch uses up what it has cached. CACHE 1 wastes nothing.")
 	}
 	if p.plan.OncePerKey {
-		x.Limits = append(x.Limits, "It updates with a rounded time, so rows of one key commit one after another.")
+		x.Limits = append(x.Limits, "It updates with a rounded or shared time, or notifies, so rows of one key commit one after another.")
 	}
 	return nil
 }

@@ -58,12 +58,12 @@ func (s *scanner) noteCasts(c cursor) {
 		name, _ := c.lexer.Ident(c.tok)
 		switch after := c.next(); {
 		case c.is("::", "as"):
-			if parts := after.takeName(); parts == nil || !isTimeName(parts[len(parts)-1]) {
-				break
-			} else if c.is("::") {
-				s.feed("", term.upTo(&c))
-			} else if len(open) > 0 {
-				s.feed("", open[len(open)-1].first.upTo(&c))
+			operand := term
+			if c.is("as") && len(open) > 0 {
+				operand = open[len(open)-1].first
+			}
+			if parts := after.takeName(); parts != nil && isTimeName(parts[len(parts)-1]) {
+				s.feed("", operand.upTo(&c))
 			}
 		case c.is("(", "["):
 			if c.is("(") && !named {

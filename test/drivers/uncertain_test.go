@@ -13,9 +13,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// A trigger makes the table's inserts pass through.
+// A trigger that reads now() makes the table's inserts pass through.
 const trigger = `
-CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM now(); RETURN NEW; END';
 CREATE TRIGGER keep BEFORE INSERT ON history FOR EACH ROW EXECUTE FUNCTION keep()`
 
 var autocommitSetups = slices.DeleteFunc(slices.Clone(setups), func(s setup) bool { return s.inTransaction })

@@ -112,7 +112,8 @@ func testThousandsOfPartitions(t *testing.T, pg *harness.Postgres) {
 	})
 	db.Exec(t, "CREATE TABLE d51 PARTITION OF t FOR VALUES IN (51)")
 	untilMerged(51)
-	db.Exec(t, "CREATE TRIGGER skip BEFORE INSERT ON d50h100 FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")
+	db.Exec(t, `CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM now(); RETURN NEW; END';
+		CREATE TRIGGER stamp BEFORE INSERT ON d50h100 FOR EACH ROW EXECUTE FUNCTION stamp()`)
 	before := proxy.Metrics(t).Inserts("merged")
 	client.MustQuery(t, "INSERT INTO t (day, hour) VALUES (51, 1)")
 	if proxy.Metrics(t).Inserts("merged") != before {

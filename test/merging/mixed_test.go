@@ -158,7 +158,7 @@ func TestMixedRolesShareAVerdictAndNoRights(t *testing.T) {
 		"an unreadable sequence":    {table + "GRANT ALL ON t TO other; GRANT UPDATE ON t_id_seq TO other", [2]int{4, 4}},
 		"a table in its own schema": {table + "CREATE SCHEMA AUTHORIZATION other CREATE TABLE t (id bigserial, w text, v numeric)", [2]int{4, 4}},
 		"a trigger with a notice": {table + `GRANT ALL ON t, t_id_seq TO other;
-			CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'seen'; RETURN NEW; END $$;
+			CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'seen'; PERFORM now(); RETURN NEW; END $$;
 			CREATE TRIGGER say BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION say()`, [2]int{0, 0}},
 		"a policy for one role": {table + loud + `GRANT ALL ON t, t_id_seq TO other; ALTER TABLE t OWNER TO writer;
 			ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (true) WITH CHECK (leave(v))`, [2]int{2, 2}},

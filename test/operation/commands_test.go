@@ -54,7 +54,7 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain("-- name: Append :exec\n"+insertEvent), 0, "Merged")
 		wantRun(t, explain("WITH one AS (SELECT 1) INSERT INTO audited VALUES (1)"), 2, "begins with WITH", "audit_trail")
 		wantRun(t, explain("INSERT INTO audited VALUES (pg_backend_pid()) RETURNING xmin"), 2,
-			"audit_trail.\nHint: Do the trigger's work", "pg_backend_pid.\nHint: Use only", "transaction ID")
+			"audit_trail: function public.keep reads the transaction's time.\nHint: Use clock_timestamp()", "pg_backend_pid.\nHint: Use only", "transaction ID")
 		wantRun(t, explain(insertEvent+"; DROP TABLE events"), 2, "Not merged")
 
 		if got := db.Value(t, "SELECT count(*), (SELECT is_called FROM events_id_seq) FROM events"); got != "0|f" {

@@ -20,7 +20,7 @@ const (
 	createEvents  = "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n bigint CHECK (n >= 0))"
 	insertEvent   = "INSERT INTO events (n) VALUES (1) RETURNING id"
 	createAudited = `CREATE TABLE audited (n int);
-		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM now(); RETURN NEW; END';
 		CREATE TRIGGER audit_trail BEFORE INSERT ON audited FOR EACH ROW EXECUTE FUNCTION keep()`
 )
 

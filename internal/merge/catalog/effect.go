@@ -29,7 +29,9 @@ const (
 var (
 	transactionFunctions = regexp.MustCompile(`^(txid_current|pg_current_xact_id|moddatetime)$`)
 	freshFunctions       = regexp.MustCompile(`^(nextval|clock_timestamp|random|random_normal|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4))$`)
-	triggerFunctions     = regexp.MustCompile(`^(tsvector_update_trigger(_column)?|suppress_redundant_updates_trigger)$`)
+	triggerFunctions     = regexp.MustCompile(`^(tsvector_update_trigger(_column)?|suppress_redundant_updates_trigger|pg_trigger_depth)$`)
+	// A body runs under its client's search_path, and may have queries without a table.
+	bodyFunctions = regexp.MustCompile(`^(jsonb?_(object_)?agg|generate_series|pg_typeof)$`)
 	// These may send a notice, which in a batch has no owner.
 	noisyFunctions = regexp.MustCompile(`to_tsquery$|^ts_(headline|rewrite)$|^crypt$|^pgp_`)
 	// Built-in functions that are not immutable only because a setting or a type's output affects them. None reads a
@@ -39,7 +41,6 @@ var (
 		`date|time|timetz|timestamp|timestamptz|timezone|date_(add|subtract|part|trunc)|extract|make_timestamptz|overlaps|` +
 		`to_(char|date|timestamp|number|jsonb?|tsvector)|jsonb?_(build_array|build_object|to_tsvector)|(array|row)_to_json|` +
 		`jsonb_path_(exists|match|query_array|query_first)_tz|array_to_string|concat|concat_ws|format|textanycat|anytextcat|quote_(literal|nullable)|` +
-		`jsonb?_(object_)?agg|generate_series|pg_typeof|pg_trigger_depth|` +
 		`convert|convert_(from|to)|length|money|numeric|enum_(first|last|range)|(current|session)_user|current_(database|schema|setting))$`)
 )
 
@@ -59,7 +60,8 @@ func (f Function) Effect() Effect {
 		return Transaction
 	case freshFunctions.MatchString(f.Name):
 		return Fresh
-	case f.Volatility == Immutable, f.Volatility == Stable && f.BuiltIn && settingFunctions.MatchString(f.Name), f.BuiltIn && triggerFunctions.MatchString(f.Name):
+	case f.Volatility == Immutable, f.Volatility == Stable && f.BuiltIn && settingFunctions.MatchString(f.Name),
+		f.BuiltIn && (triggerFunctions.MatchString(f.Name) || f.inBody && bodyFunctions.MatchString(f.Name)):
 		return Pure
 	}
 	return Unsafe
@@ -67,7 +69,7 @@ func (f Function) Effect() Effect {
 
 // Called returns a function that is built in or written in C, as a body calls it. There it may also give or take many rows.
 func Called(call plain.Call) Function {
-	f := Function{Name: call.Name, Volatility: call.Volatility, Arguments: 1, Scalar: true, BuiltIn: call.BuiltIn}
+	f := Function{Name: call.Name, Volatility: call.Volatility, Arguments: 1, Scalar: true, BuiltIn: call.BuiltIn, inBody: true}
 	if f.Native = call.Name != "populate_record"; !call.BuiltIn { // hstore's reads any type from text
 		f.Extension = cmp.Or(call.Extension, call.Library)
 	}

@@ -32,7 +32,7 @@ func TestSpellingsShareAPlan(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	for reason, in := range map[string]insert{
-		"has trigger audit":                {alter: func(t *catalog.Table) { t.Obstacles = []string{"events has trigger audit"} }},
+		"has a rule":                       {alter: func(t *catalog.Table) { t.Obstacles = []string{"events has a rule"} }},
 		"at calls function pg_sleep":       {alter: func(t *catalog.Table) { t.Expressions[0].Calls = []uint32{sleepOID} }},
 		"has a subquery":                   {alter: func(t *catalog.Table) { t.Expressions[0].Subquery = true }},
 		"statement calls":                  {tail: "RETURNING pg_sleep($2)"},

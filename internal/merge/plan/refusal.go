@@ -32,12 +32,10 @@ func (b *builder) note(err error) {
 
 // obstacleHints has the remedy for each kind of the catalog's obstacles, by the words that it has.
 var obstacleHints = [][2]string{
-	{" has trigger ", "Do the trigger's work in a default, a generated column or the application, and drop it."},
 	{" has a rule", "Drop the rule."},
 	{" is temporary", "None is needed: only one session can see the table, and its commits do not wait for the disk."},
 	{" is a view or foreign table", "Insert into an ordinary table of this database."},
 	{" is deferrable", "Make the constraint NOT DEFERRABLE."},
-	{" is deferred", "Make the foreign key INITIALLY IMMEDIATE, or use a plain insert or DO NOTHING."},
 	{" points back at the table", "Declare a plain foreign key on the whole table, or drop it."},
 	{" compares values with ", "Use an index on an expression, with built-in operators."},
 	{" compares times of ", "Give the key's columns the types of those that they point to."},

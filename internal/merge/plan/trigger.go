@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -26,7 +27,7 @@ func Events(insert *sqltext.Insert) catalog.Events {
 func (b *builder) triggers() []*catalog.Trigger { return b.Table.Fired(Events(b.Insert)) }
 
 func errConstraintTrigger(table *catalog.Table, t *catalog.Trigger) error {
-	return refuse("Make it an ordinary trigger.", "%s has constraint trigger %s", table.Name, t.Name)
+	return refuse("Make it an ordinary trigger.", "trigger %s of %s is a constraint trigger", t.Name, table.Name)
 }
 
 // functionOf returns a trigger's function. vetFacts has seen to it that there is one.
@@ -38,9 +39,12 @@ func (b *builder) functionOf(t *catalog.Trigger) *catalog.Function {
 	return nil
 }
 
+// TriggerCause begins the Reason of each Refusal that one of the table's triggers gives.
+const TriggerCause = "trigger "
+
 func (b *builder) vetTriggers() {
 	for _, t := range b.triggers() {
-		f, place := b.functionOf(t), "trigger "+t.Name
+		f, place, earlier := b.functionOf(t), TriggerCause+t.Name, len(b.refusals)
 		if b.plan.OwnOnly, b.plan.Zoned = true, true; b.plan.Code == nil {
 			b.plan.Code = new(Code)
 		}
@@ -56,6 +60,11 @@ func (b *builder) vetTriggers() {
 			b.drawsEarly = b.drawsEarly || t.Before && !t.ForRow && len(f.Work.Sequences) > 0
 			if b.feedsClock(f) {
 				b.note(b.shows("function %s may read the transaction's time from text", f.Name))
+			}
+		}
+		for _, r := range b.refusals[earlier:] {
+			if !strings.HasPrefix(r.Reason, place) {
+				r.Reason = place + ": " + r.Reason
 			}
 		}
 		if t.Before && t.ForRow && (f.Work == nil || f.Work.Has(plain.Drops)) {
