@@ -34,6 +34,7 @@ type Options struct {
 	Dir         string            `help:"Where the database's files go; by default the temporary directory." type:"path"`
 	TLS         bool              `name:"tls" help:"Use TLS on every connection."`
 	SCRAM       bool              `name:"scram" help:"Log in by SCRAM instead of trust."`
+	Standby     bool              `help:"Give the database a synchronous standby, on the load's processors."`
 	RoundTrip   time.Duration     `help:"Round trip added to every connection to the database."`
 	StallEvery  int               `help:"Stall one flush in this many for 200 ms, and leave its rows out of the latency."`
 
@@ -46,6 +47,7 @@ type Options struct {
 type Cluster struct {
 	Layout   Layout
 	Database *localpg.Server
+	Standby  *localpg.Server  // nil unless one was asked for
 	URL      string           // the database's, bypassing any relay
 	Direct   string           // the database's address for clients and proxies
 	Relay    *faultlink.Relay // nil unless a round trip or stalls were asked for
@@ -107,6 +109,11 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 	if c.Database, c.URL, err = StartSecured(ctx, c.Layout.Database, options, security); err != nil {
 		return err
 	}
+	if o.Standby {
+		if c.Standby, err = addStandby(ctx, c.Database, c.Layout.Load, o.Dir, o.LongestLoad); err != nil {
+			return err
+		}
+	}
 	if err := PrepareWAL(c.Database, c.Layout.Database, o.LongestLoad); err != nil {
 		return fmt.Errorf("prepare WAL segments: %w", err)
 	}
@@ -160,23 +167,28 @@ func (c *Cluster) ProxyAddrs() (addrs []string) {
 }
 
 // Stop ends every process and deletes the database.
-func (c *Cluster) Stop() error {
+func (c *Cluster) Stop() (err error) {
 	for _, proxy := range slices.Concat(c.Proxies, c.Unmerged) {
 		proxy.Kill()
 	}
 	if c.Relay != nil {
 		c.Relay.Close()
 	}
-	if c.Database == nil {
-		return nil
+	for _, server := range []*localpg.Server{c.Standby, c.Database} {
+		if server != nil {
+			err = errors.Join(err, server.Stop())
+		}
 	}
-	return c.Database.Stop()
+	return err
 }
 
 func (c *Cluster) String() string {
 	cores := fmt.Sprintf("%d cores shared by all", c.Layout.Database.Cores())
 	if l := c.Layout; len(l.Database) > 0 {
 		cores = fmt.Sprintf("cores: %d database, %d proxies, %d load", len(l.Database), len(l.Proxies), len(l.Load))
+	}
+	if c.Standby != nil {
+		cores += "; a synchronous standby"
 	}
 	return fmt.Sprintf("PostgreSQL %s, durability on, %d proxies; %s", c.Database.Install.Version, len(c.Proxies), cores)
 }

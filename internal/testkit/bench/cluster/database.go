@@ -41,7 +41,7 @@ func PrepareWAL(server *localpg.Server, cpus CPUs, length time.Duration) error {
 	const (
 		perGigabyte   = 64
 		perCoreSecond = 1.5 // segments that a bulk load fills
-		firstUnused   = 3   // a new server is in segment 1, and may make 2 by itself
+		firstUnused   = 5   // a new server is in segment 3 once a standby has copied it, and may make the next by itself
 	)
 	cores := min(databaseCores, cpus.Cores())
 	segments := cores * min(perGigabyte, int(perCoreSecond*length.Seconds()))

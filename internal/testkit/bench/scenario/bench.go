@@ -182,6 +182,7 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 		for i := range disturb.connections {
 			beside.Go(func() error { return disturb.run(ctx, b.url, t, w, i, window.Add(timing.Duration)) })
 		}
+		beside.Go(func() error { return b.causeEvent(ctx, w, window.Add(timing.Duration/4)) })
 		stopProgress := b.showProgress(t.Name, run)
 		watcher := b.probe(t)
 		if timing.limit > 0 && !delaysRows(w) && stalled == nil && disturb.connections == 0 {

@@ -1,0 +1,44 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+)
+
+// events happen once, a quarter into the measured time.
+var events = map[string]func(context.Context, *Bench, *workload.Workload) error{
+	"kill": func(_ context.Context, b *Bench, _ *workload.Workload) error {
+		b.cluster.Proxies[0].Kill()
+		return nil
+	},
+	"restart": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return b.cluster.Database.Restart(ctx)
+	},
+	"migrate": func(ctx context.Context, b *Bench, w *workload.Workload) error {
+		var statements []string
+		for i := range w.Tables {
+			statements = append(statements, "ALTER TABLE "+w.Table(i)+" ADD CHECK (true) NOT VALID")
+		}
+		return workload.Exec(ctx, b.url, statements...)
+	},
+}
+
+// causeEvent brings about the options' event, if they have one.
+func (b *Bench) causeEvent(ctx context.Context, w *workload.Workload, at time.Time) error {
+	event := events[b.options.Event]
+	if event == nil {
+		return nil
+	}
+	if err := load.Sleep(ctx, time.Until(at)); err != nil {
+		return err
+	}
+	if err := event(ctx, b, w); err != nil {
+		return fmt.Errorf("%s: %w", b.options.Event, err)
+	}
+	fmt.Fprintf(b.log, "%s took %s ms\n", b.options.Event, Milliseconds(time.Since(at)))
+	return nil
+}
