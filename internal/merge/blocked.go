@@ -147,7 +147,7 @@ func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, f
 		}
 	}
 	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.
-	crowding := max(1, f.engine.load.server.Load().Crowding)
+	crowding := f.engine.load.server.Load().Stretch()
 	stretched := func(wait time.Duration) time.Duration { return time.Duration(float64(wait) * crowding) }
 	switch queueing, usual := min(queueingFlights*f.usual, maxQueueingWait), f.engine.config.Limits.LockWait; {
 	case f.serial && (blocked || f.hurried):

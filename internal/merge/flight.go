@@ -54,11 +54,12 @@ func (q *queue) board(l lease) *flight {
 func (f *flight) fly(err error) {
 	e, l := f.engine, f.backend
 	ok := f.run(err)
+	e.load.ration.leave(f.began, e.now())
 	switch {
 	case err != nil:
 	case !ok:
 		l.discard()
-	case !l.Lost() && e.load.isDue(e.server, len(f.rows), e.now()):
+	case !l.Lost() && e.load.isDue(e.server, f.report, f.began, e.now()):
 		e.spawn(func() { e.readLoad(l) })
 	default:
 		l.release()

@@ -16,6 +16,8 @@ type server interface {
 	lease(ctx context.Context, s scope) (lease, error)
 	// limit returns how many of those the node can have at once.
 	limit() int
+	// nodes returns how many use the database, with this one.
+	nodes() int
 }
 
 // lease is the use of a backend that has been given a scope's settings.
@@ -39,6 +41,7 @@ func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
 }
 
 func (p pooled) limit() int { return p.pool.Limit(pool.Flush) }
+func (p pooled) nodes() int { return p.pool.Nodes() }
 
 type pooledLease struct {
 	*flush.Backend

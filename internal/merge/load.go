@@ -14,6 +14,11 @@ const (
 	// would wait for company anyway.
 	loadInterval = 200 * time.Millisecond
 	loadRows     = 64
+	// A reading costs more with each connection, so many nodes ask less often, unless the server has spent loadWork on their flushes.
+	loadPerNode = 10 * time.Millisecond
+	loadWork    = 100 * time.Millisecond
+	// Between two of a node's small batches, each other node gets this long for one of its own.
+	flushSpacing = 250 * time.Microsecond
 	// Other nodes' backends report their rows once a second, so the share is taken over a longer time.
 	loadTime = 2 * time.Second
 	minShare = 1.0 / 128
@@ -27,7 +32,8 @@ const loadSQL = `SELECT pg_catalog.concat_ws(' ',
   pg_catalog.current_setting('max_locks_per_transaction'), pg_catalog.current_setting('max_connections'),
   pg_catalog.count(*) FILTER (WHERE wait_event IS NULL),
   pg_catalog.count(*) FILTER (WHERE wait_event_type = 'LWLock' AND wait_event <> 'WALWrite' OR wait_event = 'extend' OR wait_event_type = 'Buffer'),
-  pg_catalog.count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'BufferIO', 'BufferIo', 'AioIoCompletion')))
+  pg_catalog.count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'BufferIO', 'BufferIo', 'AioIoCompletion')),
+  pg_catalog.count(*) FILTER (WHERE wait_event NOT IN ('SyncRep', 'WALWrite', 'WalWrite', 'WALSync', 'WalSync')))
 FROM pg_catalog.pg_stat_get_activity(NULL)
 WHERE state = 'active' AND application_name = pg_catalog.current_setting('application_name') AND pid <> pg_catalog.pg_backend_pid()`
 
@@ -37,27 +43,35 @@ type load struct {
 	server    atomic.Pointer[batch.Server]
 	roundTrip instant
 	flights   atomic.Int32 // that one queue may have
+	ration    ration
 	maxClaims atomic.Int64
 	claims    atomic.Int64 // taken
 
-	own    atomic.Int64 // rows flushed since the last reading
-	read   instant
-	asking atomic.Bool // whoever sets it owns the rest
+	own            atomic.Int64 // rows flushed since the last reading
+	flown, outside atomic.Int64 // their flights' time, and the part of it that was the network's or the commit's
+	read           instant
+	pause          instant     // between readings, unless flushes are slow
+	asking         atomic.Bool // whoever sets it owns the rest
 
 	written            int64 // at the last reading; zero if there was none
 	trips              int
 	leastTrip          time.Duration
 	meanTrip           time.Duration
 	crowding           batch.Crowding
+	quota              batch.Quota
 	mine, others       float64
 	since              time.Duration // the first of the readings that have followed each other closely
 	locks, connections int           // the lock table's size is their product
 }
 
+// idleServer is what a node assumes without a recent reading.
+var idleServer = batch.Server{Share: 1, Crowding: 1}
+
 func (l *load) init(s server) {
 	const usualLocks = 64
 	l.locks = usualLocks
-	l.server.Store(&batch.Server{Share: 1, Crowding: 1})
+	l.ration.init()
+	l.server.Store(&idleServer)
 	l.fit(s, 0)
 }
 
@@ -72,8 +86,11 @@ func (l *load) fit(s server, now time.Duration) {
 	l.maxClaims.Store(int64(backends * l.locks))
 }
 
-func (l *load) share() float64  { return l.server.Load().Share }
-func (l *load) maxFlights() int { return int(l.flights.Load()) }
+func (l *load) share() float64 { return l.server.Load().Share }
+
+func (l *load) maxFlights(now time.Duration) int {
+	return min(int(l.flights.Load()), l.ration.most(now))
+}
 
 // isNear reports whether a second round trip is brief beside the flush of so many rows, or beside the server's usual work on one.
 func (l *load) isNear(rows int, usual time.Duration) bool {
@@ -93,16 +110,20 @@ func (l *load) takeClaims(n int) int {
 func (l *load) returnClaims(n int) { l.claims.Add(-int64(n)) }
 
 // isDue counts the rows of a flight, and reports whether that should read the load, which it must then do.
-func (l *load) isDue(s server, rows int, now time.Duration) bool {
-	own, since := l.own.Add(int64(rows)), now-l.read.load()
+func (l *load) isDue(s server, r batch.Report, began, now time.Duration) bool {
+	own, since := l.own.Add(int64(r.Rows)), now-l.read.load()
+	if r.TooLong {
+		r.Worked = r.Took
+	}
+	worked := l.flown.Add(int64(now-began)) - l.outside.Add(int64(max(0, r.Took-r.Worked)))
 	if since < loadInterval || !l.asking.CompareAndSwap(false, true) {
 		return false
 	}
-	if l.fit(s, now); own >= loadRows {
+	if l.fit(s, now); own >= loadRows && since >= l.pause.load() || time.Duration(worked) >= loadWork {
 		return true
 	}
 	if since > loadTime { // what it knew is out of date, and under so light a load no row should wait
-		l.server.Store(&batch.Server{Share: 1, Crowding: 1})
+		l.server.Store(&idleServer)
 	}
 	l.asking.Store(false)
 	return false
@@ -114,10 +135,10 @@ func (e *Engine) readLoad(backend lease) {
 	defer l.asking.Store(false)
 	defer backend.release()
 	if r, err := backend.readLoad(); err == nil { // or else the next flight tries again
-		l.locks, l.connections = r.locks, r.connections
+		l.locks, l.connections, r.nodes = r.locks, r.connections, e.server.nodes()
 		l.record(e.now(), r)
 		l.recordTrip(r.roundTrip, r.networkTrip)
-		e.log.Debug("read the database's load", "share", l.share(), "crowding", l.crowding.Factor(), "waits", r.waits, "round_trip", r.roundTrip)
+		e.log.Debug("read the database's load", "share", l.share(), "crowding", l.crowding.Factor(), "quota", l.quota.Flushes(), "waits", r.waits, "round_trip", r.roundTrip)
 	}
 }
 
@@ -125,6 +146,7 @@ func (e *Engine) readLoad(backend lease) {
 type reading struct {
 	written            int64
 	locks, connections int
+	nodes              int // that are connected to it
 	waits              batch.Waits
 	roundTrip          time.Duration // of an empty request
 	networkTrip        time.Duration // the least that the kernel has seen
@@ -133,7 +155,8 @@ type reading struct {
 func (l pooledLease) readLoad() (r reading, err error) {
 	text, err := l.Query(loadSQL, "")
 	if err == nil {
-		_, err = fmt.Sscan(string(text), &r.written, &r.locks, &r.connections, &r.waits.Running, &r.waits.Contending, &r.waits.Reading)
+		_, err = fmt.Sscan(string(text), &r.written, &r.locks, &r.connections, &r.waits.Running, &r.waits.Contending, &r.waits.Reading, &r.waits.Waiting)
+		r.waits.Waiting -= r.waits.Contending + r.waits.Reading
 	}
 	if err == nil {
 		r.roundTrip, err = l.RoundTrip()
@@ -154,7 +177,18 @@ func (l *load) record(now time.Duration, r reading) {
 		share = max(minShare, l.mine/(l.mine+max(0, l.others)))
 	}
 	l.crowding.Observe(r.waits)
-	l.server.Store(&batch.Server{Share: share, Crowding: l.crowding.Factor(), Running: l.crowding.Running()})
+	// Its share of the rows lags too far behind to give a node its part of the bound. That is its part of the flushes, or else an equal one.
+	passed, equal := now-l.read.load(), 1/float64(max(1, r.nodes))
+	flown := float64(1 + l.flown.Swap(0))
+	worked := max(1, flown-float64(l.outside.Swap(0)))
+	part := min(1, max(equal, worked/float64(passed)/(1+r.waits.All())))
+	quota := l.quota.Observe(r.waits, part, passed)
+	l.ration.set(quota*flown/worked, now)
+	l.server.Store(&batch.Server{
+		Share: share, Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
+		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1)),
+	})
+	l.pause.store(min(time.Duration(r.nodes)*loadPerNode, loadTime/3))
 	l.written = written
 	l.read.store(now)
 }

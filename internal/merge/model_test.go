@@ -30,6 +30,7 @@ type database struct {
 	cores           chan struct{}
 	fixed, perRow   time.Duration // of a core
 	commit, perRead time.Duration // spent waiting
+	crowded         bool          // flushes beyond its cores contend, which makes all of them cost more
 	upserts         bool          // a row's number is its key
 	children        bool          // a row's number is its parent
 
@@ -39,6 +40,7 @@ type database struct {
 	stored  map[int]int
 	written int64
 	flushes int
+	engines int
 	blocked int // sessions that wait for a lock
 	waits   batch.Waits
 	// lockedOut is the time that flushes have waited for a locked table.
@@ -73,7 +75,7 @@ func (d *database) work(rows int) time.Duration {
 		if began.IsZero() {
 			began = time.Now()
 		}
-		time.Sleep(min(left, time.Millisecond))
+		time.Sleep(d.underContention(min(left, time.Millisecond)))
 		<-d.cores
 	}
 	d.mu.Lock()
@@ -129,6 +131,7 @@ type model struct {
 }
 
 func (m *model) limit() int { return cap(m.flushing) }
+func (m *model) nodes() int { return m.engines }
 
 func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	select {
@@ -146,7 +149,7 @@ func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 func (d *database) readLoad() (reading, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return reading{written: d.written + 1, locks: 64, waits: d.waits, roundTrip: 50 * time.Microsecond}, nil
+	return reading{written: d.written + 1, locks: 64, waits: d.shownWaits(), roundTrip: 50 * time.Microsecond}, nil
 }
 
 type modelLease struct {
@@ -296,6 +299,7 @@ const modelSQL = "INSERT INTO t (n) VALUES ($1) RETURNING n"
 func newNode(t *testing.T, d *database, backends int) *Engine {
 	m := &model{database: d, flushing: make(chan struct{}, backends*3/4), waiting: make(chan struct{}, backends/2)}
 	e := newEngine(DefaultConfig(), prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+	d.engines++
 	e.connect(m)
 	t.Cleanup(e.Close)
 

@@ -75,8 +75,9 @@ func (q *queue) park(r *row, mayBlock bool) {
 	if !start {
 		return
 	}
-	if alone && mayBlock {
+	if ration := &q.engine.load.ration; alone && mayBlock && !ration.holds(q.engine.now()) {
 		if l, err := q.engine.server.lease(q.engine.noWait, q.scope); err == nil {
+			ration.add()
 			if f := q.board(l); len(f.rows) == 1 && f.rows[0] == r {
 				f.fly(nil)
 			} else {
@@ -183,6 +184,7 @@ func (q *queue) advance(now time.Duration) {
 func (q *queue) launch() {
 	q.engine.spawn(func() {
 		l, err := q.engine.server.lease(q.engine.ctx, q.scope)
+		q.engine.load.ration.enter(q.engine.now) // only now, so that a login which can have no backend holds up no other
 		q.board(l).fly(err)
 	})
 }
@@ -190,7 +192,7 @@ func (q *queue) launch() {
 // reserve reports whether a flight is due, which the caller must then run, and
 // otherwise sets the timer. The caller holds q.mu.
 func (q *queue) reserve(now time.Duration) bool {
-	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights()
+	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights(now)
 	if q.key.part == retries || now < q.serialTill {
 		q.rows.MaxFlights = 1
 	}

@@ -7,6 +7,7 @@ type Waits struct {
 	Running    float64 // or ready to
 	Contending float64 // for a page or another of the server's inner locks
 	Reading    float64 // from disk
+	Waiting    float64 // for anything else before their commit, such as a row or their node
 }
 
 // Crowding says by how much batches should differ from their balanced size.
@@ -31,12 +32,16 @@ const (
 // Observe takes a sample.
 func (c *Crowding) Observe(w Waits) {
 	m := &c.mean
+	w.Contending = min(w.Contending, 2*(1+w.Running+w.Reading)) // a Quota ends a greater crowd, which the mean would long outlast
 	m.Running += (w.Running - m.Running) * sampleWeight
 	m.Contending += (w.Contending - m.Contending) * sampleWeight
 	m.Reading += (w.Reading - m.Reading) * sampleWeight
 	useful := 1 + m.Running + m.Reading
 	excess := math.Log((1 + m.Contending/useful) / (1 + fairContention))
 	c.log = min(max(c.log*(1-fading)+gain*excess, 0), math.Log(mostCrowding))
+	if w.Contending == 0 && m.Contending < 1 { // the crowd has gone
+		c.log /= 2
+	}
 }
 
 // Factor returns the multiple of the balanced size.
@@ -47,3 +52,11 @@ func (c *Crowding) Factor() float64 {
 
 // Running returns the mean number of flushes that are using a core.
 func (c *Crowding) Running() float64 { return c.mean.Running }
+
+// Stretch returns by how much flushes may have to wait longer for each other than on a server with room.
+func (s *Server) Stretch() float64 {
+	if s.Rationed {
+		return max(s.Crowding, mostCrowding/2)
+	}
+	return max(s.Crowding, 1)
+}

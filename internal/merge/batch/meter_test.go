@@ -17,7 +17,7 @@ func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 			now += took
 			m.addFlying(rows, now)
 			m.record(Report{Rows: rows, Sent: rows, Took: took, Worked: took}, 15, now)
-			rows, sum = int(min(parked, m.quickRows(1))), sum+rows
+			rows, sum = int(min(parked, m.quickRows(Server{}))), sum+rows
 		}
 		return float64(sum) / flushes
 	}

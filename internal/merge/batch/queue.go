@@ -34,6 +34,9 @@ type Entry[R comparable] struct {
 type Server struct {
 	Share             float64 // this node's part of its rows
 	Crowding, Running float64 // see Crowding
+	Rationed          bool    // the node has a Quota
+	// Spacing is the least time between batches that are below their size. It grows with the number of busy nodes.
+	Spacing time.Duration
 }
 
 // Queue holds parked rows, and decides when they leave.
@@ -119,7 +122,7 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 		crowding := max(1, q.Server.Crowding)
 		quiet := q.trip * min(crowding, 2)
 		patience := max(quiet, min(patienceTrips*q.trip, maxPatience)*crowding)
-		at = max(at, min(q.lastArrival+seconds(quiet), q.entries[0].Arrived+seconds(patience)))
+		at = max(at, q.tookAt+q.Server.Spacing, min(q.lastArrival+seconds(quiet), q.entries[0].Arrived+seconds(patience)))
 	}
 	if at > now {
 		return false, at
@@ -138,7 +141,7 @@ func (q *Queue[R]) balanced(inside float64) float64 {
 }
 
 func (q *Queue[R]) largest() float64 {
-	return min(maxRows, q.safeRows(), q.quickRows(q.Server.Crowding))
+	return min(maxRows, q.safeRows(), q.quickRows(q.Server))
 }
 
 // resize sets the size at which the next batch leaves.

@@ -112,6 +112,17 @@ func (p *Pool) Peers(id int) (addresses []string) {
 	return addresses
 }
 
+// Nodes returns how many were connected to the server at the last count, with this one.
+func (p *Pool) Nodes() int {
+	p.mu.Lock()
+	defer p.unlock()
+	n := 1
+	for _, other := range p.peers {
+		n += one(other.peer)
+	}
+	return n
+}
+
 // Namesakes returns how many other nodes with this one's ID are connected to the primary now.
 func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
 	others, err := p.readPeers(ctx)
