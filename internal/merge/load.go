@@ -186,7 +186,7 @@ func (l *load) record(now time.Duration, r reading) {
 	l.ration.set(quota*flown/worked, now)
 	l.server.Store(&batch.Server{
 		Share: share, Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
-		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1)),
+		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1) * min(max(1, l.crowding.Factor()), 2)),
 	})
 	l.pause.store(min(time.Duration(r.nodes)*loadPerNode, loadTime/3))
 	l.written = written

@@ -179,7 +179,7 @@ func runLoad(t *testing.T, d *database, nodes, clients int, pause, length time.D
 		began     = time.Now()
 	)
 	for range nodes {
-		engines = append(engines, newNode(t, d, min(24, 400/nodes)))
+		engines = append(engines, newNode(t, d, min(24, max(2, 416/nodes-2))))
 	}
 	for i := range clients {
 		wg.Go(func() {
