@@ -44,3 +44,7 @@ it deletes most of the look. Only the look at relations remains, for the types t
 The look had a side effect: it took a lock, at which a backend hears of others' DDL. Without it, one play differed: a text search configuration that is hidden in the middle of a
 transaction. That comes from the backend's cache of the catalog, which no reset clears, and not from a plan. A direct session that has ever used the name does the same, so it is a stated limit
 (`limit-transaction-hears-of-a-namesake-at-its-next-lock`). Tables are not affected, since looking one up takes a lock.
+
+On quiet cores, a prepared call of a function that selects a row and inserts one fell from 19,400 to 9,300 a second (500 clients, 32 backends, one run each). Planning the node's own check anew is about
+40 µs of each. Two ways to win that back exactly were thought through, and not built: sharing only the plans of bodies that have no name which could be hidden, such as an `updated_at` trigger; and, for a lone call,
+a look between the call and its commit that has it run again, as a flush does.
