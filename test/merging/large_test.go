@@ -98,13 +98,13 @@ func TestLargeRowIsStoredWhileSessionsHoldAllTheirBackends(t *testing.T) {
 func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 	for name, c := range map[string]struct {
 		hold, meanwhile string
-		alone           string // the metric that shows it
+		alone           func(*stage) int // counts the rows that run so
 		nextKey         int
 	}{
-		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT", `pgcarpool_backends_leased{class="waiter"}`, 1},
+		"a contended key": {"SELECT FROM t FOR UPDATE", "SELECT", (*stage).lockWaiters, 1},
 		// A cancel has the SQLSTATE of a statement_timeout. One that comes late finds the row waiting alone, and leaves its key marked as blocked.
 		"a slow row": {"LOCK t", "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'" +
-			" AND application_name = 'pgcarpool flush'", `pgcarpool_inserts_total{outcome="replayed"}`, 2},
+			" AND application_name = 'pgcarpool flush'", func(s *stage) int { return s.metrics().Inserts("replayed") }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachStage(t, largeSchema, func(t *testing.T, s *stage) {
@@ -113,11 +113,11 @@ func TestLargeRowsMergeAgainAfterOneHasRunAlone(t *testing.T) {
 				}
 				s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return upsert(1, 100_000) })
 				s.admin("INSERT INTO t VALUES (2)")
-				before, holder := s.metrics(), s.hold(c.hold)
+				before, alone, holder := s.metrics(), c.alone(s), s.hold(c.hold)
 				held := s.send(s.proxied(), upsert(1, 20_000))
 				harness.Eventually(t, "its flush to give up", func() bool {
 					s.admin(c.meanwhile)
-					return s.metrics().Since(before)[c.alone] == 1
+					return c.alone(s) == alone+1
 				})
 				holder.MustQuery(t, "COMMIT")
 				expect(t, held, "")
