@@ -3,11 +3,9 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"net"
-	"strings"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +20,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/logqueue"
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 )
 
 // node is the packages put together. A client comes in through server and gate, and then belongs to one of the upstreams.
@@ -32,6 +31,7 @@ type node struct {
 	cancels   *cancel.Registry
 	admin     *admin.Admin
 	server    *listener.Server
+	process   *upgrade.Process
 
 	log        *slog.Logger
 	logLevel   *slog.LevelVar
@@ -52,6 +52,9 @@ func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo 
 	n := &node{reread: reread, metrics: prometheus.NewRegistry()}
 	n.logQueue = logqueue.New(logTo, n.metrics)
 	n.log, n.logLevel = cfg.Log.Open(n.logQueue)
+	if upgrade.Succeeds() {
+		n.log = n.log.With("process", os.Getpid())
+	}
 	n.reloads = contain.At("admin", n.metrics, n.log)
 	n.cfg.Store(cfg)
 	n.reloadOK = promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
@@ -59,18 +62,36 @@ func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo 
 	})
 	n.reloadOK.Set(1)
 
-	err := n.assemble(cfg)
-	if err == nil {
-		err = n.listen(cfg)
-	}
-	if err != nil {
+	if err := n.start(cfg); err != nil {
+		if n.process != nil {
+			n.process.Fail(err)
+		}
 		n.logQueue.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *node) assemble(cfg *config.Config) (err error) {
+func (n *node) start(cfg *config.Config) error {
+	if err := n.join(cfg); err != nil {
+		return err
+	}
+	inherited, shares, err := n.inherit(cfg)
+	if err != nil {
+		return err
+	}
+	if err := n.assemble(cfg, inherited); err != nil {
+		return err
+	}
+	n.Limit(shares)
+	n.answerKin()
+	if err := n.catchUp(inherited); err != nil {
+		return err
+	}
+	return n.process.Ready(n)
+}
+
+func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err error) {
 	memory.FitCgroup(n.log)
 	n.ballast = memory.Ballast()
 	n.cancels = cancel.New(cfg.Cancel, n.metrics, n.log)
@@ -78,7 +99,7 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 	var shown []admin.Upstream
 	n.allMetrics = prometheus.Gatherers{n.metrics}
 	for _, one := range cfg.Upstreams() {
-		u, err := n.newUpstream(one, len(cfg.Upstreams()))
+		u, err := n.newUpstream(one, len(cfg.Upstreams()), inherited[one.Name].Memory)
 		if err != nil {
 			return one.Blame(err)
 		}
@@ -91,6 +112,7 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 	}
 	n.admin = admin.New(adminConfigs(cfg), admin.Node{
 		Version:   release(),
+		Process:   n.process,
 		Upstreams: shown,
 		Cancels:   n.cancels,
 		Metrics:   n.allMetrics,
@@ -98,7 +120,7 @@ func (n *node) assemble(cfg *config.Config) (err error) {
 		Ready:     func() error { return n.server.Ready() },
 		Reload:    n.reload,
 	}, n.metrics, n.log)
-	return nil
+	return n.newServer(cfg)
 }
 
 func adminConfigs(cfg *config.Config) (configs []admin.Config) {
@@ -108,12 +130,7 @@ func adminConfigs(cfg *config.Config) (configs []admin.Config) {
 	return configs
 }
 
-func (n *node) listen(cfg *config.Config) error {
-	// HTTP is bound first, so that no client is taken by a node that then fails to start.
-	web, err := net.Listen("tcp", cfg.Admin.HTTP)
-	if err != nil {
-		return fmt.Errorf("http: %w", err)
-	}
+func (n *node) newServer(cfg *config.Config) (err error) {
 	n.server, err = listener.New(cfg.Server, cfg.MostBackends(), listener.Handlers{
 		Admit:       n.gate.Admit,
 		Cancel:      n.cancels.Cancel,
@@ -122,13 +139,7 @@ func (n *node) listen(cfg *config.Config) error {
 		Replication: func(ctx context.Context, c *auth.Client) bool { return n.upstreams[c.Upstream].relay.Serve(ctx, c) },
 		Drain:       n.drainUpstreams,
 	}, n.metrics, n.log)
-	if err != nil {
-		return err
-	}
-	n.log.Info("listening", "clients", strings.Join(n.server.Addrs(), ","), "http", web.Addr().String(), "version", release())
-	n.server.Start()
-	n.admin.ServeWeb(web)
-	return nil
+	return err
 }
 
 func (n *node) drainUpstreams(ctx context.Context) error {
@@ -159,5 +170,5 @@ func (n *node) close() {
 	n.server.Close()
 	n.sideBySide(func(_ int, u *upstream) { u.hub.Close() })
 	n.admin.Close()
-	n.logQueue.Close()
+	n.process.Leave()
 }

@@ -63,6 +63,8 @@ func TestClosedNodeLeavesNoGoroutine(t *testing.T) {
 				harness.Must(t, app.Dial(t).Send(harness.Query("SELECT pg_sleep(600)")))
 			}
 			n.close()
+			harness.Must(t, n.process.Wait(func() {}))
+			n.logQueue.Close()
 			inserters.Wait()
 			goleak.VerifyNone(t, before)
 		})

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 )
 
 // errLogged ends a node that has logged why. Printing more could block on an unread log.
@@ -19,9 +21,8 @@ type serveCommand struct {
 
 func (cmd *serveCommand) Run(args arguments) error {
 	// Signals that come during the start wait here.
-	stops, reloads := make(chan os.Signal, 2), make(chan os.Signal, 1)
-	signal.Notify(stops, syscall.SIGTERM, syscall.SIGINT)
-	signal.Notify(reloads, syscall.SIGHUP)
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGUSR2)
 	// A closed log pipe must not kill a node that has batches in flight.
 	signal.Ignore(syscall.SIGPIPE)
 
@@ -33,33 +34,56 @@ func (cmd *serveCommand) Run(args arguments) error {
 	if err != nil {
 		return err
 	}
-	defer n.close()
+	process := n.process // n is garbage while this waits for the node's other processes
+	defer n.logQueue.Close()
+	go obey(signals, process)
+	<-process.Over()
+	err = drain(n)
+	n.close()
+	if errors.Join(err, process.Wait(debug.FreeOSMemory)) != nil {
+		return errLogged
+	}
+	return nil
+}
 
-	for {
-		select {
-		case <-reloads:
-			_ = n.reloads.Run(func() { _, _ = n.reload() }) // both log their outcome
-		case <-stops:
-			return drain(n, stops)
+// obey applies each signal to all of the node's processes.
+func obey(signals <-chan os.Signal, p *upgrade.Process) {
+	var stops int
+	for received := range signals {
+		switch received { // each outcome is logged where it arises
+		case syscall.SIGHUP:
+			go func() { _, _ = upgrade.Ask[any](context.Background(), p, upgrade.Question{Topic: reloadTopic}, nil) }()
+		case syscall.SIGUSR2:
+			go func() { _ = p.Upgrade() }()
+		default:
+			stops++
+			go p.Stop(stops)
 		}
 	}
 }
 
-// drain lets the node's clients finish, unless a second signal comes first.
-func drain(n *node, stops <-chan os.Signal) error {
-	n.log.Info("draining; a second signal cuts this short")
+// drain lets this process's clients finish, unless a second signal comes first. It fails only if the whole node is stopping.
+func drain(n *node) error {
 	ctx, cut := context.WithCancelCause(context.Background())
 	defer cut(nil)
 	go func() {
 		select {
-		case <-stops:
+		case <-n.process.Cut():
 			cut(errors.New("a second signal came"))
 		case <-ctx.Done():
 		}
 	}()
+	if !n.process.Stopping() {
+		if err := n.server.DrainNow(ctx); err != nil {
+			n.log.Error("the drain was cut short", "error", err)
+		}
+		n.log.Info("an older process has no clients left", "pid", os.Getpid(), "version", release())
+		return nil
+	}
+	n.log.Info("draining; a second signal cuts this short")
 	if err := n.server.Drain(ctx); err != nil {
 		n.log.Error("the drain was cut short", "error", err)
-		return errLogged
+		return err
 	}
 	n.log.Info("drained")
 	return nil

@@ -19,6 +19,7 @@ import (
 // upstream is all that serves one cluster, or one set of standbys. A row goes from sessions to engine, and out on a
 // backend of pool. Upstreams share no backend, queue or room, so that one's failure holds up no other.
 type upstream struct {
+	name     string
 	hosts    *backend.Upstream
 	pool     *pool.Pool
 	barrier  *barrier.Barrier
@@ -32,8 +33,8 @@ type upstream struct {
 }
 
 // newUpstream starts one of the given number.
-func (n *node) newUpstream(cfg *config.Config, among int) (u *upstream, err error) {
-	u = &upstream{metrics: n.metrics, log: n.log}
+func (n *node) newUpstream(cfg *config.Config, among int, known backend.Memory) (u *upstream, err error) {
+	u = &upstream{name: cfg.Name, metrics: n.metrics, log: n.log}
 	if among > 1 {
 		own := prometheus.NewRegistry() // the node's takes no metric both with and without a label
 		n.allMetrics = append(n.allMetrics, own)
@@ -42,6 +43,7 @@ func (n *node) newUpstream(cfg *config.Config, among int) (u *upstream, err erro
 	if u.hosts, err = backend.NewUpstream(cfg.Backend, u.log); err != nil {
 		return nil, err
 	}
+	u.hosts.Recall(known)
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"os"
@@ -19,6 +20,7 @@ import (
 type Proxy struct {
 	Addr   string   // where clients connect
 	HTTP   string   // host:port of /readyz and /metrics
+	Path   string   // of the binary; by default the one under test
 	Args   []string // the command line, which may be changed before Start
 	Env    []string // added to the environment by Start
 	Stderr *os.File // if set, Start sends the log here, and Log is empty
@@ -77,7 +79,7 @@ func (p *Proxy) Start(t testing.TB) {
 	t.Helper()
 	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	Must(t, err)
-	cmd := exec.Command(Binary(t), p.Args...)
+	cmd := exec.Command(cmp.Or(p.Path, Binary(t)), p.Args...)
 	cmd.Env = slices.Concat(patientLimits, os.Environ(), p.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.Stderr != nil {

@@ -65,6 +65,7 @@ type Registry struct {
 	forwards chan struct{} // one element for each forward under way
 
 	directories []Directory
+	kin         Kin
 
 	mu      sync.Mutex
 	id      int
@@ -113,7 +114,7 @@ func (r *Registry) add(e entry) uint32 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for {
-		pid := uint32(r.id)<<slotBits | mathrand.Uint32N(1<<slotBits)
+		pid := uint32(r.id)<<slotBits | r.drawSlot()
 		if _, taken := r.entries[pid]; !taken {
 			r.entries[pid] = e
 			return pid
@@ -133,6 +134,9 @@ func (r *Registry) route(ctx context.Context, key Key) (outcome string) {
 	mine := key.node() == r.NodeID()
 	if mine {
 		outcome = r.deliver(key)
+	}
+	if outcome != "delivered" && r.kin.Deliver != nil && r.kin.Deliver(ctx, key) {
+		return "delivered"
 	}
 	// The mark stops a wrong list of peers from passing a request round for ever.
 	if outcome == "delivered" || key.PID&forwarded != 0 {

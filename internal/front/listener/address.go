@@ -71,6 +71,29 @@ func (a Address) validate() error {
 	return nil
 }
 
+// Bind returns a listener for each address.
+func (as Addresses) Bind() (listeners []net.Listener, _ error) {
+	for _, address := range as {
+		l, err := address.listen()
+		if err != nil {
+			unbind(listeners)
+			return nil, err
+		}
+		listeners = append(listeners, l)
+	}
+	return listeners, nil
+}
+
+// unbind also removes the files of Unix sockets. A plain Close leaves those to the node's other processes.
+func unbind(listeners []net.Listener) {
+	for _, l := range listeners {
+		if local, ok := l.(*net.UnixListener); ok {
+			local.SetUnlinkOnClose(true)
+		}
+		l.Close()
+	}
+}
+
 func (a Address) listen() (net.Listener, error) {
 	if a.isUnix() {
 		return listenUnix(a.path())
@@ -95,6 +118,7 @@ func listenUnix(path string) (net.Listener, error) {
 		l.Close()
 		return nil, err
 	}
+	l.(*net.UnixListener).SetUnlinkOnClose(false)
 	return l, nil
 }
 

@@ -36,12 +36,13 @@ func ClientsThatFit(backends int) (int, error) {
 // quota counts the holders of something, up to a limit that may change.
 type quota struct {
 	limit, used atomic.Int64
+	elsewhere   atomic.Int64 // used in the node's other processes
 }
 
 func (q *quota) take() bool {
 	for {
 		used := q.used.Load()
-		if used >= q.limit.Load() {
+		if used+q.elsewhere.Load() >= q.limit.Load() {
 			return false
 		}
 		if q.used.CompareAndSwap(used, used+1) {

@@ -1,7 +1,7 @@
 // Package listener accepts connections and hands each to whatever serves it: a
 // session, the console, the relay for replication, or the registry of cancel keys.
 //
-// Call New, then Start. To stop, call Drain and then Close, or Close alone to
+// Call New, then Accept. To stop, call Drain and then Close, or Close alone to
 // cut every connection.
 package listener
 
@@ -60,11 +60,12 @@ type Server struct {
 	draining atomic.Bool
 	closed   atomic.Bool // no new session may start
 
-	cut     context.CancelFunc // ends the handlers' context, and closes every socket
-	running sync.WaitGroup
+	ctx                context.Context
+	cut                context.CancelFunc // ends the handlers' context, and closes every socket
+	accepting, running sync.WaitGroup
 }
 
-// New binds the addresses. The limit on open files must leave room for the given
+// New returns a server with no listener. The limit on open files must leave room for the given
 // number of backends.
 func New(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *slog.Logger) (*Server, error) {
 	fit, err := ClientsThatFit(backends)
@@ -72,44 +73,41 @@ func New(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *s
 		return nil, err
 	}
 	s := &Server{handlers: h, log: log}
-	if err = s.bind(cfg.Listen); err == nil {
-		s.dock, err = dock.New()
-	}
-	if err != nil {
-		s.unbind()
+	if s.dock, err = dock.New(); err != nil {
 		return nil, err
 	}
+	s.ctx, s.cut = context.WithCancel(context.Background())
 	s.logins, s.sessions = contain.At("login", reg, log), contain.At("session", reg, log)
 	s.metrics = newMetrics(reg, s)
 	s.Reload(cfg, fit)
 	return s, nil
 }
 
-func (s *Server) bind(addresses Addresses) error {
-	for _, address := range addresses {
-		l, err := address.listen()
-		if err != nil {
-			return err
-		}
-		s.listeners = append(s.listeners, l)
+// Accept takes connections in the background, until StopAccepting, Drain or Close. None of the four may overlap.
+func (s *Server) Accept(listeners []net.Listener) {
+	s.listeners = append(s.listeners, listeners...)
+	for _, l := range listeners {
+		s.accepting.Go(func() { s.accept(s.ctx, l) })
 	}
-	return nil
 }
 
-func (s *Server) unbind() {
+// StopAccepting leaves the addresses to another process. Connected clients stay.
+func (s *Server) StopAccepting() {
 	for _, l := range s.listeners {
 		l.Close()
 	}
+	s.listeners = nil
+	s.accepting.Wait()
 }
 
-// Start accepts connections in the background, until Drain or Close.
-func (s *Server) Start() {
-	var ctx context.Context
-	ctx, s.cut = context.WithCancel(context.Background())
-	for _, l := range s.listeners {
-		s.running.Go(func() { s.accept(ctx, l) })
-	}
-}
+// Deserted reports whether no connection is open.
+func (s *Server) Deserted() bool { return s.sockets.used.Load() == 0 }
+
+// Clients returns how many count towards max-clients.
+func (s *Server) Clients() int { return int(s.clients.used.Load()) }
+
+// SetClientsElsewhere counts those of the node's other processes too.
+func (s *Server) SetClientsElsewhere(n int) { s.clients.elsewhere.Store(int64(n)) }
 
 // Reload applies new limits, of which fit is that of ClientsThatFit. Clients
 // beyond a lowered limit stay connected.
@@ -172,9 +170,14 @@ func (s *Server) Drain(ctx context.Context) error {
 	case <-time.After(cfg.DrainDelay):
 	case <-ctx.Done():
 	}
+	return s.DrainNow(ctx)
+}
 
+// DrainNow is Drain without drain-delay, for a process that a balancer does not see.
+func (s *Server) DrainNow(ctx context.Context) error {
+	cfg := s.cfg.Load()
 	s.closed.Store(true)
-	s.unbind()
+	unbind(s.listeners)
 	ctx, stop := context.WithTimeoutCause(ctx, cfg.DrainTimeout, fmt.Errorf("drain-timeout of %s has passed", cfg.DrainTimeout))
 	defer stop()
 	if err := s.handlers.Drain(ctx); err != nil {
@@ -187,7 +190,8 @@ func (s *Server) Drain(ctx context.Context) error {
 // connections, and waits for their handlers.
 func (s *Server) Close() {
 	s.closed.Store(true)
-	s.unbind()
+	unbind(s.listeners)
+	s.accepting.Wait()
 	grace, stop := context.WithTimeout(context.Background(), hangUpTimeout)
 	defer stop()
 	_ = s.handlers.Drain(grace) // whoever is left is cut off

@@ -45,7 +45,11 @@ func start(t *testing.T, cfg Config) *fakeNode {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.Start()
+	listeners, err := cfg.Listen.Bind()
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Accept(listeners)
 	t.Cleanup(n.Close)
 	return n
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/contain"
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 )
 
 // allTables stands for every table in the no-merge setting.
@@ -59,6 +60,7 @@ type Setting struct {
 // Node is what an Admin shows and steers. All of it must be safe for concurrent use.
 type Node struct {
 	Version   string
+	Process   *upgrade.Process
 	Upstreams []Upstream // the default one first
 	Cancels   *cancel.Registry
 	Metrics   prometheus.Gatherer // with those of the upstreams
@@ -74,7 +76,10 @@ type Admin struct {
 	upstreams []*upstream
 	log       *slog.Logger
 	place     *contain.Place
-	web       *http.Server // nil before ServeWeb
+
+	web         *http.Server
+	webListener net.Listener
+	webConns    webConns
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -90,6 +95,9 @@ func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logge
 		reg.MustRegister(readyGauge("pgcarpool_upstream_ready", "1 while /readyz/UPSTREAM succeeds.", prometheus.Labels{"upstream": u.Name}, func() error { return a.ready(u) }))
 	}
 	a.Reload(configs)
+	a.web = a.newWeb()
+	upgrade.Handle(node.Process, consoleTopic, a.obey)
+	upgrade.Handle(node.Process, metricsTopic, func(context.Context, any) (any, error) { return node.Metrics.Gather() })
 
 	reg.MustRegister(readyGauge("pgcarpool_ready", "1 while /readyz succeeds.", nil, a.Ready),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -125,8 +133,6 @@ func (c Config) MergingOff() []string {
 // Close stops the sampling and the HTTP endpoints.
 func (a *Admin) Close() {
 	a.stop()
-	if a.web != nil {
-		a.web.Close()
-	}
+	a.web.Close()
 	a.running.Wait()
 }

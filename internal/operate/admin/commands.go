@@ -14,6 +14,7 @@ import (
 type command struct {
 	name  string
 	takes argument
+	reach reach
 	help  string
 	show  func(*console, context.Context) (table, error)
 	act   func(*console, context.Context, arguments) error
@@ -42,17 +43,19 @@ func commands() []command {
 		{name: "SHOW POOLS", show: ofEach((*upstream).showPools), help: "Clients, backends and waiting statements of each database and role."},
 		{name: "SHOW SERVERS", show: ofEach((*upstream).showServers), help: "Backends, with their process IDs in the database."},
 		{name: "SHOW PINS", show: ofEach((*upstream).showPins), help: "Clients that keep a backend to themselves, and why."},
-		{name: "SHOW STATS", show: (*console).showStats, help: "The node's metrics."},
-		{name: "SHOW CONFIG", show: (*console).showConfig, help: "The settings in force."},
-		{name: "SHOW DISABLED", show: ofEach((*upstream).showDisabled), help: "Tables for which merging is off."},
+		{name: "SHOW STATS", reach: thisProcess, show: (*console).showStats, help: "The node's metrics."},
+		{name: "SHOW CONFIG", reach: newestProcess, show: (*console).showConfig, help: "The settings in force."},
+		{name: "SHOW DISABLED", reach: newestProcess, show: ofEach((*upstream).showDisabled), help: "Tables for which merging is off."},
 		{name: "SHOW VERSION", show: (*console).showVersion, help: "The version of pgcarpool."},
-		{name: "SHOW HELP", show: (*console).showHelp, help: "This list."},
+		{name: "SHOW HELP", reach: thisProcess, show: (*console).showHelp, help: "This list."},
 		{name: "PAUSE", takes: optionalUpstream, act: (*console).pause, help: "Hold new statements back, and return when those under way have ended. After pause-timeout, end them."},
-		{name: "RESUME", takes: optionalUpstream, act: (*console).resume, help: "End a pause."},
-		{name: "RELOAD", act: (*console).reload, help: "Read the config file, certificates, host rules and password again."},
-		{name: "KILL", takes: clientPID, act: (*console).kill, help: "End the client with this pid in SHOW CLIENTS, and roll its transaction back."},
+		{name: "RESUME", reach: newestProcess, takes: optionalUpstream, act: (*console).resume, help: "End a pause."},
+		{name: "RELOAD", reach: newestProcess, act: (*console).reload, help: "Read the config file, certificates, host rules and password again."},
+		{name: "UPGRADE", reach: thisProcess, act: (*console).upgrade, help: "Start the binary anew, and leave new clients to it. Connected ones stay."},
+		{name: "FINISH UPGRADE", act: (*console).finishUpgrade, help: "Drain the clients that are still on an older binary."},
+		{name: "KILL", reach: anyProcess, takes: clientPID, act: (*console).kill, help: "End the client with this pid in SHOW CLIENTS, and roll its transaction back."},
 		{name: "DISABLE MERGING", takes: optionalTable, act: (*console).disable, help: "Pass inserts through, for one table or for all."},
-		{name: "ENABLE MERGING", takes: optionalTable, act: (*console).enable, help: "Undo that, for one table or for all."},
+		{name: "ENABLE MERGING", reach: newestProcess, takes: optionalTable, act: (*console).enable, help: "Undo that, for one table or for all."},
 	}
 }
 
@@ -68,16 +71,10 @@ func (c *console) pause(ctx context.Context, args arguments) error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	c.interrupt.Store(&stop)
 	ended, err := pauseAll(ctx, chosen)
 	if ended > 0 {
 		warning := wire.Errorf("01000", "ended the statements and transactions that had outlasted pause-timeout: %d", ended)
 		c.out = warning.WithSeverity("WARNING").AppendNotice(c.out)
-	}
-	if err != nil && ctx.Err() != nil {
-		return wire.Errorf("57014", "stopped waiting for the statements under way; the node stays paused until RESUME")
 	}
 	return err
 }

@@ -19,6 +19,7 @@ func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 	c := &console{admin: a, user: client.Login.User, revoked: client.Revoked, in: wire.NewReader(client.Conn, 512, maxQueryBytes)}
 	if c.upstreams = a.upstreams; client.Upstream > 0 {
 		c.upstreams = a.upstreams[client.Upstream:][:1]
+		c.scope = c.upstreams[0].Name
 	}
 	key, release := a.node.Cancels.Register(client.Minor, c.cancel)
 	defer release()
@@ -37,13 +38,14 @@ func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 type console struct {
 	admin     *Admin
 	upstreams []*upstream // those that it shows and steers; the first has admitted its client
+	scope     string      // that one's name, or "" in the whole node's console
 	user      string
 	revoked   func(context.Context) bool
 	in        *wire.Reader
 	out       []byte
 	skipping  bool // an extended query has been refused, and its Sync is awaited
 
-	interrupt atomic.Pointer[context.CancelFunc] // ends the wait of the latest PAUSE
+	interrupt atomic.Pointer[context.CancelFunc] // ends the wait for the latest command
 }
 
 func (c *console) cancel() {
@@ -137,26 +139,22 @@ func (c *console) query(ctx context.Context, body []byte) error {
 }
 
 func (c *console) run(ctx context.Context, cmd invocation) error {
-	if cmd.show != nil {
-		result, err := cmd.show(c, ctx)
-		if err != nil {
-			return err
-		}
-		c.out = result.append(c.out)
-	} else {
+	if cmd.act != nil {
 		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid)
-		if err := cmd.act(c, ctx, cmd.arguments); err != nil {
-			return err
-		}
+	}
+	result, err := c.spread(ctx, cmd)
+	switch c.out = append(c.out, result.Notices...); {
+	case err != nil:
+		return err
+	case result.Error != nil:
+		return result.Error
+	case cmd.show != nil:
+		c.out = table{result.Fields, result.Rows}.append(c.out)
 	}
 	c.out = wire.AppendCommandComplete(c.out, cmd.tag())
 	return nil
 }
 
 func (c *console) fail(err error) {
-	report, ok := errors.AsType[*wire.Error](err)
-	if !ok {
-		report = wire.Errorf("55000", "%v", err)
-	}
-	c.out = report.WithSeverity("ERROR").Append(c.out)
+	c.out = asReport(err).WithSeverity("ERROR").Append(c.out)
 }

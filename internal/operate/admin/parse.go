@@ -12,6 +12,7 @@ import (
 type invocation struct {
 	*command
 	arguments
+	text []byte
 }
 
 // parse reads a query's commands. As in SQL, one syntax error stops them all.
@@ -23,12 +24,14 @@ func parse(query []byte) ([]invocation, error) {
 		if p.accept(";") {
 			continue
 		}
+		start := p.token.Start
 		cmd, ok := p.invocation()
 		if !ok || !p.atEnd() {
 			err := wire.Errorf("42601", "not a command of the pgcarpool console")
 			err.Hint = "SHOW HELP lists the commands."
 			return nil, err
 		}
+		cmd.text = query[start:p.passed]
 		parsed = append(parsed, cmd)
 	}
 	return parsed, nil
@@ -36,11 +39,12 @@ func parse(query []byte) ([]invocation, error) {
 
 type parser struct {
 	sqltext.Lexer
-	query []byte
-	token sqltext.Token
+	query  []byte
+	token  sqltext.Token
+	passed int // where the token before it ends
 }
 
-func (p *parser) advance() { p.token = p.Next() }
+func (p *parser) advance() { p.passed = int(p.token.End); p.token = p.Next() }
 
 func (p *parser) atEnd() bool { return p.token.Kind == sqltext.EOF || p.Is(p.token, ";") }
 

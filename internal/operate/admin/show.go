@@ -103,7 +103,7 @@ type stat struct {
 
 // showStats reads the metrics, so that the console and Prometheus cannot disagree.
 func (c *console) showStats(context.Context) (table, error) {
-	families, err := c.admin.node.Metrics.Gather()
+	families, err := c.admin.gather()
 	var stats []stat
 	for _, family := range families {
 		if name, ours := strings.CutPrefix(family.GetName(), "pgcarpool_"); ours {

@@ -21,6 +21,7 @@ type Backends interface {
 	Available() error
 	Paused() bool
 	Pause(context.Context) (ended int, err error)
+	Hold()
 	Resume()
 }
 

@@ -13,21 +13,39 @@ import (
 // maxWebConns keeps HTTP from using up the descriptors that clients and backends need.
 const maxWebConns = 64
 
-// ServeWeb serves the HTTP endpoints on l in the background, until Close.
-func (a *Admin) ServeWeb(l net.Listener) {
-	a.web = &http.Server{
+func (a *Admin) newWeb() *http.Server {
+	return &http.Server{
 		Handler:           a.handler(),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		ConnState:         new(webConns).track,
+		ConnState:         a.webConns.track,
 		ErrorLog:          slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
 	}
+}
+
+// ServeWeb serves the HTTP endpoints on l in the background, until StopWeb or Close.
+func (a *Admin) ServeWeb(l net.Listener) {
+	a.webListener = l
+	a.web.SetKeepAlivesEnabled(true)
 	a.running.Go(func() {
-		if err := a.web.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		if err := a.web.Serve(l); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 			a.log.Error("the HTTP listener failed", "error", err)
 		}
 	})
+}
+
+// StopWeb leaves the address to another process. Requests under way are answered.
+func (a *Admin) StopWeb() {
+	a.webListener.Close()
+	a.web.SetKeepAlivesEnabled(false)
+}
+
+// Deserted reports whether no HTTP connection is open.
+func (a *Admin) Deserted() bool {
+	a.webConns.mu.Lock()
+	defer a.webConns.mu.Unlock()
+	return len(a.webConns.open) == 0
 }
 
 // webConns makes room for a new connection by closing the one that has been

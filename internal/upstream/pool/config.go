@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const leastGiven = 4 // a flush, a look-up, a pin and another session
+
 // Config sizes a Pool.
 type Config struct {
 	MaxBackends      int           `name:"max-backends" reload:"" help:"Most connections that this node holds to PostgreSQL, of all kinds together. Without it, or at 0, the nodes share what the server has free, up to 100 each."`
@@ -29,10 +31,9 @@ func (c Config) MostBackends() int { return cmp.Or(c.MaxBackends, mostAutomatic)
 
 // Validate checks the settings.
 func (c Config) Validate() error {
-	const least = 4 // a flush, a look-up, a pin and another session
 	switch {
-	case c.MaxBackends != 0 && c.MaxBackends < least:
-		return fmt.Errorf("max-backends: must be at least %d, or 0 to share what the server has free", least)
+	case c.MaxBackends != 0 && c.MaxBackends < leastGiven:
+		return fmt.Errorf("max-backends: must be at least %d, or 0 to share what the server has free", leastGiven)
 	case c.DatabaseBackends < 0:
 		return errors.New("max-database-backends: must not be negative")
 	case c.RoleBackends < 0:

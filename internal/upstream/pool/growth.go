@@ -158,8 +158,8 @@ func (l *ledger) limitsOf(g *group, kind backend.Kind) limits {
 	}
 	return limits{
 		of:       g.key,
-		database: left(l.config.DatabaseBackends, func(k groupKey) bool { return k.database == g.key.database }),
-		role:     left(l.config.RoleBackends, func(k groupKey) bool { return k.user == g.key.user }),
+		database: left(l.databaseLimit(g.key.database), func(k groupKey) bool { return k.database == g.key.database }),
+		role:     left(l.roleLimit(g.key.user), func(k groupKey) bool { return k.user == g.key.user }),
 	}
 }
 

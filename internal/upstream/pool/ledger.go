@@ -10,12 +10,13 @@ import (
 // ledger is all that decides who gets a backend. Its methods change nothing, read no clock and do no I/O.
 // The pool carries out the moves that they return.
 type ledger struct {
-	config Config
-	budget budget
-	crowd  crowd
-	slots  []*slot
-	groups map[groupKey]*group
-	queues []*queue // those that are not empty
+	config  Config         // its MaxBackends is this process's part
+	granted map[string]int // see Grant
+	budget  budget
+	crowd   crowd
+	slots   []*slot
+	groups  map[groupKey]*group
+	queues  []*queue // those that are not empty
 
 	outage     primary.Outage
 	full       fullness

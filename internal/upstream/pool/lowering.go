@@ -7,7 +7,7 @@ func (p *Pool) Vet(config Config) error {
 	p.mu.Lock()
 	defer p.unlock()
 	lowers := func(from, to int) bool { return to > 0 && (from == 0 || to < from) }
-	if held := p.budget.held(); held > 0 && lowers(p.config.MaxBackends, config.MaxBackends) {
+	if held := p.budget.held(); held > 0 && lowers(p.configured, config.MaxBackends) {
 		smallest := budget{size: held + leastAutomatic, rescues: p.budget.rescues}
 		for smallest.forClients()+smallest.spare() <= held {
 			smallest.size++

@@ -14,10 +14,8 @@ import (
 // transaction is open. It ends those that outlast Config.PauseTimeout, and says how many. They may be waiting for a
 // client that this or another node holds back, and no node can see all such waits. If ctx ends first, the pool stays paused.
 func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
+	p.Hold()
 	p.mu.Lock()
-	if !p.paused {
-		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
-	}
 	var overdue <-chan time.Time
 	if p.config.PauseTimeout > 0 {
 		overdue = time.After(p.config.PauseTimeout)
@@ -36,6 +34,15 @@ func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
 			ended = p.endStragglers(ctx)
 		case <-poll.C:
 		}
+	}
+}
+
+// Hold begins a pause, and waits for nothing.
+func (p *Pool) Hold() {
+	p.mu.Lock()
+	defer p.unlock()
+	if !p.paused {
+		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
 	}
 }
 

@@ -109,7 +109,7 @@ func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
 	role := p.count(func(s *slot) bool { return s.pinned && s.group.key.user == login.User })
 	database := p.count(func(s *slot) bool { return s.pinned && s.group.key.database == login.Database })
 	return few(p.budget.held(), p.budget.maxHeld(false)) &&
-		under(role, p.config.RoleBackends, server.Role) && under(database, p.config.DatabaseBackends, server.Database)
+		under(role, p.roleLimit(login.User), server.Role) && under(database, p.databaseLimit(login.Database), server.Database)
 }
 
 // tryPin reports whether the lease needs no further pin.
@@ -165,8 +165,8 @@ func (l *ledger) capReached(g *group) (c pinCap, reached bool) {
 		c = pinCap{most, limit - most, setting}
 		return limit > 0 && l.count(func(s *slot) bool { return s.pinned && counts(s.group.key) }) >= c.most
 	}
-	reached = fills(l.config.DatabaseBackends, "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||
-		fills(l.config.RoleBackends, "max-role-backends", func(k groupKey) bool { return k.user == g.key.user })
+	reached = fills(l.databaseLimit(g.key.database), "max-database-backends", func(k groupKey) bool { return k.database == g.key.database }) ||
+		fills(l.roleLimit(g.key.user), "max-role-backends", func(k groupKey) bool { return k.user == g.key.user })
 	return c, reached
 }
 

@@ -49,16 +49,17 @@ type Pool struct {
 
 	mu sync.Mutex // guards the rest, and all groups, queues, slots and requests
 	ledger
-	deferred []func() // what unlock runs
-	answered *request // whom unlock wakes
-	self     Self     // nil until Introduce
-	listen   netip.AddrPort
-	peers    map[string]node // at the last count
-	judge    Judge
-	claim    claim
-	senders  int          // replication connections, which have no slots
-	entered  []process    // those of them that a pause waits for
-	pinning  []*pinWaiter // oldest first
+	deferred   []func() // what unlock runs
+	answered   *request // whom unlock wakes
+	self       Self     // nil until Introduce
+	listen     netip.AddrPort
+	peers      map[string]node // at the last count
+	judge      Judge
+	claim      claim
+	configured int          // the max-backends of all the node's processes together
+	senders    int          // replication connections, which have no slots
+	entered    []process    // those of them that a pause waits for
+	pinning    []*pinWaiter // oldest first
 
 	generation uint64          // slots of older ones have been closed
 	calm       context.Context // ends with that generation, and when an outage begins
@@ -75,7 +76,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 		return nil, err
 	}
 	p := &Pool{
-		upstream: upstream, log: log, loginCache: config.LoginCache,
+		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
 		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic},
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
@@ -127,11 +128,9 @@ func (p *Pool) Close() {
 func (p *Pool) Reload(config Config) {
 	p.mu.Lock()
 	defer p.unlock()
-	if config.MaxBackends == 0 && p.config.MaxBackends != 0 {
-		p.claim = claim{p.budget.size, p.budget.size}
-	}
+	p.configured, config.MaxBackends = config.MaxBackends, p.config.MaxBackends
 	p.config = config
-	p.resize()
+	p.applyLimit()
 	p.askForCensus()
 }
 

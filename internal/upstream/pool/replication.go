@@ -65,8 +65,8 @@ func (p *Pool) holdPlace(ctx context.Context) error {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(sweepInterval) {
 		p.mu.Lock()
 		limit, senders, slots, patience := p.config.MaxBackends, p.senders, len(p.slots), p.patience(Lookup)
+		allowed := senders <= max(limit, p.configured)/4
 		p.unlock()
-		allowed := senders <= limit/4
 		if limit == 0 || allowed && senders+slots <= limit {
 			return nil
 		} else if !allowed || time.Since(began) > patience {

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// This file makes a node an upgrade.Node. Its topics and names are shared with other versions.
+const (
+	legacyTopic  = "legacy"
+	cancelTopic  = "cancel"
+	reloadTopic  = "reload"
+	clientsClaim = "max-clients"
+
+	cancelLimit = 5 * time.Second
+)
+
+// legacy is what a new process must know of an upstream before it dials.
+type legacy struct {
+	Ready  bool
+	Memory backend.Memory
+}
+
+// join binds the node's addresses, or inherits them. HTTP's comes last.
+func (n *node) join(cfg *config.Config) (err error) {
+	var addresses []string
+	for _, a := range cfg.Server.Listen {
+		addresses = append(addresses, string(a))
+	}
+	n.process, err = upgrade.Join(append(addresses, cfg.Admin.HTTP), func() ([]net.Listener, error) {
+		// HTTP is bound first, so that no client is taken by a node that then fails to start.
+		web, err := net.Listen("tcp", cfg.Admin.HTTP)
+		if err != nil {
+			return nil, fmt.Errorf("http: %w", err)
+		}
+		listeners, err := cfg.Server.Listen.Bind()
+		return append(listeners, web), err
+	}, n.log)
+	return err
+}
+
+// inherit waits until the node's other processes, if any, have made room, and returns what the newest knows of each upstream.
+func (n *node) inherit(cfg *config.Config) (map[string]legacy, upgrade.Shares, error) {
+	claims := upgrade.Claims{}
+	for _, one := range cfg.Upstreams() {
+		maps.Copy(claims, claimsOf(one.Name, one.Pool.FirstUses()))
+	}
+	shares, err := n.process.Enter(claims)
+	if err != nil {
+		return nil, nil, err
+	}
+	answers, err := upgrade.Ask[map[string]legacy](context.Background(), n.process, upgrade.Question{Topic: legacyTopic, Within: cancelLimit}, nil)
+	switch {
+	case len(answers) == 0:
+		return nil, shares, err
+	case answers[0].Failure != "":
+		return nil, nil, errors.New("ask the running process: " + answers[0].Failure)
+	}
+	return answers[0].Reply, shares, nil
+}
+
+// answerKin has the node answer its other processes, and itself.
+func (n *node) answerKin() {
+	upgrade.Handle(n.process, legacyTopic, func(context.Context, any) (map[string]legacy, error) {
+		all := map[string]legacy{}
+		for _, u := range n.upstreams {
+			all[u.name] = legacy{u.pool.Ready() == nil, u.hosts.Memory()}
+		}
+		return all, nil
+	})
+	upgrade.Handle(n.process, reloadTopic, func(context.Context, any) (any, error) {
+		if n.process.Stopping() {
+			return nil, nil
+		}
+		return nil, n.reloads.Run(func() { _, _ = n.reload() }) // both log their outcome
+	})
+	upgrade.Handle(n.process, cancelTopic, func(_ context.Context, key cancel.Key) (bool, error) { return n.cancels.Deliver(key), nil })
+	n.cancels.SetKin(cancel.Kin{Seat: n.process.Seat, Seats: upgrade.Seats, Deliver: func(ctx context.Context, key cancel.Key) bool {
+		answers, _ := upgrade.Ask[bool](ctx, n.process, upgrade.Question{Topic: cancelTopic, Others: true, Within: cancelLimit}, key) // then none has it
+		return slices.ContainsFunc(answers, func(a upgrade.Answer[bool]) bool { return a.Reply })
+	}})
+}
+
+// catchUp waits until a new process reaches each primary that its predecessor does.
+func (n *node) catchUp(inherited map[string]legacy) error {
+	for _, u := range n.upstreams {
+		limit := time.After(2 * u.hosts.Config().ConnectTimeout)
+		for err := u.pool.Ready(); err != nil && inherited[u.name].Ready; err = u.pool.Ready() {
+			select {
+			case <-limit:
+				return fmt.Errorf("upstream %s: %w", u.name, err)
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) TakeOver(listeners []net.Listener, switches json.RawMessage) error {
+	var set map[string]admin.Switches
+	if err := json.Unmarshal(switches, &set); err != nil {
+		return err
+	}
+	n.admin.SetSwitches(set)
+	clients, web := listeners[:len(listeners)-1], listeners[len(listeners)-1]
+	n.server.Accept(clients)
+	n.log.Info("listening", "clients", strings.Join(n.server.Addrs(), ","), "http", web.Addr().String(), "version", release())
+	n.admin.ServeWeb(web)
+	return nil
+}
+
+func (n *node) Retire() any {
+	n.server.StopAccepting()
+	n.admin.StopWeb()
+	return n.admin.Switches()
+}
+
+func (n *node) Deserted() bool { return n.server.Deserted() && n.admin.Deserted() }
+
+func (n *node) Claims() upgrade.Claims {
+	claims := upgrade.Claims{clientsClaim: {Holds: n.server.Clients()}}
+	for _, u := range n.upstreams {
+		maps.Copy(claims, claimsOf(u.name, u.pool.Uses()))
+	}
+	return claims
+}
+
+func claimsOf(upstream string, uses map[string]pool.Use) upgrade.Claims {
+	claims := upgrade.Claims{}
+	for name, use := range uses {
+		claims[claimPrefix(upstream)+name] = upgrade.Claim(use)
+	}
+	return claims
+}
+
+func claimPrefix(upstream string) string { return "upstream " + upstream + ": " }
+
+func (n *node) Limit(shares upgrade.Shares) {
+	n.server.SetClientsElsewhere(shares[clientsClaim].Elsewhere)
+	for _, u := range n.upstreams {
+		parts := map[string]int{}
+		for name, share := range shares {
+			if limit, ours := strings.CutPrefix(name, claimPrefix(u.name)); ours {
+				parts[limit] = share.Granted
+			}
+		}
+		u.pool.Grant(parts)
+	}
+}

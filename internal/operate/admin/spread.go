@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// After an upgrade a node is several processes. A command runs in each, and the console that took it joins their outcomes.
+
+const (
+	consoleTopic = "console"
+	showLimit    = 10 * time.Second // a stuck process does not hide the others for longer
+)
+
+// reach says whose outcomes count for a command.
+type reach uint8
+
+const (
+	everyProcess  reach = iota // it fails if any one does; a SHOW only warns of an older one
+	anyProcess                 // it succeeds if any one does
+	newestProcess              // another's failure is a warning
+	thisProcess                // it runs in no other
+)
+
+// order is a command on its way to a process.
+type order struct {
+	Text     []byte
+	Upstream string // whose console took it; "" for the whole node's
+}
+
+// outcome is what a command came to in one process.
+type outcome struct {
+	Fields  []wire.Field
+	Rows    [][][]byte
+	Notices []byte
+	Error   *wire.Error
+}
+
+// obey runs an order. The console that took it has checked its client's rights.
+func (a *Admin) obey(ctx context.Context, o order) (result outcome, _ error) {
+	c := &console{admin: a, upstreams: named(a.upstreams, o.Upstream), scope: o.Upstream}
+	commands, err := parse(o.Text)
+	if err != nil || len(c.upstreams) == 0 { // this process may be older than the command, or the upstream
+		return result, err
+	}
+	err = a.place.Run(func() { result = c.perform(ctx, commands[0]) })
+	result.Notices = c.out
+	return result, err
+}
+
+func (c *console) perform(ctx context.Context, cmd invocation) outcome {
+	if cmd.show == nil {
+		return outcome{Error: asReport(cmd.act(c, ctx, cmd.arguments))}
+	}
+	t, err := cmd.show(c, ctx)
+	return outcome{Fields: t.fields, Rows: t.rows, Error: asReport(err)}
+}
+
+func asReport(err error) *wire.Error {
+	report, ok := errors.AsType[*wire.Error](err)
+	if !ok && err != nil {
+		report = wire.Errorf("55000", "%v", err)
+	}
+	return report
+}
+
+// spread runs a command wherever it is meant to.
+func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
+	if cmd.reach == thisProcess {
+		return c.perform(ctx, cmd), nil
+	}
+	question := upgrade.Question{Topic: consoleTopic, Steers: cmd.act != nil}
+	if cmd.show != nil {
+		question.Within = showLimit
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	c.interrupt.Store(&stop)
+	answers, err := upgrade.Ask[outcome](ctx, c.admin.node.Process, question, order{cmd.text, c.scope})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return outcome{}, cmd.interruption()
+	case len(answers) == 0:
+		return outcome{}, errors.Join(err, errors.New("the node is shutting down"))
+	}
+	return join(cmd.command, answers), nil
+}
+
+func (c *command) interruption() error {
+	if c.name == "PAUSE" {
+		return wire.Errorf("57014", "stopped waiting for the statements under way; the node stays paused until RESUME")
+	}
+	return wire.Errorf("57014", "canceling statement due to user request")
+}
+
+// join takes the newest process's answer first.
+func join(cmd *command, answers []upgrade.Answer[outcome]) (all outcome) {
+	var rows table
+	for i, a := range answers {
+		one := a.Reply
+		if a.Failure != "" {
+			one.Error = wire.Errorf("55000", "%s", a.Failure)
+		}
+		counts := i == 0 || cmd.reach != newestProcess
+		if counts {
+			all.Notices = append(all.Notices, one.Notices...)
+		}
+		switch {
+		case i == 0, cmd.reach == anyProcess && one.Error == nil, cmd.reach == everyProcess && cmd.act != nil && all.Error == nil:
+			all.Error = one.Error
+		case one.Error != nil && (cmd.reach != anyProcess || a.Failure != ""):
+			warning := wire.Errorf("01000", "the older process %d: %s", a.PID, one.Error.Message)
+			all.Notices = warning.WithSeverity("WARNING").AppendNotice(all.Notices)
+		}
+		if part := (table{one.Fields, one.Rows}); counts && part.fields != nil {
+			if len(answers) > 1 && cmd.reach == everyProcess {
+				part.addColumn("process", fmt.Sprint(a.PID))
+			}
+			rows.addRows(part)
+		}
+	}
+	all.Fields, all.Rows = rows.fields, rows.rows
+	return all
+}
+
+// addRows goes by the columns' names, since another version may have other columns.
+func (t *table) addRows(other table) {
+	if t.fields == nil {
+		*t = other
+		return
+	}
+	for _, row := range other.rows {
+		values := make([][]byte, len(t.fields))
+		for i, field := range t.fields {
+			if j := slices.Index(other.fields, field); j >= 0 {
+				values[i] = row[j]
+			}
+		}
+		t.rows = append(t.rows, values)
+	}
+}
+
+// finishUpgrade and upgrade concern the clients of all upstreams.
+func (c *console) finishUpgrade(context.Context, arguments) error {
+	if c.scope != "" {
+		return errWholeNode
+	}
+	c.admin.node.Process.Dismiss()
+	return nil
+}
+
+func (c *console) upgrade(context.Context, arguments) error {
+	if c.scope != "" {
+		return errWholeNode
+	}
+	return c.admin.node.Process.Upgrade()
+}
+
+var errWholeNode = wire.Errorf("42501", "only the whole node's console takes this command")

@@ -1,0 +1,30 @@
+package admin
+
+// Switches are what the console has set for one upstream. They outlast an upgrade.
+type Switches struct {
+	Paused   bool
+	Disabled []string
+}
+
+// Switches returns those of each upstream, by its name.
+func (a *Admin) Switches() map[string]Switches {
+	all := map[string]Switches{}
+	for _, u := range a.upstreams {
+		u.switching.Lock()
+		all[u.Name] = Switches{u.Backends.Paused(), u.disabled}
+		u.switching.Unlock()
+	}
+	return all
+}
+
+// SetSwitches takes a predecessor's, before the first client.
+func (a *Admin) SetSwitches(all map[string]Switches) {
+	for name, set := range all {
+		for _, u := range named(a.upstreams, name) {
+			u.switchMerging(func([]string) []string { return set.Disabled })
+			if set.Paused {
+				u.Backends.Hold()
+			}
+		}
+	}
+}
