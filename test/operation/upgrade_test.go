@@ -36,10 +36,9 @@ func (s site) awaitProcesses(t *testing.T, n int) {
 	harness.Eventually(t, fmt.Sprint(n, " processes"), func() bool { return len(s.show(t, "VERSION")) == n })
 }
 
-// newest needs the node to be several processes.
-func (s site) newest(t *testing.T) int {
+func (s site) newest(t *testing.T) (pid int) {
 	t.Helper()
-	pid, err := strconv.Atoi(s.show(t, "VERSION", "process")[0])
+	_, err := fmt.Sscan(strings.Split(s.command(t, "SHOW VERSION").Rows()[0], "|")[1], &pid)
 	harness.Must(t, err)
 	return pid
 }

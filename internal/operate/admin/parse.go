@@ -44,7 +44,7 @@ type parser struct {
 	passed int // where the token before it ends
 }
 
-func (p *parser) advance() { p.passed = int(p.token.End); p.token = p.Next() }
+func (p *parser) advance() { p.passed, p.token = p.token.End, p.Next() }
 
 func (p *parser) atEnd() bool { return p.token.Kind == sqltext.EOF || p.Is(p.token, ";") }
 

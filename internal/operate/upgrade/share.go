@@ -34,11 +34,11 @@ type Share struct {
 	Elsewhere int // what the other processes hold
 }
 
-// Claims and Shares go by the name of what is limited. Shares are nil for a process that is the whole node.
-type (
-	Claims map[string]Claim
-	Shares map[string]Share
-)
+// Claims go by the name of what is limited.
+type Claims map[string]Claim
+
+// Shares have the names of all processes' claims. They are nil for a process that is the whole node.
+type Shares map[string]Share
 
 // stake is a member's part in the division.
 type stake struct {

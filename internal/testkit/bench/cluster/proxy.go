@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/probe"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
@@ -33,8 +36,9 @@ type Proxy struct {
 	Addr string
 	HTTP string
 
-	options ProxyOptions
-	process *localpg.Process
+	options  ProxyOptions
+	process  *localpg.Process
+	lifeline *os.File // its standard output, which ends with the last of its processes
 }
 
 const startTimeout = 30 * time.Second
@@ -79,7 +83,13 @@ func (p *Proxy) Restart(ctx context.Context) error {
 	}
 	cmd := o.CPUs.Command(append(argv, o.Flags...)...)
 	cmd.Env = append(os.Environ(), o.Env...)
-	cmd.Stdout, cmd.Stderr = o.Log, o.Log
+	cmd.Stderr = o.Log
+	lifeline, held, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer held.Close()
+	cmd.Stdout, p.lifeline = held, lifeline
 	process, err := localpg.Spawn(cmd)
 	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)
@@ -103,8 +113,29 @@ func (p *Proxy) PID() int { return p.process.Pid }
 // Exited is closed once the current process has ended.
 func (p *Proxy) Exited() <-chan struct{} { return p.process.Exited }
 
-// Signal sends the process a signal.
-func (p *Proxy) Signal(signal os.Signal) error { return p.process.Signal(signal) }
+// Signal sends a signal to the process, and to those that upgrades have added.
+func (p *Proxy) Signal(signal syscall.Signal) error {
+	if err := p.process.Signal(syscall.Signal(0)); err != nil { // its ID may be another's by now
+		return err
+	}
+	return syscall.Kill(-p.PID(), signal)
+}
+
+// Upgrade returns once a new process takes the proxy's connections.
+func (p *Proxy) Upgrade(ctx context.Context) error {
+	config, err := pgconn.ParseConfig(p.options.Upstream)
+	if err != nil {
+		return err
+	}
+	address := netip.MustParseAddrPort(p.Addr)
+	config.Host, config.Port, config.Database, config.Fallbacks = address.Addr().String(), address.Port(), "pgcarpool", nil
+	console, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer console.Close(ctx)
+	return console.Exec(ctx, "UPGRADE").Close()
+}
 
 // Stop asks the process to drain, and waits for its end.
 func (p *Proxy) Stop() { p.end(syscall.SIGTERM) }
@@ -113,5 +144,7 @@ func (p *Proxy) Stop() { p.end(syscall.SIGTERM) }
 func (p *Proxy) Kill() { p.end(syscall.SIGKILL) }
 
 func (p *Proxy) end(signal os.Signal) {
-	_ = p.process.End(signal) // our own child takes any signal
+	_ = p.process.End(signal)              // our own child takes any signal
+	_, _ = io.Copy(io.Discard, p.lifeline) // it fails if it has ended before
+	p.lifeline.Close()
 }

@@ -34,6 +34,7 @@ type kind struct {
 var kinds = []kind{
 	{"node killed", killsNode, true, (*site).kill},
 	{"node drained", drainsNode, true, (*site).drain},
+	{"node upgraded", slowsNode, true, (*site).upgrade},
 	{"node paused", slowsNode, true, briefly((*site).pause)},
 	{"node paused for long", breaksLinks, false, atLength((*site).pause)},
 	{"flush cut at a message", breaksLinks, true, (*site).cutFlush},
@@ -77,6 +78,7 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 	if err := s.awaitRecovery(ctx, run); err != nil {
 		return nil, fmt.Errorf("before any fault: %w", err)
 	}
+	s.load = run
 	var events []event
 	for _, k := range s.shuffle() {
 		if err := load.Sleep(ctx, s.between(200*time.Millisecond, 600*time.Millisecond)); err != nil {
@@ -146,6 +148,12 @@ func (s *site) kill(ctx context.Context, n *node) error { return n.Restart(ctx) 
 func (s *site) drain(ctx context.Context, n *node) error {
 	n.Stop()
 	return n.Restart(ctx)
+}
+
+// upgrade leaves clients on both processes, for the faults that follow.
+func (s *site) upgrade(ctx context.Context, n *node) error {
+	defer s.load.Renew()
+	return n.Upgrade(ctx)
 }
 
 func (s *site) pause(ctx context.Context, n *node, d time.Duration) error {

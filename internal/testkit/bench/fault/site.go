@@ -24,6 +24,7 @@ type site struct {
 	config  *Config
 	random  *rand.Rand
 	witness witness
+	load    *load.Run
 
 	servers []*localpg.Server
 	primary *localpg.Server

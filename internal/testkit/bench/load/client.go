@@ -32,6 +32,7 @@ type client struct {
 	slow     atomic.Int64
 
 	node      int
+	renewals  int64    // the run's, when it last looked
 	conn      net.Conn // nil while disconnected
 	in        *wire.Reader
 	out       []byte
@@ -131,6 +132,11 @@ func (c *client) loop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for len(c.attempts)+len(c.rows) <= c.run.config.Limit && ctx.Err() == nil {
+		if n := c.run.renewals.Load(); n != c.renewals {
+			if c.renewals = n; rand.N(2) == 0 {
+				c.disconnect()
+			}
+		}
 		if c.conn == nil && c.connect(ctx) != nil {
 			return
 		}

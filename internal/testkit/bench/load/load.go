@@ -88,6 +88,8 @@ type Run struct {
 	began    time.Time
 	races    []atomic.Uint64 // by node: the token of a row whose key the node's next client is to race for, or 0
 
+	renewals atomic.Int64
+
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	holders errgroup.Group
@@ -173,6 +175,9 @@ func (r *Run) Slow() (n int64) {
 	}
 	return n
 }
+
+// Renew has half of the clients connect anew before their next statement, as a pool does in time.
+func (r *Run) Renew() { r.renewals.Add(1) }
 
 // Wait returns when every client has reached the duration or the limit, or the context has ended.
 func (r *Run) Wait() { r.running.Wait() }
