@@ -106,7 +106,7 @@ func TestFailoverToSynchronousStandby(t *testing.T) {
 		harness.Must(r, standby.Promote(r.Context()))
 		r.db = r.db.Via(standby.Addr)
 		r.db.Exec(r, `CREATE FUNCTION divert() RETURNS trigger LANGUAGE plpgsql AS
-				$$BEGIN IF NEW.key = 2 THEN RAISE 'no' USING ERRCODE = 'P0002'; END IF; RETURN NEW; END$$;
+				$$BEGIN PERFORM now(); IF NEW.key = 2 THEN RAISE 'no' USING ERRCODE = 'P0002'; END IF; RETURN NEW; END$$;
 			CREATE TRIGGER divert BEFORE INSERT ON keyed FOR EACH ROW EXECUTE FUNCTION divert()`)
 		resume()
 		r.proxy.AwaitReady(r)
@@ -116,7 +116,7 @@ func TestFailoverToSynchronousStandby(t *testing.T) {
 		r.expect(r.send(writer, insertKeyed, 3), acknowledged)
 		r.expectCode(r.send(writer, insertKeyed, 2), "P0002")
 		if merged := r.proxy.Metrics(r).Since(before).Inserts("merged"); merged > 0 {
-			r.Errorf("%d rows merged into a table that has a trigger on the new primary", merged)
+			r.Errorf("%d rows merged into a table whose trigger on the new primary reads the clock", merged)
 		}
 		r.audit()
 	})
