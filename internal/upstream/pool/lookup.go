@@ -112,7 +112,7 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 		return false, false
 	}
 	ready = g.has(func(s *slot) bool { return s.kind == backend.Internal && s.state == idle && s.startup == q.startup })
-	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= 2*roomyShare
+	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
 	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }
 
