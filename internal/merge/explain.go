@@ -89,7 +89,7 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	case tooLong(&lifted):
 		return errTooLong
 	}
-	p, err := e.study(b, in, newForm(&lifted, nil, nil), false)
+	p, err := e.study(b, in, newForm(&lifted, nil, nil), e.now())
 	if err != nil {
 		return err
 	}

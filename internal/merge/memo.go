@@ -11,7 +11,7 @@ import (
 // Old facts are safe: a study ends by comparing the table's version, and each flush checks the rest.
 type memo struct {
 	mu      sync.Mutex
-	answers map[question][]byte
+	answers map[question]answer
 	bytes   int
 	began   time.Duration
 }
@@ -22,30 +22,35 @@ type question struct {
 	sql, param string
 }
 
+type answer struct {
+	text  []byte
+	asked time.Duration
+}
+
 const (
 	memoLasts = 10 * time.Second
 	memoBytes = 8 << 20
 )
 
-// over returns query with its answers kept. It gives a kept one only if reuse is set.
-func (m *memo) over(query catalog.Query, s scope, recoveries uint64, now time.Duration, reuse bool) catalog.Query {
+// over returns query with its answers kept. It gives a kept one only if that was asked for since the given time.
+func (m *memo) over(query catalog.Query, s scope, recoveries uint64, now, since time.Duration) catalog.Query {
 	return func(sql, param string) ([]byte, error) {
 		q := question{s, recoveries, sql, param}
 		m.mu.Lock()
 		if m.answers == nil || now > m.began+memoLasts || m.bytes > memoBytes {
-			m.answers, m.bytes, m.began = map[question][]byte{}, 0, now
+			m.answers, m.bytes, m.began = map[question]answer{}, 0, now
 		}
-		answer := m.answers[q]
+		kept := m.answers[q]
 		m.mu.Unlock()
-		if reuse && answer != nil {
-			return answer, nil
+		if kept.text != nil && kept.asked >= since {
+			return kept.text, nil
 		}
-		answer, err := query(sql, param)
+		text, err := query(sql, param)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if delete(m.answers, q); err == nil && string(answer) != "null" { // a missing table has no version to compare
-			m.answers[q], m.bytes = answer, m.bytes+len(param)+len(answer)
+		if delete(m.answers, q); err == nil && string(text) != "null" { // a missing table has no version to compare
+			m.answers[q], m.bytes = answer{text, now}, m.bytes+len(param)+len(text)
 		}
-		return answer, err
+		return text, err
 	}
 }

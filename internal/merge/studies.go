@@ -46,7 +46,7 @@ type studies struct {
 // loginStudies is what the studies of one login share, for as long as it has any.
 type loginStudies struct {
 	users int // guarded by studies.mu
-	slots chan struct{}
+	line  studyLine
 	locks sync.Map // of the latest lock at each pool.Table
 }
 
@@ -61,17 +61,17 @@ func (s *studies) init() {
 }
 
 // enter waits for one of a login's slots.
-func (s *studies) enter(login backend.Login) (own *loginStudies, leave func()) {
+func (s *studies) enter(login backend.Login, study *study) (own *loginStudies, leave func()) {
 	s.mu.Lock()
 	if own = s.logins[login]; own == nil {
-		own = &loginStudies{slots: make(chan struct{}, studiesALogin)}
+		own = new(loginStudies)
 		s.logins[login] = own
 	}
 	own.users++
 	s.mu.Unlock()
-	own.slots <- struct{}{}
+	own.line.enter(study)
 	return own, func() {
-		<-own.slots
+		own.line.leave()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if own.users--; own.users == 0 {
@@ -92,7 +92,7 @@ var errPlannerFailed = &plan.Refusal{Reason: "the proxy failed to plan it", Hint
 // One of the node's slots comes last, so that a login which can have no backend holds up no other.
 func (s *studies) run(e *Engine, t *template, study *study, attempt func(*flush.Backend) error) error {
 	in, table := t.key.scope.Value(), t.lane(e.spellings.seed, false)
-	own, leave := s.enter(in.login)
+	own, leave := s.enter(in.login, study)
 	defer leave()
 	if last, ok := own.locks.Load(table); ok && e.now() < last.(lock).at+lockedLasts {
 		return last.(lock).err
@@ -181,6 +181,7 @@ func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity && v.pla
 // await waits for a study while the row could not run alone, and otherwise for at most patience. It returns nil unless
 // the statement must stop.
 func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
+	s.wanted.Add(1)
 	stop = c.waiter.wait(s.done, func() bool {
 		asked := s.asked.load()
 		return asked != 0 && c.engine.now() >= asked+patience

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -26,13 +27,14 @@ type planned struct {
 	description *Description
 	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
 	literalsParsed bool
+	renewed        time.Duration // when, if ever; see renew.go
 }
 
 // study asks the database about a form, and plans it. If the form does not
-// merge the error is a *plan.Refusal. Any other error may pass. reuse allows the memo's answers.
-func (e *Engine) study(b *flush.Backend, s scope, f form, reuse bool) (_ *planned, err error) {
+// merge the error is a *plan.Refusal. Any other error may pass. The memo's answers serve from the time since.
+func (e *Engine) study(b *flush.Backend, s scope, f form, since time.Duration) (_ *planned, err error) {
 	recoveries := b.Recoveries()
-	recent := e.studies.memo.over(b.Query, s, recoveries, e.now(), reuse)
+	recent := e.studies.memo.over(b.Query, s, recoveries, e.now(), since)
 	if s.pathless {
 		if f, err = qualified(b, f); err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ type table struct {
 	traffic
 	lent        bool        // its facts were read for another role
 	stale       atomic.Bool // there is a newer version; this is final
+	staleAt     instant
 	nearEndTill instant
 
 	checkMu  sync.Mutex
@@ -30,6 +31,7 @@ func (t *table) nearEnd(now time.Duration) bool { return now < t.nearEndTill.loa
 func (t *table) record(err error, now time.Duration) {
 	switch {
 	case errors.Is(err, flush.ErrStale):
+		t.staleAt.store(now)
 		if t.stale.Store(true); !t.lent {
 			t.Retire()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
@@ -72,11 +73,23 @@ type study struct {
 	done chan struct{}
 	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
 	asked  instant
-	locked bool // it has given up, since its table is locked. This is set before done is closed.
+	wanted atomic.Int32 // by so many rows
+	locked bool         // it has given up, since its table is locked. This is set before done is closed.
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.
 func (v *verdict) usable() bool { return v != nil && (v.shape == nil || !v.shape.table.stale.Load()) }
+
+// outdatedAt returns the time from which the catalog's answers may serve v's successor.
+func (v *verdict) outdatedAt() time.Duration {
+	switch {
+	case v == nil:
+		return 0
+	case v.usable():
+		return batch.Never
+	}
+	return v.shape.table.staleAt.load()
+}
 
 // expired reports whether the form should be studied again.
 func (v *verdict) expired(e *Engine, now time.Duration) bool {
@@ -150,7 +163,15 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
 		err := e.studies.run(e, t, s, func(b *flush.Backend) (err error) {
 			asked = true
-			v.planned, err = e.study(b, t.key.scope.Value(), t.form, pause == retryPause && t.verdict.Load() == nil)
+			in, old, since := t.key.scope.Value(), t.verdict.Load(), batch.Never
+			if pause == retryPause {
+				since = old.outdatedAt()
+			}
+			if v.planned, err = e.renew(b, in, old, since); v.planned != nil {
+				v.born = old.born
+			} else if err == nil {
+				v.planned, err = e.study(b, in, t.form, since)
+			}
 			return err
 		})
 		if refusal, ok := errors.AsType[*plan.Refusal](err); ok {

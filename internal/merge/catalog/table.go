@@ -4,8 +4,10 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/sha256"
 	_ "embed" // for the queries
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,6 +57,7 @@ const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= '16384'
 // Table is a table, with all its partitions, as one role sees it.
 type Table struct {
 	Fingerprint Fingerprint `json:"-"`
+	Substance   Fingerprint `json:"-"` // of all but the catalog rows' part of the Version
 	Version     string      // what ReadVersion gives for as long as these facts hold
 	Recoveries  uint64      `json:"-"` // of the server, when they were read; after another, the Version may stand for other facts
 
@@ -175,8 +178,11 @@ func readTable(query Query, name string) (*Table, error) {
 	}
 	t := &read.Table
 	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
+	rows := t.Version[max(0, len(t.Version)-hex.EncodedLen(sha256.Size)):]
+	t.Substance = sha256.Sum256(bytes.Replace(text, []byte(rows), nil, 1))
 	vetMajor(read.Major, t)
 	if read.Timescale {
+		t.Substance = t.Fingerprint // there are further facts
 		return t, vetHypertable(query, t)
 	}
 	return t, nil
