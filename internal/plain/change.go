@@ -11,6 +11,7 @@ import (
 type Change struct {
 	Upsert bool
 	Equal  []Equality // of its WHERE, which is an AND
+	Tests  bool       // that has more than those
 	Sets   []string
 
 	table catalog.Key
@@ -47,7 +48,10 @@ func (s *scanner) noteChange(c cursor) {
 		return
 	}
 	if change.table = keyOf(name); c.take("where") && !change.Upsert {
-		change.Equal = s.equalities(c.takeOperand("returning"), own)
+		where := c.takeOperand("returning")
+		tests, _ := where.split("and")
+		change.Equal = s.equalities(where, own)
+		change.Tests = len(tests) > len(change.Equal)
 	}
 	s.changes = append(s.changes, change)
 }

@@ -37,6 +37,7 @@ type deeds struct {
 	odd           string   // the first thing in it that no Work describes
 	scalarFields  bool     // a name behind a dot may be a function of any value, and not only of a row
 	assigned      []string // the columns of a trigger's row
+	consulted     []string // likewise, or AllColumns
 	rowAssigned   bool     // that row may get a new value, or another name
 	feeds         []Feed
 	changes       []Change
@@ -63,10 +64,18 @@ var oddWords = []string{"json_value", "json_query", "json_table", "xmltable", "x
 // noteWords notes the deeds of a query or expression that no name leads to.
 func (s *scanner) noteWords(c cursor) {
 	s.noteCasts(c)
-	for dotted := false; !c.done(); c.advance() {
+	for dotted, roundedAt := false, -1; !c.done(); c.advance() {
 		name, _ := c.lexer.Ident(c.tok)
 		if dotted || s.columns || wordTraits[name] != ReadsID || s.vars.find(name) == nil {
 			s.traits |= wordTraits[name]
+		}
+		if !dotted && c.tok.Start != roundedAt && s.isRow(name) {
+			s.noteColumn(*c.next())
+		}
+		if ahead := c; ahead.take("date_trunc", "(") {
+			if unit, _ := stringAt(&ahead); slices.Contains(longUnits, unit) {
+				roundedAt = ahead.next().next().tok.Start
+			}
 		}
 		switch dotted = c.is("."); {
 		case name == "pg_notify":
@@ -82,6 +91,20 @@ func (s *scanner) noteWords(c cursor) {
 		case c.tok.Kind == sqltext.String && mayBeLocalTime(&c):
 			s.traits |= LocalTimes
 		}
+	}
+}
+
+// longUnits are those of date_trunc within which lone rows fall as often as those of a batch.
+var longUnits = []string{"minute", "hour", "day", "week", "month", "quarter", "year"}
+
+// noteColumn takes what follows the name of a trigger's row.
+func (d *deeds) noteColumn(c cursor) {
+	column := AllColumns
+	if c.take(".") && c.atName() {
+		column = variableAt(&c)
+	}
+	if !c.next().take("::", "date") {
+		include(&d.consulted, column)
 	}
 }
 
@@ -141,6 +164,11 @@ func (p *program) noteReturn(c cursor) {
 	default:
 		p.traits |= Drops | Replaces
 	}
+}
+
+// returnsRow reports whether a RETURN has only a trigger's row, which it then does not consult.
+func (p *program) returnsRow(c cursor) bool {
+	return p.detail != nil && c.next().done() && p.isRow(c.word())
 }
 
 // isRow reports whether a name stands for a trigger's NEW or OLD.

@@ -103,7 +103,7 @@ func (p *program) simple(c cursor) {
 	case "return":
 		if rest.take("query") {
 			p.cursorQuery(rest)
-		} else {
+		} else if !p.returnsRow(rest) {
 			rest.take("next")
 			p.scan(rest)
 		}

@@ -31,8 +31,9 @@ type Work struct {
 	Watch         catalog.Watch // with the parts of the Relations, this covers all that the Work rests on
 
 	// Of a trigger's own row:
-	Assigned []string // the columns that it may change, unless it Replaces the row
-	Feeds    []Feed
+	Assigned  []string // the columns that it may change, unless it Replaces the row
+	Consulted []string // those that it reads other than for their day or hour, or AllColumns
+	Feeds     []Feed
 
 	bodies  map[*function]*facts
 	changes []Change
@@ -179,7 +180,7 @@ func (w *walk) noteDeeds(f *facts) {
 		traits |= Drops | Replaces
 	}
 	if f == k.root {
-		k.Assigned, k.Feeds = f.assigned, f.feeds
+		k.Assigned, k.Consulted, k.Feeds = f.assigned, f.consulted, f.feeds
 	} else if traits &^= Drops | Replaces; len(f.feeds) > 0 {
 		traits |= ReadsClockText
 	}

@@ -87,7 +87,7 @@ func (b *builder) vetWork(f *catalog.Function) error {
 	if work.Has(plain.ReadsClock) {
 		b.note(b.showsClock(work.Where[plain.ReadsClock]))
 	}
-	if work.Has(plain.ReadsClockText) && (!f.Timed() || !f.Stored) { // else a row with the word "now" runs alone
+	if work.Has(plain.ReadsClockText) && (!f.Timed() || !f.Stored || len(b.triggers()) > 0) { // else a row with the word "now" runs alone
 		b.note(b.shows("%s may read the transaction's time from text", work.Where[plain.ReadsClockText]))
 	}
 	if work.Has(plain.ReadsID) {
@@ -155,7 +155,7 @@ func (b *builder) noteSharedCode() {
 		return b.functionOf(t).Effect() == catalog.Transaction || b.feedsClock(b.functionOf(t))
 	})
 	b.sharesCode = b.Shares && (inTrigger || slices.ContainsFunc(b.Names.Functions, catalog.Function.Shares))
-	b.sharesTime, b.plan.OncePerKey = b.sharesCode, b.sharesCode && Events(b.Insert)&catalog.OnUpdate != 0
+	b.sharesTime = b.sharesCode
 }
 
 // callsShared reports whether asked led to such a function.
@@ -171,6 +171,9 @@ func (b *builder) finishCode() {
 	}
 	b.note(b.addCodeSequences())
 	b.note(b.vetNotifications())
+	for _, work := range b.works {
+		b.note(b.vetTimedWrites(work))
+	}
 	if b.actsInValues && (len(p.witnesses) > 0 || b.Insert.Select) {
 		b.note(refuse(hintComputes, "a function that does more than compute stands beside an expression that a batch would compute twice, or in another order"))
 	}

@@ -25,6 +25,8 @@ type column struct {
 	timed  bool // it depends on the row's time
 	coarse bool // and may be the same for neighbouring rows
 	zoned  bool // it depends on TimeZone
+
+	setToTime bool // SET gives it a value that depends on the row's time
 }
 
 var onlyNextval = regexp.MustCompile(`^nextval\('[^']+'::regclass\)$`)

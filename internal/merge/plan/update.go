@@ -66,7 +66,7 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 			coarse = coarse || from.coarse || b.coarseTime(c, sql, &e)
 		}
 	}
-	b.plan.OncePerKey = b.plan.OncePerKey || coarse
+	b.plan.OncePerKey, c.setToTime = b.plan.OncePerKey || coarse, timed || coarse
 	return sql, err
 }
 

@@ -21,7 +21,7 @@ const CodeTooWide = "42704"
 // bounded returns an item of RETURNING that fails if its value is too wide. e is what the client wrote.
 func (b *builder) bounded(item string, e sqltext.Expr, f wire.Field) string {
 	sent := slices.ContainsFunc(b.row, func(c *column) bool {
-		return item == sqltext.QuoteIdent(c.Name) && (c.direct || c.sql == "NULL") && b.plan.Conflict != DoUpdate
+		return item == sqltext.QuoteIdent(c.Name) && (c.direct || c.sql == "NULL") && b.plan.Conflict != DoUpdate && b.assigner(Events(b.Insert), c.Name) == nil
 	})
 	// The item is computed twice, which would repeat its notices. A tsvector has a limit of its own.
 	warns := slices.ContainsFunc(funcNames(e), warnsOfLongWords)

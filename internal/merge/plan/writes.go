@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
@@ -27,7 +25,7 @@ func (b *builder) vetWrites(work *plain.Work) error {
 		case facts == nil:
 			return refuse("Write fewer.", "its functions may write more than %d tables", catalog.MaxReached)
 		default:
-			if err := cmp.Or(b.vetWritten(work, t, facts), b.vetUpdated(work, t, facts)); err != nil {
+			if err := cmp.Or(b.vetWritten(t, facts), b.vetUpdated(work, t, facts)); err != nil {
 				return err
 			}
 			code.Written = append(code.Written, t.OID)
@@ -37,26 +35,14 @@ func (b *builder) vetWrites(work *plain.Work) error {
 				"%s reads or updates %s, and transactions are REPEATABLE READ", t.From, t.Name)
 		}
 	}
-	if work.Has(plain.Conflicts) && b.sharesCode {
-		return refuse("Use clock_timestamp(), and no transaction ID.", "%s has a conflict clause, whose key could be made of the transaction's time or ID", work.Where[plain.Conflicts])
-	}
 	code.Skips = code.Skips || work.Has(plain.Conflicts) || b.SharesCall
 	return nil
 }
 
 // vetWritten holds a table that a function writes to the rules for the statement's own. The proof has followed its expressions and triggers.
-func (b *builder) vetWritten(work *plain.Work, t *plain.Table, facts *catalog.Table) error {
+func (b *builder) vetWritten(t *plain.Table, facts *catalog.Table) error {
 	if len(facts.Obstacles) > 0 {
 		return Obstacles(facts.Obstacles)[0]
-	}
-	// Rows of concurrent flushes have the same time more often than rows that run alone.
-	hasTime := func(k catalog.Key) bool {
-		return slices.ContainsFunc(k.Columns, func(name string) bool {
-			return facts.Column(name).Type == timestamptzOID || facts.Column(name).Type == pgtype.TimestampOID
-		})
-	}
-	if work.Kinds.Has(plain.SkipsWithin|plain.SkipsAfterWrite) && slices.ContainsFunc(facts.Keys, hasTime) {
-		return refuse("Leave the time out of the key, or DO NOTHING out of the function.", "%s may skip a row of %s, whose key has a time", t.From, t.Name)
 	}
 	events := catalog.OnInsert
 	if t.Updates {
@@ -101,4 +87,19 @@ func findsOneRow(change plain.Change, facts *catalog.Table) bool {
 		return !slices.ContainsFunc(change.Equal, func(e plain.Equality) bool { return e.Column == name && facts.Column(e.Variable) == nil })
 	}
 	return slices.ContainsFunc(facts.Keys, func(k catalog.Key) bool { return k.Plain && !slices.ContainsFunc(k.Columns, free) })
+}
+
+// vetTimedWrites refuses a function that may leave a row out, or overwrite one, because another has had the same time.
+// The rows of a flush are a microsecond apart, so that would happen far more often than alone once the time is rounded.
+func (b *builder) vetTimedWrites(work *plain.Work) error {
+	where := work.Where[plain.Conflicts]
+	for _, t := range work.Tables {
+		if slices.ContainsFunc(t.Changes, func(c plain.Change) bool { return c.Tests }) {
+			where = t.From
+		}
+	}
+	if where == "" || !b.sharesCode && !b.seesTime(work) {
+		return nil
+	}
+	return refuse("Use clock_timestamp(), or only the time's day or hour.", "%s writes under a key or condition that could be made of the row's time, or of the transaction's ID", where)
 }
