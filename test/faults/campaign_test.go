@@ -11,10 +11,14 @@ import (
 )
 
 // Two rounds of "carpoolbench faults", sized for two cores.
-func TestShortCampaign(t *testing.T) {
+func TestShortCampaign(t *testing.T) { runCampaign(t, "nokey", "counter") }
+
+func TestShortCampaignWithTriggers(t *testing.T) { runCampaign(t, "audited", "tallied") }
+
+func runCampaign(t *testing.T, forms ...string) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		result, err := fault.Run(t.Context(), fault.Config{
-			Faults: 28, Forms: []string{"nokey", "counter"}, Modes: []string{"prepared", "literal"},
+			Faults: 28, Forms: forms, Modes: []string{"prepared", "literal"},
 			Clients: 200, Rate: 4000, Repeats: 1, Outage: 2 * time.Second, Seed: 1,
 			Sizes: workload.Defaults().Sizes, Spread: workload.Spread{Tables: 2, Roles: 1, Rights: "owner"},
 			Binary: harness.Binary(t), Proxies: 3, Install: install,

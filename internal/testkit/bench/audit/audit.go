@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -46,7 +47,7 @@ func Check(ctx context.Context, url string, w *workload.Workload, logs ...*recor
 			a.clients[c.ID] = client{Client: c, log: i, stored: make([]stored, len(c.Attempts))}
 		}
 	}
-	if err := a.scan(ctx, url); err != nil {
+	if err := errors.Join(a.scan(ctx, url), a.checkEffects(ctx, url)); err != nil {
 		return nil, fmt.Errorf("read the tables: %w", err)
 	}
 

@@ -165,6 +165,10 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 		if err := workload.Exec(ctx, b.url, expand(disturb.setUp, w, 0)...); err != nil {
 			return err
 		}
+		listener, err := audit.Listen(ctx, b.url, w)
+		if err != nil {
+			return err
+		}
 		run, err := load.Start(ctx, w, config)
 		if err != nil {
 			return err
@@ -205,7 +209,10 @@ func (b *Bench) Measure(ctx context.Context, t Target, clients int, rate float64
 		}
 		m = &Measurement{Target: t.Name, Offered: rate, Usage: usage, DatabaseCores: b.cores, cutShort: usage.Window < timing.Duration}
 		timing.Duration = usage.Window
-		return m.Assess(ctx, b.url, w, []*record.Log{log}, timing, stalled)
+		if err := m.Assess(ctx, b.url, w, []*record.Log{log}, timing, stalled); err != nil {
+			return err
+		}
+		return listener.Check(ctx, m.Audit)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s with %d clients: %w", t.Name, clients, err)

@@ -51,6 +51,9 @@ func (b *Batcher) Add(ctx context.Context, r Row) (int, error) {
 func (b *Batcher) send(ctx context.Context, table int32) (int, error) {
 	t, p := &b.w.tables[table], b.pending[table]
 	b.pending[table] = batch{rows: p.rows[:0]}
+	if t.lockOrder != nil { // or two batches could deadlock
+		slices.SortFunc(p.rows, func(x, y Row) int { return cmp.Compare(t.lockOrder(&x), t.lockOrder(&y)) })
+	}
 	if t.conflict <= Reject && !t.textOnly {
 		return len(p.rows), b.copy(ctx, t, p.rows)
 	}

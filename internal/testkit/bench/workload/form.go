@@ -45,6 +45,10 @@ type form struct {
 	returns     []string // RETURNING lists, of which each client has one. A uniform workload has only the first.
 	bad         []Kind
 
+	checks    []Check          // of what its triggers and functions store
+	notifies  bool             // see Notifying
+	lockOrder func(*Row) int64 // the key of the row that its trigger locks
+
 	drivers  []string          // the protocol modes that can send it; none means all
 	settings map[string]string // what each client sets, in which {client} is its number
 	textOnly bool              // a column has no binary form that the benchmark can write
