@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -87,13 +88,20 @@ func (b *builder) vetWork(f *catalog.Function) error {
 	if work.Has(plain.ReadsClock) {
 		b.note(b.showsClock(work.Where[plain.ReadsClock]))
 	}
-	if work.Has(plain.ReadsClockText) && (!f.Timed() || !f.Stored || len(b.triggers()) > 0) { // else a row with the word "now" runs alone
+	if work.Has(plain.ReadsClockText) && (!f.Timed() || !f.Stored || b.makesClockWords()) { // else a row with the word "now" runs alone
 		b.note(b.shows("%s may read the transaction's time from text", work.Where[plain.ReadsClockText]))
 	}
 	if work.Has(plain.ReadsID) {
 		b.note(b.shows("%s reads a transaction ID, which the rows of a transaction share", work.Where[plain.ReadsID]))
 	}
 	return b.vetWrites(work)
+}
+
+var quotedNow = regexp.MustCompile(`(?i)'[^']*now`)
+
+// makesClockWords reports whether a row may get the word "now" from elsewhere than its client.
+func (b *builder) makesClockWords() bool {
+	return len(b.triggers()) > 0 || slices.ContainsFunc(b.Table.Expressions, func(e catalog.Expression) bool { return quotedNow.MatchString(e.Text) })
 }
 
 func (b *builder) vetCallIn(call plain.Call) error {
