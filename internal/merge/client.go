@@ -271,7 +271,7 @@ func (c *Client) takeBack() {
 }
 
 func (c *Client) pass(reason string) {
-	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, reason)
+	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, c.template.form.call, reason)
 	c.result.reset(Pass)
 }
 
@@ -284,7 +284,7 @@ func (c *Client) runAlone(reason string) {
 // NotePassed records an insert that the session did not offer, and why.
 func (c *Client) NotePassed(sql []byte, reason string) {
 	in := c.scopes.plain.Value()
-	c.engine.passed.add(in, targetOf(sql, in.dialect), reason)
+	c.engine.passed.add(in, targetOf(sql, in.dialect), false, reason)
 	c.engine.metrics.countInsert(Pass, false)
 }
 

@@ -48,12 +48,14 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 			x.addCauses(e.triggerCauses(b, in, name)...)
 		}
 		if e.switches.off(table) {
-			x.addCauses(&plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."})
+			x.addCauses(errOff)
 		}
 		return nil
 	})
 	return x, err
 }
+
+var errOff = &plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or run ENABLE MERGING in the console."}
 
 // triggerCauses returns those that a table's triggers give to any insert.
 func (e *Engine) triggerCauses(b *flush.Backend, in scope, table sqltext.Name) []*plan.Refusal {
@@ -92,6 +94,9 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	p, err := e.study(b, in, newForm(&lifted, nil, nil), e.now())
 	if err != nil {
 		return err
+	}
+	if e.switches.off(p.plan.Table) {
+		return errOff
 	}
 	x.SQL = p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()})
 	if p.plan.OwnOnly {

@@ -58,6 +58,9 @@ func (c *Client) findTemplate(r *Request) (*template, error) {
 	if err := l.Lift(st.sql, st.scope.Value().dialect, st.prepared); err != nil {
 		return nil, err
 	}
+	if l.Call && (r.Proof == nil || !r.Proof.MayWrite()) {
+		return nil, sqltext.ErrNotInsert
+	}
 	if tooLong(&l.Lifted) {
 		return nil, errTooLong
 	}

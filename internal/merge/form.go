@@ -10,8 +10,9 @@ import (
 
 // form is a statement without its values.
 type form struct {
-	sql          string // with literals lifted
-	table        sqltext.Name
+	sql          string       // with literals lifted
+	table        sqltext.Name // or the function that it calls
+	call         bool
 	declared     []uint32
 	clientParams int
 	formats      wire.Formats
@@ -19,8 +20,11 @@ type form struct {
 }
 
 func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) form {
-	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs}
+	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs, call: lifted.Call}
 	f.table = targetOf(lifted.Text, sqltext.Dialect{StandardStrings: true, UTF8: true})
+	if f.call {
+		f.table = lifted.Function()
+	}
 	for i := range lifted.Params + len(lifted.Literals) {
 		f.declared = append(f.declared, declaredType(lifted, declared, i))
 	}

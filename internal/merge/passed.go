@@ -22,6 +22,7 @@ type written struct {
 
 type passedKey struct {
 	written
+	call   bool
 	reason string
 }
 
@@ -32,8 +33,8 @@ type passedLog struct {
 	schemas map[written]string // in which unqualified names were last found
 }
 
-func (l *passedLog) add(s scope, table sqltext.Name, reason string) {
-	key := passedKey{written{s.login.Database, s.login.User, table}, reason}
+func (l *passedLog) add(s scope, table sqltext.Name, call bool, reason string) {
+	key := passedKey{written{s.login.Database, s.login.User, table}, call, reason}
 	l.mu.RLock()
 	count := l.counts[key]
 	l.mu.RUnlock()
@@ -77,8 +78,12 @@ func (l *passedLog) report() (list []ShapeInfo) {
 		if schema := cmp.Or(key.name.Schema, l.schemas[key.written]); schema != "" {
 			table = schema + "." + table
 		}
+		statement := "INSERT INTO " + table + " ..."
+		if key.call {
+			statement = "SELECT " + table + "(...)"
+		}
 		list = append(list, ShapeInfo{
-			Database: key.database, User: key.user, Table: table, Statement: "INSERT INTO " + table + " ...",
+			Database: key.database, User: key.user, Table: table, Statement: statement,
 			Reason: key.reason, Passed: count.Load(),
 		})
 	}

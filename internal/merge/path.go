@@ -52,7 +52,9 @@ func parsePath(path string) (schemas []string) {
 
 // qualified returns f with the schema of the only table that it can mean.
 func qualified(b *flush.Backend, f form) (form, error) {
-	if f.table.Schema != "" {
+	if f.call {
+		return f, errReadsPath
+	} else if f.table.Schema != "" {
 		return f, nil
 	}
 	schema, err := catalog.OnlySchemaWith(b.Query, f.table.Name)

@@ -30,6 +30,8 @@ type Request struct {
 	Waited time.Duration
 	// Listens says that the client has used LISTEN, and so must get its own notifications as such.
 	Listens bool
+	// Proof is asked about a statement that only calls a function, so that one which reads costs no study.
+	Proof interface{ MayWrite() bool }
 }
 
 var noParams wire.Bind
@@ -75,6 +77,7 @@ type Result struct {
 	// Set if Committed, or Refused by the server:
 	Description *Description
 	Batch       int             // how many rows left the queue together
+	Call        bool            // the tag is that of a SELECT
 	Count       int             // for the command tag: 0 or 1
 	Row         []byte          // a whole DataRow message, or nil
 	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
@@ -85,7 +88,7 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 // setAnswer fills in what the server has said to a row.
 func (r *Result) setAnswer(v *verdict, row *row) {
 	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
-	if !row.ranAlone {
+	if r.Call = v.plan.Call; !row.ranAlone {
 		r.Batch = row.batch
 	}
 	if row.refusal == nil && row.Fate == flush.Stored {

@@ -44,20 +44,23 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, since time.Duration) (
 	if err != nil {
 		return nil, asRefusal(err)
 	}
-	facts, err := catalog.ReadTable(recent, insert.Table)
-	if err != nil {
-		return nil, asRefusal(err)
+	facts := catalog.ForCall(insert.Table)
+	if !f.call {
+		if facts, err = catalog.ReadTable(recent, insert.Table); err != nil {
+			return nil, asRefusal(err)
+		}
 	}
 	facts.Recoveries = recoveries
-	e.passed.found(s, insert.Table, facts.Schema)
-	p, err := planOn(b, recent, plan.Input{
+	defer func() { e.passed.found(s, insert.Table, facts.Schema) }()
+	p, err := e.planOn(b, recent, plan.Input{
 		Insert: insert, ClientParams: f.clientParams, UTF8: s.dialect.UTF8, Table: facts,
 		ISODates:  strings.HasPrefix(b.Param("DateStyle"), "ISO"),
-		Shares:    isListed(e.config.ShareTransaction, sqltext.Name{Schema: facts.Schema, Name: facts.Name}),
 		SharesLSN: e.config.ShareLSN, QuietExtensions: e.config.QuietExtensions,
 	}, f, s)
 	if b.Lost() || isLockTimeout(err) {
 		return nil, err
+	} else if facts.OID == 0 {
+		return nil, asRefusal(err)
 	}
 	// All that was read since the facts belongs to them only if they still hold.
 	switch version, versionErr := catalog.ReadVersion(b.Query, facts); {
@@ -70,7 +73,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, since time.Duration) (
 }
 
 // planOn completes in with what the server says about f, and builds the plan.
-func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s scope) (*planned, error) {
+func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s scope) (*planned, error) {
 	own, err := describe(b, f)
 	if err != nil {
 		return nil, err
@@ -85,7 +88,9 @@ func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s sco
 			p.literalsParsed = true
 		}
 	}
-	p.identity.Name = in.Insert.Table
+	if !f.call {
+		p.identity.Name = in.Insert.Table
+	}
 	ask := plan.Ask(in.Insert, in.Params, in.Table)
 	if in.Names, p.identity.Condition, err = resolve(b, recent, ask); err != nil {
 		return nil, err
@@ -94,6 +99,8 @@ func planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s sco
 	if err != nil {
 		return nil, err
 	}
+	in.Shares = isListed(e.config.ShareTransaction, sqltext.Name{Schema: in.Table.Schema, Name: in.Table.Name})
+	in.SharesCall = in.Shares && f.call
 	if err := vetNeeds(b, f.needs); err != nil {
 		return nil, err
 	}
@@ -149,7 +156,7 @@ func vetResult(b *flush.Backend, p *planned, own []wire.Field) error {
 		}
 		return err
 	}
-	if err := returnsAlike(p.binding.Own, p.plan.OwnParams(), own); err != nil {
+	if err := returnsAlike(p.binding.Own, p.plan.OwnParams(), own); err != nil || p.plan.Call {
 		return err
 	}
 	return returnsAlike(p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()}), p.plan.Params(), own[len(p.binding.Known):])

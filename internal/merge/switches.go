@@ -32,7 +32,7 @@ func (w *switches) list() []string {
 }
 
 func (w *switches) off(table *catalog.Table) bool {
-	return w.offByName(sqltext.Name{Schema: table.Schema, Name: table.Name})
+	return w.offByName(sqltext.Name{Schema: table.Schema, Name: table.Name}) || slices.ContainsFunc(table.Written, w.offByName)
 }
 
 // offByName is off as far as a name tells, which may lack its schema.

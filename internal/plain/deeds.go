@@ -86,8 +86,9 @@ func (s *scanner) noteWords(c cursor) {
 			s.traits |= Times
 		case c.is("on") && c.next().is("conflict"):
 			s.traits |= Conflicts
-		case c.is("do") && c.next().is("select"), c.is("merge") && c.next().is("into"):
-			s.unusual("has " + strings.ToUpper(name+" "+c.next().word()))
+		case c.is("do") && c.next().is("select"), c.is("merge") && c.next().is("into"), c.is("skip") && c.next().is("locked"),
+			c.is("nowait"): // a transaction does not meet its own locks
+			s.unusual("has " + strings.ToUpper(strings.TrimSpace(name+" "+c.next().word())))
 		case c.tok.Kind == sqltext.String && mayBeLocalTime(&c):
 			s.traits |= LocalTimes
 		}

@@ -21,7 +21,7 @@ type object struct {
 	own       bool // it has something that is neither built in nor a known extension's
 	effects   []effect
 	functions []*function
-	relations []catalog.Object
+	relations []relation
 	wraps     bool           // it has a type that is made of another, which may be a time
 	types     []uint32       // that its values have
 	global    []catalog.Part // of the ambient object
@@ -33,6 +33,12 @@ type effect struct {
 	facts   *facts
 	passes  bool // it is a view, so writes go on to the relations that it reads
 	trigger *trigger
+}
+
+type relation struct {
+	OID      uint32
+	Name     string
+	writable bool
 }
 
 type trigger struct {
@@ -123,7 +129,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 }
 
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
-	o.namesakes, o.relations = o.namesakes+1, append(o.relations, catalog.Object{OID: p.OID, Name: p.Name})
+	o.namesakes, o.relations = o.namesakes+1, append(o.relations, relation{p.OID, p.Name, p.Sort != "S" && p.Sort != "c"})
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
 	if isOwn(p.OID) {

@@ -235,14 +235,14 @@ func (w *walk) noteUse(o *object, u use) {
 		k.Watch.Relations(o.key)
 	}
 	for _, r := range o.relations {
-		if include(&k.Relations, r.OID); u.has(named) {
+		if include(&k.Relations, r.OID); u.has(consult) || u.has(named) && r.writable {
 			k.note(w.where, Times)
 			w.noteTable(r, u)
 		}
 	}
 }
 
-func (w *walk) noteTable(r catalog.Object, u use) {
+func (w *walk) noteTable(r relation, u use) {
 	k := w.work
 	at := slices.IndexFunc(k.Tables, func(t *Table) bool { return t.OID == r.OID })
 	if at < 0 {

@@ -114,7 +114,7 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 
 // dropLargeMessage frees the memory of a message that has been forwarded, before the wait for its answer.
 func (s *session) dropLargeMessage() {
-	s.parse, s.bind, s.request = wire.Parse{}, wire.Bind{}, merge.Request{}
+	s.parse, s.bind, s.request, s.offering = wire.Parse{}, wire.Bind{}, merge.Request{}, offering{}
 	s.in.Shrink(0)
 }
 

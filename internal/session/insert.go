@@ -6,6 +6,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -26,8 +27,9 @@ func (s *session) offer(st *prepared.Statement) bool {
 	}
 	s.request = merge.Request{
 		SQL: st.SQL, Params: st.Params(), Described: st.Desc, JustParsed: s.statements.IsNew(st),
-		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(), Listens: s.listener != nil,
+		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(), Listens: s.listener != nil, Proof: &s.offering,
 	}
+	s.offering = offering{s, st}
 	if r.binds {
 		s.request.Bind = &s.bind
 	}
@@ -35,6 +37,18 @@ func (s *session) offer(st *prepared.Statement) bool {
 	s.setState(Merging)
 	s.merger.Start(&s.request, !s.docked)
 	return true
+}
+
+// offering is a statement that the merge engine has been given.
+type offering struct {
+	s  *session
+	st *prepared.Statement
+}
+
+// MayWrite reports whether the statement is already proved to write through a function. So a node's first call of one passes through.
+func (o *offering) MayWrite() bool {
+	v := o.s.resolve(o.st, nil)
+	return (v.Level == plain.Plain || v.Unread) && v.Kinds.Has(plain.RunsCode) && v.Kinds.Has(plain.Writes)
 }
 
 // answerInsert waits for the merge engine, and answers the request unless it must pass through.
@@ -55,9 +69,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		return false, nil
 	case merge.Committed:
 		s.habit.note(r, result)
-		tag := "INSERT 0 1"
-		if result.Count == 0 {
-			tag = "INSERT 0 0"
+		tag := [...]string{"INSERT 0 0", "INSERT 0 1"}[result.Count]
+		if result.Call {
+			tag = [...]string{"SELECT 0", "SELECT 1"}[result.Count]
 		}
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)

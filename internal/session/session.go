@@ -99,13 +99,14 @@ type session struct {
 
 // scratch is the memory that a request needs. Idle sessions share it.
 type scratch struct {
-	out     []byte // whole messages for the client
-	current request
-	parse   wire.Parse
-	bind    wire.Bind
-	request merge.Request
-	query   prepared.Statement // the current simple Query; its text is borrowed
-	offered bool               // the merge engine has seen this request
+	out      []byte // whole messages for the client
+	current  request
+	parse    wire.Parse
+	bind     wire.Bind
+	request  merge.Request
+	offering offering
+	query    prepared.Statement // the current simple Query; its text is borrowed
+	offered  bool               // the merge engine has seen this request
 
 	large      bool // it may refer to a large message, or have grown for one
 	queryNoted bool // query is the message that comes next, or has just been read

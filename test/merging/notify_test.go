@@ -93,6 +93,28 @@ func TestEveryRowsNotificationIsHeard(t *testing.T) {
 	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 }
 
+func TestCallsNotifyOnceForEachRow(t *testing.T) {
+	const function = `CREATE FUNCTION %s(given int) RETURNS void LANGUAGE plpgsql AS $$DECLARE made int; BEGIN %s; END$$`
+	bodies := map[expectation][]string{
+		merges: {"INSERT INTO t VALUES (given) RETURNING k INTO made; PERFORM pg_notify('c', 'row ' || made)", "INSERT INTO a VALUES (given)"},
+		passes: {"INSERT INTO t VALUES (given) RETURNING v INTO made; PERFORM pg_notify('c', made::text)", "INSERT INTO a VALUES (given); INSERT INTO b VALUES (given + 1)"},
+	}
+	eachStage(t, []string{announce, "CREATE TABLE t (k int PRIMARY KEY, v int)"}, func(t *testing.T, s *stage) {
+		for how, list := range bodies {
+			for i, body := range list {
+				name := fmt.Sprint(how, "_", i)
+				s.admin(fmt.Sprintf(function, name, body))
+				st := statement{sql: "SELECT " + name + "($1)"}
+				inserts := []insert{st.with(1), st.with(2), st.with(3)}
+				s.compare(inserts, false)
+				if r, notified := s.compareNotified(inserts); !how.isMet(r, true) || notified < len(inserts) {
+					t.Errorf("%s: want %q, got %d notifications and %s", body, how, notified, r.summary())
+				}
+			}
+		}
+	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+}
+
 const announce = `CREATE TABLE a (k int PRIMARY KEY); CREATE TABLE b (k int PRIMARY KEY);
 CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_notify('c', NEW.k::text); RETURN NULL; END$$;
 CREATE TRIGGER f AFTER INSERT ON a FOR EACH ROW EXECUTE FUNCTION f(); CREATE TRIGGER f AFTER INSERT ON b FOR EACH ROW EXECUTE FUNCTION f()`

@@ -31,6 +31,9 @@ func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (con
 	var coded []*Function
 	for i := range n.Functions {
 		if f := &n.Functions[i]; f.Coded && f.Asked != "" {
+			if t.OID == 0 && f.Asked == t.Name {
+				t.Schema = f.Schema
+			}
 			root := plain.Root{Function: f.OID}
 			if f.Types[0] == triggerOID {
 				root.Operations = events.operations()
@@ -92,14 +95,23 @@ func (n *Names) readReached(query Query, t *Table, relations []uint32) (err erro
 		return nil
 	}
 	n.Reached = map[uint32]*Table{}
-	read := []*Table{new(*t)}
+	var read []*Table
+	if t.OID != 0 {
+		read = append(read, new(*t))
+	}
 	for _, oid := range n.written() {
 		reached, err := readTable(query, strconv.Itoa(int(oid)))
 		if err != nil {
 			return err
 		}
 		n.Reached[oid], read, relations = reached, append(read, reached), append(relations, reached.Relations()...)
-		t.Deferred = t.Deferred || reached.Deferred
+		if t.OID == 0 {
+			t.standOn(reached)
+		}
+		t.Deferred, t.Written = t.Deferred || reached.Deferred, append(t.Written, sqltext.Name{Schema: reached.Schema, Name: reached.Name})
+	}
+	if t.OID == 0 {
+		return nil
 	}
 	t.Related = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Related, relations))))
 	if t.Version, err = ReadVersion(query, t); err != nil {
@@ -117,6 +129,17 @@ func (n *Names) readReached(query Query, t *Table, relations []uint32) (err erro
 	t.Fingerprint = sha256.Sum256(fmt.Append(nil, t.Fingerprint, t.Version, string(sequences)))
 	return json.Unmarshal(sequences, n)
 }
+
+// standOn makes t, which has only a function's name, stand for the first table that the function may write. It may also write none.
+func (t *Table) standOn(first *Table) {
+	*t = Table{
+		Schema: t.Schema, Name: t.Name, Recoveries: t.Recoveries, Unlogged: true, Fingerprint: first.Fingerprint, OID: first.OID, OneSnapshot: first.OneSnapshot,
+		RowSecurity: first.RowSecurity, Decodable: first.Decodable, RunsQueries: first.RunsQueries, Casts: first.Casts,
+	}
+}
+
+// ForCall returns the Table of a statement that only calls a function. Prove completes it.
+func ForCall(function sqltext.Name) *Table { return &Table{Name: function.Name} }
 
 // written lists at most MaxReached of the tables that n's functions write.
 func (n *Names) written() (oids []uint32) {

@@ -66,21 +66,22 @@ type Table struct {
 	Name           string
 	Partitioned    bool
 	Partition      bool
-	HasChildren    bool     // by inheritance, or has had some lately
-	OneSnapshot    bool     // transactions are REPEATABLE READ by default
-	RowSecurity    bool     // policies apply to the role
-	HasRowSecurity bool     // they may apply to some role
-	Deferred       bool     // a constraint is checked at the commit
-	Unlogged       bool     // it or one of its partitions is
-	Decodable      bool     // logical decoding may read its rows
-	Readable       bool     // the role sees all of its rows
-	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold
-	ColumnGrants   bool     // some role has rights on single columns
-	Members        []uint32 // the table and its partitions
-	Related        []uint32 // its sequences, the tables that it is a partition of, and the parents of its foreign keys
-	PolicyRoles    []Role   // that its policies name, if they apply
-	Extensions     []string // that have its access method, or the operator classes of its indexes and partition keys
-	Casts          string   // see SameCasts
+	HasChildren    bool           // by inheritance, or has had some lately
+	OneSnapshot    bool           // transactions are REPEATABLE READ by default
+	RowSecurity    bool           // policies apply to the role
+	HasRowSecurity bool           // they may apply to some role
+	Deferred       bool           // a constraint is checked at the commit
+	Unlogged       bool           // it or one of its partitions is
+	Decodable      bool           // logical decoding may read its rows
+	Readable       bool           // the role sees all of its rows
+	RunsQueries    bool           // the role may call query_to_xml, which hardened databases withhold
+	ColumnGrants   bool           // some role has rights on single columns
+	Members        []uint32       // the table and its partitions
+	Related        []uint32       // its sequences, the tables that it is a partition of, and the parents of its foreign keys
+	PolicyRoles    []Role         // that its policies name, if they apply
+	Written        []sqltext.Name `json:"-"` // the tables that a statement's functions write; see Prove
+	Extensions     []string       // that have its access method, or the operator classes of its indexes and partition keys
+	Casts          string         // see SameCasts
 
 	Obstacles []string // why no insert may merge
 

@@ -28,7 +28,7 @@ var aloneSetUp = Statement{
 // RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do.
 func (r *Row) RunsAlone() bool {
 	code := r.Form.Shape.Plan.Code
-	return code == nil || len(code.Sequences) == 0 && !code.HoldsZone && !code.CustomPlans
+	return code == nil || !r.Form.Shape.Plan.Call && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
 }
 
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
@@ -71,6 +71,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if r.Own.SearchPath != "" {
 		p.set("search_path", []byte(r.Own.SearchPath))
 	}
+	p.noteCounts(shape)
 	p.parseUnnamed(r.Own.SQL, r.Own.Params, step{role: forRows, encoding: Own, row: r, early: true, onRow: readAloneRow, onTag: readAloneTag})
 	bind := *r.Own.Bind
 	bind.Statement = nil
@@ -81,6 +82,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if len(r.Sequences) > 0 {
 		p.readDraws(r)
 	}
+	p.readCodeDraws(r)
 	p.conclude([]*Table{shape.Table}, nil)
 	p.sync()
 	// An error is the client's own only if the table is still one whose inserts cannot tell this backend from the client's.
@@ -131,7 +133,7 @@ func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 		v.Refusal, v.Unbound, r.Sequences = e, true, r.Sequences[:0]
 	case !f.bound || after.failure != nil:
 	case r.table().runsCode && e.Field(wire.FieldContext) != "": // a function may have failed before the row had drawn
-	case r.table().facts.Deferred && e.Code == codeForeignKey: // alone it could have come at the commit
+	case (r.table().facts.Deferred || r.table().runsCode) && e.Code == codeForeignKey: // alone it could have come at the commit, or after a trigger's draw
 	case inClass(e, classIntegrity) && e.Field(wire.FieldTable) != "": // the row was complete
 		v.Refusal = e
 	}

@@ -63,7 +63,7 @@ func (p *program) fitZone(r *Row) {
 		return
 	}
 	ran := &p.backend.ran
-	if ran.zone != nil && *ran.zone == r.zone() {
+	if p.enter(r.zone()); ran.zone != nil && *ran.zone == r.zone() {
 		return
 	} else if ran.zone != nil {
 		p.dropPlans()

@@ -39,7 +39,7 @@ func (p *program) own(piece *piece) {
 		}
 		p.fitZone(r)
 		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
-		if s := p.shaped(shape); r.looksUp && !s.locked {
+		if s := p.shaped(shape); r.looksUp && !s.locked && !shape.Plan.Call {
 			p.lock(s)
 		}
 
@@ -96,12 +96,16 @@ func readOwnRow(p *program, s *step) error {
 }
 
 func readOwnTag(p *program, s *step, tag []byte) {
-	r := s.row
-	switch plan := r.Form.Shape.Plan; {
-	case string(tag) == "INSERT 0 1":
+	r, none, one := s.row, "INSERT 0 0", "INSERT 0 1"
+	plan := r.Form.Shape.Plan
+	if plan.Call {
+		none, one = "SELECT 0", "SELECT 1"
+	}
+	switch {
+	case string(tag) == one:
 		r.Fate = Stored
 		p.misfit = p.misfit || p.returned != min(1, len(r.Form.formats)+ownDraws(r))
-	case string(tag) != "INSERT 0 0" || r.Fate != Skipped:
+	case string(tag) != none || r.Fate != Skipped:
 		p.misfit = true
 	case !plan.SkipIsAnswer:
 		r.Fate = TurnedAway

@@ -53,7 +53,7 @@ type Table struct {
 
 // Identity is all that must stay the same for plans on a table to hold.
 type Identity struct {
-	Name      sqltext.Name // as clients write it; another table may come to shadow it
+	Name      sqltext.Name // as clients write it; another table may come to shadow it. A call has none
 	Condition string       // SQL that must stay true, or empty
 	RunsCode  bool         // the condition covers functions that its rows run
 }
@@ -75,8 +75,10 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 		relations = append(relations, plan.Regclass(oid))
 	}
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
-	holds := fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s AND %s AND %s",
-		name, table, facts.SameCasts(), facts.SameDecoding(), cmp.Or(id.Condition, "true"))
+	holds := fmt.Sprintf("%s AND %s AND %s", facts.SameCasts(), facts.SameDecoding(), cmp.Or(id.Condition, "true"))
+	if id.Name.Name != "" {
+		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, holds)
+	}
 	// Older servers keep a schema in the search path after the role has lost it with a group.
 	holds += fmt.Sprintf(" AND pg_catalog.has_schema_privilege(%s, 'USAGE')", sqltext.QuoteLiteral(facts.Schema))
 	// A role can gain or lose BYPASSRLS without DDL.

@@ -26,6 +26,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Add(e)
 	}
 	ask.Types = slices.Compact(slices.Sorted(slices.Values(ask.Types))) // so that a table's forms ask alike
+	if insert.Call != nil {
+		ask.Functions = append(ask.Functions, insert.Table)
+	}
 	if insert.Conflict != nil {
 		ask.Constraint = insert.Conflict.Constraint
 	}

@@ -17,6 +17,8 @@ type Code struct {
 	Sequences []catalog.Sequence
 	// AsksLast says that only lastval() tells which sequence a row has drawn from last.
 	AsksLast bool
+	// DrawsAfter says that they draw only in AFTER triggers, and so not for a row that the table refuses.
+	DrawsAfter bool
 	// Drops says that a trigger may drop the row, which is then the client's answer.
 	Drops bool
 	// Skips says that they may skip an insert, which no count shows.
@@ -35,10 +37,10 @@ type Code struct {
 type site uint8
 
 const (
-	inRule    site = iota // a check, an index, a policy or the like
-	inTail                // an expression of the client's that a plan may compute more than once
-	inValue               // a column's default, or an item of VALUES
-	inTrigger             // by itself
+	inRule  site = iota // a check, an index, a policy or the like
+	inTail              // an expression of the client's that a plan may compute more than once
+	inValue             // a column's default, or an item of VALUES
+	alone               // as a trigger, or as the whole statement
 )
 
 const hintComputes = "Let it only compute there, and do the rest in a trigger."
@@ -58,7 +60,7 @@ func (b *builder) vetCode(asked []string, at site, place string) {
 			continue
 		}
 		b.works = append(b.works, f.Work)
-		b.drawsEarly = b.drawsEarly || at != inTrigger && len(f.Work.Sequences) > 0
+		b.drawsEarly = b.drawsEarly || at != alone && len(f.Work.Sequences) > 0
 		b.actsInValues = b.actsInValues || at == inValue && f.Acts()
 	}
 }
@@ -149,8 +151,12 @@ func (b *builder) vetSite(f *catalog.Function, at site, place string) error {
 // vetClientCode is vetCode for one of the client's expressions.
 func (b *builder) vetClientCode(names []string, at site, hasParams bool) {
 	b.vetCode(names, at, "the statement")
-	// Alone, the planner puts the values into the body, and computes branches that are never taken.
-	inlined := func(f catalog.Function) bool { return f.Work != nil && f.InSQL && slices.Contains(names, f.Asked) }
+	b.planWithValues(names, hasParams)
+}
+
+// planWithValues sets CustomPlans. Alone, the planner puts the values into a body in SQL, and computes branches that are never taken.
+func (b *builder) planWithValues(names []string, hasParams bool) {
+	inlined := func(f catalog.Function) bool { return f.Work != nil && f.Inlined && slices.Contains(names, f.Asked) }
 	if hasParams && slices.ContainsFunc(b.Names.Functions, inlined) {
 		b.plan.Code.CustomPlans, b.plan.OwnOnly = true, true
 	}
@@ -209,6 +215,9 @@ func (b *builder) addCodeSequences() error {
 			}
 		}
 	}
+	code.DrawsAfter = !b.drawsEarly && !slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool {
+		return t.Before && b.functionOf(t).Work != nil && len(b.functionOf(t).Work.Sequences) > 0
+	})
 	code.AsksLast = len(code.Sequences) > 1 || len(code.Sequences) == 1 && b.drawsEarly && len(b.plan.Sequences) > 0
 	if code.AsksLast && slices.ContainsFunc(b.plan.AllSequences(), func(s catalog.Sequence) bool { return !s.Readable }) {
 		return refuse("Grant USAGE on the sequences.", "it draws from several sequences in an order that is not known, and the role may not read them all")

@@ -62,6 +62,9 @@ func (b *builder) buildCopy() {
 // its ID, so whoever holds the table may read or move the sequence. LOCK would need a transaction block and
 // more rights. The NULLs keep the planner from folding unused defaults, which may fail.
 func (p *Plan) LockSQL() string {
+	if p.Call {
+		return "SELECT"
+	}
 	var nulls []string
 	for range p.columns {
 		nulls = append(nulls, "NULL")

@@ -51,6 +51,9 @@ type Plan struct {
 	// Otherwise a client's next row could get an older value from another backend.
 	DropsCache bool
 
+	// Call says that the statement only calls a function; see call.go.
+	Call bool
+
 	Conflict Conflict
 	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
 	Keys [][]int
@@ -80,7 +83,7 @@ type Plan struct {
 	Copy *Copy // nil if a COPY cannot stand in
 
 	// The pieces of the statement for one row.
-	target     string // the table, and its alias
+	target     string // the table, and its alias; or all of a Call
 	columns    []listed
 	drawnAt    int      // the column that takes the drawn ID, counted from 1
 	witnesses  []string // see witness.go
@@ -174,10 +177,16 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if err := b.vetFacts(); err != nil {
 		return nil, nil, err
 	}
-	for _, step := range []func(){
+	steps := []func(){
 		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
 		b.buildRow, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
-	} {
+	}
+	if in.Insert.Call != nil {
+		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.buildCall, b.finishCode}; !b.callWrites() {
+			return nil, nil, ErrNoWrite
+		}
+	}
+	for _, step := range steps {
 		step()
 	}
 	if len(b.refusals) > 0 {

@@ -76,6 +76,9 @@ func (p *Plan) OwnParams() []uint32 {
 
 // ownSQL returns the statement for one row.
 func (p *Plan) ownSQL(returned []Returned) string {
+	if p.Call {
+		return p.target
+	}
 	var returning []string
 	for _, item := range returned {
 		returning = append(returning, item.SQL)

@@ -70,7 +70,7 @@ func (b *builder) vetFacts() error {
 	noColumn := func(name string) bool { return b.Table.Column(name) == nil }
 	noType := func(oid uint32) bool { return b.Names.Types[oid] == nil }
 	untyped := func(c catalog.Column) bool { return noType(c.Type) }
-	if len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
+	if b.Insert.Call == nil && len(b.Insert.Values) > len(b.Table.Columns) || slices.ContainsFunc(b.Insert.Columns, noColumn) ||
 		slices.ContainsFunc(b.Params, noType) || slices.ContainsFunc(b.Table.Columns, untyped) ||
 		slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool { return b.functionOf(t) == nil }) {
 		return catalog.ErrChanging

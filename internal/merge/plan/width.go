@@ -32,6 +32,10 @@ func (b *builder) bounded(item string, e sqltext.Expr, f wire.Field) string {
 	if value.IsString(f.Type) || f.Type == pgtype.ByteaOID {
 		measured = item
 	}
-	return fmt.Sprintf("CASE WHEN pg_catalog.current_setting(CASE WHEN pg_catalog.octet_length(%s) OPERATOR(pg_catalog.>) %d "+
-		"THEN 'pgcarpool: this result is too wide for a batch, so its row will run alone' END) IS NULL THEN %s END", measured, maxReturned, item)
+	return fmt.Sprintf("CASE WHEN %s THEN %s END", failsIfWide(fmt.Sprintf("pg_catalog.octet_length(%s) OPERATOR(pg_catalog.>) %d", measured, maxReturned)), item)
+}
+
+// failsIfWide returns a condition that is true, or fails with CodeTooWide.
+func failsIfWide(wide string) string {
+	return "pg_catalog.current_setting(CASE WHEN " + wide + " THEN 'pgcarpool: this result is too wide for a batch, so its row will run alone' END) IS NULL"
 }

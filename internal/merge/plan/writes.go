@@ -35,7 +35,7 @@ func (b *builder) vetWrites(work *plain.Work) error {
 				"%s reads or updates %s, and transactions are REPEATABLE READ", t.From, t.Name)
 		}
 	}
-	code.Skips = code.Skips || work.Has(plain.Conflicts) || b.SharesCall
+	code.Skips = code.Skips || work.Has(plain.Conflicts)
 	return nil
 }
 
@@ -70,6 +70,8 @@ func (b *builder) vetUpdated(work *plain.Work, t *plain.Table, facts *catalog.Ta
 		return refuse("Use partitions in place of inheritance.", "%s updates %s, from which other tables inherit", t.From, t.Name)
 	case facts.Deferred:
 		return refuse("Make the foreign key INITIALLY IMMEDIATE.", "%s updates %s, which has a deferred constraint", t.From, t.Name)
+	case b.SharesCall:
+		return nil
 	case work.Has(plain.BlindUpdates):
 		return refuse(hint, "%s updates rows other than by their key", work.Where[plain.BlindUpdates])
 	}

@@ -29,6 +29,7 @@ type Insert struct {
 	Select    bool
 	Conflict  *Conflict
 	Returning []Expr // each one's text is without its label
+	Call      *Invocation
 }
 
 // Conflict is an ON CONFLICT clause.
@@ -115,13 +116,16 @@ func (e Expr) SQL(param func(n int) string) string {
 // ParseInsert parses the Text of a Lifted. Whatever it does not fully understand is an *Unsupported.
 func ParseInsert(lifted []byte) (*Insert, error) {
 	p := parser{cursor: newCursor(lifted, Dialect{StandardStrings: true, UTF8: true})}
-	if !p.accept("insert") {
+	parse := p.insert
+	if p.atInvocation() && p.accept("select") {
+		parse = p.invocation
+	} else if !p.accept("insert") {
 		return nil, ErrNotInsert
 	}
 	if len(lifted) > maxText {
 		return nil, errTooLong
 	}
-	insert := p.insert()
+	insert := parse()
 	if p.tok.Kind != EOF {
 		p.unexpected()
 	}

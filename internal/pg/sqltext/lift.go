@@ -19,6 +19,7 @@ type Lifted struct {
 	Text     []byte    // canonical SQL, in which Literals[i] is $(Params+i+1)
 	Params   int       // the client's own highest $n
 	Literals []Literal // they may borrow from the statement
+	Call     bool      // it is an Invocation
 	Needs    Needs     // of the statement as it was written
 
 	values []byte // decoded literals
@@ -50,9 +51,18 @@ func (l *Lifted) Lift(sql []byte, d Dialect, prepared bool) error {
 	if start.is("with") && start.hasInsert() {
 		return errWith
 	}
-	if !start.is("insert") {
+	if l.Call = start.atInvocation(); l.Call {
+		if l.lift(start, sql, d, prepared) != nil { // most such statements only read
+			return ErrNotInsert
+		}
+		return nil
+	} else if !start.is("insert") {
 		return ErrNotInsert
 	}
+	return l.lift(start, sql, d, prepared)
+}
+
+func (l *Lifted) lift(start cursor, sql []byte, d Dialect, prepared bool) error {
 	if d.UTF8 && !utf8.Valid(sql) || bytes.IndexByte(sql, 0) >= 0 {
 		return errEncoding
 	}
@@ -88,8 +98,12 @@ func (c *cursor) hasInsert() bool {
 func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
 	l.Text, l.Params, l.Literals, l.places, l.blanks = l.Text[:0], params, l.Literals[:0], l.places[:0], false
 	w := lifter{cursor: start, out: l, values: l.values[:0], prepared: prepared, tight: true}
-	w.head()
-	w.row()
+	if l.Call {
+		w.invocation()
+	} else {
+		w.head()
+		w.row()
+	}
 	w.tail()
 	if w.lex.recent {
 		w.fail(errRecentSyntax)

@@ -31,6 +31,12 @@ var codeForms = map[string]*form{
 		f.notifies = true
 		f.addTrigger("AFTER", "PERFORM pg_notify('{table}', NEW.id::text)")
 	}),
+	"appended": reference(func(f *form) {
+		f.table = strings.Replace(f.table, "now()", "clock_timestamp()", 1)
+		f.after = append(f.after, `CREATE FUNCTION {table}_append(uuid, int, text, jsonb) RETURNS bigint LANGUAGE plpgsql AS $$DECLARE made bigint; BEGIN
+  INSERT INTO {table} (workflow_id, seq, event_type, payload) VALUES ($1, $2, $3, $4) RETURNING id INTO made; RETURN made; END$$`)
+		f.call, f.returns = "SELECT {table}_append("+f.columnList("$")+")", []string{"id"}
+	}),
 	"tallied": reference(func(f *form) {
 		const tally = "SELECT part, count(*) AS n FROM {table} GROUP BY 1"
 		f.lockOrder = func(r *Row) int64 { return int64(r.Workflow % 1024) }
