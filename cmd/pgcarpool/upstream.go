@@ -63,10 +63,13 @@ func (u *upstream) prepareReload(cfg *config.Config) (apply func(), err error) {
 	if err := u.pool.Vet(cfg.Pool); err != nil {
 		return nil, err
 	}
-	applyHosts, err := u.hosts.Reread()
+	hosts, err := u.hosts.Reread(cfg.Backend)
+	if err != nil {
+		return nil, err
+	}
 	return func() {
-		applyHosts()
+		u.pool.ChangeHosts(hosts)
 		u.pool.Reload(cfg.Pool)
 		u.sessions.Reload(cfg.Session)
-	}, err
+	}, u.pool.VetHosts(hosts)
 }

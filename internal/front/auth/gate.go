@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,15 +96,16 @@ func (c *Client) Leave() {
 
 // Gate admits clients. It is safe for concurrent use.
 type Gate struct {
-	fallback *realm // of the names that no route has
-	routes   map[string]destination
-	consoles map[string]*realm
-	policy   atomic.Pointer[policy]
-	timeout  time.Duration
-	pace     pace
-	decoyKey string
-	logins   *prometheus.CounterVec
-	log      *slog.Logger
+	fallback  *realm // of the names that no route has
+	routes    map[string]destination
+	consoles  map[string]*realm
+	policy    atomic.Pointer[policy]
+	rereading sync.Mutex
+	timeout   time.Duration
+	pace      pace
+	decoyKey  string
+	logins    *prometheus.CounterVec
+	log       *slog.Logger
 }
 
 // NewGate reads the certificate and the host rules. The first upstream is the default one.
@@ -166,7 +168,7 @@ func (g *Gate) Admit(ctx context.Context, raw net.Conn) (*Client, *CancelRequest
 		raw.SetDeadline(time.Now())
 		close(interrupted)
 	})
-	a := &attempt{gate: g, policy: g.policy.Load(), conn: raw, origin: originOf(raw)}
+	a := &attempt{gate: g, policy: g.freshPolicy(), conn: raw, origin: originOf(raw)}
 	client, request, err := a.run(ctx, raw)
 	if !stop() {
 		<-interrupted

@@ -1,21 +1,17 @@
 package auth
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net/netip"
 	"os"
 	"slices"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 )
 
 // policy is what a reload replaces. One login sees one policy throughout.
 type policy struct {
-	tls       *tls.Config // nil if TLS is not offered
-	binding   []byte      // the certificate's channel binding data
-	hasFile   bool        // of rules
+	certificate
+	hasFile   bool // of rules
 	rules     rules
 	balancers []netip.Prefix
 
@@ -39,12 +35,11 @@ func (c Config) load() (*policy, error) {
 		}
 	}
 	if c.TLSCert != "" {
-		cert, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("tls-cert and tls-key: %w", err)
+		var err error
+		if p.certificate, err = readCertificate(c.TLSCert, c.TLSKey); err != nil {
+			return nil, err
 		}
-		p.tls, p.binding = serverTLS(&cert), password.Binding(cert.Leaf)
-		if from, till, now := cert.Leaf.NotBefore, cert.Leaf.NotAfter, time.Now(); now.Before(from) || now.After(till) {
+		if from, till, now := p.pair.Leaf.NotBefore, p.pair.Leaf.NotAfter, time.Now(); now.Before(from) || now.After(till) {
 			p.warnings = append(p.warnings, fmt.Sprintf("tls-cert is valid only from %s to %s, so clients that verify it cannot connect",
 				from.Format(time.RFC3339), till.Format(time.RFC3339)))
 		}

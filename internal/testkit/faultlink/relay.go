@@ -87,6 +87,14 @@ func (r *Relay) SetLoss(share float64) error {
 	return err
 }
 
+// AdmitNewLinks ends the loss for all but the links that are open, as when an address has passed to another machine.
+func (r *Relay) AdmitNewLinks() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.loss = 0
+	return dropPackets(r.listener, 0)
+}
+
 // Links returns the links that are open.
 func (r *Relay) Links() []*Link {
 	r.mu.Lock()

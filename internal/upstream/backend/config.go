@@ -12,8 +12,8 @@ import (
 
 // Config says how to reach the primary.
 type Config struct {
-	URL            string        `name:"upstream" secret:"" help:"libpq-style URL of the database. It may list several hosts, of which the writable one is used. Its user is the proxy's own, for look-ups."`
-	PasswordFile   string        `name:"upstream-password-file" help:"File that holds the password of the upstream URL's user. It is read again on reload."`
+	URL            string        `name:"upstream" secret:"" reload:"" help:"libpq-style URL of the database. It may list several hosts, of which the writable one is used. Its user is the proxy's own, for look-ups."`
+	PasswordFile   string        `name:"upstream-password-file" reload:"" help:"File that holds the password of the upstream URL's user. It is read again when the database refuses that."`
 	Standby        bool          `name:"standby" help:"Use one of the hosts that is a standby, and never a primary. Nothing merges there."`
 	ConnectTimeout time.Duration `name:"connect-timeout" default:"5s" help:"Time that one host gets to complete a login or answer a health check."`
 	FlushSilence   time.Duration `name:"flush-silence" default:"10s" help:"Time after which both ends give up a flush backend whose peer acknowledges no packets. PostgreSQL 17 and newer also roll back a flush that takes half as long to reach its commit."`

@@ -1,7 +1,5 @@
 package backend
 
-import "slices"
-
 // Memory is what a node has learnt about primaries, as a new process inherits it. Without it, an upgrade could lead back to an old one.
 type Memory struct {
 	Primary  string
@@ -20,7 +18,5 @@ func (u *Upstream) Memory() Memory {
 // Recall must come before the first dial.
 func (u *Upstream) Recall(m Memory) {
 	u.lineage, u.left = lineage{m.System, m.Timeline}, m.Left
-	if i := slices.IndexFunc(u.target.Load().hosts, func(h host) bool { return h.address == m.Primary }); i >= 0 {
-		u.first = i
-	}
+	u.prefer(m.Primary)
 }

@@ -105,7 +105,9 @@ func (u *Upstream) TakesLogins(ctx context.Context) bool {
 
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	dial := func(login Login) (*Conn, error) {
-		return h.tryRoutes(func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+		return h.tryRoutes(func(h host) (*Conn, error) {
+			return u.withNewCertificates(t, h, func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+		})
 	}
 	if kind == Own && login.User == t.own.User && login.Secret == t.own.Secret {
 		return h.password.logIn(login, dial)
@@ -220,7 +222,7 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		c.Close()
 		return nil, errors.New("the primary changed during the login")
 	}
-	if u.primary.address != "" && u.primary.address != c.server.address {
+	if u.primary.address != "" && u.primary.address != c.server.address || c.lineage.succeeds(u.lineage) {
 		u.endTenure()
 		u.tenure, u.endTenure = context.WithCancel(context.Background())
 	}
@@ -228,8 +230,8 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 	if isNew && u.config.Standby && u.primary != (identity{}) {
 		u.history.rewinds++ // it may be behind what clients have read
 	}
-	if isNew {
-		u.primary, u.first = c.server, hostIndex
+	if u.first = hostIndex; isNew {
+		u.primary = c.server
 		if c.lineage.system != "" {
 			if u.lineage.system != "" && u.lineage.system != c.lineage.system {
 				u.left = append(u.left, u.lineage.system)
@@ -281,6 +283,7 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
 	u.blind.Store(c.blind)
+	u.checked.Store(c)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
 	if err == nil && !u.config.Standby {
 		err = u.followHistory(ctx, c)

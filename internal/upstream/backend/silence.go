@@ -42,5 +42,6 @@ type linkState struct {
 	// nothing is being sent. TCP_USER_TIMEOUT always would, but also ends the link to a server that is too busy to read.
 	unacknowledged time.Duration
 	quiet          time.Duration // since data last came
+	resending      bool          // a packet has been waiting too long for its acknowledgment
 	unread         int
 }

@@ -37,6 +37,8 @@ type target struct {
 	standby        bool // a standby is wanted in place of the primary
 	directTLS      bool
 	channelBinding string
+
+	source Config
 }
 
 func (c Config) resolve() (*target, error) {
@@ -45,6 +47,7 @@ func (c Config) resolve() (*target, error) {
 		return nil, fmt.Errorf("upstream: %w", err)
 	}
 	t := &target{
+		source: c,
 		own:    Login{Database: info.Database, User: info.User},
 		params: info.Settings, directTLS: info.DirectTLS, channelBinding: info.ChannelBinding, standby: c.Standby,
 	}

@@ -52,10 +52,11 @@ type Upstream struct {
 	config     Config
 	log        *slog.Logger
 	target     atomic.Pointer[target]
-	generation atomic.Uint64 // written under mu
-	recoveries atomic.Uint64 // the same
-	blind      atomic.Bool   // a default of the proxy's own login hides whether the server is read-only
-	silent     atomic.Bool   // the primary has not answered that login in time, nor any since
+	generation atomic.Uint64        // written under mu
+	recoveries atomic.Uint64        // the same
+	blind      atomic.Bool          // a default of the proxy's own login hides whether the server is read-only
+	silent     atomic.Bool          // the primary has not answered that login in time, nor any since
+	checked    atomic.Pointer[Conn] // on which the latest check ran
 	commits    commitNews
 
 	mu       sync.Mutex
@@ -78,21 +79,15 @@ func NewUpstream(config Config, log *slog.Logger) (*Upstream, error) {
 	}
 	u := &Upstream{config: config, log: log}
 	u.tenure, u.endTenure = context.WithCancel(context.Background())
-	apply, err := u.Reread()
+	t, err := config.resolve()
 	if err != nil {
 		return nil, err
 	}
-	apply()
+	u.target.Store(t)
 	if config.Standby { // so that nodes spread over them
 		u.first = rand.N(len(u.target.Load().hosts))
 	}
 	return u, nil
-}
-
-// Reread reads the password and certificates again. New backends use them once apply has been called.
-func (u *Upstream) Reread() (apply func(), err error) {
-	t, err := u.config.resolve()
-	return func() { u.target.Store(t) }, err
 }
 
 // Own returns the proxy's own login.

@@ -43,6 +43,7 @@ func (o options) tlsFor(host string) (config *tls.Config, optional bool, err err
 		return nil, false, fmt.Errorf("sslrootcert: %w", err)
 	}
 	if mode == "verify-full" || mode == "verify-ca" || !optional && roots != nil {
+		config.RootCAs = roots // so that a change of them shows
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			chains, err := verifyChain(state.PeerCertificates, roots)
 			if err != nil || mode != "verify-full" {

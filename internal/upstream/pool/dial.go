@@ -48,7 +48,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
-		generation: p.generation, paused: p.paused, roleHash: g.roleHash,
+		generation: p.generation, paused: p.paused || p.redirected, roleHash: g.roleHash,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
@@ -121,7 +121,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		return
 	}
 	p.endOutage()
-	g.unanswered = backoff{}
+	g.unanswered, p.redirected = backoff{}, false
 	conn.NoteLoaded = p.reloads.Note
 	if conn.Generation > p.generation {
 		p.generation = conn.Generation

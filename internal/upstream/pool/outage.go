@@ -43,6 +43,19 @@ func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.
 	return err
 }
 
+func (p monitored) Moved() {
+	p.mu.Lock()
+	defer p.unlock()
+	p.outage.Hasten()
+	p.closeSlots(func(s *slot) bool {
+		left := s.conn.Generation != p.upstream.Generation()
+		if left { // a goodbye would only keep its place
+			s.conn.Close()
+		}
+		return left
+	})
+}
+
 // Checked takes a census if one is due. Other nodes know this one by its Own backend's name, so a new one gets that at once.
 func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (time.Time, error) {
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {

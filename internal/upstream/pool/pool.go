@@ -66,6 +66,7 @@ type Pool struct {
 	endCalm    context.CancelFunc
 	starved    span          // for which statements have waited and none has got a backend
 	resumed    chan struct{} // closed when the latest pause ends
+	redirected bool          // upstream has changed in a pause, and no host has answered since
 	draining   bool          // no pause will end
 	closed     bool
 }

@@ -15,6 +15,7 @@ const (
 	CheckInterval    = 500 * time.Millisecond // also how soon a reload of the server is noticed
 	RecoveryInterval = 100 * time.Millisecond // the outage's backoff paces the dials
 
+	lateCheck     = 200 * time.Millisecond // from then on, and as often, a successor is sought
 	scoutInterval = 2 * time.Second
 	leastInterval = 10 * time.Millisecond // between checks, however often one is asked for
 )
@@ -27,6 +28,8 @@ type Node interface {
 	OwnLoginWrites() bool
 	// WithOwn runs check on a backend of the proxy's own login, which is new if fresh. An error of check starts or extends an outage.
 	WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error
+	// Moved closes the backends of earlier primaries, the one under check too.
+	Moved()
 	// Checked takes a backend that has passed, and its value of backend.LoadedSQL. It does the node's own chores if they
 	// are due, and returns when they next are.
 	Checked(conn *backend.Conn, loaded string, due time.Time) (next time.Time, err error)
@@ -72,10 +75,12 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer scout.Wait()
 	scout.Go(func() { m.scout(ctx) })
 	for due := (time.Time{}); ; {
+		stop := m.seekWhileLate(ctx)
 		err := m.check(ctx, &due)
 		if m.doubted.Swap(false) && err == nil {
 			_ = m.node.WithOwn(ctx, true, func(*backend.Conn) error { return nil }) // no answer starts an outage
 		}
+		stop()
 		interval := CheckInterval
 		switch last := m.Health(); {
 		case m.node.Down():
@@ -109,6 +114,28 @@ func (m *Monitor) check(ctx context.Context, due *time.Time) error {
 		}
 		return err
 	})
+}
+
+// seekWhileLate looks for a promoted standby, if stop is not called soon.
+func (m *Monitor) seekWhileLate(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var seeker sync.WaitGroup
+	seeker.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(lateCheck):
+			}
+			if m.upstream.SeekSuccessor(ctx) {
+				m.node.Moved()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		seeker.Wait()
+	}
 }
 
 // scout is apart from the checks, which a host that does not answer would hold up.

@@ -38,6 +38,9 @@ func (o *Outage) AllowsDial(own, fresh bool, now time.Time) bool {
 // NoteDial holds further dials back until Extend, or the outage's end.
 func (o *Outage) NoteDial() { o.trying = true }
 
+// Hasten ends the pause, since a new primary has been seen.
+func (o *Outage) Hasten() { o.backoff, o.retry = 0, time.Time{} }
+
 // Extend puts off the next dial, and reports whether the cause is worth a line in the log.
 func (o *Outage) Extend(cause error, now time.Time) (news bool) {
 	news = o.Cause == nil || o.Cause.Error() != cause.Error() && o.backoff < LastBackoff

@@ -38,6 +38,7 @@ type Config struct {
 	Spread workload.Spread `embed:"" set:"tables=2"`
 
 	Repeats int           `default:"3" help:"How often a round has each brief fault. It has each of the others once."`
+	Only    string        `placeholder:"FAULT" help:"Inject only this fault, named as in the report."`
 	Outage  time.Duration `default:"12s" help:"Length of a long pause or partition. The default outlasts the nodes' time limits."`
 	Seed    uint64        `default:"1" help:"Seed of the rows, and of the order and length of faults."`
 
@@ -57,6 +58,8 @@ func (c *Config) check() error {
 		return errors.New("give at least one form and one mode")
 	case c.Proxies < 2 || c.Repeats < 1 || c.Outage <= 0:
 		return errors.New("a campaign needs two proxies or more, and positive --repeats and --outage")
+	case len((&site{config: c, random: rand.New(rand.NewPCG(0, 0))}).shuffle()) == 0:
+		return fmt.Errorf("no fault is called %q", c.Only)
 	case c.FillDisk:
 		return checkOwnFileSystem(c.Dir)
 	}
@@ -103,7 +106,7 @@ func runRound(ctx context.Context, c *Config, form, mode string, seed uint64) (_
 	if err != nil {
 		return nil, err
 	}
-	s := &site{config: c, random: rand.New(rand.NewPCG(seed, 0))}
+	s := &site{config: c, round: seed, random: rand.New(rand.NewPCG(seed, 0))}
 	defer func() { err = errors.Join(err, s.stop()) }()
 	if err := s.start(ctx); err != nil {
 		return nil, err

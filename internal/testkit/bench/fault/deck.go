@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,12 +16,13 @@ import (
 type reach uint8
 
 const (
-	slowsNode     reach = iota // no client may notice anything but the wait
-	drainsNode                 // the node's clients are told to leave; none is uncertain
-	killsNode                  // the node's clients lose their connections
-	breaksLinks                // the node's rows are uncertain if they were sent
-	silencesLinks              // the same, but the relay cannot tell what was sent
-	breaksPrimary              // breaksLinks, for every node
+	slowsNode       reach = iota // no client may notice anything but the wait
+	drainsNode                   // the node's clients are told to leave; none is uncertain
+	killsNode                    // the node's clients lose their connections
+	breaksLinks                  // the node's rows are uncertain if they were sent
+	silencesLinks                // the same, but the relay cannot tell what was sent
+	breaksPrimary                // breaksLinks, for every node
+	silencesPrimary              // silencesLinks, for every node
 )
 
 // kind is a sort of fault. Its inject returns once the fault has been undone.
@@ -49,6 +51,9 @@ var kinds = []kind{
 	{"standby promoted", breaksPrimary, false, (*site).promote},
 }
 
+// silentFailover takes the place of the last kind in every other round, which has only one standby.
+var silentFailover = kind{"primary silent, standby promoted", silencesPrimary, false, (*site).promoteInSilence}
+
 var fullDisk = kind{"disk full", breaksPrimary, false, briefly((*site).fillDisk)}
 
 // event is an injected fault. Its times count from the load's start, and it
@@ -57,6 +62,7 @@ type event struct {
 	kind     kind
 	node     int
 	from, to time.Duration
+	undone   time.Duration
 }
 
 func (s *site) shuffle() (deck []kind) {
@@ -66,9 +72,13 @@ func (s *site) shuffle() (deck []kind) {
 			deck = append(deck, k)
 		}
 	}
+	if s.round%2 == 1 || s.config.Only == silentFailover.name {
+		deck[len(deck)-1] = silentFailover
+	}
 	if s.config.FillDisk {
 		deck = append(deck, fullDisk)
 	}
+	deck = slices.DeleteFunc(deck, func(k kind) bool { return s.config.Only != "" && k.name != s.config.Only })
 	s.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 	return deck
 }
@@ -90,6 +100,7 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 		}
 		e := event{kind: k, node: n.index, from: time.Since(run.Began())}
 		if err = k.inject(s, ctx, n); err == nil {
+			e.undone = time.Since(run.Began())
 			err = s.awaitRecovery(ctx, run)
 		}
 		if err != nil {
@@ -226,4 +237,12 @@ func (s *site) promote(ctx context.Context, _ *node) error {
 	}
 	s.primary, s.standby = s.standby, nil
 	return s.primary.Promote(ctx)
+}
+
+// promoteInSilence is promote, but no node hears of the crash.
+func (s *site) promoteInSilence(ctx context.Context, _ *node) (err error) {
+	for _, n := range s.nodes {
+		err = errors.Join(err, n.relays[0].SetLoss(1))
+	}
+	return errors.Join(err, s.promote(ctx, nil))
 }

@@ -34,7 +34,7 @@ type failure struct {
 
 // explains reports whether the fault gives a node the right to fail an attempt in this way.
 func (e event) explains(f failure) bool {
-	if f.Done < e.from || f.Sent > e.to+aftermath || (e.node != int(f.Node) && e.kind.reach != breaksPrimary) {
+	if f.Done < e.from || f.Sent > e.to+aftermath || (e.node != int(f.Node) && e.kind.reach < breaksPrimary) {
 		return false
 	}
 	switch e.kind.reach {
@@ -51,7 +51,7 @@ func (e event) explains(f failure) bool {
 	case f.Code != unknownOutcome:
 		return false // some drivers answer any other end of a connection by resending
 	}
-	return f.route != unsent || e.kind.reach == silencesLinks
+	return f.route != unsent || e.kind.reach == silencesLinks || e.kind.reach == silencesPrimary
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
@@ -65,6 +65,9 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			a, token := &c.Attempts[n], record.NewToken(c.ID, n)
 			if a.Done-a.Sent > recoveryLimit {
 				result.noteUnexplained("waits of over "+recoveryLimit.String(), fmt.Sprintf("%v: %+v", token, *a))
+			}
+			if i := lastIndex(events, func(e event) bool { return a.Sent <= e.to && a.Done > e.undone }); i >= 0 {
+				tallies[i].Stall = max(tallies[i].Stall, a.Done-max(a.Sent, events[i].undone))
 			}
 			if a.Outcome != record.Uncertain && (a.Outcome != record.Failed || !a.Code.Refusal()) {
 				continue

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
@@ -18,6 +19,8 @@ type Tally struct {
 	Refused  int
 	Sent     int // uncertain rows that the relay saw
 	Unsent   int // uncertain rows that it did not, since their node or link failed
+
+	Stall time.Duration // the longest that a statement still waited once a fault had been undone
 }
 
 // count adds a failure to the tally of a single fault.
@@ -36,7 +39,7 @@ func (t *Tally) count(f failure) {
 }
 
 func (t Tally) plus(u Tally) Tally {
-	return Tally{t.Injected + u.Injected, t.HitFlush + u.HitFlush, t.Refused + u.Refused, t.Sent + u.Sent, t.Unsent + u.Unsent}
+	return Tally{t.Injected + u.Injected, t.HitFlush + u.HitFlush, t.Refused + u.Refused, t.Sent + u.Sent, t.Unsent + u.Unsent, max(t.Stall, u.Stall)}
 }
 
 // Unexplained is a class of failures that no fault accounts for.
@@ -100,9 +103,9 @@ func (r *Result) String() string {
 	var out strings.Builder
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	row := func(name string, t Tally) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t\n", name, t.Injected, t.HitFlush, t.Refused, t.Sent, t.Unsent)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%v\t\n", name, t.Injected, t.HitFlush, t.Refused, t.Sent, t.Unsent, t.Stall.Round(time.Millisecond))
 	}
-	fmt.Fprint(table, "fault\tinjected\thit a flush\trefused\tuncertain, sent\tuncertain, other\t\n")
+	fmt.Fprint(table, "fault\tinjected\thit a flush\trefused\tuncertain, sent\tuncertain, other\tstall after\t\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
 		row(kind, r.Kinds[kind])
 	}

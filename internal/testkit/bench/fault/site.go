@@ -22,6 +22,7 @@ import (
 // site is one round's cluster. Only the round's goroutine uses it.
 type site struct {
 	config  *Config
+	round   uint64
 	random  *rand.Rand
 	witness witness
 	load    *load.Run

@@ -1,0 +1,88 @@
+package backend
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// Change is a reading of upstream and of the files that it names, which is not in force yet.
+type Change struct {
+	u    *Upstream
+	next *target
+}
+
+// Reread takes the settings that a reload has found.
+func (u *Upstream) Reread(config Config) (Change, error) {
+	next, err := config.resolve()
+	if err != nil {
+		return Change{}, err
+	}
+	t := u.target.Load()
+	if config.URL != t.source.URL && (next.own.User != t.own.User || next.own.Database != t.own.Database || !maps.Equal(next.params, t.params)) {
+		return Change{}, errors.New("upstream: its user, database and server settings change only with UPGRADE or a restart")
+	}
+	return Change{u, next}, nil
+}
+
+// DropsPrimary reports whether the change takes the host in use off the list.
+func (c Change) DropsPrimary() bool {
+	_, was := c.u.target.Load().hostAt(c.u.Primary())
+	_, is := c.next.hostAt(c.u.Primary())
+	return was && !is
+}
+
+// Apply puts the change in force for new backends.
+func (c Change) Apply() {
+	c.u.mu.Lock()
+	defer c.u.mu.Unlock()
+	c.u.target.Store(c.next)
+	c.u.prefer(c.u.primary.address)
+}
+
+func (t *target) placeOf(address string) int {
+	return slices.IndexFunc(t.hosts, func(h host) bool { return h.address == address })
+}
+
+func (u *Upstream) prefer(address string) {
+	if i := u.target.Load().placeOf(address); i >= 0 {
+		u.first = i
+	}
+}
+
+// withNewCertificates repeats a failed login if the files of h's certificates have changed, and keeps those that then work.
+// A mounted secret changes with no signal, and perhaps before the server does.
+func (u *Upstream) withNewCertificates(t *target, h host, logIn func(host) (*Conn, error)) (*Conn, error) {
+	c, err := logIn(h)
+	if _, late := errors.AsType[*Unanswered](err); err == nil || h.tls == nil || late || isTimeout(err) || errors.Is(err, syscall.ECONNREFUSED) || isRefusal(err) && !wire.HasCode(err, "28000") {
+		return c, err
+	}
+	files, unread := t.source.resolve()
+	if unread != nil {
+		return nil, err
+	}
+	now, _ := files.hostAt(h.address)
+	if !renews(now.tls, h.tls) {
+		return nil, err
+	}
+	h.tls = now.tls
+	if c, err = logIn(h); err == nil {
+		renewed := *t
+		renewed.hosts = slices.Clone(t.hosts)
+		renewed.hosts[t.placeOf(h.address)].tls = h.tls
+		u.target.CompareAndSwap(t, &renewed)
+	}
+	return c, err
+}
+
+// renews does not let a first client certificate in, since that changes whom the node may admit; see Vouches.
+func renews(now, old *tls.Config) bool {
+	same := func(a, b tls.Certificate) bool { return slices.EqualFunc(a.Certificate, b.Certificate, bytes.Equal) }
+	return now != nil && len(now.Certificates) == len(old.Certificates) && (now.RootCAs == nil) == (old.RootCAs == nil) &&
+		(!now.RootCAs.Equal(old.RootCAs) || !slices.EqualFunc(now.Certificates, old.Certificates, same))
+}
