@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -143,12 +144,14 @@ func BenchmarkLoginStorm(b *testing.B) {
 			s := newSite(b, localpg.Options{HBA: passwordRules})
 			proxy := harness.StartProxy(b, s.URL, c.id.flags()...)
 			clients := newStormer(b, s, proxy.Addr)
+			floor := handshakeCost(b, c.id) * 10000 / time.Duration(runtime.NumCPU())
 			stop := startBystanders(b, s, proxy)
 			before, began := proxy.Metrics(b), time.Now()
 			defer clients.storm(b, 10000)()
 			ended, used := time.Now(), proxy.Metrics(b).Since(before)
 			calm, during := stop(began, ended)
 			b.ReportMetric(float64(ended.Sub(began)), "ns/op")
+			b.ReportMetric(float64(ended.Sub(began))/float64(floor), "x-cryptography")
 			b.ReportMetric(calm[len(calm)*99/100], "calm-p99-ms")
 			b.ReportMetric(during[len(during)/2], "p50-ms")
 			b.ReportMetric(during[len(during)*99/100], "p99-ms")
@@ -158,6 +161,24 @@ func BenchmarkLoginStorm(b *testing.B) {
 			b.ReportMetric(used.Sum("pgcarpool_login_checks_total", `kind="stamp"`), "db-stamps")
 		})
 	}
+}
+
+// handshakeCost is the time of both sides of one, in memory.
+func handshakeCost(b *testing.B, id identity) time.Duration {
+	const n = 300
+	cert, err := tls.LoadX509KeyPair(id.certFile, id.keyFile)
+	harness.Must(b, err)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	began := time.Now()
+	for range n {
+		near, far := net.Pipe()
+		served := make(chan error)
+		go func() {
+			served <- tls.Server(far, &tls.Config{Certificates: []tls.Certificate{cert}, SessionTicketsDisabled: true}).Handshake()
+		}()
+		harness.Must(b, errors.Join(tls.Client(near, &tls.Config{InsecureSkipVerify: true}).Handshake(), <-served))
+	}
+	return time.Since(began) / n
 }
 
 // startBystanders runs pgbench, whose own process the storm's clients cannot

@@ -41,7 +41,7 @@ type child struct {
 	out *json.Decoder
 }
 
-// Gather returns once each of the workload's clients has connected and had its one reply.
+// Gather returns once each of the workload's clients has connected and had its one reply, or inserted for the config's duration.
 // The children run on the given processors.
 func Gather(ctx context.Context, spec workload.Spec, config load.Config, cpus cluster.CPUs) (_ *Crowd, err error) {
 	c := &Crowd{}
@@ -50,7 +50,9 @@ func Gather(ctx context.Context, spec workload.Spec, config load.Config, cpus cl
 			c.kill()
 		}
 	}()
-	config.Limit, config.Rate, config.Pipeline = 1, 0, 1
+	if config.Rate, config.Pipeline = 0, 1; config.Duration == 0 {
+		config.Limit = 1
+	}
 	config.Machines = (spec.Clients + perProcess - 1) / perProcess
 	for config.Machine = 0; config.Machine < config.Machines; config.Machine++ {
 		if err := c.spawn(ctx, job{spec, config, cpus}); err != nil {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,12 @@ var events = map[string]func(context.Context, *Bench, *workload.Workload) error{
 	"kill": func(_ context.Context, b *Bench, _ *workload.Workload) error {
 		b.cluster.Proxies[0].Kill()
 		return nil
+	},
+	"upgrade": func(ctx context.Context, b *Bench, _ *workload.Workload) (err error) {
+		for _, proxy := range b.cluster.Proxies {
+			err = errors.Join(err, proxy.Upgrade(ctx))
+		}
+		return err
 	},
 	"restart": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return b.cluster.Database.Restart(ctx)

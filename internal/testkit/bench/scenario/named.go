@@ -81,6 +81,7 @@ func Catalog() []Named {
 		{"scale", "roles100", clean + "--roles 100 --rights writer --no-ceiling"},
 		{"scale", "idle", fixed + "--idle 36000"},
 		{"scale", "storm", fixed + "--storm 10000 --tls --scram"},
+		{"scale", "surge", fixed + "--rate 1000 --clients 100 --surge 18000 --duration 40s --every 2s"},
 	}, loads()...)
 }
 

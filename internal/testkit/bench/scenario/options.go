@@ -38,7 +38,7 @@ type Options struct {
 	Timing   Timing          `embed:"" group:"Load"`
 	Cluster  cluster.Options `embed:"" group:"Local cluster"`
 	Disturb  string          `group:"Load" default:"none" enum:"none,index,attach,literals" help:"Beside the load, build an index or attach a partition each second, or send 200 upserts a second with varying literals: ${enum}."`
-	Event    string          `group:"Load" default:"none" enum:"none,kill,restart,migrate" help:"A quarter into the measured time, kill the first proxy, restart the database, or alter each table in turn: ${enum}."`
+	Event    string          `group:"Load" default:"none" enum:"none,kill,upgrade,restart,migrate" help:"A quarter into the measured time, kill the first proxy, upgrade all, restart the database, or alter each table in turn: ${enum}."`
 	Server   string          `group:"Local cluster" default:"8-cores" enum:"8-cores,2-cores,slow-commit,disk" help:"The kind of primary: ${enum}."`
 
 	Database  string   `group:"Given addresses" help:"URL of a database to use instead of a local cluster." placeholder:"URL"`
@@ -57,6 +57,7 @@ type Options struct {
 	Step       time.Duration `group:"Measurements" default:"3s" help:"Measured time of each ceiling, step of a search, and point of a sweep."`
 	Idle       int           `group:"Measurements" help:"Further connections, which insert one row and then sit idle during the run."`
 	Storm      int           `group:"Measurements" help:"Further connections, which all log in at once when the measured time begins."`
+	Surge      int           `group:"Measurements" help:"Further connections, which flood another table for the first eighth of the measured time, sit idle for a third, and leave."`
 }
 
 func (o *Options) check() error {
@@ -64,12 +65,12 @@ func (o *Options) check() error {
 		return err
 	}
 	switch {
-	case o.Step <= 0 || o.Search < 0 || o.Idle < 0 || o.Storm < 0:
-		return errors.New("--step must be positive, and --search, --idle and --storm not negative")
+	case o.Step <= 0 || o.Search < 0 || o.Idle < 0 || o.Storm < 0 || o.Surge < 0:
+		return errors.New("--step must be positive, and --search, --idle, --storm and --surge not negative")
 	case o.Beside != "" && o.Workload.Prefill > 0:
 		return errors.New("--beside cannot be combined with prefilled tables")
-	case o.Storm > 0 && (o.Idle > 0 || o.Search > 0 || o.Saturate):
-		return errors.New("--storm cannot be combined with --idle, --search or --saturate")
+	case o.Storm+o.Surge > 0 && (min(o.Storm, o.Surge) > 0 || o.Idle > 0 || o.Search > 0 || o.Saturate):
+		return errors.New("--storm and --surge cannot be combined with each other, --idle, --search or --saturate")
 	case o.Database == "" && len(o.Proxy)+len(o.Metrics) > 0:
 		return errors.New("--proxy and --metrics need --database")
 	case o.Database == "" && len(o.PgBouncer) > 0 && o.Cluster.PGPort == 0:
