@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -34,18 +35,49 @@ type envelope struct {
 // Handle has a process answer a topic.
 func Handle[Request, Reply any](p *Process, topic string, answer func(context.Context, Request) (Reply, error)) {
 	handle(p.topics, topic, answer)
+	p.direct.Store(topic, func(ctx context.Context, request any) (Reply, error) {
+		typed, _ := request.(Request) // nil is the zero value
+		return answer(ctx, typed)
+	})
 }
 
 // Ask returns the answers, the newest process's first. One that ends meanwhile has none.
 func Ask[Reply any](ctx context.Context, p *Process, q Question, request any) ([]Answer[Reply], error) {
-	if q.Others && p.alone.Load() {
-		return nil, nil
+	if answers, alone := askItself[Reply](ctx, p, q, request); alone {
+		return answers, nil
 	}
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
 	return call[[]Answer[Reply]](ctx, p.link, "ask", envelope{q, encoded})
+}
+
+// askItself spares a process that is the whole node two calls.
+func askItself[Reply any](ctx context.Context, p *Process, q Question, request any) (_ []Answer[Reply], alone bool) {
+	if q.Steers {
+		p.steering.RLock()
+		defer p.steering.RUnlock()
+	}
+	answer, known := p.direct.Load(q.Topic)
+	if alone = known && p.alone.Load(); !alone || q.Others {
+		return nil, alone
+	}
+	reply, err := answer.(func(context.Context, any) (Reply, error))(ctx, request)
+	if err != nil {
+		return []Answer[Reply]{{PID: os.Getpid(), Failure: err.Error()}}, true
+	}
+	return []Answer[Reply]{{PID: os.Getpid(), Reply: reply}}, true
+}
+
+// outwait locks out the questions that steer. A plain Lock would keep a RESUME from reaching the PAUSE that it waits for.
+func outwait(steering *sync.RWMutex) error {
+	for began := time.Now(); !steering.TryLock(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > steeringLimit {
+			return errors.New("a command of the console has yet to return")
+		}
+	}
+	return nil
 }
 
 func (k *keeper) ask(ctx context.Context, from *member, q envelope) []rawAnswer {

@@ -31,15 +31,17 @@ type Node interface {
 type Process struct {
 	Seat int // no other process of the node has it
 
-	keeper  *keeper // nil in all but the first
-	self    *member
-	link    *http.ClientConn // to the keeper
-	topics  *http.ServeMux
-	alone   atomic.Bool
-	divide  chan struct{} // another process has come
-	left    context.Context
-	leave   context.CancelFunc
-	workers sync.WaitGroup
+	keeper   *keeper // nil in all but the first
+	self     *member
+	link     *http.ClientConn // to the keeper
+	topics   *http.ServeMux
+	direct   sync.Map     // the functions behind the topics
+	steering sync.RWMutex // as the keeper's, for questions to itself alone
+	alone    atomic.Bool
+	divide   chan struct{} // another process has come
+	left     context.Context
+	leave    context.CancelFunc
+	workers  sync.WaitGroup
 
 	over, cut chan struct{}
 
@@ -191,6 +193,11 @@ func (p *Process) takeOver(_ context.Context, switches json.RawMessage) (none, e
 }
 
 func (p *Process) retire(context.Context, none) (switches any, _ error) {
+	p.alone.Store(false)
+	if err := outwait(&p.steering); err != nil {
+		return nil, err
+	}
+	defer p.steering.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ending {
@@ -273,6 +280,7 @@ func (p *Process) Leave() {
 	p.mu.Lock()
 	p.end()
 	p.node, p.topics = nil, nil
+	p.direct.Clear()
 	p.mu.Unlock()
 	if p.keeper != nil {
 		p.keeper.remove(p.self, nil)

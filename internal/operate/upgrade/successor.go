@@ -85,11 +85,8 @@ func (k *keeper) replace() (*member, error) {
 
 // handOver makes next the current process. For a moment none accepts, and connections wait in the kernel.
 func (k *keeper) handOver(next *member) error {
-	// Lock would keep a RESUME from reaching the PAUSE that it waits for.
-	for began := time.Now(); !k.steering.TryLock(); time.Sleep(claimInterval) {
-		if time.Since(began) > steeringLimit {
-			return errors.New("a command of the console has yet to return")
-		}
+	if err := outwait(&k.steering); err != nil {
+		return err
 	}
 	defer k.steering.Unlock()
 	old := k.current
