@@ -151,6 +151,13 @@ func (n *node) drainUpstreams(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+func (n *node) memoryNeed() (bytes int) {
+	for _, u := range n.upstreams {
+		bytes += u.sessions.MemoryNeed()
+	}
+	return bytes
+}
+
 // sideBySide does something for each upstream, so that a stuck one holds up no other, and waits for all.
 func (n *node) sideBySide(do func(int, *upstream)) {
 	var running sync.WaitGroup

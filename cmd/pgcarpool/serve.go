@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 )
@@ -37,7 +38,7 @@ func (cmd *serveCommand) Run(args arguments) error {
 	process := n.process // n is garbage while this waits for the node's other processes
 	defer n.logQueue.Close()
 	go obey(signals, process)
-	<-process.Over()
+	memory.ReturnAfterPeaks(process.Over(), n.memoryNeed)
 	err = drain(n)
 	n.close()
 	if errors.Join(err, process.Wait(debug.FreeOSMemory)) != nil {

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -132,6 +131,9 @@ func TestWrongPasswordsAndUnknownNamesHoldUpNoOne(t *testing.T) {
 	}
 }
 
+// stormCores are the node's. The clients need twice as many.
+const stormCores = 4
+
 // BenchmarkLoginStorm connects 10,000 clients at once while 200 others insert 1,000 rows a second. Run it with -benchtime 1x.
 func BenchmarkLoginStorm(b *testing.B) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
@@ -142,9 +144,10 @@ func BenchmarkLoginStorm(b *testing.B) {
 	}{{"ECDSA", newIdentity(b, "proxy")}, {"RSA", identityOf(b, "proxy", key)}} {
 		b.Run(c.name, func(b *testing.B) {
 			s := newSite(b, localpg.Options{HBA: passwordRules})
+			b.Setenv("GOMAXPROCS", fmt.Sprint(stormCores))
 			proxy := harness.StartProxy(b, s.URL, c.id.flags()...)
 			clients := newStormer(b, s, proxy.Addr)
-			floor := handshakeCost(b, c.id) * 10000 / time.Duration(runtime.NumCPU())
+			floor := handshakeCost(b, c.id) * 10000 / stormCores
 			stop := startBystanders(b, s, proxy)
 			before, began := proxy.Metrics(b), time.Now()
 			defer clients.storm(b, 10000)()
@@ -152,6 +155,7 @@ func BenchmarkLoginStorm(b *testing.B) {
 			calm, during := stop(began, ended)
 			b.ReportMetric(float64(ended.Sub(began)), "ns/op")
 			b.ReportMetric(float64(ended.Sub(began))/float64(floor), "x-cryptography")
+			b.ReportMetric(used.Sum("process_cpu_seconds_total")/floor.Seconds()/stormCores, "cpu-x-cryptography")
 			b.ReportMetric(calm[len(calm)*99/100], "calm-p99-ms")
 			b.ReportMetric(during[len(during)/2], "p50-ms")
 			b.ReportMetric(during[len(during)*99/100], "p99-ms")
@@ -163,22 +167,34 @@ func BenchmarkLoginStorm(b *testing.B) {
 	}
 }
 
-// handshakeCost is the time of both sides of one, in memory.
+// handshakeCost is the time of the server's side of one, in memory.
 func handshakeCost(b *testing.B, id identity) time.Duration {
 	const n = 300
 	cert, err := tls.LoadX509KeyPair(id.certFile, id.keyFile)
 	harness.Must(b, err)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	began := time.Now()
+	var total time.Duration
 	for range n {
 		near, far := net.Pipe()
-		served := make(chan error)
-		go func() {
-			served <- tls.Server(far, &tls.Config{Certificates: []tls.Certificate{cert}, SessionTicketsDisabled: true}).Handshake()
-		}()
-		harness.Must(b, errors.Join(tls.Client(near, &tls.Config{InsecureSkipVerify: true}).Handshake(), <-served))
+		go func() { _ = tls.Client(near, &tls.Config{InsecureSkipVerify: true}).Handshake() }() // the server reports a failure
+		timed := &waitlessConn{far, time.Now()}
+		harness.Must(b, tls.Server(timed, &tls.Config{Certificates: []tls.Certificate{cert}, SessionTicketsDisabled: true}).Handshake())
+		total += time.Since(timed.began)
 	}
-	return time.Since(began) / n
+	return total / n
+}
+
+// waitlessConn moves began by the time that it waits for its peer to compute.
+type waitlessConn struct {
+	net.Conn
+	began time.Time
+}
+
+func (c *waitlessConn) Read(p []byte) (int, error)  { return c.untimed(c.Conn.Read, p) }
+func (c *waitlessConn) Write(p []byte) (int, error) { return c.untimed(c.Conn.Write, p) }
+
+func (c *waitlessConn) untimed(move func([]byte) (int, error), p []byte) (int, error) {
+	defer func(from time.Time) { c.began = c.began.Add(time.Since(from)) }(time.Now())
+	return move(p)
 }
 
 // startBystanders runs pgbench, whose own process the storm's clients cannot

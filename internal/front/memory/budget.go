@@ -78,6 +78,13 @@ func New(cfg Config, reg prometheus.Registerer, log *slog.Logger) *Budget {
 	return b
 }
 
+// Held returns the bytes of large messages.
+func (b *Budget) Held() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used()
+}
+
 func (b *Budget) used() int { return b.medium.used + b.large.used + b.leased.used + b.overdrafts.used }
 
 func (b *Budget) waiting() int { return b.medium.waiting + b.large.waiting + b.leased.waiting }

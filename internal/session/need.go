@@ -1,0 +1,16 @@
+package session
+
+import "github.com/pgcarpool/pgcarpool/internal/front/memory"
+
+// MemoryNeed estimates the bytes that the present load takes.
+func (m *Manager) MemoryNeed() int {
+	bytes := m.memory.Held()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.sessions {
+		if bytes += memory.ClientBytes; State(s.published.state.Load()&^sweptFlag) != Idle {
+			bytes += memory.RequestBytes
+		}
+	}
+	return bytes
+}
