@@ -84,7 +84,7 @@ func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
 	c.interrupt.Store(&stop)
 	answers, err := upgrade.Ask[outcome](ctx, c.admin.node.Process, question, order{cmd.text, c.scope})
 	switch {
-	case err != nil && ctx.Err() != nil:
+	case ctx.Err() != nil && (len(answers) == 0 || answers[0].Reply.Error != nil):
 		return outcome{}, cmd.interruption()
 	case len(answers) == 0:
 		return outcome{}, errors.Join(err, errors.New("the node is shutting down"))
