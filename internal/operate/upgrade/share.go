@@ -108,11 +108,12 @@ func (s *stake) claim(claims Claims, all []*stake) Shares {
 	shares := Shares{}
 	for name, limit := range limits {
 		var parts []*part
-		var elsewhere int
+		var elsewhere, reserved int
 		for _, other := range all {
 			p := other.part(name)
 			if parts = append(parts, p); other != s {
 				elsewhere += max(p.Holds, p.granted)
+				reserved += max(p.Holds, p.granted, p.Least)
 			}
 		}
 		own, newest := s.part(name), parts[len(parts)-1]
@@ -121,7 +122,7 @@ func (s *stake) claim(claims Claims, all []*stake) Shares {
 			own.granted = 0
 		} else if !unknown {
 			divide(limit, parts)
-			own.granted = min(own.target, max(own.granted, own.Holds, limit-elsewhere))
+			own.granted = min(own.target, max(own.granted, own.Holds, limit-reserved))
 		}
 		shares[name] = Share{Granted: max(own.granted, min(limit, 1)), Elsewhere: elsewhere}
 	}

@@ -37,3 +37,11 @@ func TestSharesStayWithinTheLimitAndFollowDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestNewProcessGetsNothingThatAnIdleOneNeeds(t *testing.T) {
+	stakes := []*stake{{}, {}}
+	stakes[0].claim(Claims{"backends": {Holds: 1, Least: 4}}, stakes)
+	if got := stakes[1].claim(Claims{"backends": {Limit: 7, Least: 4}}, stakes)["backends"].Granted; got != 3 {
+		t.Errorf("it got %d of 7", got)
+	}
+}
