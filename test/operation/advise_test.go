@@ -29,7 +29,7 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		wantRun(t, advise, 1, "shared_preload_libraries", "CREATE EXTENSION")
 
 		pg.Admin().Exec(t, `CREATE SCHEMA "Stats"; CREATE EXTENSION pg_stat_statements SCHEMA "Stats";
-			CREATE ROLE app LOGIN; ALTER ROLE app SET search_path = shop; CREATE ROLE stranger LOGIN; GRANT USAGE ON SCHEMA "Stats" TO stranger`)
+			CREATE ROLE app LOGIN; ALTER ROLE app SET search_path = shop; CREATE ROLE stranger LOGIN; GRANT USAGE ON SCHEMA "Stats" TO app, stranger`)
 		app := pg.NewDatabase(t, "CREATE SCHEMA shop AUTHORIZATION app").As("app", "")
 		app.Exec(t, createEvents, createAudited, "CREATE TABLE leases (until timestamptz); CREATE TABLE orders (n int); CREATE TABLE maybe (n int)",
 			"CREATE TABLE jobs AS SELECT 'SELECT' AS sql",
@@ -50,7 +50,8 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 
 		const state = "SELECT pg_snapshot_xmax(pg_current_snapshot()), last_value FROM events_id_seq"
 		before := app.Value(t, state)
-		report, status := pgcarpool(t, advise...)
+		wantRun(t, advise, 0, "Not judged", "run advise as app")
+		report, status := pgcarpool(t, "advise", "--upstream", pg.Admin().As("app", "").URL(), "--watch=0s")
 		if t.Log(report); status != 0 || strings.Contains(report, "\x1b") {
 			t.Errorf("status %d, or a control character", status)
 		}

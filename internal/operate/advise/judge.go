@@ -53,13 +53,14 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 // typedLiteral finds what the extension has made of interval '1 day', which is no longer SQL.
 var typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time|timestamp|timestamptz|uuid|jsonb?|numeric)\s+(\$\d+)`)
 
-// explain asks as the statement's role, since rights and row security count.
+// explain asks as the statement's role, since rights and row security count. That can run the role's own functions,
+// which could undo a SET ROLE. So only the login's own statements are tried.
 func (a Adviser) explain(ctx context.Context, st *statement, sql string) {
-	login, settings := backend.Login{Database: st.Database, User: a.Upstream.Own().User}, a.Settings
-	if st.Path != "" {
-		settings = backend.Settings{}.With("search_path", st.Path).Overlay(settings)
+	if st.Role != a.Upstream.Own().User {
+		st.unknown = "it is another role's; run advise as " + st.Role
+		return
 	}
-	x, err := a.Engine.Explain(ctx, login, settings.With("role", st.Role), sql)
+	x, err := a.Engine.Explain(ctx, backend.Login{Database: st.Database, User: st.Role}, a.Settings, sql)
 	if err != nil {
 		st.unknown = err.Error()
 	} else if i := slices.IndexFunc(x.Causes, func(c *plan.Refusal) bool { return c.Unread }); i >= 0 {

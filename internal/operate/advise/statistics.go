@@ -24,13 +24,10 @@ const (
 	extensionSQL = `SELECT extnamespace::pg_catalog.regnamespace, pg_catalog.current_setting('pg_stat_statements.track_utility', true)
 FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 
-	// statementsSQL takes the extension's schema. A role that is taken does not bring its search_path, so that is read too.
-	// The last condition leaves out this program's own queries.
+	// statementsSQL takes the extension's schema. The last condition leaves out this program's own queries.
 	statementsSQL = `SELECT pg_catalog.json_build_object('Database', datname, 'Role', rolname, 'SQL', query,
 'Key', pg_catalog.concat_ws(' ', dbid, userid, queryid), 'Hidden', queryid IS NULL,
-'Calls', calls, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M',
-'Path', (SELECT pg_catalog.substr(entry, 13) FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) entry
-  WHERE setrole IN (0, userid) AND setdatabase IN (0, dbid) AND entry LIKE 'search_path=%%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1))
+'Calls', calls, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M')
 FROM %s.pg_stat_statements JOIN pg_catalog.pg_database d ON d.oid = dbid JOIN pg_catalog.pg_roles r ON r.oid = userid
 WHERE toplevel AND calls > 0 AND (rolname = SESSION_USER AND query ~ 'pg_catalog') IS NOT TRUE`
 
@@ -45,10 +42,10 @@ var dialect = sqltext.Dialect{StandardStrings: true, UTF8: true}
 
 // statement is a row of pg_stat_statements, and what has been found of it.
 type statement struct {
-	Database, Role, SQL, Key, Path string
-	Hidden                         bool // another role's, which the URL's may not read
-	Writes                         bool
-	Calls, Millis                  float64
+	Database, Role, SQL, Key string
+	Hidden                   bool // another role's, which the URL's may not read
+	Writes                   bool
+	Calls, Millis            float64
 
 	seenAlone, seenInTransaction bool
 
