@@ -36,6 +36,7 @@ type need struct {
 	overtaken bool          // by another statement, which is bound ahead of it
 	limit     time.Duration // on the wait, in place of the client's own
 	deadline  time.Time     // of a replay that has one
+	precious  bool          // no backend could take the place of the one that it has got
 }
 
 // needOf looks at the first message of a request.
@@ -135,6 +136,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.lease.Attach(held, pins)
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
+		n.precious = !s.client.Login.Secret.IsZero() && held.LastOfRefused()
 		used := s.link.defaultRole != "" || held.Conn.Converted
 		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(n)) {
 			s.discard()

@@ -184,7 +184,7 @@ func (s *session) lookUp(n need) error {
 	if s.link.markedAt == 0 { // a new backend reads definitions in its first transaction, and they are verified after that
 		since = s.catalog.lastChange()
 	}
-	if s.mustOwn(v) && !s.owns() {
+	if s.mustOwn(v) && !s.owns() || n.precious { // a change that is found only afterwards closes the backend
 		since = max(since, s.leasedAt)
 	}
 	if v.Verified() > since {

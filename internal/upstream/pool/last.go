@@ -36,3 +36,11 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool {
 	g.lapsed, g.lapsedAt = login.Secret, time.Now()
 	return true
 }
+
+// LastOfRefused reports whether a backend is the last of a login that the server has refused. Unlike Irreplaceable, it asks nobody.
+func (l *Lease) LastOfRefused() bool {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	g := l.slot.group
+	return (g.refusal != nil && !g.limited() || g.lapsed == g.secret) && !g.secret.IsZero() && l.slot.isLast()
+}
