@@ -136,7 +136,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.lease.Attach(held, pins)
 		s.link = linkOf(held.Conn)
 		s.published.backend.Store(held.Conn.PID)
-		n.precious = !s.client.Login.Secret.IsZero() && held.LastOfRefused()
+		n.precious = held.LastOfRefused()
 		used := s.link.defaultRole != "" || held.Conn.Converted
 		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(n)) {
 			s.discard()
