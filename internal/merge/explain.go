@@ -69,6 +69,9 @@ func limitsOf(code *plan.Code) (limits []string) {
 	if code.Notifies {
 		limits = append(limits, "It notifies, so its rows share a commit only with each other, and pass through for a client that has used LISTEN.")
 	}
+	if len(code.Read) > 0 {
+		limits = append(limits, "It looks rows up, so its rows share a commit only with each other.")
+	}
 	if code.Turn != 0 {
 		limits = append(limits, "A function locks rows, so its batches take turns.")
 	}

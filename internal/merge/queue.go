@@ -27,7 +27,7 @@ type queueKey struct {
 	scope unique.Handle[scope]
 	table uint32 // zero for the queue that a scope's quiet tables share
 	part  part
-	shape *shape // set if its rows notify, since those of another could send equal notifications
+	shape *shape // set if no other may share its flushes
 }
 
 // A flush's fixed cost is that of about so many rows. Storing a large row costs more than a flush does.

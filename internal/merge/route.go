@@ -81,7 +81,7 @@ func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill
 func (r *row) route(now time.Duration) queueKey {
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
 	code := r.shape.Plan.Code
-	if code != nil && code.Notifies {
+	if code.Apart() {
 		key.shape = r.shape
 	}
 	switch loose := r.shape.looseKeys.Load(); {

@@ -92,10 +92,13 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 		p.identity.Name = in.Insert.Table
 	}
 	ask := plan.Ask(in.Insert, in.Params, in.Table)
+	if err := ask.AddSources(b.Query, plan.Lookups(in.Insert)); err != nil {
+		return nil, err
+	}
 	if in.Names, p.identity.Condition, err = resolve(b, recent, ask); err != nil {
 		return nil, err
 	}
-	proved, err := in.Names.Prove(b, in.Table, plan.Events(in.Insert), s.dialect)
+	proved, err := in.Names.Prove(b, ask, in.Table, plan.Events(in.Insert), s.dialect)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +159,7 @@ func vetResult(b *flush.Backend, p *planned, own []wire.Field) error {
 		}
 		return err
 	}
-	if err := returnsAlike(p.binding.Own, p.plan.OwnParams(), own); err != nil || p.plan.Call {
+	if err := returnsAlike(p.binding.Own, p.plan.OwnParams(), own); err != nil || p.plan.OwnOnly {
 		return err
 	}
 	return returnsAlike(p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()}), p.plan.Params(), own[len(p.binding.Known):])

@@ -56,6 +56,30 @@ func (s *scanner) noteChange(c cursor) {
 	s.changes = append(s.changes, change)
 }
 
+// noteLookups takes each FROM table WHERE .. in a query, and returns where the tables' names begin.
+func (s *scanner) noteLookups(c cursor) (starts []int) {
+	for ; !c.done(); c.advance() {
+		ahead := c
+		if !ahead.take("from") {
+			continue
+		}
+		start, name := ahead.tok.Start, ahead.takeName()
+		if name == nil || slices.ContainsFunc(name, hasHole) {
+			continue
+		}
+		own := name[len(name)-1]
+		if ahead.take("as"); ahead.atName() && !ahead.is("where") {
+			own = variableAt(&ahead)
+			ahead.advance()
+		}
+		if ahead.take("where") {
+			where := ahead.takeOperand("order", "limit", "group", "having", "window", "union", "intersect", "except", "for", "on", "returning")
+			starts, s.lookups = append(starts, start), append(s.lookups, Change{table: keyOf(name), Equal: s.equalities(where, own)})
+		}
+	}
+	return starts
+}
+
 // equalities reads a condition on the table that is called own.
 func (s *scanner) equalities(where cursor, own string) (found []Equality) {
 	rest := where

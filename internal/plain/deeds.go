@@ -41,6 +41,7 @@ type deeds struct {
 	rowAssigned   bool     // that row may get a new value, or another name
 	feeds         []Feed
 	changes       []Change
+	lookups       []Change // only their conditions
 	notifications []Notification
 	notifyWords   int // how often pg_notify is named
 }
@@ -87,7 +88,7 @@ func (s *scanner) noteWords(c cursor) {
 		case c.is("on") && c.next().is("conflict"):
 			s.traits |= Conflicts
 		case c.is("do") && c.next().is("select"), c.is("merge") && c.next().is("into"), c.is("skip") && c.next().is("locked"),
-			c.is("nowait"): // a transaction does not meet its own locks
+			c.is("nowait"), c.is("for") && c.next().is("update", "share", "no", "key"): // a transaction does not meet its own locks
 			s.unusual("has " + strings.ToUpper(strings.TrimSpace(name+" "+c.next().word())))
 		case c.tok.Kind == sqltext.String && mayBeLocalTime(&c):
 			s.traits |= LocalTimes

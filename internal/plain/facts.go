@@ -8,7 +8,7 @@ import (
 )
 
 // use is a set of things that are done with an object.
-type use uint16
+type use uint32
 
 const (
 	read         use = 1 << iota // selects from it
@@ -27,6 +27,7 @@ const (
 	declare                      // gives it to a variable as its type
 	native                       // relies on its being the built-in one
 	consult                      // has read, and not just as the target of a write
+	lookUp                       // has read, under a condition that is among the deeds
 
 	write = insert | update | remove | truncate
 )

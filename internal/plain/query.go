@@ -43,9 +43,11 @@ type reader struct {
 
 	writing    use // what is done with the next name
 	targets    []catalog.Key
-	alsoDone   use  // with all targets
-	callsFrom  bool // a function stands for a table, so its alias may be no row
-	holeFields bool // a field's name is a hole
+	alsoDone   use   // with all targets
+	callsFrom  bool  // a function stands for a table, so its alias may be no row
+	lookupsAt  []int // see noteLookups
+	keyed      bool  // the last name is at one of those
+	holeFields bool  // a field's name is a hole
 }
 
 // Limits on brackets: past the first a text is not proved, and past the second its calls' arguments are not read.
@@ -65,6 +67,7 @@ func (s *scanner) wide(c cursor, u use) { s.read(&reader{c: c, brackets: []brack
 func (s *scanner) read(r *reader) {
 	if r.scanner, s.Kinds = s, s.Kinds|queries; s.detail != nil {
 		s.noteWords(r.c)
+		r.lookupsAt = s.noteLookups(r.c)
 	}
 	for !r.c.done() {
 		word := r.c.word()
@@ -226,6 +229,7 @@ func (r *reader) into() use {
 // name passes a name with all its parts.
 func (r *reader) name(word string) {
 	at, writing, previous := r.at, r.writing, r.previous
+	r.keyed = slices.Contains(r.lookupsAt, r.c.tok.Start)
 	parts := r.c.takeName()
 	if len(parts) > 1 || at == afterValue {
 		word = ""
@@ -333,7 +337,9 @@ func (r *reader) resolve(parts []string, at position, hole, assigned, written bo
 		r.callsFrom = r.callsFrom || r.level().from && (r.ddl == 0 || r.level().query) || at == inFrom
 		r.call(keyOf(parts), r.arguments(parts[len(parts)-1]))
 	}
-	if u.has(read) && !written {
+	if u.has(read) && r.keyed {
+		u |= lookUp
+	} else if u.has(read) && !written {
 		u |= consult
 	}
 	if u != 0 {

@@ -11,9 +11,10 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// Root is a function whose Work is wanted.
+// Root is that whose Work is wanted.
 type Root struct {
 	Function   uint32
+	Relation   uint32   // in place of a function: all that a read of it runs, but that read itself
 	Operations []string // the values that TG_OP may have, if a trigger calls it
 }
 
@@ -35,10 +36,10 @@ type Work struct {
 	Consulted []string // those that it reads other than for their day or hour, or AllColumns
 	Feeds     []Feed
 
-	bodies  map[*function]*facts
-	changes []Change
-	root    *facts    // of the Root's body, if it is a trigger's
-	within  *function // whose body is being followed
+	bodies           map[*function]*facts
+	changes, lookups []Change
+	root             *facts    // of the Root's body, if it is a trigger's
+	within           *function // whose body is being followed
 }
 
 // Call is one of a function that is built in or written in C.
@@ -53,6 +54,8 @@ type Table struct {
 	Name, From                       string
 	Reads, Inserts, Updates, Deletes bool
 	Changes                          []Change // those of its updates that are known; see BlindUpdates
+	Lookups                          []Change // the conditions of the reads that are not among Reads
+	looksUp                          bool
 }
 
 // Has reports whether the work has any of some traits.
@@ -80,14 +83,23 @@ func (w *walk) study(root *Root) *Work {
 	if w.work = k; root.Operations != nil {
 		t = &trigger{schema: unknown, table: unknown, operations: root.Operations}
 	}
-	w.call(catalog.ByOID(root.Function), invoke, nil, t)
+	if root.Relation == 0 {
+		w.call(catalog.ByOID(root.Function), invoke, nil, t)
+	} else {
+		k.within = &function{Function: new(catalog.Function)}
+		w.visit(catalog.ByOID(root.Relation), read)
+		k.Tables = slices.DeleteFunc(k.Tables, func(t *Table) bool { return !t.Reads && !t.looksUp && !t.Inserts && !t.Updates && !t.Deletes })
+	}
 	w.all(&facts{State: State{Kinds: queries}})
 	k.State, k.Refusal = w.State, cmp.Or(w.cause, k.Refusal)
 	for name := range w.operators {
 		k.Watch.Add("pg_operator", "oprname", name)
 	}
 	for _, t := range k.Tables {
-		t.Changes = slices.DeleteFunc(slices.Clone(k.changes), func(c Change) bool { return c.table.Name != t.Name })
+		other := func(c Change) bool { return c.table.Name != t.Name }
+		if t.Changes = slices.DeleteFunc(slices.Clone(k.changes), other); t.looksUp {
+			t.Lookups = slices.DeleteFunc(slices.Clone(k.lookups), other)
+		}
 	}
 	k.bodies, k.root, k.changes = nil, nil, nil
 	return k
@@ -205,7 +217,7 @@ func (w *walk) noteDeeds(f *facts) {
 	}
 	k.note(w.where, traits)
 	w.noteNotifications(f)
-	k.changes = append(k.changes, f.changes...)
+	k.changes, k.lookups = append(k.changes, f.changes...), append(k.lookups, f.lookups...)
 }
 
 // noteUse takes some uses of all that a key stands for.
@@ -235,7 +247,7 @@ func (w *walk) noteUse(o *object, u use) {
 		k.Watch.Relations(o.key)
 	}
 	for _, r := range o.relations {
-		if include(&k.Relations, r.OID); u.has(consult) || u.has(named) && r.writable {
+		if include(&k.Relations, r.OID); u.has(consult|lookUp) || u.has(named) && r.writable {
 			k.note(w.where, Times)
 			w.noteTable(r, u)
 		}
@@ -249,6 +261,7 @@ func (w *walk) noteTable(r relation, u use) {
 		at, k.Tables = len(k.Tables), append(k.Tables, &Table{OID: r.OID, Name: r.Name, From: w.where})
 	}
 	t := k.Tables[at]
+	t.looksUp = t.looksUp || u.has(lookUp)
 	t.Reads, t.Inserts = t.Reads || u.has(consult), t.Inserts || u.has(insert)
 	t.Updates, t.Deletes = t.Updates || u.has(update), t.Deletes || u.has(remove|truncate|maintain)
 }

@@ -100,6 +100,7 @@ var (
 		"INSERT INTO log (k, v) VALUES (NEW.w, (to_jsonb(OLD) - 'id')::text)", "INSERT INTO seen VALUES (NEW.k % 3) ON CONFLICT DO NOTHING; n := FOUND::int",
 		"INSERT INTO seen VALUES (10 + NEW.k % 5)", "PERFORM note(NEW.k)", "UPDATE totals SET total = total + 1 WHERE k = NEW.k RETURNING total INTO n",
 		"INSERT INTO totals VALUES (NEW.k % 2, 1) ON CONFLICT (k) DO UPDATE SET total = totals.total + 1",
+		"SELECT rate INTO n FROM rates WHERE k = NEW.k",
 	}
 	unsharedStatements = []string{
 		"INSERT INTO instants VALUES (now()) ON CONFLICT DO NOTHING",
@@ -111,6 +112,7 @@ var (
 const bodySchema = `CREATE TABLE t (id bigserial, k int PRIMARY KEY, v varchar(8), w int CHECK (w < 20));
 CREATE TABLE log (id bigserial, k int, v text); CREATE TABLE seen (k int PRIMARY KEY); CREATE TABLE instants (at timestamptz PRIMARY KEY);
 CREATE TABLE totals (k int PRIMARY KEY, total int); INSERT INTO totals VALUES (1, 0), (2, 0); INSERT INTO t (id, k, v) VALUES (0, 1, 'old');
+CREATE TABLE rates (k int PRIMARY KEY, rate int); INSERT INTO rates SELECT k, 7 - k FROM generate_series(1, 6) k;
 CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql AS 'SELECT 2 * $1';
 CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log (k) VALUES ($1) RETURNING k'`
 
@@ -147,8 +149,9 @@ CREATE TRIGGER f%[1]d %[3]s INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION 
 		}()
 		s := newStage(t, pg, schema, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 		clause := []string{"", "ON CONFLICT DO NOTHING", "ON CONFLICT (k) DO UPDATE SET v = excluded.v"}[random.IntN(3)]
+		source := []string{"VALUES ($1, $2)", "VALUES ($1, $2)", "VALUES ((SELECT k FROM rates WHERE k = $1), $2)", "SELECT k, $2 FROM rates WHERE k = $1"}[random.IntN(4)]
 		st := statement{
-			sql:  "INSERT INTO t (k, v) VALUES ($1, $2) " + clause + []string{"", " RETURNING k, v, w"}[random.IntN(2)],
+			sql:  "INSERT INTO t (k, v) " + source + " " + clause + []string{"", " RETURNING k, v, w"}[random.IntN(2)],
 			then: []string{"SELECT lastval() = currval('t_id_seq'), (SELECT k FROM log WHERE id = (SELECT lastval()))"},
 		}
 		for range 2 {
@@ -162,4 +165,18 @@ CREATE TRIGGER f%[1]d %[3]s INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION 
 			}
 		}
 	})
+}
+
+func TestLookupSharesNoCommitWithAWriteOfItsTable(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE users (k int PRIMARY KEY); CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
+		writes, reads := numbered("INSERT INTO users VALUES ($1)"), numbered("INSERT INTO t VALUES ((SELECT k FROM users WHERE k = $1))")
+		c := s.crowd(s.proxied(), 8)
+		c.warm(writes)
+		c.warm(reads)
+		expectCodes(t, c.abreast(func(n int) harness.Step { return []rowMaker{writes, reads}[n%2](n) }), nil)
+		s.expectNone("rows share a commit with the table that they read", "t JOIN users u ON t.xmin = u.xmin")
+		if s.count("SELECT count(*) - count(DISTINCT xmin::text) FROM t") == 0 {
+			t.Error("no two look-ups have shared a commit")
+		}
+	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 }

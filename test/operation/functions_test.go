@@ -14,7 +14,7 @@ func TestCallsAreExplainedListedAndSwitchedOff(t *testing.T) {
 			CREATE FUNCTION follow() RETURNS void LANGUAGE sql AS 'INSERT INTO events (n) SELECT max(n) + 1 FROM events'`)
 		explain := func(args ...string) []string { return append([]string{"explain", "--upstream", db.URL()}, args...) }
 		wantRun(t, explain("SELECT append($1)"), 0, "Merged", "a statement of its own")
-		wantRun(t, explain("SELECT follow()"), 2, "function public.follow reads events.\nHint: Look the value up")
+		wantRun(t, explain("SELECT follow()"), 2, "function public.follow reads events.\nHint: Look the row up")
 		wantRun(t, explain("--share-transaction=public.follow", "SELECT follow()"), 0, "Merged")
 		wantRun(t, explain("SELECT lower('A')"), 2, "writes no table")
 		for _, name := range []string{"append", "public.append", "events"} {

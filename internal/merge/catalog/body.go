@@ -21,14 +21,39 @@ type Server interface {
 	Evaluate(expression string) (string, error)
 }
 
+// Source is a table in which a statement looks a row up.
+type Source struct {
+	*Table
+	Work *plain.Work // of its policies and the like
+}
+
+// AddSources reads the tables of some look-ups, and adds their types.
+func (a *Ask) AddSources(query Query, lookups []sqltext.Lookup) error {
+	a.Sources = map[sqltext.Name]*Source{}
+	for _, l := range lookups {
+		if a.Sources[l.Table] != nil {
+			continue
+		}
+		t, err := ReadTable(query, l.Table)
+		if err != nil {
+			return err
+		}
+		a.Sources[l.Table] = &Source{Table: t}
+		for _, c := range t.Columns {
+			a.Types = append(a.Types, c.Type)
+		}
+	}
+	return nil
+}
+
 // MaxReached is the most tables that the functions of one statement may write. Each is read like the statement's own.
 const MaxReached = 16
 
 // Prove gives n's functions in SQL and PL/pgSQL their Work, and reads the tables and sequences that those use. operations
 // are the events at which the statement may fire triggers. The answer holds while the condition and t's Version do, which it widens.
-func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (condition string, err error) {
+func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dialect) (condition string, err error) {
 	var roots []plain.Root
-	var coded []*Function
+	var works []**plain.Work
 	for i := range n.Functions {
 		if f := &n.Functions[i]; f.Coded && f.Asked != "" {
 			if t.OID == 0 && f.Asked == t.Name {
@@ -38,10 +63,15 @@ func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (con
 			if f.Types[0] == triggerOID {
 				root.Operations = events.operations()
 			}
-			roots, coded = append(roots, root), append(coded, f)
+			roots, works = append(roots, root), append(works, &f.Work)
 		}
 	}
-	if roots == nil {
+	var conditions []string
+	for name, source := range ask.Sources {
+		roots, works = append(roots, plain.Root{Relation: source.OID}), append(works, &source.Work)
+		conditions = append(conditions, fmt.Sprintf(" AND pg_catalog.to_regclass(%s) = '%d'::pg_catalog.regclass", sqltext.QuoteLiteral(name.String()), source.OID))
+	}
+	if n.Sources = ask.Sources; roots == nil {
 		return "", nil
 	}
 	schemas, err := searchPath(s)
@@ -56,7 +86,7 @@ func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (con
 	watch := catalog.Watch{}
 	var relations []uint32
 	for i, v := range verdicts {
-		if coded[i].Work = v.Work; v.Work.Refusal.Why == "" {
+		if *works[i] = v.Work; v.Work.Refusal.Why == "" {
 			watch.Join(v.Work.Watch)
 			relations = slices.Concat(relations, v.Work.Relations, v.Work.Sequences)
 		}
@@ -76,7 +106,7 @@ func (n *Names) Prove(s Server, t *Table, events Events, d sqltext.Dialect) (con
 	if changed, err := prover.Refresh(s.Ask, plain.Now(), verdicts); changed || err != nil {
 		return "", cmp.Or(err, ErrChanging)
 	}
-	return digest + " = " + sqltext.QuoteLiteral(value), nil
+	return digest + " = " + sqltext.QuoteLiteral(value) + strings.Join(slices.Sorted(slices.Values(conditions)), ""), nil
 }
 
 const triggerOID = 2279
@@ -99,13 +129,19 @@ func (n *Names) readReached(query Query, t *Table, relations []uint32) (err erro
 	if t.OID != 0 {
 		read = append(read, new(*t))
 	}
-	for _, oid := range n.written() {
+	for _, source := range n.Sources {
+		n.Reached[source.OID], read, relations = source.Table, append(read, source.Table), append(relations, source.Relations()...)
+	}
+	written := n.tables(func(t *plain.Table) bool { return t.Inserts || t.Updates })
+	for i, oid := range append(written, n.tables(func(t *plain.Table) bool { return len(t.Lookups) > 0 })...) {
 		reached, err := readTable(query, strconv.Itoa(int(oid)))
 		if err != nil {
 			return err
 		}
 		n.Reached[oid], read, relations = reached, append(read, reached), append(relations, reached.Relations()...)
-		if t.OID == 0 {
+		if i >= len(written) {
+			continue
+		} else if t.OID == 0 {
 			t.standOn(reached)
 		}
 		t.Deferred, t.Written = t.Deferred || reached.Deferred, append(t.Written, sqltext.Name{Schema: reached.Schema, Name: reached.Name})
@@ -141,14 +177,14 @@ func (t *Table) standOn(first *Table) {
 // ForCall returns the Table of a statement that only calls a function. Prove completes it.
 func ForCall(function sqltext.Name) *Table { return &Table{Name: function.Name} }
 
-// written lists at most MaxReached of the tables that n's functions write.
-func (n *Names) written() (oids []uint32) {
+// tables lists at most MaxReached of those that n's functions use in some way.
+func (n *Names) tables(used func(*plain.Table) bool) (oids []uint32) {
 	for _, f := range n.Functions {
 		if f.Work == nil || f.Work.Refusal.Why != "" {
 			continue
 		}
 		for _, t := range f.Work.Tables {
-			if (t.Inserts || t.Updates) && !slices.Contains(oids, t.OID) {
+			if used(t) && !slices.Contains(oids, t.OID) {
 				oids = append(oids, t.OID)
 			}
 		}

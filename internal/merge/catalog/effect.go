@@ -48,7 +48,7 @@ var (
 func (f Function) Effect() Effect {
 	switch {
 	case f.Work != nil && f.Scalar: // the planner vets all else that it does
-		if f.Acts() || f.calls(Fresh) {
+		if f.Acts() || len(f.Work.Tables) > 0 || f.calls(Fresh) {
 			return Fresh
 		}
 		return Pure
@@ -80,10 +80,11 @@ func (f Function) calls(effect Effect) bool {
 	return slices.ContainsFunc(f.Work.Calls, func(call plain.Call) bool { return Called(call).Effect() == effect })
 }
 
-// Acts reports whether f has a body that does more than compute.
+// Acts reports whether f has a body that does more than compute and read.
 func (f Function) Acts() bool {
 	k := f.Work
-	return k != nil && (len(k.Tables)+len(k.Notifications) > 0 || k.Kinds.Has(plain.Draws) || k.Has(plain.Notices))
+	writes := func(t *plain.Table) bool { return t.Inserts || t.Updates || t.Deletes }
+	return k != nil && (slices.ContainsFunc(k.Tables, writes) || len(k.Notifications) > 0 || k.Kinds.Has(plain.Draws) || k.Has(plain.Notices))
 }
 
 // Shares reports whether f has a body that reads the transaction's time or ID.

@@ -32,6 +32,8 @@ type Ask struct {
 	// Constraint is the one that ON CONFLICT names, if any, of the table with the OID Table.
 	Constraint string `json:"-"`
 	Table      uint32 `json:"-"`
+	// Sources are the tables in which the statement looks rows up.
+	Sources map[sqltext.Name]*Source `json:"-"`
 	// Strings says that the statement keeps string literals. The server looks up a label or name in one only when it parses it.
 	Strings bool `json:"-"`
 	// Spelled lists those of Calls that a plan's statements make by name, as Function.Asked has them.
@@ -65,9 +67,10 @@ type Names struct {
 	Sequences map[string]Sequence
 
 	// From Prove:
-	Reached map[uint32]*Table   `json:"-"` // the tables that the functions write
-	Drawn   map[uint32]Sequence // among them, those that the functions draw from
-	Counts  bool                // CountsSQL holds, and the role may ask
+	Sources map[sqltext.Name]*Source `json:"-"` // the Ask's
+	Reached map[uint32]*Table        `json:"-"` // the tables that are looked up, or that the functions write
+	Drawn   map[uint32]Sequence      // among them, those that the functions draw from
+	Counts  bool                     // CountsSQL holds, and the role may ask
 }
 
 // Type is a data type.

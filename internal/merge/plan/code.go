@@ -13,6 +13,8 @@ import (
 type Code struct {
 	// Written lists the tables that they write.
 	Written []uint32
+	// Read lists those in which they or the statement look rows up.
+	Read []uint32
 	// Sequences are those that they may draw from.
 	Sequences []catalog.Sequence
 	// AsksLast says that only lastval() tells which sequence a row has drawn from last.
@@ -32,6 +34,9 @@ type Code struct {
 	// Turn is a table whose rows they lock by keys that the proxy does not see, or zero. Flushes take turns at it.
 	Turn uint32
 }
+
+// Apart reports whether no other shape may share its flushes.
+func (c *Code) Apart() bool { return c != nil && (c.Notifies || len(c.Read) > 0) }
 
 // site is where a statement runs a function.
 type site uint8
@@ -144,7 +149,7 @@ func (b *builder) vetSite(f *catalog.Function, at site, place string) error {
 	}
 	code.HoldsZone = code.HoldsZone || holdsZone
 	b.plan.Zoned = b.plan.Zoned || work.Has(plain.Times)
-	b.plan.OwnOnly = b.plan.OwnOnly || holdsZone || f.Acts() || work.Has(plain.OwnTypes)
+	b.plan.OwnOnly = b.plan.OwnOnly || holdsZone || f.Acts() || len(work.Tables) > 0 || work.Has(plain.OwnTypes)
 	return nil
 }
 
@@ -185,6 +190,7 @@ func (b *builder) finishCode() {
 	}
 	b.note(b.addCodeSequences())
 	b.note(b.vetNotifications())
+	b.note(b.vetReadsAgainstWrites())
 	for _, work := range b.works {
 		b.note(b.vetTimedWrites(work))
 	}
@@ -202,17 +208,18 @@ func (b *builder) finishCode() {
 func (b *builder) addCodeSequences() error {
 	code := b.plan.Code
 	for _, work := range b.works {
-		for _, oid := range work.Sequences {
-			switch s, known := b.Names.Drawn[oid]; {
-			case !known || !b.Names.Counts:
-				return refuse("Turn track_counts on.", "a function draws from a sequence, and the server does not count that")
-			case s.Cache > 1:
-				return refuse("Give the sequence CACHE 1.", "a function draws from a sequence with a CACHE")
-			case isShortAndUnseen(s):
-				return refuse("Grant USAGE on the sequence, or make it longer.", "a function draws from a short sequence whose position the role may not read")
-			case !slices.Contains(code.Sequences, s):
-				code.Sequences = append(code.Sequences, s)
-			}
+		b.mayDraw = append(b.mayDraw, work.Sequences...)
+	}
+	for _, oid := range b.mayDraw {
+		switch s, known := b.Names.Drawn[oid]; {
+		case !known || !b.Names.Counts:
+			return refuse("Turn track_counts on.", "a function draws from a sequence, and the server does not count that")
+		case s.Cache > 1:
+			return refuse("Give the sequence CACHE 1.", "a function draws from a sequence with a CACHE")
+		case isShortAndUnseen(s):
+			return refuse("Grant USAGE on the sequence, or make it longer.", "a function draws from a short sequence whose position the role may not read")
+		case !slices.Contains(code.Sequences, s):
+			code.Sequences = append(code.Sequences, s)
 		}
 	}
 	code.DrawsAfter = !b.drawsEarly && !slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool {

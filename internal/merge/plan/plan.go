@@ -87,6 +87,7 @@ type Plan struct {
 	columns    []listed
 	drawnAt    int      // the column that takes the drawn ID, counted from 1
 	witnesses  []string // see witness.go
+	lookup     string   // the FROM and WHERE of its row, if any
 	conflict   string
 	conditions map[Guards]string
 }
@@ -163,6 +164,7 @@ type builder struct {
 	sharesTime bool // all rows of a flush get its now()
 
 	// Of its Code:
+	mayDraw      []uint32 // the statement's own sequences, if it may store no row
 	works        []*plain.Work
 	sharesCode   bool     // it reads the transaction's time or ID
 	drawsEarly   bool     // it may draw before the statement's own columns do
@@ -178,11 +180,11 @@ func Build(in Input) (*Plan, *Binding, error) {
 		return nil, nil, err
 	}
 	steps := []func(){
-		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
-		b.buildRow, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
+		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetLookups, b.vetExtensions, b.vetStatement, b.vetClock,
+		b.buildRow, b.buildSource, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
 	}
 	if in.Insert.Call != nil {
-		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.buildCall, b.finishCode}; !b.callWrites() {
+		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.finishCode}; !b.callWrites() {
 			return nil, nil, ErrNoWrite
 		}
 	}

@@ -90,6 +90,10 @@ func (p *Plan) ownSQL(returned []Returned) string {
 	}
 	parts := []string{p.head(columns)}
 	switch list := strings.Join(values, ", "); {
+	case p.lookup != "" && len(p.witnesses) > 0: // a test without a column comes before the scan
+		parts = append(parts, "SELECT", list, strings.Replace(p.lookup, " where ", " where "+witnessed(p.witnesses)+" AND ", 1))
+	case p.lookup != "":
+		parts = append(parts, "SELECT", list, p.lookup)
 	case len(p.witnesses) > 0:
 		parts = append(parts, "SELECT", list, "WHERE", witnessed(p.witnesses))
 	case len(values) > 0:

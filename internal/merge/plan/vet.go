@@ -17,6 +17,8 @@ const hintStored = "Use only functions that read no table and change nothing: bu
 
 const tsqueryOID = 3615
 
+var errCollapses = refuse("Put the column first, or compute that part in the application.", "the server could compute an expression with a column ahead of time, for some values")
+
 var errSearchQuery = refuse("Store the query as text.", "it may read a text search query, which can draw a notice")
 
 // effect returns the strongest effect among the functions that asked led to,
@@ -203,7 +205,7 @@ func (b *builder) vetStatement() {
 			b.note(refuse("Draw the value in VALUES.", "nextval is called outside VALUES"))
 		}
 		if e.Collapses {
-			b.note(refuse("Put the column first, or compute that part in the application.", "the server could compute an expression with a column ahead of time, for some values"))
+			b.note(errCollapses)
 		}
 		for _, ref := range e.Columns {
 			// Any other name could be a function of the whole row.

@@ -9,8 +9,7 @@ import (
 )
 
 // A flush runs its rows' functions one after another, so each sees what it would if they had committed in that order.
-// A function may append, and update a row by its key. It may not read, since a flush keeps other flushes from seeing
-// its rows for much longer than a lone write does, and a test such as NOT EXISTS would then seldom hold.
+// A function may append, and update a row by its key. For what it may read, see lookup.go.
 
 // vetWrites checks what a function does with tables.
 func (b *builder) vetWrites(work *plain.Work) error {
@@ -20,10 +19,16 @@ func (b *builder) vetWrites(work *plain.Work) error {
 		case t.Deletes:
 			return refuse("Delete in a statement of its own.", "%s deletes from %s", t.From, t.Name)
 		case t.Reads && !b.SharesCall:
-			return refuse("Look the value up in the application, and send it.", "%s reads %s", t.From, t.Name)
-		case !t.Inserts && !t.Updates:
+			return refuse(hintLookup, "%s reads %s", t.From, t.Name)
+		case !t.Inserts && !t.Updates && (len(t.Lookups) == 0 || b.SharesCall):
 		case facts == nil:
-			return refuse("Write fewer.", "its functions may write more than %d tables", catalog.MaxReached)
+			return refuse("Use fewer.", "its functions may use more than %d tables", catalog.MaxReached)
+		case len(t.Lookups) > 0 && !b.SharesCall:
+			if err := b.vetRead(t.From, facts, t.Lookups); err != nil {
+				return err
+			} else if t.Inserts || t.Updates {
+				code.Written = append(code.Written, t.OID)
+			}
 		default:
 			if err := cmp.Or(b.vetWritten(t, facts), b.vetUpdated(work, t, facts)); err != nil {
 				return err
@@ -31,12 +36,16 @@ func (b *builder) vetWrites(work *plain.Work) error {
 			code.Written = append(code.Written, t.OID)
 		}
 		if (t.Reads || t.Updates) && b.Table.OneSnapshot {
-			return refuse("Set default_transaction_isolation to read committed for the clients that write.",
-				"%s reads or updates %s, and transactions are REPEATABLE READ", t.From, t.Name)
+			return errOneSnapshot(t.From, t.Name)
 		}
 	}
 	code.Skips = code.Skips || work.Has(plain.Conflicts)
 	return nil
+}
+
+func errOneSnapshot(who, table string) error {
+	return refuse("Set default_transaction_isolation to read committed for the clients that write.",
+		"%s reads or updates %s, and transactions are REPEATABLE READ", who, table)
 }
 
 // vetWritten holds a table that a function writes to the rules for the statement's own. The proof has followed its expressions and triggers.

@@ -201,6 +201,8 @@ func (p *parser) primary() *term {
 	switch {
 	case p.tok.Kind == Param:
 		return p.param()
+	case p.inRow && p.atSubquery():
+		return p.subquery()
 	case p.accept("("):
 		return p.enclosed(start, p.expressionOrRow())
 	case p.accept("cast", "("):
@@ -347,6 +349,9 @@ func (p *parser) column(star bool) *term {
 		p.refuse(hintCompute, "%s uses %s(..), which merged inserts do not support", p.clause, strings.ToUpper(ref.Name))
 	case p.tok.Kind == Param:
 		p.refuse("Write it as a cast, such as 'x'::type.", "%s has a typed literal that cannot become a parameter", p.clause)
+	case p.inRow && p.sourced:
+		p.expr.Sourced = append(p.expr.Sourced, ref)
+		return &term{span: span{start, p.prevEnd}, hasColumn: true}
 	case p.inRow:
 		p.refuse(hintCompute, "%s refers to a column", p.clause)
 	}

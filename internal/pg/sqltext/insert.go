@@ -27,6 +27,7 @@ type Insert struct {
 	// Select says that Values are the list of a SELECT that has no other clause. The server gives them
 	// their types as it does in VALUES, but may compute them in their own order, and before any default.
 	Select    bool
+	Source    Expr // its FROM and WHERE, if it has a Lookup after all
 	Conflict  *Conflict
 	Returning []Expr // each one's text is without its label
 	Call      *Invocation
@@ -61,7 +62,9 @@ type Expr struct {
 	Operators []string   // with the = that IN, NULLIF, IS DISTINCT FROM and CASE x WHEN imply
 	Types     []TypeName // of casts and typed literals, but for the regclass of a nextval
 	Columns   []ColumnRef
-	Column    *ColumnRef // set if the expression is only a column or a star, in any parentheses
+	Sourced   []ColumnRef // the columns of the Source, which are not among those
+	Lookups   []Lookup    // of its subqueries; their columns are in neither list
+	Column    *ColumnRef  // set if the expression is only a column or a star, in any parentheses
 
 	// Constants are the parts that the planner of a lone statement may compute, and fail in, although execution
 	// would not reach them. Each has a parameter and no column. They are the operands of lazy constructs, and
@@ -138,10 +141,11 @@ func ParseInsert(lifted []byte) (*Insert, error) {
 // parser is a recursive descent. After a failure its cursor stands on EOF, which ends every loop.
 type parser struct {
 	cursor
-	err    *Unsupported
-	clause string // where the cursor is, in words for users
-	inRow  bool   // the grammar of the inserted row applies, which is the stricter one
-	depth  int
+	err     *Unsupported
+	clause  string // where the cursor is, in words for users
+	inRow   bool   // the grammar of the inserted row applies, which is the stricter one
+	sourced bool   // and that row may have columns of its Source
+	depth   int
 
 	expr    *Expr // gathers what is found
 	written int   // the end of the text that is already in expr.pieces
@@ -230,7 +234,10 @@ func (p *parser) insert() *Insert {
 	}
 	if in.Columns != nil || in.Overriding != "" || !p.accept("default", "values") {
 		in.Select = p.is("select")
-		in.Values = p.row()
+		p.sourced = in.Select && p.hasSource()
+		if in.Values = p.row(); p.sourced {
+			in.Source = p.gather(func() *term { return p.lookup(Lookup{}) })
+		}
 	}
 	if in.Columns != nil && len(in.Columns) != len(in.Values) {
 		p.refuse("Give each listed column one value.", "the numbers of columns and values differ")
@@ -284,7 +291,7 @@ func (p *parser) read(parse func() *term) (Expr, *term) {
 func (p *parser) gather(parse func() *term) Expr {
 	e, t := p.read(parse)
 	if p.err == nil {
-		e.Constants = p.findConstants(nil, t, !p.inRow, true)
+		e.Constants = p.findConstants(nil, t, !p.inRow || p.sourced, true)
 	}
 	return e
 }

@@ -186,7 +186,9 @@ func (w *lifter) row() {
 		w.expect("values")
 	case w.is("select"):
 		w.copy()
-		w.rowValues(false)
+		if w.rowValues(false); w.atLookup() {
+			w.lookup()
+		}
 		if !w.atEnd() && !w.isAny("on", "returning") {
 			w.fail(errSelect)
 		}

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+)
+
+// A statement or function may look a row up by its key, in a table that nothing in its flush writes. A flush hides what it
+// writes from the others for far longer than a lone write does, so a test such as NOT EXISTS on that would seldom hold.
+
+const hintLookup = "Look the row up by a whole unique key, or do that in the application."
+
+// Lookups lists those of a statement.
+func Lookups(insert *sqltext.Insert) (all []sqltext.Lookup) {
+	for _, e := range append(slices.Clip(insert.Values), insert.Source) {
+		all = append(all, e.Lookups...)
+	}
+	return all
+}
+
+func (b *builder) vetLookups() {
+	for _, e := range b.Insert.Values {
+		if e.Collapses {
+			b.note(errCollapses)
+		}
+		for _, l := range b.Insert.Source.Lookups {
+			l.Columns = e.Sourced
+			b.note(b.vetLookup(l))
+		}
+	}
+	for _, l := range Lookups(b.Insert) {
+		b.note(b.vetLookup(l))
+	}
+}
+
+func (b *builder) vetLookup(l sqltext.Lookup) error {
+	if b.plan.OwnOnly, b.plan.Zoned = true, true; b.plan.Code == nil {
+		b.plan.Code = new(Code)
+	}
+	source := b.Names.Sources[l.Table]
+	found := plain.Change{}
+	for _, name := range l.Equal {
+		found.Equal = append(found.Equal, plain.Equality{Column: name})
+	}
+	// Any other name could be a function of the whole row.
+	unknown := func(ref sqltext.ColumnRef) bool {
+		return source.Column(ref.Name) == nil || ref.Schema != "" || ref.Table != "" && ref.Table != l.Alias
+	}
+	// Alone, a cast would fail although no row is there to test.
+	converted := func(v sqltext.Plain) bool {
+		return slices.ContainsFunc(b.castTypes(v.Casts), func(t uint32) bool { return t != b.Params[v.Param-1] })
+	}
+	switch {
+	case slices.ContainsFunc(l.Columns, unknown):
+		return refuse("Name the table's columns.", "the query of %s names what is not one of its columns", source.Name)
+	case slices.ContainsFunc(l.Values, converted):
+		return refuse("Send the value as the type that it is cast to.", "the query of %s converts a parameter", source.Name)
+	}
+	if err := b.vetRead("the statement", source.Table, []plain.Change{found}); err != nil {
+		return err
+	}
+	reader := &catalog.Function{Name: source.Name, Work: source.Work}
+	if len(source.Work.Tables) > 0 || reader.Acts() || reader.Shares() {
+		return refuse("Look the value up in the application, and send it.", "a policy or column of %s does more than compute, or reads the time", source.Name)
+	}
+	b.plan.ReadsSettings = b.plan.ReadsSettings || readsSettings(*reader)
+	b.plan.Code.HoldsZone = b.plan.Code.HoldsZone || source.Work.Has(plain.LocalTimes|plain.Folds)
+	return b.vetWork(reader)
+}
+
+// vetRead checks a table that is read with each of some conditions.
+func (b *builder) vetRead(reader string, facts *catalog.Table, conditions []plain.Change) error {
+	switch {
+	case len(facts.Obstacles) > 0:
+		return Obstacles(facts.Obstacles)[0]
+	case facts.HasChildren || slices.ContainsFunc(conditions, func(c plain.Change) bool { return !findsOneRow(c, facts) }):
+		return refuse(hintLookup, "%s reads %s", reader, facts.Name)
+	case b.Table.OneSnapshot:
+		return errOneSnapshot(reader, facts.Name)
+	}
+	b.plan.Code.Read = append(b.plan.Code.Read, facts.OID)
+	return nil
+}
+
+// vetReadsAgainstWrites refuses a statement that may write what it looks up. No other shape shares its flush.
+func (b *builder) vetReadsAgainstWrites() error {
+	written := slices.Clone(b.Table.Members)
+	for _, oid := range b.plan.Code.Written {
+		written = append(written, b.Names.Reached[oid].Members...)
+	}
+	for _, oid := range b.plan.Code.Read {
+		if t := b.Names.Reached[oid]; slices.ContainsFunc(t.Members, func(member uint32) bool { return slices.Contains(written, member) }) {
+			return refuse("Use a unique key and ON CONFLICT, or RETURNING.", "it reads %s, and also writes it", t.Name)
+		}
+	}
+	return nil
+}
+
+// buildSource writes the FROM and WHERE of INSERT .. SELECT. If they find no row, no value is computed and none is drawn.
+func (b *builder) buildSource() {
+	p := &b.plan
+	if len(b.Insert.Source.Lookups) == 0 {
+		return
+	}
+	var err error
+	p.lookup, _, err = b.expression(b.Insert.Source, nil, new([]int))
+	b.note(err)
+	for _, c := range b.row {
+		if c.direct && !b.holdsAny(c, c.base.OID) {
+			p.witnesses = append(p.witnesses, c.assigned(c.sql))
+		}
+	}
+	for _, s := range p.Sequences {
+		b.mayDraw = append(b.mayDraw, s.OID)
+	}
+	p.Sequences, p.Code.Drops, b.drawsEarly = nil, true, true
+}
