@@ -186,8 +186,9 @@ func (f *flight) flush(group batch.Group[*row]) {
 	for _, r := range group.Rows {
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
-		job.InTurn = job.InTurn || f.queue.key.part == firstStripe && r.shape.takesTurns(began)
+		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
 	}
+	job.Stripe = uint8(f.queue.key.part - firstStripe)
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
 

@@ -89,8 +89,8 @@ func (r *row) route(now time.Duration) queueKey {
 		key.part = firstStripe
 	case r.blockedAt != 0, r.likelyBlocked:
 		key.part = retries
-	case code != nil && code.Turn != 0:
-		key.table, key.part = code.Turn, firstStripe
+	case code != nil && code.Turn != 0 && !r.suspect:
+		key.table, key.part = code.Turn, firstStripe+part(r.TurnKey()%stripeCount)
 	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
 		key.part = firstStripe + part(r.Key()%stripeCount)
 	case r.bytes > largeRow:

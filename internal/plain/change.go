@@ -10,7 +10,7 @@ import (
 // Change is an UPDATE of one table, or an upsert.
 type Change struct {
 	Upsert bool
-	Equal  []Equality // of its WHERE, which is an AND
+	Equal  []Equality // of its WHERE, which is an AND; or of its conflict target, as far as is known
 	Tests  bool       // that has more than those
 	Sets   []string
 
@@ -18,7 +18,10 @@ type Change struct {
 }
 
 // Equality is a test of a column against a value that is the same for all rows, unless Variable is a column too.
-type Equality struct{ Column, Variable string }
+type Equality struct {
+	Column, Variable string
+	Field            string // of the trigger's row, if it is the value
+}
 
 // noteChange takes a statement, if it updates. One that is not understood, or is inside another, leaves BlindUpdates.
 func (s *scanner) noteChange(c cursor) {
@@ -32,6 +35,7 @@ func (s *scanner) noteChange(c cursor) {
 	head := c.takeUntil("set")
 	own := variableAt(&head)
 	if change.Upsert {
+		change.Equal = s.conflictKey(head)
 		known = !head.takeUntil("do").has("update")
 	} else if head.take("as"); !head.done() {
 		own = variableAt(&head)
@@ -56,6 +60,30 @@ func (s *scanner) noteChange(c cursor) {
 	s.changes = append(s.changes, change)
 }
 
+// conflictKey reads [AS alias] (columns) VALUES (..) ON CONFLICT (columns).
+func (s *scanner) conflictKey(c cursor) (found []Equality) {
+	list := func() []cursor {
+		inside, _ := c.takeBrackets("(", ")")
+		items, _ := inside.split(",")
+		return items
+	}
+	c.takeUntil("(", "values")
+	columns := list()
+	c.take("values")
+	values := list()
+	c.take("on", "conflict")
+	for _, key := range list() {
+		at := slices.IndexFunc(columns, func(column cursor) bool { return variableAt(&column) == variableAt(&key) })
+		if at < 0 || at >= len(values) {
+			continue
+		}
+		if name := values[at].takeName(); len(name) == 2 && s.isRow(name[0]) && values[at].done() {
+			found = append(found, Equality{Column: variableAt(&key), Field: name[1]})
+		}
+	}
+	return found
+}
+
 // noteLookups takes each FROM table WHERE .. in a query, and returns where the tables' names begin.
 func (s *scanner) noteLookups(c cursor) (starts []int) {
 	for ; !c.done(); c.advance() {
@@ -63,7 +91,8 @@ func (s *scanner) noteLookups(c cursor) (starts []int) {
 		if !ahead.take("from") {
 			continue
 		}
-		start, name := ahead.tok.Start, ahead.takeName()
+		start := ahead.tok.Start
+		name := ahead.takeName()
 		if name == nil || slices.ContainsFunc(name, hasHole) {
 			continue
 		}
@@ -105,6 +134,8 @@ func (s *scanner) equalities(where cursor, own string) (found []Equality) {
 			e.Variable = value[0]
 		case len(value) != 2 || !s.isRow(value[0]) || value[0] == own:
 			continue
+		default:
+			e.Field = value[1]
 		}
 		if c.done() {
 			found = append(found, e)

@@ -34,6 +34,7 @@ type Job struct {
 	Near bool
 	// InTurn keeps the flush from running beside others of its table that ask for the same, on any node.
 	InTurn bool
+	Stripe uint8 // each has its own turns
 	// Claims is how many advisory locks the flush may take.
 	Claims int
 }

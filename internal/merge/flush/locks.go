@@ -52,6 +52,7 @@ func (p *program) takeTurn() {
 		table = cmp.Or(first.Code.Turn, table)
 	}
 	key := appendInt32([]byte(prefix), int(table))
+	key[len(prefix)-1] += p.job.Stripe
 	p.set("lock_timeout", milliseconds(turnWait))
 	p.query(&turnStatement, step{role: forTurn, onRow: func(p *program, _ *step) error {
 		p.turnTook = time.Duration(readDraw(p.values[len(p.values)-1]).Value-readDraw(p.values[0]).Value) * time.Microsecond
@@ -59,6 +60,9 @@ func (p *program) takeTurn() {
 	}}, key)
 	p.set("lock_timeout", milliseconds(p.backend.patience.Lock))
 }
+
+// TurnKey returns a hash that is equal on all nodes for two rows whose functions may lock the same row.
+func (r *Row) TurnKey() uint64 { return r.hash(0, r.Form.Shape.Plan.Code.TurnSlots) }
 
 // StuckAfter is how long a flush may wait for the rest of its messages before others end it.
 const StuckAfter = 5 * time.Second

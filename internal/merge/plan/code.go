@@ -31,8 +31,10 @@ type Code struct {
 	HoldsZone bool
 	// CustomPlans says that the server must plan each row with its values, to fail where it would alone.
 	CustomPlans bool
-	// Turn is a table whose rows they lock by keys that the proxy does not see, or zero. Flushes take turns at it.
+	// Turn is a table whose rows they lock, or zero. Flushes take turns at it.
 	Turn uint32
+	// TurnSlots are equal for two rows that lock the same one, so rows that differ in them need not take turns. There may be none.
+	TurnSlots []int
 }
 
 // Apart reports whether no other shape may share its flushes.
@@ -191,6 +193,7 @@ func (b *builder) finishCode() {
 	b.note(b.addCodeSequences())
 	b.note(b.vetNotifications())
 	b.note(b.vetReadsAgainstWrites())
+	b.addTurnSlots()
 	for _, work := range b.works {
 		b.note(b.vetTimedWrites(work))
 	}

@@ -114,3 +114,21 @@ func (b *builder) vetTimedWrites(work *plain.Work) error {
 	}
 	return refuse("Use clock_timestamp(), or only the time's day or hour.", "%s writes under a key or condition that could be made of the row's time, or of the transaction's ID", where)
 }
+
+// addTurnSlots finds the columns that are part of every key by which a trigger updates. A wrong one costs only waits.
+func (b *builder) addTurnSlots() {
+	var changes []plain.Change
+	for _, work := range b.works {
+		for _, t := range work.Tables {
+			changes = append(changes, t.Changes...)
+		}
+	}
+	for _, c := range b.row {
+		lacks := func(change plain.Change) bool {
+			return !slices.ContainsFunc(change.Equal, func(e plain.Equality) bool { return e.Field == c.Name })
+		}
+		if c.direct && len(changes) > 0 && !slices.ContainsFunc(changes, lacks) {
+			b.plan.Code.TurnSlots = append(b.plan.Code.TurnSlots, c.slots...)
+		}
+	}
+}

@@ -35,14 +35,22 @@ var codeForms = map[string]*form{
 		f.table = strings.Replace(f.table, "now()", "clock_timestamp()", 1)
 		f.after = append(f.after, `CREATE FUNCTION {table}_append(uuid, int, text, jsonb) RETURNS bigint LANGUAGE plpgsql AS $$DECLARE made bigint; BEGIN
   INSERT INTO {table} (workflow_id, seq, event_type, payload) VALUES ($1, $2, $3, $4) RETURNING id INTO made; RETURN made; END$$`)
-		f.call, f.returns = "SELECT {table}_append("+f.columnList("$")+")", []string{"id"}
+		f.statement, f.returns = "SELECT {table}_append("+f.columnList("$")+")", []string{"id"}
+	}),
+	"looked-up": reference(func(f *form) {
+		f.columns[0], f.parents = lastingColumn, true
+		f.addColumn("rank bigint DEFAULT -1")
+		f.returns = []string{"id"}
+		f.statement = "INSERT INTO {table} (" + f.columnList("") + ", rank) VALUES (" + f.columnList("$") +
+			", (SELECT rank FROM {schema}.workflows WHERE id = $workflow_id)) RETURNING id"
+		f.checks = []Check{{"rows have a wrong rank", "SELECT count(*) FROM {table} t JOIN {schema}.workflows w ON w.id = workflow_id WHERE (t.rank IN (-1, w.rank)) IS NOT TRUE"}}
 	}),
 	"tallied": reference(func(f *form) {
 		const tally = "SELECT part, count(*) AS n FROM {table} GROUP BY 1"
 		f.lockOrder = func(r *Row) int64 { return int64(r.Workflow % 1024) }
 		f.columns = append(f.columns, integerColumn("part", "int NOT NULL", 4, f.lockOrder))
 		f.after = append(f.after, "CREATE TABLE {table}_totals (part int PRIMARY KEY, n bigint) WITH (fillfactor = 20)", "INSERT INTO {table}_totals "+tally)
-		f.addTrigger("AFTER", "INSERT INTO {table}_totals AS t VALUES (NEW.part, 1) ON CONFLICT (part) DO UPDATE SET n = t.n + 1")
+		f.addTrigger("AFTER", "INSERT INTO {table}_totals AS t (part, n) VALUES (NEW.part, 1) ON CONFLICT (part) DO UPDATE SET n = t.n + 1")
 		f.checks = []Check{{"totals are wrong", "SELECT count(*) FROM {table}_totals t FULL JOIN (" + tally + ") r USING (part) WHERE t.n IS DISTINCT FROM r.n"}}
 	}),
 	"touched": reference(func(f *form) { // for share-transaction

@@ -37,7 +37,7 @@ type form struct {
 	after      []string // indexes and constraints; run once the prefilled rows are in
 	parents    bool     // rows refer to the table of workflows
 
-	call        string // a statement in place of the insert, which returns what returns names
+	statement   string // one in place of the insert, which returns what returns names
 	target      string // the table's name in the insert; empty means {table}
 	source      string // what follows the list of columns; empty means VALUES with each column's value
 	conflict    Conflict

@@ -60,7 +60,7 @@ func newTable(f *form, name string) table {
 		if list != "" {
 			sql += " RETURNING " + list
 		}
-		s := newStatement(expand(cmp.Or(f.call, sql), name), slices.Concat(f.columns, ownValues))
+		s := newStatement(expand(cmp.Or(f.statement, sql), name), slices.Concat(f.columns, ownValues))
 		s.fields = f.fields(list)
 		t.inserts = append(t.inserts, s)
 	}
