@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -43,6 +44,7 @@ type node struct {
 	cfg       atomic.Pointer[config.Config]
 	reread    func() (*config.Config, error)
 	reloading sync.Mutex
+	reloaded  time.Time
 	reloadOK  prometheus.Gauge
 }
 

@@ -1,6 +1,10 @@
 package main
 
-import "github.com/pgcarpool/pgcarpool/internal/front/listener"
+import (
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/front/listener"
+)
 
 // reload reads the settings and the files that they name again. It returns the
 // names of the changed settings that need a restart.
@@ -14,6 +18,7 @@ func (n *node) reload() ([]string, error) {
 		return nil, err
 	}
 	n.reloadOK.Set(1)
+	n.reloaded = time.Now()
 	if len(needRestart) > 0 {
 		n.log.Warn("these changes need a restart", "settings", needRestart)
 	}

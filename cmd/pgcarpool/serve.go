@@ -53,7 +53,9 @@ func obey(signals <-chan os.Signal, p *upgrade.Process) {
 	for received := range signals {
 		switch received { // each outcome is logged where it arises
 		case syscall.SIGHUP:
-			go func() { _, _ = upgrade.Ask[any](context.Background(), p, upgrade.Question{Topic: reloadTopic}, nil) }()
+			go func() {
+				_, _ = upgrade.Ask[any](context.Background(), p, upgrade.Question{Topic: reloadTopic, Steers: true}, nil)
+			}()
 		case syscall.SIGUSR2:
 			go func() { _ = p.Upgrade() }()
 		default:

@@ -35,6 +35,14 @@ type legacy struct {
 	Memory backend.Memory
 }
 
+// handover is what it learns at the last moment.
+type handover struct {
+	Switches map[string]admin.Switches
+	Reloaded time.Time
+}
+
+var started = time.Now()
+
 // join binds the node's addresses, or inherits them. HTTP's comes last.
 func (n *node) join(cfg *config.Config) (err error) {
 	var addresses []string
@@ -111,11 +119,15 @@ func (n *node) catchUp(inherited map[string]legacy) error {
 }
 
 func (n *node) TakeOver(listeners []net.Listener, switches json.RawMessage) error {
-	var set map[string]admin.Switches
+	var set handover
 	if err := json.Unmarshal(switches, &set); err != nil {
 		return err
 	}
-	n.admin.SetSwitches(set)
+	if n.admin.SetSwitches(set.Switches); set.Reloaded.After(started) { // this process may have read the files before that
+		if _, err := n.reload(); err != nil {
+			return err
+		}
+	}
 	clients, web := listeners[:len(listeners)-1], listeners[len(listeners)-1]
 	n.server.Accept(clients)
 	n.log.Info("listening", "clients", strings.Join(n.server.Addrs(), ","), "http", web.Addr().String(), "version", release())
@@ -126,7 +138,9 @@ func (n *node) TakeOver(listeners []net.Listener, switches json.RawMessage) erro
 func (n *node) Retire() any {
 	n.server.StopAccepting()
 	n.admin.StopWeb()
-	return n.admin.Switches()
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
+	return handover{n.admin.Switches(), n.reloaded}
 }
 
 func (n *node) Deserted() bool { return n.server.Deserted() && n.admin.Deserted() }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
@@ -294,4 +295,24 @@ func TestUpgradeLeadsNoNodeBackToAnOldPrimary(t *testing.T) {
 	if proxy.Ready() {
 		t.Error("the new process has taken the old primary")
 	}
+}
+
+func TestReloadReachesAProcessThatIsStarting(t *testing.T) {
+	t.Parallel()
+	pg, config := harness.Newest(t), tempFile(t, "")
+	link, err := faultlink.Start(pg.Addr)
+	harness.Must(t, err)
+	t.Cleanup(link.Close)
+	s := siteOf(t, pg, harness.StartProxy(t, pg.Admin().Via(link.Addr()).URL(), "--config", config, "--connect-timeout", "1m"))
+	console := s.console.Dial(t)
+	link.SetTarget(harness.FreeAddr(t))
+	s.Signal(t, syscall.SIGUSR2)
+	s.AwaitLog(t, `msg="cannot reach a writable database" process=`)
+	wantRows(t, console.MustQuery(t, "SHOW VERSION")[1:]) // it does not take over meanwhile
+
+	writeFile(t, config, "no-merge = ['events']")
+	console.MustQuery(t, "RELOAD")
+	link.SetTarget(pg.Addr)
+	s.AwaitLog(t, "msg=upgraded")
+	wantRows(t, console.MustQuery(t, "SHOW DISABLED"), "events")
 }
