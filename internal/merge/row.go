@@ -137,6 +137,9 @@ func (r *row) release() {
 	if cap(r.Reply) > keepText {
 		r.Reply = nil
 	}
+	if cap(r.Echoes) > keepText {
+		r.Echoes = nil
+	}
 	if cap(r.arena) > keepText {
 		r.arena = nil
 	}

@@ -106,7 +106,7 @@ func TestGeneratedCopy(t *testing.T) {
 				// Mostly bad rows first, for the guards; then those that succeeded, for a COPY that commits.
 				inserts := all
 				for i := range 3 {
-					s.compare(inserts[:1], false)
+					s.compare(all[:2], false)
 					r, tried := s.bulk(inserts, "")
 					batches.Add(1)
 					if tried {
@@ -157,6 +157,8 @@ func (g *generator) bulkInserts(s *stage) []insert {
 	}
 	st := statement{role: g.role, via: pick(g, []string{"P B Dp E S", "P B1 E S"})}
 	st.sql = fmt.Sprintf("INSERT INTO t (%s) VALUES (%s)", strings.Join(names, ", "), strings.Join(params, ", "))
+	whole := st
+	whole.sql += " RETURNING " + strings.Join(names, ", ")
 	if g.hasID && g.chance(50) {
 		st.sql += " RETURNING id"
 	}
@@ -166,7 +168,9 @@ func (g *generator) bulkInserts(s *stage) []insert {
 		for j := range args {
 			args[j] = pick(g, values[j])
 		}
-		inserts[i] = st.with(args...)
+		if inserts[i] = st.with(args...); i%3 == 1 {
+			inserts[i] = whole.with(args...)
+		}
 	}
 	return inserts
 }

@@ -24,7 +24,7 @@ func TestBadRowsOfEachKindInEachEncoding(t *testing.T) {
 		"a long string": {5, "long", "22001"}, "bad UTF-8": {5, "\xff", "22021"}, "bad JSON": {6, "{", "22P02"},
 		"too long for an index": {7, incompressible(5000), "54000"},
 	}
-	eachNamed(t, map[string]string{"copy": "id, at", "arrays": "id, at, k", "own": "id, at, to_tsvector('simple', s)"}, func(t *testing.T, returning string) {
+	eachNamed(t, map[string]string{"copy": "id, at", "arrays": "id, at, -k", "own": "id, at, to_tsvector('simple', s)"}, func(t *testing.T, returning string) {
 		encoding := `encoding="` + t.Name()[len("TestBadRowsOfEachKindInEachEncoding/"):] + `"`
 		st := statement{sql: "INSERT INTO t (k, p, late, n, d, s, j, long) VALUES ($1, $2, $3, $4, $5, $6, $7, $8) RETURNING " + returning, then: []string{"SELECT lastval() > 0"}}
 		batch := func(bad *badValue) (inserts []insert) {

@@ -185,9 +185,7 @@ func appendReply(dst []byte, picks []pick, values [][]byte) []byte {
 			dst = wire.AppendValue(dst, v)
 			continue
 		}
-		at := len(dst)
-		dst = value.AppendText(appendInt32(dst, 0), pick.asText, v)
-		binary.BigEndian.PutUint32(dst[at:], uint32(len(dst)-at-4))
+		dst = endValue(value.AppendText(appendInt32(dst, 0), pick.asText, v), len(dst))
 	}
 	return wire.End(dst, mark)
 }

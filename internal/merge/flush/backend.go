@@ -82,7 +82,7 @@ func On(conn *backend.Conn, patience Patience) *Backend {
 	b, ok := conn.Local.(*Backend)
 	if !ok {
 		b = &Backend{conn: conn, prepared: map[*Statement]*prepared{}, queries: map[string]*Statement{}}
-		b.program.backend, conn.Local = b, b
+		b.program.backend, b.program.seen, conn.Local = b, map[uint64]struct{}{}, b
 	}
 	b.patience, b.limited = patience, false
 	return b

@@ -3,8 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"math"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -69,9 +67,8 @@ func (p *program) readClock() {
 	c := &p.clock
 	c.zones = c.zones[:0]
 	for _, r := range p.rows {
-		local := r.Form.zonedText && r.Form.known != nil || r.encoding == Copy && r.Form.Shape.Plan.Copy.Local ||
-			slices.ContainsFunc(r.Form.known, func(k plan.Known) bool { return k.Type == pgtype.TimestampOID })
-		if local && r.encoding != Own && !isUTC(r.Zone) && c.find(r.Zone) == nil {
+		local := r.Form.localTime && r.answeredHere() || r.encoding == Copy && r.Form.Shape.Plan.Copy.Local
+		if local && !isUTC(r.Zone) && c.find(r.Zone) == nil {
 			c.zones = append(c.zones, zone{name: r.Zone})
 		}
 	}
@@ -146,28 +143,9 @@ func (c *clock) timeOf(r *Row, column plan.Known) int64 {
 	return at
 }
 
-// appendKnownValue appends a column that the proxy knows, behind its length.
-func (p *program) appendKnownValue(dst []byte, r *Row, column plan.Known, format wire.Format) []byte {
-	dst, mark := append(dst, 0, 0, 0, 0), len(dst)
-	switch {
-	case !value.IsInteger(column.Type) && format == wire.Binary:
-		dst = binary.BigEndian.AppendUint64(dst, uint64(p.clock.timeOf(r, column)))
-	case !value.IsInteger(column.Type):
-		dst = p.clock.appendText(dst, r, column)
-	case format == wire.Binary:
-		dst, _ = value.AppendInteger(dst, r.id(), column.Type) // one that does not fit is never stored
-	default:
-		dst = strconv.AppendInt(dst, r.id(), 10)
-	}
-	binary.BigEndian.PutUint32(dst[mark:], uint32(len(dst)-mark-4))
-	return dst
-}
-
-func (r *Row) id() int64 { return r.Sequences[r.Form.Shape.drawn].Value }
-
 // appendText writes a row's time as DateStyle ISO does.
 func (c *clock) appendText(dst []byte, r *Row, column plan.Known) []byte {
-	const layout = "2006-01-02 15:04:05.999999"
+	const layout = value.TimestampLayout
 	at := c.timeOf(r, column)
 	if column.Type == pgtype.TimestampOID {
 		return time.UnixMicro(serverEpoch+at).UTC().AppendFormat(dst, layout)
@@ -187,14 +165,4 @@ func (c *clock) appendText(dst []byte, r *Row, column plan.Known) []byte {
 		dst = append(dst, ':', byte('0'+rest/unit/10), byte('0'+rest/unit%10))
 	}
 	return dst
-}
-
-// appendKnown appends the DataRow for a client whose every column the proxy knows.
-func (p *program) appendKnown(dst []byte, r *Row) []byte {
-	dst, mark := wire.Begin(dst, wire.MsgDataRow)
-	dst = appendInt16(dst, len(r.Form.known))
-	for i, column := range r.Form.known {
-		dst = p.appendKnownValue(dst, r, column, r.Form.formats[i])
-	}
-	return wire.End(dst, mark)
 }

@@ -133,6 +133,10 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	var guards []plan.Guards // the cheapest first
 	switch {
 	case e.Code == codeUnique, e.Code == codeExclusion:
+		if s := p.shaped(p.rows[failure.First].Form.Shape); at.encoding == Copy && s.copiesNewKeys() {
+			s.copiedOldKey()
+			return true
+		}
 		guards = []plan.Guards{plan.GuardKeys, plan.GuardUnique}
 	case e.Code == codeForeignKey:
 		guards = []plan.Guards{plan.GuardParents}

@@ -173,7 +173,7 @@ func (p *program) result(end ending) Result {
 		t.verified.Store(int64(p.job.Now))
 	}
 	for _, r := range p.rows {
-		if r.Fate == Stored && r.encoding != Own && r.Form.known != nil {
+		if r.Fate == Stored && r.answeredHere() {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}

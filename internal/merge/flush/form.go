@@ -20,10 +20,14 @@ type Form struct {
 
 	own     Statement
 	formats wire.Formats // one for each column that the client asks for
-	known   []plan.Known // all of them, or none
+	known   []plan.Known // all of them, or none. If there is a list too, they hold only for a row that is copied.
 	list    int          // of the shape's lists, if the server must give them; or noList, or tooManyLists
 	// zonedText says that one of them is a time that the client wants as text.
 	zonedText bool
+	// localTime says that the proxy needs the client's zone to write those that it knows.
+	localTime bool
+	// conditional says that its rows may be copied only under the Copy's Condition.
+	conditional bool
 }
 
 const (
@@ -56,8 +60,10 @@ func NewForm(s *Shape, binding *plan.Binding, formats wire.Formats) *Form {
 		list = append(list, c)
 	}
 	if f.known == nil && list != nil {
-		f.list = s.addList(list)
+		f.list, f.known = s.addList(list), binding.KnownIfCopied
 	}
+	f.localTime = f.zonedText || slices.ContainsFunc(f.known, func(k plan.Known) bool { return k.Type == pgtype.TimestampOID })
+	f.conditional = binding.KnownIfCopied != nil || s.Plan.UpdatesPartitions()
 	return f
 }
 

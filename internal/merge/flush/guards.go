@@ -48,16 +48,16 @@ func (s *GuardState) IsOn(guard plan.Guards) bool {
 	return s.rows.Load() < s.guards[bits.TrailingZeros8(uint8(guard))].tillRow.Load()
 }
 
+func (s *GuardState) isSuspended(guard plan.Guards, now time.Duration) bool {
+	return int64(now) < s.guards[bits.TrailingZeros8(uint8(guard))].suspendedTill.Load()
+}
+
 // turnOn turns on one guard, and reports whether it could.
 func (s *GuardState) turnOn(guard plan.Guards, now time.Duration) bool {
-	if s.exist&guard == 0 {
+	if s.exist&guard == 0 || s.isSuspended(guard, now) {
 		return false
 	}
-	g := &s.guards[bits.TrailingZeros8(uint8(guard))]
-	if int64(now) < g.suspendedTill.Load() {
-		return false
-	}
-	g.tillRow.Store(s.rows.Load() + guardRows)
+	s.guards[bits.TrailingZeros8(uint8(guard))].tillRow.Store(s.rows.Load() + guardRows)
 	return true
 }
 

@@ -1,10 +1,8 @@
 package flush
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
@@ -42,6 +40,7 @@ type shaped struct {
 	on, early, inline plan.Guards
 	locked            bool
 	probes            bool // GuardUnique stands in for GuardKeys
+	found             int  // rows with a conflict clause whose keys the probe has found
 }
 
 func (p *program) shaped(s *Shape) *shaped {
@@ -67,6 +66,7 @@ func (p *program) arrange(job *Job) {
 	for _, r := range p.rows {
 		r.reset(Stored)
 		if s := p.shaped(r.Form.Shape); !r.ownOnly {
+			r.copyable = r.copyable && (!r.Form.conditional || !s.unusual.Load())
 			if s.rows++; r.copyable {
 				s.copyable++
 			}
@@ -97,9 +97,10 @@ func (p *program) arrange(job *Job) {
 			r.encoding = Arrays
 		}
 	}
-	slices.SortStableFunc(p.rows, compareRows)
-	p.separateRepeats()
-	p.cut()
+	if slices.ContainsFunc(p.shapes, shaped.copiesNewKeys) {
+		p.leaveRepeatsToClause()
+	}
+	p.order()
 }
 
 // chooseGuards supposes that there will be two round trips. It leaves copyable at zero unless those rows should be copied.
@@ -111,12 +112,17 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 		s.guardInline()
 		return
 	}
-	if needed := s.rows * len(s.Plan.Keys); s.early&plan.GuardKeys != 0 && needed > *claims {
-		s.early, s.inline, s.probes = s.early&^plan.GuardKeys, s.inline|plan.GuardUnique, true
+	if job.Careful || s.copyable < minCopyRows || s.refuses(Copy, job.Now) {
+		s.copyable = 0
+	} else if s.Plan.Conflict != plan.NoClause {
+		s.chooseProbe(job)
+	}
+	if needed := s.rows * len(s.Plan.Keys); needed > *claims {
+		s.dropClaims()
 	} else if s.early&plan.GuardKeys != 0 {
 		*claims -= needed
 	}
-	if job.Careful || s.copyable < minCopyRows || s.inline != 0 || s.refuses(Copy, job.Now) {
+	if s.inline != 0 {
 		s.copyable = 0
 	}
 	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Careful { // the statement can guard itself as cheaply
@@ -124,63 +130,21 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	}
 }
 
-// guardInline does without a second round trip. Claims need one, so ON CONFLICT finds the duplicates.
+// guardInline does without a second round trip.
 func (s *shaped) guardInline() {
-	if s.early&plan.GuardKeys != 0 {
+	s.dropClaims()
+	s.early, s.inline, s.copyable = 0, s.inline|s.early, 0
+}
+
+// dropClaims leaves it to ON CONFLICT to find the duplicates.
+func (s *shaped) dropClaims() {
+	if s.early&plan.GuardKeys == 0 {
+		return
+	}
+	if s.early, s.copyable = s.early&^plan.GuardKeys, 0; s.Plan.Conflict == plan.NoClause {
 		s.inline, s.probes = s.inline|plan.GuardUnique, true
 	}
-	s.early, s.inline, s.copyable = 0, s.inline|s.early&^plan.GuardKeys, 0
 }
-
-// compareRows makes all flushes take their locks in one order: by table, and then by key. Rows with no
-// conflict clause seldom meet another's key, so for them it matters more that those of a piece are together.
-func compareRows(a, b *Row) int {
-	x, y := a.Form.Shape, b.Form.Shape
-	if x != y {
-		if c := cmp.Or(cmp.Compare(x.Plan.Table.OID, y.Plan.Table.OID), cmp.Compare(x.Plan.Conflict, y.Plan.Conflict)); c != 0 {
-			return c
-		}
-	}
-	if x.Plan.Conflict == plan.DoUpdate && a.Key() != b.Key() {
-		return cmp.Compare(a.Key(), b.Key())
-	}
-	switch {
-	case x != y:
-		return cmp.Compare(x.id, y.id)
-	case a.encoding != b.encoding:
-		return cmp.Compare(a.encoding, b.encoding)
-	case x.Plan.ZonedLater && a.zone() != b.zone():
-		return cmp.Compare(a.zone(), b.zone())
-	}
-	return cmp.Compare(a.Key(), b.Key())
-}
-
-// separateRepeats puts an upsert's rows in rounds, since one statement may not touch a key twice.
-func (p *program) separateRepeats() {
-	p.repeats = 0
-	var end int
-	for first := 0; first < len(p.rows); first = end {
-		head := p.rows[first].Form.Shape.Plan
-		for end = first + 1; end < len(p.rows); end++ {
-			if next := p.rows[end].Form.Shape.Plan; next.Table.OID != head.Table.OID || next.Conflict != head.Conflict {
-				break
-			}
-		}
-		if head.Conflict != plan.DoUpdate {
-			continue
-		}
-		rows := p.rows[first:end]
-		for i, r := range rows[1:] {
-			if r.Form.Shape.Plan.OncePerKey && sameKey(rows[i], r) {
-				r.Fate = TurnedAway
-			}
-		}
-		p.repeats = max(p.repeats, batch.Rounds(rows, sameKey))
-	}
-	p.leaveOut()
-}
-
-func sameKey(a, b *Row) bool { return a.Key() == b.Key() && a.Key() != 0 }
 
 // leaveOut moves the rows that will not be sent behind the others.
 func (p *program) leaveOut() {
@@ -221,6 +185,6 @@ func joins(last, next *Row) bool {
 	case next.encoding != Arrays:
 		return true
 	}
-	newRound := s.Plan.Conflict == plan.DoUpdate && next.Key() != 0 && next.Key() <= last.Key()
+	newRound := s.Plan.Conflict == plan.DoUpdate && next.Key() != 0 && compareKeys(next, last) <= 0
 	return !newRound && (!s.Plan.ZonedLater || last.zone() == next.zone())
 }

@@ -3,7 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -23,7 +22,9 @@ var errLatePrelude = errors.New("the transaction is too old for its rows to foll
 // and reads the time for the rows to be copied. It locks no rows, so a node that stops after it holds none.
 func (p *program) prelude() *failure {
 	for i := range p.shapes {
-		if s := &p.shapes[i]; !s.locked && (s.copyable > 0 || s.early != 0) {
+		if s := &p.shapes[i]; s.copiesNewKeys() {
+			p.tryClause(s)
+		} else if !s.locked && (s.copyable > 0 || s.early != 0) {
 			p.lock(s)
 		}
 	}
@@ -46,7 +47,8 @@ func (p *program) prelude() *failure {
 	}
 	for _, piece := range p.pieces {
 		if piece.encoding == Copy {
-			p.query(&p.rows[piece.first].Form.Shape.draw, step{first: piece.first, end: piece.end, onRow: readIDs}, appendInt32(nil, piece.end-piece.first))
+			p.query(&p.rows[piece.first].Form.Shape.draw, step{first: piece.first, end: piece.end, onRow: readIDs},
+				appendInt32(nil, piece.first), appendInt32(nil, piece.end-1))
 		}
 	}
 	began := time.Now()
@@ -58,7 +60,8 @@ func (p *program) prelude() *failure {
 		return &failure{err: errLatePrelude}
 	}
 	p.leaveOut()
-	p.cut()
+	p.order()
+	p.judgeProbes()
 	return nil
 }
 
@@ -67,6 +70,13 @@ func (p *program) lock(s *shaped) {
 	first, end := p.rowsOf(s.Shape)
 	p.fitZone(p.rows[first]) // planning may run a function
 	p.query(&s.lock, step{role: forLock, first: first, end: end, bindOnly: true})
+	s.locked = true
+}
+
+// tryClause is lock for rows that are to be copied without their conflict clause. It fails if the server refuses that.
+func (p *program) tryClause(s *shaped) {
+	first, end := p.rowsOf(s.Shape)
+	p.query(&s.clause, step{role: forLock, first: first, end: end}, make([][]byte, len(s.clause.Params))...)
 	s.locked = true
 }
 
@@ -94,9 +104,7 @@ WHERE (SELECT pg_catalog.set_config('enable_sort', 'off', true) IS NOT NULL) AND
 
 // claim queues the claims of all shapes that probe for keys. A lock does not keep out the flush's own rows, so it does.
 func (p *program) claim() {
-	if p.claimed = p.claimed[:0]; p.seen == nil {
-		p.seen = map[uint64]struct{}{}
-	}
+	p.claimed = p.claimed[:0]
 	clear(p.seen)
 	hashes, mark := value.BeginArray(p.scratch[:0], pgtype.Int8OID)
 	var s *shaped
@@ -109,7 +117,9 @@ func (p *program) claim() {
 				continue
 			}
 			if _, repeated := p.seen[key]; repeated {
-				r.Fate = Contested
+				if s.Plan.Conflict == plan.NoClause {
+					r.Fate = Contested
+				}
 				continue
 			}
 			p.seen[key], p.claimed = struct{}{}, append(p.claimed, r)
@@ -136,7 +146,13 @@ func readObjection(p *program, s *step) error {
 	if !ok || !isGuard || place < s.first || place >= s.end {
 		return errMismatch
 	}
-	if r := p.rows[place]; r.Form.Shape == p.rows[s.first].Form.Shape && !r.ownOnly {
+	switch r, shape := p.rows[place], p.rows[s.first].Form.Shape; {
+	case r.Form.Shape != shape || r.ownOnly:
+	case plan.Guards(guard) == plan.GuardKeys && shape.Plan.Conflict != plan.NoClause:
+		r.Fate = Stored // a stored key needs no claim
+		r.uncopy()
+		p.shaped(shape).found++
+	default:
 		r.Fate, r.Guard = TurnedAway, plan.Guards(guard)
 	}
 	return nil
@@ -147,37 +163,6 @@ func int32At(values [][]byte, i int) (int, bool) {
 		return 0, false
 	}
 	return int(int32(binary.BigEndian.Uint32(values[i]))), true
-}
-
-// drawStatement returns the time, and as many values as its parameter says from the plan's drawn sequence, if it has one.
-func drawStatement(p *plan.Plan) Statement {
-	sql := "SELECT pg_catalog.now()"
-	if drawn := p.Drawn(); drawn >= 0 {
-		sql += fmt.Sprintf(", ARRAY(SELECT pg_catalog.nextval(%s) FROM (SELECT pg_catalog.generate_series(1, $1)) AS n)", plan.Regclass(p.Sequences[drawn].OID))
-	}
-	return Statement{SQL: sql, Params: []uint32{pgtype.Int4OID}, light: true}
-}
-
-// readIDs gives the rows of a piece their IDs. The guards have had their say by now.
-func readIDs(p *program, s *step) error {
-	const header, element = 20, 4 + 8
-	rows := p.rows[s.first:s.end]
-	shape := rows[0].Form.Shape
-	if err := p.clock.read(p.values[0]); err != nil || shape.drawn < 0 {
-		return err
-	}
-	if len(p.values) != 2 || len(p.values[1]) != header+element*len(rows) {
-		return errMismatch
-	}
-	var scratch [8]byte
-	for i, r := range rows {
-		id := int64(binary.BigEndian.Uint64(p.values[1][header+element*i+4:]))
-		r.Sequences[shape.drawn] = Draw{Value: id, Readable: true}
-		if _, fits := value.AppendInteger(scratch[:0], id, shape.idType); !fits {
-			r.Fate = TurnedAway
-		}
-	}
-	return nil
 }
 
 // The server times the guards. The round trip would count its waits for a processor, and a crowd would lose the guards that relieve it.

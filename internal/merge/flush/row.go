@@ -20,6 +20,8 @@ type Row struct {
 	Own   Original
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.
 	Keys []uint64
+	// Echoes has the values of its reply that come from its cells or from constants, each behind its length.
+	Echoes []byte
 
 	Fate      Fate
 	Guard     plan.Guards // that has turned it away, if any
@@ -31,7 +33,10 @@ type Row struct {
 	// What its cells allow; see Prepare.
 	zoned, copyable, ownOnly, looksUp bool
 
-	place    int // in its flush
+	rank uint64 // see keyPrefix
+
+	uuid     [16]byte // drawn for a COPY
+	place    int      // in its flush
 	encoding Encoding
 }
 
@@ -73,7 +78,7 @@ const (
 // Prepare must follow a change of Form or Cells. ownOnly asks for a statement of the row's own.
 func (r *Row) Prepare(ownOnly bool) {
 	p := r.Form.Shape.Plan
-	r.zoned, r.copyable, r.ownOnly = p.Zoned || r.Form.zonedText && r.Form.known == nil, p.Copy != nil && r.Form.list == noList, ownOnly || p.OwnOnly
+	r.zoned, r.copyable, r.ownOnly = p.Zoned || r.Form.zonedText && r.Form.list != noList, p.Copy != nil, ownOnly || p.OwnOnly
 	// A row that a statement over arrays skips does not tell what it has drawn.
 	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false
 	for i, cell := range r.Cells {
@@ -93,7 +98,11 @@ func (r *Row) Prepare(ownOnly bool) {
 	for i, key := range p.Keys {
 		r.Keys = append(r.Keys, r.hash(p.Table.OID+uint32(i)<<24, key))
 	}
+	r.rank, r.copyable = r.keyPrefix(), r.copyable && !r.ownOnly && r.twinsAgree() && r.writeEchoes()
 }
+
+// uncopy sends a row over arrays that was to be copied.
+func (r *Row) uncopy() { r.encoding = max(r.encoding, Arrays) }
 
 func (r *Row) hash(salt uint32, slots []int) uint64 {
 	var buf [16]byte

@@ -20,6 +20,7 @@ type Shape struct {
 	id                uint64
 	lock              Statement
 	copyIn            Statement
+	clause            Statement // see tryClause
 	currvals          Statement
 	draw              Statement
 	ample             Statement // see sequences.go; its SQL may be empty
@@ -30,6 +31,8 @@ type Shape struct {
 	idType            uint32 // of the column that takes that in a COPY
 	// An encoding is suspended if the server refuses its statement, whatever the rows.
 	refusedTill [Encodings]atomic.Int64
+	unusual     atomic.Bool // the Condition of its Copy was false
+	newKeys     newKeys
 
 	mu      sync.Mutex
 	lists   [][]column // that its forms ask the server for
@@ -64,13 +67,14 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 	}
 	if p.Copy != nil {
 		s.copyIn, s.draw = Statement{SQL: p.Copy.SQL, light: true}, drawStatement(p)
+		s.clause = Statement{SQL: p.ClauseSQL(), Params: p.OwnParams(), light: true}
 		for _, column := range p.Copy.Columns {
 			if value.IsInteger(column.Known.Type) {
 				s.idType = column.Known.Type
 			}
 		}
 	}
-	for _, statement := range []*Statement{&s.lock, &s.copyIn, &s.currvals, &s.draw, &s.ample, &s.counts, &s.codeDraws} {
+	for _, statement := range []*Statement{&s.lock, &s.copyIn, &s.clause, &s.currvals, &s.draw, &s.ample, &s.counts, &s.codeDraws} {
 		statement.table = t
 	}
 	return s

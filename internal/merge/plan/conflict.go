@@ -117,3 +117,27 @@ func (b *builder) slotsOf(names []string) (slots []int, ok bool) {
 	}
 	return slots, true
 }
+
+// orderKey sets KeyOrder.
+func (b *builder) orderKey() {
+	p := &b.plan
+	if len(p.Keys) == 0 {
+		return
+	}
+	p.KeyOrder = p.Keys[0]
+	for _, key := range b.Table.Keys {
+		if slots, ok := b.slotsOf(b.inTableOrder(key.Columns)); ok && slices.Equal(slots, p.Keys[0]) {
+			p.KeyOrder, _ = b.slotsOf(key.Columns)
+			return
+		}
+	}
+}
+
+// arbitrates reports whether a row that repeats a key is the business of the statement's conflict clause, if it has one.
+func (b *builder) arbitrates(key catalog.Key) bool {
+	if b.Insert.Conflict == nil {
+		return true
+	}
+	target := b.conflictKey()
+	return len(target) == 0 || slices.Equal(target, b.inTableOrder(key.Columns))
+}

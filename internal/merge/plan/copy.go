@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -16,6 +17,13 @@ type Copy struct {
 	Columns []CopyColumn
 	// Local says that a column takes the row's time in its client's zone.
 	Local bool
+	// UUID is the call that makes the value of the column that takes one, if there is such a column.
+	UUID string
+	// Twins pairs each slot that SET assigns with the one that the row inserts there. Alone, the server tests
+	// the first even if there is no conflict. So a row can be copied only if the two are equal.
+	Twins [][2]int
+	// Condition must be true if rows are to be copied that have KnownIfCopied, or of a plan that UpdatesPartitions.
+	Condition string
 }
 
 // CopyColumn takes its value from Slot, unless Known has a type.
@@ -31,16 +39,18 @@ func (b *builder) buildCopy() {
 	if b.Table.Decodable && !b.SharesLSN {
 		return
 	}
-	if p.Conflict != NoClause || p.OwnOnly || b.Table.RowSecurity || b.rulesZoned ||
+	if p.OwnOnly || b.Table.RowSecurity || b.rulesZoned ||
 		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return
 	}
-	result := &Copy{}
+	result := &Copy{Condition: value.EchoesSQL}
 	var names []string
 	for _, c := range b.row {
-		switch known, ok := c.known(); {
+		switch known, ok := b.known(c); {
 		case !c.base.Receives:
 			return // COPY wants a binary input for every column, listed or not
+		case c == b.uuidColumn():
+			result.Columns, result.UUID = append(result.Columns, CopyColumn{Known: known}), "pg_catalog."+c.sql
 		case !c.listed && (c.zoned || c.sql == "NULL" && c.Type != c.base.OID):
 			return // COPY does not test the NULL of an omitted column against its domain
 		case !c.listed:
@@ -55,8 +65,46 @@ func (b *builder) buildCopy() {
 		names = append(names, sqltext.QuoteIdent(c.Name))
 	}
 	result.SQL = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", b.tableSQL(), strings.Join(names, ", "))
-	p.Copy = result
+	if p.Conflict == NoClause || b.copiesNewKeys(result) {
+		p.Copy = result
+	}
 }
+
+// copiesNewKeys completes a Copy for the rows that meet no conflict, and reports whether they can do without their clause.
+func (b *builder) copiesNewKeys(result *Copy) bool {
+	p := &b.plan
+	tested, witnesses := map[int]bool{}, slices.Clone(p.witnesses)
+	for _, c := range b.row {
+		if !c.direct {
+			continue
+		}
+		if tested[c.slots[0]] = true; c.twin != 0 {
+			tested[c.twin], result.Twins = true, append(result.Twins, [2]int{c.twin, c.slots[0]})
+			witnesses = slices.DeleteFunc(witnesses, func(w string) bool { return w == c.assigned(slotSQL(c.twin)) })
+		}
+	}
+	for i := range p.Slots {
+		if !tested[i] && p.Slots[i].Type.Carrier() != value.AsBinary { // such cells are always valid
+			return false
+		}
+	}
+	probes := b.keyConditions()
+	if b.Insert.Conflict == nil || len(witnesses) > 0 || len(probes) == 0 || len(p.Keys) == 0 || p.LooseKeys || p.OncePerKey {
+		return false
+	}
+	p.conditions[GuardKeys] = strings.Join(probes, " AND ")
+	if p.UpdatesPartitions() { // a published partition without a replica identity refuses the clause, but only once a row comes to it
+		result.Condition += " AND NOT EXISTS (SELECT FROM pg_catalog.pg_publication WHERE pubupdate)"
+	}
+	return true
+}
+
+// UpdatesPartitions reports whether the plan is an upsert on a partitioned table.
+func (p *Plan) UpdatesPartitions() bool { return p.Conflict == DoUpdate && p.Table.Partitioned }
+
+// ClauseSQL is LockSQL with the conflict clause. It stores nothing, but needs what that needs: rights, an index
+// to match its target, and a replica identity. It takes OwnParams, whose values do not matter.
+func (p *Plan) ClauseSQL() string { return p.LockSQL() + " " + p.conflict }
 
 // LockSQL takes the table's lock when it is bound, and need not run. An insert has that lock before it draws
 // its ID, so whoever holds the table may read or move the sequence. LOCK would need a transaction block and

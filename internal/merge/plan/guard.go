@@ -82,7 +82,7 @@ func (b *builder) keyConditions() (conditions []string) {
 		table = "ONLY " + table
 	}
 	for _, key := range b.Table.Keys {
-		if _, decided := b.slotsOf(key.Columns); !decided || !key.Plain {
+		if _, decided := b.slotsOf(key.Columns); !decided || !key.Plain || !b.arbitrates(key) {
 			continue
 		}
 		last := len(key.Columns) - 1

@@ -57,6 +57,8 @@ type Plan struct {
 	Conflict Conflict
 	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
 	Keys [][]int
+	// KeyOrder has the slots of the first, in the order of its index.
+	KeyOrder []int
 	// ParentSlots lists the slots of a plain insert's foreign keys.
 	ParentSlots []int
 	// LooseKeys says that the conflict clause may find two keys equal whose values differ, as under lower().
@@ -138,6 +140,8 @@ type Binding struct {
 	Own string
 	// Known stands for each of the client's columns, if the proxy knows them all without the server's help.
 	Known []Known
+	// KnownIfCopied is set instead, if it knows them only for a row that goes by COPY.
+	KnownIfCopied []Known
 	// Returned has the client's columns.
 	Returned []Returned
 }
@@ -197,6 +201,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if len(b.used) != len(in.Params) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")
 	}
+	b.orderKey()
 	b.buildCopy()
 	b.noteNotices()
 	b.noteSettings()

@@ -110,7 +110,7 @@ func TestKnownColumns(t *testing.T) {
 		insert
 		want []Known
 	}{
-		"the ID and the time": {insert{tail: "RETURNING public.events.id, at AS t", alter: coarse}, []Known{{bigint, -1}, {timestamptzOID, 3}}},
+		"the ID and the time": {insert{tail: "RETURNING public.events.id, at AS t", alter: coarse}, []Known{{bigint, -1, nil}, {timestamptzOID, 3, nil}}},
 		"and another column":  {insert{tail: "RETURNING id, flow"}, nil},
 		"an old value":        {insert{tail: "RETURNING old.id"}, nil},
 		"of an upsert":        {insert{tail: upsert + "note = $1 RETURNING id"}, nil},
@@ -241,7 +241,7 @@ func TestSetReadsTheRowsValueFromExcludedAndAnyOtherFromASlot(t *testing.T) {
 }
 
 func TestCopyStandsInOnlyWhereNothingIsComputed(t *testing.T) {
-	columns := []CopyColumn{{Known: Known{bigint, -1}}, {Slot: 0}, {Slot: 1}, {Known: Known{timestamptzOID, -1}}}
+	columns := []CopyColumn{{Known: Known{bigint, -1, nil}}, {Slot: 0}, {Slot: 1}, {Known: Known{timestamptzOID, -1, nil}}}
 	for name, test := range map[string]struct {
 		insert
 		want bool
@@ -255,7 +255,7 @@ func TestCopyStandsInOnlyWhereNothingIsComputed(t *testing.T) {
 		"an ID it may not read":       {insert{tail: "RETURNING id", alter: unreadable}, false},
 		"an ID not drawn first":       {insert{alter: undrawable}, false},
 		"a computed value":            {insert{row: "(flow, seq) VALUES (lower($1), $2)"}, false},
-		"a conflict clause":           {insert{tail: "ON CONFLICT DO NOTHING"}, false},
+		"a conflict clause":           {insert{tail: "ON CONFLICT DO NOTHING"}, true},
 		"row security":                {insert{alter: func(t *catalog.Table) { t.RowSecurity = true }}, false},
 		"its own parent":              {insert{alter: withParent(true, true)}, false},
 	} {

@@ -10,18 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
-// Known is a column whose value the proxy knows: the ID that was drawn for the row if Type is
-// an integer, and otherwise the row's time.
-type Known struct {
-	Type      uint32
-	Precision int32 // of a time; negative for all digits
-}
-
-// known reports whether the proxy knows the value of a new row's column.
-func (c *column) known() (Known, bool) {
-	return Known{c.Type, c.Modifier}, c.drawn && value.IsInteger(c.Type) || c.listed && c.isRowTime(c.sql)
-}
-
 // Returned is a column that a client asks for.
 type Returned struct {
 	SQL   string
@@ -52,7 +40,7 @@ func (b *builder) buildReturning() {
 		zoned := !value.HasText(f.Type) && !local && (b.Names.Types[f.Type] == nil || b.temporalOID(f.Type))
 		b.binding.Returned = append(b.binding.Returned, Returned{b.bounded(items[i], written[i], f), f.Type, zoned})
 	}
-	b.binding.Known = b.knownColumns()
+	b.noteKnown()
 }
 
 // spellOut returns the columns of an item of RETURNING, each in the one spelling that all clients then share.
@@ -80,33 +68,6 @@ func (b *builder) describedByValues(e sqltext.Expr) bool {
 		return b.columns[ref.Name] != nil && b.columns[ref.Name].base.modifier >= 0
 	}
 	return e.Branches && len(e.Params) > 0 && (slices.ContainsFunc(e.Types, modifiedCast) || slices.ContainsFunc(e.Columns, modifiedColumn))
-}
-
-// knownColumns returns the client's columns if the proxy knows them all, and the role may read them.
-func (b *builder) knownColumns() (all []Known) {
-	if b.plan.Conflict == DoUpdate || !b.Table.Readable {
-		return nil
-	}
-	for _, e := range b.Insert.Returning {
-		c := b.returnedColumn(e)
-		if c == nil {
-			return nil
-		}
-		known, ok := c.known()
-		if !ok || !value.IsInteger(known.Type) && !b.ISODates {
-			return nil
-		}
-		all = append(all, known)
-	}
-	return all
-}
-
-// returnedColumn returns the new row's column that an item of RETURNING names, if it does no more.
-func (b *builder) returnedColumn(e sqltext.Expr) *column {
-	if e.Column == nil || e.Column.Table == "old" { // a new row's old values are NULL
-		return nil
-	}
-	return b.columns[e.Column.Name]
 }
 
 // Currvals returns, for each of the plan's sequences, the value last drawn, or NULL if the role may not read that.

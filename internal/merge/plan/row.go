@@ -19,6 +19,7 @@ type column struct {
 	listed bool          // a statement for many rows names the column
 	sql    string        // its value, or empty if only the server knows how to compute it
 	slots  []int
+	twin   int  // the slot, if not zero, that SET assigns to it
 	direct bool // its one slot holds the client's parameter, as the column's type
 	drawn  bool // its value is nothing but a draw, which the role could make
 	fresh  bool // computing it again would give another value

@@ -124,9 +124,7 @@ func (b *builder) addSlot(t *catalog.Type, source Source) (int, error) {
 	if !b.travels(t) {
 		return 0, refuse("Send it as a built-in type, an enum, or an array of one.", "a value of type %s cannot travel in an array", t.SQL)
 	}
-	slot := Slot{Array: t.Array, sql: t.SQL, Type: value.Type{
-		OID: t.OID, Length: t.Length, Element: t.Element, Labels: t.Labels, Temporal: b.temporal(t), TextOnly: !b.innermost(t).Receives,
-	}}
+	slot := Slot{Array: t.Array, sql: t.SQL, Type: b.valueType(t)}
 	if t.CastFromText { // as geometry has. With no cast from char, the server uses the type's input, as it does for a parameter.
 		slot.sql = "pg_catalog.bpchar::" + t.SQL
 	}
@@ -136,6 +134,10 @@ func (b *builder) addSlot(t *catalog.Type, source Source) (int, error) {
 	b.plan.Slots = append(b.plan.Slots, slot)
 	b.binding.Sources = append(b.binding.Sources, source)
 	return len(b.plan.Slots) - 1, nil
+}
+
+func (b *builder) valueType(t *catalog.Type) value.Type {
+	return value.Type{OID: t.OID, Length: t.Length, Element: t.Element, Labels: t.Labels, Temporal: b.temporal(t), TextOnly: !b.innermost(t).Receives}
 }
 
 // firstSlot is the parameter of the first slot in the statement for one row.

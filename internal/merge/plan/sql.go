@@ -30,6 +30,8 @@ const (
 	DrawnSetting = "'pgcarpool.drawn'"
 	// RejectedSetting collects the place of each row that a guard turned away, followed by that guard.
 	RejectedSetting = "'pgcarpool.rejected'"
+	// ObjectedSetting collects the places that ScreenSQL returns, each followed by a space.
+	ObjectedSetting = "'pgcarpool.objected'"
 )
 
 const (
@@ -215,8 +217,8 @@ func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 		})
 	}
 	whens := p.objections(guards, func(guard Guards) string { return fmt.Sprint(int(guard)) })
-	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE guard IS NOT NULL",
-		whens, p.source(false, false)), reads
+	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE CASE WHEN guard IS NOT NULL THEN %s IS NOT NULL END",
+		whens, p.source(false, false), appendTo(ObjectedSetting, "o, ' '")), reads
 }
 
 // Variant is what one statement for many rows does besides storing them.

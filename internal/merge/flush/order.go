@@ -1,0 +1,99 @@
+package flush
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+)
+
+// order sorts the rows that will be sent, and cuts them into pieces.
+func (p *program) order() {
+	slices.SortStableFunc(p.rows, compareRows)
+	p.separateRepeats()
+	p.cut()
+}
+
+// compareRows makes all flushes take their locks in one order: by table, and then by key. Rows that
+// cannot update seldom meet another's key, so for them it matters more that those of a piece are together.
+func compareRows(a, b *Row) int {
+	x, y := a.Form.Shape, b.Form.Shape
+	if x != y {
+		if c := cmp.Or(cmp.Compare(x.Plan.Table.OID, y.Plan.Table.OID), cmp.Compare(x.Plan.Conflict, y.Plan.Conflict)); c != 0 {
+			return c
+		}
+	}
+	switch {
+	case a.mayUpdate() != b.mayUpdate():
+		return cmp.Compare(a.encoding, b.encoding)
+	case a.mayUpdate() && a.Key() != b.Key():
+	case x != y:
+		return cmp.Compare(x.id, y.id)
+	case a.encoding != b.encoding:
+		return cmp.Compare(a.encoding, b.encoding)
+	case x.Plan.ZonedLater && a.zone() != b.zone():
+		return cmp.Compare(a.zone(), b.zone())
+	}
+	return compareKeys(a, b)
+}
+
+func (r *Row) mayUpdate() bool {
+	return r.encoding != Copy && r.Form.Shape.Plan.Conflict == plan.DoUpdate
+}
+
+// compareKeys orders keys by their bytes. That is the same on every node, and close to the order of
+// their index, so that each row's search follows much of the path of the one before.
+func compareKeys(a, b *Row) int {
+	if a.rank != b.rank || a.Key() == b.Key() {
+		return cmp.Compare(a.rank, b.rank)
+	}
+	byCell := func(i, j int) int { return bytes.Compare(a.Cells[i].Bytes, b.Cells[j].Bytes) }
+	return cmp.Or(slices.CompareFunc(a.keySlots(), b.keySlots(), byCell), cmp.Compare(a.Key(), b.Key()))
+}
+
+func (r *Row) keySlots() []int {
+	if r.Key() == 0 {
+		return nil
+	}
+	return r.Form.Shape.Plan.KeyOrder
+}
+
+// keyPrefix returns the first bytes of the row's key.
+func (r *Row) keyPrefix() uint64 {
+	var prefix [8]byte
+	n := 0
+	for _, slot := range r.keySlots() {
+		n += copy(prefix[n:], r.Cells[slot].Bytes)
+	}
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+// separateRepeats puts an upsert's rows in rounds, since one statement may not touch a key twice.
+func (p *program) separateRepeats() {
+	p.repeats = 0
+	var end int
+	for first := 0; first < len(p.rows); first = end {
+		head := p.rows[first]
+		for end = first + 1; end < len(p.rows); end++ {
+			if next := p.rows[end]; next.Form.Shape.Plan.Table.OID != head.Form.Shape.Plan.Table.OID || next.mayUpdate() != head.mayUpdate() {
+				break
+			}
+		}
+		if !head.mayUpdate() {
+			continue
+		}
+		rows := p.rows[first:end]
+		for i, r := range rows[1:] {
+			if r.Form.Shape.Plan.OncePerKey && sameKey(rows[i], r) {
+				r.Fate = TurnedAway
+			}
+		}
+		p.repeats = max(p.repeats, batch.Rounds(rows, sameKey))
+	}
+	p.leaveOut()
+}
+
+func sameKey(a, b *Row) bool { return a.Key() == b.Key() && a.Key() != 0 }
