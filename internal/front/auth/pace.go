@@ -26,7 +26,7 @@ const (
 
 func newPace() pace {
 	cores := runtime.GOMAXPROCS(0)
-	return pace{make(semaphore, ticketsPerCore*cores), make(semaphore, max(1, cores/4)), new(collector)}
+	return pace{make(semaphore, ticketsPerCore*cores), make(semaphore, max(1, cores*3/4)), new(collector)}
 }
 
 // begin waits until a login may go on. Call end when it is over.
@@ -62,8 +62,8 @@ func (s semaphore) give() { <-s }
 // pacedConn holds a turn from the client's hello to our reply, and so never while it waits for the network.
 type pacedConn struct {
 	net.Conn
-	early   []byte // read before the connection was known to be TLS
-	turns   semaphore
+	early []byte // read before the connection was known to be TLS
+	pace
 	hasTurn bool
 }
 
@@ -71,6 +71,8 @@ func (c *pacedConn) takeTurn(ctx context.Context) (err error) {
 	if !c.hasTurn {
 		err = c.turns.take(ctx)
 		c.hasTurn = err == nil
+		c.heap.await()    // the collector has the cores that handshakes leave
+		runtime.Gosched() // or the turn's next holder would run ahead of the connected clients
 	}
 	return err
 }
