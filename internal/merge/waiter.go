@@ -47,6 +47,9 @@ func (w *waiter) init(e *Engine, s Session) {
 	w.timer.Stop()
 }
 
+// Close follows the client's last statement. Its timer would keep the whole session in memory until it rang.
+func (c *Client) Close() { c.waiter.timer.Stop() }
+
 // begin starts a statement that may wait for limit.
 func (w *waiter) begin(now, limit time.Duration) {
 	w.restart(now, limit)

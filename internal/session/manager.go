@@ -151,6 +151,7 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	defer context.AfterFunc(ctx, s.abort)()
 	client.OnEviction(s.kill)
 	defer s.memory.Close()
+	defer s.merger.Close()
 	defer s.letGo() // also after a panic, which the caller contains
 
 	key, releaseKey := m.keys.Register(client.Minor, s.cancelRequest)
