@@ -117,7 +117,8 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 		return nil, err
 	}
 	if code := p.plan.Code; code != nil {
-		if p.identity.RunsCode, conditions = true, append(conditions, cmp.Or(proved, "true")); len(code.Sequences) > 0 {
+		p.identity.RunsCode, p.identity.Notifies = true, code.Notifies
+		if conditions = append(conditions, cmp.Or(proved, "true")); len(code.Sequences) > 0 {
 			conditions = append(conditions, catalog.CountsSQL)
 		}
 	}

@@ -180,3 +180,18 @@ func TestLookupSharesNoCommitWithAWriteOfItsTable(t *testing.T) {
 		}
 	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 }
+
+func TestGuardsKeepBadRowsFromATriggersBatch(t *testing.T) {
+	schema := `CREATE TABLE t (k int CHECK (k > 0)); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER f AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()`
+	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+		c := s.crowd(s.proxied(), 100)
+		row := func(n int) harness.Step { return harness.Extended("INSERT INTO t VALUES ($1)", ifBad(n, 0, n)) }
+		c.warm(row)
+		harness.Eventually(t, "a bad row to roll no flush back", func() bool {
+			before := s.metrics()
+			expectCodes(t, c.abreast(row), badGet("23514"))
+			return s.metrics().Since(before).Flushes("rolled_back") == 0
+		})
+	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+}

@@ -3,6 +3,9 @@ package flush
 import (
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -69,6 +72,21 @@ func (p *program) fitZone(r *Row) {
 		p.dropPlans()
 	}
 	ran.planned, ran.zone = true, new(r.zone())
+}
+
+// isScreenedCode reports whether the guards can read a row from arrays, although its functions need a statement of its own.
+// A bad row would otherwise waste the work of all those ahead of it.
+func (r *Row) isScreenedCode() bool {
+	p := r.Form.Shape.Plan
+	if !p.OwnOnly || p.Code == nil || p.Code.HoldsZone || p.Guards&plan.Conditional == 0 {
+		return false
+	}
+	for i, cell := range r.Cells {
+		if element := p.Slots[i].Type.Element; element != 0 && cell.Bytes != nil && cell.Format == wire.Binary && !value.Joins(cell.Bytes, element) {
+			return false
+		}
+	}
+	return true
 }
 
 func (b *Backend) checked(t *Table) {

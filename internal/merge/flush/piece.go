@@ -72,6 +72,7 @@ func (p *program) arrange(job *Job) {
 			}
 		}
 	}
+	job.Careful = job.Careful || !slices.ContainsFunc(p.shapes, func(s shaped) bool { return !s.Plan.OwnOnly || s.Plan.Code == nil })
 	early, claims := 0, job.Claims
 	for i := range p.shapes {
 		s := &p.shapes[i]
@@ -87,7 +88,7 @@ func (p *program) arrange(job *Job) {
 	}
 	for _, r := range p.rows {
 		switch s := p.shaped(r.Form.Shape); {
-		case job.Careful || r.ownOnly:
+		case job.Careful || r.ownOnly || s.Plan.OwnOnly:
 			r.encoding = Own
 		case r.copyable && s.copyable > 0:
 			r.encoding = Copy

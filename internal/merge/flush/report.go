@@ -3,6 +3,7 @@ package flush
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +27,10 @@ func (p *program) limitTime() {
 func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 	for _, t := range tables {
 		p.check(t, readStamp)
+	}
+	if slices.ContainsFunc(tables, func(t *Table) bool { return t.notifies }) {
+		// Its commit queues for a lock that only other commits hold. Giving up would send its rows there one by one.
+		p.set("lock_timeout", []byte("0"))
 	}
 	if onRow == nil {
 		onRow = readLoaded

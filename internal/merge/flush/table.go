@@ -41,9 +41,9 @@ var (
 // compared on this backend, nothing has changed since. Only if it does not is
 // the version compared again, so that ANALYZE and the like fail no flush.
 type Table struct {
-	facts    *catalog.Table
-	check    Statement
-	runsCode bool
+	facts              *catalog.Table
+	check              Statement
+	runsCode, notifies bool
 
 	retired  atomic.Bool
 	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
@@ -56,6 +56,7 @@ type Identity struct {
 	Name      sqltext.Name // as clients write it; another table may come to shadow it. A call has none
 	Condition string       // SQL that must stay true, or empty
 	RunsCode  bool         // the condition covers functions that its rows run
+	Notifies  bool         // and those may
 }
 
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
@@ -68,7 +69,7 @@ func failUnless(condition, why string) string {
 
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
-	t := &Table{facts: facts, runsCode: id.RunsCode}
+	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}
 	t.verified.Store(int64(read))
 	var relations []string
 	for _, oid := range facts.Relations() {

@@ -27,6 +27,7 @@ type column struct {
 	coarse bool // and may be the same for neighbouring rows
 	zoned  bool // it depends on TimeZone
 
+	changed   bool // a trigger may change it
 	setToTime bool // SET gives it a value that depends on the row's time
 }
 
@@ -214,5 +215,5 @@ func (c *column) repeatable() (string, bool) {
 	if c.Type != c.base.OID {
 		typeSQL = c.base.SQL // a cast to the domain would raise the error that a guard is there to avoid
 	}
-	return fmt.Sprintf("(%s)::%s", c.sql, typeSQL), c.sql != "" && !c.fresh && c.base.Usable
+	return fmt.Sprintf("(%s)::%s", c.sql, typeSQL), c.sql != "" && !c.fresh && !c.changed && c.base.Usable
 }

@@ -141,7 +141,7 @@ func (b *builder) markSharedTimes() {
 	})
 	b.plan.OncePerKey = b.plan.OncePerKey || timed && Events(b.Insert)&catalog.OnUpdate != 0
 	for _, c := range b.row {
-		if timed && b.assigner(Events(b.Insert), c.Name) != nil {
+		if c.changed = b.assigner(Events(b.Insert), c.Name) != nil; c.changed && timed {
 			c.timed, c.coarse = true, true
 		}
 	}

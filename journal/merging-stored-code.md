@@ -1,0 +1,70 @@
+# Merging writes that run triggers and functions
+
+## The problem
+
+One trigger, or one default of the user's own, ended the gain for a table. So did `SELECT append_event(..)`, and a subquery in `VALUES`.
+Trials on a bare server had shown that a shared commit, with a statement for each client, cuts its CPU to about a third for all of these.
+They had also shown how it answers wrongly: one `now()` and one transaction ID, equal notifications sent once, `SET LOCAL` and try-locks
+that reach the next client, deferred checks that see later rows. [docs/functions.md](../docs/functions.md) has the rules.
+
+## One analyser
+
+Package `plain` already followed a statement through every function, trigger, default and domain, to prove what it leaves in a session.
+Merging needs a stricter answer to the same walk. So the walk can also gather a `Work`: each built-in function called, each table and
+how it is used, and traits of the syntax. The planner judges those with the whitelist that it already had for defaults. The reader of
+one-expression `IMMUTABLE` bodies in `merge/catalog` is gone.
+
+| Choice | Other option | Why |
+|---|---|---|
+| A `Work` for each function | One for the statement | The planner gives the table's own `DEFAULT now()` a time for each row, and vets only the defaults that a row uses. One verdict could not tell those from a `now()` in a body |
+| Bodies are scanned again for a `Work` | Gather all for sessions too | Sessions pay nothing, and their verdicts stay as they were. A trigger's scan also knows `TG_OP`: the usual notifying function names `OLD` in a branch, which would be NULL for an insert |
+| A fresh prover for each study | The sessions' | No lock or version is shared between the two |
+
+## The check at the end of a flush
+
+`CREATE OR REPLACE FUNCTION` takes no table's lock, and an open transaction picks it up at its next lock. The proof's own query of versions
+takes about 0.35 ms, a third of a small flush. So the check reads only `oid` and `xmin` of the catalog rows that have a name or OID that was
+reached, which covers new namesakes. Reached tables join the relations of the statement's stamp.
+
+A rollback does not undo all that a replaced function did: a session's advisory lock stays. A backend that has run code since its check last
+passed is therefore checked before it goes idle, and closed if that fails. Its plans are dropped when its settings change, when it first meets
+a new version of a table with code, and between rows of different zones if a body has a string that could be a local time.
+
+## lastval()
+
+After an audit trigger, `lastval()` is the audit table's ID, but only if that branch ran. `currval` fails if the backend has never drawn.
+
+| Option | Verdict |
+|---|---|
+| Know the draws from the text | Audit triggers branch |
+| A `DO` block that catches the error, as sessions use | Compiled for each row, with a subtransaction for each sequence. Not built |
+| Draw once ahead, and compare `currval` | Wastes an ID for each flush, and needs a right that callers of a `SECURITY DEFINER` function lack. Not built |
+| **`pg_stat_get_xact_blocks_fetched` of the sequence** | Rises with each draw, never fails and needs no right. It misses cached values, so `CACHE` above 1 passes through |
+
+With several sequences, `lastval()` itself tells the value. If two of them have just given the same one, the node may pick the wrong sequence.
+That shows only if the client then calls `setval` on one of the two, and `lastval()` again.
+
+## Notifications
+
+Nothing shows a transaction's pending notifications, so equal ones cannot be caught before the commit. The proof follows a payload through variables,
+`||` and JSON objects to the key that it holds. Two tables can have equal keys, and an insert and an update can have one row's, so such a flush has one shape.
+
+## Wrong guesses
+
+- `pg_typeof` went onto the common whitelist for bodies' sake. In a client's statement it shows `search_path`, and an existing case caught that at once.
+- Refusing `now()` in bodies seemed enough. But a trigger sees the row's own time in `NEW`, and rows of a batch are a microsecond apart. A history
+  keyed by that time in milliseconds kept 13 of 30 rows. A function that sees a time may now have no conflict clause or conditional update.
+- Counters were first put in one line of flushes, since their keys are hidden. That used one core: 10,900 rows/s against 9,900 direct (3 cores, 2,000
+  clients, 1% bad). But the key is nearly always a column of `NEW`, which the node has. Four lines by that key gave 24,800.
+- Offering every `SELECT f(..)` to the engine would cost each read a study, and list it as a write. A session offers one only if its own proof says that it writes.
+
+## What stays out
+
+| Kind | Why |
+|---|---|
+| `EXCEPTION` clauses | `WHEN OTHERS` would swallow the flush's own short `lock_timeout`, and commit another result |
+| Variables of the database's own types | A backend keeps what the name stood for until it closes. Sessions track that; flush backends do not yet |
+| Constant payloads, and `NOTIFY` | Twenty rows would wake a listener once |
+| A named function that reads the time and upserts, such as graphile-worker's `add_job` | The proof cannot tell that the key is not made of the time |
+| `BEGIN ATOMIC` bodies that write | Their parsed form is not yet searched for the difference between a target and a read |
+| `WITH`, joins, and subqueries outside the inserted row | Not built |
