@@ -36,6 +36,8 @@ const (
 	largeRowsAFlush = 0.25
 )
 
+const notifyingFlights = 3
+
 // queues holds a bounded number of queues. Those that it drops keep working for the clients that hold them.
 type queues struct {
 	mu    sync.Mutex
@@ -195,6 +197,8 @@ func (q *queue) reserve(now time.Duration) bool {
 	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights(now)
 	if q.key.part == retries || now < q.serialTill {
 		q.rows.MaxFlights = 1
+	} else if s := q.key.shape; s != nil && s.Plan.Code.Notifies { // they commit one at a time, so more would only wait with smaller batches
+		q.rows.MaxFlights = min(q.rows.MaxFlights, notifyingFlights)
 	}
 	start, askAt := q.rows.Start(now)
 	switch {

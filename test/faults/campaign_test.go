@@ -15,6 +15,8 @@ func TestShortCampaign(t *testing.T) { runCampaign(t, "nokey", "counter") }
 
 func TestShortCampaignWithTriggers(t *testing.T) { runCampaign(t, "audited", "tallied") }
 
+func TestShortCampaignWithCalls(t *testing.T) { runCampaign(t, "appended", "looked-up") }
+
 func runCampaign(t *testing.T, forms ...string) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		result, err := fault.Run(t.Context(), fault.Config{
