@@ -28,7 +28,7 @@ func TestDriversMergeCallsAndLookups(t *testing.T) {
 			for _, mode := range []string{"simple", "extended", "prepared"} {
 				cmd := exec.CommandContext(t.Context(), harness.Newest(t).Install.Path("pgbench"), "--no-vacuum", "--file", "-", "--protocol", mode,
 					"--client", fmt.Sprint(clients), "--jobs", fmt.Sprint(clients), "--transactions", fmt.Sprint(each), s.proxied().URL())
-				cmd.Stdin = strings.NewReader(strings.ReplaceAll(sql, "$1", ":client_id") + "\\gset\nSELECT 1 / count(*) FROM t WHERE id = :id AND client = :client_id")
+				cmd.Stdin = strings.NewReader(strings.ReplaceAll(sql, "$1", ":client_id") + "\\gset\nSELECT 1 / count(*) FROM t WHERE id = :id AND client = :client_id;\n")
 				expectMerged(mode, func() {
 					if out, err := cmd.CombinedOutput(); err != nil {
 						t.Errorf("pgbench: %v\n%s", err, out)

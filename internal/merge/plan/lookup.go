@@ -3,7 +3,10 @@ package plan
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
@@ -42,8 +45,10 @@ func (b *builder) vetLookup(l sqltext.Lookup) error {
 	}
 	source := b.Names.Sources[l.Table]
 	found := plain.Change{}
-	for _, name := range l.Equal {
-		found.Equal = append(found.Equal, plain.Equality{Column: name})
+	for name, v := range l.Equal {
+		if c := source.Column(name); c != nil && b.comparesAsIndex(c, b.Params[v.Param-1]) {
+			found.Equal = append(found.Equal, plain.Equality{Column: name})
+		}
 	}
 	// Any other name could be a function of the whole row.
 	unknown := func(ref sqltext.ColumnRef) bool {
@@ -69,6 +74,18 @@ func (b *builder) vetLookup(l sqltext.Lookup) error {
 	b.plan.ReadsSettings = b.plan.ReadsSettings || readsSettings(*reader)
 	b.plan.Code.HoldsZone = b.plan.Code.HoldsZone || source.Work.Has(plain.LocalTimes|plain.Folds)
 	return b.vetWork(reader)
+}
+
+// comparesAsIndex reports whether = between a column and a type is the equality of its index. As floats, say, two bigints can be equal.
+func (b *builder) comparesAsIndex(c *catalog.Column, typ uint32) bool {
+	base := b.baseOf(c.Type, -1)
+	text := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID }
+	foreign := func(oid uint32) bool { return oid >= catalog.FirstUserOID && oid != c.Type && oid != base.OID }
+	standsIn := func(f catalog.Function) bool { // an extension's type has its own
+		return f.Asked == "" && !f.BuiltIn && !slices.ContainsFunc(f.Types, foreign) && (base.Extension == "" || f.Extension != base.Extension)
+	}
+	exact := value.IsInteger(base.OID) || base.OID == pgtype.NumericOID
+	return (typ == c.Type || typ == base.OID || value.IsInteger(typ) && exact || text(typ) && text(base.OID)) && !slices.ContainsFunc(b.Names.Functions, standsIn)
 }
 
 // vetRead checks a table that is read with each of some conditions.
@@ -112,6 +129,9 @@ func (b *builder) buildSource() {
 		if c.direct && !b.holdsAny(c, c.base.OID) {
 			p.witnesses = append(p.witnesses, c.assigned(c.sql))
 		}
+	}
+	if b.Insert.Source.Lookups[0].Limited && len(p.witnesses) > 0 { // under LIMIT 0 they would not run
+		b.note(refuse("Leave it out: the key finds only one row.", "the query has a LIMIT"))
 	}
 	for _, s := range p.Sequences {
 		b.mayDraw = append(b.mayDraw, s.OID)

@@ -69,6 +69,11 @@ func (b *builder) calls(e *catalog.Expression, name string) (n int) {
 // vetFacts checks that the parts of the input fit together, which the other steps rely on.
 // Each was read in a transaction of its own, so DDL may have come between them.
 func (b *builder) vetFacts() error {
+	for _, source := range b.Names.Sources {
+		if slices.ContainsFunc(source.Columns, func(c catalog.Column) bool { return b.Names.Types[c.Type] == nil }) {
+			return catalog.ErrChanging
+		}
+	}
 	noColumn := func(name string) bool { return b.Table.Column(name) == nil }
 	noType := func(oid uint32) bool { return b.Names.Types[oid] == nil }
 	untyped := func(c catalog.Column) bool { return noType(c.Type) }

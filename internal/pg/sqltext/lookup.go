@@ -3,8 +3,9 @@ package sqltext
 // Lookup is FROM table WHERE .. with an AND of simple tests. It finds at most one row if Equal has a whole unique key.
 type Lookup struct {
 	Table   Name
-	Alias   string      // or the table's name
-	Equal   []string    // the columns that equal a parameter
+	Alias   string           // or the table's name
+	Equal   map[string]Plain // the columns that equal a parameter
+	Limited bool
 	Columns []ColumnRef // all that it names
 	Values  []Plain
 }
@@ -70,6 +71,7 @@ func (p *parser) subquery() *term {
 
 // lookup parses one, and adds it to the expression.
 func (p *parser) lookup(l Lookup) *term {
+	l.Equal = map[string]Plain{}
 	p.expect("from")
 	if l.Table.Name = p.columnName(); p.accept(".") {
 		l.Table = Name{l.Table.Name, p.label()}
@@ -79,7 +81,7 @@ func (p *parser) lookup(l Lookup) *term {
 	}
 	for p.expect("where"); p.lookupTest(&l) && p.accept("and"); {
 	}
-	if p.accept("limit") {
+	if l.Limited = p.accept("limit"); l.Limited {
 		p.lookupValue(&l)
 	}
 	if p.tok.Kind != EOF && !p.isAny(")", "on", "returning") {
@@ -96,11 +98,11 @@ func (p *parser) lookupTest(l *Lookup) (ok bool) {
 	switch column := p.lookupColumn(l); {
 	case negated, p.accept("is", "null"), p.accept("is", "not", "null"):
 	case p.isComparison():
-		if p.is("=") {
-			l.Equal = append(l.Equal, column)
-		}
+		equals := p.is("=")
 		p.acceptOperator()
-		p.lookupValue(l)
+		if p.lookupValue(l); equals && p.err == nil {
+			l.Equal[column] = l.Values[len(l.Values)-1]
+		}
 	}
 	return p.err == nil
 }
