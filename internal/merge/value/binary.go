@@ -31,6 +31,12 @@ func appendBinary(dst, text []byte, oid uint32) ([]byte, bool) {
 		return appendNumeric(dst, text)
 	case pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
 		return appendTime(dst, text, oid)
+	case pgtype.TimeOID:
+		return appendTimeOfDay(dst, text)
+	case pgtype.IntervalOID:
+		return appendInterval(dst, text)
+	case pgtype.InetOID:
+		return appendInet(dst, text)
 	case pgtype.ByteaOID:
 		if digits, ok := bytes.CutPrefix(text, []byte(`\x`)); ok {
 			dst, err := hex.AppendDecode(dst, digits)

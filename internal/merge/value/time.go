@@ -76,13 +76,17 @@ func (r *timeReader) date() (days int64) {
 
 func (r *timeReader) clock() (micros int64) {
 	hour, minute, second := r.number(2, 0, 23, ':'), r.number(2, 0, 59, ':'), r.number(2, 0, 59, 0)
+	return int64((hour*60+minute)*60+second)*1e6 + r.fraction()
+}
+
+func (r *timeReader) fraction() (micros int64) {
 	if r.accept('.') {
 		digits, _ := cutDigits(r.rest)
 		n := min(max(len(digits), 1), maxDecimals)
 		// The server too reads the fraction as a float, and rounds that.
 		micros = int64(math.RoundToEven(float64(r.number(n, 0, math.MaxInt32, 0)) / math.Pow10(n) * 1e6))
 	}
-	return int64((hour*60+minute)*60+second)*1e6 + micros
+	return micros
 }
 
 func (r *timeReader) offset() (seconds int64) {
