@@ -91,7 +91,7 @@ const (
 	// maxCareful bounds what is sent again for each row that is found.
 	maxCareful = 64
 	// maxTries is more than there are guards.
-	maxTries = 7
+	maxTries = 8
 	// fewRows that take too long are worth the search for the slow one.
 	fewRows = 8
 )

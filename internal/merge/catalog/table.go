@@ -61,6 +61,7 @@ type Table struct {
 	Version     string      // what ReadVersion gives for as long as these facts hold
 	Recoveries  uint64      `json:"-"` // of the server, when they were read; after another, the Version may stand for other facts
 
+	Major          int // the server's version
 	OID            uint32
 	Schema         string
 	Name           string
@@ -171,7 +172,6 @@ func readTable(query Query, name string) (*Table, error) {
 	}
 	var read struct {
 		Table
-		Major     int
 		Timescale bool // the extension is installed
 	}
 	if err := decode(text, &read); err != nil {

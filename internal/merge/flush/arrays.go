@@ -41,6 +41,7 @@ func (p *program) arrays(piece *piece) {
 	if !key.zones && zone != "" {
 		p.enter(zone)
 	}
+	p.tryTexts(s.Shape, s.inline, piece.first, piece.end)
 	name := p.add(&v.Statement, step{
 		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: readTagged, onTag: readArraysTag,
 	})

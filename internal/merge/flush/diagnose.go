@@ -18,6 +18,8 @@ const (
 	codeCheck              = "23514"
 	codeExclusion          = "23P01"
 	codeTransactionTimeout = "25P04"
+	codeSyntax             = "42601"
+	codeInternal           = "XX000"
 	codeOutOfMemory        = "53200" // a smaller batch may fit
 )
 
@@ -65,7 +67,7 @@ func (p *program) rolledBack(f *failure) Result {
 		t := p.rows[result.First].table()
 		if err := p.backend.Verify(t, p.job.Now); errors.Is(err, ErrStale) {
 			result.Err, result.Failure = err, p.blameTable(t, batch.TableChanged)
-		} else if inClass(e, classUnsupported, classSyntaxOrAccess) {
+		} else if inClass(e, classUnsupported, classSyntaxOrAccess) && !result.Remedied {
 			result.Remedied = p.giveUp(&f.step)
 		}
 	}
@@ -145,7 +147,9 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	case e.Code == codeCheck:
 		guards = []plan.Guards{plan.GuardChecks}
 	case inClass(e, classData):
-		guards = []plan.Guards{plan.GuardValues}
+		guards = []plan.Guards{plan.GuardValues, plan.GuardInput}
+	case e.Code == codeSyntax, e.Code == codeInternal: // as the input of tsvector or of an extension's type raises
+		guards = []plan.Guards{plan.GuardInput}
 	}
 	s := p.shaped(p.rows[failure.First].Form.Shape)
 	applied := s.early | s.inline | s.on&plan.GuardValues

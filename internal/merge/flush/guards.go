@@ -12,6 +12,7 @@ const (
 	// A guard costs each row up to a third of what storing it does, and an abort costs a few hundred rows their work
 	// and their time. So a guard stays on for this many rows after the last bad one that it has caught.
 	guardRows = 16 << 10
+	retryRows = 16 * guardRows // see retryKeys
 	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
 	maxStrikes, maxSlow = 4, 8
 	// After that time it gets another chance, since the cause may have passed.
@@ -70,8 +71,18 @@ func (s *GuardState) Judge(guard plan.Guards, right bool, now time.Duration) {
 	case right:
 		g.strikes.Store(max(0, g.strikes.Load()-1))
 		s.turnOn(guard, now)
+		if guard == plan.GuardUnique {
+			s.retryKeys(now)
+		}
 	case g.strikes.Add(1) >= maxStrikes:
 		s.suspend(guard, now)
+	}
+}
+
+// retryKeys gives GuardKeys another chance. GuardUnique catches the same rows at a higher cost, and would so keep itself on.
+func (s *GuardState) retryKeys(now time.Duration) {
+	if s.rows.Load() >= s.guards[bits.TrailingZeros8(uint8(plan.GuardKeys))].tillRow.Load()+retryRows {
+		s.turnOn(plan.GuardKeys, now)
 	}
 }
 
@@ -88,7 +99,7 @@ func (s *GuardState) suspend(guards plan.Guards, now time.Duration) {
 	for i := range s.guards {
 		if g := &s.guards[i]; guards&(1<<i) != 0 {
 			g.suspendedTill.Store(int64(now + suspension))
-			g.tillRow.Store(0)
+			g.tillRow.Store(-retryRows)
 			g.strikes.Store(0)
 		}
 	}

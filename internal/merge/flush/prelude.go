@@ -38,6 +38,7 @@ func (p *program) prelude() *failure {
 		if s := &p.shapes[i]; s.early != 0 {
 			screen := s.screen(s.early)
 			first, end := p.rowsOf(s.Shape)
+			p.tryTexts(s.Shape, s.early, first, end)
 			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})
 			p.bindArrays(name, s.Shape, first, end, screen.reads, false, allBinary)
 		}

@@ -29,6 +29,7 @@ type Shape struct {
 	params            int    // of the statement for many rows
 	drawn             int    // Plan.Drawn
 	idType            uint32 // of the column that takes that in a COPY
+	trial             *trial
 	// An encoding is suspended if the server refuses its statement, whatever the rows.
 	refusedTill [Encodings]atomic.Int64
 	unusual     atomic.Bool // the Condition of its Copy was false
@@ -60,7 +61,7 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 		lock: Statement{SQL: p.LockSQL(), light: true}, currvals: Statement{SQL: "SELECT " + strings.Join(p.Currvals(), ", "), light: true},
 		inserts: map[variantKey]*variant{}, screens: map[plan.Guards]*screen{},
 	}
-	s.Guards.exist = p.Guards
+	s.Guards.exist, s.trial = p.Guards, newTrial(t, p)
 	s.ample, s.short = ampleStatement(p)
 	if p.Code != nil && len(p.Code.Sequences) > 0 {
 		s.counts, s.codeDraws = countStatements(p.Code)

@@ -17,6 +17,8 @@ type Guards uint8
 const (
 	// GuardValues screens values in the proxy.
 	GuardValues Guards = 1 << iota
+	// GuardInput has the server test the texts that the proxy cannot read. It comes before the guards that read them.
+	GuardInput
 	// GuardChecks tests CHECK constraints and domains.
 	GuardChecks
 	// GuardBounds tests that some partition takes the row.
@@ -40,6 +42,7 @@ func (b *builder) buildGuards() {
 	p := &b.plan
 	p.Guards = GuardValues
 	conditions := map[Guards][]string{GuardChecks: slices.Concat(b.checkConditions(b.Table.Checks...), b.domainConditions())}
+	conditions[GuardInput] = b.inputConditions()
 	if b.Bounds != "" {
 		conditions[GuardBounds] = b.checkConditions(b.Bounds)
 	}

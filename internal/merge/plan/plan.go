@@ -80,6 +80,7 @@ type Plan struct {
 
 	// Guards lists the guards that exist for this plan.
 	Guards Guards
+	Trial  *Trial // nil if GuardInput needs none
 
 	Code *Code // nil unless it runs a trigger, or a function in SQL or PL/pgSQL
 	Copy *Copy // nil if a COPY cannot stand in

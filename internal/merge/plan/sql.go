@@ -192,11 +192,11 @@ func appendTo(setting, text string) string {
 }
 
 // Conditional are the guards that are conditions in SQL, the cheapest first.
-const Conditional = GuardChecks | GuardBounds | GuardKeys | GuardParents
+const Conditional = GuardInput | GuardChecks | GuardBounds | GuardKeys | GuardParents
 
 // objections returns a WHEN for each of the guards' conditions, with what then gives for its guard.
 func (p *Plan) objections(guards Guards, then func(Guards) string) (whens string) {
-	for _, guard := range []Guards{GuardChecks, GuardBounds, GuardKeys, GuardParents} {
+	for _, guard := range []Guards{GuardInput, GuardChecks, GuardBounds, GuardKeys, GuardParents} {
 		if guards&guard != 0 {
 			whens += fmt.Sprintf("\n  WHEN (%s) IS NOT TRUE THEN %s", p.inRow(p.conditions[guard]), then(guard))
 		}
@@ -208,6 +208,9 @@ func (p *Plan) objections(guards Guards, then func(Guards) string) (whens string
 // reads matter. It returns the place of each row to which one of the guards objects, and that guard.
 func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 	reads = make([]bool, len(p.Slots))
+	for i := range p.Slots {
+		reads[i] = guards&GuardInput != 0 && p.Slots[i].leavesText()
+	}
 	for guard, condition := range p.conditions {
 		sqltext.ReplaceParams(condition, func(n int) string {
 			if n >= firstSlot && guards&guard != 0 {
