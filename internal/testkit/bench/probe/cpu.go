@@ -25,6 +25,16 @@ func TreeCPU(pid int) (total time.Duration) {
 	return total
 }
 
+// stolenCPU returns how long this machine's processors have waited for their host's.
+func stolenCPU() time.Duration {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := fs.Stat()
+	return time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+}
+
 func ownCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments

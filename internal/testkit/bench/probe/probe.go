@@ -27,11 +27,12 @@ type Usage struct {
 	Window      time.Duration
 	DatabaseCPU time.Duration // zero if the database is elsewhere
 	OwnCPU      time.Duration
-	WAL         int64     // bytes; zero if the database did not answer at both ends
-	Proxies     Counters  // of the proxies that answered at both ends
-	Silent      int       // proxies that did not
-	Memory      []float64 // the proxies' resident bytes at the end of each interval
-	Intervals   []Usage   // each by itself
+	Stolen      time.Duration // from this machine by its host
+	WAL         int64         // bytes; zero if the database did not answer at both ends
+	Proxies     Counters      // of the proxies that answered at both ends
+	Silent      int           // proxies that did not
+	Memory      []float64     // the proxies' resident bytes at the end of each interval
+	Intervals   []Usage       // each by itself
 	Activity
 }
 
@@ -58,7 +59,7 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 	}
 	wal := walPosition(ctx, pool)
 	first, own, database := p.scrape(ctx), ownCPU(), TreeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
-	last := first
+	last, stolen := first, stolenCPU()
 	for passed := time.Duration(0); passed < u.Window; {
 		before, part := *u, Usage{Window: min(interval, window-passed), Activity: Activity{Waits: map[string]int{}}}
 		if err := part.sampleUntil(ctx, pool, from.Add(passed+part.Window), p.hasEnough); err != nil {
@@ -74,6 +75,8 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 		if now := walPosition(ctx, pool); wal > 0 && now > 0 {
 			u.WAL = now - wal
 		}
+		u.Stolen = stolenCPU() - stolen
+		part.Stolen = u.Stolen - before.Stolen
 		var memory float64
 		now := p.scrape(ctx)
 		u.Proxies, memory, u.Silent = growth(first, now)

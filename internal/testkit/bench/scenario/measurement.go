@@ -121,6 +121,7 @@ func (m *Measurement) Figures() string {
 	add(u.Silent > 0, "silent=%d", u.Silent)
 	add(u.Missed > 0, "unsampled=%d", u.Missed)
 	add(u.Checkpointing > 0, "ckpt")
+	add(u.Stolen > u.Window/4, "stolen=%.1f", u.Stolen.Seconds()/u.Window.Seconds())
 	add(m.cutShort, "stopped=%v", u.Window.Round(100*time.Millisecond))
 	add(m.Audit.Refused > 0, "refused=%d", m.Audit.Refused)
 	add(m.Audit.Uncertain > 0, "uncertain=%d", m.Audit.Uncertain)
