@@ -137,7 +137,9 @@ func (q *Queue[R]) balanced(inside float64) float64 {
 	if q.trip > 0 {
 		inside *= min(1, q.worked/q.trip)
 	}
-	return math.Sqrt(q.Worth*inside/q.Server.Share) * q.Server.Crowding
+	// The busier the server's cores, the more their time is worth beside a row's.
+	thrift := min(max(q.Server.Running/2, 1), 2)
+	return math.Sqrt(thrift*q.Worth*inside/q.Server.Share) * q.Server.Crowding
 }
 
 func (q *Queue[R]) largest() float64 {

@@ -45,7 +45,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 	p.outage.NoteDial()
 	g.dials, g.dialled = g.dials+1, now
 	d := &dial{
-		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, since: now, dialled: now}, victim: victim,
+		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, cold: true, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
 		generation: p.generation, paused: p.paused || p.redirected, roleHash: g.roleHash,

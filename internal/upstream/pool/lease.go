@@ -74,7 +74,7 @@ func (l *Lease) end(reuse bool) {
 		return
 	}
 	reuse = reuse && !s.pinned && s.queue.class != Listen && s.conn.Recycle()
-	l.slot, s.resting = nil, false
+	l.slot, s.resting, s.cold = nil, false, false
 	if p.crowd.advance(now); s.busy {
 		p.crowd.observe(now, now.Sub(s.since))
 	}

@@ -37,6 +37,7 @@ type slot struct {
 	lent    bool      // and it was given a kept place
 	due     bool      // lately
 	busy    bool      // see crowd
+	cold    bool      // its first lease has not ended
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
