@@ -84,3 +84,21 @@ quiet one, with own cores and cheap clients:
 
 So four runs of six meet the aim. In these a login counted for 32 ms at most. That is now 8 ms, which keeps the floor for silent
 clients at 250 logins a second for each core.
+
+## Against the cost of the cryptography
+
+The next aim was a storm that takes at most twice its cryptography, with a p99 of 50 ms for the others. The benchmark now gives the node
+4 of 16 cores, and divides by the time of the server's side of a handshake in memory, spread over those 4. Quiet machine, three runs each; the first line has 9 and 12.
+
+| Handshakes at a time | RSA: s | Times its cryptography | p99, ms | ECDSA: s | Times | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 19.6-23.0 | 4.0-5.2 | 7-25 | 5.3-6.5 | 4.7-6.1 | 7-49 |
+| 2, and each yields first | 9.7-10.7 | 2.1-2.2 | 14-25 | | | |
+| 3 | 7.1-7.7 | 1.3-1.6 | 58-124 | 4.1-4.4 | 4.0-4.3 | 16-40 |
+| 3, and each yields first | 6.8-7.8 | 1.5-1.7 | 58-136 | 3.8-4.1 | 3.4-3.9 | 8-27 |
+| The same with `GOGC=400` | | | | 3.5-3.8 | 3.3-3.7 | 33-61 |
+| Or with 16 logins at a time | | | | 3.0-3.2 | 2.7-3.0 | 42-106 |
+| **3, which yield and wait for collections** (12 cores of a shared machine) | 5.0-5.9 | 1.3-1.5 | 32, 41, 65 | | | |
+
+So RSA meets the aim for time, and for the tail in two runs of three. ECDSA misses it for time. In its profile, of 8.6 s of CPU, handshakes have 4.0 (2.0 of that for the hybrid
+key exchange), SCRAM's exchange 0.5, the session's start 0.5, the collector 1.1, and the bystanders about 1. Neither fewer collections nor more logins at a time came near the aim, and both cost the tail.

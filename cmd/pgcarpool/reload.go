@@ -35,7 +35,7 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 	// Of the steps that can fail, only the last changes anything.
 	var changes []func()
 	for i, one := range cfg.Upstreams() {
-		apply, err := n.upstreams[i].prepareReload(one)
+		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next))
 		if err != nil {
 			return nil, one.Blame(err)
 		}

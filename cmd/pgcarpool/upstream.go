@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,13 +60,16 @@ func (n *node) newUpstream(cfg *config.Config, among int, known backend.Memory) 
 }
 
 // prepareReload changes nothing until apply is called.
-func (u *upstream) prepareReload(cfg *config.Config) (apply func(), err error) {
+func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply func(), err error) {
 	if err := u.pool.Vet(cfg.Pool); err != nil {
 		return nil, err
 	}
 	hosts, err := u.hosts.Reread(cfg.Backend)
 	if err != nil {
 		return nil, err
+	}
+	if hosts.DropsPrimary() && !sameRoutes { // clients would reach the old names on the new host
+		return nil, errors.New("upstream: it cannot change together with databases or standby; restart the node")
 	}
 	return func() {
 		u.pool.ChangeHosts(hosts)

@@ -45,15 +45,15 @@ func TestFailoverIsFollowedWithARenewedTokenAndNoSignal(t *testing.T) {
 }
 
 // redirectable starts a node whose upstream is in a file, and returns what changes that and reloads.
-func redirectable(t *testing.T, s site) (*harness.Proxy, func(url string) harness.Transcript) {
+func redirectable(t *testing.T, s site) (*harness.Proxy, func(url string, more ...string) harness.Transcript) {
 	file := writeFile(t, "pgcarpool.toml", fmt.Sprintf("upstream = %q", hostsURL(s.Addr)))
 	proxy := harness.NewProxy(t, file)
 	proxy.Args[1] = "--config"
 	proxy.Start(t)
 	proxy.AwaitReady(t)
 	console := s.console(proxy).Dial(t)
-	return proxy, func(url string) harness.Transcript {
-		writeFile(t, file, fmt.Sprintf("upstream = %q", url))
+	return proxy, func(url string, more ...string) harness.Transcript {
+		writeFile(t, file, fmt.Sprintf("upstream = %q\n%s", url, strings.Join(more, "\n")))
 		return console.Query("RELOAD")
 	}
 }
@@ -86,6 +86,7 @@ func TestReloadInAPauseMovesToAnotherCluster(t *testing.T) {
 	held.MustQuery(t, "SELECT pg_advisory_lock(1)")
 	console.MustQuery(t, "PAUSE")
 	harness.Must(t, held.Send(harness.Query(insert)))
+	expect(t, "one with new names failed", reload(hostsURL(next.Addr), "databases = ['postgres=other']").Failed(), true)
 	expect(t, "the reload failed", reload(hostsURL(next.Addr)).Failed(), false)
 	console.MustQuery(t, "RESUME") // too soon
 

@@ -42,6 +42,13 @@ func (c *Config) MostBackends() (n int) {
 	return n
 }
 
+// RoutesLike reports whether a node's next settings give this upstream the same databases and kind of host.
+func (c *Config) RoutesLike(next *Config) bool {
+	return slices.ContainsFunc(next.Upstreams(), func(u *Config) bool {
+		return u.Name == c.Name && u.Backend.Standby == c.Backend.Standby && slices.Equal(u.Auth.Databases, c.Auth.Databases)
+	})
+}
+
 // Blame adds to an error the section that it is about, if c is one.
 func (c *Config) Blame(err error) error {
 	if c.Name == defaultName {

@@ -1,0 +1,36 @@
+# A flood beside a quiet table
+
+15,000 clients insert at full speed for 4 s, sit idle, and leave, while 100 others insert 1,000 rows a second into another table. 2,000 clients
+already saturate this server. One node, 12 cores of a shared machine, single runs, every audit clean:
+
+    carpoolbench run --cores 3 --proxies 1 --no-ceiling --clients 100 --rate 1000 --surge 15000 --duration 32s --every 2s
+
+## The rate
+
+In a closed loop, 2,000 clients got 104,000 rows/s and 18,000 got 103,000. Nothing had to change. The floods got 87,000 to 122,000.
+
+## Memory
+
+| Resident, MB | Peak | Idle clients | After they have left |
+|---|---|---|---|
+| Before | 431 | 431 | 431 |
+| Two collections once the load has ebbed | 429 | 256 | 205 |
+| And a session stops its timer when it ends | 412 | 259 | 115 |
+
+A row allocates almost nothing, so no collection came. And each client's `park-timeout` timer kept its whole session alive for 30 s after it had left.
+The first guess for that was stale pointers in the flush's buffers; clearing those changed nothing.
+
+## The quiet table: missed
+
+Its p99 is 3 to 10 ms at rest, mostly 20 to 40 ms in a steady flood, and 100 to 260 ms in the flood's first two seconds. In the steady part
+the server's cores are 80% busy, with backends queued for the WAL, which the quiet table shares. At the start the node itself uses about 4 of its 5 cores.
+
+| Attempt | p99 of the flood's seconds, ms |
+|---|---|
+| None | 116, 198, 240, 24, 21, 21, 63 |
+| Clients in batches of 256 or more dock after 2 inserts, not 10 | 69, 112, 24, 41, 89, 26, 26 |
+| The quiet tables' queue skips the node's quota of flights | 108, 133, 86, 28, 30, 27, 29 |
+| Both | 68, 264, 242, 107, 30, 143, 29 |
+
+Neither gain stands out from the noise, so neither was kept. With `--max-backends 12` the two worst 2 s had 84 and 58 ms, against 219 and 131, at the same rate.
+That points to the number of the flood's flushes, and is where to go on.
