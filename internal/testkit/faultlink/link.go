@@ -26,6 +26,8 @@ type Link struct {
 	pid         atomic.Uint32
 	busy        atomic.Bool
 	inserted    atomic.Bool
+	// A flush has prepared a call of a function, and the exchange under way runs one.
+	hasCall, calling atomic.Bool
 }
 
 func newLink(r *Relay, client, server *net.TCPConn) *Link {
@@ -131,6 +133,7 @@ func (l *Link) observe(m Message) {
 		if m.Type == 'B' || m.Type == 'Q' {
 			l.busy.Store(true)
 		}
+		l.observeCall(m)
 		return
 	}
 	if m.Index == 0 || m.Type == 'E' {
@@ -143,10 +146,25 @@ func (l *Link) observe(m Message) {
 		l.inserted.Store(true)
 	case m.Type == 'K' && len(m.Body) >= 4:
 		l.pid.Store(binary.BigEndian.Uint32(m.Body))
+	case m.Type == 'C' && l.calling.Load():
+		l.inserted.Store(true)
 	case m.Type == 'S':
 		if value, ok := bytes.CutPrefix(m.Body, []byte("application_name\x00")); ok {
 			l.application.Store(string(bytes.TrimSuffix(value, []byte{0})))
 		}
+	}
+}
+
+// observeCall lets a merged call count as an insert. Its tag is like those of a flush's own statements, but only a
+// row's Bind has the row's place, which is a float8 and begins at zero.
+func (l *Link) observeCall(m Message) {
+	if m.Index == 0 {
+		l.calling.Store(false)
+	}
+	if m.Type == 'P' && l.IsFlush() && bytes.Contains(m.Body, []byte("\x00SELECT \"")) {
+		l.hasCall.Store(true)
+	} else if m.Type == 'B' && l.hasCall.Load() && bytes.Contains(m.Body, []byte{3: 8, 11: 0}) {
+		l.calling.Store(true)
 	}
 }
 
