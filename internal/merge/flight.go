@@ -307,6 +307,9 @@ func (f *flight) metLooseKeys(s *shape, result *flush.Result, now time.Duration)
 	return true
 }
 
+// A statement's first use on a backend may take this much longer, which says nothing of its table.
+const firstUse = 2 * time.Millisecond
+
 // measure tells the metrics, the queue and the tables about a flush.
 func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) {
 	now, report := f.engine.now(), &f.report
@@ -317,6 +320,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	switch {
 	case result.End == batch.Committed:
 		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
+		report.Cold = result.Prepared > 0
 		f.chargeForTime(rows, result, now)
 	case result.End == batch.Uncertain:
 	case result.NoTurn:
@@ -334,7 +338,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	default:
 		report.Unguarded = true
 	}
-	if f.queue.key.table == 0 && (result.Worked > f.engine.config.Limits.SlowFlush || report.TooLong) {
+	if f.queue.key.table == 0 && (result.Worked > f.engine.config.Limits.SlowFlush+time.Duration(result.Prepared)*firstUse || report.TooLong) {
 		for _, r := range rows {
 			r.shape.table.setApart(now)
 		}

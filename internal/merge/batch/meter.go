@@ -12,6 +12,7 @@ type Report struct {
 	Sent         int
 	Took, Worked time.Duration // for the proxy, and for the server without its commit
 	TooLong      bool
+	Cold         bool // it had to prepare statements
 	// Named counts the rows that failed a flush, and Unguarded says that one failed a statement with no guard to add.
 	Named     int
 	Unguarded bool
@@ -93,9 +94,10 @@ func (m *meter) record(r Report, worth float64, now time.Duration) {
 		if m.untried++; float64(r.Sent) > max(1, longestWork*m.Slow.Seconds()/m.slowCost()) {
 			m.untried = 0
 		}
-		if perRow := r.Worked.Seconds() / float64(r.Sent); m.least == 0 || perRow < m.least*leastRise {
+		// Rows that were taken for slow on a cold backend would go in more flushes, and so to more cold backends.
+		if perRow := r.Worked.Seconds() / float64(r.Sent); m.least == 0 && !r.Cold || perRow < m.least*leastRise {
 			m.least = perRow
-		} else {
+		} else if !r.Cold {
 			m.least *= leastRise
 		}
 		follow(&m.cost, min(r.Worked.Seconds(), 3*m.trip)/(float64(r.Sent)+worth))

@@ -48,6 +48,8 @@ type Result struct {
 	Worked time.Duration
 	// Running is Worked without the wait for its turn.
 	Running time.Duration
+	// Prepared counts the statements that were new to its backend.
+	Prepared int
 	// Rows counts those sent in each Encoding.
 	Rows [Encodings]int
 	// NoTurn says that it has failed for want of its turn.
@@ -177,5 +179,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Running: max(0, p.worked-p.turnTook), Rows: p.sent, Repeats: p.repeats}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Prepared: p.parses(), Running: max(0, p.worked-p.turnTook), Rows: p.sent, Repeats: p.repeats}
 }

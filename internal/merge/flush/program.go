@@ -240,3 +240,13 @@ func (p *program) abort(cause error, sent bool) {
 		p.ended, p.current = append(p.ended, p.current), ending{}
 	}
 }
+
+// parses counts the statements that the program prepares.
+func (p *program) parses() (n int) {
+	for i := range p.steps {
+		if p.steps[i].parses != nil {
+			n++
+		}
+	}
+	return n
+}
