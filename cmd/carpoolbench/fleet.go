@@ -24,13 +24,14 @@ type fleetDatabaseCmd struct {
 	Listen    string            `required:"" help:"The address to listen on."`
 	Port      int               `default:"5432" help:"The port to listen on."`
 	Password  string            `required:"" env:"PGPASSWORD" help:"The password of the superuser, postgres."`
+	TLS       bool              `name:"tls" help:"Offer TLS, with a new certificate."`
 	PGSetting map[string]string `name:"pg-setting" help:"A setting for postgresql.conf; may be repeated." placeholder:"NAME=VALUE"`
 	Longest   time.Duration     `default:"30s" help:"The longest load for which WAL segments are made beforehand."`
 }
 
 func (c *fleetDatabaseCmd) Run(ctx context.Context) error {
 	options := localpg.Options{Listen: c.Listen, Port: c.Port, Settings: c.PGSetting}
-	server, _, err := cluster.StartSecured(ctx, nil, options, cluster.Security{Password: c.Password})
+	server, _, err := cluster.StartSecured(ctx, nil, options, cluster.Security{TLS: c.TLS, Password: c.Password})
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func StartSecured(ctx context.Context, cpus CPUs, options localpg.Options, s Sec
 		address.RawQuery = "sslmode=require"
 	}
 	if s.Password != "" {
-		options.HBA = []string{"host all all all scram-sha-256"}
+		options.HBA = []string{"host all all all scram-sha-256", "host replication all all scram-sha-256"}
 	}
 	server, err := StartDatabase(ctx, cpus, options)
 	if err != nil {
