@@ -307,8 +307,18 @@ func (f *flight) metLooseKeys(s *shape, result *flush.Result, now time.Duration)
 	return true
 }
 
-// A statement's first use on a backend may take this much longer, which says nothing of its table.
-const firstUse = 2 * time.Millisecond
+// slowFrom returns the server's time from which a flush shows that one of its tables is slow. Each further shape, and each
+// statement that is new to the backend, adds to it. Otherwise a busy server would set all tables apart, and be busier still.
+func (f *flight) slowFrom(rows []*row, result *flush.Result) time.Duration {
+	const each = 2 * time.Millisecond
+	more := result.Prepared
+	for i, r := range rows[1:] {
+		if r.shape != rows[i].shape {
+			more++
+		}
+	}
+	return f.engine.config.Limits.SlowFlush + time.Duration(more)*each
+}
 
 // measure tells the metrics, the queue and the tables about a flush.
 func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) {
@@ -338,7 +348,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	default:
 		report.Unguarded = true
 	}
-	if f.queue.key.table == 0 && (result.Worked > f.engine.config.Limits.SlowFlush+time.Duration(result.Prepared)*firstUse || report.TooLong) {
+	if f.queue.key.table == 0 && (result.Worked > f.slowFrom(rows, result) || report.TooLong) {
 		for _, r := range rows {
 			r.shape.table.setApart(now)
 		}
