@@ -124,7 +124,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	g.unanswered, p.redirected = backoff{}, false
 	conn.NoteLoaded = p.reloads.Note
 	if conn.Generation > p.generation {
-		p.generation = conn.Generation
+		p.generation, p.strain = conn.Generation, strain{}
 		p.reloads.NoteNewServer()
 		p.dropAbandoned()
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })
@@ -132,6 +132,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 			p.evict(other, func(m *member) bool { return m.defaults != nil && !m.defaults.SameCluster(conn.Defaults) })
 		}
 	}
+	p.strain.note(s.opened.Sub(s.dialled), p.nodes(), now)
 	p.learnLogin(d)
 	if !g.limited() || now.Sub(g.retry) > limitMemory {
 		g.refusal = nil

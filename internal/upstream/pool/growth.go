@@ -25,6 +25,9 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	if l.growsFastEnough(r, now) {
 		return move{action: stay}
 	}
+	if !r.fresh && l.strain.holds(q, now) {
+		return move{action: stay}
+	}
 	limits := l.limitsOf(q.group, q.kind)
 	if q.finishesPrepared() && q.unserved() { // those who fill the limit may be waiting for it
 		limits.database, limits.role = 1, 1

@@ -14,6 +14,7 @@ type ledger struct {
 	granted map[string]int // see Grant
 	budget  budget
 	crowd   crowd
+	strain  strain
 	slots   []*slot
 	groups  map[groupKey]*group
 	queues  []*queue // those that are not empty

@@ -116,6 +116,10 @@ func (p *Pool) Peers(id int) (addresses []string) {
 func (p *Pool) Nodes() int {
 	p.mu.Lock()
 	defer p.unlock()
+	return p.nodes()
+}
+
+func (p *Pool) nodes() int {
 	n := 1
 	for _, other := range p.peers {
 		n += one(other.peer)

@@ -1,0 +1,44 @@
+package pool
+
+import "time"
+
+// strain slows the pool's growth while the server is short of processors. All nodes' requests then wait, and if each node
+// opened backends for them, the server would spend seconds on warming those up. A slow login is the sign.
+type strain struct {
+	quickest   time.Duration // login
+	quickestAt time.Time
+	till       time.Time
+}
+
+const (
+	slowLogin     = 2 // times the quickest
+	quickestLasts = time.Hour
+	// longestStrain bounds the wait for another backend, which a request may need to end the others' wait for a lock.
+	longestStrain = time.Second
+)
+
+// note takes the time of a login. Each of the nodes gets as long for its own as this one was slow.
+func (s *strain) note(took time.Duration, nodes int, now time.Time) {
+	if took < s.quickest || now.Sub(s.quickestAt) > quickestLasts {
+		s.quickest, s.quickestAt = took, now
+	}
+	s.till = now.Add(min((took-slowLogin*s.quickest)*time.Duration(nodes), longestStrain))
+}
+
+// holds reports whether a queue should make do with the backends that it has.
+func (s *strain) holds(q *queue, now time.Time) bool {
+	if q.leases == 0 || q.pins || q.class != Session && q.class != Flush && q.class != Replay {
+		return false
+	}
+	young, old, overdue := 0, 0, false
+	for _, slot := range q.group.slots {
+		switch age := now.Sub(slot.since); {
+		case slot.queue != q || !slot.charged || slot.pinned:
+		case age >= longestStrain: // it is waiting for something else than a processor
+			old++
+		default:
+			young, overdue = young+1, overdue || slot.state == dialing && s.quickest > 0 && age > slowLogin*s.quickest
+		}
+	}
+	return young > old && (overdue || now.Before(s.till))
+}

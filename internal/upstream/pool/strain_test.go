@@ -1,0 +1,41 @@
+package pool
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSlowLoginsHoldBackOnlyQueuesWhoseBackendsWillReturn(t *testing.T) {
+	const ms = time.Millisecond
+	type ages []time.Duration
+	for name, c := range map[string]struct {
+		login, ago    time.Duration
+		leases, dials ages
+		nodes         int
+		holds         bool
+	}{
+		"a quick login":             {login: 15 * ms, leases: ages{ms}, nodes: 16},
+		"a slow one":                {login: 50 * ms, ago: 400 * ms, leases: ages{ms}, nodes: 16, holds: true},
+		"the same on the only node": {login: 50 * ms, ago: 400 * ms, leases: ages{ms}, nodes: 1},
+		"a stalled one, long ago":   {login: time.Minute, ago: longestStrain, leases: ages{ms}, nodes: 16},
+		"no backend":                {login: 50 * ms, nodes: 16},
+		"backends behind a lock":    {login: 50 * ms, leases: ages{ms, time.Minute}, nodes: 16},
+		"a new dial":                {login: 15 * ms, dials: ages{5 * ms}, nodes: 1},
+		"an overdue dial":           {login: 15 * ms, dials: ages{50 * ms}, nodes: 1, holds: true},
+		"a dial that hangs":         {login: 15 * ms, dials: ages{longestStrain}, nodes: 1},
+	} {
+		var s strain
+		now := time.Now()
+		s.note(10*ms, c.nodes, now.Add(-time.Minute))
+		s.note(c.login, c.nodes, now.Add(-c.ago))
+		q := &queue{use: use{class: Session}, group: new(group), leases: len(c.leases) + len(c.dials)}
+		for state, all := range map[slotState]ages{leased: c.leases, dialing: c.dials} {
+			for _, age := range all {
+				q.group.slots = append(q.group.slots, &slot{queue: q, charged: true, state: state, since: now.Add(-age)})
+			}
+		}
+		if s.holds(q, now) != c.holds {
+			t.Errorf("%s: want holds to be %t", name, c.holds)
+		}
+	}
+}
