@@ -18,6 +18,7 @@ type server interface {
 	limit() int
 	// nodes returns how many use the database, with this one.
 	nodes() int
+	noteStrain()
 }
 
 // lease is the use of a backend that has been given a scope's settings.
@@ -40,8 +41,9 @@ func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
 	return p.acquire(ctx, s)
 }
 
-func (p pooled) limit() int { return p.pool.Limit(pool.Flush) }
-func (p pooled) nodes() int { return p.pool.Nodes() }
+func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
+func (p pooled) nodes() int  { return p.pool.Nodes() }
+func (p pooled) noteStrain() { p.pool.NoteStrain() }
 
 type pooledLease struct {
 	*flush.Backend

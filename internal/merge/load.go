@@ -137,6 +137,9 @@ func (e *Engine) readLoad(backend lease) {
 	if r, err := backend.readLoad(); err == nil { // or else the next flight tries again
 		l.locks, l.connections, r.nodes = r.locks, r.connections, e.server.nodes()
 		l.record(e.now(), r)
+		if l.server.Load().Rationed {
+			e.server.noteStrain()
+		}
 		l.recordTrip(r.roundTrip, r.networkTrip)
 		e.log.Debug("read the database's load", "share", l.share(), "crowding", l.crowding.Factor(), "quota", l.quota.Flushes(), "waits", r.waits, "round_trip", r.roundTrip)
 	}

@@ -130,8 +130,9 @@ type model struct {
 	flushing, waiting chan struct{} // have an element for each lease
 }
 
-func (m *model) limit() int { return cap(m.flushing) }
-func (m *model) nodes() int { return m.engines }
+func (m *model) limit() int  { return cap(m.flushing) }
+func (m *model) nodes() int  { return m.engines }
+func (m *model) noteStrain() {}
 
 func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	select {

@@ -3,7 +3,7 @@ package pool
 import "time"
 
 // strain slows the pool's growth while the server is short of processors. All nodes' requests then wait, and if each node
-// opened backends for them, the server would spend seconds on warming those up. A slow login is the sign.
+// opened backends for them, the server would spend seconds on warming those up. The signs are a slow login, and NoteStrain.
 type strain struct {
 	quickest   time.Duration // login
 	quickestAt time.Time
@@ -22,12 +22,21 @@ func (s *strain) note(took time.Duration, nodes int, now time.Time) {
 	if took < s.quickest || now.Sub(s.quickestAt) > quickestLasts {
 		s.quickest, s.quickestAt = took, now
 	}
-	s.till = now.Add(min((took-slowLogin*s.quickest)*time.Duration(nodes), longestStrain))
+	if till := now.Add(min((took-slowLogin*s.quickest)*time.Duration(nodes), longestStrain)); till.After(s.till) {
+		s.till = till
+	}
+}
+
+// NoteStrain says that the server has more work than it can do just now.
+func (p *Pool) NoteStrain() {
+	p.mu.Lock()
+	defer p.unlock()
+	p.strain.till = time.Now().Add(longestStrain)
 }
 
 // holds reports whether a queue should make do with the backends that it has.
 func (s *strain) holds(q *queue, now time.Time) bool {
-	if q.leases == 0 || q.pins || q.class != Session && q.class != Flush && q.class != Replay {
+	if q.leases == 0 || q.pins || !q.kind.ServesClients() {
 		return false
 	}
 	young, old, overdue := 0, 0, false
