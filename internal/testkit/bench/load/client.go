@@ -59,7 +59,7 @@ func newClient(r *Run, id int) *client {
 		run: r, id: id, mode: modes[cmp.Or(r.config.Mode, r.workload.Driver(id))],
 		node:     (id/r.config.Machines + r.config.Machine) % len(r.dialer.configs), // so that each machine uses every node
 		rows:     make([]workload.Row, r.config.Pipeline),
-		next:     time.Duration(offset * float64(r.interval)),
+		next:     time.Duration(offset * float64(max(r.interval, r.config.Ramp))),
 		attempts: r.roomForAttempts(offset),
 	}
 }

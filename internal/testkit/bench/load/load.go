@@ -28,6 +28,7 @@ import (
 // Config says how and where a workload is sent.
 type Config struct {
 	Rate     float64       `default:"0" help:"Statements a second from all clients together; 0 sends each as soon as the last is answered."`
+	Ramp     time.Duration `help:"Time over which the clients begin, at random; keep it within the warm-up."`
 	Mode     string        `help:"Protocol messages for a statement, such as prepared, unnamed or simple; by default the workload's mix of drivers."`
 	Pipeline int           `default:"1" help:"Statements that a closed-loop client sends before it reads their replies."`
 	Timeout  time.Duration `default:"30s" help:"How long a client waits for a reply or a connection."`
@@ -63,8 +64,8 @@ func (c *Config) complete(w *workload.Workload) error {
 	switch {
 	case !ok:
 		return fmt.Errorf("protocol mode %q is not one of %v", c.Mode, slices.Sorted(maps.Keys(modes)))
-	case !(c.Rate >= 0 && c.Rate <= 1e6*float64(w.Clients)) || c.Timeout < 0:
-		return errors.New("the rate or the timeout is out of range")
+	case !(c.Rate >= 0 && c.Rate <= 1e6*float64(w.Clients)) || c.Timeout < 0 || c.Ramp < 0:
+		return errors.New("the rate, the ramp or the timeout is out of range")
 	case len(c.Addrs) > math.MaxUint8:
 		return fmt.Errorf("more than %d addresses", math.MaxUint8)
 	case c.Pipeline > 1 && (c.Rate > 0 || w.Transactions > 0 || (c.Mode != "" && m.prepare == prepareEach)):
