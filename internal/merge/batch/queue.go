@@ -120,7 +120,8 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 	if !q.hurry && len(q.entries) < q.size && q.bytes < maxBytes/2 {
 		// A queue that has gone quiet leaves too, since all of its clients may be in it.
 		crowding := max(1, q.Server.Crowding)
-		quiet := q.trip * min(crowding, 2)
+		// To wait for twice a long flush would gather a batch that takes as long again, and so on for good.
+		quiet := q.trip + min(q.trip, maxPatience)*(min(crowding, 2)-1)
 		patience := max(quiet, min(patienceTrips*q.trip, maxPatience)*crowding)
 		at = max(at, q.tookAt+q.Server.Spacing, min(q.lastArrival+seconds(quiet), q.entries[0].Arrived+seconds(patience)))
 	}
