@@ -137,7 +137,7 @@ func (e *Engine) readLoad(backend lease) {
 	if r, err := backend.readLoad(); err == nil { // or else the next flight tries again
 		l.locks, l.connections, r.nodes = r.locks, r.connections, e.server.nodes()
 		l.record(e.now(), r)
-		if l.server.Load().Rationed {
+		if l.quota.Exceeded() {
 			e.server.noteStrain()
 		}
 		l.recordTrip(r.roundTrip, r.networkTrip)

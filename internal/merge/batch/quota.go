@@ -11,8 +11,9 @@ import (
 // do not end that while there is a backlog. So all nodes work out one bound from the wait events, which they all see alike, and each
 // keeps to its part. No node holds anything that another needs, so one that stops holds up no other.
 type Quota struct {
-	useful  float64 // the mean number of flushes that were not contending
-	flushes float64
+	useful   float64 // the mean number of flushes that were not contending
+	flushes  float64
+	exceeded bool
 }
 
 const (
@@ -28,7 +29,7 @@ func (q *Quota) Observe(w Waits, part float64, passed time.Duration) float64 {
 	q.useful = max(w.useful(), q.useful+(w.useful()-q.useful)*sampleWeight)
 	fair := fairContention*q.useful + chanceContention
 	own := part * (q.useful + fair)
-	if w.Contending > fair {
+	if q.exceeded = w.Contending > fair; q.exceeded {
 		q.flushes = own
 	} else if q.flushes *= math.Exp2(min(16, float64(passed)/float64(quotaDoubling))); q.flushes > ampleQuota*max(1, own) {
 		q.flushes = 0
@@ -38,6 +39,9 @@ func (q *Quota) Observe(w Waits, part float64, passed time.Duration) float64 {
 
 // Flushes returns the quota, which may be a fraction of one flush. It is zero if there is none.
 func (q *Quota) Flushes() float64 { return q.flushes }
+
+// Exceeded reports whether the last sample was beyond the bound.
+func (q *Quota) Exceeded() bool { return q.exceeded }
 
 func (w Waits) useful() float64 { return w.Running + w.Reading + w.Waiting }
 

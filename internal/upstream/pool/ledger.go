@@ -51,7 +51,7 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 	switch {
 	case l.withholds(q, now), q.pins && !l.mayPin(q.group), q.class == Listen && !l.budget.mayHold(q.group.pinned == 0):
 		return false
-	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full():
+	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now):
 		return false
 	case q.kind == backend.Own && q.class == Lookup && q.leases == 0: // trials that hang must not keep the node from checking the primary
 		return true

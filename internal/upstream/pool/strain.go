@@ -8,6 +8,9 @@ type strain struct {
 	quickest   time.Duration // login
 	quickestAt time.Time
 	till       time.Time
+
+	overloadedTill time.Time
+	part           int // of overloadedLeases
 }
 
 const (
@@ -15,6 +18,8 @@ const (
 	quickestLasts = time.Hour
 	// longestStrain bounds the wait for another backend, which a request may need to end the others' wait for a lock.
 	longestStrain = time.Second
+	// All nodes together give an overloaded server so many brief statements of each login and use, but any node two.
+	overloadedLeases = 32
 )
 
 // note takes the time of a login. Each of the nodes gets as long for its own as this one was slow.
@@ -31,7 +36,24 @@ func (s *strain) note(took time.Duration, nodes int, now time.Time) {
 func (p *Pool) NoteStrain() {
 	p.mu.Lock()
 	defer p.unlock()
-	p.strain.till = time.Now().Add(longestStrain)
+	p.strain.noteOverload(p.nodes(), time.Now())
+}
+
+func (s *strain) noteOverload(nodes int, now time.Time) {
+	s.till, s.part = now.Add(longestStrain), max(2, overloadedLeases/nodes)
+	s.overloadedTill = s.till
+}
+
+// crowds reports whether a queue of clients' statements has its part of an overloaded server. Leases that may not end soon do not count.
+func (s *strain) crowds(q *queue, now time.Time) bool {
+	if q.leases < s.part || q.pins || q.class != Session && q.class != Replay || !now.Before(s.overloadedTill) {
+		return false
+	}
+	brief := 0
+	for _, slot := range q.group.slots {
+		brief += one(slot.queue == q && slot.charged && !slot.pinned && now.Sub(slot.since) < stuckAfter)
+	}
+	return brief >= s.part
 }
 
 // holds reports whether a queue should make do with the backends that it has.

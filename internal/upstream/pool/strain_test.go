@@ -39,3 +39,26 @@ func TestSlowLoginsHoldBackOnlyQueuesWhoseBackendsWillReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedServerGetsFewBriefStatementsOfEachNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes    int
+		ago, age time.Duration
+		crowds   bool
+	}{
+		"one of many nodes":    {nodes: 16, crowds: true},
+		"the only node":        {nodes: 1},
+		"a past overload":      {nodes: 16, ago: longestStrain},
+		"leases behind a lock": {nodes: 16, age: stuckAfter},
+	} {
+		var s strain
+		now, q := time.Now(), &queue{use: use{class: Session}, group: new(group), leases: 4}
+		s.noteOverload(c.nodes, now.Add(-c.ago))
+		for range q.leases {
+			q.group.slots = append(q.group.slots, &slot{queue: q, charged: true, state: leased, since: now.Add(-c.age)})
+		}
+		if s.crowds(q, now) != c.crowds {
+			t.Errorf("%s: want crowds to be %t", name, c.crowds)
+		}
+	}
+}
