@@ -8,3 +8,6 @@ a hundred barely do.
 
 Does the bound hold with 40,000 clients, when a flush also spends milliseconds in the network and at a standby, which the wait events do not show? And
 how far is the p99 above the network's own? The smallest cluster for that has a primary, a standby, a machine for each of 16 nodes, and ten for the load.
+
+The first such run never left its cold start, and showed a slow state that one machine had hidden (below). The machines were given back. The question for a
+second visit, with that mended and a load that rises gradually, is the same.
