@@ -16,6 +16,8 @@ const (
 	// A crowded server stretches both, since only larger batches relieve it.
 	patienceTrips = 6
 	maxPatience   = 0.008
+	// While fewer than two flushes are under way, no row waits for company for longer.
+	idlePatience = 0.024
 )
 
 // Never is the time of an event that is not planned.
@@ -123,6 +125,9 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 		// To wait for twice a long flush would gather a batch that takes as long again, and so on for good.
 		quiet := q.trip + min(q.trip, maxPatience)*(min(crowding, 2)-1)
 		patience := max(quiet, min(patienceTrips*q.trip, maxPatience)*crowding)
+		if q.flights < 2 { // the mean time of a flush long outlasts the backlog that raised it
+			patience = min(patience, idlePatience)
+		}
 		at = max(at, q.tookAt+q.Server.Spacing, min(q.lastArrival+seconds(quiet), q.entries[0].Arrived+seconds(patience)))
 	}
 	if at > now {

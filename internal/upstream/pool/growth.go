@@ -22,10 +22,7 @@ const (
 // planGrowth decides whether a request that found no idle backend gets another.
 func (l *ledger) planGrowth(r *request, now time.Time) move {
 	q := r.queue
-	if l.growsFastEnough(r, now) {
-		return move{action: stay}
-	}
-	if !r.fresh && l.strain.holds(q, now) {
+	if l.pacesGrowth(r, now) {
 		return move{action: stay}
 	}
 	limits := l.limitsOf(q.group, q.kind)
@@ -73,6 +70,12 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
 	spared := func(s *slot) bool { return few && !kept && (s.witnesses() || s.group != q.group && s.guards()) }
 	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && !spared(s) }, now)
+}
+
+// pacesGrowth reports whether it is too soon for another backend.
+func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
+	q := r.queue
+	return l.growsFastEnough(r, now) || !r.fresh && l.strain.holds(q, now)
 }
 
 // growsFastEnough reports whether r must wait for new backends or, if its queue has many leases, for its login's dials. An idle server answers
