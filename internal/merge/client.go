@@ -271,7 +271,7 @@ func (c *Client) takeBack() {
 }
 
 func (c *Client) pass(reason string) {
-	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, c.template.form.call, reason)
+	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, c.template.form.verb, reason)
 	c.result.reset(Pass)
 }
 
@@ -284,7 +284,8 @@ func (c *Client) runAlone(reason string) {
 // NotePassed records an insert that the session did not offer, and why.
 func (c *Client) NotePassed(sql []byte, reason string) {
 	in := c.scopes.plain.Value()
-	c.engine.passed.add(in, targetOf(sql, in.dialect), false, reason)
+	verb, table := sqltext.TargetOf(sql, in.dialect)
+	c.engine.passed.add(in, table, verb, reason)
 	c.engine.metrics.countInsert(Pass, false)
 }
 

@@ -35,7 +35,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 			return err
 		}
 		// The table has causes of its own, even if the statement could not be read.
-		name := targetOf([]byte(sql), in.dialect)
+		verb, name := sqltext.TargetOf([]byte(sql), in.dialect)
 		if name.Name == "" {
 			return nil
 		}
@@ -44,7 +44,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 			return x.add(err)
 		}
 		x.addCauses(plan.Obstacles(table.Obstacles)...)
-		if len(x.Causes) > 0 && len(table.Fired(catalog.OnInsert)) > 0 {
+		if len(x.Causes) > 0 && verb == sqltext.Inserts && len(table.Fired(catalog.OnInsert)) > 0 {
 			x.addCauses(e.triggerCauses(b, in, name)...)
 		}
 		if e.switches.off(table) {
@@ -88,7 +88,7 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	var lifted sqltext.Lifted
 	switch err := lifted.Lift(sql, in.dialect, false); {
 	case errors.Is(err, sqltext.ErrNotInsert):
-		return &plan.Refusal{Reason: "the statement is not an INSERT", Hint: "None is needed: every other statement passes through."}
+		return &plan.Refusal{Reason: "the statement is not an INSERT, UPDATE or DELETE", Hint: "None is needed: every other statement passes through."}
 	case err != nil:
 		return err
 	case tooLong(&lifted):

@@ -12,7 +12,7 @@ import (
 type form struct {
 	sql          string       // with literals lifted
 	table        sqltext.Name // or the function that it calls
-	call         bool
+	verb         sqltext.Verb
 	declared     []uint32
 	clientParams int
 	formats      wire.Formats
@@ -20,10 +20,10 @@ type form struct {
 }
 
 func newForm(lifted *sqltext.Lifted, declared []uint32, formats wire.Formats) form {
-	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs, call: lifted.Call}
-	f.table = targetOf(lifted.Text, sqltext.Dialect{StandardStrings: true, UTF8: true})
-	if f.call {
-		f.table = lifted.Function()
+	f := form{sql: string(lifted.Text), clientParams: lifted.Params, formats: slices.Clone(formats), needs: lifted.Needs}
+	f.verb, f.table = sqltext.TargetOf(lifted.Text, sqltext.Dialect{StandardStrings: true, UTF8: true})
+	if lifted.Call {
+		f.verb, f.table = sqltext.Calls, lifted.Function()
 	}
 	for i := range lifted.Params + len(lifted.Literals) {
 		f.declared = append(f.declared, declaredType(lifted, declared, i))

@@ -22,7 +22,7 @@ type written struct {
 
 type passedKey struct {
 	written
-	call   bool
+	verb   sqltext.Verb
 	reason string
 }
 
@@ -33,8 +33,8 @@ type passedLog struct {
 	schemas map[written]string // in which unqualified names were last found
 }
 
-func (l *passedLog) add(s scope, table sqltext.Name, call bool, reason string) {
-	key := passedKey{written{s.login.Database, s.login.User, table}, call, reason}
+func (l *passedLog) add(s scope, table sqltext.Name, verb sqltext.Verb, reason string) {
+	key := passedKey{written{s.login.Database, s.login.User, table}, verb, reason}
 	l.mu.RLock()
 	count := l.counts[key]
 	l.mu.RUnlock()
@@ -78,8 +78,8 @@ func (l *passedLog) report() (list []ShapeInfo) {
 		if schema := cmp.Or(key.name.Schema, l.schemas[key.written]); schema != "" {
 			table = schema + "." + table
 		}
-		statement := "INSERT INTO " + table + " ..."
-		if key.call {
+		statement := key.verb.Head() + table + " ..."
+		if key.verb == sqltext.Calls {
 			statement = "SELECT " + table + "(...)"
 		}
 		list = append(list, ShapeInfo{
@@ -88,18 +88,4 @@ func (l *passedLog) report() (list []ShapeInfo) {
 		})
 	}
 	return list
-}
-
-// targetOf returns the name behind a statement's first INSERT INTO.
-func targetOf(sql []byte, dialect sqltext.Dialect) (name sqltext.Name) {
-	lexer := sqltext.NewLexer(sql, dialect)
-	for last, t := lexer.Next(), lexer.Next(); t.Kind != sqltext.EOF && (!lexer.Is(last, "insert") || !lexer.Is(t, "into")); {
-		last, t = t, lexer.Next()
-	}
-	name.Name, _ = lexer.Ident(lexer.Next())
-	for lexer.Is(lexer.Next(), ".") {
-		name.Schema = name.Name
-		name.Name, _ = lexer.Ident(lexer.Next())
-	}
-	return name
 }

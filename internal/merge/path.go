@@ -52,7 +52,7 @@ func parsePath(path string) (schemas []string) {
 
 // qualified returns f with the schema of the only table that it can mean.
 func qualified(b *flush.Backend, f form) (form, error) {
-	if f.call {
+	if f.verb == sqltext.Calls {
 		return f, errReadsPath
 	} else if f.table.Schema != "" {
 		return f, nil
@@ -61,7 +61,8 @@ func qualified(b *flush.Backend, f form) (form, error) {
 	if schema == "" && err == nil {
 		err = errReadsPath
 	}
-	f.sql = strings.Replace(f.sql, "insert into ", "insert into "+sqltext.QuoteIdent(schema)+".", 1)
+	head := strings.ToLower(f.verb.Head())
+	f.sql = strings.Replace(f.sql, head, head+sqltext.QuoteIdent(schema)+".", 1)
 	return f, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -76,8 +77,8 @@ type Result struct {
 
 	// Set if Committed, or Refused by the server:
 	Description *Description
-	Batch       int             // how many rows left the queue together
-	Call        bool            // the tag is that of a SELECT
+	Batch       int // how many rows left the queue together
+	Verb        sqltext.Verb
 	Count       int             // for the command tag: 0 or 1
 	Row         []byte          // a whole DataRow message, or nil
 	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
@@ -88,7 +89,7 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 // setAnswer fills in what the server has said to a row.
 func (r *Result) setAnswer(v *verdict, row *row) {
 	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
-	if r.Call = v.plan.Call; !row.ranAlone {
+	if r.Verb = v.plan.Verb; !row.ranAlone {
 		r.Batch = row.batch
 	}
 	if row.refusal == nil && row.Fate == flush.Stored {

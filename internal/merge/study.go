@@ -45,7 +45,7 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, since time.Duration) (
 		return nil, asRefusal(err)
 	}
 	facts := catalog.ForCall(insert.Table)
-	if !f.call {
+	if f.verb != sqltext.Calls {
 		if facts, err = catalog.ReadTable(recent, insert.Table); err != nil {
 			return nil, asRefusal(err)
 		}
@@ -88,7 +88,7 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 			p.literalsParsed = true
 		}
 	}
-	if !f.call {
+	if f.verb != sqltext.Calls {
 		p.identity.Name = in.Insert.Table
 	}
 	ask := plan.Ask(in.Insert, in.Params, in.Table)
@@ -103,7 +103,7 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 		return nil, err
 	}
 	in.Shares = isListed(e.config.ShareTransaction, sqltext.Name{Schema: in.Table.Schema, Name: in.Table.Name})
-	in.SharesCall = in.Shares && f.call
+	in.SharesCall = in.Shares && f.verb == sqltext.Calls
 	if err := vetNeeds(b, f.needs); err != nil {
 		return nil, err
 	}

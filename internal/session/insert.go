@@ -69,13 +69,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		return false, nil
 	case merge.Committed:
 		s.habit.note(r, result)
-		tag := [...]string{"INSERT 0 0", "INSERT 0 1"}[result.Count]
-		if result.Call {
-			tag = [...]string{"SELECT 0", "SELECT 1"}[result.Count]
-		}
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
-		s.appendResult(r, result.Description, result.Row, tag)
+		s.appendResult(r, result.Description, result.Row, result.Verb.Tag(result.Count))
 		r.returned = len(result.Row) > 0
 		return true, s.finish(r)
 	case merge.Replay:
@@ -123,7 +119,7 @@ func (s *session) replay(r *request, st *prepared.Statement, refusal *wire.Error
 	return true, s.refuse(refusal, true)
 }
 
-// inserts reports whether a text is one INSERT, or one EXECUTE of an INSERT.
+// inserts reports whether a text is one INSERT, one EXECUTE of an INSERT, or another write that the merge engine has handed back.
 func (s *session) inserts(st *prepared.Statement) bool {
 	summary := s.summaryOf(st)
 	if summary.Only() == classify.Execute {
@@ -131,7 +127,7 @@ func (s *session) inserts(st *prepared.Statement) bool {
 			summary = s.summaryOf(st)
 		}
 	}
-	return summary.Only() == classify.Insert
+	return summary.Only() == classify.Insert || summary.Writes && summary.Count == 1 && s.link != nil && !s.link.replaySince.IsZero()
 }
 
 // notePassed tells the merge engine of an insert that it was not offered.

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -28,7 +29,7 @@ var aloneSetUp = Statement{
 // RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do.
 func (r *Row) RunsAlone() bool {
 	code := r.Form.Shape.Plan.Code
-	return code == nil || !r.Form.Shape.Plan.Call && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
+	return code == nil || r.Form.Shape.Plan.Verb != sqltext.Calls && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
 }
 
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
@@ -51,7 +52,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	shape := r.Form.Shape
 	r.reset(Skipped)
 	planMode := r.Own.PlanMode
-	if planMode == "" && hasPartitionedParent(shape.Plan.Table) {
+	if planMode == "" && searchesPartitions(shape.Plan) {
 		planMode = customPlans
 	}
 	p.prepare(&shape.currvals, step{}) // now, since a failure would skip that
@@ -100,10 +101,10 @@ func readAloneRow(p *program, s *step) error {
 }
 
 func readAloneTag(p *program, s *step, tag []byte) {
-	if string(tag) == "INSERT 0 1" {
+	if verb := s.row.Form.Shape.Plan.Verb; string(tag) == verb.Tag(1) {
 		s.row.Fate = Stored
-	} else {
-		p.expectTag(tag, "INSERT 0 ", 0)
+	} else if string(tag) != verb.Tag(0) {
+		p.misfit = true
 	}
 }
 

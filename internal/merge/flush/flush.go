@@ -112,7 +112,7 @@ func (p *program) setUp() {
 	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}
-	if needs(func(p *plan.Plan) bool { return hasPartitionedParent(p.Table) || p.Code != nil && p.Code.CustomPlans }) {
+	if needs(func(p *plan.Plan) bool { return searchesPartitions(p) || p.Code != nil && p.Code.CustomPlans }) {
 		p.set("plan_cache_mode", []byte(customPlans))
 	}
 	if needs(func(p *plan.Plan) bool { return p.DropsCache }) {

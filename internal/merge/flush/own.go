@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -39,7 +40,7 @@ func (p *program) own(piece *piece) {
 		}
 		p.fitZone(r)
 		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
-		if s := p.shaped(shape); r.looksUp && !s.locked && !shape.Plan.Call {
+		if s := p.shaped(shape); r.looksUp && !s.locked && shape.Plan.Verb != sqltext.Calls {
 			p.lock(s)
 		}
 
@@ -55,12 +56,29 @@ func (p *program) own(piece *piece) {
 			bind.ResultFormats = append(bind.ResultFormats, wire.Binary)
 		}
 		p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
+		p.witness(shape, place)
 		clear(bind.Params)
 		if len(r.Sequences) > ownDraws(r) { // a skipped row has drawn too, but returns nothing
 			p.readDraws(r)
 		}
 		p.readCodeDraws(r)
 	}
+}
+
+// witness queues a plan's WitnessSQL, with the values that p.bind has from the row's own statement.
+func (p *program) witness(shape *Shape, place int) {
+	if shape.witness.SQL == "" {
+		return
+	}
+	bind := &p.bind
+	for slot, read := range shape.witness.reads {
+		if !read {
+			bind.Params[1+slot] = nil
+		}
+	}
+	bind.Statement = p.add(&shape.witness.Statement, step{role: forRows, first: place, end: place + 1, encoding: Own})
+	bind.ResultFormats = bind.ResultFormats[:0]
+	p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
 }
 
 // ownDraws returns how many values follow the client's in the result of a row's own statement.
@@ -96,16 +114,12 @@ func readOwnRow(p *program, s *step) error {
 }
 
 func readOwnTag(p *program, s *step, tag []byte) {
-	r, none, one := s.row, "INSERT 0 0", "INSERT 0 1"
-	plan := r.Form.Shape.Plan
-	if plan.Call {
-		none, one = "SELECT 0", "SELECT 1"
-	}
+	r, plan := s.row, s.row.Form.Shape.Plan
 	switch {
-	case string(tag) == one:
+	case string(tag) == plan.Verb.Tag(1):
 		r.Fate = Stored
 		p.misfit = p.misfit || p.returned != min(1, len(r.Form.formats)+ownDraws(r))
-	case string(tag) != none || r.Fate != Skipped:
+	case string(tag) != plan.Verb.Tag(0) || r.Fate != Skipped:
 		p.misfit = true
 	case !plan.SkipIsAnswer:
 		r.Fate = TurnedAway

@@ -25,6 +25,7 @@ type Shape struct {
 	draw              Statement
 	ample             Statement // see sequences.go; its SQL may be empty
 	counts, codeDraws Statement // see draws.go; likewise
+	witness           screen    // its SQL may be empty too
 	short             bool
 	params            int    // of the statement for many rows
 	drawn             int    // Plan.Drawn
@@ -51,7 +52,7 @@ var shapeIDs atomic.Uint64
 
 // ShapeKey is equal for the plans on one table that can share a Shape.
 func ShapeKey(p *plan.Plan) string {
-	return fmt.Sprint(p.SQL(plan.Variant{Guards: p.Guards}), p.OwnParams(), p.Sequences, p.SkipIsAnswer, p.OncePerKey, p.Zoned, p.OwnOnly, p.Copy != nil, p.Code)
+	return fmt.Sprint(p.Verb, p.Keys, p.SQL(plan.Variant{Guards: p.Guards}), p.OwnParams(), p.Sequences, p.SkipIsAnswer, p.OncePerKey, p.Zoned, p.OwnOnly, p.Copy != nil, p.Code)
 }
 
 // NewShape returns the Shape of a plan.
@@ -62,6 +63,9 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 		inserts: map[variantKey]*variant{}, screens: map[plan.Guards]*screen{},
 	}
 	s.Guards.exist, s.trial = p.Guards, newTrial(t, p)
+	s.Guards.exist = p.Guards
+	s.witness.Statement = Statement{Params: p.OwnParams(), light: true, table: t}
+	s.witness.SQL, s.witness.reads = p.WitnessSQL()
 	s.ample, s.short = ampleStatement(p)
 	if p.Code != nil && len(p.Code.Sequences) > 0 {
 		s.counts, s.codeDraws = countStatements(p.Code)

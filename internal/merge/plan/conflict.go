@@ -36,17 +36,26 @@ func (b *builder) buildConflict() {
 		p.Conflict, p.conflict = DoNothing, p.conflict+" DO NOTHING"
 		return
 	}
-	var assigned []string
-	for _, a := range conflict.Set {
-		assigned = append(assigned, a.Column)
-	}
 	b.vetAssigned(key)
-	b.noteExactKey(key, assigned)
+	b.noteExactKey(key, b.assignedColumns())
 	if b.timed(key) {
 		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
 	}
 	p.Conflict, p.conflict = DoUpdate, p.conflict+" DO UPDATE SET "+b.updateAction()
-	p.SkipIsAnswer = conflict.Where == nil || !b.sharesTime && !p.OncePerKey || !b.comparesTimes(*conflict.Where)
+	p.SkipIsAnswer = b.skipIsAnswer()
+}
+
+func (b *builder) assignedColumns() (names []string) {
+	for _, a := range b.Insert.Conflict.Set {
+		names = append(names, a.Column)
+	}
+	return names
+}
+
+// skipIsAnswer gives SkipIsAnswer for a statement that updates.
+func (b *builder) skipIsAnswer() bool {
+	where := b.Insert.Conflict.Where
+	return where == nil || !b.sharesTime && !b.plan.OncePerKey || !b.comparesTimes(*where)
 }
 
 // comparesTimes reports whether a condition could decline a row because another has had the same time.

@@ -110,8 +110,10 @@ func (p *Plan) ClauseSQL() string { return p.LockSQL() + " " + p.conflict }
 // its ID, so whoever holds the table may read or move the sequence. LOCK would need a transaction block and
 // more rights. The NULLs keep the planner from folding unused defaults, which may fail.
 func (p *Plan) LockSQL() string {
-	if p.Call {
+	if p.Verb == sqltext.Calls {
 		return "SELECT"
+	} else if p.Keyed() {
+		return "DELETE FROM ONLY " + p.target + " WHERE false"
 	}
 	var nulls []string
 	for range p.columns {

@@ -51,8 +51,7 @@ type Plan struct {
 	// Otherwise a client's next row could get an older value from another backend.
 	DropsCache bool
 
-	// Call says that the statement only calls a function; see call.go.
-	Call bool
+	Verb sqltext.Verb // see keyed.go and call.go
 
 	Conflict Conflict
 	// Keys lists the slots of each unique key that slots alone decide. With a conflict target it holds only that.
@@ -191,6 +190,11 @@ func Build(in Input) (*Plan, *Binding, error) {
 	if in.Insert.Call != nil {
 		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.finishCode}; !b.callWrites() {
 			return nil, nil, ErrNoWrite
+		}
+	} else if in.Insert.Verb != sqltext.Inserts {
+		steps = []func(){
+			b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
+			b.buildKeyed, b.buildReturning, b.finishCode,
 		}
 	}
 	for _, step := range steps {

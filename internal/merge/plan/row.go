@@ -44,10 +44,7 @@ func (b *builder) buildRow() {
 		given[name] = &b.Insert.Values[i]
 	}
 	for i := range b.Table.Columns {
-		c := &column{Column: &b.Table.Columns[i]}
-		c.base = b.baseOf(c.Type, c.Modifier)
-		b.row = append(b.row, c)
-		b.columns[c.Name] = c
+		c := b.addColumn(i)
 		b.note(b.fill(c, given[c.Name]))
 		b.plan.Zoned = b.plan.Zoned || c.zoned
 		if c.listed {
@@ -59,10 +56,21 @@ func (b *builder) buildRow() {
 			}
 		}
 	}
-	b.plan.target = b.tableSQL()
-	if b.Insert.Alias != "" {
-		b.plan.target += " AS " + sqltext.QuoteIdent(b.Insert.Alias)
+	b.plan.target = b.targetSQL()
+}
+
+func (b *builder) addColumn(i int) *column {
+	c := &column{Column: &b.Table.Columns[i]}
+	c.base = b.baseOf(c.Type, c.Modifier)
+	b.row, b.columns[c.Name] = append(b.row, c), c
+	return c
+}
+
+func (b *builder) targetSQL() string {
+	if b.Insert.Alias == "" {
+		return b.tableSQL()
 	}
+	return b.tableSQL() + " AS " + sqltext.QuoteIdent(b.Insert.Alias)
 }
 
 func (b *builder) tableSQL() string {

@@ -78,7 +78,7 @@ func (p *Plan) OwnParams() []uint32 {
 
 // ownSQL returns the statement for one row.
 func (p *Plan) ownSQL(returned []Returned) string {
-	if p.Call {
+	if p.Verb == sqltext.Calls {
 		return p.target
 	}
 	var returning []string
@@ -96,6 +96,8 @@ func (p *Plan) ownSQL(returned []Returned) string {
 		parts = append(parts, "SELECT", list, strings.Replace(p.lookup, " where ", " where "+witnessed(p.witnesses)+" AND ", 1))
 	case p.lookup != "":
 		parts = append(parts, "SELECT", list, p.lookup)
+	case p.Keyed():
+		parts[0] = p.Verb.Head() + p.target
 	case len(p.witnesses) > 0:
 		parts = append(parts, "SELECT", list, "WHERE", witnessed(p.witnesses))
 	case len(values) > 0:
@@ -212,16 +214,23 @@ func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 		reads[i] = guards&GuardInput != 0 && p.Slots[i].leavesText()
 	}
 	for guard, condition := range p.conditions {
-		sqltext.ReplaceParams(condition, func(n int) string {
-			if n >= firstSlot && guards&guard != 0 {
-				reads[n-firstSlot] = true
-			}
-			return ""
-		})
+		if guards&guard != 0 {
+			markSlots(condition, reads)
+		}
 	}
 	whens := p.objections(guards, func(guard Guards) string { return fmt.Sprint(int(guard)) })
 	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE CASE WHEN guard IS NOT NULL THEN %s IS NOT NULL END",
 		whens, p.source(false, false), appendTo(ObjectedSetting, "o, ' '")), reads
+}
+
+// markSlots marks the slots that sql reads.
+func markSlots(sql string, reads []bool) {
+	sqltext.ReplaceParams(sql, func(n int) string {
+		if n >= firstSlot {
+			reads[n-firstSlot] = true
+		}
+		return ""
+	})
 }
 
 // Variant is what one statement for many rows does besides storing them.

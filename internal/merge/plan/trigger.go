@@ -18,7 +18,12 @@ import (
 
 // Events returns those at which a statement may fire triggers.
 func Events(insert *sqltext.Insert) catalog.Events {
-	if insert.Conflict != nil && insert.Conflict.Update {
+	switch {
+	case insert.Verb == sqltext.Updates:
+		return catalog.OnUpdate
+	case insert.Verb == sqltext.Deletes:
+		return catalog.OnDelete
+	case insert.Conflict != nil && insert.Conflict.Update:
 		return catalog.OnInsert | catalog.OnUpdate
 	}
 	return catalog.OnInsert

@@ -2,7 +2,7 @@ package sqltext
 
 import "errors"
 
-// ErrNotInsert is returned for a statement that has no INSERT.
+// ErrNotInsert is returned for a statement of a kind that never merges.
 var ErrNotInsert = errors.New("not an INSERT")
 
 // Unsupported is an INSERT that must run as the client wrote it.
@@ -16,7 +16,7 @@ func (u *Unsupported) Error() string { return u.Reason }
 const (
 	hintParameter = "Send the value as a parameter."
 	hintCompute   = "Compute the value in the application."
-	hintSyntax    = "Check that the server accepts the statement, and write it as a plain INSERT .. VALUES."
+	hintSyntax    = "Check that the server accepts the statement, and write it as a plain INSERT .. VALUES, or UPDATE or DELETE .. WHERE."
 	hintOneRow    = "Send one row in each statement, with VALUES."
 )
 
@@ -34,7 +34,7 @@ var (
 	errInterval     = &Unsupported{"an interval is restricted to some fields, so a literal and a parameter are read differently", "Put the unit inside the string, as in interval '5 days'."}
 	errNegation     = &Unsupported{"a minus sign applies to a number through parentheses or another sign", "Put the sign straight before the number."}
 	errParams       = &Unsupported{"a parameter number is out of range", "Number the parameters from $1 to at most $65535."}
-	errSeveral      = &Unsupported{"the query has several statements", "Send the INSERT by itself."}
+	errSeveral      = &Unsupported{"the query has several statements", "Send the write by itself."}
 	errManyRows     = &Unsupported{"the statement inserts several rows", "None is needed: its rows already share a commit."}
 	errSelect       = &Unsupported{"the rows come from a query, not from VALUES", hintOneRow}
 	errWith         = &Unsupported{"the statement begins with WITH", "Send a plain INSERT, with RETURNING if you need its row."}

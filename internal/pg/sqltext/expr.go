@@ -37,7 +37,9 @@ func (p *parser) junction(word string, operand func() *term) *term {
 	for p.accept(word) {
 		operands = append(operands, operand())
 	}
-	return p.term(junction, first.start, operands...)
+	t := p.term(junction, first.start, operands...)
+	t.isAnd = word == "and"
+	return t
 }
 
 func (p *parser) negation() *term {
@@ -74,8 +76,11 @@ func (p *parser) comparison() *term {
 	if !p.isComparison() {
 		return left
 	}
+	isEquality := p.is("=")
 	p.acceptOperator()
-	return p.term(tested, left.start, left, p.membership())
+	t := p.term(tested, left.start, left, p.membership())
+	t.isEquality = isEquality
+	return t
 }
 
 func (p *parser) membership() *term {

@@ -17,8 +17,9 @@ func (n Name) String() string {
 	return QuoteIdent(n.Schema) + "." + QuoteIdent(n.Name)
 }
 
-// Insert is a single-row INSERT.
+// Insert is a single-row write. An UPDATE or DELETE has no Values, and its SET and WHERE are in Conflict.
 type Insert struct {
+	Verb       Verb
 	Table      Name
 	Alias      string
 	Columns    []string // nil if there is no list
@@ -31,6 +32,7 @@ type Insert struct {
 	Conflict  *Conflict
 	Returning []Expr // each one's text is without its label
 	Call      *Invocation
+	Equal     []Equality // of an UPDATE or DELETE
 }
 
 // Conflict is an ON CONFLICT clause.
@@ -122,6 +124,8 @@ func ParseInsert(lifted []byte) (*Insert, error) {
 	parse := p.insert
 	if p.atInvocation() && p.accept("select") {
 		parse = p.invocation
+	} else if p.isAny("update", "delete") {
+		parse = p.change
 	} else if !p.accept("insert") {
 		return nil, ErrNotInsert
 	}
@@ -216,10 +220,7 @@ func (p *parser) insert() *Insert {
 	var in Insert
 	p.clause = "the statement"
 	p.expect("into")
-	in.Table.Name = p.columnName()
-	if p.accept(".") {
-		in.Table = Name{in.Table.Name, p.label()}
-	}
+	in.Table = p.tableName()
 	if p.accept("as") {
 		in.Alias = p.columnName()
 	}
@@ -248,13 +249,24 @@ func (p *parser) insert() *Insert {
 	if p.accept("on", "conflict") {
 		in.Conflict = p.conflict()
 	}
+	in.Returning = p.returning()
+	return &in
+}
+
+func (p *parser) tableName() Name {
+	first := p.columnName()
+	if p.accept(".") {
+		return Name{first, p.label()}
+	}
+	return Name{Name: first}
+}
+
+func (p *parser) returning() (items []Expr) {
 	if p.accept("returning") {
 		p.clause = "RETURNING"
-		p.list(func() {
-			in.Returning = append(in.Returning, p.output())
-		})
+		p.list(func() { items = append(items, p.output()) })
 	}
-	return &in
+	return items
 }
 
 func hasRepeat(names []string) bool {

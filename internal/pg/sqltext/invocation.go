@@ -47,7 +47,7 @@ func (w *lifter) invocation() {
 }
 
 func (p *parser) invocation() *Insert {
-	in := Insert{Call: &Invocation{From: p.accept("*", "from")}}
+	in := Insert{Verb: Calls, Call: &Invocation{From: p.accept("*", "from")}}
 	p.clause, p.inRow = "the call", true
 	in.Table = p.functionName()
 	if p.expect("("); !p.isByte(')') {

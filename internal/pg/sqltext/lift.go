@@ -14,7 +14,7 @@ const (
 	keptValues = 16 << 10
 )
 
-// Lifted is a single-row INSERT with its literals taken out, but for those of a conflict target. Its zero value is ready for Lift.
+// Lifted is a single-row write with its literals taken out, but for those of a conflict target. Its zero value is ready for Lift.
 type Lifted struct {
 	Text     []byte    // canonical SQL, in which Literals[i] is $(Params+i+1)
 	Params   int       // the client's own highest $n
@@ -56,7 +56,7 @@ func (l *Lifted) Lift(sql []byte, d Dialect, prepared bool) error {
 			return ErrNotInsert
 		}
 		return nil
-	} else if !start.is("insert") {
+	} else if !start.isAny("insert", "update", "delete") {
 		return ErrNotInsert
 	}
 	return l.lift(start, sql, d, prepared)
@@ -100,6 +100,8 @@ func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
 	w := lifter{cursor: start, out: l, values: l.values[:0], prepared: prepared, tight: true}
 	if l.Call {
 		w.invocation()
+	} else if !w.is("insert") {
+		w.change()
 	} else {
 		w.head()
 		w.row()

@@ -5,10 +5,10 @@ import (
 	"strings"
 )
 
-// SpellOutStar returns an INSERT that ends in RETURNING * with the given columns in the star's place, and nil for any other text.
+// SpellOutStar returns a write that ends in RETURNING * with the given columns in the star's place, and nil for any other text.
 func SpellOutStar(sql []byte, d Dialect, columns []string) []byte {
 	c := newCursor(sql, d)
-	if !c.accept("insert") {
+	if !c.acceptAny("insert", "update", "delete") {
 		return nil
 	}
 	for c.tok.Kind != EOF && !c.isByte(';') && !c.accept("returning") {

@@ -16,7 +16,8 @@ type term struct {
 	plain   *Plain
 	nextval string
 	column  *ColumnRef
-	isArray bool
+
+	isArray, isAnd, isEquality bool
 }
 
 type termKind uint8
