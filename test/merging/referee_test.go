@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -66,8 +67,10 @@ func (r *referee) lateness(client int) int {
 
 // isStored reports whether an insert neither failed nor was skipped.
 func isStored(replies harness.Transcript) bool {
-	return !replies.Failed() && !slices.Contains(replies, "CommandComplete INSERT 0 0")
+	return !replies.Failed() && !slices.ContainsFunc(replies, countsNone.MatchString)
 }
+
+var countsNone = regexp.MustCompile(`^CommandComplete (INSERT 0|UPDATE|DELETE) 0$`)
 
 // search extends an order whose replies have all matched.
 func (r *referee) search(order, rest []int) bool {

@@ -48,6 +48,8 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain("--set", "client_encoding=SJIS", insertEvent), 2, "Not merged", "encoding")
 		wantRun(t, explain("--no-merge=events", insertEvent), 2, "Not merged", "off")
 		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 2, "several rows")
+		wantRun(t, explain("UPDATE events SET n = 1 WHERE id = $1"), 0, "Merged", `UPDATE "public"."events"`)
+		wantRun(t, explain("DELETE FROM events WHERE id > $1"), 2, "by a unique key.\nHint: Change one row")
 		for _, placeholder := range []string{"?", "%s", "%(n)s", ":n"} {
 			wantRun(t, explain("INSERT INTO events (n) VALUES ("+placeholder+")"), 2, "write them as $1")
 		}

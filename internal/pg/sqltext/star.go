@@ -8,7 +8,7 @@ import (
 // SpellOutStar returns a write that ends in RETURNING * with the given columns in the star's place, and nil for any other text.
 func SpellOutStar(sql []byte, d Dialect, columns []string) []byte {
 	c := newCursor(sql, d)
-	if !c.acceptAny("insert", "update", "delete") {
+	if !c.accept("insert") && (c.acceptChange() == Inserts || new(Lifted).Lift(sql, d, false) != nil) { // with FROM, the star has more
 		return nil
 	}
 	for c.tok.Kind != EOF && !c.isByte(';') && !c.accept("returning") {

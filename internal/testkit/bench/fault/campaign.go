@@ -29,7 +29,7 @@ type Config struct {
 	Rows     int64         `default:"0" help:"Least number of rows to have acknowledged."`
 	Duration time.Duration `default:"0s" help:"Least time to run."`
 
-	Forms   []string `default:"nokey,counter,returning,upsert,nothing,uuid7,computed,audited,notifying,appended,looked-up,tallied" help:"Forms of insert, one a round in turn."`
+	Forms   []string `default:"nokey,counter,returning,upsert,nothing,uuid7,computed,audited,notifying,appended,looked-up,tallied,increment,heartbeat" help:"Forms of insert, one a round in turn."`
 	Modes   []string `default:"prepared,literal,unnamed" help:"Protocol modes, one a round in turn."`
 	Clients int      `default:"4000" help:"Client connections."`
 	Rate    float64  `default:"0" help:"Rows a second from all clients together; 0 sends each as soon as the last is answered."`

@@ -35,6 +35,8 @@ type form struct {
 	defaults   []string // of those in table, the definitions of the columns that follow {columns}
 	partitions []string
 	after      []string // indexes and constraints; run once the prefilled rows are in
+	refill     string   // stores the rows that a table of counters begins with
+	even       bool     // all workflows are equally busy
 	parents    bool     // rows refer to the table of workflows
 
 	statement   string // one in place of the insert, which returns what returns names

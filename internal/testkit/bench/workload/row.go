@@ -183,9 +183,13 @@ func (w *Workload) kind(token record.Token, hash uint64) Kind {
 // freshKey has a skewed workflow and a seq that no other attempt has.
 func (w *Workload) freshKey(token record.Token) Key {
 	hash := w.hash(token)
+	workflow := zipf(draw(hash, drawWorkflow), w.Workflows)
+	if w.tables[w.tableOf(hash)].even {
+		workflow = int32(draw(hash, drawWorkflow) % uint64(w.Workflows))
+	}
 	return Key{
 		Table:    w.tableOf(hash),
-		Workflow: zipf(draw(hash, drawWorkflow), w.Workflows),
+		Workflow: workflow,
 		Seq:      w.Base + int32(token.Index()*w.Clients+token.Client()+1),
 	}
 }

@@ -102,7 +102,7 @@ func (w *Workload) Reuse(ctx context.Context, url string) error {
 				return err
 			}
 			if w.Base = max(w.Base, highest); t.conflict == Count {
-				if _, err := conn.Exec(ctx, "TRUNCATE "+t.name); err != nil {
+				if _, err := conn.Exec(ctx, expand("TRUNCATE {table}; "+t.refill, t.name)); err != nil {
 					return err
 				}
 			}
