@@ -117,7 +117,7 @@ type SequenceValue struct {
 
 var errUncertain = &wire.Error{
 	Severity: "ERROR", Code: "08007", Message: "the outcome of this insert is unknown",
-	Hint: "The row may be committed, now or later. Send it again only if a unique key keeps it from being stored twice.",
+	Hint: "The row may be committed, now or later. Send it again only if a unique key, or its WHERE, keeps it from taking effect twice.",
 }
 
 // ErrOverdue refuses a row that is still unsent when park-timeout has passed.

@@ -37,11 +37,11 @@ type reply struct {
 func (r reply) failed() bool { return r.state != "" }
 
 // startClient runs a set-up's program until the test ends.
-func startClient(t *testing.T, s setup, target harness.Target) *client {
+func startClient(t *testing.T, s setup, target harness.Target, env ...string) *client {
 	t.Helper()
 	args := s.command(t)
 	cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
-	cmd.Env = environment(t, target)
+	cmd.Env = append(environment(t, target), env...)
 	cmd.SysProcAttr = localpg.ChildAttr(syscall.SIGKILL)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr

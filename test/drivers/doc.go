@@ -14,6 +14,9 @@
 //	blob         bytes in hexadecimal
 //	tags         texts separated by "|"
 //
+// Where the Go, Java, Node and Python programs write their SQL out, the variable
+// STATEMENT replaces it. It has the fields as $1 to $6, in that order.
+//
 // The program answers each line with one of these, where STATE is the SQLSTATE
 // if the driver reports one, and otherwise "-":
 //

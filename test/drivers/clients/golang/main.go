@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/hex"
@@ -22,8 +23,8 @@ import (
 	"github.com/lib/pq"
 )
 
-const insertSQL = `INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
-	VALUES ($1, $2, $3, $4, $5, $6) RETURNING id`
+var insertSQL = cmp.Or(os.Getenv("STATEMENT"), `INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
+	VALUES ($1, $2, $3, $4, $5, $6) RETURNING id`)
 
 // A queryFunc runs insertSQL.
 type queryFunc func(args ...any) scanner

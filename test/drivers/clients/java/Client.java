@@ -14,9 +14,11 @@ import javax.sql.DataSource;
 
 /** Inserts rows through pgJDBC and HikariCP. ../../doc.go describes the protocol. */
 public final class Client {
-  private static final String INSERT =
+  private static final String DEFAULT =
       "INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)"
           + " VALUES (?, ?, ?, ?::jsonb, ?, ?)";
+  private static final String INSERT =
+      System.getenv().getOrDefault("STATEMENT", DEFAULT).replaceAll("\\$\\d", "?");
 
   /** Answers each line of standard input, with the set-up that the argument names. */
   public static void main(String[] args) throws IOException {

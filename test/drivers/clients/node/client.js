@@ -8,8 +8,9 @@ function usePg(name) {
   const { Pool } = require("pg");
   const pool = new Pool({ max: 1 });
   pool.on("error", console.error); // pg requires a listener for idle connections.
-  const text = `INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
+  const insert = `INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)
     VALUES ($1, $2, $3, $4, $5, $6) RETURNING id`;
+  const text = process.env.STATEMENT ?? insert;
   return async (row) => (await pool.query({ name, text, values: Object.values(row) })).rows[0].id;
 }
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import sys
 import uuid
 from functools import partial
@@ -11,6 +12,7 @@ INSERT = (
     "INSERT INTO history (workflow_id, seq, kind, payload, blob, tags)"
     " VALUES ({}, {}, {}, {}, {}, {}) RETURNING id"
 )
+INSERT = re.sub(r"\$\d", "{}", os.environ.get("STATEMENT", INSERT))
 
 
 def dbapi(connect, wrap_json):
