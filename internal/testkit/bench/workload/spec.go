@@ -23,7 +23,7 @@ import (
 
 // Spec describes a workload. Shares are fractions of all attempts.
 type Spec struct {
-	Form    string `default:"returning" help:"Table and statement, such as returning, upsert or counter; drawn and history take a whole workload from --seed."`
+	Form    string `default:"returning" help:"Table and statement, such as returning, upsert or counter; drawn, history and application take a whole workload from --seed."`
 	Uniform bool   `default:"${uniform=false}" help:"Make all clients alike: one driver, RETURNING list and time zone, an even pace, keys that never end, and no duplicates but their own."`
 	Clients int    `default:"4000" help:"Connections that send statements, on all machines together."`
 
@@ -131,8 +131,10 @@ func New(s Spec) (*Workload, error) {
 		chosen = w.drawForms()
 	case s.Form == History:
 		chosen = w.drawHistory()
+	case s.Form == Application:
+		chosen = w.drawApplication()
 	default:
-		return nil, fmt.Errorf("form %q is not %s, %s or one of %v", s.Form, Drawn, History, Forms())
+		return nil, fmt.Errorf("form %q is not %s, %s, %s or one of %v", s.Form, Drawn, History, Application, Forms())
 	}
 	for i, f := range chosen {
 		if err := w.check(f); err != nil {
