@@ -81,7 +81,7 @@ func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill
 func (r *row) route(now time.Duration) queueKey {
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
 	code := r.shape.Plan.Code
-	if code.Apart() {
+	if p := r.shape.Plan; code.Apart() || p.Keyed() && p.OncePerKey { // another shape could reach its row by another key
 		key.shape = r.shape
 	}
 	switch loose := r.shape.looseKeys.Load(); {

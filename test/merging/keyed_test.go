@@ -129,6 +129,25 @@ func TestUpdateOfALockedRowWaitsAlone(t *testing.T) {
 	}, fewBackends...)
 }
 
+// An optimistic lock on a rounded time would not tell two updates of one transaction apart.
+func TestUpdatesOfOneRowByTwoKeysDoNotShareATime(t *testing.T) {
+	eachStage(t, keyedSchema, func(t *testing.T, s *stage) {
+		const update = "UPDATE t SET at = now()::timestamptz(3) WHERE "
+		steps := []harness.Step{harness.Query(update + "k = 1"), harness.Query(update + "name = 'k1'")}
+		client := s.proxied().Dial(t)
+		for _, step := range steps {
+			before := s.metrics().Inserts("merged")
+			harness.Eventually(t, "a merged update", func() bool { client.Do(step); return s.metrics().Inserts("merged") > before })
+		}
+		for _, client := range s.gather(s.proxied(), steps...) {
+			expect(t, client, "")
+		}
+		if command := s.admin("SELECT cmin FROM t WHERE k = 1")[0]; command != "0" {
+			t.Errorf("the row's last update was write %s of its transaction", command)
+		}
+	}, fewBackends...)
+}
+
 func TestUpdatesInTheConsole(t *testing.T) {
 	eachStage(t, keyedSchema, func(t *testing.T, s *stage) {
 		s.studyIncrement()

@@ -63,7 +63,6 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 		inserts: map[variantKey]*variant{}, screens: map[plan.Guards]*screen{},
 	}
 	s.Guards.exist, s.trial = p.Guards, newTrial(t, p)
-	s.Guards.exist = p.Guards
 	s.witness.Statement = Statement{Params: p.OwnParams(), light: true, table: t}
 	s.witness.SQL, s.witness.reads = p.WitnessSQL()
 	s.ample, s.short = ampleStatement(p)

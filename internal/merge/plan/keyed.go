@@ -45,6 +45,9 @@ func (b *builder) buildKeyed() {
 		b.note(err)
 		p.Keys[0] = append(p.Keys[0], slot)
 	}
+	if p.OncePerKey && p.LooseKeys {
+		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
+	}
 	b.vetAssigned(key)
 	b.noteExactKey(key, b.assignedColumns())
 }

@@ -122,11 +122,12 @@ func (e Expr) SQL(param func(n int) string) string {
 func ParseInsert(lifted []byte) (*Insert, error) {
 	p := parser{cursor: newCursor(lifted, Dialect{StandardStrings: true, UTF8: true})}
 	parse := p.insert
-	if p.atInvocation() && p.accept("select") {
+	switch {
+	case p.atInvocation() && p.accept("select"):
 		parse = p.invocation
-	} else if p.isAny("update", "delete") {
+	case p.isAny("update", "delete"):
 		parse = p.change
-	} else if !p.accept("insert") {
+	case !p.accept("insert"):
 		return nil, ErrNotInsert
 	}
 	if len(lifted) > maxText {

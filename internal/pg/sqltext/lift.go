@@ -98,11 +98,12 @@ func (c *cursor) hasInsert() bool {
 func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
 	l.Text, l.Params, l.Literals, l.places, l.blanks = l.Text[:0], params, l.Literals[:0], l.places[:0], false
 	w := lifter{cursor: start, out: l, values: l.values[:0], prepared: prepared, tight: true}
-	if l.Call {
+	switch {
+	case l.Call:
 		w.invocation()
-	} else if !w.is("insert") {
+	case !w.is("insert"):
 		w.change()
-	} else {
+	default:
 		w.head()
 		w.row()
 	}
