@@ -4,10 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -43,8 +40,9 @@ func (b *builder) buildKeyed() {
 		}
 		slot, err := b.keySlot(b.columns[name])
 		b.note(err)
-		p.Keys[0] = append(p.Keys[0], slot)
+		b.columns[name].slots, p.Keys[0] = []int{slot}, append(p.Keys[0], slot)
 	}
+	b.orderKey()
 	if p.OncePerKey && p.LooseKeys {
 		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
 	}
@@ -65,21 +63,10 @@ func (b *builder) vetKeyed() {
 	unless(deletes && t.RowSecurity, "Mark the row with an UPDATE, and delete such rows in bulk.", "it deletes under row security")
 	unless(deletes && slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return c.Referenced }),
 		"Mark the row with an UPDATE, and delete such rows in bulk.", "it deletes from a table to which a foreign key points")
-	unless(slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Asked == "" && f.Arguments == 2 && b.comparesOtherwise(f) }),
-		"Drop it, or keep it out of search_path.", "an operator that is not built in may find other rows than the key would")
 	for _, e := range tail(b.Insert) {
 		unless(slices.ContainsFunc(e.Columns, func(ref sqltext.ColumnRef) bool { return ref.Name != "*" && slices.Contains(otherColumns, ref.Name) }),
 			"Keep the row's version in a column of your own.", "the statement reads a system column")
 	}
-}
-
-// comparesOtherwise reports whether f could stand in for the equality of one of the table's keys. An extension's type has its own.
-func (b *builder) comparesOtherwise(f catalog.Function) bool {
-	own := func(oid uint32) bool {
-		t := b.Names.Types[oid]
-		return oid >= catalog.FirstUserOID && (t == nil || t.Kind == catalog.KindBase && !f.Coded)
-	}
-	return !f.BuiltIn && !slices.ContainsFunc(f.Types, own)
 }
 
 // uniqueKey returns the columns of a key that WHERE gives in full, or nil.
@@ -93,16 +80,14 @@ func (b *builder) uniqueKey() []string {
 	return nil
 }
 
-// keyValue returns what WHERE holds c equal to, if they are compared as c's index compares. As floats, say, two bigints can be equal.
+// keyValue returns what WHERE holds c equal to, if they are compared as c's index compares.
 func (b *builder) keyValue(c *column) *sqltext.Plain {
-	exact := func(oid uint32) bool { return value.IsInteger(oid) || oid == pgtype.NumericOID }
-	text := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID }
 	for _, e := range b.Insert.Equal {
 		typ := b.Params[e.Value.Param-1]
 		for _, cast := range e.Value.Casts {
 			typ = b.Names.TypeNames[cast.SQL]
 		}
-		if base := c.base.OID; e.Column == c.Name && (typ == c.Type || typ == base || value.IsInteger(typ) && exact(base) || text(typ) && text(base)) {
+		if e.Column == c.Name && b.comparesAsIndex(c.Column, typ) {
 			return e.Value
 		}
 	}

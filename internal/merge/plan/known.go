@@ -64,7 +64,7 @@ func (b *builder) echo(c *column) (Known, bool) {
 
 // noteKnown lists the client's columns if the proxy knows them all, and the role may read them.
 func (b *builder) noteKnown() {
-	if !b.Table.Readable {
+	if !b.Table.Readable || b.plan.Keyed() {
 		return
 	}
 	var all []Known
