@@ -42,7 +42,6 @@ func (b *builder) buildKeyed() {
 		b.note(err)
 		b.columns[name].slots, p.Keys[0] = []int{slot}, append(p.Keys[0], slot)
 	}
-	b.orderKey()
 	if p.OncePerKey && p.LooseKeys {
 		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
 	}
