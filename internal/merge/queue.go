@@ -197,7 +197,7 @@ func (q *queue) reserve(now time.Duration) bool {
 	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights(now)
 	if q.key.part == retries || now < q.serialTill {
 		q.rows.MaxFlights = 1
-	} else if s := q.key.shape; s != nil && s.Plan.Code.Notifies { // they commit one at a time, so more would only wait with smaller batches
+	} else if s := q.key.shape; s != nil && s.Plan.Code != nil && s.Plan.Code.Notifies { // they commit one at a time, so more would only wait with smaller batches
 		q.rows.MaxFlights = min(q.rows.MaxFlights, notifyingFlights)
 	}
 	start, askAt := q.rows.Start(now)
