@@ -82,7 +82,7 @@ func (b *builder) comparesAsIndex(c *catalog.Column, typ uint32) bool {
 	text := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID }
 	foreign := func(oid uint32) bool { return oid >= catalog.FirstUserOID && oid != c.Type && oid != base.OID }
 	standsIn := func(f catalog.Function) bool { // an extension's type has its own
-		return f.Asked == "" && !f.BuiltIn && !slices.ContainsFunc(f.Types, foreign) && (base.OID < catalog.FirstUserOID || base.Kind != catalog.KindBase || f.Extension == "")
+		return f.Asked == "" && !f.BuiltIn && !slices.ContainsFunc(f.Types, foreign) && (base.OID < catalog.FirstUserOID || base.Kind != catalog.KindBase || f.Coded)
 	}
 	exact := value.IsInteger(base.OID) || base.OID == pgtype.NumericOID
 	return (typ == c.Type || typ == base.OID || value.IsInteger(typ) && exact || text(typ) && text(base.OID)) && !slices.ContainsFunc(b.Names.Functions, standsIn)
