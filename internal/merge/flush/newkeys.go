@@ -3,6 +3,7 @@ package flush
 import (
 	"bytes"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
@@ -16,6 +17,9 @@ type newKeys struct {
 	credit     atomic.Int64 // each copied row earns one
 	unbroken   atomic.Int64 // rows that have been copied since a key was last found
 	clauseTill atomic.Int64 // no row is copied until the shape has sent so many
+	// Nor is one in this second of Unix time. A node that copies nothing claims nothing, and so makes
+	// the others' COPYs fail. They would keep each other from copying unless all tried again together.
+	clauseSecond atomic.Int64
 }
 
 const (
@@ -24,20 +28,22 @@ const (
 	minCredit, maxCredit  = -1000, 8000
 )
 
-func (s *Shape) earn(credit int) {
-	k := &s.newKeys
-	if total := k.credit.Add(int64(credit)); total > maxCredit {
+// earn reports whether the account is spent. It then starts afresh.
+func (k *newKeys) earn(credit int) (spent bool) {
+	total := k.credit.Add(int64(credit))
+	if total > maxCredit {
 		k.credit.Store(maxCredit)
 	} else if total < minCredit {
 		k.credit.Store(0)
-		k.clauseTill.Store(s.Guards.rows.Load() + guardRows)
 	}
+	return total < minCredit
 }
 
 // chooseProbe decides whether rows with a conflict clause are copied, and whether a probe comes first.
 func (s *shaped) chooseProbe(job *Job) {
 	switch k := &s.newKeys; {
-	case s.Guards.rows.Load() < k.clauseTill.Load(), s.copyable < foundCost*(s.rows-s.copyable), s.Guards.isSuspended(plan.GuardKeys, job.Now):
+	case s.Guards.rows.Load() < k.clauseTill.Load(), time.Now().Unix() == k.clauseSecond.Load(),
+		s.copyable < foundCost*(s.rows-s.copyable), s.Guards.isSuspended(plan.GuardKeys, job.Now):
 		s.copyable = 0
 	case k.unbroken.Load() < guardRows:
 		s.early |= plan.GuardKeys
@@ -76,7 +82,10 @@ func (p *program) judgeProbes() {
 				copied += piece.end - piece.first
 			}
 		}
-		if s.earn(copied - foundCost*s.found); s.found > 0 {
+		if s.newKeys.earn(copied - foundCost*s.found) {
+			s.newKeys.clauseTill.Store(s.Guards.rows.Load() + guardRows)
+		}
+		if s.found > 0 {
 			s.newKeys.unbroken.Store(0)
 		} else {
 			s.newKeys.unbroken.Add(int64(copied))
@@ -91,7 +100,9 @@ func (s *shaped) copiedOldKey() {
 	if s.newKeys.unbroken.Store(0); s.early&plan.GuardKeys != 0 { // another probe might miss it too
 		s.newKeys.clauseTill.Store(s.Guards.rows.Load() + int64(s.rows) + 1)
 	}
-	s.earn(-resentCost * s.rows)
+	if s.newKeys.earn(-resentCost * s.rows) {
+		s.newKeys.clauseSecond.Store(time.Now().Unix())
+	}
 }
 
 // twinsAgree reports whether each value that SET would assign is the one that the row inserts.
