@@ -13,6 +13,7 @@ Three nodes, 12 cores, two rounds each, every audit clean:
 |---|---|---|
 | Before | 15.3 s | 128 |
 | Now | 1.1 s | 331 |
+| Now, six rounds with 2,000 clients at 20,000 rows/s | 1.5 s | 1,767 |
 
 Which rows are uncertain is settled by what was sent into the silence. The two builds also differ in how they batch, and the difference was not traced.
 

@@ -30,3 +30,23 @@ moves to where statements wait. A process gets room only after another has repor
 - A restarted node forgets which timelines it has seen. An upgrade would have done that silently, so the new process inherits them.
 
 These three were found by reading, before the first run.
+
+## Measured
+
+PostgreSQL 18 on 12 cores of a shared machine. Every audit was clean.
+
+| `carpoolbench` | Failed statements | Otherwise |
+|---|---|---|
+| `faults --only "node drained" --clients 1000 --rate 10000` | 1,078 in 3 restarts | |
+| `faults --only "node upgraded" --clients 1000 --rate 10000 --repeats 12 --faults 24` | 0 in 24 upgrades | Half of the clients reconnect after each; the longest wait was 510 ms |
+| `run --cores 3 --proxies 1 --no-ceiling --clients 2000 --rate 12000 --warm-up 5s --duration 8s --every 1s --event upgrade` | 0 | It took 93 ms. The p99 of a second was 21-30 ms before, and 9-34 from then on |
+| The same with `--tls --scram --max-backends 24` | 0 | 262 ms; 12-14, then 10-25. No sample had more than 24 backends |
+| Both at `--rate 25000`, which was already too much before the upgrade | 0 | 261 and 708 ms |
+
+An upgrade costs the old clients 4 of `max-backends` while the new process is idle. A keeper without clients held 33 to 36 MB.
+
+**From 26056ac.** Three nodes of that release had 1,500 clients at 20,000 rows/s (`run --database .. --proxy ..`). Each in turn got SIGTERM and was started
+again with this build; then all three got SIGUSR2. The audit found all 472,926 acknowledged statements right. The drains ended 2,360 statements,
+which the benchmark counts as uncertain, and none of them was stored. The upgrades ended none.
+
+**Not run:** systemd itself. `systemd-analyze verify` accepts the unit, its filter lists the system calls that an upgrade needs, and a test signals all processes at once, as it would.
