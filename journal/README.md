@@ -23,6 +23,10 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [blocked-rows](blocked-rows.md): handing a row that needs a lock to the server, in place of imitating its queues.
 - [copy-and-logical-decoding](copy-and-logical-decoding.md): why rows do not go by `COPY` where a slot may read them.
 - [assumptions](assumptions.md): what merging takes for granted, checked against PostgreSQL's source.
+- [bad-values](bad-values.md): bad values of any type.
+- [common-bound](common-bound.md): a bound on the flushes of all nodes.
+- [cost-of-a-row](cost-of-a-row.md): what a good row costs the server.
+- [merging-stored-code](merging-stored-code.md): merging writes that run triggers and functions.
 
 ## Sessions, logins and backends
 
@@ -51,6 +55,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [login-storm](login-storm.md): pacing logins so that connected clients do not stall.
 - [backend-budget](backend-budget.md): one budget of backends for all uses and roles. Its fixed shares are replaced by shared-budget.
 - [shared-budget](shared-budget.md): lending backends between uses, sizing the budget from the server, and what a full or stalled server may cost.
+- [new-names](new-names.md): a name gets a new meaning behind a shared plan.
+- [second-attempts](second-attempts.md): four fixes that were built and not kept.
 
 ## Failures and operation
 
@@ -62,6 +68,13 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [ways-in](ways-in.md): what Unix sockets, PROXY headers and replication could each have got wrong.
 - [settings](settings.md): defining each setting once.
 - [upgrade-check](upgrade-check.md): rolling a loaded cluster from 0.1.0, and trying the README as a new user.
+- [advice](advice.md): estimating the gain before adopting.
+- [measuring-requests](measuring-requests.md): measuring what passes through.
+- [overload](overload.md): a flood beside a quiet table.
+- [renewed-secrets](renewed-secrets.md): changing upstream and secrets in a running node.
+- [several-upstreams](several-upstreams.md): several clusters and standbys behind one address.
+- [silent-primary](silent-primary.md): leaving a silent primary.
+- [upgrades](upgrades.md): upgrading a node that has no balancer.
 
 ## Testing
 
