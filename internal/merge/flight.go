@@ -186,6 +186,8 @@ func (f *flight) flush(group batch.Group[*row]) {
 	for _, r := range group.Rows {
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
+		// Its guards cannot be inline, and a flush that fails costs more than their round trip.
+		job.Near = job.Near || group.Care != batch.Bare && r.shape.Plan.OwnOnly && r.shape.Plan.Code != nil
 		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
 	}
 	job.Stripe = uint8(f.queue.key.part - firstStripe)

@@ -110,10 +110,10 @@ func (b *builder) keySlot(c *column) (slot int, err error) {
 	return slot, nil
 }
 
-// WitnessSQL returns the query that must follow each UPDATE or DELETE, if any. The statement itself may compute nothing
+// WitnessSQL returns the query that must follow each UPDATE, DELETE or INSERT .. FROM, if any. The statement itself may compute nothing
 // if it finds no row. It takes the same parameters, of which only the slots marked in reads matter.
 func (p *Plan) WitnessSQL() (sql string, reads []bool) {
-	if !p.Keyed() || len(p.witnesses) == 0 {
+	if !p.Keyed() && p.lookup == "" || len(p.witnesses) == 0 {
 		return "", nil
 	}
 	sql, reads = "SELECT WHERE "+witnessed(p.witnesses), make([]bool, len(p.Slots))

@@ -130,9 +130,6 @@ func (b *builder) buildSource() {
 			p.witnesses = append(p.witnesses, c.assigned(c.sql))
 		}
 	}
-	if b.Insert.Source.Lookups[0].Limited && len(p.witnesses) > 0 { // under LIMIT 0 they would not run
-		b.note(refuse("Leave it out: the key finds only one row.", "the query has a LIMIT"))
-	}
 	for _, s := range p.Sequences {
 		b.mayDraw = append(b.mayDraw, s.OID)
 	}

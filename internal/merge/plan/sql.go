@@ -92,8 +92,6 @@ func (p *Plan) ownSQL(returned []Returned) string {
 	}
 	parts := []string{p.head(columns)}
 	switch list := strings.Join(values, ", "); {
-	case p.lookup != "" && len(p.witnesses) > 0: // a test without a column comes before the scan
-		parts = append(parts, "SELECT", list, strings.Replace(p.lookup, " where ", " where "+witnessed(p.witnesses)+" AND ", 1))
 	case p.lookup != "":
 		parts = append(parts, "SELECT", list, p.lookup)
 	case p.Keyed():

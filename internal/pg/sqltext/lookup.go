@@ -5,8 +5,7 @@ type Lookup struct {
 	Table   Name
 	Alias   string           // or the table's name
 	Equal   map[string]Plain // the columns that equal a parameter
-	Limited bool
-	Columns []ColumnRef // all that it names
+	Columns []ColumnRef      // all that it names
 	Values  []Plain
 }
 
@@ -81,7 +80,7 @@ func (p *parser) lookup(l Lookup) *term {
 	}
 	for p.expect("where"); p.lookupTest(&l) && p.accept("and"); {
 	}
-	if l.Limited = p.accept("limit"); l.Limited {
+	if p.accept("limit") {
 		p.lookupValue(&l)
 	}
 	if p.tok.Kind != EOF && !p.isAny(")", "on", "returning") {
