@@ -35,7 +35,8 @@ The reference row with skewed keys, sorted unless the line says otherwise. The f
 | Claim, probe, `COPY` | 15.8, 186 | 15.6, 359 | 22.5, 241 |
 | The same, unsorted | 16.7, 181 | 16.3, 356 | 23.2, 250 |
 | `ON CONFLICT` with the tag | 16.0, 181 | 16.7, 315 | 23.5, 217 |
-| The same, with the ID as the tag and a plainer check | 14.8, 193 | 15.9, 344 | 22.3, 233 |
+| The same, unsorted | 16.5, 180 | 17.0, 331 | 24.5, 221 |
+| Sorted, with the ID as the tag and a plainer check | 14.8, 193 | 15.9, 344 | 22.3, 233 |
 | `ON CONFLICT` with no target | 17.1, 169 | 18.4, 289 | 26.3, 204 |
 
 So arrays are within a tenth of `COPY`, and a logical slot costs little. **Any way of finding duplicates adds 2 to 9 µs**, and many
@@ -62,7 +63,7 @@ Then old and new builds in turn, with 8 cores, three nodes and 4,000 clients. Th
 | `DO UPDATE` | 90, 40, 47 | 59, 41, 33 | 41, 149, 118 | 75, 138, 184 |
 | Upserts whose keys are all new, so that the probe stops | 66, 30, 37 | 26, 24, 19 | 49, 201, 135 | 219, 195, 296 |
 
-Behind a probe, `COPY` thus costs a small server 3 to 8% more CPU at much the same rate. We kept it for the WAL, for its 11 to 14% on the bare
+Behind a probe, `COPY` thus costs a small server 3 to 8% more CPU at much the same rate. We kept it for the WAL, for its 8 to 14% on the bare
 8-core server, and because the probe is how a node learns that it can do without one. The clear gain is that last line.
 
 - **A slow state kept itself on.** In the third run of `DO UPDATE`, 3.1% of flushes aborted and the WAL was as large as without `COPY`.

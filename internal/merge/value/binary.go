@@ -37,6 +37,8 @@ func appendBinary(dst, text []byte, oid uint32) ([]byte, bool) {
 		return appendInterval(dst, text)
 	case pgtype.InetOID:
 		return appendInet(dst, text)
+	case pgtype.PointOID:
+		return appendPoint(dst, text)
 	case pgtype.ByteaOID:
 		if digits, ok := bytes.CutPrefix(text, []byte(`\x`)); ok {
 			dst, err := hex.AppendDecode(dst, digits)
@@ -136,6 +138,16 @@ func appendFloat(dst, text []byte, oid uint32) ([]byte, bool) {
 		return binary.BigEndian.AppendUint32(dst, math.Float32bits(float32(f))), ok
 	}
 	return binary.BigEndian.AppendUint64(dst, math.Float64bits(f)), ok
+}
+
+// appendPoint reads (x,y).
+func appendPoint(dst, text []byte) ([]byte, bool) {
+	text, opened := bytes.CutPrefix(text, []byte("("))
+	text, closed := bytes.CutSuffix(text, []byte(")"))
+	x, y, _ := bytes.Cut(text, []byte(","))
+	dst, hasX := appendFloat(dst, x, pgtype.Float8OID)
+	dst, hasY := appendFloat(dst, y, pgtype.Float8OID)
+	return dst, opened && closed && hasX && hasY
 }
 
 // A binary numeric is four 16-bit words: how many groups follow, the power of 10,000

@@ -49,6 +49,7 @@ var conversions = []struct {
 	{pgtype.TimestamptzOID, pgtype.TimestamptzOID, 0, "timestamptz", times},
 	{pgtype.TimeOID, pgtype.TimeOID, 0, "time", []string{"00:00:00", "23:59:59.9999995", "12:34:56.789"}},
 	{pgtype.IntervalOID, pgtype.IntervalOID, 0, "interval", []string{"01:02:03", "1 day 23:59:59.999999", "400 days 86399.000001 seconds", "999999999 seconds", "0.5 seconds"}},
+	{pgtype.PointOID, pgtype.PointOID, 0, "point", []string{"(1,2)", "(-73.985656,40.748433)", "(-0.0,1.5e300)"}},
 	{pgtype.InetOID, pgtype.InetOID, 0, "inet", []string{"10.0.0.1", "255.255.255.255/32", "192.168.1.20/24", "0.0.0.0/0"}},
 	{pgtype.ByteaOID, pgtype.ByteaOID, 0, "bytea", []string{`\x`, `\x00fF7a`}},
 	{pgtype.Int2ArrayOID, pgtype.Int2ArrayOID, pgtype.Int2OID, "int2[]", integerArrays},
