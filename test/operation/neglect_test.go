@@ -27,15 +27,17 @@ func TestUnreadLogHoldsNothingUp(t *testing.T) {
 	s := siteOf(t, pg, proxy)
 
 	console, logged := s.console.Dial(t), "ENABLE MERGING "+strings.Repeat("x", 60)+"."+strings.Repeat("y", 60)
-	harness.Eventually(t, "lines to be dropped", func() bool {
+	for thousands := 0; s.Metrics(t).Sum("pgcarpool_log_lines_dropped_total") == 0; thousands++ {
+		if thousands == 100 {
+			t.Fatal("no line has been dropped")
+		}
 		for range 1000 {
 			wantCode(t, console.Query(logged), "42704")
 			if t.Failed() {
 				t.FailNow()
 			}
 		}
-		return s.Metrics(t).Sum("pgcarpool_log_lines_dropped_total") > 0
-	})
+	}
 
 	wantRefusal(t, s.proxied.As("nobody", ""), "28000")
 	busy := s.proxied.Dial(t)
