@@ -49,7 +49,7 @@ Through two nodes on 3 cores, with the change turned on and off every 0.4 s. Ser
 | Change | Off | On | Also |
 |---|---|---|---|
 | Rows in the order of their key | 34.9 | 34.1 | |
-| `RETURNING` from the node's cells, where that took `COPY` from 78 to 90% of the rows | 67.0 | 63.1 | Within the noise: a load that copied nothing either way gave 44.1 and 41.4 |
+| `RETURNING` from the node's cells, in five runs of three loads | 67, 47, 122, 78, 117 | 63, 41, 129, 81, 111 | Within the noise: a load that copied nothing either way gave 44 and 41 |
 | `COPY` for `DO NOTHING`, with 10% old keys | 29.0 | 31.2 | 16% less WAL |
 | `COPY` for `DO UPDATE`, likewise | 29.4, 39.6 | 30.3, 41.7 | 14% less WAL |
 
@@ -90,3 +90,5 @@ in flushes of about 100 rows, with 70 to 155 backends.
 | Eight backends a node, and so flushes of 550 rows (a separate run) | 31.8, at two thirds of the rate |
 
 What is left: cheaper replays, fewer and larger flushes on a small server, and the ID as the tag (5 to 7% of a statement over arrays).
+
+One drawn load (`--form history --seed 25`) still aborts 5 to 10% of its flushes with 22003, which no guard prevents. We did not find the value that causes it.
