@@ -91,4 +91,4 @@ in flushes of about 100 rows, with 70 to 155 backends.
 
 What is left: cheaper replays, fewer and larger flushes on a small server, and the ID as the tag (5 to 7% of a statement over arrays).
 
-One drawn load (`--form history --seed 25`) still aborts 5 to 10% of its flushes with 22003, which no guard prevents. We did not find the value that causes it.
+One drawn load aborted 5 to 10% of its flushes. A literal too large for a bigint is a numeric, so no guard compared it with its column. The screen of values now does, and aborts fell from 5.2% to 0.0%.

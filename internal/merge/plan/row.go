@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -167,6 +168,9 @@ func (b *builder) expression(e sqltext.Expr, target *column, slots *[]int) (sql 
 		if slotErr != nil {
 			err = slotErr
 			return ""
+		}
+		if e.Plain != nil && target != nil && value.IsInteger(target.base.OID) {
+			b.binding.Sources[i].Codec.ExpectInteger()
 		}
 		if castsToTime { // the cast may be given the text "now"
 			b.binding.Sources[i].Codec.To.Temporal = true

@@ -88,3 +88,11 @@ func plausibleTime(text []byte) bool {
 func isWord(text []byte, words ...string) bool {
 	return slices.ContainsFunc(words, func(w string) bool { return len(w) == len(text) && strings.EqualFold(string(text), w) })
 }
+
+// ExpectInteger makes Plausible doubt a numeric that may be too large for a bigint, as every whole literal of that type is.
+func (c *Codec) ExpectInteger() {
+	const digits = 18
+	if c.To.OID == pgtype.NumericOID {
+		c.Modifier = digits<<16 + modifierBase
+	}
+}
