@@ -200,6 +200,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	for i, r := range job.Rows {
 		group.Rows[i] = r.Owner.(*row)
 	}
+	f.noteStale(group.Rows, result.Stale)
 	left := group.Rows[result.Sent:]
 	group.Rows = group.Rows[:result.Sent]
 	f.measure(group.Rows, &result, e.now()-began)
@@ -269,6 +270,15 @@ func (f *flight) settle(rows []*row) {
 		}
 	}
 	f.putBack(contested, withNextRows)
+}
+
+// noteStale has the rows of all changed tables drop out together. After a restart there may be hundreds.
+func (f *flight) noteStale(rows []*row, stale []*flush.Table) {
+	for _, r := range rows {
+		if len(stale) > 0 && slices.Contains(stale, r.shape.table.Table) {
+			r.shape.table.record(flush.ErrStale, f.engine.now())
+		}
+	}
 }
 
 // recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.

@@ -3,6 +3,8 @@ package merging
 import (
 	"fmt"
 	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestFormsOfAChangedTableShareItsReading(t *testing.T) {
@@ -36,4 +38,33 @@ func TestFormsOfAChangedTableShareItsReading(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestChangedTablesOfOneBatchCostOneRollback(t *testing.T) {
+	const tables = 12
+	var schema []string
+	var inserts []harness.Step
+	for i := range tables {
+		schema = append(schema, fmt.Sprintf("CREATE TABLE t%d (k int)", i))
+		inserts = append(inserts, harness.Query(fmt.Sprintf("INSERT INTO t%d VALUES (1)", i)))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		client := s.proxied().Dial(t)
+		for i, insert := range inserts {
+			harness.Must(t, client.Send(insert))
+			client.Receive()
+			s.admin(fmt.Sprintf("ALTER TABLE t%d ADD v int", i))
+		}
+		s.awaitStudies()
+		s.admin("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'pgcarpool flush' AND datname = current_database()")
+		earlier := s.metrics()
+		for _, c := range s.gather(s.proxied(), inserts...) {
+			if replies := c.Receive(); replies.Failed() {
+				t.Errorf("a row got:\n%v", replies)
+			}
+		}
+		if n := s.metrics().Since(earlier).Flushes("rolled_back"); n == 0 || n >= tables {
+			t.Errorf("%d changed tables cost %d rollbacks", tables, n)
+		}
+	}, fewBackends...)
 }

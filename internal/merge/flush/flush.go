@@ -48,6 +48,8 @@ type Result struct {
 	Worked time.Duration
 	// Running is Worked without the wait for its turn.
 	Running time.Duration
+	// Stale has all the tables that were found changed before any row was sent.
+	Stale []*Table
 	// Prepared counts the statements that were new to its backend.
 	Prepared int
 	// Rows counts those sent in each Encoding.
@@ -68,7 +70,9 @@ func (b *Backend) Flush(job *Job) Result {
 	p := &b.program
 	p.arrange(job)
 	if failure := b.stamp(p.tables, job.Now); failure != nil {
-		return p.rolledBack(failure)
+		result := p.rolledBack(failure)
+		result.Stale = failure.stale
+		return result
 	}
 	p.begin()
 	p.setUp()

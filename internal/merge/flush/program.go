@@ -91,6 +91,7 @@ type failure struct {
 	err   error // a *wire.Error unless the backend was lost before it could commit
 	step  step
 	bound bool // the step's tables were locked, and its values read
+	stale []*Table
 }
 
 var errMismatch = errors.New("the server's replies do not match the batch")

@@ -204,13 +204,18 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		}
 		return failure
 	}
+	var stale []*Table
 	for _, f := range findings {
 		if string(f.version) != f.table.facts.Version || f.table.facts.Recoveries != b.Recoveries() || f.stamp == nil {
-			return &failure{err: ErrStale, step: step{role: forCheck, table: f.table}}
+			stale = append(stale, f.table)
+			continue
 		}
 		there := b.prepared[&f.table.check]
 		there.stamp, there.epoch, there.stood = f.stamp, f.epoch, false
 		f.table.verified.Store(int64(now))
+	}
+	if stale != nil {
+		return &failure{err: ErrStale, step: step{role: forCheck, table: stale[0]}, stale: stale}
 	}
 	return nil
 }
