@@ -1,0 +1,54 @@
+# Planning hundreds of forms again
+
+**Problem.** A table's version includes the server's start time, since a restored server can give other definitions the same catalog rows. So a restart or a failover
+outdates every plan. Each form then read its table again, two at a time and in the order of arrival. The aim is that other inserts wait at most 100 ms more than direct clients.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Leave the start time out after a clean restart | Not built. A restore from a copy of the files looks the same |
+| Run rows alone until their form is planned | Not built. A row's first run on a session's backend needs a proof, which costs about what a study does, and a hot form would swamp the pool |
+| More studies at once | Not built. Each needs another new backend, and those were the main cost |
+| **One reading for a table's forms** | The memo's answer serves if it was asked for after the table was found outdated |
+| **Keep the plan if the facts are the same** | Only where it rests on those facts and built-in objects alone: no condition, user's type or partition. Each backend still compares the new version before a flush commits |
+| **The most wanted study first** | A busy form does not wait behind rare ones |
+
+The three were measured only together.
+
+## Measured
+
+900 clients each send one row of a form of their own, on 300 tables, while one more inserts into a table that is already planned. PostgreSQL 18, one node, 12 cores of a busy machine.
+
+| Event | Build | All 900 rows, s | The planned form's longest wait, ms |
+|---|---|---|---|
+| A restart | The previous release | 2.6 | 1,346 |
+| | Before these changes | 2.8; 3.0 | 332; 119 |
+| | With the three | 1.6; 1.2 | 768; 497 |
+| | And a queue for new plans' first rows (deleted) | 1.5; 2.3; 1.3 | 1,123; 181; 757 |
+| | The same, three runs at once on busier cores | 2.6; 3.2; 3.4 | 1,041; 47; 54 |
+| | The three, and one rollback for all changed tables; likewise | 2.6; 3.0; 3.0 | 87; 153; 164 |
+| Each table is altered | Before these changes | 2.4 | 67 |
+| | With the three | 2.0 | 19 |
+
+Direct clients were not timed here, so the aim is met for a migration and not shown for a restart.
+
+**A wrong guess.** We took the planned form's long wait for a flush that had to prepare hundreds of new plans, and gave those a queue of their own. That changed nothing. The metrics then showed
+300 rollbacks: a shared flush of rows under their old plans found one changed table at each try, and compared all the others again. It now learns of all at once.
+
+**Under load it is still missed.** With 400 clients at 8,000 rows/s on 100 tables and two nodes, a restart of 0.6 s left a backlog of 8 s, and a migration of every table one of 3 s
+(one run each on a busy machine, before the single rollback; in the first the cold start was not yet over). Direct clients were normal 1.75 s after a restart began. Every backend is new then, and must learn every table.
+
+## A slow state that kept itself on
+
+`carpoolbench run --proxies 2 --clients 400 --tables 100` was meant to time a restart, and never got as far as a normal state. Direct connections carried 8,000 rows/s with a p99 of 2 ms.
+
+| Step | At 8,000 rows/s on 6 cores, then at 6,000 on 4 |
+|---|---|
+| At first | 700 to 1,800 rows/s. Most of the server's time went on planning the proof's catalog query, which is now kept prepared |
+| After that | Seconds behind after 8 s, with batches of two rows and 113 flush backends |
+| A flush that prepares statements is no sign of slow rows or tables; new backends come two at a time | Still behind after 9 s, with batches of two |
+| A flush of many shapes may take longer before its tables are set apart; a first form of [slow growth](common-bound.md) | Normal after 6 s |
+| Slow growth as it is now | Normal after 4 s, with a p99 of 3 to 4 ms |
+
+A slow flush set all of its tables apart. Their small flushes needed more backends, each of which had to prepare every table, which made flushes slow.
