@@ -44,7 +44,7 @@ We expected lanes to recover sooner. They did not, because by then pages were no
 A new backend costs the server about 40 ms. When it is short of processors, every node's requests wait, and each node opened backends for them. Logins then took 700 ms.
 
 In the model, rests of equal length made all nodes begin together again, so they are drawn at random. A flush that met a crowd has mostly waited, so a rest at most doubles the time between two.
-With 100 nodes and no quota the model's median is 1.8 s after a stall, and with one under 20 ms, but it relapses now and then.
+With 100 nodes and no quota the model's median is 1.8 s after a stall, and with one 13 to 21 ms, but it relapses now and then.
 
 ## The question for separate machines
 
