@@ -18,18 +18,18 @@ func gauge(t *testing.T, proxy *harness.Proxy, name string, labels ...string) in
 	return int(proxy.Metrics(t).Sum("pgcarpool_"+name, labels...))
 }
 
-// block sends each of n new clients into a lock on t, and returns how many reached the server.
-func block(t *testing.T, s site, proxy *harness.Proxy, as harness.Target, n int) (blocked int, release func()) {
+// block sends each of n new clients into a lock on t, and waits until just so many have reached the server.
+func block(t *testing.T, s site, proxy *harness.Proxy, as harness.Target, n, admitted int) (release func()) {
 	holder, clients := s.admin.Dial(t), dialMany(t, as.Via(proxy.Addr), n)
 	holder.MustQuery(t, "BEGIN; LOCK t")
 	for _, c := range clients {
 		harness.Must(t, c.Send(harness.Query("SELECT count(*) FROM t")))
 	}
-	harness.Eventually(t, "each client to wait", func() bool {
-		blocked, _ = strconv.Atoi(s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'"))
-		return blocked == gauge(t, proxy, "backends_leased", `class="session"`) && blocked+gauge(t, proxy, "backend_waiters", `class="session"`) == n
+	harness.Eventually(t, strconv.Itoa(admitted)+" clients to wait in the server, and the rest in the node", func() bool {
+		blocked, _ := strconv.Atoi(s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'relation'"))
+		return blocked == admitted && blocked == gauge(t, proxy, "backends_leased", `class="session"`) && blocked+gauge(t, proxy, "backend_waiters", `class="session"`) == n
 	})
-	return blocked, func() {
+	return func() {
 		holder.MustQuery(t, "COMMIT")
 		for _, c := range clients {
 			expect(t, "a blocked statement failed", c.Receive().Failed(), false)
@@ -42,7 +42,7 @@ func TestBlockedLoginStarvesNoOther(t *testing.T) {
 		s.exec(t, "CREATE DATABASE other")
 		s.exec(t, "CREATE ROLE clerk LOGIN PASSWORD 'pw'; CREATE TABLE free (n int); GRANT ALL ON free TO PUBLIC")
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "24", "--backend-wait", "10m")
-		_, release := block(t, s, proxy, s.app, 30)
+		release := block(t, s, proxy, s.app, 30, 18)
 		app := s.app.Via(proxy.Addr)
 		expect(t, "another database", value(inDatabase(app, "other").Dial(t), "SELECT current_database()"), "other")
 		expect(t, "another role", value(app.As("clerk", "pw").Dial(t), "SELECT current_user"), "clerk")
@@ -70,8 +70,7 @@ func TestLimitsOfADatabaseAndOfARole(t *testing.T) {
 			eachSite(t, func(t *testing.T, s site) {
 				s.exec(t, "CREATE DATABASE other")
 				proxy := harness.StartProxy(t, s.URL, flag, "3")
-				blocked, release := block(t, s, proxy, s.app, 8)
-				expect(t, "statements at once", blocked, 3)
+				release := block(t, s, proxy, s.app, 8, 3)
 				expect(t, "another role in another database", value(inDatabase(s.admin, "other").Via(proxy.Addr).Dial(t), "SELECT current_user"), "postgres")
 				release()
 				startCrowd(t, dialMany(t, s.app.Via(proxy.Addr), 8), work(t, asApp)).advance(t, 3)
@@ -83,7 +82,7 @@ func TestLimitsOfADatabaseAndOfARole(t *testing.T) {
 func TestNodeIsUnreadyWhileNoStatementGetsABackend(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		proxy := harness.StartProxy(t, s.URL, "--max-backends", "8", "--backend-wait", "10m")
-		_, release := block(t, s, proxy, s.app, 10)
+		release := block(t, s, proxy, s.app, 10, 5)
 		awaitUnready(t, proxy)
 		expectLogin(t, "the console", inDatabase(s.admin, "pgcarpool").Via(proxy.Addr), "ok")
 		release()
@@ -287,7 +286,7 @@ func TestJoiningNodeTakesNoReserveFromOneWhoseStatementsWait(t *testing.T) {
 	c := s.app.Via(proxy.Addr).Dial(t)
 	c.MustQuery(t, "BEGIN; INSERT INTO free VALUES (0); PREPARE TRANSACTION 'x'")
 	harness.Eventually(t, "the whole share", func() bool { return gauge(t, proxy, "backend_budget") >= 34 })
-	_, release := block(t, s, proxy, s.app, 22)
+	release := block(t, s, proxy, s.app, 22, 22)
 	harness.StartProxy(t, s.URL)
 	harness.Eventually(t, "the budget to shrink", func() bool { return gauge(t, proxy, "backend_budget") < 30 })
 	expect(t, "an insert", value(c, "INSERT INTO free VALUES (1) RETURNING n"), "1")
