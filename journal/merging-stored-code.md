@@ -49,6 +49,37 @@ That shows only if the client then calls `setval` on one of the two, and `lastva
 Nothing shows a transaction's pending notifications, so equal ones cannot be caught before the commit. The proof follows a payload through variables,
 `||` and JSON objects to the key that it holds. Two tables can have equal keys, and an insert and an update can have one row's, so such a flush has one shape.
 
+## Measurements
+
+Commit d8337d8 on a quiet 32-core machine: PostgreSQL 18 on 8 cores, 3 nodes, 1% bad statements. Each line is **one** run of
+`carpoolbench run --form F --clients 4000 --no-bulk --direct 64 --step 2s --warm-up 3s --duration 3s`. Direct has 64 connections; no other count was tried.
+Every audit was clean. The target was 2.5 times direct. The last two forms are [updates by key](updates-by-key.md).
+
+| Form | Direct, /s | Merged, /s | Ratio | Server µs, direct | Merged | Server busy | p99, ms | Flushes aborted |
+|---|---|---|---|---|---|---|---|---|
+| `uuid7`: a default | 23,960 | 126,659 | 5.3 | 255 | 51 | 81% | 63 | 0% |
+| `computed`: a trigger that computes | 22,443 | 66,947 | 3.0 | 272 | 93 | 77% | 104 | 0% |
+| `looked-up` | 24,188 | 64,435 | 2.7 | 261 | 97 | 78% | 117 | 0% |
+| `notifying` | 2,004 | 22,490 | 11.2 | 698 | 324 | 91% | 333 | 45% |
+| `audited` | 19,586 | 47,561 | **2.4, missed** | 318 | 129 | 77% | 147 | 0% |
+| `appended`: a call | 24,670 | 54,966 | **2.2, missed** | 246 | 117 | 80% | 289 | 17% |
+| `tallied`: a counter | 15,980 | 30,599 | **1.9, missed** | 366 | 105 | 40% | 818 | 0.3% |
+| `heartbeat` | 29,016 | 91,071 | 3.1 | 230 | 82 | 93% | 106 | 17% |
+| `increment` | 17,110 | 34,924 | **2.0, missed** | 335 | 82 | 36% | 375 | 9% |
+
+Counters leave the server mostly idle, so more than four lines are the next thing to try. Calls have no guards, so each bad one aborts a flush.
+Nobody knows yet why so many notifying flushes abort. `touched` was not timed.
+
+Single changes, from one or two short runs each on a shared machine (3 cores for the server, 2,000 clients, 24 direct connections):
+
+| Change | Form | Times direct, before | After |
+|---|---|---|---|
+| Guards ahead of a batch of own statements | `audited` | 2.2 and 2.8, with 16% aborted | 4.0, with 0.2% |
+| Four lines of flushes by key | `tallied` | 1.1 | 2.7 |
+| No `lock_timeout` at the commit, where notifiers queue for one lock | `notifying` | 0.2 | 5.6 |
+| At most three flushes at once | `notifying` | 5.6 | 7.0 |
+| Guards however far the server is | `notifying` | 43% aborted | 45% (above): not the cause. Its gain on a far server is unmeasured |
+
 ## Wrong guesses
 
 - `pg_typeof` went onto the common whitelist for bodies' sake. In a client's statement it shows `search_path`, and an existing case caught that at once.
@@ -56,6 +87,7 @@ Nothing shows a transaction's pending notifications, so equal ones cannot be cau
   keyed by that time in milliseconds kept 13 of 30 rows. A function that sees a time may now have no conflict clause or conditional update.
 - Counters were first put in one line of flushes, since their keys are hidden. That used one core: 10,900 rows/s against 9,900 direct (3 cores, 2,000
   clients, 1% bad). But the key is nearly always a column of `NEW`, which the node has. Four lines by that key gave 24,800.
+- A lookup's witnesses were first put in its `WHERE`. The planner drops them with the scan: under `LIMIT 0`, or with no partition for the key. They now have a statement of their own.
 - Offering every `SELECT f(..)` to the engine would cost each read a study, and list it as a write. A session offers one only if its own proof says that it writes.
 
 ## What stays out
