@@ -66,7 +66,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	findings = append(findings, db.login())
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	if !db.standby {
-		findings = append(findings, db.durability(), db.failover())
+		findings = append(findings, db.durability(), db.checkpoints(), db.failover())
 	}
 	findings = append(findings, db.budget(nodes, cfg.Pool.MaxBackends))
 	findings = append(findings, db.routes(cfg.Auth.Databases)...)

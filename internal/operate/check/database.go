@@ -19,6 +19,7 @@ SELECT pg_catalog.json_build_object(
 	'Release', pg_catalog.current_setting('server_version'),
 	'Fsync', pg_catalog.current_setting('fsync')::bool,
 	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
+	'WALCompression', pg_catalog.current_setting('wal_compression'),
 	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
@@ -36,6 +37,7 @@ type database struct {
 	Release             string
 	Fsync               bool
 	FullPageWrites      bool
+	WALCompression      string
 	SynchronousCommit   string
 	SynchronousStandbys string
 	Replicas            int
@@ -97,6 +99,14 @@ func (db database) durability() Finding {
 		return s.is(Warning, "synchronous_commit is off, but every commit through pgcarpool waits for the disk")
 	}
 	return s.is(OK, "fsync is on, and synchronous_commit is %s", db.SynchronousCommit)
+}
+
+func (db database) checkpoints() Finding {
+	const s subject = "checkpoints"
+	if db.FullPageWrites && db.WALCompression == "off" {
+		return s.is(OK, "wal_compression is off; if heavy inserts slow down as each checkpoint begins, try lz4 and a larger max_wal_size")
+	}
+	return s.is(OK, "wal_compression is %s", db.WALCompression)
 }
 
 func (db database) failover() Finding {

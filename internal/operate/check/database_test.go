@@ -27,6 +27,8 @@ func TestVerdicts(t *testing.T) {
 		{func(db *database) { db.Fsync = false }, database.durability, Failed, "fsync is off"},
 		{func(db *database) { db.FullPageWrites = false }, database.durability, Warning, "full_page_writes"},
 		{func(db *database) { db.SynchronousCommit = "off" }, database.durability, Warning, "synchronous_commit"},
+		{func(db *database) { db.WALCompression = "off" }, database.checkpoints, OK, "try lz4"},
+		{func(db *database) { db.WALCompression = "zstd" }, database.checkpoints, OK, "is zstd"},
 		{func(*database) {}, database.failover, OK, "no standby"},
 		{func(db *database) { db.Replicas = 1 }, database.failover, Warning, "may lack"},
 		{func(db *database) { db.SynchronousStandbys = "*" }, database.failover, Warning, "will wait"},
