@@ -27,6 +27,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [common-bound](common-bound.md): a bound on the flushes of all nodes.
 - [cost-of-a-row](cost-of-a-row.md): what a good row costs the server.
 - [merging-stored-code](merging-stored-code.md): merging writes that run triggers and functions.
+- [replanning](replanning.md): planning hundreds of forms again.
+- [updates-by-key](updates-by-key.md): merging updates and deletes by key.
 
 ## Sessions, logins and backends
 
@@ -96,6 +98,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [checking-the-redesign](checking-the-redesign.md): an independent check of the promises under faults, after pass-through and the pool were redesigned.
 - [probing-pass-through](probing-pass-through.md): what got past the proof and kept plans, and real software's own suites.
 - [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
+- [probing-wider-merging](probing-wider-merging.md): probing the wider merging.
 
 ## Replaced designs
 
