@@ -55,12 +55,12 @@ a hundred barely do.
 Does the bound hold with 40,000 clients, when a flush also spends milliseconds in the network and at a standby, which the wait events do not show? And
 how far is the p99 above the network's own? The smallest cluster for that has a primary, a standby, a machine for each of 16 nodes, and ten for the load.
 
-The first such run never left its cold start, and showed a slow state that one machine had hidden (below). The machines were given back. The question for a
-second visit, with that mended and a load that rises gradually, is the same.
+The first such run never left its cold start, and showed a slow state that one machine had hidden (below). The question for a
+second series, with that mended and a load that rises gradually, is the same.
 
 ## On separate machines
 
-[scaling.md](../docs/scaling.md#on-separate-machines) has the set-up. The two visits took 28 core-hours. The limit of 24 ms was added during the second, before the sixth line.
+[scaling.md](../docs/scaling.md#on-separate-machines) has the set-up. The limit of 24 ms was added during the second series, before the sixth line.
 Lines are in the order in which they ran. "Stolen" is the cores that the primary's host took from its 8.
 
 | Offered | Nodes | Build | Rows/s | p50/p99, ms | Hops | Batch | Database µs | Stolen |

@@ -1,5 +1,7 @@
 # Statements and plans stay on backends
 
+The rules for statements still hold. Clients no longer share a function's plans: see [new-names](new-names.md).
+
 ## The problem
 
 Plans once leaked between tenants, and since then [each lease had ended them](plans-end-with-the-lease.md). A prepared select was parsed, described and planned in every transaction,

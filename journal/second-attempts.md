@@ -1,6 +1,6 @@
 # Four fixes that were built and not kept
 
-A known wrong answer may stay only once a real attempt has failed. A model that had written none of the attempts read those for nine open bugs.
+Nine bugs were left open because attempts to fix them had failed. A model that had written none of those attempts read them.
 Five had a build that was run against the server:
 
 | Case | What was built, and how it failed |

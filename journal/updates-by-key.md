@@ -23,7 +23,7 @@ two spellings under `citext`. Such a shape now has its own queue, and passes thr
 ## Measured
 
 PostgreSQL 18 on 3 cores, two nodes, 1% bad statements, one run each, with clean audits. The machine and its disk were busy with other work. Slow commits
-flatter the ratio of rates, so trust the database's CPU more. No run was made at full size on a quiet machine.
+flatter the ratio of rates, so trust the database's CPU more. The first two loads also ran [at full size on a quiet machine](merging-stored-code.md#measurements).
 
 | Load | Clients | A second: merged, direct | Database CPU µs: merged, direct |
 |---|---|---|---|
@@ -33,7 +33,7 @@ flatter the ratio of rates, so trust the database's CPU more. No run was made at
 | `application`, seed 1, with `--max-backends 24` | 2,000 | 7,200, 9,300 | 301, 213 |
 | The same with the default budget | 2,000 | 3,400 | 869 |
 
-The updates pass their target of 2.5 times. The workers miss theirs of 3, and **the application is slower than direct**, against a target of 1.2.
+Here the updates pass their target of 2.5 times; at full size `heartbeat` reached 3.1, and `increment` missed it with 2.0. The workers miss theirs of 3, and **the application is slower than direct**, against a target of 1.2.
 With the default budget it opened 200 backends, each of which had to meet all 36 tables, and its batches had 5 rows. After 20 s the server's time still went largely to the
 tables' checks, to planning the catalog's queries, and to some 120 sweeps a second. Fewer backends gave batches of 40. So the next step is to open no backend while the server's CPU is full.
 
@@ -41,6 +41,6 @@ Updates have only the guard for values, so 12 to 16% of their flushes rolled bac
 
 ## Left out
 
-- **Several rows in one `VALUES`, and several statements under one Sync,** pass through. Neither was built, for lack of time and not because it cannot be exact. The first needs a row whose count
+- **Several rows in one `VALUES`, and several statements under one Sync,** pass through. Neither was built, though nothing shows that it cannot be exact. The first needs a row whose count
   and reply can exceed one, and a rule for row limits. The second also needs a session that reads a request of several statements, and replays them together.
 - The benchmark and the fault campaign have no `DELETE`, since their audit finds each attempt by a stored token. `TestLostKeyedWriteIsNotSentAgain` covers a lost commit.
