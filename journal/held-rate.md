@@ -1,0 +1,74 @@
+# The rate that holds a p99 of 25 ms
+
+PostgreSQL 18 on 8 cores, three nodes with default settings, 4,000 clients, 1% bad rows and 1% other work. Each figure is one run. Where variants are
+compared in one table, they took turns each second within that run, and a cell is the median of the turns' second halves.
+Hosts differ, and one that steals processors made the same build four times slower, so `carpoolbench` now prints `stolen`.
+
+## What breaks the p99
+
+The reference row saturated at 185,000 rows/s, or 6.9 times direct. History seed 401 saturated at 117,000, or 5.2 times. Each then got 0.78 of that for 70 s.
+The p99 of each 4 s, in ms:
+
+| Load | Server busy | Before the checkpoint | As it begins | Later in it | Whole run |
+|---|---|---|---|---|---|
+| Reference, 5.3 times direct | 73% | 21-35 | 132 | 22-30, then 367 | 164 |
+| The same with `wal_compression = lz4` and `max_wal_size = 32GB` | 67% | 13-25 | 67 | 29-54, then 360 | 84 |
+| Seed 401, 4.0 times direct | 89% | 22-35, after 166 at first | 150 | 39-83 | 64 |
+
+- As a checkpoint begins, a row costs the server a tenth more, and there is too little spare CPU to drain the backlog quickly.
+- The second run was already faster before its checkpoint, so the settings' gain is uncertain. `check` only suggests trying them.
+- We did not find the cause of the stall near the end of both reference runs.
+
+## The limit
+
+A saturated reference row costs the server 31 to 37 µs, so 6 times direct needs 80% of its cores. In its profile the processors idle for 22%, and the first entries are the way down
+an index: `_bt_compare` 6.7%, hash look-ups 5.0%, `_bt_checkpage` 2.4%, `PinBuffer` 2.2% and `LWLockAttemptLock` 1.9%. About two flushes at a time wait for a page.
+
+## A flush's fixed cost
+
+The [size rule](batch-size.md) took that for 15 rows. A cell has the p99 in ms, and the server's µs for a row:
+
+| Taken as | 70,000 rows/s | 140,000 | Saturated, with thousand rows/s |
+|---|---|---|---|
+| 8 | 6.1, 51 | | |
+| 15 | 7.9, 42 | 17.5, 41 | 47, 39; 176 |
+| 30 | 10.7, 37 | | |
+| 40 | | 16.3, 33 | |
+| 60 | 12.2, 33 | | 41, 34; 175 |
+| 80 | | 23.4, 31 | |
+| 150, 160 | | 54.9, 29 | 44, 32; 154 |
+
+So the cost now counts up to twice, as the running flushes go from two to four. That form was not timed against the old by itself. By the first column a flush costs
+about 650 µs, and no size gives 5 ms on 30% of the CPU: that needs a cheaper flush.
+
+With several tables batches are still too small. Seed 402 kept the server 76% busy at 40,000 rows/s, with 6 rows a batch. The next thing to try is a price that follows the server's whole load.
+
+## Cold start
+
+The p99 of each first 250 ms, at 70,000 rows/s:
+
+| Design | ms | Backends |
+|---|---|---|
+| Each waiting request opens a backend | 590, 630, 566, 441, 275, 75, 8 | 117 |
+| **Two cold backends at a time, and one more for every four at work** | 325, 229, 78, 8 | 105 |
+| The same, and flushes that start at two and grow ([patch](flight-window.patch)) | 398, 341, 192, 13 | 100 |
+| That, with one cold backend at a time and larger batches | 309, 257, 97, 7 | 85 |
+
+The window on flushes gained nothing, saturated at 176,000 against 184,000, and failed the simulation of 64 cores, so it was dropped. The aim of 50 ms is missed.
+With 100 tables, one node still takes 2.3 s to catch up with 8,000 rows/s, and opens its whole budget.
+
+## Hot keys
+
+Counters, saturated, with no other work. Direct connections gave 19,000 on another host. A cell has thousand rows/s, the p99 in ms and the server's µs for a row:
+
+| Stripes | Most rows a batch | Usual commits | Commits of 3 ms |
+|---|---|---|---|
+| **4** | | 88, 274, 37 | 71, 258, 37 |
+| 4 | 128 | 79, 175, 40 | |
+| 4 | 256 | 74, 266, 40 | 64, 239, 35 |
+| 8 | | 109, 306, 51 | 78, 405, 52 |
+| 8 | 128 | 118, 199, 48 | |
+| 8 | 256 | | 73, 345, 50 |
+
+We guessed that large batches were slow because one key's versions pile up in a transaction. A cap alone gained no rate, so they are not. Eight stripes gain 10 to 34%, for a third more CPU and mostly
+a longer tail. They stay at four until a load with several such tables has been timed.
