@@ -30,7 +30,7 @@ type Config struct {
 	HTTP    string   `name:"http" default:"127.0.0.1:9432" help:"Address of /readyz, /healthz and /metrics, which ask for no password."`
 	Pprof   bool     `name:"pprof" reload:"" help:"Also serve Go's profiles, under /debug/pprof/."`
 	Users   []string `name:"admin-users" placeholder:"ROLE" reload:"" help:"Roles that may use the console. Without it, only the upstream URL's user may."`
-	NoMerge []string `name:"no-merge" placeholder:"TABLE" reload:"" group:"Merging" help:"Tables whose inserts pass through, each as name or schema.name, in the catalog's spelling and unquoted; * is all."`
+	NoMerge []string `name:"no-merge" placeholder:"TABLE" reload:"" group:"Merging" help:"Tables and functions whose writes pass through, each as name or schema.name, in the catalog's spelling and unquoted; * is all."`
 }
 
 // Validate names the first setting that is malformed.
