@@ -77,6 +77,11 @@ func (p *Pool) unchecked(err error) error {
 
 // noteFence keeps new transactions from a demoted server, which keeps its sockets open. It goes before extendOutage.
 func (p *Pool) noteFence() {
+	if p.upstream.Config().Standby && !p.outage.Fenced { // it has been promoted, and no other may serve its clients
+		for _, g := range p.groups {
+			p.evict(g, func(m *member) bool { return m.defaults != nil })
+		}
+	}
 	p.outage.Fenced = true
 	p.closeIdle(anySlot)
 	for _, s := range p.slots {
