@@ -12,5 +12,6 @@ when the copy's Parse failed, but not when the server analysed a copy again.
 **Not taken.** Shifting the errors of an `EXECUTE`: nothing tells them from those in its arguments.
 
 **Left.** The position still differs for a `PREPARE` more than 8,192 characters into its Query, whose copy is not indented, and for one that the node has to repeat inside a later Query.
+The first has the case `wrong-failed-execute-of-a-far-prepare-has-another-position`.
 
 **Test.** The first two scripts of test/sessions/testdata/broken.txt.

@@ -16,6 +16,7 @@ import (
 type CodeDraw struct {
 	OID uint32
 	Draw
+	Tied bool // another sequence has given the same value, and may have been the last
 }
 
 const countsSetting = "'pgcarpool.counts'"
@@ -66,7 +67,7 @@ func takeCodeDraws(p *program, s *step) error {
 	}
 	for i, sequence := range of.Code.Sequences {
 		if count := readDraw(p.values[i]).Value; count != p.counts[i] {
-			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{sequence.OID, readDraw(p.values[n+i])})
+			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{OID: sequence.OID, Draw: readDraw(p.values[n+i])})
 		}
 	}
 	if !of.Code.AsksLast || len(r.CodeDraws) == 0 {
@@ -74,13 +75,13 @@ func takeCodeDraws(p *program, s *step) error {
 	}
 	var all []CodeDraw
 	for i, own := range r.Sequences {
-		all = append(all, CodeDraw{of.Sequences[i].OID, own})
+		all = append(all, CodeDraw{OID: of.Sequences[i].OID, Draw: own})
 	}
-	for _, d := range slices.Backward(append(all, r.CodeDraws...)) {
-		if d.Draw == readDraw(p.values[len(p.values)-1]) {
-			r.CodeDraws = append(r.CodeDraws, d)
-			break
-		}
+	lastval := readDraw(p.values[len(p.values)-1])
+	if sources := slices.DeleteFunc(append(all, r.CodeDraws...), func(d CodeDraw) bool { return d.Draw != lastval }); len(sources) > 0 {
+		last := sources[len(sources)-1]
+		last.Tied = slices.ContainsFunc(sources, func(d CodeDraw) bool { return d.OID != last.OID })
+		r.CodeDraws = append(r.CodeDraws, last)
 	}
 	return nil
 }
