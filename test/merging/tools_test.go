@@ -21,7 +21,8 @@ func (s *stage) expectSharedCommit(rows int) {
 	if stored != rows {
 		s.t.Errorf("%d rows are stored, want %d", stored, rows)
 	} else if commits >= rows {
-		s.t.Errorf("%d rows took %d commits, want fewer", rows, commits)
+		m := s.metrics()
+		s.t.Errorf("%d rows took %d commits, want fewer; %d merged and %d were replayed", rows, commits, m.Inserts("merged"), m.Inserts("replayed"))
 	}
 }
 
