@@ -29,6 +29,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [merging-stored-code](merging-stored-code.md): merging writes that run triggers and functions.
 - [replanning](replanning.md): planning hundreds of forms again.
 - [updates-by-key](updates-by-key.md): merging updates and deletes by key.
+- [held-rate](held-rate.md): the rate that holds a p99 of 25 ms.
+- [wider-merging-under-faults](wider-merging-under-faults.md): wider merging and upgrades, under faults.
 
 ## Sessions, logins and backends
 

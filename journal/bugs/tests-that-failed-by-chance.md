@@ -78,3 +78,12 @@ seven kinds of cut.
 
 We first tried to provoke `TestCopy` with busy cores: 36 runs passed, since the scheduler favours a backend that has just woken. The sizes of the
 batches in the debug log showed the cause at once.
+
+## Later finds
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestLargeRowsGatherWhenTheirBackendsAreBusy` | Rows that wait for their form's plan count as parked, but reach the queue one by one. Reproduced in 1 of 59 runs on a crowded machine | The form is planned first |
+| `TestLargeRowsMergeAgainAfterOneHasRunAlone` | By reading: a lease counts from its dial, during which the row may go back into a flush | It waits until the row waits in the server |
+| `TestUnreadLogHoldsNothingUp` | Its thousands of round trips had to fit in a minute | It bounds their number |
+| `TestRollingRestartFailsNoInsert` | Not found. Three inserts got a reset, in 1 of 12 runs with several processes waiting for each core | Unchanged |

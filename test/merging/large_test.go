@@ -28,6 +28,8 @@ func TestLargeRowsGatherWhenTheirBackendsAreBusy(t *testing.T) {
 		for k := range rows {
 			steps = append(steps, sized("t", k, size+k))
 		}
+		s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return sized("t", -1, size) }) // or they wait for the plan, and then come one by one
+		s.admin("DELETE FROM t")
 		for k, client := range s.gather(s.proxied(), steps...) {
 			if got := expect(t, client, "").Rows(); len(got) != 1 || !strings.Contains(got[0], fmt.Sprint(size+k)) {
 				t.Errorf("row %d got %q", k, got)
