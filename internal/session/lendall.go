@@ -93,8 +93,7 @@ func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
 	}
 	defer s.asBefore(st)()
 	l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
-	source, shift := prepared.Indent(st.Source, st.SourceOffset)
-	l.runAs(string(source), op{hidden: true, copies: st, shift: int32(shift)})
+	l.runAs(string(prepared.Indent(st.Source, st.SourceOffset)), op{hidden: true, copies: st})
 	s.statements.SetCopy(st, prepared.Unchecked)
 	l.noteLent(name)
 	return nil

@@ -184,7 +184,7 @@ func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as
 	}
 	shift := st.Offset
 	if as != prepared.StandIn {
-		sql, shift = prepared.Indent(sql, shift)
+		sql, shift = prepared.Indent(sql, shift), 0
 	}
 	l.parseAs(name, sql, st.Params(), op{hidden: true, copies: st, edited: edits, shift: int32(shift)})
 	s.setCopy(name, st, as)
@@ -197,7 +197,7 @@ func (s *session) place(name []byte, st *prepared.Statement) error {
 	if edits != nil {
 		as = prepared.StandIn
 	}
-	if len(l.send)+len(sql) > maxAhead && l.awaitsRows() {
+	if len(l.send)+len(sql) > maxAhead && l.awaitsRows() || len(l.send) > maxAhead && st.Offset > 0 { // indents must not pile up
 		if err := s.catchUp(); err != nil {
 			return err
 		}

@@ -66,8 +66,8 @@ func (s *session) followStatements(c *classify.Command, sql []byte) {
 		}
 		source := bytes.Clone(sql[c.Head:c.End])
 		st := &prepared.Statement{Source: source, SQL: source[c.Start-c.Head:], Reading: s.reading(), Native: true}
-		if st.SourceOffset, st.Offset = c.Head, c.Start; s.dialect.UTF8 && c.Start < chunk { // or counting for each would take quadratic time
-			st.SourceOffset, st.Offset = utf8.RuneCount(sql[:c.Head]), utf8.RuneCount(sql[:c.Start])
+		if st.SourceOffset, st.Offset = c.Head, c.Start; s.dialect.UTF8 {
+			st.SourceOffset, st.Offset = c.Runes, c.Runes+utf8.RuneCount(sql[c.Head:c.Start])
 		}
 		s.statements.Put(c.Name.Bytes(), st)
 		s.statements.SetCopy(st, prepared.Ready)

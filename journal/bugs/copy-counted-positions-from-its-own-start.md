@@ -11,7 +11,9 @@ when the copy's Parse failed, but not when the server analysed a copy again.
 
 **Not taken.** Shifting the errors of an `EXECUTE`: nothing tells them from those in its arguments.
 
-**Left.** The position still differs for a `PREPARE` more than 8,192 characters into its Query, whose copy is not indented, and for one that the node has to repeat inside a later Query.
-The first has the case `wrong-failed-execute-of-a-far-prepare-has-another-position`.
+**Far statements.** At first a copy was indented by 8,192 characters at most, for fear of scripts with many a `PREPARE`. But the server itself keeps the whole Query for each of them, so the limit went.
+Such a statement now costs its offset in bytes whenever it is lent. The case is `wrong-failed-execute-of-a-far-prepare-has-another-position`.
+
+**Left.** The position still differs for a `PREPARE` that the node has to repeat inside a later Query.
 
 **Test.** The first two scripts of test/sessions/testdata/broken.txt.

@@ -16,3 +16,11 @@ A mark behind every write needs no proof, but would take the cluster's lock for 
 It is then wrong only if another notifier has still not sent its signal.
 
 **Tests.** `TestOwnNotificationIsKnownWhenItsBackendWakesLate` and `TestOwnNotificationIsKnownWhenTheSharedBackendWakesLate`. A relay holds the notification back until the next one. Both failed at their first statement without the fix.
+
+**Still open:** `wrong-own-notification-without-a-mark-on-19`. The notification arrives, once and in order, with the backend's process ID. These ways were weighed against the source of 19:
+
+| Way | Why not |
+|---|---|
+| Wait for the mark however long | A transaction that only *may* have notified would [hang while a standby is away](channel-handover-counted-on-its-mark.md), which is far likelier than this race |
+| Wake the backend otherwise | Only a commit that notifies sends that signal. A `LISTEN` reads the queue only if it is the session's first |
+| Close the backend, and claim all that still comes from its ID | The shared backend may be late with what the previous holder sent. A client that skips its own notifications would then miss one |

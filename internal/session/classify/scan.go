@@ -1,6 +1,8 @@
 package classify
 
 import (
+	"unicode/utf8"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -12,6 +14,13 @@ func (s *Summary) Classify(sql []byte, d sqltext.Dialect) {
 	*s = Summary{Commands: s.Commands[:0], SequenceCalls: s.SequenceCalls[:0]}
 	sc := scanner{cursor: newCursor(sql, d), out: s, dialect: d, room: roomFor(sql)}
 	sc.run()
+	counted, runes := 0, 0
+	for i := range s.Commands {
+		if c := &s.Commands[i]; c.Verb == Prepare {
+			runes += utf8.RuneCount(sql[counted:c.Head])
+			counted, c.Runes = c.Head, runes
+		}
+	}
 }
 
 // roomFor returns how many commands of a text are kept. They take no more memory than the text, or a little.

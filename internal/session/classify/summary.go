@@ -55,6 +55,7 @@ type Command struct {
 	Name       Name // of the statement, channel or savepoint
 	Start, End int  // Start only for Prepare: the text after AS
 	Head       int  // where the whole statement starts
+	Runes      int  // only for Prepare: Head in characters of UTF-8
 }
 
 // Verb is the kind of a Command.

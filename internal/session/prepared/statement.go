@@ -72,16 +72,13 @@ func (st *Statement) Params() []uint32 {
 	return st.Declared
 }
 
-// maxIndent bounds what Indent adds, since a script may have many a PREPARE.
-const maxIndent = 8 << 10
-
-// Indent moves a text to its offset in the client's Query, and returns by how much it falls short. The server analyses
-// a copy again after DDL, and then nothing tells whether an error's position is in that or in the EXECUTE.
-func Indent(text []byte, offset int) (indented []byte, short int) {
-	if offset == 0 || offset > maxIndent {
-		return text, offset
+// Indent moves a text to its offset in the client's Query. The server analyses a copy again after DDL, and then nothing
+// tells whether an error's position is in that or in the EXECUTE.
+func Indent(text []byte, offset int) []byte {
+	if offset == 0 {
+		return text
 	}
-	return append(bytes.Repeat([]byte{' '}, offset), text...), 0
+	return append(bytes.Repeat([]byte{' '}, offset), text...)
 }
 
 // measure returns the memory of all that the client can make large.
