@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
@@ -13,6 +14,7 @@ import (
 
 type faultsCmd struct {
 	Campaign  campaignCmd  `cmd:"" default:"withargs" help:"Inject faults under load, and check every promise (the default)."`
+	Soak      soakCmd      `cmd:"" help:"The same on one cluster, with a node that lives throughout and must not grow."`
 	NodeLoss  nodeLossCmd  `cmd:"" help:"Kill one node at a fixed rate, and measure how soon clients recover."`
 	PowerLoss powerLossCmd `cmd:"" help:"Cut the power of the database's disk under load, and audit. Needs root."`
 }
@@ -22,11 +24,19 @@ type campaignCmd struct {
 	Verbose      bool `help:"Show the nodes' logs."`
 }
 
-func (c *campaignCmd) Run(ctx context.Context) error {
+func (c *campaignCmd) Run(ctx context.Context) error { return c.report(ctx, fault.Run) }
+
+type soakCmd struct {
+	Campaign campaignCmd `embed:""`
+}
+
+func (c *soakCmd) Run(ctx context.Context) error { return c.Campaign.report(ctx, fault.Soak) }
+
+func (c *campaignCmd) report(ctx context.Context, run func(context.Context, fault.Config, io.Writer) (*fault.Result, error)) error {
 	if c.Verbose {
 		c.ProxyLog = os.Stderr
 	}
-	result, err := fault.Run(ctx, c.Config, os.Stdout)
+	result, err := run(ctx, c.Config, os.Stdout)
 	if result.Faults() > 0 {
 		fmt.Println(result)
 	}

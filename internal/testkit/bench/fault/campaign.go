@@ -70,21 +70,34 @@ func (c *Config) check() error {
 // early at a round that breaks a promise; the error is for a campaign that could
 // not go on, which includes a cluster that did not recover from a fault.
 func Run(ctx context.Context, c Config, progress io.Writer) (*Result, error) {
-	total := newResult()
 	if err := c.check(); err != nil {
-		return total, err
+		return newResult(), err
 	}
-	start := time.Now()
+	return campaign(&c, progress, 1, func(r round) (*Result, error) {
+		s := &site{config: &c}
+		result, err := s.play(ctx, r)
+		return result, errors.Join(err, s.stop())
+	})
+}
+
+// round is one load, and one deck of faults.
+type round struct {
+	form, mode string
+	seed       uint64
+}
+
+func campaign(c *Config, progress io.Writer, leastRounds int, play func(round) (*Result, error)) (*Result, error) {
+	total, start := newResult(), time.Now()
 	for n := 0; ; n++ {
-		form, mode := c.Forms[n%len(c.Forms)], c.Modes[n%len(c.Modes)]
-		result, err := runRound(ctx, &c, form, mode, c.Seed<<16+uint64(n))
+		r := round{c.Forms[n%len(c.Forms)], c.Modes[n%len(c.Modes)], c.Seed<<16 + uint64(n)}
+		result, err := play(r)
 		if err != nil {
-			return total, fmt.Errorf("round %d (%s, %s): %w", n+1, form, mode, err)
+			return total, fmt.Errorf("round %d (%s, %s): %w", n+1, r.form, r.mode, err)
 		}
 		total.add(result)
 		elapsed := time.Since(start)
-		fmt.Fprintf(progress, "%6s round %d (%s, %s): %s\n", elapsed.Round(time.Second), n+1, form, mode, result.Summary())
-		if !total.Clean() || (total.Faults() >= c.Faults && total.Audit.Acked >= c.Rows && elapsed >= c.Duration) {
+		fmt.Fprintf(progress, "%6s round %d (%s, %s): %s\n", elapsed.Round(time.Second), n+1, r.form, r.mode, result.Summary())
+		if !total.Clean() || (n+1 >= leastRounds && total.Faults() >= c.Faults && total.Audit.Acked >= c.Rows && elapsed >= c.Duration) {
 			return total, nil
 		}
 	}
@@ -101,13 +114,13 @@ func newWorkload(c *Config, form string, seed uint64) (*workload.Workload, error
 // clientTimeout outlasts a round, so that a client that a node never answers is still waiting at its end.
 const clientTimeout = time.Hour
 
-func runRound(ctx context.Context, c *Config, form, mode string, seed uint64) (_ *Result, err error) {
-	w, err := newWorkload(c, form, seed)
+// play runs a round. It leaves the nodes running, but cut off from the servers.
+func (s *site) play(ctx context.Context, r round) (*Result, error) {
+	w, err := newWorkload(s.config, r.form, r.seed)
 	if err != nil {
 		return nil, err
 	}
-	s := &site{config: c, round: seed, random: rand.New(rand.NewPCG(seed, 0))}
-	defer func() { err = errors.Join(err, s.stop()) }()
+	s.round, s.random, s.witness = r.seed, rand.New(rand.NewPCG(r.seed, 0)), &witness{}
 	if err := s.start(ctx); err != nil {
 		return nil, err
 	}
@@ -115,7 +128,7 @@ func runRound(ctx context.Context, c *Config, form, mode string, seed uint64) (_
 		return nil, err
 	}
 	run, err := load.Start(ctx, w, load.Config{
-		URL: url(s.primary.Addr), Addrs: s.addrs(), Rate: c.Rate, Mode: mode, Timeout: clientTimeout,
+		URL: url(s.primary.Addr), Addrs: s.addrs(), Rate: s.config.Rate, Mode: r.mode, Timeout: clientTimeout,
 	})
 	if err != nil {
 		return nil, err

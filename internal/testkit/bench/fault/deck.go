@@ -17,6 +17,7 @@ type reach uint8
 
 const (
 	slowsNode       reach = iota // no client may notice anything but the wait
+	upgradesNode                 // the same, and the node has a further process
 	drainsNode                   // the node's clients are told to leave; none is uncertain
 	killsNode                    // the node's clients lose their connections
 	breaksLinks                  // the node's rows are uncertain if they were sent
@@ -36,7 +37,7 @@ type kind struct {
 var kinds = []kind{
 	{"node killed", killsNode, true, (*site).kill},
 	{"node drained", drainsNode, true, (*site).drain},
-	{"node upgraded", slowsNode, true, (*site).upgrade},
+	{"node upgraded", upgradesNode, true, (*site).upgrade},
 	{"node paused", slowsNode, true, briefly((*site).pause)},
 	{"node paused for long", breaksLinks, false, atLength((*site).pause)},
 	{"flush cut at a message", breaksLinks, true, (*site).cutFlush},
@@ -94,7 +95,7 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 		if err := load.Sleep(ctx, s.between(200*time.Millisecond, 600*time.Millisecond)); err != nil {
 			return nil, err
 		}
-		n, err := s.aim(ctx)
+		n, err := s.aim(ctx, k.reach)
 		if err != nil {
 			return nil, fmt.Errorf("before fault %d (%s): %w", len(events)+1, k.name, err)
 		}
@@ -117,10 +118,14 @@ func (s *site) between(least, most time.Duration) time.Duration {
 }
 
 // aim returns a node that has just sent a flush. Nodes that their clients have left are passed over.
-func (s *site) aim(ctx context.Context) (n *node, err error) {
-	next := s.random.IntN(len(s.nodes))
+func (s *site) aim(ctx context.Context, r reach) (n *node, err error) {
+	nodes := s.nodes
+	if r == upgradesNode || r == drainsNode || r == killsNode {
+		nodes = nodes[s.spared:]
+	}
+	next := s.random.IntN(len(nodes))
 	err = await(ctx, "a flush", func(ctx context.Context) error {
-		n, next = s.nodes[next%len(s.nodes)], next+1
+		n, next = nodes[next%len(nodes)], next+1
 		rule, hit := faultlink.Once(faultlink.Message.StartsFlush, faultlink.Action{})
 		return s.strike(ctx, n, rule, hit, 200*time.Millisecond)
 	})

@@ -38,7 +38,7 @@ func (e event) explains(f failure) bool {
 		return false
 	}
 	switch e.kind.reach {
-	case slowsNode:
+	case slowsNode, upgradesNode:
 		return false
 	case drainsNode:
 		return f.Outcome == record.Failed || f.Code == shuttingDown

@@ -19,15 +19,16 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
-// site is one round's cluster. Only the round's goroutine uses it.
+// site is the cluster of one round or more. Only the campaign's goroutine uses it.
 type site struct {
 	config  *Config
+	spared  int // how many of the first nodes keep their process
 	round   uint64
 	random  *rand.Rand
-	witness witness
+	witness *witness
 	load    *load.Run
 
-	servers []*localpg.Server
+	servers []*localpg.Server // all that have files
 	primary *localpg.Server
 	standby *localpg.Server // nil once promoted
 	nodes   []*node
@@ -37,52 +38,87 @@ type site struct {
 type node struct {
 	*cluster.Proxy
 	index  int
-	relays []*faultlink.Relay
+	relays []*faultlink.Relay // to the primary and the standby, as they were when the round began
+	hosts  [2]string          // their addresses, which all rounds share
 }
 
 func url(hosts ...string) string {
 	return fmt.Sprintf("postgres://%s@%s/%[1]s?sslmode=disable", localpg.Superuser, strings.Join(hosts, ","))
 }
 
-func (s *site) start(ctx context.Context) (err error) {
-	// Little WAL is kept, so that rounds cross checkpoints and recovery is brief.
-	options := localpg.Options{Install: s.config.Install, Dir: s.config.Dir, Settings: map[string]string{
-		"synchronous_standby_names": "standby",
-		"shared_buffers":            "512MB", "min_wal_size": "256MB", "max_wal_size": "512MB", "wal_keep_size": "1GB",
-		"wal_retrieve_retry_interval": "100ms",
-	}}
-	if s.primary, err = cluster.StartDatabase(ctx, nil, options); err != nil {
+// start starts all that is not running.
+func (s *site) start(ctx context.Context) error {
+	if err := s.startServers(ctx); err != nil {
 		return err
 	}
-	s.servers = append(s.servers, s.primary)
-	if s.standby, err = s.primary.Standby(ctx, localpg.Options{Dir: s.config.Dir}); err != nil {
-		return err
-	}
-	s.servers = append(s.servers, s.standby)
 	for i := range s.config.Proxies {
-		if err := s.startNode(ctx, i); err != nil {
+		if i == len(s.nodes) {
+			s.nodes = append(s.nodes, &node{index: i})
+		}
+		if err := s.startNode(ctx, s.nodes[i]); err != nil {
 			return fmt.Errorf("node %d: %w", i, err)
 		}
 	}
 	return nil
 }
 
-func (s *site) startNode(ctx context.Context, index int) (err error) {
-	n := &node{index: index}
-	s.nodes = append(s.nodes, n)
-	var hosts []string
-	for _, server := range s.servers {
-		r, err := faultlink.Start(server.Addr)
+func (s *site) startServers(ctx context.Context) (err error) {
+	if s.primary == nil {
+		// Little WAL is kept, so that rounds cross checkpoints and recovery is brief.
+		options := localpg.Options{Install: s.config.Install, Dir: s.config.Dir, Settings: map[string]string{
+			"synchronous_standby_names": "standby",
+			"shared_buffers":            "512MB", "min_wal_size": "256MB", "max_wal_size": "512MB", "wal_keep_size": "1GB",
+			"wal_retrieve_retry_interval": "100ms",
+		}}
+		if s.primary, err = cluster.StartDatabase(ctx, nil, options); err != nil {
+			return err
+		}
+		s.servers = append(s.servers, s.primary)
+	}
+	if s.standby != nil {
+		return nil
+	}
+	if lost := s.servers[0]; lost != s.primary {
+		if err := lost.Stop(); err != nil {
+			return err
+		}
+	}
+	if s.standby, err = s.primary.Standby(ctx, localpg.Options{Dir: s.config.Dir}); err != nil {
+		return err
+	}
+	s.servers = []*localpg.Server{s.primary, s.standby}
+	// A primary that was promoted names no standby yet.
+	return workload.Exec(ctx, s.primary.URL, "ALTER SYSTEM SET synchronous_standby_names = 'standby'", "SELECT pg_reload_conf()")
+}
+
+func (s *site) startNode(ctx context.Context, n *node) (err error) {
+	n.relays = nil
+	for i, server := range s.servers {
+		if n.hosts[i] == "" {
+			port, err := localpg.FreePort()
+			if err != nil {
+				return err
+			}
+			n.hosts[i] = fmt.Sprint("127.0.0.1:", port)
+		}
+		r, err := faultlink.Listen(n.hosts[i], server.Addr)
 		if err != nil {
 			return err
 		}
-		n.relays, hosts = append(n.relays, r), append(hosts, r.Addr())
+		n.relays = append(n.relays, r)
 	}
 	s.setRule(n, nil)
+	if n.Proxy != nil {
+		return n.awaitPrimary(ctx)
+	}
 	n.Proxy, err = cluster.StartProxy(ctx, cluster.ProxyOptions{
-		Binary: s.config.Binary, Upstream: url(hosts...), Flags: s.config.ProxyFlag, Log: s.config.ProxyLog,
+		Binary: s.config.Binary, Upstream: url(n.hosts[:]...), Flags: s.config.ProxyFlag, Log: s.config.ProxyLog,
 	})
 	return err
+}
+
+func (n *node) awaitPrimary(ctx context.Context) error {
+	return awaitTrue(ctx, fmt.Sprint("node ", n.index), n.Addr, "NOT pg_is_in_recovery()")
 }
 
 // setRule installs a rule, or none, on a node's links. The witness sees every message first.
@@ -153,7 +189,7 @@ func (s *site) awaitRecovery(ctx context.Context, run *load.Run) error {
 			return fmt.Errorf("node %d ended by itself", n.index)
 		default:
 		}
-		if err := awaitTrue(ctx, fmt.Sprint("node ", n.index), n.Addr, "NOT pg_is_in_recovery()"); err != nil {
+		if err := n.awaitPrimary(ctx); err != nil {
 			return err
 		}
 	}
@@ -191,9 +227,9 @@ func (s *site) stopLoad(run *load.Run) (*record.Log, error) {
 	return log, err
 }
 
-// quiesce ends the nodes and waits until nothing that they sent can still commit.
+// quiesce cuts the nodes off and waits until nothing that they sent can still commit.
 func (s *site) quiesce(ctx context.Context) error {
-	s.killNodes()
+	s.closeRelays()
 	return awaitTrue(ctx, "the backends to end", s.primary.Addr,
 		"NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid())")
 }
@@ -203,6 +239,12 @@ func (s *site) killNodes() {
 		if n.Proxy != nil {
 			n.Kill()
 		}
+	}
+	s.closeRelays()
+}
+
+func (s *site) closeRelays() {
+	for _, n := range s.nodes {
 		for _, r := range n.relays {
 			r.Close()
 		}
