@@ -18,16 +18,25 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// released holds what the manual of a released version describes. All of it
-// must keep working, so its files do not change.
-const released = "testdata/0.1.0/"
+// released returns the files that hold what the manual of each release added. All of it
+// must keep working, so they do not change.
+func released(name string) []string {
+	return []string{"testdata/0.1.0/" + name, "testdata/0.2.0/" + name}
+}
+
+func readReleased(t *testing.T, name string) (text string) {
+	for _, path := range released(name) {
+		text += readFile(t, path)
+	}
+	return text
+}
 
 // everySetting returns the text of a file of all settings, and each one's value as a flag spells it.
 func everySetting(t *testing.T) (file string, values map[string]string) {
 	dir := t.TempDir()
-	file = readFile(t, released+"every.toml")
+	file = readReleased(t, "every.toml")
 	cert, key := selfSigned(t)
-	for name, content := range map[string]string{"password": "unused", "cert.pem": cert, "key.pem": key, "hba.conf": readFile(t, released+"hba.conf")} {
+	for name, content := range map[string]string{"password": "unused", "cert.pem": cert, "key.pem": key, "hba.conf": readFile(t, released("hba.conf")[0])} {
 		writeFile(t, filepath.Join(dir, name), content)
 		file = strings.Replace(file, `"`+name+`"`, `"`+filepath.Join(dir, name)+`"`, 1)
 	}
@@ -98,11 +107,17 @@ func TestReleasedSettingsWorkInEachSpelling(t *testing.T) {
 
 func TestReleasedSampleFileWorks(t *testing.T) {
 	t.Parallel()
+	for _, path := range released("sample.toml") {
+		t.Run(path, func(t *testing.T) { useSampleFile(t, path) })
+	}
+}
+
+func useSampleFile(t *testing.T, path string) {
 	pg := harness.Newest(t)
 	proxy := harness.NewProxy(t, pg.URL)
 	proxy.Args = []string{"serve", "--config", tempFile(t, strings.NewReplacer(
 		"postgres://pgcarpool@127.0.0.1:5432/postgres", pg.URL, "127.0.0.1:6432", proxy.Addr, "127.0.0.1:9432", proxy.HTTP,
-	).Replace(readFile(t, released+"sample.toml")))}
+	).Replace(readFile(t, path)))}
 	proxy.Start(t)
 	proxy.AwaitReady(t)
 	s := siteOf(t, pg, proxy)
@@ -117,7 +132,7 @@ func TestReleasedSampleFileWorks(t *testing.T) {
 func TestReleasedConsoleCommandsKeepTheirColumns(t *testing.T) {
 	t.Parallel()
 	console := newSite(t).console.Pgx(t).PgConn()
-	for line := range strings.Lines(readFile(t, released+"console.txt")) {
+	for line := range strings.Lines(readReleased(t, "console.txt")) {
 		command, columns, _ := strings.Cut(line, ":")
 		results := console.Exec(t.Context(), command)
 		var got []string
