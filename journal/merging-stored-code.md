@@ -41,8 +41,7 @@ After an audit trigger, `lastval()` is the audit table's ID, but only if that br
 | Draw once ahead, and compare `currval` | Wastes an ID for each flush, and needs a right that callers of a `SECURITY DEFINER` function lack. Not built |
 | **`pg_stat_get_xact_blocks_fetched` of the sequence** | Rises with each draw, never fails and needs no right. It misses cached values, so `CACHE` above 1 passes through |
 
-With several sequences, `lastval()` itself tells the value. If two of them have just given the same one, nothing tells which was the last.
-So `lastval()` is [forgotten at a `setval` of either](bugs/tie-of-sequences-was-guessed.md).
+With several sequences, their [order is proved](bugs/tie-of-sequences-was-guessed.md), or the statement passes through.
 
 ## Notifications
 

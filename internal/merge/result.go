@@ -101,7 +101,7 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 		r.Sequences = append(r.Sequences, SequenceValue{OID: v.plan.Sequences[i].OID, Value: drawn.Value, Readable: drawn.Readable})
 	}
 	for _, drawn := range row.CodeDraws {
-		r.Sequences = append(r.Sequences, SequenceValue{OID: drawn.OID, Value: drawn.Value, Readable: drawn.Readable, Tied: drawn.Tied})
+		r.Sequences = append(r.Sequences, SequenceValue{OID: drawn.OID, Value: drawn.Value, Readable: drawn.Readable})
 	}
 }
 
@@ -110,7 +110,6 @@ type SequenceValue struct {
 	OID      uint32
 	Value    int64
 	Readable bool // if not, the role may not read it, and Value means nothing
-	Tied     bool // lastval may follow another sequence that has this value
 }
 
 // The texts of the errors below are fixed, because some drivers resend a

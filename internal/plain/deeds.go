@@ -43,7 +43,8 @@ type deeds struct {
 	changes       []Change
 	lookups       []Change // only their conditions
 	notifications []Notification
-	notifyWords   int // how often pg_notify is named
+	stages        []*facts // what each statement of a body refers to; see nextStage
+	notifyWords   int      // how often pg_notify is named
 }
 
 // detail is what a scanner needs to know of a function for its deeds.

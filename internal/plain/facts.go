@@ -95,12 +95,17 @@ func (f *facts) refer(key catalog.Key, u use) {
 	default:
 		f.keys = append(f.keys, key)
 	}
-	f.refs[key] = old | u
+	if f.refs[key] = old | u; f.stages != nil {
+		f.stages[len(f.stages)-1].refer(key, u)
+	}
 }
 
 func (f *facts) call(key catalog.Key, args []argument) {
 	alike := func(a, b argument) bool {
 		return a.name == b.name && a.input == b.input && a.moves == b.moves && a.value.equal(b.value)
+	}
+	if f.stages != nil {
+		f.stages[len(f.stages)-1].call(key, args)
 	}
 	switch {
 	case args == nil || len(f.calls) == maxCalls:

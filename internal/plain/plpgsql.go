@@ -26,6 +26,7 @@ func (s *scanner) plpgsql(source []byte) {
 		return
 	}
 	p := program{scanner: s, c: newCursor(source, s.dialect), source: source}
+	p.nextStage()
 	p.vars.declare(truthType, number, "found")
 	for s.untagged = true; p.c.take("#"); { // an option and its value
 		p.c = *p.c.next().next()
@@ -212,6 +213,9 @@ func (p *program) atAssignment() bool {
 }
 
 func (p *program) statement() {
+	if p.loops == 0 {
+		p.nextStage()
+	}
 	label := p.label()
 	switch {
 	case p.atAssignment():

@@ -72,6 +72,7 @@ func (s *scanner) statements(sql []byte) {
 	}
 	c := newCursor(sql, s.dialect)
 	for !c.done() {
+		s.nextStage()
 		s.untagged = s.origin != fromClient
 		s.command(c.takeStatement())
 	}

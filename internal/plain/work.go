@@ -25,6 +25,7 @@ type Work struct {
 	State
 	Where map[Trait]string // for each trait that it has, the first object with that
 
+	Draws         [][]uint32 // the Sequences by stages, each of which has ended when the next begins
 	Calls         []Call
 	Tables        []*Table
 	Relations     []uint32 // those, and any whose row type it uses
@@ -39,6 +40,8 @@ type Work struct {
 	bodies           map[*function]*facts
 	changes, lookups []Change
 	root             *facts    // of the Root's body, if it is a trigger's
+	outline          *facts    // of the Root
+	stages           []*facts  // of its body
 	within           *function // whose body is being followed
 }
 
@@ -76,9 +79,16 @@ func Study(roots []Root, d sqltext.Dialect, schemas []string) (verdicts []*Verdi
 	return verdicts
 }
 
+func newWork() *Work {
+	return &Work{Where: map[Trait]string{}, Watch: catalog.Watch{}, bodies: map[*function]*facts{}}
+}
+
+// someCaller keeps a walk from taking a function for its Root.
+var someCaller = &function{Function: new(catalog.Function)}
+
 // study is all for a claim that has a root.
 func (w *walk) study(root *Root) *Work {
-	k := &Work{Where: map[Trait]string{}, Watch: catalog.Watch{}, bodies: map[*function]*facts{}}
+	k := newWork()
 	var t *trigger
 	if w.work = k; root.Operations != nil {
 		t = &trigger{schema: unknown, table: unknown, operations: root.Operations}
@@ -86,7 +96,7 @@ func (w *walk) study(root *Root) *Work {
 	if root.Relation == 0 {
 		w.call(catalog.ByOID(root.Function), invoke, nil, t)
 	} else {
-		k.within = &function{Function: new(catalog.Function)}
+		k.within = someCaller
 		w.visit(catalog.ByOID(root.Relation), read)
 		k.Tables = slices.DeleteFunc(k.Tables, func(t *Table) bool { return !t.Reads && !t.looksUp && !t.Inserts && !t.Updates && !t.Deletes })
 	}
@@ -101,7 +111,8 @@ func (w *walk) study(root *Root) *Work {
 			t.Lookups = slices.DeleteFunc(slices.Clone(k.lookups), other)
 		}
 	}
-	k.bodies, k.root, k.changes = nil, nil, nil
+	k.Draws = w.orderDraws()
+	k.bodies, k.root, k.changes, k.outline, k.stages = nil, nil, nil, nil, nil
 	return k
 }
 
@@ -171,14 +182,18 @@ func mayHoldTimes(oid uint32) bool { return !catalog.Timeless(oid) && oid != voi
 // follow follows a body, with its deeds.
 func (w *walk) follow(f *function, t *trigger, isRoot bool) {
 	k := w.work
+	body := k.bodies[f]
+	if body == nil || t != nil {
+		body = f.scan(nil, t, true)
+	}
+	if isRoot {
+		k.outline, k.stages = &f.outline, body.stages
+	}
 	if t == nil {
-		if k.bodies[f] == nil {
-			k.bodies[f] = f.scan(nil, nil, true)
-		}
-		w.once(k.bodies[f])
+		k.bodies[f] = body
+		w.once(body)
 		return
 	}
-	body := f.scan(nil, t, true)
 	if isRoot {
 		k.root = body
 	}

@@ -7,10 +7,16 @@ function's sequence, and directly the column's. A table with one audit table was
 
 **Cause.** Where the order is not known, a flush finds the last sequence by `lastval()`'s value. Of two with that value it took the later in its list.
 
-**Fix.** The draw is marked as tied. `lastval()` is answered while none of the tied sequences has been set, and fails with 55000 afterwards.
-That also holds where the guess was right, as it was for a trigger that writes two tables.
+**First fix.** The draw was marked as tied, and `lastval()` failed with 55000 after a `setval` of either sequence (`wrong-lastval-fails-after-a-tie-and-a-setval`).
+A `DROP` or `REVOKE` was still tested against the guessed one.
+
+**Fix.** No flush asks for `lastval()`. The plan proves one order for all rows: statement triggers, columns in the table's order, row triggers by name, and
+each function's statements from the top. A form passes through if one statement, loop or inner function reaches two sequences, or a sequence comes up again behind another.
+An audit table followed by an outbox merges, and the role no longer needs the right to read their sequences.
 
 **Not taken.** Sessions tell the sequence by the lock that `lastval()` takes in a new transaction, but a flush holds all those locks already.
-Passing such tables through would cost them the whole gain, for a rare use of `setval`.
+Running a tied row alone would be the rule, not the exception, for sequences that began together.
 
-**Left.** The error itself: `wrong-lastval-fails-after-a-tie-and-a-setval`. And the test for a dropped sequence or a revoked right is still made of the guessed one.
+**Found on the way.** `INSERT .. SELECT nextval(..)` draws before the defaults of earlier columns, and was taken to draw behind them. It passes through.
+
+**Not the same cause.** `wrong-lastval-fails-beside-setval` is about statements that pass through, where a `setval` leaves the same sign as a draw.

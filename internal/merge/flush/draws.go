@@ -3,7 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
@@ -16,23 +15,19 @@ import (
 type CodeDraw struct {
 	OID uint32
 	Draw
-	Tied bool // another sequence has given the same value, and may have been the last
 }
 
 const countsSetting = "'pgcarpool.counts'"
 
 // countStatements returns the statement that notes the counts, and the one that follows each row. Both return the counts.
-// The second adds the value of each sequence that the run has drawn from, and then lastval if that is needed.
+// The second adds the value of each sequence that the run has drawn from.
 func countStatements(code *plan.Code) (before, after Statement) {
-	var counts, rose, values []string
+	var counts, values []string
 	for i, s := range code.Sequences {
 		count := fmt.Sprintf("pg_catalog.pg_stat_get_xact_blocks_fetched('%d'::pg_catalog.oid)", s.OID)
 		counts = append(counts, count)
-		rose = append(rose, fmt.Sprintf("%s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8", count, countsSetting, i+1))
-		values = append(values, fmt.Sprintf("CASE WHEN %s THEN %s END", rose[i], plan.Currval(s.OID)))
-	}
-	if code.AsksLast {
-		values = append(values, "CASE WHEN "+strings.Join(rose, " OR ")+" THEN pg_catalog.lastval() END")
+		rose := fmt.Sprintf("%s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8", count, countsSetting, i+1)
+		values = append(values, fmt.Sprintf("CASE WHEN %s THEN %s END", rose, plan.Currval(s.OID)))
 	}
 	list := strings.Join(counts, ", ")
 	return Statement{SQL: fmt.Sprintf("SELECT %s WHERE pg_catalog.set_config(%s, pg_catalog.concat_ws(' ', %[1]s), true) IS NOT NULL", list, countsSetting), light: true},
@@ -65,23 +60,15 @@ func takeCodeDraws(p *program, s *step) error {
 	if len(p.counts) != n || len(p.values) < 2*n {
 		return errMismatch
 	}
+	ownLast := false
 	for i, sequence := range of.Code.Sequences {
 		if count := readDraw(p.values[i]).Value; count != p.counts[i] {
-			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{OID: sequence.OID, Draw: readDraw(p.values[n+i])})
+			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{sequence.OID, readDraw(p.values[n+i])})
+			ownLast = i < of.Code.Earlier
 		}
 	}
-	if !of.Code.AsksLast || len(r.CodeDraws) == 0 {
-		return nil
-	}
-	var all []CodeDraw
-	for i, own := range r.Sequences {
-		all = append(all, CodeDraw{OID: of.Sequences[i].OID, Draw: own})
-	}
-	lastval := readDraw(p.values[len(p.values)-1])
-	if sources := slices.DeleteFunc(append(all, r.CodeDraws...), func(d CodeDraw) bool { return d.Draw != lastval }); len(sources) > 0 {
-		last := sources[len(sources)-1]
-		last.Tied = slices.ContainsFunc(sources, func(d CodeDraw) bool { return d.OID != last.OID })
-		r.CodeDraws = append(r.CodeDraws, last)
+	if last := len(r.Sequences) - 1; ownLast && last >= 0 {
+		r.CodeDraws = append(r.CodeDraws, CodeDraw{of.Sequences[last].OID, r.Sequences[last]})
 	}
 	return nil
 }

@@ -15,10 +15,10 @@ type Code struct {
 	Written []uint32
 	// Read lists those in which they or the statement look rows up.
 	Read []uint32
-	// Sequences are those that they may draw from.
+	// Sequences are those that they may draw from, in that order.
 	Sequences []catalog.Sequence
-	// AsksLast says that only lastval() tells which sequence a row has drawn from last.
-	AsksLast bool
+	// Earlier is how many of those come before the last of the statement's own.
+	Earlier int
 	// DrawsAfter says that they draw only in AFTER triggers, and so not for a row that the table refuses.
 	DrawsAfter bool
 	// Drops says that a trigger may drop the row, which is then the client's answer.
@@ -67,7 +67,9 @@ func (b *builder) vetCode(asked []string, at site, place string) {
 			continue
 		}
 		b.works = append(b.works, f.Work)
-		b.drawsEarly = b.drawsEarly || at != alone && len(f.Work.Sequences) > 0
+		if at != alone && len(f.Work.Sequences) > 0 {
+			b.drawsEarly, b.draws = true, append(b.draws, f.Work.Sequences...)
+		}
 		b.actsInValues = b.actsInValues || at == inValue && f.Acts()
 	}
 }
@@ -205,34 +207,6 @@ func (b *builder) finishCode() {
 	} else if !p.SkipIsAnswer && (len(p.Code.Written) > 0 || p.Code.Notifies) { // a skipped row would run again, and its triggers too
 		b.note(refuse("Send the time as a parameter.", "the conflict clause depends on the row's time, and a function writes or notifies"))
 	}
-}
-
-// addCodeSequences lists the sequences that the functions draw from. flush/draws.go finds out which a row has.
-func (b *builder) addCodeSequences() error {
-	code := b.plan.Code
-	for _, work := range b.works {
-		b.mayDraw = append(b.mayDraw, work.Sequences...)
-	}
-	for _, oid := range b.mayDraw {
-		switch s, known := b.Names.Drawn[oid]; {
-		case !known || !b.Names.Counts:
-			return refuse("Turn track_counts on.", "a function draws from a sequence, and the server does not count that")
-		case s.Cache > 1:
-			return refuse("Give the sequence CACHE 1.", "a function draws from a sequence with a CACHE")
-		case isShortAndUnseen(s):
-			return refuse("Grant USAGE on the sequence, or make it longer.", "a function draws from a short sequence whose position the role may not read")
-		case !slices.Contains(code.Sequences, s):
-			code.Sequences = append(code.Sequences, s)
-		}
-	}
-	code.DrawsAfter = !b.drawsEarly && !slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool {
-		return t.Before && b.functionOf(t).Work != nil && len(b.functionOf(t).Work.Sequences) > 0
-	})
-	code.AsksLast = len(code.Sequences) > 1 || len(code.Sequences) == 1 && b.drawsEarly && len(b.plan.Sequences) > 0
-	if code.AsksLast && slices.ContainsFunc(b.plan.AllSequences(), func(s catalog.Sequence) bool { return !s.Readable }) {
-		return refuse("Grant USAGE on the sequences.", "it draws from several sequences in an order that is not known, and the role may not read them all")
-	}
-	return nil
 }
 
 // AllSequences lists those of the statement and of its Code.

@@ -169,6 +169,7 @@ type builder struct {
 
 	// Of its Code:
 	mayDraw      []uint32 // the statement's own sequences, if it may store no row
+	draws        []uint32 // the sequences of the column that is being filled, and then those of what follows
 	works        []*plain.Work
 	sharesCode   bool     // it reads the transaction's time or ID
 	drawsEarly   bool     // it may draw before the statement's own columns do
@@ -185,7 +186,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	}
 	steps := []func(){
 		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetLookups, b.vetExtensions, b.vetStatement, b.vetClock,
-		b.buildRow, b.buildSource, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
+		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
 	}
 	if in.Insert.Call != nil {
 		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.finishCode}; !b.callWrites() {

@@ -20,13 +20,14 @@ type column struct {
 	listed bool          // a statement for many rows names the column
 	sql    string        // its value, or empty if only the server knows how to compute it
 	slots  []int
-	twin   int  // the slot, if not zero, that SET assigns to it
-	direct bool // its one slot holds the client's parameter, as the column's type
-	drawn  bool // its value is nothing but a draw, which the role could make
-	fresh  bool // computing it again would give another value
-	timed  bool // it depends on the row's time
-	coarse bool // and may be the same for neighbouring rows
-	zoned  bool // it depends on TimeZone
+	draws  []uint32 // the sequences that its value may draw from
+	twin   int      // the slot, if not zero, that SET assigns to it
+	direct bool     // its one slot holds the client's parameter, as the column's type
+	drawn  bool     // its value is nothing but a draw, which the role could make
+	fresh  bool     // computing it again would give another value
+	timed  bool     // it depends on the row's time
+	coarse bool     // and may be the same for neighbouring rows
+	zoned  bool     // it depends on TimeZone
 
 	changed   bool // a trigger may change it
 	setToTime bool // SET gives it a value that depends on the row's time
@@ -47,6 +48,7 @@ func (b *builder) buildRow() {
 	for i := range b.Table.Columns {
 		c := b.addColumn(i)
 		b.note(b.fill(c, given[c.Name]))
+		c.draws, b.draws = b.draws, nil
 		b.plan.Zoned = b.plan.Zoned || c.zoned
 		if c.listed {
 			b.plan.columns = append(b.plan.columns, listed{
@@ -200,7 +202,7 @@ func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) error
 		if isShortAndUnseen(s) {
 			return refuse("Grant USAGE on the sequence, or make it longer.", "column %s draws from a short sequence whose position the role may not read", c.Name)
 		}
-		c.fresh = true
+		c.fresh, b.draws = true, append(b.draws, s.OID)
 		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1
 		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
 		drawn := bare && s.Drawable && s.Readable && c.Insertable && !taken

@@ -62,7 +62,6 @@ func (b *builder) vetTriggers() {
 			b.note(b.showsClock(place))
 		case f.Work != nil:
 			b.vetCode([]string{f.Asked}, alone, place)
-			b.drawsEarly = b.drawsEarly || t.Before && !t.ForRow && len(f.Work.Sequences) > 0
 			if b.feedsClock(f) {
 				b.note(b.shows("function %s may read the transaction's time from text", f.Name))
 			}

@@ -30,14 +30,8 @@ func (q *Sequences) Drew(values []merge.SequenceValue) {
 	}
 }
 
-// ties reports whether v's sequence is one of several that lastval may follow. It is known only while they all agree.
-func (q *Sequences) ties(v merge.SequenceValue) bool { return q.last.Tied && v.Value == q.last.Value }
-
 // forget drops a value that may be out of date, so that asking for it fails.
 func (q *Sequences) forget(oid uint32) {
-	if slices.ContainsFunc(q.current, func(v merge.SequenceValue) bool { return v.OID == oid && q.ties(v) }) {
-		q.last = merge.SequenceValue{}
-	}
 	q.current = slices.DeleteFunc(q.current, func(v merge.SequenceValue) bool { return v.OID == oid })
 	q.last.Readable = q.last.Readable && q.last.OID != oid
 }
@@ -112,15 +106,6 @@ func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
 		return ""
 	case q.last.OID == 0:
 		return " WHEN " + test + " THEN " + valueSQL(q.last)
-	}
-	for _, v := range q.current {
-		if q.ties(v) {
-			unset, ok := site.lacks(v.OID)
-			if !ok {
-				return ""
-			}
-			test += " AND " + unset
-		}
 	}
 	sql, _ := currvalSQL(q.last, site)
 	return " WHEN " + mayRead(q.last.OID) + " IS NOT NULL AND " + test + " THEN " + sql

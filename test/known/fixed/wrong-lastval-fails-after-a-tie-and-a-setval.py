@@ -1,4 +1,4 @@
-"""A merged row and its default's function draw the same value from two sequences. After a setval of one, lastval() fails with 55000."""
+"""A merged row and its default's function draw the same value from two sequences. A setval of the earlier one leaves lastval() alone."""
 
 from rig import CONTROL, main, same
 

@@ -1,0 +1,110 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+// A flush sees from which sequences a row has drawn, but not from which it drew last, and lastval() follows that one.
+// So the order must be the same for every row. It is proved from stages, each of which has ended when the next begins.
+
+var errDrawOrder = refuse("Draw from each sequence in a column or statement of its own, outside loops and inner functions.",
+	"it draws from several sequences in an order that is not known")
+
+// drawOrder lists all sequences so that a row is done with each before it draws from a later one.
+func (b *builder) drawOrder() (order []uint32, known bool) {
+	stages := slices.Concat(b.triggerStages(true, false), b.valueStages(), b.triggerStages(true, true), b.triggerStages(false, true), b.triggerStages(false, false))
+	for _, stage := range stages {
+		if len(slices.Compact(slices.Clone(stage))) > 1 {
+			return nil, false
+		}
+		order = slices.Compact(append(order, stage...))
+	}
+	return order, len(slices.Compact(slices.Sorted(slices.Values(order)))) == len(order)
+}
+
+// valueStages follows the server, which computes a SELECT first, and then a row's columns in the table's order.
+func (b *builder) valueStages() (stages [][]uint32) {
+	if b.Insert.Call != nil {
+		for _, work := range b.works {
+			stages = append(stages, work.Draws...)
+		}
+		return stages
+	}
+	var selected []uint32
+	for _, c := range b.row {
+		if b.Insert.Select && c.given != nil {
+			selected = append(selected, c.draws...)
+		} else {
+			stages = append(stages, c.draws)
+		}
+	}
+	return slices.Concat([][]uint32{selected}, stages, [][]uint32{b.draws})
+}
+
+// triggerStages follows the triggers of one sort, which fire in the order of their names.
+func (b *builder) triggerStages(before, forRow bool) (stages [][]uint32) {
+	fired := slices.DeleteFunc(b.triggers(), func(t *catalog.Trigger) bool {
+		return t.Before != before || t.ForRow != forRow || b.functionOf(t).Work == nil
+	})
+	compare := func(s, t *catalog.Trigger) int {
+		return cmp.Or(cmp.Compare(s.Name, t.Name), cmp.Compare(s.Function, t.Function))
+	}
+	slices.SortFunc(fired, compare)
+	fired = slices.CompactFunc(fired, func(s, t *catalog.Trigger) bool { return compare(s, t) == 0 }) // each partition has a copy
+	for _, t := range fired {
+		stages = append(stages, b.functionOf(t).Work.Draws...)
+	}
+	twice := Events(b.Insert) == catalog.OnInsert|catalog.OnUpdate && (before || !forRow)
+	if twice || len(fired) > 1 && slices.ContainsFunc(fired, func(t *catalog.Trigger) bool { return !sqltext.IsASCII([]byte(t.Name)) }) {
+		return [][]uint32{slices.Concat(stages...)}
+	}
+	return stages
+}
+
+// vetSelectedDraw refuses a SELECT that draws ahead of an earlier column's default, since a plan draws in the table's order.
+func (b *builder) vetSelectedDraw() {
+	draws := false
+	for _, c := range b.row {
+		if draws && b.Insert.Select && c.given != nil && len(c.draws) > 0 {
+			b.note(errDrawOrder)
+		}
+		draws = draws || len(c.draws) > 0
+	}
+}
+
+// addCodeSequences lists the sequences that the functions draw from. flush/draws.go finds out which a row has.
+func (b *builder) addCodeSequences() error {
+	code := b.plan.Code
+	for _, work := range b.works {
+		b.mayDraw = append(b.mayDraw, work.Sequences...)
+	}
+	if len(b.mayDraw) == 0 {
+		return nil
+	}
+	order, known := b.drawOrder()
+	if !known || slices.ContainsFunc(b.mayDraw, func(oid uint32) bool { return !slices.Contains(order, oid) }) {
+		return errDrawOrder
+	}
+	for _, oid := range order {
+		if own := b.plan.Sequences; len(own) > 0 && own[len(own)-1].OID == oid {
+			code.Earlier = len(code.Sequences)
+		}
+		switch s, known := b.Names.Drawn[oid]; {
+		case !slices.Contains(b.mayDraw, oid):
+		case !known || !b.Names.Counts:
+			return refuse("Turn track_counts on.", "a function draws from a sequence, and the server does not count that")
+		case s.Cache > 1:
+			return refuse("Give the sequence CACHE 1.", "a function draws from a sequence with a CACHE")
+		case isShortAndUnseen(s):
+			return refuse("Grant USAGE on the sequence, or make it longer.", "a function draws from a short sequence whose position the role may not read")
+		default:
+			code.Sequences = append(code.Sequences, s)
+		}
+	}
+	code.DrawsAfter = !b.drawsEarly && len(slices.Concat(slices.Concat(b.triggerStages(true, false), b.triggerStages(true, true))...)) == 0
+	return nil
+}
