@@ -44,6 +44,7 @@ type deeds struct {
 	lookups       []Change // only their conditions
 	notifications []Notification
 	stages        []*facts // what each statement of a body refers to; see nextStage
+	inserts       int      // how many it has, or more if they may repeat
 	notifyWords   int      // how often pg_notify is named
 }
 

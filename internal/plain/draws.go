@@ -1,6 +1,10 @@
 package plain
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+)
 
 // nextStage begins a statement of a function's body. Nothing in an earlier one runs after it.
 func (s *scanner) nextStage() {
@@ -17,14 +21,41 @@ func (w *walk) orderDraws() (draws [][]uint32) {
 	}
 	var all []uint32
 	for _, stage := range k.stages {
-		drawn := w.drawsOf(stage)
-		draws = append(draws, drawn)
-		include(&all, drawn...)
+		for _, choice := range w.choices(stage) {
+			drawn := w.drawsOf(choice)
+			draws = append(draws, drawn)
+			include(&all, drawn...)
+		}
 	}
 	if !slices.Equal(slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(w.Sequences))) {
 		return unordered
 	}
 	return draws
+}
+
+// choices returns a stage once for each table that its only insert may go to. Just one of them runs, so their order is no matter.
+func (w *walk) choices(stage *facts) (choices []*facts) {
+	at := slices.IndexFunc(stage.keys, func(key catalog.Key) bool { return stage.refs[key].has(insert) })
+	if at < 0 || stage.inserts > 1 {
+		return []*facts{stage}
+	}
+	target := w.find(stage.keys[at])
+	if target == nil || target.many || len(target.relations) < 2 {
+		return []*facts{stage}
+	}
+	for _, r := range target.relations {
+		choice := &facts{calls: stage.calls}
+		for i, key := range stage.keys {
+			u := stage.refs[key]
+			if i == at {
+				choice.refer(catalog.ByOID(r.OID), u&(write|fill))
+				u &^= insert | fill
+			}
+			choice.refer(key, u)
+		}
+		choices = append(choices, choice)
+	}
+	return choices
 }
 
 // drawsOf returns the sequences that a part of what w has followed may draw from.

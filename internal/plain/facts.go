@@ -95,6 +95,9 @@ func (f *facts) refer(key catalog.Key, u use) {
 	default:
 		f.keys = append(f.keys, key)
 	}
+	if u.has(insert) {
+		f.inserts++
+	}
 	if f.refs[key] = old | u; f.stages != nil {
 		f.stages[len(f.stages)-1].refer(key, u)
 	}

@@ -215,6 +215,8 @@ func (p *program) atAssignment() bool {
 func (p *program) statement() {
 	if p.loops == 0 {
 		p.nextStage()
+	} else if p.stages != nil {
+		p.stages[len(p.stages)-1].inserts++
 	}
 	label := p.label()
 	switch {
