@@ -52,7 +52,7 @@ func parsePath(path string) (schemas []string) {
 
 // qualified returns f with the schema of the only table that it can mean.
 func qualified(b *flush.Backend, f form) (form, error) {
-	if f.verb == sqltext.Calls {
+	if f.verb == sqltext.Calls || strings.HasPrefix(f.sql, "with") {
 		return f, errReadsPath
 	} else if f.table.Schema != "" {
 		return f, nil

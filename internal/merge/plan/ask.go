@@ -22,7 +22,7 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 	}
 	slices.Sort(ask.Calls)
 	ask.Calls = slices.Compact(ask.Calls)
-	for _, e := range slices.Concat(insert.Values, tail(insert), []sqltext.Expr{insert.Source}) {
+	for _, e := range slices.Concat(insert.Values, tail(insert), []sqltext.Expr{insert.Source, insert.With}) {
 		ask.Add(e)
 	}
 	ask.Types = slices.Compact(slices.Sorted(slices.Values(ask.Types))) // so that a table's forms ask alike

@@ -16,9 +16,12 @@ import (
 
 const hintLookup = "Look the row up by a whole unique key, or do that in the application."
 
+// Sources returns the text of its look-ups that the statement for many rows lacks.
+func (p *Plan) Sources() string { return p.with + p.lookup }
+
 // Lookups lists those of a statement.
 func Lookups(insert *sqltext.Insert) (all []sqltext.Lookup) {
-	for _, e := range append(slices.Clip(insert.Values), insert.Source) {
+	for _, e := range append(slices.Clip(insert.Values), insert.Source, insert.With) {
 		all = append(all, e.Lookups...)
 	}
 	return all
@@ -28,10 +31,6 @@ func (b *builder) vetLookups() {
 	for _, e := range b.Insert.Values {
 		if e.Collapses {
 			b.note(errCollapses)
-		}
-		for _, l := range b.Insert.Source.Lookups {
-			l.Columns = e.Sourced
-			b.note(b.vetLookup(l))
 		}
 	}
 	for _, l := range Lookups(b.Insert) {
@@ -116,13 +115,17 @@ func (b *builder) vetReadsAgainstWrites() error {
 	return nil
 }
 
-// buildSource writes the FROM and WHERE of INSERT .. SELECT. If they find no row, no value is computed and none is drawn.
+// buildSource writes a WITH, and the FROM and WHERE of INSERT .. SELECT. If those find no row, no value is computed and none is drawn.
 func (b *builder) buildSource() {
 	p := &b.plan
-	if len(b.Insert.Source.Lookups) == 0 {
+	var err error
+	if b.Insert.With.LooksUp() {
+		p.with, _, err = b.expression(b.Insert.With, nil, new([]int))
+		b.note(err)
+	}
+	if !b.Insert.Source.LooksUp() {
 		return
 	}
-	var err error
 	p.lookup, _, err = b.expression(b.Insert.Source, nil, new([]int))
 	b.note(err)
 	for _, c := range b.row {

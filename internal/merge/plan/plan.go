@@ -89,6 +89,7 @@ type Plan struct {
 	columns    []listed
 	drawnAt    int      // the column that takes the drawn ID, counted from 1
 	witnesses  []string // see witness.go
+	with       string   // the queries of its WITH, if any
 	lookup     string   // the FROM and WHERE of its row, if any
 	conflict   string
 	conditions map[Guards]string

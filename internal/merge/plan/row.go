@@ -148,7 +148,7 @@ func (b *builder) fillGiven(c *column) (err error) {
 		return err
 	}
 	c.fresh, c.zoned = b.hasEffect(catalog.Fresh, funcNames(e)...), b.zoned(e, c)
-	c.timed, c.fresh = c.timed || b.callsShared(funcNames(e)), c.fresh || len(e.Lookups)+len(e.Sourced) > 0
+	c.timed, c.fresh = c.timed || b.callsShared(funcNames(e)), c.fresh || e.LooksUp() || len(e.Sourced) > 0
 	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
 	var sequences []catalog.Sequence
 	for _, name := range e.Sequences {

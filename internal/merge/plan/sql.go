@@ -103,6 +103,9 @@ func (p *Plan) ownSQL(returned []Returned) string {
 	default:
 		parts = append(parts, "DEFAULT VALUES")
 	}
+	if p.with != "" {
+		parts[0] = "WITH " + p.with + " " + parts[0]
+	}
 	if !p.MaySkip() {
 		returning = slices.Concat(returning, p.Currvals())
 	} else if p.Conflict != NoClause {

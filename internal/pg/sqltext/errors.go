@@ -37,7 +37,7 @@ var (
 	errSeveral      = &Unsupported{"the query has several statements", "Send the write by itself."}
 	errManyRows     = &Unsupported{"the statement inserts several rows", "None is needed: its rows already share a commit."}
 	errSelect       = &Unsupported{"the rows come from a query, not from VALUES", hintOneRow}
-	errWith         = &Unsupported{"the statement begins with WITH", "Send a plain INSERT, with RETURNING if you need its row."}
+	errWith         = &Unsupported{"the statement begins with WITH, and that does more than look columns up", "Write each of its queries as SELECT columns FROM table WHERE key = value, or send a plain INSERT."}
 	errSubquery     = &Unsupported{"the statement has a subquery", hintCompute}
 	errTooLong      = &Unsupported{"the statement, without its values, is longer than 128 KiB", hintCompute}
 	errTooDeep      = &Unsupported{"an expression is nested more than 64 deep", hintCompute}

@@ -29,6 +29,7 @@ type Insert struct {
 	// their types as it does in VALUES, but may compute them in their own order, and before any default.
 	Select    bool
 	Source    Expr // its FROM and WHERE, if it has a Lookup after all
+	With      Expr // what follows that word, up to INSERT
 	Conflict  *Conflict
 	Returning []Expr // each one's text is without its label
 	Call      *Invocation
@@ -66,6 +67,7 @@ type Expr struct {
 	Columns   []ColumnRef
 	Sourced   []ColumnRef // the columns of the Source, which are not among those
 	Lookups   []Lookup    // of its subqueries; their columns are in neither list
+	UsesWith  bool        // it takes columns from a Lookup of the WITH
 	Column    *ColumnRef  // set if the expression is only a column or a star, in any parentheses
 
 	// Constants are the parts that the planner of a lone statement may compute, and fail in, although execution
@@ -106,6 +108,9 @@ type TypeName struct {
 // ColumnRef is a reference to a column, or to all of them if Name is "*".
 type ColumnRef struct{ Schema, Table, Name string }
 
+// LooksUp reports whether e reads another table.
+func (e Expr) LooksUp() bool { return len(e.Lookups) > 0 || e.UsesWith }
+
 // SQL returns the expression's text with each $n replaced by param(n).
 func (e Expr) SQL(param func(n int) string) string {
 	var b strings.Builder
@@ -127,6 +132,8 @@ func ParseInsert(lifted []byte) (*Insert, error) {
 		parse = p.invocation
 	case p.isAny("update", "delete"):
 		parse = p.change
+	case p.accept("with"):
+		parse = p.insertWith
 	case !p.accept("insert"):
 		return nil, ErrNotInsert
 	}
@@ -151,6 +158,7 @@ type parser struct {
 	inRow   bool   // the grammar of the inserted row applies, which is the stricter one
 	sourced bool   // and that row may have columns of its Source
 	depth   int
+	named   map[string][]string // the columns of each query of the WITH
 
 	expr    *Expr // gathers what is found
 	written int   // the end of the text that is already in expr.pieces
@@ -238,7 +246,11 @@ func (p *parser) insert() *Insert {
 		in.Select = p.is("select")
 		p.sourced = in.Select && p.hasSource()
 		if in.Values = p.row(); p.sourced {
-			in.Source = p.gather(func() *term { return p.lookup(Lookup{}) })
+			var l Lookup
+			for _, e := range in.Values {
+				l.Columns = append(l.Columns, e.Sourced...)
+			}
+			in.Source = p.gather(func() *term { return p.lookup(l) })
 		}
 	}
 	if in.Columns != nil && len(in.Columns) != len(in.Values) {

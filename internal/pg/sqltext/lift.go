@@ -48,15 +48,12 @@ func (s span) of(text []byte) []byte { return text[s.start:s.end] }
 // Set prepared if sql came in a Parse message.
 func (l *Lifted) Lift(sql []byte, d Dialect, prepared bool) error {
 	start := newCursor(sql, d)
-	if start.is("with") && start.hasInsert() {
-		return errWith
-	}
 	if l.Call = start.atInvocation(); l.Call {
 		if l.lift(start, sql, d, prepared) != nil { // most such statements only read
 			return ErrNotInsert
 		}
 		return nil
-	} else if !start.isAny("insert", "update", "delete") {
+	} else if !start.isAny("insert", "update", "delete") && (!start.is("with") || !start.hasInsert()) {
 		return ErrNotInsert
 	}
 	return l.lift(start, sql, d, prepared)
@@ -101,11 +98,15 @@ func (l *Lifted) run(start cursor, params int, prepared bool) *Unsupported {
 	switch {
 	case l.Call:
 		w.invocation()
-	case !w.is("insert"):
-		w.change()
-	default:
+	case w.is("insert"):
 		w.head()
-		w.row()
+		w.row(false)
+	case w.is("with"):
+		w.with()
+		w.head()
+		w.row(true)
+	default:
+		w.change()
 	}
 	w.tail()
 	if w.lex.recent {
@@ -180,7 +181,7 @@ func (w *lifter) columnList() {
 	w.expect(")")
 }
 
-func (w *lifter) row() {
+func (w *lifter) row(hasWith bool) {
 	switch {
 	case w.isAny("with", "table", "("):
 		w.fail(errSelect)
@@ -191,6 +192,8 @@ func (w *lifter) row() {
 		w.copy()
 		if w.rowValues(false); w.atLookup() {
 			w.lookup()
+		} else if hasWith {
+			w.namedSources()
 		}
 		if !w.atEnd() && !w.isAny("on", "returning") {
 			w.fail(errSelect)

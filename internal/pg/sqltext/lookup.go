@@ -34,25 +34,27 @@ func (w *lifter) lookup() {
 }
 
 // atSubquery reports whether a query for one column of a Lookup comes next.
-func (c cursor) atSubquery() bool {
+func (p *parser) atSubquery() bool {
+	c := p.cursor
 	if !c.accept("(", "select") || !c.isName() {
 		return false
 	}
 	if c.next(); c.accept(".") {
 		c.next()
 	}
-	return c.atLookup()
+	return c.atLookup() || p.atNamed(c)
 }
 
-// hasSource reports whether the select list at c is followed by a Lookup.
-func (c cursor) hasSource() bool {
+// hasSource reports whether the select list at the cursor is followed by a Lookup.
+func (p *parser) hasSource() bool {
+	c := p.cursor
 	for depth := 0; c.tok.Kind != EOF && (depth > 0 || !c.isAny("on", "returning")); c.next() {
 		switch {
 		case c.isByte('('):
 			depth++
 		case c.isByte(')'):
 			depth--
-		case depth == 0 && c.atLookup():
+		case depth == 0 && (c.atLookup() || p.atNamed(c)):
 			return true
 		}
 	}
@@ -70,6 +72,9 @@ func (p *parser) subquery() *term {
 
 // lookup parses one, and adds it to the expression.
 func (p *parser) lookup(l Lookup) *term {
+	if p.atNamed(p.cursor) {
+		return p.namedSources(l.Columns)
+	}
 	l.Equal = map[string]Plain{}
 	p.expect("from")
 	if l.Table.Name = p.columnName(); p.accept(".") {
@@ -83,12 +88,14 @@ func (p *parser) lookup(l Lookup) *term {
 	if p.accept("limit") {
 		p.lookupValue(&l)
 	}
-	if p.tok.Kind != EOF && !p.isAny(")", "on", "returning") {
+	if !p.atQueryEnd() {
 		p.fail(errLookup)
 	}
 	p.expr.Lookups = append(p.expr.Lookups, l)
 	return &term{}
 }
+
+func (p *parser) atQueryEnd() bool { return p.tok.Kind == EOF || p.isAny(")", "on", "returning") }
 
 var errLookup = &Unsupported{"a query in the statement does not find its row by a key", "Test columns only against parameters, and join the tests with AND."}
 
