@@ -326,3 +326,14 @@ func TestAnUncertainRowMayBeStoredOrNot(t *testing.T) {
 		t.Error(report)
 	}
 }
+
+func TestPacedBulkSendsEachBatchThatIsDue(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, load.Config{}, form("plain"))
+	harness.Must(t, r.w.Reuse(t.Context(), r.url))
+	const size, each = 10, 3 // a writer's batches are 10 ms apart
+	waits, err := load.Bulk{URL: r.url, Size: size}.Pace(t.Context(), r.w, float64(100*size*r.w.Clients), 0, each*10*time.Millisecond-time.Microsecond)
+	if err != nil || len(waits) != each*r.w.Clients {
+		t.Errorf("%d writers sent %d batches, and ended with %v", r.w.Clients, len(waits), err)
+	}
+}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -81,6 +82,23 @@ func (b *Bench) bestBulk(ctx context.Context, timing Timing) (best Bulk, err err
 		}
 	}
 	return best, nil
+}
+
+// paceBulk logs the latency of ready-made batches at the load's own rate.
+func (b *Bench) paceBulk(ctx context.Context) error {
+	o, bulk := &b.options, b.batches()
+	bulk.Size = o.PacedBulk
+	return b.withTables(ctx, b.cores*3/2, func(w *workload.Workload) error {
+		waits, err := bulk.Pace(ctx, w, o.Load.Rate, o.Timing.WarmUp, o.Timing.Duration)
+		if err != nil {
+			return fmt.Errorf("paced bulk load: %w", err)
+		} else if len(waits) == 0 {
+			return errors.New("no batch of --paced-bulk rows is due in the measured time")
+		}
+		at := func(permille int) string { return Milliseconds(waits[len(waits)*permille/1000]) }
+		fmt.Fprintf(b.log, "bulk in batches of %d, %s/s offered: ms=%s/%s/%s\n", bulk.Size, Thousands(o.Load.Rate), at(500), at(990), at(999))
+		return nil
+	})
 }
 
 // batches returns the bulk load, by the way that direct clients take.

@@ -25,13 +25,21 @@ var events = map[string]func(context.Context, *Bench, *workload.Workload) error{
 	"restart": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return b.cluster.Database.Restart(ctx)
 	},
-	"migrate": func(ctx context.Context, b *Bench, w *workload.Workload) error {
+	"checkpoint": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return workload.Exec(ctx, b.url, "CHECKPOINT")
+	},
+	"migrate": onEachTable("ALTER TABLE %s ADD CHECK (true) NOT VALID"),
+	"analyze": onEachTable("ANALYZE %s"),
+}
+
+func onEachTable(format string) func(context.Context, *Bench, *workload.Workload) error {
+	return func(ctx context.Context, b *Bench, w *workload.Workload) error {
 		var statements []string
 		for i := range w.Tables {
-			statements = append(statements, "ALTER TABLE "+w.Table(i)+" ADD CHECK (true) NOT VALID")
+			statements = append(statements, fmt.Sprintf(format, w.Table(i)))
 		}
 		return workload.Exec(ctx, b.url, statements...)
-	},
+	}
 }
 
 // causeEvent brings about the options' event, if they have one.

@@ -38,7 +38,7 @@ type Options struct {
 	Timing   Timing          `embed:"" group:"Load"`
 	Cluster  cluster.Options `embed:"" group:"Local cluster"`
 	Disturb  string          `group:"Load" default:"none" enum:"none,index,attach,literals" help:"Beside the load, build an index or attach a partition each second, or send 200 upserts a second with varying literals: ${enum}."`
-	Event    string          `group:"Load" default:"none" enum:"none,kill,upgrade,restart,migrate" help:"A quarter into the measured time, kill the first proxy, upgrade all, restart the database, or alter each table in turn: ${enum}."`
+	Event    string          `group:"Load" default:"none" enum:"none,kill,upgrade,restart,checkpoint,migrate,analyze" help:"A quarter into the measured time, kill the first proxy, upgrade all, restart the database, have it make a checkpoint, or alter or analyze each table in turn: ${enum}."`
 	Server   string          `group:"Local cluster" default:"8-cores" enum:"8-cores,2-cores,slow-commit,disk" help:"The kind of primary: ${enum}."`
 
 	Database  string   `group:"Given addresses" help:"URL of a database to use instead of a local cluster." placeholder:"URL"`
@@ -50,6 +50,7 @@ type Options struct {
 	Direct     counts        `group:"Measurements" placeholder:"N,..." help:"Those counts; by default 4, 8 and 16 for each of the database's cores."`
 	Bulk       bool          `group:"Measurements" default:"true" negatable:"" help:"With it, measure the bulk ceiling: batches of 500, at the best of several counts of connections."`
 	Writers    counts        `group:"Measurements" placeholder:"N,..." help:"Those counts; by default from a quarter to 3 for each of the database's cores."`
+	PacedBulk  int           `group:"Measurements" placeholder:"ROWS" help:"With --rate, also time ready-made batches of this size at that rate, with no proxy."`
 	Saturate   bool          `group:"Measurements" help:"With --rate, also measure the closed loop."`
 	Beside     string        `group:"Measurements" placeholder:"FORM[/MODE]" help:"Also measure this form and mode through the proxies."`
 	CPUProfile string        `group:"Measurements" name:"cpu-profile" type:"path" help:"Write the first proxy's CPU profile of its last measurement to this file."`
@@ -67,6 +68,8 @@ func (o *Options) check() error {
 	switch {
 	case o.Step <= 0 || o.Search < 0 || o.Idle < 0 || o.Storm < 0 || o.Surge < 0:
 		return errors.New("--step must be positive, and --search, --idle, --storm and --surge not negative")
+	case o.PacedBulk < 0 || o.PacedBulk > 0 && o.Load.Rate == 0:
+		return errors.New("--paced-bulk needs a positive number of rows, and --rate")
 	case o.Beside != "" && o.Workload.Prefill > 0:
 		return errors.New("--beside cannot be combined with prefilled tables")
 	case o.Storm+o.Surge > 0 && (min(o.Storm, o.Surge) > 0 || o.Idle > 0 || o.Search > 0 || o.Saturate):

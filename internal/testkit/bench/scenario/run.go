@@ -39,6 +39,11 @@ func Run(ctx context.Context, o Options, log io.Writer) (_ *Result, err error) {
 		}
 		r.Others = append(r.Others, m)
 	}
+	if o.PacedBulk > 0 {
+		if err := b.paceBulk(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if o.Ceiling {
 		var rows int64
 		if m := r.Main(); m != nil {

@@ -12,7 +12,7 @@ import (
 func (w *Workload) Describe() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "-- Drivers %s. %d live workflows; payloads of about %d bytes.\n", strings.Join(w.Drivers, ", "), w.Workflows, w.Payload)
-	fmt.Fprintf(&text, "-- %g%% bad rows, %g%% selects, %g%% in transactions; %g%% of upserts repeat a key. Earlier tables get more rows.\n",
+	fmt.Fprintf(&text, "-- %.3g%% bad rows, %.3g%% selects, %.3g%% in transactions; %.3g%% of upserts repeat a key. Earlier tables get more rows.\n",
 		100*w.Bad, 100*w.Selects, 100*w.Transactions, 100*w.Repeats)
 	tables, after := w.definitions()
 	for _, sql := range slices.Concat(tables, after) {
