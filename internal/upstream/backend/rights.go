@@ -29,7 +29,7 @@ var (
 // currtid2, only to get the server's denial, since a login must not wait for a catalog's lock.
 var RightsSQL = neutral + `SELECT FROM pg_catalog.unnest('{` + NeededTables + `}'::pg_catalog.text[]) name
 WHERE CASE WHEN NOT pg_catalog.has_any_column_privilege(name, 'SELECT') THEN pg_catalog.currtid2(name, '(0,1)') IS NULL END;
-SELECT FROM pg_catalog.` + strings.Join(neededFunctions, ", pg_catalog.") + " LIMIT 0"
+SELECT FROM pg_catalog.` + strings.Join(neededFunctions, " UNION ALL SELECT FROM pg_catalog.") + " LIMIT 0" // a join would take milliseconds to plan
 
 // MayRunBlocksSQL is true if the role may use DO.
 const MayRunBlocksSQL = `CASE WHEN pg_catalog.to_regprocedure('pg_catalog.plpgsql_inline_handler(pg_catalog.internal)') IS NOT NULL

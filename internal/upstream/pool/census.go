@@ -153,6 +153,7 @@ func (p *Pool) applyCensus(c *census, asked []*slot) (next time.Duration) {
 	defer p.resize()
 	now, others := time.Now(), c.others(p.instance)
 	p.budget.rescues = c.Prepares || c.Standbys && p.config.MaxBackends != 0
+	p.serverHasRoom = room(c.Connections, 0) > 0
 	for _, s := range asked {
 		if !slices.Contains(c.Alive, s.conn.PID) && slices.Contains(p.slots, s) {
 			p.missProcess(s, now)

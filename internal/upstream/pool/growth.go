@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -30,6 +29,9 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 		limits.database, limits.role = 1, 1
 	}
 	free := len(l.slots) < l.budget.places() && !limits.reached()
+	if r.awaitsLender(free, now) {
+		return move{action: stay}
+	}
 	if free && q.kind != backend.Own && len(l.groups)*roomyShare <= l.budget.size {
 		return move{action: open}
 	}
@@ -39,37 +41,7 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 	if !limits.reached() && l.probesFull(r, now) {
 		return move{action: open}
 	}
-	own, waited := q.supply(now), now.Sub(r.arrived)
-	if !free {
-		unused := func(s *slot) bool {
-			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin() && !s.witnesses()
-		}
-		if victim := l.cheapest(unused); victim != nil {
-			return replace(victim)
-		}
-	}
-	// On a busy node a witness is often the only idle backend, though another will be in a moment.
-	few := l.count(func(s *slot) bool { return s.state == idle && (s.guards() || s.witnesses()) }) <= l.budget.size/4
-	mayTake := func(s *slot) bool {
-		return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses()) && !q.leaves(s)
-	}
-	switch {
-	case own.coming > 0 && (waited < growAfter || own.coming >= l.share(q)):
-		return move{action: stay}
-	case free:
-		return move{action: open}
-	case r.trial() && l.full.refused(r) && !slices.ContainsFunc(l.slots, mayTake):
-		return move{action: refuse, refusal: l.full.refusal}
-	case !l.budget.mayEvict(q.class):
-		return move{action: stay}
-	case own.coming+own.stuck == 0: // nothing else will serve it
-		return replace(l.cheapest(mayTake))
-	}
-	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
-	// that the budget keeps for a queue without a lease.
-	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
-	spared := func(s *slot) bool { return few && !kept && (s.witnesses() || s.group != q.group && s.guards()) }
-	return l.planMove(own, waited, func(s *slot) bool { return mayTake(s) && !spared(s) }, now)
+	return l.planScarce(r, limits, free, now)
 }
 
 // pacesGrowth reports whether it is too soon for another backend.
@@ -113,28 +85,6 @@ func (r *request) awaitsWarming(now time.Time) bool {
 func (l *ledger) crowdsOutLookups() bool {
 	taken := func(s *slot) bool { return s.charged && s.queue.class != Lookup }
 	return l.count(taken) >= l.budget.places() && l.count(func(s *slot) bool { return !taken(s) && s.state != closing }) == 0
-}
-
-// planMove takes a backend from another use for one that already has some.
-func (l *ledger) planMove(own supply, waited time.Duration, mayTake func(*slot) bool, now time.Time) move {
-	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
-	victim := l.cheapest(func(s *slot) bool {
-		return mayTake(s) && s.kind != backend.Own && (now.Sub(s.since) > unusedFor || s.hasTwin())
-	})
-	if victim == nil && own.coming == 0 && waited > stuckAfter { // its own may be in transactions that never end
-		victim = l.cheapest(mayTake)
-	}
-	if victim == nil || now.Sub(victim.since) > coldAfter {
-		return replace(victim)
-	}
-	gap := rebalanceEvery
-	if own.coming == 0 {
-		gap = stuckAfter
-	}
-	if waited > stuckAfter && now.Sub(l.rebalanced) > gap {
-		return move{action: open, victim: victim, rebalances: true}
-	}
-	return move{action: stay}
 }
 
 // supply is the backends of a login that could serve a queue once they are free.

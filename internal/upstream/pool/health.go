@@ -69,7 +69,7 @@ func (p *Pool) noteStarvation(now time.Time) {
 
 // served notes that a statement has got or returned a backend.
 func (p *Pool) served(s *slot) {
-	if s.kind.ServesClients() {
+	if s.queue.kind.ServesClients() {
 		p.starved = span{}
 	}
 }

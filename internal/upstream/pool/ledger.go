@@ -19,6 +19,9 @@ type ledger struct {
 	groups  map[groupKey]*group
 	queues  []*queue // those that are not empty
 
+	peers         map[string]node // at the last census
+	serverHasRoom bool            // then, beyond what is left for direct logins
+
 	outage     primary.Outage
 	full       fullness
 	rebalanced time.Time // see planMove

@@ -80,12 +80,12 @@ func (p *Pool) profile(ctx context.Context, login backend.Login, settings backen
 	return p.profiles.Get(ctx, login, settings)
 }
 
-// lookUpAs is a login.LookUp. It uses a look-up backend, which is free even when sessions hold all of theirs.
+// lookUpAs is a login.LookUp. It gets a backend even when sessions hold all of theirs.
 func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
 	if err := p.retryOptions(login); err != nil {
 		return err
 	}
-	return p.lookUp(p.ctx, func() (*Lease, error) { return p.Acquire(p.ctx, Lookup, login, settings) }, settings, exchange)
+	return p.lookUp(p.ctx, func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }, settings, exchange)
 }
 
 // retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only

@@ -83,10 +83,11 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
-	acquire := func() (*Lease, error) { return p.Acquire(ctx, Lookup, login, backend.Settings{}) }
+	acquire := func() (*Lease, error) { return p.acquire(ctx, borrowing(flushLenders), login, backend.Settings{}) }
 	return p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
 		err := exchange(ctx, conn)
 		if ctx.Err() != nil {
+			conn.Close() // or the cancel could meet its next lease
 			go p.stopAbandoned(conn)
 		}
 		return err
@@ -107,11 +108,13 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.groupFor(login, backend.Internal)
-	q := g.queue(use{class: Lookup, kind: backend.Internal, defaults: login.Defaults, startup: login.Startup})
-	if q.requests.Len() > 0 || !p.admits(q, time.Now()) {
+	u, now := borrowing(flushLenders), time.Now()
+	u.defaults, u.startup = login.Defaults, login.Startup
+	q := g.queue(u)
+	if q.requests.Len() > 0 || !p.admits(q, now) {
 		return false, false
 	}
-	ready = g.has(func(s *slot) bool { return s.kind == backend.Internal && s.state == idle && s.startup == q.startup })
+	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(now)
 	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
 	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }

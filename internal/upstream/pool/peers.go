@@ -119,9 +119,9 @@ func (p *Pool) Nodes() int {
 	return p.nodes()
 }
 
-func (p *Pool) nodes() int {
+func (l *ledger) nodes() int {
 	n := 1
-	for _, other := range p.peers {
+	for _, other := range l.peers {
 		n += one(other.peer)
 	}
 	return n

@@ -53,7 +53,6 @@ type Pool struct {
 	answered   *request // whom unlock wakes
 	self       Self     // nil until Introduce
 	listen     netip.AddrPort
-	peers      map[string]node // at the last count
 	judge      Judge
 	claim      claim
 	configured int          // the max-backends of all the node's processes together

@@ -63,6 +63,7 @@ type use struct {
 	class    Class
 	kind     backend.Kind
 	pins     bool // the lease starts pinned
+	lenders  lenders
 	table    Table
 	defaults *backend.Defaults // nil: the login's present ones
 	startup  backend.Startup

@@ -53,6 +53,8 @@ const trustedIdle = 100 * time.Microsecond
 func (l *ledger) suitable(q *queue, want backend.Settings) (best *slot) {
 	if l.outage.Stalled {
 		return nil
+	} else if q.lenders != noLenders {
+		return l.borrowable(q, want)
 	}
 	for _, s := range slices.Backward(q.group.idle) {
 		if s.kind != q.kind || !q.starts(s) || s.conn.Customs() > 0 && !s.conn.Suits(want) || q.leaves(s) {

@@ -215,7 +215,7 @@ func (p *Plan) observe(ctx context.Context, w *workload.Workload, o Observer) (*
 	if err := m.Assess(ctx, p.Database, w, logs[mainLoad], p.Timing, nil); err != nil {
 		return nil, err
 	}
-	r := &Result{Measurement: m}
+	r := &Result{Measurement: m, Nodes: byNode(logs[mainLoad], len(p.Proxy), p.Timing)}
 	if victim := slices.Index(p.Proxy, o.Victim); victim >= 0 {
 		r.Bystanders = bystanders(logs[mainLoad], victim, p.Timing)
 	}

@@ -16,6 +16,7 @@ type Result struct {
 	*scenario.Measurement
 	ClientHop, DatabaseHop *record.Summary
 	Bystanders             *Bystanders
+	Nodes                  []*record.Summary // of the clients that began on each
 }
 
 // Bystanders are the clients that began on another node than the victim.
@@ -25,15 +26,32 @@ type Bystanders struct {
 	Timeline []*record.Summary
 }
 
-func bystanders(logs []*record.Log, victim int, t scenario.Timing) *Bystanders {
-	b := &Bystanders{}
+// beganOn returns the records of the clients whose first node matches.
+func beganOn(logs []*record.Log, match func(node int) bool) []*record.Log {
 	theirs := make([]*record.Log, len(logs))
 	for i, log := range logs {
 		part := *log
 		part.Clients = slices.DeleteFunc(slices.Clone(log.Clients), func(c record.Client) bool {
-			return len(c.Connects) == 0 || int(c.Connects[0].Node) == victim
+			return len(c.Connects) == 0 || !match(int(c.Connects[0].Node))
 		})
-		theirs[i], b.Clients = &part, b.Clients+len(part.Clients)
+		theirs[i] = &part
+	}
+	return theirs
+}
+
+func byNode(logs []*record.Log, nodes int, t scenario.Timing) []*record.Summary {
+	summaries := make([]*record.Summary, nodes)
+	for i := range summaries {
+		summaries[i] = record.SummarizeAll(beganOn(logs, func(node int) bool { return node == i }), t.WarmUp, t.WarmUp+t.Duration, nil, nil)
+	}
+	return summaries
+}
+
+func bystanders(logs []*record.Log, victim int, t scenario.Timing) *Bystanders {
+	b := &Bystanders{}
+	theirs := beganOn(logs, func(node int) bool { return node != victim })
+	for _, part := range theirs {
+		b.Clients += len(part.Clients)
 		for _, c := range part.Clients {
 			for _, a := range c.Attempts {
 				if a.Outcome == record.Uncertain || a.Code.Refusal() {
@@ -60,6 +78,13 @@ func (b *Bystanders) String() string {
 func (r *Result) String() string {
 	var text strings.Builder
 	text.WriteString(r.Measurement.String())
+	if len(r.Nodes) > 1 { // one slow machine among them sets the whole load's p99
+		text.WriteString("  p50/p99 by node:")
+		for _, s := range r.Nodes {
+			fmt.Fprintf(&text, " %s/%s", scenario.Milliseconds(s.Latency(50)), scenario.Milliseconds(s.Latency(99)))
+		}
+		text.WriteString("\n")
+	}
 	if r.Bystanders != nil {
 		fmt.Fprintf(&text, "  %v\n", r.Bystanders)
 	}

@@ -119,7 +119,12 @@ var zones = [...]zone{
 	{"Asia/Tokyo", "+09", 9 * time.Hour},
 }
 
-func (w *Workload) zone(client int) *zone { return &zones[client%len(zones)] }
+func (w *Workload) zone(client int) *zone {
+	if w.OneZone {
+		return &zones[1]
+	}
+	return &zones[client%len(zones)]
+}
 
 // parseTime reads a timestamptz, which must be shown in the client's own zone.
 func parseTime(data []byte, z *zone) (int64, bool) {

@@ -25,6 +25,7 @@ import (
 type Spec struct {
 	Form    string `default:"returning" help:"Table and statement, such as returning, upsert or counter; drawn, history and application take a whole workload from --seed."`
 	Uniform bool   `default:"${uniform=false}" help:"Make all clients alike: one driver, RETURNING list and time zone, an even pace, keys that never end, and no duplicates but their own."`
+	OneZone bool   `help:"Give all clients one time zone, so that they log in with the same parameters, as one application's do."`
 	Clients int    `default:"4000" help:"Connections that send statements, on all machines together."`
 
 	Bad          float64 `default:"${bad=0.01}" help:"Share of rows that are invalid or have a key that is taken, mixed from the kinds that the form allows."`

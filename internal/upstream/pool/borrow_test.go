@@ -1,0 +1,43 @@
+package pool_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+func TestLookupBorrowsTheFlushBackendWithoutItsSettings(t *testing.T) {
+	p, login, _ := start(t, 12)
+	flush := acquire(t, p, pool.Flush, login, none.With("role", "pg_monitor"))
+	flush.Release()
+	rows, err := p.ScriptAs(t.Context(), login, "SELECT pg_backend_pid(), current_user")
+	harness.Must(t, err)
+	if got, want := fmt.Sprint(rows[0]), fmt.Sprintf("[%d %s]", flush.Conn.PID, login.User); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	if acquire(t, p, pool.Flush, login, none).Conn != flush.Conn {
+		t.Error("the next flush did not get its backend as it was")
+	}
+}
+
+func TestProfileBorrowsASessionsBackendWithoutItsSettings(t *testing.T) {
+	p, login, _ := start(t, 12)
+	login.Startup, _ = backend.ReadStartup(map[string]string{"TimeZone": "Asia/Tokyo"})
+	stamp, err := p.Stamp(t.Context(), login.Database, login.User)
+	harness.Must(t, err)
+	admission, err := p.Verify(t.Context(), login, stamp)
+	harness.Must(t, err)
+	login.Defaults = admission.Defaults
+	defer p.Join(login, func() {})()
+	acquire(t, p, pool.Session, login, none.With("TimeZone", "UTC").With("lock_timeout", "5s")).Release()
+
+	dials := p.Dials(login)
+	profile, err := p.Profile(t.Context(), login, none)
+	harness.Must(t, err)
+	if profile.Param("TimeZone") != "Asia/Tokyo" || profile.LockTimeout != 0 || p.Dials(login) != dials {
+		t.Errorf("after %d more logins, got %+v", p.Dials(login)-dials, profile)
+	}
+}
