@@ -12,6 +12,10 @@ func (l *ledger) planScarce(r *request, limits limits, free bool, now time.Time)
 	q := r.queue
 	own, waited := q.supply(now), now.Sub(r.arrived)
 	if !free {
+		rested := func(s *slot) bool { return s.state == idle && now.Sub(s.since) > convertAfter }
+		if own.coming > 0 && waited <= stuckAfter && !r.fresh && !slices.ContainsFunc(l.slots, rested) { // a busy node comes here at each lease
+			return move{action: stay}
+		}
 		unused := func(s *slot) bool {
 			return r.mayConvert(s) && limits.frees(s) && now.Sub(s.since) > convertAfter && s.hasTwin() && !s.witnesses()
 		}
