@@ -39,18 +39,21 @@ func (l *ledger) borrowable(q *queue, want backend.Settings) (best *slot) {
 	return best
 }
 
-// expectsLender reports whether a backend that q may borrow should soon be idle.
-func (q *queue) expectsLender(now time.Time) bool {
+// expectsLender reports whether a backend that q may borrow has been leased for less than a time, and so should soon be idle.
+func (q *queue) expectsLender(young time.Duration, now time.Time) bool {
 	return q.group.has(func(s *slot) bool {
-		return q.lenders.include(s) && s.returns() && q.starts(s) && now.Sub(s.since) < briefLease
+		return q.lenders.include(s) && s.returns() && q.starts(s) && now.Sub(s.since) < young
 	})
 }
 
+// lenderPatience outlasts a flush on an overloaded server, which a new backend would overload further.
+const lenderPatience = time.Second
+
 // awaitsLender reports whether r should rather wait for that. free says that a new backend would cost no other its place.
 func (r *request) awaitsLender(free bool, now time.Time) bool {
-	patience := stuckAfter
+	patience, young := lenderPatience, lenderPatience
 	if free {
-		patience = growAfter
+		patience, young = growAfter, briefLease
 	}
-	return r.queue.lenders != noLenders && now.Sub(r.arrived) < patience && r.queue.expectsLender(now)
+	return r.queue.lenders != noLenders && now.Sub(r.arrived) < patience && r.queue.expectsLender(young, now)
 }

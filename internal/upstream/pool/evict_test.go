@@ -60,13 +60,13 @@ func TestTrialOverdrawsOnlyAnAutomaticBudgetOnAServerWithRoom(t *testing.T) {
 	}
 }
 
-func TestLookupWaitsOnlyBrieflyForItsLender(t *testing.T) {
+func TestLookupWaitsForItsLenderUnlessThatIsStuck(t *testing.T) {
 	c, session, _ := newSidecar()
 	flusher := c.slots[1]
 	flusher.group.removeIdle(flusher)
 	flusher.state = leased
 	c.charge(flusher, flusher.queue)
 	r := c.asks(session.group.queue(borrowing(flushLenders)), start)
-	c.expect(t, start.Add(briefLease/2), nil, stay)
-	c.expect(t, start.Add(briefLease), r, open)
+	c.expect(t, start.Add(lenderPatience/2), nil, stay)
+	c.expect(t, start.Add(lenderPatience), r, open)
 }

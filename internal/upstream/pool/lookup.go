@@ -114,7 +114,7 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	if q.requests.Len() > 0 || !p.admits(q, now) {
 		return false, false
 	}
-	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(now)
+	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(briefLease, now)
 	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
 	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }
