@@ -1,7 +1,54 @@
 # What many nodes cost the server
 
+**Problem.** On separate machines a row cost the server 65 µs with sixteen nodes and 200 with a hundred, against 35 with three ([common-bound.md](common-bound.md)). Nobody had looked at what it did in that time.
+
+**Method.** Each second we read every server process's CPU from `/proc`, and sorted it by the backend's kind, with those under a second old apart. `pg_stat_database` counted logins, `pg_stat_statements` statements,
+and a temporary log line gave the use and the victim of each dial. The load is the reference one with TLS, SCRAM, 1% bad rows and 2% other work. Each figure is of one run.
+
+## Three backends
+
+Four nodes with three backends each, at 700 rows/s a node, made 60 to 87 logins a second, which took over four fifths of the server's CPU.
+
+**The wrong guess** had been that look-ups and barriers evict the sessions' backend. They do, but only at a cold start or under overload. The steady cause is that the load's clients log in with four time zones, and a statement
+runs only on a backend that [has logged in like its client](startup-options.md). Of about 435 dials, 145 replaced one session backend with another, 127 gave a session the flushes' only backend, and 124 gave it back.
+With `--one-zone`, fifty nodes of the same build made no login at all, and held 25,000 rows/s on four cores with a p99 of 64 ms.
+
+| Change | By itself |
+|---|---|
+| Sessions leave the flushes their kept backends | A first form gave way after a wait of 0.25 s, which in a backlog is always: 35 of 117 logins were still for flushes. Now it gives way only if there is no other victim |
+| A turn lasts 20 ms for each other node | By arithmetic, all nodes with one session backend together make at most 50 logins a second |
+| Look-ups of definitions borrow a flush backend, and keep their plan there | Planning one takes 10 to 26 ms, and was the server's costliest statement. A cold start now plans each of the two once on each node |
+| A login's profile borrows an idle session backend with its parameters | Saves a login for each set of parameters, each time that clients come after 5 s without any |
+| A trial login goes one past an automatic budget | With the last two, a cold start of four nodes with one zone evicted nothing |
+| The test of a login's rights is a union of ten functions, not their join | The join took 6 to 13 ms to plan, for each profile |
+| A look-up waits a second for its lender, not 0.1 s | On separate machines flushes took longer than that after a cold start. Look-ups then evicted the node's own backend: 36 of 100 nodes had theirs, with 95 logins a second |
+
+### Sharing backends between time zones
+
+It would end the rest, and `--one-zone` shows by how much. We did not build it, since no design was sound.
+
+| Design | Why not |
+|---|---|
+| Give the zone by `SET` to statements that are proved to reset nothing | A proof counts only after its check. A trigger made just before could reset the zone, and store a wrong time |
+| Also hold the replies, and run the statement again if the check fails | Sound for reads. A transaction's second statement cannot run again, and checks fail after each `ANALYZE`. Transactions alone would still need 250 logins a second |
+| Make a login cheap | Of its 40 ms, our statements are about 13. The rest is the process, TLS and cold caches |
+
 ## The question for separate machines
 
 Written before they were started. On one machine, sixteen nodes have a p99 of three to four times their median once their backends are warm. On separate machines it was
 seven to twenty times, even in seconds in which the database was half idle. Is that tail one slow machine's, lost packets', the nodes' collections', or new backends'?
 Only those machines show it. The cluster is the one on which it was seen, since the load machines' and the nodes' own lack of cores are among the suspects.
+
+The answer, with 40,000 clients at 70,000 rows/s, where the network's own p99 was 22 ms:
+
+| Nodes | Load | p50/p99, ms | Database µs | Backends: flush, session | Their cores |
+|---|---|---|---|---|---|
+| 16 | Inserts only | 15/48 | 46 | 77, 65 | 3.1, 0.0 |
+| 16 | One zone, `max-backends=8` | 18/101 | 54 | 32, 63 | 2.8, 0.8 |
+| 16 | All of it | 30/1,073 | 66 | 70, 220 | 2.9, 1.0; after an `ANALYZE`, 2.4 for sessions |
+| 16 | With a standby, one node killed, and two cores stolen | 991/4,510 | 64 | 48, 210 | 2.0, 1.6, and 0.5 for new ones |
+| 100 | One zone, 4 s after a ramp of 6 | 1,888/7,483 | 63 | 100, 100 | 2.7, 1.2, and up to 2.7 for new ones |
+
+- **It is the session backends.** About six were busy, and 220 open. A hiccup opened 30 to 40 more within a second, for 1.7 s of CPU. One automatic `ANALYZE` made all of them fail their checks.
+- **It is not lost packets** (one segment in 10,000 or fewer was sent again) **or collections** (one in 14 s on the node that we looked at).
+- **One slow machine sets the floor.** With inserts alone, half of the nodes had a p99 of 26 to 31 ms. One whose host took 40% of its cores had 70.
