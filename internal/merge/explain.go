@@ -88,7 +88,7 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	var lifted sqltext.Lifted
 	switch err := lifted.Lift(sql, in.dialect, false); {
 	case errors.Is(err, sqltext.ErrNotInsert):
-		return &plan.Refusal{Reason: "the statement is not an INSERT, UPDATE or DELETE", Hint: "None is needed: every other statement passes through."}
+		return &plan.Refusal{Reason: "the statement is not an INSERT, UPDATE or DELETE", Hint: "If it has one inside a WITH, send that by itself."}
 	case err != nil:
 		return err
 	case tooLong(&lifted):

@@ -19,7 +19,7 @@ type outlook struct {
 
 var (
 	worst = outlook{mergedGain: 2.5, mergedShare: 1, passedRate: 0.4, unsure: 0}
-	best  = outlook{mergedGain: 8, mergedShare: 0.25, passedRate: 0.9, unsure: 1}
+	best  = outlook{mergedGain: 8, mergedShare: 0.25, passedRate: 1, unsure: 1}
 )
 
 // place is where a statement runs. Only one outside a transaction merges.

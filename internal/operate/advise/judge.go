@@ -35,7 +35,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 			st.unknown = "another role's statement is hidden; grant pg_read_all_stats to " + login.User
 			continue
 		}
-		sql := typedLiteral.ReplaceAllString(st.SQL, "$2::$1")
+		sql := mend(st.SQL)
 		a.explain(ctx, st, sql)
 		claim := plain.Parse([]byte(sql), dialect, nil)
 		proved, verdicts = append(proved, st), append(verdicts, prover.Prove(&claim, nil, func() []string { return []string{plain.Unknown} }))
@@ -50,8 +50,15 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 	}
 }
 
-// typedLiteral finds what the extension has made of interval '1 day', which is no longer SQL.
-var typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time|timestamp|timestamptz|uuid|jsonb?|numeric)\s+(\$\d+)`)
+// The extension makes parameters of the constants in interval '1 day' and EXTRACT(EPOCH FROM t), which is no longer SQL.
+var (
+	typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time|timestamp|timestamptz|uuid|jsonb?|numeric)\s+(\$\d+)`)
+	timeField    = regexp.MustCompile(`(?i)\bextract\s*\(\s*(\$\d+)\s+from\b`)
+)
+
+func mend(sql string) string {
+	return timeField.ReplaceAllString(typedLiteral.ReplaceAllString(sql, "$2::$1"), "date_part($1,")
+}
 
 // explain asks as the statement's role, since rights and row security count. That can run the role's own functions,
 // which could undo a SET ROLE. So only the login's own statements are tried.

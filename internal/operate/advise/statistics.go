@@ -25,11 +25,12 @@ const (
 FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 
 	// statementsSQL takes the extension's schema. The last condition leaves out this program's own queries.
+	// Applications name pg_catalog too: sqlc does in its casts.
 	statementsSQL = `SELECT pg_catalog.json_build_object('Database', datname, 'Role', rolname, 'SQL', query,
 'Key', pg_catalog.concat_ws(' ', dbid, userid, queryid), 'Hidden', queryid IS NULL,
 'Calls', calls, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M')
 FROM %s.pg_stat_statements JOIN pg_catalog.pg_database d ON d.oid = dbid JOIN pg_catalog.pg_roles r ON r.oid = userid
-WHERE toplevel AND calls > 0 AND (rolname = SESSION_USER AND query ~ 'pg_catalog') IS NOT TRUE`
+WHERE toplevel AND calls > 0 AND (rolname = SESSION_USER AND wal_records < calls AND query ~ '(?<!::)pg_catalog') IS NOT TRUE`
 
 	// sessionsSQL gives each waiting session's last statement, and whether that has left a transaction open.
 	sessionsSQL = `SELECT DISTINCT pg_catalog.concat_ws(' ', datid, usesysid, query_id), state <> 'idle'
