@@ -30,8 +30,37 @@ its own tables, so this checks what a merged statement means, not how rows share
 | `sequence` | `lastval()` outlived its sequence | Fixed |
 | pgx, `TestConnExecPreparedTooManyParams` | With 65,536 parameters the server's count wraps to 0, and the proxy dropped the backend as malformed | Fixed |
 
-What remains is in [compatibility](../docs/compatibility.md). For `currval()` in a default, the only exact cure is to pin a client at its
+For `currval()` in a default, the only exact cure is to pin a client at its
 first draw, which would end merging in every database that has such a default or trigger; an error was judged better.
+
+## What remained in 0.1.0
+
+### PostgreSQL's regression suite
+
+All of `parallel_schedule`, with `pg_regress --max-connections=8` and a node with default settings. The output is the
+same for 225 of 231 tests on PostgreSQL 18.6, and for 212 of 217 on 15.20. The others:
+
+| Test | Difference | Cause |
+|---|---|---|
+| `constraints` | A default that calls `currval()` fails with 55000 | The value was drawn in an earlier transaction, perhaps on another backend. Only a call in the client's own statement can be given it |
+| `sequence` | A `CACHE 10` sequence gives 1, 11, 21 | A backend forgets its drawn values, and with them the cache, before it serves another client |
+| `plancache` | `generic_plans` and `custom_plans` stay 0, and the plan does not turn generic | 0.1.0 prepared a statement anew for each transaction. Clients now share a backend's copies, and the test still differs |
+| `prepare` | `pg_prepared_statements.statement` lacks the final semicolon | The view lists the node's copy of the statement |
+| `stats` | Counts lag after `pg_stat_force_next_flush()`, and a new client need not add to `pg_stat_database.sessions` | Statistics belong to backends, and a merged insert runs on another one |
+| `event_trigger_login` (18) | A login trigger does not fire for each client | In 0.1.0 it fired only when a backend was opened. It now [fires for each client too](../docs/security.md#login-triggers) |
+
+The isolation suite was not run: it finds blocked sessions by their process IDs.
+
+### pgx's suite
+
+The development branch of August 2026 on PostgreSQL 18.6, with SCRAM, leaving out the tests that dial other addresses.
+Of the 939 tests that pass directly, 931 pass through the node. The others:
+
+| Tests | Cause |
+|---|---|
+| `TestFatalRxError`, `TestFatalTxError`, `TestConnPing`, `TestConnCheckConn`, `TestCheckIdleConn`, `TestPoolAcquireChecksIdleConns` | They give `pg_terminate_backend` the process ID from the cancel key, which named no backend in 0.1.0. It now [reaches that client](../docs/sessions.md#waiting-cancelling-and-leaving) |
+| `TestBeginTxFatalErrorKillsConn` | It expects FATAL when its backend is terminated during a statement, and gets ERROR, [which no driver resends](../docs/compatibility.md#uncertain-outcomes) |
+| `TestPrepareHandlesTimeoutBetweenParseAndDescribe` | It pauses between Parse and Describe to set off `statement_timeout`. The proxy waits for the Sync before it takes a backend, so the statement succeeds |
 
 ## DDL is slow
 
