@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,8 +27,9 @@ import (
 // stormer logs in with TLS and SCRAM from keys that it derives once. A real
 // driver spends a millisecond on that for each login, which would spread the storm out.
 type stormer struct {
-	addr string
-	keys password.Secret
+	addr  string
+	keys  password.Secret
+	pause time.Duration // stands for that work, and for a network
 }
 
 func newStormer(t testing.TB, s site, addr string) stormer {
@@ -40,7 +42,7 @@ func newStormer(t testing.TB, s site, addr string) stormer {
 	harness.Must(t, err)
 	keys, _, err := server.Check(proof)
 	harness.Must(t, err)
-	return stormer{addr, keys}
+	return stormer{addr: addr, keys: keys}
 }
 
 func (s stormer) logIn(raw net.Conn, name string) error {
@@ -64,6 +66,7 @@ func (s stormer) logIn(raw net.Conn, name string) error {
 		case *pgproto3.AuthenticationSASL:
 			frontend.Send(&pgproto3.SASLInitialResponse{AuthMechanism: scram.Mechanism, Data: scram.First()})
 		case *pgproto3.AuthenticationSASLContinue:
+			time.Sleep(s.pause)
 			var proof []byte
 			proof, err = scram.Final(m.Data)
 			frontend.Send(&pgproto3.SASLResponse{Data: proof})
@@ -139,14 +142,16 @@ func BenchmarkLoginStorm(b *testing.B) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	harness.Must(b, err)
 	for _, c := range []struct {
-		name string
-		id   identity
-	}{{"ECDSA", newIdentity(b, "proxy")}, {"RSA", identityOf(b, "proxy", key)}} {
+		name  string
+		id    identity
+		pause time.Duration
+	}{{"ECDSA", newIdentity(b, "proxy"), 0}, {"RSA", identityOf(b, "proxy", key), 0}, {"slow-clients", newIdentity(b, "proxy"), 10 * time.Millisecond}} {
 		b.Run(c.name, func(b *testing.B) {
 			s := newSite(b, localpg.Options{HBA: passwordRules})
 			b.Setenv("GOMAXPROCS", fmt.Sprint(stormCores))
 			proxy := harness.StartProxy(b, s.URL, c.id.flags()...)
 			clients := newStormer(b, s, proxy.Addr)
+			clients.pause = c.pause
 			floor := handshakeCost(b, c.id) * 10000 / stormCores
 			stop := startBystanders(b, s, proxy)
 			before, began := proxy.Metrics(b), time.Now()
@@ -202,10 +207,11 @@ func (c *waitlessConn) untimed(move func([]byte) (int, error), p []byte) (int, e
 func startBystanders(b *testing.B, s site, proxy *harness.Proxy) (stop func(began, ended time.Time) (calm, during []float64)) {
 	script := writeFile(b, "insert.sql", insert)
 	pgbench := exec.CommandContext(b.Context(), s.Install.Path("pgbench"), "-n", "-M", "prepared", "-c", "200", "-R", "1000",
-		"-T", "20", "-f", script, "-l", "--log-prefix", script, s.app.Via(proxy.Addr).URL())
+		"-T", "600", "-f", script, "-l", "--log-prefix", script, s.app.Via(proxy.Addr).URL())
 	harness.Must(b, pgbench.Start())
 	harness.Eventually(b, "the bystanders", func() bool { return proxy.Metrics(b).Inserts("merged") > 3000 })
 	return func(began, ended time.Time) (calm, during []float64) {
+		harness.Must(b, pgbench.Process.Signal(syscall.SIGALRM)) // as at the end of its time
 		harness.Must(b, pgbench.Wait())
 		log, err := os.ReadFile(fmt.Sprint(script, ".", pgbench.Process.Pid))
 		harness.Must(b, err)

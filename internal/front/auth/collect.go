@@ -21,12 +21,6 @@ func (c *collector) collectIfDue() {
 	}
 }
 
-// await returns once no such collection is running.
-func (c *collector) await() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-}
-
 // collectionDue comes just before the runtime, which starts no sooner than 70% of the way from the live heap to its
 // goal. A memory limit can leave so little room that each login would collect; that is left to the runtime.
 func collectionDue(used, live, goal uint64) bool {

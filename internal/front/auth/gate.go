@@ -110,9 +110,13 @@ type Gate struct {
 
 // NewGate reads the certificate and the host rules. The first upstream is the default one.
 func NewGate(config Config, upstreams []Upstream, reg prometheus.Registerer, log *slog.Logger) (*Gate, error) {
+	pace, err := newPace()
+	if err != nil {
+		return nil, err
+	}
 	g := &Gate{
 		routes: map[string]destination{}, consoles: map[string]*realm{},
-		timeout: config.LoginTimeout, pace: newPace(), decoyKey: rand.Text(), log: log,
+		timeout: config.LoginTimeout, pace: pace, decoyKey: rand.Text(), log: log,
 		logins: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "pgcarpool_logins_total", Help: "Clients' attempts to log in.",
 		}, []string{"outcome"}),
@@ -214,6 +218,11 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 			return nil, nil, err
 		}
 		defer end()
+	}
+	if code != codeCancel && (code != codeTLS || a.policy.tls == nil) { // a handshake gives way by itself
+		if err := a.gate.pace.giveWay(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 	if code, body, err = a.negotiate(ctx, code, body); err != nil {
 		return nil, nil, err

@@ -12,30 +12,54 @@ import (
 // goroutines roughly in order, so each step of an insert would otherwise wait
 // behind one step of every login.
 type pace struct {
-	tickets semaphore // one for each login under way
-	turns   semaphore // one for each TLS handshake that is computing
+	tickets semaphore  // one for each login under way
+	lulls   chan *lull // one for each core, less those in use
 	heap    *collector
 }
 
 const (
-	ticketsPerCore = 2
+	// ticketsPerCore keeps a core busy while most logins wait for their clients.
+	ticketsPerCore = 16
 	// ticketLife is how long a slow or silent client can keep another waiting.
 	// So however slow they are, 250 logins start each second on each core.
-	ticketLife = 8 * time.Millisecond
+	ticketLife = 64 * time.Millisecond
+	// maxLulls bounds the open files.
+	maxLulls = 32
 )
 
-func newPace() pace {
+func newPace() (pace, error) {
 	cores := runtime.GOMAXPROCS(0)
-	return pace{make(semaphore, ticketsPerCore*cores), make(semaphore, max(1, cores*3/4)), new(collector)}
+	p := pace{make(semaphore, ticketsPerCore*cores), make(chan *lull, min(cores, maxLulls)), new(collector)}
+	for range cap(p.lulls) {
+		l, err := newLull()
+		if err != nil {
+			return p, err
+		}
+		p.lulls <- l
+	}
+	return p, nil
+}
+
+// giveWay comes ahead of a login's costly step. A few logins go on at once.
+func (p pace) giveWay(ctx context.Context) error {
+	if len(p.tickets) <= cap(p.lulls) {
+		return nil
+	}
+	select {
+	case l := <-p.lulls:
+		p.heap.collectIfDue()
+		l.await()
+		p.lulls <- l
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // begin waits until a login may go on. Call end when it is over.
 func (p pace) begin(ctx context.Context) (end func(), err error) {
 	if err := p.tickets.take(ctx); err != nil {
 		return nil, err
-	}
-	if len(p.tickets) > cap(p.tickets)/2 { // a lone login does not wait for a collection
-		p.heap.collectIfDue()
 	}
 	giveBack := sync.OnceFunc(p.tickets.give)
 	expiry := time.AfterFunc(ticketLife, giveBack)
@@ -59,7 +83,7 @@ func (s semaphore) take(ctx context.Context) error {
 
 func (s semaphore) give() { <-s }
 
-// pacedConn holds a turn from the client's hello to our reply, and so never while it waits for the network.
+// pacedConn gives way once between the client's hello and our reply.
 type pacedConn struct {
 	net.Conn
 	early []byte // read before the connection was known to be TLS
@@ -67,21 +91,12 @@ type pacedConn struct {
 	hasTurn bool
 }
 
-func (c *pacedConn) takeTurn(ctx context.Context) (err error) {
-	if !c.hasTurn {
-		err = c.turns.take(ctx)
-		c.hasTurn = err == nil
-		c.heap.await()    // the collector has the cores that handshakes leave
-		runtime.Gosched() // or the turn's next holder would run ahead of the connected clients
-	}
-	return err
-}
-
-func (c *pacedConn) endTurn() {
+func (c *pacedConn) takeTurn(ctx context.Context) error {
 	if c.hasTurn {
-		c.hasTurn = false
-		c.turns.give()
+		return nil
 	}
+	c.hasTurn = true
+	return c.giveWay(ctx)
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
@@ -94,6 +109,6 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 }
 
 func (c *pacedConn) Write(p []byte) (int, error) {
-	c.endTurn()
+	c.hasTurn = false
 	return c.Conn.Write(p)
 }

@@ -8,7 +8,11 @@ import (
 
 func TestSilentClientsDelayOthersOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, began := newPace(), time.Now()
+		p, err := newPace()
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
 		begin := func() func() {
 			end, err := p.begin(t.Context())
 			if err != nil {

@@ -27,7 +27,6 @@ func serverTLS(cert *tls.Certificate) *tls.Config {
 // encrypt runs the handshake. early is its start, if the client sent no SSLRequest.
 func (a *attempt) encrypt(ctx context.Context, early []byte) error {
 	paced := &pacedConn{Conn: a.conn, early: early, pace: a.gate.pace}
-	defer paced.endTurn()
 	conn := tls.Server(paced, a.policy.tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
