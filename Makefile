@@ -6,13 +6,16 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo test test-long test-race test-drivers test-packaging test-known lint dist clean
+.PHONY: build demo soak test test-long test-race test-drivers test-packaging test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
 
 demo: build
 	scripts/with-postgres bin/carpoolbench demo --binary bin/pgcarpool
+
+soak: build
+	scripts/with-postgres bin/carpoolbench faults soak --duration 30m --clients 1000 --rate 3000 --seed $$(date +%s)
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
 # Each runs a server, a node and many clients, which together keep about three cores busy.

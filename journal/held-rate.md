@@ -17,7 +17,31 @@ The p99 of each 4 s, in ms:
 
 - As a checkpoint begins, a row costs the server a tenth more, and there is too little spare CPU to drain the backlog quickly.
 - The second run was already faster before its checkpoint, so the settings' gain is uncertain. `check` only suggests trying them.
-- We did not find the cause of the stall near the end of both reference runs.
+- The stall near the end of both reference runs was an automatic `ANALYZE`; see below.
+
+## An `ANALYZE` stalls everyone
+
+We had guessed at the disk's write-back, or at the load generator's own memory. With the server's log beside the p99 of each second, every stall outside
+the checkpoint's first two seconds came with an automatic `ANALYZE`: 118 ms in one run and 134 in another, where other seconds had 12 to 25. A third run had a busy host, and shows nothing.
+
+`pg_stat_statements` around a single `ANALYZE` (`--event analyze`) showed why. Each flush backend plans its checks again, and each session backend fails its check and is swept. That is
+about 5 ms for each of 90 backends, all at once. So the stall grows with the number of warm backends, and not with the rate.
+
+## What the server alone can hold
+
+`--paced-bulk 150` sends ready-made `COPY` batches on 12 connections at a fixed rate. It has no proxy, no time to gather, no bad rows and no other work. One run of 70 s each:
+
+| Load | Thousand rows/s | Times direct | p50, p99 and p99.9, ms |
+|---|---|---|---|
+| Reference | 162 | 6 | 4.5, 12, 35 |
+| History seed 1, with a foreign key | 121 | 6 | 6.9, 1,964, 2,075 |
+| Seed 2 | 153 | 6 | 5.6, 502, 590 |
+| Seed 4 | 175 | 6 | 5.0, 33, 121 |
+| Seed 4 | 120 | 4.1 | 5.5, 14, 114 |
+| Seed 6 | 133 | 6 | 5.8, 14, 39 |
+
+The direct rates are from short runs on another host. In such runs bulk gets 10 to 13 times direct, but over 70 s, with grown indexes and a checkpoint, it holds 6 times on only two loads of five.
+Other sizes of batch were not tried. In the checkpoint's first seconds the disk takes about 600 MB/s, eight times the usual.
 
 ## The limit
 
