@@ -60,7 +60,7 @@ func (f *flight) block(rows []*row) {
 	for _, r := range rows {
 		// A hurried wait may have been for another flush, and must not make the next ones hurry.
 		if f.waitedInFull || r.blockedAt != 0 {
-			r.shape.table.noteBlocked(f.engine.now())
+			r.blamed().shape.table.noteBlocked(f.engine.now())
 		}
 	}
 	if len(rows) > 0 && !f.backend.ServerEndsStuckFlushes() {
@@ -96,7 +96,7 @@ func (f *flight) setAsideAlike(blocked *row) {
 // lockKey returns a hash of the rows that a row locks: an upsert's own, or a plain insert's parents. It is zero if that is not known.
 func (r *row) lockKey() uint64 {
 	switch {
-	case r.suspect:
+	case r.suspect, r.unit != nil:
 		return 0
 	case r.shape.Plan.Conflict == plan.DoUpdate:
 		return r.Key()
@@ -141,7 +141,7 @@ const (
 func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, full bool) {
 	var last *shape
 	blocked := f.queue.key.part == retries
-	for _, r := range rows {
+	for _, r := range f.withUnits(rows) {
 		if r.shape != last {
 			last, blocked = r.shape, blocked || r.shape.table.isBlocked(now)
 		}

@@ -69,7 +69,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
 	c.request, c.waiter.noBlock = r, !mayBlock
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)
-	t, err := c.findTemplate(r)
+	t, err := c.findFirst(r)
 	if err != nil {
 		if !errors.Is(err, sqltext.ErrNotInsert) {
 			c.NotePassed(r.SQL, err.Error())
@@ -121,6 +121,10 @@ func (c *Client) Finish(await AwaitBackend) *Result {
 		c.result.Table, c.result.Deadline = c.lane(), time.Now().Add(c.waiter.deadline-c.engine.now())
 	}
 	c.pace.Answered(c.engine.now())
+	if u := c.row.unit; u != nil {
+		c.result.Row = nil
+		return u.answer(&c.result)
+	}
 	if cap(c.result.Row) > keepText { // only the caller holds it, so that an idle client does not
 		result := c.result
 		c.result.Row = nil
@@ -155,15 +159,23 @@ const (
 
 // attempt parks the row if it can, and otherwise sets c.result.
 func (c *Client) attempt() {
+	if c.row.ranAlone = false; c.row.unit != nil {
+		c.attemptUnit()
+	} else if under, v := c.admit(); v != nil && c.fill(&c.row, under, v) {
+		c.park(v)
+	}
+}
+
+// admit returns the plan by which the current statement merges, and the template that has it. If there is none it sets c.result.
+func (c *Client) admit() (*template, *verdict) {
 	e, t, bind := c.engine, c.template, c.request.bind()
-	c.row.ranAlone = false
 	if len(bind.Params) != t.form.clientParams || !bind.ParamFormats.Fits(len(bind.Params)) {
 		c.pass(errMisfit.Error())
-		return
+		return nil, nil
 	}
 	if e.switches.offByName(t.form.table) {
 		c.pass(reasonOff)
-		return
+		return nil, nil
 	}
 	under, v, stop := c.choose(t)
 	switch {
@@ -175,7 +187,7 @@ func (c *Client) attempt() {
 		c.runAlone(reasonUnstudied)
 	case c.outline != nil && !c.outline.learn(t, v, &c.lexed.Lifted, c.waiter.began):
 		c.template, _ = c.findTemplate(c.request) // which has been read before
-		c.attempt()
+		return c.admit()
 	case v.shape == nil:
 		c.pass(v.refusal.Reason)
 	case e.switches.off(v.plan.Table):
@@ -189,23 +201,24 @@ func (c *Client) attempt() {
 	case v.shape.isResting(c.row.arrived):
 		c.pass(reasonResting)
 	default:
-		c.offer(under, v)
+		return under, v
 	}
+	return nil, nil
 }
 
-// offer is attempt under a plan.
-func (c *Client) offer(under *template, v *verdict) {
-	r, row := c.request, &c.row
+// fill makes a row of the current statement, or else sets c.result.
+func (c *Client) fill(row *row, under *template, v *verdict) bool {
+	r := c.request
 	row.Zone = c.scopes.zone
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
-		return
+		return false
 	}
 	if r.retyped(v.description) {
 		c.result = *cmp.Or(c.confirm(under, v, row.arrived), stopRetyped)
-		return
+		return false
 	}
 	row.suspect = row.suspect || !row.passesScreen()
 	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode}
@@ -214,6 +227,11 @@ func (c *Client) offer(under *template, v *verdict) {
 	} else if v.plan.ReadsSettings {
 		row.scope = c.scopes.custom
 	}
+	return true
+}
+
+func (c *Client) park(v *verdict) {
+	row := &c.row
 	c.parked, row.outcome = v, Gone
 	row.abandoned.Store(false)
 	row.returned.Store(false)
@@ -291,7 +309,10 @@ func (c *Client) NotePassed(sql []byte, reason string) {
 
 // release lets go of what the client held for a statement.
 func (c *Client) release() {
-	c.row.release()
+	if c.row.release(); c.row.unit != nil {
+		c.row.unit.release()
+		c.row.unit = nil
+	}
 	if c.lexed != nil && !c.lexed.large {
 		lexedPool.Put(c.lexed)
 	}

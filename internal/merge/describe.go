@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -19,7 +20,9 @@ func (c *Client) Describe(sql []byte, declared []uint32) *Description {
 	c.waiter.begin(asked, e.config.Limits.StudyWait) // it cannot be cancelled, so it soon leaves the waiting to the server
 	for {
 		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
-		if err != nil || e.switches.offByName(t.form.table) {
+		if sqltext.HasParts(err) {
+			return c.describeRows(sql, declared)
+		} else if err != nil || e.switches.offByName(t.form.table) {
 			return nil
 		}
 		t, v, _ := c.choose(t)

@@ -1,8 +1,10 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,7 +33,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	}
 	in := newScopes(login, settings, sqltext.DialectOf(profile.Param), e.config.Limits).plain.Value()
 	err = e.withBackend(ctx, in, func(b *flush.Backend) error {
-		if err := x.add(e.explainForm(&x, b, in, []byte(sql))); err != nil {
+		if err := x.add(e.explainParts(&x, b, in, []byte(sql))); err != nil {
 			return err
 		}
 		// The table has causes of its own, even if the statement could not be read.
@@ -60,7 +62,7 @@ var errOff = &plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or
 // triggerCauses returns those that a table's triggers give to any insert.
 func (e *Engine) triggerCauses(b *flush.Backend, in scope, table sqltext.Name) []*plan.Refusal {
 	var x Explanation
-	_ = x.add(e.explainForm(&x, b, in, []byte("INSERT INTO "+table.String()+" DEFAULT VALUES"))) // the statement has a cause already
+	_ = x.add(e.explainParts(&x, b, in, []byte("INSERT INTO "+table.String()+" DEFAULT VALUES"))) // the statement has a cause already
 	return slices.DeleteFunc(x.Causes, func(r *plan.Refusal) bool { return !strings.HasPrefix(r.Reason, plan.TriggerCause) })
 }
 
@@ -84,23 +86,50 @@ func limitsOf(code *plan.Code) (limits []string) {
 	return limits
 }
 
-func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
+// explainParts explains each row of a query, and the first in full.
+func (e *Engine) explainParts(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
+	var ps parts
+	if err := ps.split(&Request{SQL: sql}, in.dialect); err != nil {
+		return err
+	}
+	var first *planned
+	for _, part := range ps.list {
+		p, err := e.explainForm(b, in, part.SQL)
+		if err != nil {
+			return err
+		}
+		first = cmp.Or(first, p)
+		if err := vetPart(part, p.plan, first.plan, flush.ShapeKey(p.plan) == flush.ShapeKey(first.plan)); err != nil && len(ps.list) > 1 {
+			return err
+		}
+	}
+	if x.describe(first); len(ps.list) > 1 {
+		x.Limits = append(x.Limits, fmt.Sprintf("Its %d rows merge as one unit, which shares a commit only with other units. The SQL is that for the first.", len(ps.list)))
+	}
+	return nil
+}
+
+func (e *Engine) explainForm(b *flush.Backend, in scope, sql []byte) (*planned, error) {
 	var lifted sqltext.Lifted
 	switch err := lifted.Lift(sql, in.dialect, false); {
 	case errors.Is(err, sqltext.ErrNotInsert):
-		return &plan.Refusal{Reason: "the statement is not an INSERT, UPDATE or DELETE", Hint: "If it has one inside a WITH, send that by itself."}
+		return nil, &plan.Refusal{Reason: "the statement is not an INSERT, UPDATE or DELETE", Hint: "If it has one inside a WITH, send that by itself."}
 	case err != nil:
-		return err
+		return nil, err
 	case tooLong(&lifted):
-		return errTooLong
+		return nil, errTooLong
 	}
 	p, err := e.study(b, in, newForm(&lifted, nil, nil), e.now())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if e.switches.off(p.plan.Table) {
-		return errOff
+		return nil, errOff
 	}
+	return p, nil
+}
+
+func (x *Explanation) describe(p *planned) {
 	x.SQL = p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()})
 	if p.plan.OwnOnly {
 		x.SQL, x.Limits = p.binding.Own, append(x.Limits, "Rows share a commit, but each needs a statement of its own.")
@@ -117,7 +146,6 @@ func (e *Engine) explainForm(x *Explanation, b *flush.Backend, in scope, sql []b
 	if p.plan.OncePerKey {
 		x.Limits = append(x.Limits, "It updates with a rounded or shared time, or notifies, so rows of one key commit one after another.")
 	}
-	return nil
 }
 
 // add takes the causes in err, and returns err if it is of another kind.

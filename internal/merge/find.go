@@ -39,6 +39,21 @@ type lexed struct {
 
 var lexedPool = sync.Pool{New: func() any { return new(lexed) }}
 
+// findFirst returns the template of a request's first row. It sets c.row.unit if there are more.
+func (c *Client) findFirst(r *Request) (*template, error) {
+	if len(r.More) == 0 {
+		if t, err := c.findTemplate(r); !sqltext.HasParts(err) {
+			return t, err
+		}
+	}
+	u := unitPool.Get().(*unit)
+	c.row.unit = u
+	if err := u.split(r, c.scopes.plain.Value().dialect); err != nil {
+		return nil, err
+	}
+	return c.findTemplate(&u.list[0].Request)
+}
+
 // findTemplate returns the template of an insert, and sets c.literals and c.outline.
 func (c *Client) findTemplate(r *Request) (*template, error) {
 	e := c.engine

@@ -163,11 +163,11 @@ func (f *flight) dropsOut(r *row) bool {
 	switch {
 	case r.abandoned.Load():
 		f.answer([]*row{r}, Gone)
-	case r.shape.table.stale.Load():
+	case r.anyRow(func(r *row) bool { return r.shape.table.stale.Load() }):
 		f.answer([]*row{r}, replan)
-	case r.shape.table.nearEnd(f.began):
+	case r.anyRow(func(r *row) bool { return r.shape.table.nearEnd(f.began) }):
 		f.answer([]*row{r}, Replay)
-	case r.suspect, !r.passesScreen():
+	case r.suspect, r.anyRow(func(r *row) bool { return !r.passesScreen() }):
 		f.suspects = append(f.suspects, r)
 	default:
 		return false
@@ -191,6 +191,9 @@ func (f *flight) flush(group batch.Group[*row]) {
 		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
 	}
 	job.Stripe = uint8(f.queue.key.part - firstStripe)
+	if f.queue.key.units {
+		f.fitToUnits(group)
+	}
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
 
@@ -274,8 +277,11 @@ func (f *flight) settle(rows []*row) {
 
 // noteStale has the rows of all changed tables drop out together. After a restart there may be hundreds.
 func (f *flight) noteStale(rows []*row, stale []*flush.Table) {
-	for _, r := range rows {
-		if len(stale) > 0 && slices.Contains(stale, r.shape.table.Table) {
+	if len(stale) == 0 {
+		return
+	}
+	for _, r := range f.withUnits(rows) {
+		if slices.Contains(stale, r.shape.table.Table) {
 			r.shape.table.record(flush.ErrStale, f.engine.now())
 		}
 	}
@@ -284,7 +290,7 @@ func (f *flight) noteStale(rows []*row, stale []*flush.Table) {
 // recheck deals with rows whose table's check has failed. Those that should not be sent again then drop out.
 func (f *flight) recheck(rows []*row, cause error) {
 	rows = slices.DeleteFunc(rows, func(r *row) bool {
-		r.shape.table.record(cause, f.engine.now())
+		r.blamed().shape.table.record(cause, f.engine.now())
 		alone := errors.Is(cause, flush.ErrChanging) && r.setBack()
 		if alone {
 			f.answer([]*row{r}, Replay)
@@ -335,7 +341,7 @@ func (f *flight) slowFrom(rows []*row, result *flush.Result) time.Duration {
 // measure tells the metrics, the queue and the tables about a flush.
 func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) {
 	now, report := f.engine.now(), &f.report
-	f.engine.metrics.countFlush(rows, result, took)
+	f.engine.metrics.countFlush(f.withUnits(rows), result, took)
 	if len(rows) == 0 {
 		return
 	}
@@ -343,7 +349,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	case result.End == batch.Committed:
 		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
 		report.Cold = result.Prepared > 0
-		f.chargeForTime(rows, result, now)
+		f.chargeForTime(f.withUnits(rows), result, now)
 	case result.End == batch.Uncertain:
 	case result.NoTurn:
 		for _, r := range rows {
@@ -352,7 +358,8 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	case result.Cause == batch.TooLong:
 		report.Sent, report.Took, report.TooLong = len(rows), took, true
 	case result.Cause != batch.BadRow && result.Cause != batch.BlockedRow:
-	case f.metLooseKeys(rows[result.First].shape, result, now):
+	case f.queue.key.units && f.mayHaveDeadlocked(rows[result.First], result, now):
+	case !f.queue.key.units && f.metLooseKeys(rows[result.First].shape, result, now):
 	case result.Remedied, f.queue.key.part == retries:
 	case result.Cause == batch.BlockedRow && !rows[result.First].shape.table.isBlocked(now): // smaller batches are no cure for a crowd
 	case result.Named:

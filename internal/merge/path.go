@@ -18,7 +18,7 @@ var errReadsPath = &plan.Refusal{Reason: "its meaning may depend on search_path"
 
 // choose is verdict under t or, if that will do, under its pathless twin.
 func (c *Client) choose(t *template) (*template, *verdict, *Result) {
-	if twin := t.pathless; twin != nil && twin.paths.Load() > 1 && c.scopes.schemas != nil {
+	if twin := t.pathless; twin != nil && twin.paths.Load() > 1 && c.scopes.schemas != nil && c.row.unit == nil {
 		v, stop := c.verdict(twin)
 		if v == nil || v.shape != nil && (t.form.table.Schema != "" || slices.Contains(c.scopes.schemas, v.plan.Table.Schema)) {
 			t.touch(c.waiter.began)

@@ -27,6 +27,7 @@ type queueKey struct {
 	scope unique.Handle[scope]
 	table uint32 // zero for the queue that a scope's quiet tables share
 	part  part
+	units bool
 	shape *shape // set if no other may share its flushes
 }
 

@@ -13,7 +13,7 @@ import (
 // Description holds the types of a statement's parameters and result. It is immutable.
 type Description = flush.Description
 
-// Request is one autocommit statement.
+// Request is an autocommit statement, or the first of a few.
 type Request struct {
 	SQL []byte
 	// Params holds the types that an earlier Parse fixed, or those declared in this pipeline's.
@@ -33,6 +33,8 @@ type Request struct {
 	Listens bool
 	// Proof is asked about a statement that only calls a function, so that one which reads costs no study.
 	Proof interface{ MayWrite() bool }
+	// More has the statements that follow it under one Sync.
+	More []Request
 }
 
 var noParams wire.Bind
@@ -79,9 +81,10 @@ type Result struct {
 	Description *Description
 	Batch       int // how many rows left the queue together
 	Verb        sqltext.Verb
-	Count       int             // for the command tag: 0 or 1
-	Row         []byte          // a whole DataRow message, or nil
+	Count       int             // for the command tag
+	Row         []byte          // whole DataRow messages, or nil
 	Sequences   []SequenceValue // in the order of drawing, so the last is lastval
+	More        []Result        // for each later statement, whose draws are among those
 }
 
 func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequences: r.Sequences[:0]} }
@@ -97,9 +100,17 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 			r.Row = row.Reply
 		}
 	}
+	r.addOwnDraws(v, row)
+	r.addCodeDraws(row)
+}
+
+func (r *Result) addOwnDraws(v *verdict, row *row) {
 	for i, drawn := range row.Sequences {
 		r.Sequences = append(r.Sequences, SequenceValue{OID: v.plan.Sequences[i].OID, Value: drawn.Value, Readable: drawn.Readable})
 	}
+}
+
+func (r *Result) addCodeDraws(row *row) {
 	for _, drawn := range row.CodeDraws {
 		r.Sequences = append(r.Sequences, SequenceValue{OID: drawn.OID, Value: drawn.Value, Readable: drawn.Readable})
 	}

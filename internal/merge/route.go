@@ -79,6 +79,9 @@ func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill
 
 // route returns the key of the queue in which a row should park now.
 func (r *row) route(now time.Duration) queueKey {
+	if r.unit != nil {
+		return r.routeUnit(now)
+	}
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
 	code := r.shape.Plan.Code
 	if p := r.shape.Plan; code.Apart() || p.Keyed() && p.OncePerKey { // another shape could reach its row by another key

@@ -19,6 +19,7 @@ type row struct {
 	arena     []byte
 	waiter    *waiter // the client's; it never changes
 
+	unit      *unit // if it is the first of one
 	scope     unique.Handle[scope]
 	shape     *shape
 	binding   *plan.Binding

@@ -23,6 +23,8 @@ type shape struct {
 	carefulTill instant // until then, each of its rows is a statement of its own
 	inTurnTill  instant // until then, its flushes take turns, on all nodes together
 	noTurnTill  instant // but not before then, since one has waited for its turn in vain
+
+	unitTurnsTill instant // inTurnTill for the units that begin with it
 }
 
 // Merging must never leave a load slower than passing it through, whatever the reason. So a shape keeps an account: each row

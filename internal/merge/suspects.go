@@ -18,7 +18,7 @@ func (f *flight) runSuspects() {
 	innocent := 0
 	for i, r := range f.suspects {
 		row, now := f.suspects[i:i+1], f.engine.now()
-		if r.shape.spend(aloneCost, now); innocent >= maxInnocent || f.backend.Lost() || r.abandoned.Load() || !r.RunsAlone() {
+		if r.shape.spend(aloneCost, now); innocent >= maxInnocent || f.backend.Lost() || r.abandoned.Load() || r.unit != nil || !r.RunsAlone() {
 			f.answer(row, Replay)
 			continue
 		}

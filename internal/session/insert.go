@@ -25,18 +25,26 @@ func (s *session) offer(st *prepared.Statement) bool {
 	if s.watched.Stale() && (s.docked || !s.followReload(false)) {
 		return false
 	}
-	s.request = merge.Request{
-		SQL: st.SQL, Params: st.Params(), Described: st.Desc, JustParsed: s.statements.IsNew(st),
-		StatementTimeout: s.statementTimeout, Waited: s.readDelay.take(), Listens: s.listener != nil, Proof: &s.offering,
-	}
 	s.offering = offering{s, st}
-	if r.binds {
+	s.request = s.requestFor(&s.offering, nil)
+	if s.request.Waited = s.readDelay.take(); r.binds {
 		s.request.Bind = &s.bind
+	}
+	if r.continues {
+		s.offerFollowers()
 	}
 	s.offered = true
 	s.setState(Merging)
 	s.merger.Start(&s.request, !s.docked)
 	return true
+}
+
+func (s *session) requestFor(o *offering, bind *wire.Bind) merge.Request {
+	st := o.st
+	return merge.Request{
+		SQL: st.SQL, Params: st.Params(), Bind: bind, Described: st.Desc, JustParsed: s.statements.IsNew(st),
+		StatementTimeout: s.statementTimeout, Listens: s.listener != nil, Proof: o,
+	}
 }
 
 // offering is a statement that the merge engine has been given.
@@ -69,10 +77,13 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		return false, nil
 	case merge.Committed:
 		s.habit.note(r, result)
-		s.acknowledge(r, st, result.Description)
-		s.out = append(s.out, result.Notices...)
-		s.appendResult(r, result.Description, result.Row, result.Verb.Tag(result.Count))
-		r.returned = len(result.Row) > 0
+		if s.appendMerged(r, st, result); r.continues {
+			r = s.answerFollowers(result.More)
+		} else {
+			for i := range result.More { // of one Query
+				s.appendAnswer(r, &result.More[i])
+			}
+		}
 		return true, s.finish(r)
 	case merge.Replay:
 		return s.replay(r, st, s.acquireAlone(r, st, need{class: pool.Replay, table: result.Table, deadline: result.Deadline}))
@@ -95,6 +106,18 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		return true, s.tellLoss(result.Err, false)
 	}
 	return true, errClientLeft
+}
+
+// appendMerged appends all replies to the messages of a statement that has been committed.
+func (s *session) appendMerged(r *request, st *prepared.Statement, result *merge.Result) {
+	s.acknowledge(r, st, result.Description)
+	s.appendAnswer(r, result)
+}
+
+func (s *session) appendAnswer(r *request, result *merge.Result) {
+	s.out = append(s.out, result.Notices...)
+	s.appendResult(r, result.Description, result.Row, result.Verb.Tag(result.Count))
+	r.returned = r.returned || len(result.Row) > 0
 }
 
 // acquireAlone leases a backend for a row that the engine hands back.

@@ -31,6 +31,7 @@ type request struct {
 	closes            int  // how many Closes follow the Execute
 	closesStatement   bool // one is of its statement
 	syncs             bool
+	continues         bool // another statement follows in place of its Sync; see batch.go
 	returned          bool // its answer has a merged row's values
 }
 
@@ -70,16 +71,28 @@ func (s *session) recognise() (*prepared.Statement, error) {
 func (s *session) recogniseExtended() (st *prepared.Statement, err error) {
 	r := &s.current
 	*r = request{}
-	if r.size, err = s.measure(); r.size == 0 || !s.decode(r) {
+	if r.size, r.continues, err = s.measure(0); r.size == 0 || !s.decode(r, &s.parse, &s.bind, s.in.Buffered()[:r.size]) {
 		return nil, err
 	}
-	if !r.parses {
-		return s.statements.Get(s.bind.Statement), nil
+	if st = s.currentStatement(); st == nil || !r.continues {
+		return st, nil
+	}
+	if whole, err := s.recogniseBatch(st); !whole {
+		s.forget(st)
+		return nil, err
+	}
+	return st, nil
+}
+
+// currentStatement returns that of the decoded request, or nil if the server would refuse it.
+func (s *session) currentStatement() *prepared.Statement {
+	if !s.current.parses {
+		return s.statements.Get(s.bind.Statement)
 	}
 	if name := s.parse.Name; len(name) > 0 && (s.statements.Get(name) != nil || s.roomFor(prepared.SizeOf(len(s.parse.SQL), len(s.parse.Params))) != nil) {
-		return nil, nil
+		return nil
 	}
-	return s.statements.Create(&s.parse, s.reading()), nil
+	return s.statements.Create(&s.parse, s.reading())
 }
 
 // answerLocally answers the current request if it can. The merge engine may have been offered it.
@@ -92,6 +105,7 @@ func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool
 	}
 	switch s.habit = outOfHabit; {
 	case s.link != nil: // for a replay
+	case r.continues:
 	case r.runs() && s.isPing(st) && s.m.pool.Down(): // or its client's pool would keep a useless connection
 	case r.runs():
 		done, err = s.builtin(r, st)
@@ -144,31 +158,32 @@ func (s *session) prepareLocally(r *request, st *prepared.Statement) (bool, erro
 	return true, s.finish(r)
 }
 
-// measure waits for the end of a request and returns its size, or zero as soon as the messages prove to be
+// measure waits for the end of the request at an offset and returns that, or zero as soon as the messages prove to be
 // something else. A client may expect no reply before its Sync or Flush but an error, so only a pause ends the wait.
-func (s *session) measure() (size int, err error) {
+func (s *session) measure(start int) (size int, continues bool, err error) {
 	const sequence = "PDBDECC" // by the messages' types
+	size = start
 	for order, executed := sequence, false; ; {
-		if size > 0 && size == len(s.in.Buffered()) {
+		if size > start && size == len(s.in.Buffered()) {
 			if more, err := s.awaitMore(size, executed); !more {
-				return 0, err
+				return 0, false, err
 			}
 		}
 		typ, body, err := s.peekAt(size)
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		size += wire.HeaderLen + len(body)
 		if rest := s.in.Buffered()[size:]; typ == wire.MsgFlush && executed && len(rest) > 0 && rest[0] == wire.MsgSync {
 			continue
 		} else if typ == wire.MsgSync || typ == wire.MsgFlush {
-			return size, nil
+			return size, false, nil
 		}
 		at := strings.IndexByte(order, typ)
-		if at < 0 && executed && s.tx != wire.TxIdle {
-			return size - wire.HeaderLen - len(body), nil
+		if idle := s.tx == wire.TxIdle; at < 0 && executed && (!idle || typ == wire.MsgParse || typ == wire.MsgBind) {
+			return size - wire.HeaderLen - len(body), idle, nil
 		} else if at < 0 || typ == wire.MsgClose && !executed {
-			return 0, nil
+			return 0, false, nil
 		}
 		order, executed = order[at+1:], executed || typ == wire.MsgExecute
 	}
@@ -197,37 +212,37 @@ func (s *session) awaitMore(offset int, executed bool) (bool, error) {
 }
 
 // decode reads the measured messages. It reports whether they are a request about one statement.
-func (s *session) decode(r *request) bool {
+func (s *session) decode(r *request, parse *wire.Parse, bind *wire.Bind, messages []byte) bool {
 	var execute wire.Execute
 	var target wire.Target
 	executes, ok := false, true
-	for rest := s.in.Buffered()[:r.size]; ok && len(rest) > 0; {
+	for rest := messages; ok && len(rest) > 0; {
 		var typ byte
 		var body []byte
 		switch typ, body, rest, _ = wire.Cut(rest); {
 		case typ == wire.MsgParse:
-			r.parses, ok = true, s.parse.Decode(body) == nil
+			r.parses, ok = true, parse.Decode(body) == nil
 		case typ == wire.MsgBind:
-			r.binds, ok = true, s.bind.Decode(body) == nil && (!r.parses || bytes.Equal(s.bind.Statement, s.parse.Name))
+			r.binds, ok = true, bind.Decode(body) == nil && (!r.parses || bytes.Equal(bind.Statement, parse.Name))
 		case typ == wire.MsgDescribe && r.binds:
 			r.describePortal = true
-			ok = target.Decode(body) == nil && target.Kind == wire.KindPortal && bytes.Equal(target.Name, s.bind.Portal)
+			ok = target.Decode(body) == nil && target.Kind == wire.KindPortal && bytes.Equal(target.Name, bind.Portal)
 		case typ == wire.MsgDescribe:
 			ok = !r.describeStatement && target.Decode(body) == nil && target.Kind == wire.KindStatement &&
-				bytes.Equal(target.Name, s.parse.Name)
+				bytes.Equal(target.Name, parse.Name)
 			r.describeStatement = true
 		case typ == wire.MsgExecute:
-			executes, ok = true, r.binds && execute.Decode(body) == nil && bytes.Equal(execute.Portal, s.bind.Portal)
+			executes, ok = true, r.binds && execute.Decode(body) == nil && bytes.Equal(execute.Portal, bind.Portal)
 		case typ == wire.MsgClose:
 			ok = target.Decode(body) == nil && (target.Kind == wire.KindPortal ||
-				target.Kind == wire.KindStatement && bytes.Equal(target.Name, s.bind.Statement))
+				target.Kind == wire.KindStatement && bytes.Equal(target.Name, bind.Statement))
 			r.closes, r.closesStatement = r.closes+1, r.closesStatement || target.Kind == wire.KindStatement
 		default:
 			r.syncs, ok = typ == wire.MsgSync, len(body) == 0
 		}
 	}
 	r.maxRows = execute.MaxRows
-	return ok && r.binds == executes && (!r.binds || r.syncs || s.tx != wire.TxIdle)
+	return ok && r.binds == executes && (!r.binds || r.syncs || r.continues || s.tx != wire.TxIdle)
 }
 
 // acknowledge takes the request out of the input, keeps its statement, and appends the replies that come before a
@@ -254,17 +269,18 @@ func (s *session) acknowledge(r *request, st *prepared.Statement, desc *merge.De
 	}
 }
 
-// appendResult appends the replies to one statement. Its row, if it has one, is a whole message.
-func (s *session) appendResult(r *request, desc *merge.Description, row []byte, tag string) {
+// appendResult appends the replies to one statement. Its rows are whole messages.
+func (s *session) appendResult(r *request, desc *merge.Description, rows []byte, tag string) {
 	if r.simple && desc != nil && desc.Fields != nil {
 		s.out = wire.AppendRowDescription(s.out, desc.Fields, nil)
 	}
-	s.out = append(s.out, row...)
-	if row != nil && r.maxRows == 1 {
-		s.out = wire.AppendEmpty(s.out, wire.MsgPortalSuspended)
-	} else {
-		s.out = wire.AppendCommandComplete(s.out, tag)
+	for rest, left := rows, r.maxRows; left > 0 && len(rest) > 0; left-- {
+		if _, _, rest, _ = wire.Cut(rest); left == 1 {
+			s.out = wire.AppendEmpty(append(s.out, rows[:len(rows)-len(rest)]...), wire.MsgPortalSuspended)
+			return
+		}
 	}
+	s.out = wire.AppendCommandComplete(append(s.out, rows...), tag)
 }
 
 // finish ends a request that has succeeded.

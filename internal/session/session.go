@@ -108,6 +108,9 @@ type scratch struct {
 	query    prepared.Statement // the current simple Query; its text is borrowed
 	offered  bool               // the merge engine has seen this request
 
+	followers []follower // see batch.go
+	more      []merge.Request
+
 	large      bool // it may refer to a large message, or have grown for one
 	queryNoted bool // query is the message that comes next, or has just been read
 }

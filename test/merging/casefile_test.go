@@ -38,7 +38,7 @@ import (
 //	then SQL       a query after it
 //	via PATTERN    the messages (see statement.with)
 //	types NAMES    the declared parameter types; 0 leaves one open
-//	send SQL       the statement
+//	send SQL       the statement; several, with " && " between them, go under one Sync and share out the parameters
 //
 // And these add clients, one for each row, with ";;" between rows:
 //

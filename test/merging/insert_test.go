@@ -53,6 +53,9 @@ type statement struct {
 //	named   the statement has a name Cp  Close the portal
 //	Np      the portal has a name
 func (s statement) with(args ...any) insert {
+	if strings.Contains(s.sql, " && ") {
+		return s.batch(args)
+	}
 	via := s.via
 	if via == "" {
 		via = "P B Dp E S"

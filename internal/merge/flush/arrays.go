@@ -15,7 +15,7 @@ import (
 func (p *program) arrays(piece *piece) {
 	rows := p.rows[piece.first:piece.end]
 	s := p.shaped(rows[0].Form.Shape)
-	key := variantKey{guards: s.inline}
+	key := variantKey{guards: s.inline, ticks: p.job.Units}
 	zone := ""
 	for _, r := range rows {
 		if r.Form.list >= 0 {
@@ -45,7 +45,7 @@ func (p *program) arrays(piece *piece) {
 	name := p.add(&v.Statement, step{
 		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: readTagged, onTag: readArraysTag,
 	})
-	p.bindArrays(name, s.Shape, piece.first, piece.end, nil, key.zones, v.formats)
+	p.bindArrays(name, s.Shape, piece.first, piece.end, nil, key, v.formats)
 }
 
 // appendZones appends the array of a Variant's Zones.
@@ -72,15 +72,18 @@ func (s *Shape) returnedSequences() (n int) {
 }
 
 // bindArrays appends Bind and Execute for a range of rows. If reads is not nil, only the slots that it marks are filled.
-func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool, zones bool, results wire.Formats) {
+func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool, key variantKey, results wire.Formats) {
 	out, mark := wire.Begin(p.out, wire.MsgBind)
 	out = wire.AppendString(wire.AppendString(out, ""), name) // the portal has no name
 	out = appendInt16(appendInt16(out, 1), int(wire.Binary))
-	if zones {
-		out = appendInt16(out, s.params+1)
-	} else {
-		out = appendInt16(out, s.params)
+	params := s.params
+	if key.zones {
+		params++
 	}
+	if key.ticks {
+		params++
+	}
+	out = appendInt16(out, params)
 	out = appendInt32(appendInt32(out, 4), first)
 	out = appendInt32(appendInt32(out, 4), end-1)
 	for i := range s.Plan.Slots {
@@ -92,8 +95,11 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 			out = appendPart(out, rows, s, i, part)
 		}
 	}
-	if zones {
+	if key.zones {
 		out = p.appendZones(out, p.rows[first:end])
+	}
+	if key.ticks {
+		out = appendTicks(out, p.rows[first:end])
 	}
 	out = appendInt16(out, len(results))
 	for _, format := range results {

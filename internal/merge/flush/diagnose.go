@@ -158,6 +158,9 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	} else if s.probes {
 		applied |= plan.GuardKeys
 	}
+	if p.job.Units { // which can have no other
+		applied |= s.on | plan.GuardUnique
+	}
 	for _, guard := range guards {
 		if applied&guard == 0 && s.Guards.turnOn(guard, p.job.Now) {
 			// A row that has a statement of its own only for lack of company will never have the guard.

@@ -25,7 +25,9 @@ import (
 type Job struct {
 	// Rows are reordered by the flush, so that those which it has sent come first.
 	Rows []*Row
-	Now  time.Duration // on the clock that Guards and Tables are given
+	// Units says that each of those is the first of a Unit.
+	Units bool
+	Now   time.Duration // on the clock that Guards and Tables are given
 	// LockWait is how long the flush may wait for each lock.
 	LockWait time.Duration
 	// Careful asks for a statement for each row.
@@ -67,6 +69,13 @@ func (r *Result) TimedOut() bool {
 
 // Flush runs job.
 func (b *Backend) Flush(job *Job) Result {
+	if job.Units {
+		return b.flushUnits(job)
+	}
+	return b.flushRows(job)
+}
+
+func (b *Backend) flushRows(job *Job) Result {
 	p := &b.program
 	p.arrange(job)
 	if failure := b.stamp(p.tables, job.Now); failure != nil {

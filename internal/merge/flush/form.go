@@ -92,9 +92,9 @@ func (s *Shape) addList(list []column) int {
 
 // variantKey selects one of a shape's statements over arrays.
 type variantKey struct {
-	guards plan.Guards
-	lists  uint64 // a bit for each
-	zones  bool
+	guards       plan.Guards
+	lists        uint64 // a bit for each
+	zones, ticks bool
 }
 
 // variant is such a statement.
@@ -123,7 +123,7 @@ func (s *Shape) variant(key variantKey) *variant {
 	}
 	var (
 		v       = &variant{picks: make([][]pick, len(s.lists))}
-		of      = plan.Variant{Guards: key.guards, Zones: key.zones}
+		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks}
 		columns []column
 	)
 	for i, list := range s.lists {
@@ -143,6 +143,9 @@ func (s *Shape) variant(key variantKey) *variant {
 	v.Statement = Statement{SQL: s.Plan.SQL(of), Params: s.Plan.Params(), table: s.Table}
 	if key.zones {
 		v.Params = append(v.Params, pgtype.TextArrayOID)
+	}
+	if key.ticks {
+		v.Params = append(v.Params, pgtype.Int4ArrayOID)
 	}
 	if v.asked, v.tagged = len(columns), s.Plan.Tagged(of); v.tagged {
 		v.formats = append(v.formats, slices.Repeat(allBinary, s.returnedSequences()+1)...)

@@ -12,6 +12,10 @@ import (
 
 // order sorts the rows that will be sent, and cuts them into pieces.
 func (p *program) order() {
+	if p.job.Units {
+		p.orderUnits()
+		return
+	}
 	slices.SortStableFunc(p.rows, compareRows)
 	p.separateRepeats()
 	p.cut()

@@ -46,7 +46,7 @@ func (p *program) own(piece *piece) {
 
 		bind := &p.bind
 		bind.Statement = p.add(&form.own, step{role: forRows, first: place, end: place + 1, encoding: Own, row: r, onRow: readOwnRow, onTag: readOwnTag})
-		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(place)))
+		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(r.tick())))
 		bind.Params, bind.ParamFormats = append(bind.Params[:0], p.scratch), append(bind.ParamFormats[:0], wire.Binary)
 		for _, cell := range r.Cells {
 			bind.Params, bind.ParamFormats = append(bind.Params, cell.Bytes), append(bind.ParamFormats, cell.Format)

@@ -88,7 +88,7 @@ func (p *program) arrange(job *Job) {
 	}
 	for _, r := range p.rows {
 		switch s := p.shaped(r.Form.Shape); {
-		case job.Careful || r.ownOnly || s.Plan.OwnOnly:
+		case job.Careful || r.ownOnly || r.apart || s.Plan.OwnOnly:
 			r.encoding = Own
 		case r.copyable && s.copyable > 0:
 			r.encoding = Copy
@@ -126,7 +126,7 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	if s.inline != 0 {
 		s.copyable = 0
 	}
-	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Careful { // the statement can guard itself as cheaply
+	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful { // the statement can guard itself as cheaply
 		s.guardInline()
 	}
 }
@@ -149,6 +149,9 @@ func (s *shaped) dropClaims() {
 
 // leaveOut moves the rows that will not be sent behind the others.
 func (p *program) leaveOut() {
+	if p.job.Units {
+		p.leaveUnitsOut()
+	}
 	kept, left := p.rows[:0], p.spare[:0]
 	for _, r := range p.rows {
 		if r.Fate == Stored {

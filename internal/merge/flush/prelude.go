@@ -40,7 +40,7 @@ func (p *program) prelude() *failure {
 			first, end := p.rowsOf(s.Shape)
 			p.tryTexts(s.Shape, s.early, first, end)
 			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})
-			p.bindArrays(name, s.Shape, first, end, screen.reads, false, allBinary)
+			p.bindArrays(name, s.Shape, first, end, screen.reads, variantKey{}, allBinary)
 		}
 	}
 	if guarded {
@@ -148,7 +148,7 @@ func readObjection(p *program, s *step) error {
 		return errMismatch
 	}
 	switch r, shape := p.rows[place], p.rows[s.first].Form.Shape; {
-	case r.Form.Shape != shape || r.ownOnly:
+	case r.Form.Shape != shape || r.ownOnly || r.exempt&plan.Guards(guard) != 0:
 	case plan.Guards(guard) == plan.GuardKeys && shape.Plan.Conflict != plan.NoClause:
 		r.Fate = Stored // a stored key needs no claim
 		r.uncopy()

@@ -28,6 +28,8 @@ type program struct {
 	// Of a flush:
 	job        *Job
 	rows       []*Row // those that are sent, in order
+	members    []*Row // see unit.go
+	units      []*Unit
 	spare      []*Row
 	shapes     []shaped
 	tables     []*Table

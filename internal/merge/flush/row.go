@@ -33,6 +33,10 @@ type Row struct {
 	// What its cells allow; see Prepare.
 	zoned, copyable, ownOnly, looksUp bool
 
+	unit   *Unit       // nil if it is by itself
+	apart  bool        // in that, it needs a statement of its own
+	exempt plan.Guards // and these cannot judge it
+
 	rank uint64 // see keyPrefix
 
 	uuid     [16]byte // drawn for a COPY
@@ -95,7 +99,7 @@ func (r *Row) Prepare(ownOnly bool) {
 	}
 	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists || r.zoned && r.Zone == ""
 	r.ownOnly = r.ownOnly && !r.isScreenedCode()
-	r.Keys = r.Keys[:0]
+	r.Keys, r.unit, r.apart, r.exempt = r.Keys[:0], nil, false, 0
 	for i, key := range p.Keys {
 		r.Keys = append(r.Keys, r.hash(p.Table.OID+uint32(i)<<24, key))
 	}

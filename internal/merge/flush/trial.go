@@ -25,7 +25,7 @@ func (p *program) tryTexts(s *Shape, guards plan.Guards, first, end int) {
 		p.set(plan.UnreadSetting, []byte(" "))
 	default:
 		at := step{role: forGuard, first: first, end: end, guards: plan.GuardInput, encoding: Arrays}
-		p.bindArrays(p.add(&s.trial.hand, at), s, first, end, s.Plan.Trial.Reads, false, allBinary)
+		p.bindArrays(p.add(&s.trial.hand, at), s, first, end, s.Plan.Trial.Reads, variantKey{}, allBinary)
 		p.query(&s.trial.try, at)
 	}
 }

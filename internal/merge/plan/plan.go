@@ -81,6 +81,8 @@ type Plan struct {
 	Guards Guards
 	Trial  *Trial // nil if GuardInput needs none
 
+	InUnit InUnit
+
 	Code *Code // nil unless it runs a trigger, or a function in SQL or PL/pgSQL
 	Copy *Copy // nil if a COPY cannot stand in
 
@@ -92,6 +94,7 @@ type Plan struct {
 	with       string   // the queries of its WITH, if any
 	lookup     string   // the FROM and WHERE of its row, if any
 	conflict   string
+	ticks      string // the parameter with a Variant's Ticks, while that is being written
 	conditions map[Guards]string
 }
 
@@ -210,6 +213,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	}
 	b.orderKey()
 	b.buildCopy()
+	b.buildInUnit()
 	b.noteNotices()
 	b.noteSettings()
 	b.binding.Own = b.plan.ownSQL(b.binding.Returned)

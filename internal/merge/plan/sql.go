@@ -142,7 +142,9 @@ func (p *Plan) param(slot int, part Part) string {
 // overArrays rewrites a piece of the statement for one row. place is the row's, and cell finds it in a part.
 func (p *Plan) overArrays(sql, place string, cell func(slot int, part Part) string) string {
 	return sqltext.ReplaceParams(sql, func(n int) string {
-		if n < firstSlot {
+		if n < firstSlot && p.ticks != "" {
+			return elementAt(p.ticks, place) + "::pg_catalog.float8"
+		} else if n < firstSlot {
 			return place + "::pg_catalog.float8"
 		}
 		slot := n - firstSlot
@@ -163,8 +165,12 @@ func (p *Plan) inRow(sql string) string {
 // inTail is overArrays where it cannot.
 func (p *Plan) inTail(sql string) string {
 	return p.overArrays(sql, tag, func(slot int, part Part) string {
-		return fmt.Sprintf("%s[%s::pg_catalog.int4 OPERATOR(pg_catalog.-) $1 OPERATOR(pg_catalog.+) 1]", p.param(slot, part), tag)
+		return elementAt(p.param(slot, part), tag)
 	})
+}
+
+func elementAt(array, place string) string {
+	return fmt.Sprintf("%s[%s::pg_catalog.int4 OPERATOR(pg_catalog.-) $1 OPERATOR(pg_catalog.+) 1]", array, place)
 }
 
 // source returns the subquery u. Set-returning functions in a select list advance together, and pad a short array with NULL.
@@ -240,6 +246,8 @@ type Variant struct {
 	Returning []string // for all of its clients together
 	// Zones adds a last parameter, which has the TimeZone of each row, or NULL to keep that of the row before.
 	Zones bool
+	// Ticks adds one behind that, which stands for each row's place in its time.
+	Ticks bool
 }
 
 // Tagged reports whether the statement for many rows returns a row for each one that
@@ -250,6 +258,13 @@ func (p *Plan) Tagged(v Variant) bool {
 
 // SQL returns the statement for many rows.
 func (p *Plan) SQL(v Variant) string {
+	if v.Ticks {
+		n := len(p.Params()) + 1
+		if p = new(*p); v.Zones {
+			n++
+		}
+		p.ticks = fmt.Sprintf("($%d)", n)
+	}
 	var values []string
 	for i, c := range p.columns {
 		if i+1 == p.drawnAt {

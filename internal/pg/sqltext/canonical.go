@@ -138,13 +138,12 @@ func (w *lifter) atQualifier() bool {
 }
 
 func (w *lifter) copyParam() {
-	digits := w.text()[1:]
-	n, count := leadingDigits(digits, 10, len("65535"))
-	if n == 0 || n > maxParams || count < len(digits) {
+	n := w.paramNumber()
+	if n == 0 {
 		w.fail(errParams)
 	}
-	w.out.Params = max(w.out.Params, int(n))
-	w.param(int(n))
+	w.out.Params = max(w.out.Params, n)
+	w.param(n)
 	w.next()
 }
 

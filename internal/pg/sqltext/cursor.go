@@ -62,3 +62,23 @@ func (c *cursor) skipToEnd() {
 	c.lex.pos = len(c.lex.sql)
 	c.next()
 }
+
+// nesting returns how the token changes the depth of brackets.
+func (c *cursor) nesting() int {
+	switch {
+	case c.isByte('('), c.isByte('['):
+		return 1
+	case c.isByte(')'), c.isByte(']'):
+		return -1
+	}
+	return 0
+}
+
+// paramNumber returns that of the parameter under the cursor, or zero if it is out of range.
+func (c *cursor) paramNumber() int {
+	digits := c.text()[1:]
+	if n, count := leadingDigits(digits, 10, len("65535")); n <= maxParams && count == len(digits) {
+		return int(n)
+	}
+	return 0
+}

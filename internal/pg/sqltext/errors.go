@@ -34,8 +34,8 @@ var (
 	errInterval     = &Unsupported{"an interval is restricted to some fields, so a literal and a parameter are read differently", "Put the unit inside the string, as in interval '5 days'."}
 	errNegation     = &Unsupported{"a minus sign applies to a number through parentheses or another sign", "Put the sign straight before the number."}
 	errParams       = &Unsupported{"a parameter number is out of range", "Number the parameters from $1 to at most $65535."}
-	errSeveral      = &Unsupported{"the query has several statements", "Send the write by itself."}
-	errManyRows     = &Unsupported{"the statement inserts several rows", "None is needed: its rows already share a commit."}
+	errSeveral      = &Unsupported{"one Parse has several statements", "Give each a Parse of its own."}
+	errManyRows     = &Unsupported{"the statement has a WITH and several rows", "Use subqueries in VALUES."}
 	errSelect       = &Unsupported{"the rows come from a query, not from VALUES", hintOneRow}
 	errWith         = &Unsupported{"the statement begins with WITH, and that does more than look columns up", "Write each of its queries as SELECT columns FROM table WHERE key = value, or send a plain INSERT."}
 	errSubquery     = &Unsupported{"the statement has a subquery", hintCompute}

@@ -1,6 +1,9 @@
 package sqltext
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+)
 
 // Verb is what a statement does to its table.
 type Verb uint8
@@ -20,8 +23,13 @@ func (v Verb) Head() string {
 
 var tags = [...][2]string{{"INSERT 0 0", "INSERT 0 1"}, {"UPDATE 0", "UPDATE 1"}, {"DELETE 0", "DELETE 1"}, {"SELECT 0", "SELECT 1"}}
 
-// Tag returns the command tag for a count of 0 or 1.
-func (v Verb) Tag(count int) string { return tags[v][count] }
+// Tag returns the command tag. Only an INSERT has a count above 1.
+func (v Verb) Tag(count int) string {
+	if count > 1 {
+		return "INSERT 0 " + strconv.Itoa(count)
+	}
+	return tags[v][count]
+}
 
 // Equality is a condition column = value that a whole WHERE implies.
 type Equality struct {

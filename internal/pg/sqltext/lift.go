@@ -291,17 +291,6 @@ func (w *lifter) test() bool {
 	return true
 }
 
-// nesting returns how the token changes the depth of brackets.
-func (w *lifter) nesting() int {
-	switch {
-	case w.isByte('('), w.isByte('['):
-		return 1
-	case w.isByte(')'), w.isByte(']'):
-		return -1
-	}
-	return 0
-}
-
 // literal lifts a constant or a typed literal, if one comes next.
 func (w *lifter) literal() bool {
 	if lit, ok := w.constant(); ok {

@@ -1,0 +1,231 @@
+package flush
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// A flush of units gives what they would give one after another. It uses no guard that acts inside a statement,
+// since that would store a part of a unit.
+
+// Unit is the rows of one client's transaction. Its first row stands for it in a Job and a Result.
+type Unit struct {
+	Rows []*Row
+	// Blamed is the row for whose sake it was last left out or rolled back, or else the first.
+	Blamed *Row
+
+	shapes []*Shape // in the order of their first rows
+	free   bool     // the order between its shapes does not matter
+	byKey  bool     // nor that between its keys
+	tick   int
+}
+
+// Join makes a unit of u.Rows, which have been prepared.
+func (u *Unit) Join() {
+	u.shapes, u.Blamed, u.free, u.byKey = u.shapes[:0], u.Rows[0], true, true
+	for _, r := range u.Rows {
+		s := r.Form.Shape
+		if r.unit = u; !slices.Contains(u.shapes, s) {
+			u.free = u.free && !slices.ContainsFunc(u.shapes, func(earlier *Shape) bool { return !s.Plan.Independent(earlier.Plan) })
+			u.shapes = append(u.shapes, s)
+		}
+		u.byKey = u.byKey && (s.Plan.Conflict != plan.DoUpdate || s.Plan.InUnit.Commutes && r.HasExactKey())
+	}
+	u.byKey = u.byKey && u.free
+	for _, r := range u.Rows {
+		s := r.Form.Shape
+		clause := s.Plan.Conflict != plan.NoClause
+		r.apart = s.Plan.Code != nil || clause && s.returnedSequences() > 0 || s.Plan.Conflict == plan.DoUpdate && !r.HasExactKey()
+		r.copyable, r.exempt = r.copyable && u.free && !clause, 0
+		for _, other := range u.shapes {
+			r.exempt |= s.Plan.MisledBy(other.Plan)
+		}
+	}
+}
+
+// Leave undoes Join.
+func (u *Unit) Leave() {
+	for _, r := range u.Rows {
+		r.unit = nil
+	}
+	clear(u.Rows)
+	clear(u.shapes)
+	u.Rows, u.Blamed = u.Rows[:0], nil
+}
+
+// LocksInAnyOrder reports whether its flush may deadlock with another.
+func (u *Unit) LocksInAnyOrder() bool {
+	return slices.ContainsFunc(u.shapes, func(s *Shape) bool {
+		return s.Plan.Conflict == plan.DoUpdate && !u.byKey || s.Plan.Conflict == plan.DoNothing || s.Plan.Code != nil && s.Plan.Code.Turn != 0
+	})
+}
+
+// HasExactKey reports whether a row that updates the same one must have the same Key.
+func (r *Row) HasExactKey() bool {
+	p := r.Form.Shape.Plan
+	unread := func(slot int) bool {
+		return r.Cells[slot].Format == wire.Text && p.Slots[slot].Type.Carrier() != value.AsText
+	}
+	return p.InUnit.ExactKey && r.Key() != 0 && !slices.ContainsFunc(p.Keys[0], unread)
+}
+
+// tick returns the microseconds from the flush's start to the row's now().
+func (r *Row) tick() int {
+	if r.unit != nil {
+		return r.unit.tick
+	}
+	return r.place
+}
+
+// appendTicks appends the array of a Variant's Ticks.
+func appendTicks(dst []byte, rows []*Row) []byte {
+	dst, mark := value.BeginArray(dst, pgtype.Int4OID)
+	for _, r := range rows {
+		dst = appendInt32(appendInt32(dst, 4), r.tick())
+	}
+	return value.EndArray(dst, mark, len(rows))
+}
+
+// flushUnits is Flush for a job whose rows stand for units.
+func (b *Backend) flushUnits(job *Job) Result {
+	p, whole := &b.program, *job
+	whole.Rows = p.members[:0]
+	for _, first := range job.Rows {
+		first.unit.Blamed, whole.Rows = first, append(whole.Rows, first.unit.Rows...)
+	}
+	result := b.flushRows(&whole)
+	result.fold(whole.Rows, job.Rows)
+	clear(whole.Rows)
+	p.members = whole.Rows
+	return result
+}
+
+// fold makes a Result about rows one about their units, whose first rows it puts in that order.
+func (r *Result) fold(rows, firsts []*Row) {
+	sent, left := rows[:r.Sent], rows[r.Sent:]
+	if r.End == batch.Committed && slices.ContainsFunc(sent, func(row *Row) bool { return row.Fate != Stored && row.Fate != Skipped }) {
+		r.End, r.Err = batch.Uncertain, errMismatch
+	}
+	var blamed []*Unit
+	for _, row := range sent[r.First:r.Failure.End] {
+		other := (r.Cause == batch.TableChanged || r.Cause == batch.TableLocked) && row.table().facts.OID != sent[r.First].table().facts.OID
+		if !other && !slices.Contains(blamed, row.unit) {
+			row.unit.Blamed, blamed = row, append(blamed, row.unit)
+		}
+	}
+	firsts = firsts[:0]
+	add := func(rows []*Row) {
+		for _, row := range rows {
+			if row == row.unit.Rows[0] && !slices.Contains(blamed, row.unit) {
+				firsts = append(firsts, row)
+			}
+		}
+	}
+	before, rest := sent[:r.First], sent[r.First:]
+	add(before)
+	r.First, r.Failure.End = len(firsts), len(firsts)+len(blamed)
+	for _, u := range blamed {
+		firsts = append(firsts, u.Rows[0])
+	}
+	add(rest)
+	r.Sent = len(firsts)
+	add(left)
+}
+
+// leaveUnitsOut gives all rows of a unit the fate of one that will not be sent.
+func (p *program) leaveUnitsOut() {
+	for _, r := range p.rows {
+		if u := r.unit; r.Fate != Stored && u.Rows[0].Fate != TurnedAway {
+			u.Blamed, u.Rows[0].Fate = r, r.Fate
+		}
+	}
+	for _, r := range p.rows {
+		r.Fate = r.unit.Rows[0].Fate
+	}
+}
+
+// orderUnits is order for units. Those with the same shapes come together, and then their rows do where that changes nothing.
+func (p *program) orderUnits() {
+	for i := range p.shapes {
+		p.shapes[i].inline, p.shapes[i].probes = 0, false
+	}
+	units := p.units[:0]
+	for _, r := range p.rows {
+		if r == r.unit.Rows[0] {
+			units = append(units, r.unit)
+			r.unit.copyAllOrNone()
+		}
+	}
+	slices.SortStableFunc(units, compareUnits)
+	rows, first := p.rows[:0], 0
+	for i, u := range units {
+		if u.tick, rows = i, append(rows, u.Rows...); i+1 < len(units) && compareUnits(u, units[i+1]) == 0 {
+			continue
+		}
+		if u.free {
+			gather(rows[first:], u.byKey)
+		}
+		first = len(rows)
+	}
+	clear(units)
+	p.units = units
+	p.cut()
+}
+
+// copyAllOrNone keeps a unit's IDs in order, since those for a COPY are drawn ahead.
+func (u *Unit) copyAllOrNone() {
+	for _, s := range u.shapes {
+		if !slices.ContainsFunc(u.Rows, func(r *Row) bool { return r.Form.Shape == s && r.encoding != Copy }) {
+			continue
+		}
+		for _, r := range u.Rows {
+			if r.Form.Shape == s {
+				r.uncopy()
+			}
+		}
+	}
+}
+
+func compareShapes(x, y *Shape) int {
+	if x == y {
+		return 0
+	}
+	return cmp.Or(cmp.Compare(x.Plan.Table.OID, y.Plan.Table.OID), cmp.Compare(x.id, y.id))
+}
+
+func compareUnits(a, b *Unit) int {
+	switch c := slices.CompareFunc(a.shapes, b.shapes, compareShapes); {
+	case c != 0 || a.byKey == b.byKey:
+		return cmp.Or(c, cmp.Compare(a.Rows[0].encoding, b.Rows[0].encoding))
+	case a.byKey:
+		return -1
+	}
+	return 1
+}
+
+// gather sorts the rows of like units by shape, and perhaps by key. Two rows of one key stay in their order.
+func gather(rows []*Row, byKey bool) {
+	slices.SortStableFunc(rows, func(a, b *Row) int {
+		if a.Form.Shape == b.Form.Shape && byKey && a.mayUpdate() {
+			return compareKeys(a, b)
+		}
+		return compareShapes(a.Form.Shape, b.Form.Shape)
+	})
+	for byKey && len(rows) > 0 {
+		n := 1
+		for n < len(rows) && rows[n].Form.Shape == rows[0].Form.Shape {
+			n++
+		}
+		if rows[0].mayUpdate() {
+			batch.Rounds(rows[:n], sameKey)
+		}
+		rows = rows[n:]
+	}
+}

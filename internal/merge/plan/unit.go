@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+)
+
+// InUnit says what holds for a plan's rows in a unit, which is a client's transaction of several.
+type InUnit struct {
+	// Refusal is set if they may be in none, and RowsRefusal if a statement with several may not be cut into them.
+	Refusal, RowsRefusal error
+	// SharesTime says that their now() is the flush's.
+	SharesTime bool
+	// ExactKey says that two of them update the same row only if their cells for the first of the Keys are equal.
+	ExactKey bool
+	// Commutes says that otherwise their order does not matter.
+	Commutes bool
+}
+
+const hintByItself = "Send each row by itself, in autocommit."
+
+func (b *builder) buildInUnit() {
+	p := &b.plan
+	u := InUnit{SharesTime: b.sharesTime, ExactKey: b.exactKey != nil && b.UTF8}
+	setsKey := func(k catalog.Key) bool {
+		return slices.ContainsFunc(k.Columns, func(name string) bool { return b.columns[name].Generated || slices.Contains(b.assignedColumns(), name) })
+	}
+	u.Commutes = u.ExactKey && p.Code == nil && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
+		!slices.ContainsFunc(b.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Self })
+	switch {
+	case p.OncePerKey, p.MaySkip() && !p.SkipIsAnswer:
+		u.Refusal = refuse(hintByItself, "it is one of several rows, and may have to run apart from others with its key or time")
+	case p.Conflict != NoClause && b.Table.OneSnapshot:
+		u.Refusal = refuse(hintByItself, "it is one of several rows and has a conflict clause, and transactions are REPEATABLE READ")
+	case p.Conflict == DoUpdate && !u.ExactKey: // the server refuses a statement that has a key twice
+		u.RowsRefusal = refuse("Use a key of integers, UUIDs or plain text, and leave it out of SET.", "it upserts several rows by a key of which two spellings may be equal")
+	default:
+		u.RowsRefusal = b.vetOrderOfRows()
+	}
+	p.InUnit = u
+}
+
+// vetOrderOfRows looks for what would show that rows have not been in one statement. There the values in VALUES are computed
+// before a row's other defaults, and AFTER triggers fire behind the last row.
+func (b *builder) vetOrderOfRows() error {
+	drawing := slices.DeleteFunc(slices.Clone(b.row), func(c *column) bool { return len(c.draws) == 0 })
+	if len(drawing) > 1 {
+		return refuse(hintByItself, "it has several rows, each of which draws from sequences for several columns")
+	}
+	early, late := b.actsInValues, false
+	for _, t := range b.triggers() {
+		f := b.functionOf(t)
+		if !t.ForRow {
+			return refuse(hintByItself, "it has several rows, and trigger %s fires once for all of them", t.Name)
+		} else if !f.Acts() {
+			continue
+		}
+		drawsAlike := len(drawing) > 0 && slices.Contains(f.Work.Sequences, drawing[0].draws[0])
+		early, late = early || t.Before || drawsAlike, late || !t.Before
+	}
+	own := func(oid uint32) bool { return overlap(b.Names.Reached[oid].Members, b.Table.Members) }
+	if late && (early || slices.ContainsFunc(b.plan.Code.Written, own)) {
+		return refuse(hintByItself, "it has several rows, and its AFTER triggers must follow what is done for the last of them")
+	}
+	return nil
+}
+
+func overlap(a, b []uint32) bool {
+	return slices.ContainsFunc(a, func(oid uint32) bool { return slices.Contains(b, oid) })
+}
+
+// Independent reports whether rows of two plans give the same in either order.
+func (p *Plan) Independent(q *Plan) bool {
+	const fewPartitions = 64
+	s, t := p.Table, q.Table
+	shared := func(a Sequence) bool {
+		return slices.ContainsFunc(q.Sequences, func(b Sequence) bool { return a.OID == b.OID })
+	}
+	return p.Code == nil && q.Code == nil && !s.Partition && !t.Partition && len(s.Members)+len(t.Members) <= fewPartitions &&
+		!overlap(s.Members, t.Members) && !overlap(s.Members, t.Related) && !overlap(t.Members, s.Related) && !slices.ContainsFunc(p.Sequences, shared)
+}
+
+// MisledBy returns the guards that may object to a good row, since they run before that of another plan in its unit is written.
+func (p *Plan) MisledBy(q *Plan) (guards Guards) {
+	written := func(k catalog.ForeignKey) bool {
+		return k.Parent == q.Table.OID || q.Code != nil && slices.Contains(q.Code.Written, k.Parent)
+	}
+	if slices.ContainsFunc(p.Table.ForeignKeys, written) {
+		guards |= GuardParents
+	}
+	if q.Keyed() && q.Table.OID == p.Table.OID {
+		guards |= GuardKeys
+	}
+	return guards
+}

@@ -1,0 +1,184 @@
+package merge
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+)
+
+// unit is a client's transaction of several rows. Each is planned as if it had come alone, and the first parks for all.
+// They are stored, withdrawn and replayed together, and only their session runs them alone.
+type unit struct {
+	flush.Unit
+	parts
+}
+
+var unitPool = sync.Pool{New: func() any { return new(unit) }}
+
+// rowWeight is added to a unit's bytes for each row, so that a batch of units has no more rows than any other.
+const rowWeight = 512
+
+var (
+	errUnitApart = &plan.Refusal{Reason: "it looks rows up or notifies, beside a row of another shape", Hint: "Send that row by itself."}
+	errUnitTimes = &plan.Refusal{Reason: "only some of its statements have the time of share-transaction", Hint: "Send those by themselves."}
+	errUnitKeys  = &plan.Refusal{Reason: "two rows of one upsert may have the same key"}
+)
+
+// eachPart makes each part in turn the client's statement, for as long as do returns true. It reports whether that always did.
+func (c *Client) eachPart(do func(*part) bool) (all bool, err error) {
+	request, template, lexed := c.request, c.template, c.lexed
+	defer func() { c.request, c.template, c.lexed = request, template, lexed }()
+	for _, p := range c.row.unit.list {
+		c.request, c.lexed = &p.Request, &p.lexed
+		if c.template, err = c.findTemplate(c.request); err != nil || !do(p) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// attemptUnit is attempt for a unit.
+func (c *Client) attemptUnit() {
+	first, u := &c.row, c.row.unit
+	u.list[0].row, u.Rows = first, u.Rows[:0]
+	all, err := c.eachPart(c.addPart)
+	if err != nil {
+		c.pass("another of its rows or statements does not merge")
+	}
+	if all {
+		u.Join()
+		first.bytes += rowWeight * len(u.Rows)
+		c.park(u.list[0].verdict)
+	}
+}
+
+// addPart fills the row of the current statement, or else sets c.result.
+func (c *Client) addPart(p *part) bool {
+	first, u := &c.row, c.row.unit
+	p.row.arrived = first.arrived
+	under, v := c.admit()
+	if p.verdict = v; v == nil {
+		return false
+	}
+	p.description = v.description
+	err := vetPart(p, v.plan, u.list[0].verdict.plan, v.shape == u.list[0].verdict.shape)
+	if err == nil && p.retyped(v.description) { // the server fails this statement, and not the first
+		err = errMisfit
+	}
+	if err == nil && !c.fill(p.row, under, v) {
+		return false
+	}
+	if err == nil {
+		err = u.vetValues(p)
+	}
+	if err != nil {
+		c.pass(err.Error())
+		return false
+	}
+	if p.row.scope != first.scope {
+		first.scope = c.scopes.plain
+		if slices.ContainsFunc(u.list[:len(u.Rows)+1], func(p *part) bool { return p.verdict.plan.ReadsSettings }) {
+			first.scope = c.scopes.custom
+		}
+	}
+	if u.Rows = append(u.Rows, &p.row.Row); p.row.suspect {
+		v.shape.stats.replayed.Add(1)
+		c.result.reset(Replay)
+	}
+	return !p.row.suspect
+}
+
+// vetPart says why a part with some plan may not be in a unit whose first has another, if it may not.
+func vetPart(p *part, own, first *plan.Plan, sameShape bool) error {
+	switch {
+	case own.InUnit.Refusal != nil:
+		return own.InUnit.Refusal
+	case !sameShape && (own.Code.Apart() || first.Code.Apart()):
+		return errUnitApart
+	case own.InUnit.SharesTime != first.InUnit.SharesTime:
+		return errUnitTimes
+	case p.cut:
+		return own.InUnit.RowsRefusal
+	}
+	return nil
+}
+
+// vetValues is vetPart for its row, whose size it adds to the first's.
+func (u *unit) vetValues(p *part) error {
+	first := u.list[0].row
+	if p.row != first {
+		first.bytes += p.row.bytes
+	}
+	sameKey := func(earlier *part) bool { return earlier.statement == p.statement && earlier.row.Key() == p.row.Key() }
+	switch {
+	case first.bytes > MaxUnitBytes:
+		return errLargeUnit
+	case p.cut && !p.row.suspect && p.verdict.plan.Conflict == plan.DoUpdate && (!p.row.HasExactKey() || slices.ContainsFunc(u.list[:len(u.Rows)], sameKey)):
+		return errUnitKeys
+	}
+	return nil
+}
+
+// answer returns the Result of a unit, given that of its first row. It borrows nothing from the unit.
+func (u *unit) answer(of *Result) *Result {
+	switch {
+	case of.Description == nil:
+		return of
+	case of.Outcome != Committed:
+		for statement := range u.statements {
+			of.Description = describeWhole(statement)
+			break
+		}
+		return of
+	}
+	size := 0
+	for _, p := range u.list {
+		size += len(p.row.Reply)
+	}
+	results, replies := make([]Result, 0, 1+u.list[len(u.list)-1].statement), make([]byte, 0, size)
+	of.Sequences = of.Sequences[:0]
+	for statement := range u.statements {
+		r := Result{Outcome: Committed, Description: describeWhole(statement), Batch: of.Batch, Verb: statement[0].verdict.plan.Verb}
+		start := len(replies)
+		for _, p := range statement {
+			if r.Notices = append(r.Notices, p.row.Notices...); p.row.Fate == flush.Stored {
+				r.Count, replies = r.Count+1, append(replies, p.row.Reply...)
+			}
+		}
+		if len(replies) > start {
+			r.Row = replies[start:]
+		}
+		of.addDrawsOf(statement)
+		results = append(results, r)
+	}
+	results[0].More, results[0].Sequences = results[1:], of.Sequences
+	return &results[0]
+}
+
+// addDrawsOf adds a statement's draws in the order that they have there, where AFTER triggers follow the last row.
+func (r *Result) addDrawsOf(statement []*part) {
+	late := func(p *part) bool { return p.verdict.plan.Code != nil && p.verdict.plan.Code.DrawsAfter }
+	for _, p := range statement {
+		if r.addOwnDraws(p.verdict, p.row); !late(p) {
+			r.addCodeDraws(p.row)
+		}
+	}
+	for _, p := range statement {
+		if late(p) {
+			r.addCodeDraws(p.row)
+		}
+	}
+}
+
+// release lets go of the client's request.
+func (u *unit) release() {
+	for _, p := range u.list {
+		p.spare.release()
+		clear(p.bound.Params)
+		p.Request, p.verdict, p.row = Request{}, nil, nil
+	}
+	u.Leave()
+	unitPool.Put(u)
+}

@@ -1,0 +1,87 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+)
+
+// Units park in queues of their own, since their flushes need another order and other guards.
+
+// unitTurnsLast is how long units take turns after a wait that may have been a deadlock of their flushes.
+const unitTurnsLast = 2 * time.Second
+
+// routeUnit is route for the first row of a unit.
+func (r *row) routeUnit(now time.Duration) queueKey {
+	key := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID, units: true}
+	if r.shape.Plan.Code.Apart() {
+		key.shape = r.shape
+	}
+	switch {
+	case now < r.shape.unitTurnsTill.load():
+		key.part = firstStripe
+	case r.blockedAt != 0, r.likelyBlocked:
+		key.part = retries
+	case !r.anyRow(func(r *row) bool { return r.shape.table.isApart(now) }):
+		key.table = 0
+	}
+	return key
+}
+
+// anyRow reports whether a test holds for r, or for another row of its unit.
+func (r *row) anyRow(test func(*row) bool) bool {
+	if r.unit == nil {
+		return test(r)
+	}
+	return slices.ContainsFunc(r.unit.list, func(p *part) bool { return test(p.row) })
+}
+
+// blamed returns the row for whose sake r's last flush has failed, if it has.
+func (r *row) blamed() *row {
+	if r.unit == nil {
+		return r
+	}
+	return r.unit.Blamed.Owner.(*row)
+}
+
+// withUnits returns all the rows that some stand for.
+func (f *flight) withUnits(rows []*row) []*row {
+	if !f.queue.key.units {
+		return rows
+	}
+	all := make([]*row, 0, 4*len(rows))
+	for _, r := range rows {
+		for _, p := range r.unit.list {
+			p.row.parked, all = r.parked, append(all, p.row)
+		}
+	}
+	return all
+}
+
+// fitToUnits completes the job for a group of units.
+func (f *flight) fitToUnits(group batch.Group[*row]) {
+	job, rows, guarded := &f.job, 0, false
+	job.Units, job.Claims, job.InTurn = true, 0, f.queue.key.part == firstStripe
+	for _, first := range group.Rows {
+		job.InTurn = job.InTurn && job.Now >= first.shape.noTurnTill.load()
+		for _, p := range first.unit.list {
+			rows, job.Claims = rows+1, job.Claims+len(p.row.Keys)
+			guarded = guarded || p.row.shape.Guards.On()&plan.Conditional != 0
+		}
+	}
+	job.Near = group.Care != batch.Bare && (guarded || f.engine.load.isNear(rows, f.usualWork))
+}
+
+// mayHaveDeadlocked reports whether a unit has waited in vain for what another flush may hold out of order. Its like then take turns.
+func (f *flight) mayHaveDeadlocked(first *row, result *flush.Result, now time.Duration) bool {
+	if result.Cause != batch.BlockedRow || !first.unit.LocksInAnyOrder() || f.queue.key.part == retries {
+		return false
+	}
+	if first.shape.unitTurnsTill.store(now + unitTurnsLast); f.queue.key.part != firstStripe {
+		result.Cause = batch.NoFault
+	}
+	return true
+}

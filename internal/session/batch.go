@@ -1,0 +1,107 @@
+package session
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/front/dock"
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+)
+
+// A few writes under one Sync are offered to the merge engine as one unit. The current request is then the first
+// of them, with the size of all. So a failure of the whole is told as one of that statement, behind which a server skips the rest.
+
+// follower is a later statement of such a request.
+type follower struct {
+	request
+	offering
+	parse wire.Parse
+	bind  wire.Bind
+}
+
+// recogniseBatch reads on behind the current request, and reports whether it may be merged with all that follows up to its Sync.
+func (s *session) recogniseBatch(first *prepared.Statement) (bool, error) {
+	if !s.mayMerge() || !s.summaryOf(first).Writes && !(&offering{s, first}).MayWrite() {
+		return false, nil
+	}
+	r := &s.current
+	ends := append(make([]int, 0, sqltext.MaxStatements), r.size)
+	for more := true; more; {
+		if len(ends) == cap(ends) || ends[len(ends)-1] > merge.MaxUnitBytes {
+			return false, nil
+		}
+		end, continues, err := s.measure(ends[len(ends)-1])
+		if errors.Is(err, dock.ErrNoInput) { // its own goroutine waits for the rest
+			return false, nil
+		} else if end == 0 {
+			return false, err
+		}
+		ends, more = append(ends, end), continues
+	}
+	input := s.in.Buffered() // which may have moved
+	*r = request{size: ends[len(ends)-1], continues: true}
+	s.followers = slices.Grow(s.followers[:0], len(ends)-1)[:len(ends)-1]
+	if !s.decode(r, &s.parse, &s.bind, input[:ends[0]]) || r.closes > 0 || len(s.bind.Portal) > 0 {
+		return false, nil
+	}
+	for i := range s.followers {
+		f := &s.followers[i]
+		f.request = request{continues: i+2 < len(ends)}
+		if !s.decode(&f.request, &f.parse, &f.bind, input[ends[i]:ends[i+1]]) || !f.binds || f.closes > 0 || len(f.bind.Portal) > 0 {
+			return false, nil
+		}
+		if f.offering = (offering{s, s.statementOf(i, first)}); f.st == nil || s.isDated(f.st) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// statementOf returns the statement that a follower would run, or nil if that may fail.
+func (s *session) statementOf(i int, first *prepared.Statement) *prepared.Statement {
+	f := &s.followers[i]
+	name, st := classify.NameOf(f.bind.Statement), s.statements.Get(f.bind.Statement)
+	if s.current.parses && classify.NameOf(s.parse.Name) == name {
+		st = first
+	}
+	for j := range i {
+		if earlier := &s.followers[j]; earlier.parses && classify.NameOf(earlier.parse.Name) == name {
+			st = earlier.st
+		}
+	}
+	if !f.parses {
+		return st
+	}
+	full := len(s.statements.Named)+sqltext.MaxStatements > s.m.cfg.MaxStatements || s.roomFor(s.current.size) != nil
+	if len(f.parse.Name) > 0 && (st != nil || full) {
+		return nil
+	}
+	return s.statements.Create(&f.parse, s.reading())
+}
+
+// offerFollowers adds them to the merge engine's request.
+func (s *session) offerFollowers() {
+	s.more = s.more[:0]
+	for i := range s.followers {
+		f := &s.followers[i]
+		s.more = append(s.more, s.requestFor(&f.offering, &f.bind))
+	}
+	s.request.More = s.more
+}
+
+// answerFollowers appends their replies, and returns the request's last statement.
+func (s *session) answerFollowers(results []merge.Result) (last *request) {
+	for i := range results {
+		f := &s.followers[i]
+		s.parse, f.parse, s.bind, f.bind = f.parse, s.parse, f.bind, s.bind
+		last = &f.request
+		s.appendMerged(last, f.st, &results[i])
+		s.current.returned = s.current.returned || last.returned
+	}
+	last.returned = s.current.returned
+	return last
+}
