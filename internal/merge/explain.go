@@ -33,7 +33,7 @@ func (e *Engine) Explain(ctx context.Context, login backend.Login, settings back
 	}
 	in := newScopes(login, settings, sqltext.DialectOf(profile.Param), e.config.Limits).plain.Value()
 	err = e.withBackend(ctx, in, func(b *flush.Backend) error {
-		if err := x.add(e.explainParts(&x, b, in, []byte(sql))); err != nil {
+		if err := x.add(e.explainMembers(&x, b, in, []byte(sql))); err != nil {
 			return err
 		}
 		// The table has causes of its own, even if the statement could not be read.
@@ -62,7 +62,7 @@ var errOff = &plan.Refusal{Reason: reasonOff, Hint: "Take it out of no-merge, or
 // triggerCauses returns those that a table's triggers give to any insert.
 func (e *Engine) triggerCauses(b *flush.Backend, in scope, table sqltext.Name) []*plan.Refusal {
 	var x Explanation
-	_ = x.add(e.explainParts(&x, b, in, []byte("INSERT INTO "+table.String()+" DEFAULT VALUES"))) // the statement has a cause already
+	_ = x.add(e.explainMembers(&x, b, in, []byte("INSERT INTO "+table.String()+" DEFAULT VALUES"))) // the statement has a cause already
 	return slices.DeleteFunc(x.Causes, func(r *plan.Refusal) bool { return !strings.HasPrefix(r.Reason, plan.TriggerCause) })
 }
 
@@ -86,25 +86,25 @@ func limitsOf(code *plan.Code) (limits []string) {
 	return limits
 }
 
-// explainParts explains each row of a query, and the first in full.
-func (e *Engine) explainParts(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
-	var ps parts
-	if err := ps.split(&Request{SQL: sql}, in.dialect); err != nil {
+// explainMembers explains each row of a query, and the first in full.
+func (e *Engine) explainMembers(x *Explanation, b *flush.Backend, in scope, sql []byte) error {
+	var ms members
+	if err := ms.split(&Request{SQL: sql}, in.dialect); err != nil {
 		return err
 	}
 	var first *planned
-	for _, part := range ps.list {
-		p, err := e.explainForm(b, in, part.SQL)
+	for _, member := range ms.list {
+		p, err := e.explainForm(b, in, member.SQL)
 		if err != nil {
 			return err
 		}
 		first = cmp.Or(first, p)
-		if err := vetPart(part, p.plan, first.plan, flush.ShapeKey(p.plan) == flush.ShapeKey(first.plan)); err != nil && len(ps.list) > 1 {
+		if err := vetMember(member, p.plan, first.plan, flush.ShapeKey(p.plan) == flush.ShapeKey(first.plan)); err != nil && len(ms.list) > 1 {
 			return err
 		}
 	}
-	if x.describe(first); len(ps.list) > 1 {
-		x.Limits = append(x.Limits, fmt.Sprintf("Its %d rows merge as one unit, which shares a commit only with other units. The SQL is that for the first.", len(ps.list)))
+	if x.describe(first); len(ms.list) > 1 {
+		x.Limits = append(x.Limits, fmt.Sprintf("Its %d rows merge as one unit, which shares a commit only with other units. The SQL is that for the first.", len(ms.list)))
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 // They are stored, withdrawn and replayed together, and only their session runs them alone.
 type unit struct {
 	flush.Unit
-	parts
+	members
 }
 
 var unitPool = sync.Pool{New: func() any { return new(unit) }}
@@ -26,13 +26,13 @@ var (
 	errUnitKeys  = &plan.Refusal{Reason: "two rows of one upsert may have the same key"}
 )
 
-// eachPart makes each part in turn the client's statement, for as long as do returns true. It reports whether that always did.
-func (c *Client) eachPart(do func(*part) bool) (all bool, err error) {
+// eachMember makes each member in turn the client's statement, for as long as do returns true. It reports whether that always did.
+func (c *Client) eachMember(do func(*member) bool) (all bool, err error) {
 	request, template, lexed := c.request, c.template, c.lexed
 	defer func() { c.request, c.template, c.lexed = request, template, lexed }()
-	for _, p := range c.row.unit.list {
-		c.request, c.lexed = &p.Request, &p.lexed
-		if c.template, err = c.findTemplate(c.request); err != nil || !do(p) {
+	for _, m := range c.row.unit.list {
+		c.request, c.lexed = &m.Request, &m.lexed
+		if c.template, err = c.findTemplate(c.request); err != nil || !do(m) {
 			return false, err
 		}
 	}
@@ -43,7 +43,7 @@ func (c *Client) eachPart(do func(*part) bool) (all bool, err error) {
 func (c *Client) attemptUnit() {
 	first, u := &c.row, c.row.unit
 	u.list[0].row, u.Rows = first, u.Rows[:0]
-	all, err := c.eachPart(c.addPart)
+	all, err := c.eachMember(c.addMember)
 	if err != nil {
 		c.pass("another of its rows or statements does not merge")
 	}
@@ -54,44 +54,44 @@ func (c *Client) attemptUnit() {
 	}
 }
 
-// addPart fills the row of the current statement, or else sets c.result.
-func (c *Client) addPart(p *part) bool {
+// addMember fills the row of the current statement, or else sets c.result.
+func (c *Client) addMember(m *member) bool {
 	first, u := &c.row, c.row.unit
-	p.row.arrived = first.arrived
+	m.row.arrived = first.arrived
 	under, v := c.admit()
-	if p.verdict = v; v == nil {
+	if m.verdict = v; v == nil {
 		return false
 	}
-	p.description = v.description
-	err := vetPart(p, v.plan, u.list[0].verdict.plan, v.shape == u.list[0].verdict.shape)
-	if err == nil && p.retyped(v.description) { // the server fails this statement, and not the first
+	m.description = v.description
+	err := vetMember(m, v.plan, u.list[0].verdict.plan, v.shape == u.list[0].verdict.shape)
+	if err == nil && m.retyped(v.description) { // the server fails this statement, and not the first
 		err = errMisfit
 	}
-	if err == nil && !c.fill(p.row, under, v) {
+	if err == nil && !c.fill(m.row, under, v) {
 		return false
 	}
 	if err == nil {
-		err = u.vetValues(p)
+		err = u.vetValues(m)
 	}
 	if err != nil {
 		c.pass(err.Error())
 		return false
 	}
-	if p.row.scope != first.scope {
+	if m.row.scope != first.scope {
 		first.scope = c.scopes.plain
-		if slices.ContainsFunc(u.list[:len(u.Rows)+1], func(p *part) bool { return p.verdict.plan.ReadsSettings }) {
+		if slices.ContainsFunc(u.list[:len(u.Rows)+1], func(m *member) bool { return m.verdict.plan.ReadsSettings }) {
 			first.scope = c.scopes.custom
 		}
 	}
-	if u.Rows = append(u.Rows, &p.row.Row); p.row.suspect {
+	if u.Rows = append(u.Rows, &m.row.Row); m.row.suspect {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 	}
-	return !p.row.suspect
+	return !m.row.suspect
 }
 
-// vetPart says why a part with some plan may not be in a unit whose first has another, if it may not.
-func vetPart(p *part, own, first *plan.Plan, sameShape bool) error {
+// vetMember says why a member with some plan may not be in a unit whose first has another, if it may not.
+func vetMember(m *member, own, first *plan.Plan, sameShape bool) error {
 	switch {
 	case own.InUnit.Refusal != nil:
 		return own.InUnit.Refusal
@@ -99,23 +99,25 @@ func vetPart(p *part, own, first *plan.Plan, sameShape bool) error {
 		return errUnitApart
 	case own.InUnit.SharesTime != first.InUnit.SharesTime:
 		return errUnitTimes
-	case p.cut:
+	case m.cut:
 		return own.InUnit.RowsRefusal
 	}
 	return nil
 }
 
-// vetValues is vetPart for its row, whose size it adds to the first's.
-func (u *unit) vetValues(p *part) error {
+// vetValues is vetMember for its row, whose size it adds to the first's.
+func (u *unit) vetValues(m *member) error {
 	first := u.list[0].row
-	if p.row != first {
-		first.bytes += p.row.bytes
+	if m.row != first {
+		first.bytes += m.row.bytes
 	}
-	sameKey := func(earlier *part) bool { return earlier.statement == p.statement && earlier.row.Key() == p.row.Key() }
+	sameKey := func(earlier *member) bool {
+		return earlier.statement == m.statement && earlier.row.Key() == m.row.Key()
+	}
 	switch {
 	case first.bytes > MaxUnitBytes:
 		return errLargeUnit
-	case p.cut && !p.row.suspect && p.verdict.plan.Conflict == plan.DoUpdate && (!p.row.HasExactKey() || slices.ContainsFunc(u.list[:len(u.Rows)], sameKey)):
+	case m.cut && !m.row.suspect && m.verdict.plan.Conflict == plan.DoUpdate && (!m.row.HasExactKey() || slices.ContainsFunc(u.list[:len(u.Rows)], sameKey)):
 		return errUnitKeys
 	}
 	return nil
@@ -134,17 +136,17 @@ func (u *unit) answer(of *Result) *Result {
 		return of
 	}
 	size := 0
-	for _, p := range u.list {
-		size += len(p.row.Reply)
+	for _, m := range u.list {
+		size += len(m.row.Reply)
 	}
 	results, replies := make([]Result, 0, 1+u.list[len(u.list)-1].statement), make([]byte, 0, size)
 	of.Sequences = of.Sequences[:0]
 	for statement := range u.statements {
 		r := Result{Outcome: Committed, Description: describeWhole(statement), Batch: of.Batch, Verb: statement[0].verdict.plan.Verb}
 		start := len(replies)
-		for _, p := range statement {
-			if r.Notices = append(r.Notices, p.row.Notices...); p.row.Fate == flush.Stored {
-				r.Count, replies = r.Count+1, append(replies, p.row.Reply...)
+		for _, m := range statement {
+			if r.Notices = append(r.Notices, m.row.Notices...); m.row.Fate == flush.Stored {
+				r.Count, replies = r.Count+1, append(replies, m.row.Reply...)
 			}
 		}
 		if len(replies) > start {
@@ -158,26 +160,26 @@ func (u *unit) answer(of *Result) *Result {
 }
 
 // addDrawsOf adds a statement's draws in the order that they have there, where AFTER triggers follow the last row.
-func (r *Result) addDrawsOf(statement []*part) {
-	late := func(p *part) bool { return p.verdict.plan.Code != nil && p.verdict.plan.Code.DrawsAfter }
-	for _, p := range statement {
-		if r.addOwnDraws(p.verdict, p.row); !late(p) {
-			r.addCodeDraws(p.row)
+func (r *Result) addDrawsOf(statement []*member) {
+	late := func(m *member) bool { return m.verdict.plan.Code != nil && m.verdict.plan.Code.DrawsAfter }
+	for _, m := range statement {
+		if r.addOwnDraws(m.verdict, m.row); !late(m) {
+			r.addCodeDraws(m.row)
 		}
 	}
-	for _, p := range statement {
-		if late(p) {
-			r.addCodeDraws(p.row)
+	for _, m := range statement {
+		if late(m) {
+			r.addCodeDraws(m.row)
 		}
 	}
 }
 
 // release lets go of the client's request.
 func (u *unit) release() {
-	for _, p := range u.list {
-		p.spare.release()
-		clear(p.bound.Params)
-		p.Request, p.verdict, p.row = Request{}, nil, nil
+	for _, m := range u.list {
+		m.spare.release()
+		clear(m.bound.Params)
+		m.Request, m.verdict, m.row = Request{}, nil, nil
 	}
 	u.Leave()
 	unitPool.Put(u)

@@ -36,7 +36,7 @@ func (r *row) anyRow(test func(*row) bool) bool {
 	if r.unit == nil {
 		return test(r)
 	}
-	return slices.ContainsFunc(r.unit.list, func(p *part) bool { return test(p.row) })
+	return slices.ContainsFunc(r.unit.list, func(m *member) bool { return test(m.row) })
 }
 
 // blamed returns the row for whose sake r's last flush has failed, if it has.
@@ -54,8 +54,8 @@ func (f *flight) withUnits(rows []*row) []*row {
 	}
 	all := make([]*row, 0, 4*len(rows))
 	for _, r := range rows {
-		for _, p := range r.unit.list {
-			p.row.parked, all = r.parked, append(all, p.row)
+		for _, m := range r.unit.list {
+			m.row.parked, all = r.parked, append(all, m.row)
 		}
 	}
 	return all
@@ -67,9 +67,9 @@ func (f *flight) fitToUnits(group batch.Group[*row]) {
 	job.Units, job.Claims, job.InTurn = true, 0, f.queue.key.part == firstStripe
 	for _, first := range group.Rows {
 		job.InTurn = job.InTurn && job.Now >= first.shape.noTurnTill.load()
-		for _, p := range first.unit.list {
-			rows, job.Claims = rows+1, job.Claims+len(p.row.Keys)
-			guarded = guarded || p.row.shape.Guards.On()&plan.Conditional != 0
+		for _, m := range first.unit.list {
+			rows, job.Claims = rows+1, job.Claims+len(m.row.Keys)
+			guarded = guarded || m.row.shape.Guards.On()&plan.Conditional != 0
 		}
 	}
 	job.Near = group.Care != batch.Bare && (guarded || f.engine.load.isNear(rows, f.usualWork))
