@@ -17,6 +17,9 @@
 // Where the Go, Java, Node and Python programs write their SQL out, the variable
 // STATEMENT replaces it. It has the fields as $1 to $6, in that order.
 //
+// If COPIES is set, the set-ups in units_test.go insert each row so many times, in
+// their driver's way to send several, and answer with the last ID.
+//
 // The program answers each line with one of these, where STATE is the SQLSTATE
 // if the driver reports one, and otherwise "-":
 //

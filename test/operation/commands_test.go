@@ -47,7 +47,8 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain("--set", "search_path=app, public", "INSERT INTO audited VALUES (1)"), 0, `"app"."audited"`)
 		wantRun(t, explain("--set", "client_encoding=SJIS", insertEvent), 2, "Not merged", "encoding")
 		wantRun(t, explain("--no-merge=events", insertEvent), 2, "Not merged", "off")
-		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 2, "several rows")
+		wantRun(t, explain("INSERT INTO events (n) VALUES (1), (2)"), 0, "Merged", "2 rows merge as one unit")
+		wantRun(t, explain("INSERT INTO events (n) VALUES (1)"+strings.Repeat(", (2)", 16)), 2, "more than 16 rows")
 		wantRun(t, explain("UPDATE events SET n = 1 WHERE id = $1"), 0, "Merged", `UPDATE "public"."events"`)
 		wantRun(t, explain("DELETE FROM events WHERE id > $1"), 2, "by a unique key.\nHint: Change one row")
 		for _, placeholder := range []string{"?", "%s", "%(n)s", ":n"} {

@@ -29,7 +29,7 @@ type Config struct {
 	Rows     int64         `default:"0" help:"Least number of rows to have acknowledged."`
 	Duration time.Duration `default:"0s" help:"Least time to run."`
 
-	Forms   []string `default:"nokey,counter,returning,upsert,nothing,uuid7,computed,audited,notifying,appended,looked-up,tallied,increment,heartbeat" help:"Forms of insert, one a round in turn."`
+	Forms   []string `default:"nokey,counter,returning,upsert,nothing,uuid7,computed,audited,notifying,appended,looked-up,tallied,increment,heartbeat,with,three-rows,outbox" help:"Forms of insert, one a round in turn."`
 	Modes   []string `default:"prepared,literal,unnamed" help:"Protocol modes, one a round in turn."`
 	Clients int      `default:"4000" help:"Client connections."`
 	Rate    float64  `default:"0" help:"Rows a second from all clients together; 0 sends each as soon as the last is answered."`
@@ -108,8 +108,12 @@ func newWorkload(c *Config, form string, seed uint64) (*workload.Workload, error
 	spec := workload.Defaults()
 	spec.Form, spec.Clients, spec.Seed, spec.Sizes, spec.Spread = form, c.Clients, seed, c.Sizes, c.Spread
 	spec.Bad, spec.Contested, spec.Transactions, spec.ReadBack = 0.01, 0.001, 0.001, 0.002
+	spec.Queue = max(spec.Queue, int(c.Rate*longRound.Seconds()))
 	return workload.New(spec)
 }
+
+// longRound is how long a queue lasts at a fixed rate.
+const longRound = 3 * time.Minute
 
 // clientTimeout outlasts a round, so that a client that a node never answers is still waiting at its end.
 const clientTimeout = time.Hour

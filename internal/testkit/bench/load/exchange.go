@@ -1,8 +1,6 @@
 package load
 
 import (
-	"bytes"
-
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
@@ -79,12 +77,17 @@ func (c *client) transact(row *workload.Row, a *record.Attempt) error {
 func (c *client) prepare() (reply, error) {
 	m, w := &c.mode, c.run.workload
 	for i := range c.rows {
-		statement := w.Statement(&c.rows[i])
-		if m.prepare == prepareEach || (m.prepare == prepareOnce && !c.prepared[statement]) {
-			if got, err := c.describe(m.appendPrepare(c.out[:0], w, &c.rows[i])); err != nil || got.err != nil {
-				return got, err
+		for _, row := range [...]*workload.Row{w.Lead(&c.rows[i]), &c.rows[i]} {
+			if row == nil {
+				continue
 			}
-			c.prepared[statement] = true
+			statement := w.Statement(row)
+			if m.prepare == prepareEach || (m.prepare == prepareOnce && !c.prepared[statement]) {
+				if got, err := c.describe(m.appendPrepare(c.out[:0], w, row)); err != nil || got.err != nil {
+					return got, err
+				}
+				c.prepared[statement] = true
+			}
 		}
 	}
 	return reply{}, nil
@@ -159,11 +162,11 @@ func (c *client) settle(row *workload.Row, a *record.Attempt, got reply, err err
 	default:
 		a.Outcome, a.Value, a.Time = record.Acked, got.value, got.time
 	}
-	wantRows := 0
+	wantRows, wantCount := 0, 1+c.run.workload.EarlierRows(row)
 	if returns, _, _ := c.run.workload.Returns(row); returns {
 		wantRows = got.count
 	}
-	if got.garbled || got.rows != wantRows || got.count < 0 || got.count > 1 {
+	if got.garbled || got.rows != wantRows || got.count != 0 && got.count != wantCount {
 		a.Flags |= record.Garbled
 	}
 }
@@ -216,13 +219,10 @@ func (c *client) decode(got *reply, row *workload.Row, body []byte) {
 	got.value, got.time = c.returned.Value, c.returned.Time
 }
 
-// tagCount returns the count of a tag such as "INSERT 0 1" if it is 0 or 1, and otherwise -1.
+// tagCount returns the count of a tag such as "INSERT 0 1" if it has one digit, and otherwise -1.
 func tagCount(body []byte) int {
-	switch {
-	case bytes.HasSuffix(body, []byte(" 1\x00")):
-		return 1
-	case bytes.HasSuffix(body, []byte(" 0\x00")):
-		return 0
+	if n := len(body); n > 3 && body[n-3] == ' ' && '0' <= body[n-2] && body[n-2] <= '9' {
+		return int(body[n-2] - '0')
 	}
 	return -1
 }

@@ -83,10 +83,24 @@ func (m *mode) appendPrepare(dst []byte, w *workload.Workload, r *workload.Row) 
 
 // appendRequest appends the round trip that runs a row's statement.
 func (m *mode) appendRequest(dst []byte, w *workload.Workload, r *workload.Row) []byte {
+	lead := w.Lead(r)
 	if m.prepare == prepareNever {
 		dst, mark := wire.Begin(dst, wire.MsgQuery)
+		if lead != nil {
+			dst = append(w.AppendSQL(dst, lead, true), "; "...)
+		}
 		return wire.End(append(w.AppendSQL(dst, r, true), 0), mark)
 	}
+	if lead != nil {
+		dst = m.appendStatement(dst, w, lead)
+	}
+	if dst = m.appendStatement(dst, w, r); m.flushes {
+		dst = wire.AppendEmpty(dst, wire.MsgFlush)
+	}
+	return wire.AppendSync(dst)
+}
+
+func (m *mode) appendStatement(dst []byte, w *workload.Workload, r *workload.Row) []byte {
 	if m.prepare == prepareInline {
 		dst = m.appendParse(dst, w, r)
 	}
@@ -97,10 +111,7 @@ func (m *mode) appendRequest(dst []byte, w *workload.Workload, r *workload.Row) 
 	if dst = wire.AppendExecute(dst, "", m.maxRows); m.closes {
 		dst = wire.AppendClose(dst, wire.KindPortal, "")
 	}
-	if m.flushes {
-		dst = wire.AppendEmpty(dst, wire.MsgFlush)
-	}
-	return wire.AppendSync(dst)
+	return dst
 }
 
 func (m *mode) appendBind(dst []byte, w *workload.Workload, r *workload.Row) []byte {

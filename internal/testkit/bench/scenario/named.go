@@ -102,8 +102,9 @@ func loads() (all []Named) {
 		"case-blind", "rounding", "not-enforced", "period", "char-parent", "stale-statistics", "seg", "costly --duration 10s",
 		"index --disturb index --beside returning", "attach --form daily400 --disturb attach --beside daily400 --warm-up 4s"+partitions)
 	group("upserts", "--repeats 0.5 ", "gorm", "ent", "limiter", "drizzle", "sqlalchemy", "to-timestamp", "skewed --form counter")
-	group("code", "--bad 0.01 ", "uuid7", "computed", "audited", "notifying", "appended", "looked-up", "tallied", "touched --proxy-flag=--share-transaction=history_0")
-	group("keyed", "--bad 0.01 ", "heartbeat", "increment")
+	group("code", "--bad 0.01 ", "uuid7", "computed", "audited", "notifying", "appended", "looked-up", "with", "tallied", "touched --proxy-flag=--share-transaction=history_0")
+	group("keyed", "--bad 0.01 ", "heartbeat", "increment", "dequeue --queue 2000000")
+	group("units", "--bad 0.01 ", "three-rows", "outbox")
 	group("spellings", "--beside returning ", "prisma", "prisma-upsert --beside upsert",
 		"close --mode close --beside returning/prepared", "flush --mode flush --beside returning/prepared", "unsynced --mode unsynced --beside returning/describe",
 		"nulls --beside no-nulls", "expressions", "select", "function --beside generated", "plpgsql --beside generated", "tenants", "paths")

@@ -14,7 +14,7 @@ import (
 // forms has every fixed form by its name.
 var forms = func() map[string]*form {
 	all := maps.Clone(basicForms)
-	for _, more := range []map[string]*form{cliffForms, upsertForms, spellingForms, codeForms, keyedForms} {
+	for _, more := range []map[string]*form{cliffForms, upsertForms, spellingForms, codeForms, keyedForms, unitForms} {
 		maps.Copy(all, more)
 	}
 	return all

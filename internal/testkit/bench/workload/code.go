@@ -37,13 +37,11 @@ var codeForms = map[string]*form{
   INSERT INTO {table} (workflow_id, seq, event_type, payload) VALUES ($1, $2, $3, $4) RETURNING id INTO made; RETURN made; END$$`)
 		f.statement, f.returns = "SELECT {table}_append("+f.columnList("$")+")", []string{"id"}
 	}),
-	"looked-up": reference(func(f *form) {
-		f.columns[0], f.parents = lastingColumn, true
-		f.addColumn("rank bigint DEFAULT -1")
-		f.returns = []string{"id"}
-		f.statement = "INSERT INTO {table} (" + f.columnList("") + ", rank) VALUES (" + f.columnList("$") +
-			", (SELECT rank FROM {schema}.workflows WHERE id = $workflow_id)) RETURNING id"
-		f.checks = []Check{{"rows have a wrong rank", "SELECT count(*) FROM {table} t JOIN {schema}.workflows w ON w.id = workflow_id WHERE (t.rank IN (-1, w.rank)) IS NOT TRUE"}}
+	"looked-up": reference(lookedUp),
+	"with": reference(func(f *form) {
+		lookedUp(f)
+		f.statement = "WITH w AS (SELECT rank FROM {schema}.workflows WHERE id = $workflow_id) INSERT INTO {table} (" + f.columnList("") +
+			", rank) SELECT " + f.columnList("$") + ", rank FROM w RETURNING id"
 	}),
 	"tallied": reference(func(f *form) {
 		const tally = "SELECT part, count(*) AS n FROM {table} GROUP BY 1"
@@ -62,6 +60,15 @@ var codeForms = map[string]*form{
 	}),
 }
 
+func lookedUp(f *form) {
+	f.columns[0], f.parents = lastingColumn, true
+	f.addColumn("rank bigint DEFAULT -1")
+	f.returns = []string{"id"}
+	f.statement = "INSERT INTO {table} (" + f.columnList("") + ", rank) VALUES (" + f.columnList("$") +
+		", (SELECT rank FROM {schema}.workflows WHERE id = $workflow_id)) RETURNING id"
+	f.checks = []Check{{"rows have a wrong rank", "SELECT count(*) FROM {table} t JOIN {schema}.workflows w ON w.id = workflow_id WHERE (t.rank IN (-1, w.rank)) IS NOT TRUE"}}
+}
+
 func (f *form) addColumn(ddl string) {
 	f.table, f.defaults = strings.TrimSuffix(f.table, ")")+", "+ddl+")", append(f.defaults, ddl)
 }
@@ -78,7 +85,7 @@ type Check struct{ What, SQL string }
 func (w *Workload) Checks() (all []Check) {
 	for _, t := range w.tables {
 		for _, c := range t.checks {
-			all = append(all, Check{c.What + " in " + t.name, expand(c.SQL, t.name)})
+			all = append(all, Check{c.What + " in " + t.name, w.complete(c.SQL, t.name)})
 		}
 	}
 	return all

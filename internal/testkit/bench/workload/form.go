@@ -35,11 +35,14 @@ type form struct {
 	defaults   []string // of those in table, the definitions of the columns that follow {columns}
 	partitions []string
 	after      []string // indexes and constraints; run once the prefilled rows are in
-	refill     string   // stores the rows that a table of counters begins with
+	refill     string   // stores the rows that a queue or a table of counters begins with
 	even       bool     // all workflows are equally busy
 	parents    bool     // rows refer to the table of workflows
 
 	statement   string // one in place of the insert, which returns what returns names
+	lead        string // a statement that comes before it, under the same Sync
+	earlierRows int    // that it stores ahead of the one that the audit follows
+	audited     string // a condition for the rows that count as stored; empty means all
 	target      string // the table's name in the insert; empty means {table}
 	source      string // what follows the list of columns; empty means VALUES with each column's value
 	conflict    Conflict

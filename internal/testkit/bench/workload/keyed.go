@@ -1,12 +1,19 @@
 package workload
 
-// keyedForms send an UPDATE of one workflow's row. The audit is that of the form counter.
+import (
+	"fmt"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// keyedForms update or delete one row by its key.
 var keyedForms = map[string]*form{
 	"increment": reference(increment),
 	"heartbeat": reference(func(f *form) { increment(f); f.even = true }),
+	dequeueForm: dequeue(),
 }
 
-// increment keeps the values of a row's first update, and checks those of each.
+// increment keeps the values of a row's first update, and checks those of each. The audit is that of the form counter.
 func increment(f *form) {
 	counter(f)
 	f.table = `CREATE TABLE {table} (workflow_id uuid PRIMARY KEY, seq int, event_type text, payload jsonb, hits bigint NOT NULL DEFAULT 0,
@@ -15,4 +22,26 @@ func increment(f *form) {
 	f.after = []string{f.refill}
 	f.statement = "UPDATE {table} SET hits = hits + 1, last_seq = $seq, last_event = $event_type, seq = COALESCE(seq, $seq), " +
 		"event_type = COALESCE(event_type, $event_type), payload = COALESCE(payload, $payload) WHERE workflow_id = $workflow_id RETURNING hits"
+}
+
+const dequeueForm = "dequeue"
+
+// dequeue has each attempt delete a row of its own from a queue. The table is a copy of the full queue, whose rows
+// count as stored once they are gone from there. So the audit is that of an insert.
+func dequeue() *form {
+	id := integerColumn("id", "bigint PRIMARY KEY", 8, func(r *Row) int64 { return int64(r.Token) + 1 }).spoiltBy(spoiltInteger)
+	payload := column{name: "payload", ddl: "text", encoder: func(dst []byte, _ *Workload, r *Row, _ wire.Format) []byte {
+		return fmt.Appendf(dst, "{%s%d}", tokenLabel, uint64(r.Token))
+	}}
+	const refill = `INSERT INTO {table} SELECT token + 1, '{` + tokenLabel + `' || token || '}'
+  FROM (SELECT (c::bigint << 32) + n AS token FROM generate_series(0, {clients} - 1) c, generate_series(0, {attempts} - 1) n ORDER BY 1) tokens;
+TRUNCATE {table}_queue; INSERT INTO {table}_queue TABLE {table}; ANALYZE {table}, {table}_queue`
+	return &form{
+		columns: []column{id, payload}, key: []int{0}, payload: 1, seq: "0", value: "id",
+		table: "CREATE TABLE {table} ({columns})",
+		after: []string{"CREATE TABLE {table}_queue (LIKE {table} INCLUDING INDEXES)", refill}, refill: refill,
+		audited:   "NOT EXISTS (SELECT FROM {table}_queue q WHERE q.id = {name}.id)",
+		statement: "DELETE FROM {table}_queue WHERE id = $id RETURNING id, payload",
+		returns:   []string{"id, payload"}, bad: []Kind{BadSyntax, BadRange},
+	}
 }

@@ -63,6 +63,7 @@ type Row struct {
 	ReadBack      bool
 
 	small  bool // it has next to no payload
+	leads  bool // see Lead
 	hash   uint64
 	victim string // the column whose value it spoils
 }

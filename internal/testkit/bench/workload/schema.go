@@ -86,7 +86,7 @@ func (w *Workload) definitions() (tables, after []string) {
 			tables = append(tables, expand(sql, t.name))
 		}
 		for _, sql := range t.after {
-			after = append(after, expand(sql, t.name))
+			after = append(after, w.complete(sql, t.name))
 		}
 	}
 	return tables, after
@@ -101,8 +101,8 @@ func (w *Workload) Reuse(ctx context.Context, url string) error {
 			if err := conn.QueryRow(ctx, "SELECT coalesce(max("+t.seq+"), 0) FROM "+t.name).Scan(&highest); err != nil {
 				return err
 			}
-			if w.Base = max(w.Base, highest); t.conflict == Count {
-				if _, err := conn.Exec(ctx, expand("TRUNCATE {table}; "+t.refill, t.name)); err != nil {
+			if w.Base = max(w.Base, highest); t.conflict == Count || t.refill != "" {
+				if _, err := conn.Exec(ctx, w.complete("TRUNCATE {table}; "+t.refill, t.name)); err != nil {
 					return err
 				}
 			}
@@ -183,7 +183,7 @@ func (w *Workload) prefill(ctx context.Context, url string) error {
 				b, rows := w.NewBatcher(conn, batchRows), make([]Row, 0, batchRows)
 				for table := range w.tables {
 					t := &w.tables[table]
-					if t.conflict == Count || t.textOnly {
+					if t.conflict == Count || t.refill != "" || t.textOnly {
 						continue
 					}
 					for from := (worker + table) % workers * batchRows; from < w.oldRows(); from += workers * batchRows {

@@ -43,6 +43,8 @@ type Spec struct {
 	Spread  `embed:""`
 	Prefill int `default:"0" help:"Small rows put in the tables beforehand; at least one for each workflow, unless --uniform."`
 
+	Queue int `default:"300000" help:"Rows that the form dequeue has to delete. A client stops when it has had its share."`
+
 	Schema string `default:"carpoolbench" help:"Schema for the tables, which is dropped first. It must begin with carpoolbench."`
 	Seed   uint64 `default:"1" help:"Seed of all rows, and of a drawn workload."`
 }
@@ -214,8 +216,13 @@ func (w *Workload) Role(client int) string {
 
 func (w *Workload) role(i int) string { return fmt.Sprintf("%s_%d", w.Schema, i) }
 
-// MaxAttempts returns how many attempts a client can make before keys would repeat.
-func (w *Workload) MaxAttempts() int { return int(math.MaxInt32-w.Base)/w.Clients - 1 }
+// MaxAttempts returns how many attempts a client can make before keys would repeat, or run out.
+func (w *Workload) MaxAttempts() int {
+	if w.Form == dequeueForm {
+		return max(1, w.Queue/w.Clients)
+	}
+	return int(math.MaxInt32-w.Base)/w.Clients - 1
+}
 
 // Conflict returns what a table's statement does with a key that is taken.
 func (w *Workload) Conflict(table int32) Conflict { return w.tables[table].conflict }

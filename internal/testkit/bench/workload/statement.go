@@ -18,6 +18,7 @@ type table struct {
 	*form
 	name    string
 	inserts []statement // one for each RETURNING list
+	leading statement
 }
 
 // statement is SQL cut at its values.
@@ -52,7 +53,7 @@ func find(columns []column, name string) *column {
 }
 
 func newTable(f *form, name string) table {
-	t := table{form: f, name: name}
+	t := table{form: f, name: name, leading: newStatement(expand(f.lead, name), f.columns)}
 	source := cmp.Or(f.source, "VALUES ("+f.columnList("$")+")")
 	insert := strings.TrimSpace(fmt.Sprintf("INSERT INTO %s (%s) %s %s", cmp.Or(f.target, name), f.columnList(""), source, f.clause))
 	for _, list := range f.returns {
@@ -83,12 +84,14 @@ func expand(sql, table string) string {
 }
 
 // Statements returns the number of distinct parameterised statements that a client has.
-func (w *Workload) Statements() int { return w.Tables + 1 }
+func (w *Workload) Statements() int { return 2*w.Tables + 1 }
 
 // Statement returns which of them a row uses.
 func (w *Workload) Statement(r *Row) int {
 	if r.Kind == Select {
 		return w.Tables
+	} else if r.leads {
+		return w.Tables + 1 + int(r.Table)
 	}
 	return int(r.Table)
 }
@@ -96,6 +99,8 @@ func (w *Workload) Statement(r *Row) int {
 func (w *Workload) statement(r *Row) *statement {
 	if r.Kind == Select {
 		return &w.lookup
+	} else if r.leads {
+		return &w.tables[r.Table].leading
 	}
 	inserts := w.tables[r.Table].inserts
 	return &inserts[r.Token.Client()%returningCycle%len(inserts)]
@@ -133,7 +138,7 @@ func (w *Workload) AppendParams(dst []byte, r *Row, format wire.Format) []byte {
 // AppendReadBack appends a query that returns a row if the write, which returned value, is visible.
 func (w *Workload) AppendReadBack(dst []byte, r *Row, value int64) []byte {
 	t := &w.tables[r.Table]
-	dst = append(append(append(dst, "SELECT 1 FROM "...), t.name...), " WHERE true"...)
+	dst = append(append(append(dst, "SELECT 1 FROM "...), t.name...), " WHERE "+t.stored()...)
 	for _, index := range t.key {
 		c := &t.columns[index]
 		dst = append(append(append(dst, " AND "...), c.name...), " = "...)
@@ -143,6 +148,13 @@ func (w *Workload) AppendReadBack(dst []byte, r *Row, value int64) []byte {
 		dst = strconv.AppendInt(append(dst, " AND hits >= "...), value, 10)
 	}
 	return dst
+}
+
+func (t *table) stored() string {
+	if t.audited == "" {
+		return "true"
+	}
+	return expand(t.audited, t.name)
 }
 
 // AppendTuple appends a row as binary COPY reads it.
@@ -163,7 +175,7 @@ func (w *Workload) ScanSQL(table int) string {
 	for _, c := range t.columns {
 		columns = append(columns, cmp.Or(c.stored, c.name))
 	}
-	return fmt.Sprintf("SELECT %s, %s, xmin, %s FROM %s WHERE %s NOT BETWEEN 1 AND %d", t.value, at, strings.Join(columns, ", "), t.name, t.seq, w.Base)
+	return fmt.Sprintf("SELECT %s, %s, xmin, %s FROM %s WHERE %s AND %s NOT BETWEEN 1 AND %d", t.value, at, strings.Join(columns, ", "), t.name, t.stored(), t.seq, w.Base)
 }
 
 // TokenOf finds the token in a stored row's columns.

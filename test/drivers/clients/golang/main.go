@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/jackc/pgx/v5/pgxpool"
 	_ "github.com/jackc/pgx/v5/stdlib"
@@ -72,7 +73,25 @@ func open(setup string) (queryFunc, error) {
 	}
 	ctx := context.Background()
 	pool, err := pgxpool.New(ctx, "default_query_exec_mode="+strings.TrimPrefix(setup, "pgx-"))
+	if copies, _ := strconv.Atoi(os.Getenv("COPIES")); copies > 0 {
+		return func(args ...any) scanner { return batch{pool, args, copies} }, err
+	}
 	return func(args ...any) scanner { return pool.QueryRow(ctx, insertSQL, args...) }, err
+}
+
+type batch struct {
+	pool   *pgxpool.Pool
+	args   []any
+	copies int
+}
+
+// Scan sends the batch, and keeps the last result.
+func (b batch) Scan(dest ...any) error {
+	var queued pgx.Batch
+	for range b.copies {
+		queued.Queue(insertSQL, b.args...).QueryRow(func(row pgx.Row) error { return row.Scan(dest...) })
+	}
+	return b.pool.SendBatch(context.Background(), &queued).Close()
 }
 
 func openSQL(driver string, prepared bool) (queryFunc, error) {

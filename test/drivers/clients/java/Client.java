@@ -19,6 +19,7 @@ public final class Client {
           + " VALUES (?, ?, ?, ?::jsonb, ?, ?)";
   private static final String INSERT =
       System.getenv().getOrDefault("STATEMENT", DEFAULT).replaceAll("\\$\\d", "?");
+  private static final int COPIES = Integer.parseInt(System.getenv().getOrDefault("COPIES", "0"));
 
   /** Answers each line of standard input, with the set-up that the argument names. */
   public static void main(String[] args) throws IOException {
@@ -62,9 +63,18 @@ public final class Client {
       insert.setString(4, row[3]);
       insert.setBytes(5, HexFormat.of().parseHex(row[4]));
       insert.setArray(6, conn.createArrayOf("text", row[5].split("\\|")));
-      insert.executeUpdate();
+      for (int i = 0; i < COPIES; i++) {
+        insert.addBatch();
+      }
+      if (COPIES > 0) {
+        insert.executeBatch();
+      } else {
+        insert.executeUpdate();
+      }
       try (ResultSet keys = insert.getGeneratedKeys()) {
-        keys.next();
+        for (int i = 0; i < Math.max(1, COPIES); i++) {
+          keys.next();
+        }
         return keys.getLong("id");
       }
     }

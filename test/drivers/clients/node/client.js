@@ -3,6 +3,8 @@ const readline = require("node:readline");
 
 const { PGHOST, PGPORT, PGSSLMODE } = process.env;
 const ssl = PGSSLMODE !== "disable";
+const copies = Number(process.env.COPIES ?? 0);
+const rows = (row) => (copies ? Array(copies).fill(row) : row);
 
 function usePg(name) {
   const { Pool } = require("pg");
@@ -16,12 +18,12 @@ function usePg(name) {
 
 function usePostgres(postgres) {
   const sql = postgres({ max: 1, ssl });
-  return async (row) => (await sql`INSERT INTO history ${sql(row)} RETURNING id`)[0].id;
+  return async (row) => (await sql`INSERT INTO history ${sql(rows(row))} RETURNING id`).at(-1).id;
 }
 
 function useKnex() {
   const knex = require("knex")({ client: "pg", connection: {}, pool: { min: 1, max: 1 }, log: { warn: console.error } });
-  return async (row) => (await knex("history").insert(row).returning("id"))[0].id;
+  return async (row) => (await knex("history").insert(rows(row)).returning("id")).at(-1).id;
 }
 
 function useSequelize() {
@@ -36,13 +38,16 @@ function useSequelize() {
     tags: DataTypes.ARRAY(DataTypes.TEXT),
   };
   const History = sequelize.define("history", columns, { tableName: "history", timestamps: false });
-  return async (row) => (await History.create(row)).id;
+  return async (row) => (copies ? (await History.bulkCreate(rows(row))).at(-1) : await History.create(row)).id;
 }
 
 function usePrisma() {
   const { PrismaClient } = require("@prisma/client");
   const { PrismaPg } = require("@prisma/adapter-pg");
   const prisma = new PrismaClient({ adapter: new PrismaPg({ max: 1 }) });
+  if (copies) {
+    return async (row) => (await prisma.history.createManyAndReturn({ data: rows(row) })).at(-1).id;
+  }
   return async (data) => (await prisma.history.create({ data })).id;
 }
 

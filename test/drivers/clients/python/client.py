@@ -13,6 +13,7 @@ INSERT = (
     " VALUES ({}, {}, {}, {}, {}, {}) RETURNING id"
 )
 INSERT = re.sub(r"\$\d", "{}", os.environ.get("STATEMENT", INSERT))
+COPIES = int(os.environ.get("COPIES", "0"))
 
 
 def dbapi(connect, wrap_json):
@@ -26,7 +27,12 @@ def dbapi(connect, wrap_json):
         conn.autocommit = True
         values = row | {"payload": wrap_json(row["payload"])}
         with conn.cursor() as cursor:
-            cursor.execute(INSERT.format(*(f"%({name})s" for name in row)), values)
+            sql = INSERT.format(*(f"%({name})s" for name in row))
+            if COPIES:
+                cursor.executemany(sql, [values] * COPIES)
+                cursor.execute("SELECT lastval()")
+            else:
+                cursor.execute(sql, values)
             return cursor.fetchone()[0]
 
     return insert
@@ -55,6 +61,9 @@ def use_asyncpg():
 
     def insert(row):
         values = row | {"payload": json.dumps(row["payload"])}
+        if COPIES:
+            rows = pool.fetchmany(sql, [list(values.values())] * COPIES)
+            return loop.run_until_complete(rows)[-1][0]
         return loop.run_until_complete(pool.fetchval(sql, *values.values()))
 
     return insert
