@@ -39,7 +39,7 @@ func TestUnits(t *testing.T) {
 
 			for _, ids := range query(t, site.history, pgx.RowTo[[]int64], "SELECT array_agg(id ORDER BY id DESC) FROM history GROUP BY workflow_id, created_at") {
 				if len(ids) != copies {
-					t.Errorf("the rows %v have one time", ids)
+					t.Fatalf("only the rows %v have one time", ids)
 				}
 				for _, id := range ids {
 					site.owned[id] = site.owned[ids[0]]

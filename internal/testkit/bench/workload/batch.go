@@ -54,6 +54,9 @@ func (b *Batcher) send(ctx context.Context, table int32) (int, error) {
 	if t.lockOrder != nil { // or two batches could deadlock
 		slices.SortFunc(p.rows, func(x, y Row) int { return cmp.Compare(t.lockOrder(&x), t.lockOrder(&y)) })
 	}
+	if b.w.Form == dequeueForm {
+		return b.dequeue(ctx, t, p.rows)
+	}
 	if t.conflict <= Reject && !t.textOnly {
 		return len(p.rows), b.copy(ctx, t, p.rows)
 	}
@@ -108,4 +111,13 @@ func (t *table) batchSQL(rows int) string {
 	}
 	sql := fmt.Sprintf("INSERT INTO %s (%s) VALUES %s %s", t.name, t.columnList(""), strings.Join(tuples, ", "), cmp.Or(t.batchClause, t.clause))
 	return expand(sql, t.name)
+}
+
+func (b *Batcher) dequeue(ctx context.Context, t *table, rows []Row) (int, error) {
+	ids := make([]int64, len(rows))
+	for i := range rows {
+		ids[i] = queuedID(&rows[i])
+	}
+	tag, err := b.conn.Exec(ctx, "DELETE FROM "+t.name+"_queue WHERE id = ANY ($1)", ids)
+	return int(tag.RowsAffected()), err
 }

@@ -26,10 +26,12 @@ func increment(f *form) {
 
 const dequeueForm = "dequeue"
 
+func queuedID(r *Row) int64 { return int64(r.Token) + 1 }
+
 // dequeue has each attempt delete a row of its own from a queue. The table is a copy of the full queue, whose rows
 // count as stored once they are gone from there. So the audit is that of an insert.
 func dequeue() *form {
-	id := integerColumn("id", "bigint PRIMARY KEY", 8, func(r *Row) int64 { return int64(r.Token) + 1 }).spoiltBy(spoiltInteger)
+	id := integerColumn("id", "bigint PRIMARY KEY", 8, queuedID).spoiltBy(spoiltInteger)
 	payload := column{name: "payload", ddl: "text", encoder: func(dst []byte, _ *Workload, r *Row, _ wire.Format) []byte {
 		return fmt.Appendf(dst, "{%s%d}", tokenLabel, uint64(r.Token))
 	}}

@@ -20,6 +20,9 @@ public final class Client {
   private static final String INSERT =
       System.getenv().getOrDefault("STATEMENT", DEFAULT).replaceAll("\\$\\d", "?");
   private static final int COPIES = Integer.parseInt(System.getenv().getOrDefault("COPIES", "0"));
+  // If whole rows are returned, the driver commits each statement of a batch by itself.
+  private static final int KEYS =
+      COPIES > 0 ? Statement.NO_GENERATED_KEYS : Statement.RETURN_GENERATED_KEYS;
 
   /** Answers each line of standard input, with the set-up that the argument names. */
   public static void main(String[] args) throws IOException {
@@ -56,7 +59,7 @@ public final class Client {
         PreparedStatement insert =
             namedKey
                 ? conn.prepareStatement(INSERT, new String[] {"id"})
-                : conn.prepareStatement(INSERT, Statement.RETURN_GENERATED_KEYS)) {
+                : conn.prepareStatement(INSERT, KEYS)) {
       insert.setObject(1, UUID.fromString(row[0]));
       insert.setInt(2, Integer.parseInt(row[1]));
       insert.setString(3, row[2].isEmpty() ? null : row[2]);
@@ -70,6 +73,13 @@ public final class Client {
         insert.executeBatch();
       } else {
         insert.executeUpdate();
+      }
+      if (COPIES > 0 && !namedKey) {
+        try (Statement query = conn.createStatement();
+            ResultSet last = query.executeQuery("SELECT lastval()")) {
+          last.next();
+          return last.getLong(1);
+        }
       }
       try (ResultSet keys = insert.getGeneratedKeys()) {
         for (int i = 0; i < Math.max(1, COPIES); i++) {
