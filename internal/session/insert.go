@@ -158,7 +158,7 @@ func (s *session) notePassed(st *prepared.Statement) {
 	if s.offered || st.Summary.Count == 0 || len(st.Summary.Commands) == 0 || st.Summary.Commands[0].Verb != classify.Insert {
 		return
 	}
-	why := "it is part of a pipeline"
+	why := "it is part of a pipeline that has more than a few writes"
 	switch {
 	case s.tx != wire.TxIdle:
 		why = "it is in an explicit transaction"

@@ -59,7 +59,7 @@ const unseen = `
 The range is for hundreds of busy clients and a server whose CPU is the limit, beside a few direct connections.
 With few clients, or CPU to spare, the rate does not rise. It cannot see:
   - transactions, but for the count of BEGIN and the sessions that were sampled just now;
-  - pipelines and queries of several statements, which pass through;
+  - writes that share a Sync or a query with a read, which pass through;
   - values, and settings that clients make; give those by --set;
   - how much of a statement's time was a wait for a lock or a disk.
 `
