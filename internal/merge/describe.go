@@ -13,13 +13,13 @@ import (
 
 // Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,
 // so it rests on a check of the table that began after the call. Clients that ask together share one.
-func (c *Client) Describe(sql []byte, declared []uint32) *Description {
+func (c *Client) Describe(sql []byte, declared []uint32, proof Proof) *Description {
 	defer c.release()
 	e := c.engine
 	asked := e.now()
 	c.waiter.begin(asked, e.config.Limits.StudyWait) // it cannot be cancelled, so it soon leaves the waiting to the server
 	for {
-		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams})
+		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams, Proof: proof})
 		if sqltext.HasParts(err) {
 			return c.describeRows(sql, declared)
 		} else if err != nil || e.switches.offByName(t.form.table) {

@@ -153,7 +153,7 @@ func (c *Client) describeRows(sql []byte, declared []uint32) *Description {
 	for i, m := range u.list {
 		if i > 0 && bytes.Equal(m.SQL, u.list[i-1].SQL) && slices.Equal(m.Params, u.list[i-1].Params) {
 			m.description = u.list[i-1].description
-		} else if m.description = c.Describe(m.SQL, m.Params); m.description == nil {
+		} else if m.description = c.Describe(m.SQL, m.Params, nil); m.description == nil {
 			return nil
 		}
 	}

@@ -31,11 +31,13 @@ type Request struct {
 	Waited time.Duration
 	// Listens says that the client has used LISTEN, and so must get its own notifications as such.
 	Listens bool
-	// Proof is asked about a statement that only calls a function, so that one which reads costs no study.
-	Proof interface{ MayWrite() bool }
+	Proof   Proof
 	// More has the statements that follow it under one Sync.
 	More []Request
 }
+
+// Proof is asked about a statement that only calls a function, so that one which reads costs no study.
+type Proof interface{ MayWrite() bool }
 
 var noParams wire.Bind
 

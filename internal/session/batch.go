@@ -105,3 +105,8 @@ func (s *session) answerFollowers(results []merge.Result) (last *request) {
 	last.returned = s.current.returned
 	return last
 }
+
+// followerPrepares reports whether a refusal of the current request would skip a Parse on which its driver may count; see refusal.go.
+func (s *session) followerPrepares() bool {
+	return s.current.continues && slices.ContainsFunc(s.followers, func(f follower) bool { return f.parses && len(f.parse.Name) > 0 })
+}

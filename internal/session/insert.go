@@ -90,6 +90,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 	case merge.Blocked:
 		return s.replay(r, st, refusal)
 	case merge.Refused:
+		if s.followerPrepares() {
+			return true, s.turnAway(withSeverity(result.Err, "ERROR"), false)
+		}
 		if result.Err == merge.ErrRetyped {
 			result.Err = errResultChanged()
 		}
@@ -137,6 +140,8 @@ func (s *session) acquireAlone(r *request, st *prepared.Statement, n need) *wire
 func (s *session) replay(r *request, st *prepared.Statement, refusal *wire.Error) (done bool, err error) {
 	if refusal == nil {
 		return false, nil
+	} else if s.followerPrepares() {
+		return true, s.turnAway(refusal, false)
 	}
 	s.acknowledge(r, st, st.Desc)
 	return true, s.refuse(refusal, true)

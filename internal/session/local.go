@@ -147,7 +147,8 @@ func (s *session) closeLocally(body []byte) bool {
 func (s *session) prepareLocally(r *request, st *prepared.Statement) (bool, error) {
 	var desc *merge.Description
 	if s.mayMerge() {
-		desc = s.merger.Describe(st.SQL, st.Declared)
+		s.offering = offering{s, st}
+		desc = s.merger.Describe(st.SQL, st.Declared, &s.offering)
 	}
 	if desc == nil {
 		if desc = s.describeBuiltin(st); desc == nil {

@@ -17,13 +17,15 @@ import (
 
 var takesCopies = regexp.MustCompile(`^(pgx-[cde]|pgx-simple|psycopg3|asyncpg|pgjdbc|postgres.js|knex|sequelize|prisma)`)
 
+var unitSetups = slices.DeleteFunc(slices.Clone(setups), func(s setup) bool { return !takesCopies.MatchString(s.name) })
+
+const copies = 3
+
 // TestUnits has each set-up send three rows at a time, as a batch or in one VALUES.
 func TestUnits(t *testing.T) {
-	const copies = 3
-	chosen := slices.DeleteFunc(slices.Clone(setups), func(s setup) bool { return !takesCopies.MatchString(s.name) })
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := startServer(t, install)
-		eachSetup(t, chosen, func(t *testing.T, s setup, sslmode string) {
+		eachSetup(t, unitSetups, func(t *testing.T, s setup, sslmode string) {
 			site := startSiteWith(t, pg, sslmode, append([]string{"--max-backends", "5"}, harness.OutwaitLocks...))
 			site.network.SetDelay(time.Millisecond)
 			start := func(target harness.Target) *client { return startClient(t, s, target, fmt.Sprint("COPIES=", copies)) }
@@ -47,6 +49,25 @@ func TestUnits(t *testing.T) {
 			}
 			site.audit(t)
 		})
+	})
+}
+
+// TestLostUnitIsNotResent cuts the backend's link after a unit has committed.
+func TestLostUnitIsNotResent(t *testing.T) {
+	pg := startServer(t, harness.Installs(t)[0])
+	eachSetup(t, unitSetups, func(t *testing.T, s setup, sslmode string) {
+		site := startSiteWith(t, pg, sslmode, harness.OutwaitLocks)
+		c := startClient(t, s, site.proxied, fmt.Sprint("COPIES=", copies))
+		site.warmUp(t, c)
+		doubtful, link := site.commitUnanswered(t, c)
+		link.Cut()
+		// A unit passes through if its client is slow to send it, and may then end with a broken connection.
+		if got := c.receive(t); !got.failed() || link.IsFlush() && got.state != "08007" {
+			t.Errorf("the application got %+v, want SQLSTATE 08007", got)
+		}
+		if site.requireRecovery(t, c); len(site.copies(t, doubtful)) != copies {
+			t.Error("the unit is stored as", site.copies(t, doubtful))
+		}
 	})
 }
 

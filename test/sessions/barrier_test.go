@@ -26,7 +26,7 @@ func TestBarrierDoesNotVouchForACommitFromBeforeACrash(t *testing.T) {
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "INSERT 0 2\x00"
 		})
-		harness.Must(t, c.Send(harness.Query("INSERT INTO t VALUES (1), (2)")))
+		harness.Must(t, c.Send(harness.Query("INSERT INTO t VALUES (1), (2) LIMIT ALL")))
 		harness.Eventually(t, "the commit", func() bool { return held() && victim.MustQuery(t, "TABLE t") != nil })
 
 		pid, err := strconv.Atoi(victim.MustQuery(t, "SELECT pg_backend_pid()")[0])

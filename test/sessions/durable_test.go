@@ -50,6 +50,7 @@ var commits = []struct{ before, messages string }{
 	{"BEGIN; COMMENT ON TABLE t IS 'a'", "Q COMMIT"},
 	{"", "Q UPDATE keyless SET v = v"},
 	{"", "P - UPDATE keyless SET v = v | B | E | S"},
+	{"", "P - INSERT INTO keyless VALUES ('a') LIMIT ALL | B | E | B | E | S"},
 	{"", "P - INSERT INTO keyless VALUES ('a') | B | E | B | E | S"},
 	{"", "P - INSERT INTO keyless VALUES ('today') | B | E | S"},
 	{"", "P - COPY keyless FROM STDIN | B | E | S | d a\\n | c | S"},

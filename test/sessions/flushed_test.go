@@ -14,7 +14,7 @@ func TestLossAfterAFlushedParseGivesNoReadyForQuery(t *testing.T) {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "LISTEN news")
 		cutReplies(r, "; SELECT pg_catalog.pg_listening_channels()", 'T', faultlink.Nothing)
-		replies := c.Do(parseMessages(t, "P - INSERT INTO keyless VALUES ('a'), ('b') | Ds | H"), parseMessages(t, "B | E | S"))
+		replies := c.Do(parseMessages(t, "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL | Ds | H"), parseMessages(t, "B | E | S"))
 		ready := func(line string) bool { return strings.HasPrefix(line, "ReadyForQuery") }
 		if replies.Code() != "08006" || slices.ContainsFunc(replies, ready) {
 			t.Errorf("got:\n%v", replies)

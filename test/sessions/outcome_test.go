@@ -14,11 +14,11 @@ import (
 // loneInserts are autocommit inserts into keyless that do not merge, by what their client does first.
 var loneInserts = []struct{ before, messages string }{
 	{"", "Q INSERT INTO keyless SELECT 'a' FROM generate_series(1, 2)"},
-	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') | B | E | S"},
+	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL | B | E | S"},
 	{"", "Q WITH w AS (SELECT 'a') INSERT INTO keyless TABLE w"},
 	{"", "P - WITH w AS (INSERT INTO keyless VALUES ('a') RETURNING v) TABLE w | B | Dp | E | S"},
 	{"", "P - INSERT INTO keyless VALUES ('a') | B | H | E | S"},
-	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') RETURNING v | B | E - 1 | E | S"},
+	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL RETURNING v | B | E - 1 | E | S"},
 	{"PREPARE p AS INSERT INTO keyless VALUES ('a')", "Q EXECUTE p"},
 	{"SELECT pg_advisory_lock_shared(1)", "Q INSERT INTO keyless VALUES ('a')"},
 	{"DECLARE kept CURSOR WITH HOLD FOR SELECT 2", "P - INSERT INTO keyless VALUES ('a') | B | E | S"},
@@ -105,7 +105,7 @@ func TestWarningAtCommitLeavesNoDoubt(t *testing.T) {
 		}
 		// The plan of an insert that returns rows is logged at the commit.
 		for _, step := range []harness.Step{
-			harness.Query("INSERT INTO keyless VALUES ('a'), ('b') RETURNING v"),
+			harness.Query("INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL RETURNING v"),
 			harness.Extended("INSERT INTO keyless SELECT $1 FROM generate_series(1, 2) RETURNING v", "a"),
 		} {
 			replies := s.proxied.Dial(t).Do(step)
@@ -153,7 +153,7 @@ func TestBusyLockHolderIsNotIdle(t *testing.T) {
 func TestBackendLostAfterAnInsertsErrorCostsNothing(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
-		const bad = "INSERT INTO t (k) VALUES (-1), (-2)"
+		const bad = "INSERT INTO t (k) VALUES (-1), (-2) LIMIT ALL"
 		for _, step := range []harness.Step{harness.Query(bad), harness.Extended(bad)} {
 			var failed atomic.Pointer[faultlink.Link]
 			r.SetRule(func(m faultlink.Message) faultlink.Action {

@@ -27,7 +27,7 @@ func TestReloadJustBeforeACommitLeavesItDurable(t *testing.T) {
 			admin.MustQuery(t, "SELECT pg_reload_conf()")
 			harness.Eventually(t, "the reload", func() bool { return admin.MustQuery(t, "SHOW synchronous_commit")[0] == level })
 		}
-		for _, sql := range []string{"INSERT INTO t VALUES ($1)", "INSERT INTO t VALUES ($1), ('more')"} {
+		for _, sql := range []string{"INSERT INTO t VALUES ($1)", "INSERT INTO t VALUES ($1), ('more')", "INSERT INTO t VALUES ($1), ('more') LIMIT ALL"} {
 			reload("on")
 			var carrier atomic.Pointer[faultlink.Link]
 			rule, hit := faultlink.Once(func(m faultlink.Message) bool {

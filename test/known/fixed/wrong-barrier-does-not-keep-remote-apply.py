@@ -21,13 +21,13 @@ def case(site):
     for key, way in enumerate(["own cancel", "hidden warning"], 1):
         client = node.wire(user="app", **({"client_min_messages": "error"} if way == "hidden warning" else {}))
         waiting = len(primary.sql(f"SELECT {WAITING}"))
-        client.send(Query(f"INSERT INTO t VALUES ({key}), (-{key})"))
+        client.send(Query(f"INSERT INTO t VALUES ({key}), (-{key}) LIMIT ALL"))
         assert until(lambda waiting=waiting: len(primary.sql(f"SELECT {WAITING}")) > waiting)
         if not CONTROL:
             client.cancel() if way == "own cancel" else primary.sql(f"SELECT pg_cancel_backend(pid) {WAITING} ORDER BY query_start DESC LIMIT 1")
         replies[way] = client.read(timeout=3)
     if not CONTROL:
-        replies["skip"] = node.wire(user="app").query("INSERT INTO t VALUES (0), (0) ON CONFLICT DO NOTHING", timeout=3)
+        replies["skip"] = node.wire(user="app").query("INSERT INTO t VALUES (0), (0) LIMIT ALL ON CONFLICT DO NOTHING", timeout=3)
     assert not standby.sql("TABLE t")
     early = [way for way, reply in replies.items() if reply.ok]
     expect(not early, f"success ahead of the standby's replay: {early}")

@@ -10,7 +10,7 @@ WORKER = """
 import contextlib, sys, psycopg
 def insert():
     with conn.pipeline():
-        conn.cursor().executemany("INSERT INTO history VALUES (%s)", [(1,), (2,)])
+        conn.cursor().executemany("INSERT INTO history VALUES (%s) LIMIT ALL", [(1,), (2,)])  # which does not merge
 conn = psycopg.connect(sys.argv[1], autocommit=sys.argv[2] == "auto", prepare_threshold=eval(sys.argv[3]))
 with contextlib.suppress(psycopg.OperationalError):
     insert()

@@ -14,7 +14,7 @@ CREATE FUNCTION tighten() RETURNS void LANGUAGE plpgsql AS $$BEGIN SET LOCAL syn
 CREATE FUNCTION relax() RETURNS void LANGUAGE plpgsql AS $$BEGIN SET LOCAL synchronous_commit = off; END$$;
 CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (SELECT sql FROM texts); END$$"""
 WAITING = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-SKIP = "INSERT INTO t VALUES (0), (0) ON CONFLICT DO NOTHING"
+SKIP = "INSERT INTO t VALUES (0), (0) LIMIT ALL ON CONFLICT DO NOTHING"
 BEGIN = [Query("BEGIN")]
 
 

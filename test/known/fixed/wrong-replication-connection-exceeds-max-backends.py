@@ -13,7 +13,7 @@ def case(site):
     server.sql("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()")
     until(lambda: server.value("SHOW synchronous_standby_names") == "away")
     for i, client in enumerate(clients):
-        client.send(Query("INSERT INTO t VALUES (1)" if i % 2 else "INSERT INTO t VALUES (1), (2)"))
+        client.send(Query("INSERT INTO t VALUES (1)" if i % 2 else "INSERT INTO t VALUES (1), (2) LIMIT ALL"))
         time.sleep(0.05)
     sender = node.wire(replication="true")
     count = "SELECT count(*) FROM pg_stat_activity WHERE backend_type IN ('client backend', 'walsender') AND pid <> pg_backend_pid()"
