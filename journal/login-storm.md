@@ -102,3 +102,35 @@ The next aim was a storm that takes at most twice its cryptography, with a p99 o
 
 So RSA meets the aim for time, and for the tail in two runs of three. ECDSA misses it for time. In its profile, of 8.6 s of CPU, handshakes have 4.0 (2.0 of that for the hybrid
 key exchange), SCRAM's exchange 0.5, the session's start 0.5, the collector 1.1, and the bystanders about 1. Neither fewer collections nor more logins at a time came near the aim, and both cost the tail.
+
+## Waiting for an idle core
+
+Those storms left almost half of the node's CPU unused, so the limit was the pacing, and the benchmark had hidden its worst side. Its clients answer at once. A real one derives
+a key and crosses a network, and holds one of the 8 places meanwhile. With a pause of 10 ms in each client, 5,000 logins took 5.5 s in place of 1.6.
+
+More places had cost the tail, because Go looks at its sockets only when a core runs out of work, or else every 10 ms. While logins filled all cores, each step of
+a connected client waited that long. So a costly step now first sends itself a byte through a pipe, and waits to read it. It thus starts when the runtime next looks at its sockets,
+behind all that has arrived. That replaces the limit on handshakes, and allows 16 logins for each core. On a node that is never idle the wait ends after 2 ms.
+
+5,000 logins, with the node on 4 cores of its own and the rest on 8, of a shared machine. A cell has each run; the first two rows alternated.
+
+| Variant | ECDSA: s | p99, ms | With the pause: s | RSA: s | p99, ms |
+|---|---|---|---|---|---|
+| Before | 1.44, 1.55, 1.52 | 15, 31, 50 | 5.50 | 3.02, 3.15 | 18, 37 |
+| **A pipe for each core** | 1.14, 1.18, 1.16 | 19, 25, 32 | 1.28, 1.45, 1.47 | 2.40, 2.62, 2.69 | 38, 27, 56 |
+| One pipe for all, twice for each login | 1.51, 1.72 | 4, 9 | 1.68 | 2.96 | 15 |
+| That, with the stack grown in one step | 1.62, 1.55 | 8, 4 | | | |
+| And with `GOGC=300` | 1.56 | 37 | | | |
+| One pipe, and logins do not wait for collections | 1.56 | 19 | | | |
+
+One pipe gave the best tail, but left a core idle. The benchmark itself, with 10,000 logins, three times:
+
+| Clients | s | Times the cryptography | The same for the node's CPU | p99, ms |
+|---|---|---|---|---|
+| ECDSA | 2.1 | 2.8-3.2 | 2.4-2.9 | 16, 13, 26 |
+| ECDSA, with the pause | 2.7-3.0 | 3.7-4.0 | 2.7-2.9 | 12, 24, 13 |
+| RSA | 4.4-4.6 | 1.2-1.3 | 1.2-1.3 | 14, 31, 29 |
+
+So the tail is met, and ECDSA still misses the aim for time. The node's cores are now 85% busy, and no one part can give the rest. In a profile on a busy machine, for each 100 of
+the handshake's own computing there were about 45 of collections, 45 of the login's system calls, 25 for the session's start and 17 for growing stacks; the last two overlap the others.
+A key exchange without ML-KEM would be cheaper, but also weaker, and would lower the yardstick with the cost.
