@@ -12,7 +12,7 @@ A reset can discard replies, so a living node delayed its close by a guess at it
 | The node dies | A reset, but [a close for postgres.js](bugs/reset-misleads-postgres-js-3.md) | A close for all but lib/pq would double the rows of any other client that resends after a close |
 | A FATAL error | The close follows in 10 ms, unless a success is still to be sent | With no gap, HAProxy under our firewall rule drops the error with the close |
 | A drain | The guess at a reader's speed applies only behind a balancer | See below |
-| A backend is lost, and the client has all its results and waits for its Sync | A reset | psycopg 3.2 stays in pipeline mode for good after any error there |
+| A backend is lost, and the client has all its results and waits for its Sync | [08007, but a reset for libpq and postgres.js](bugs/crash-at-commit-reset-a-pipeline.md) | psycopg 3.2 stays in pipeline mode for good after any error there |
 | A backend is lost behind a statement's error | The status is worked out from where the error came | It used to count a `COMMIT` that the server had skipped |
 
 A reader of 5 MB used to get 57P01 for 27 s from a draining node. With no balancer it now gets two errors in 0.12 s, and moves on.

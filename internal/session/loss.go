@@ -80,10 +80,11 @@ func (s *session) reportLoss() error {
 	withheld := len(before) < len(s.out)
 	s.out = trimReplies(before, wire.MsgDataRow)
 	// A driver drops an error that answers nothing, and would take the ReadyForQuery behind it for a commit.
-	// One that has all its results loses count of them at an error for its Sync.
 	switch answered := !withheld && len(s.out) == 0 && l.owesOnlyReady(); {
 	case answered && fate == uncertain:
-		return errReset
+		if s.miscountsAtSync() {
+			return errReset
+		}
 	case answered, !withheld && !l.owesReply():
 		return cause
 	case fate == rolledBack && cause.Code == codeTransactionTimeout: // the client's own, and a driver that resends doubles nothing
@@ -96,6 +97,12 @@ func (s *session) reportLoss() error {
 		return s.endLost(errUncertain(), s.inBlock())
 	}
 	return s.endLost(cause.WithSeverity("ERROR"), s.inBlock())
+}
+
+// miscountsAtSync reports whether a client that has all its results may lose count of them at an error for its Sync.
+// postgres.js 3 does, and psycopg 3.2, whose libpq gives each Bind exactly one format for its results.
+func (s *session) miscountsAtSync() bool {
+	return s.client.PostgresJS || len(s.bind.ResultFormats) == 1 || s.large // a large Bind is not kept
 }
 
 // endLost closes the lost backend, and ends its request with e.

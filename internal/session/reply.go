@@ -301,7 +301,7 @@ func (s *session) relayNotice(o *op, body []byte) {
 	}
 	if at == len(s.out) && l.lone == loneQuery { // and it describes its rows only once it has run
 		at = s.startOfLast(wire.MsgRowDescription)
-	} else if at == len(s.out) {
+	} else if at == len(s.out) && wire.DecodeError(body).Class() != "57" { // a backend's warning of a crash must not let a success out
 		l.completed = false
 	}
 	last := slices.Clone(s.out[at:])

@@ -1,0 +1,13 @@
+# A crash at its commit reset a pipeline
+
+**How it showed.** In each of two fault campaigns, two pipelines got a reset where `26056ac` gave 08007. Both mean "uncertain", but only the error says so.
+
+**Causes.** A success is held back while its commit is under way, so that an error can still take its place. But a backend warns its client of a crash, and any notice let the held replies out.
+The client then had all its results, and every such client was reset for [the sake of two drivers](../endings.md).
+
+**Fix.** That warning lets nothing out. And a client that has fetched its results with a Flush is reset only if it may be one of those drivers.
+postgres.js is known by its login. libpq, under psycopg, gives each Bind exactly one format for its results; any other driver that does so is reset as before.
+
+**Not taken.** Knowing libpq by its login: pgx sends its parameters in a random order, which is often libpq's.
+
+**Tests.** `TestCrashAtACommitGivesAPipeline08007` and `TestLossBehindFetchedResultsIsToldWhereADriverCanTakeIt` in test/sessions.

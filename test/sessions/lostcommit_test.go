@@ -1,0 +1,56 @@
+package sessions
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+// doomedInserts returns two inserts, whose Binds have so many formats for their results, and then one more message.
+func doomedInserts(formats int, last pgproto3.FrontendMessage) harness.Step {
+	bind := &pgproto3.Bind{ResultFormatCodes: make([]int16, formats)}
+	return harness.Step{harness.Parse("", "INSERT INTO keyless VALUES ('doomed')"), bind, &pgproto3.Execute{}, bind, &pgproto3.Execute{}, last}
+}
+
+const libpqFormats = 1
+
+// A backend warns of a crash before it goes. That must not let out the results for whose commit it was waiting.
+func TestCrashAtACommitGivesAPipeline08007(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		warning := wire.Errorf("57P02", "terminating connection").WithSeverity("WARNING").Append(nil)
+		warning[0] = wire.MsgNoticeResponse
+		var carrier atomic.Pointer[faultlink.Link]
+		r.SetRule(func(m faultlink.Message) faultlink.Action {
+			if bytes.Contains(m.Body, []byte("doomed")) {
+				carrier.Store(m.Link)
+			} else if m.Link == carrier.Load() && m.Is(faultlink.ToClient, wire.MsgReadyForQuery) {
+				return faultlink.Action{Ahead: string(warning), Send: faultlink.Nothing, Then: faultlink.Cut}
+			}
+			return faultlink.Action{}
+		})
+		expectEnding(t, s.proxied.Dial(t).Do(doomedInserts(libpqFormats, harness.Sync())), "08007", "I")
+	})
+}
+
+func TestLossBehindFetchedResultsIsToldWhereADriverCanTakeIt(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		commit := func(formats int) harness.Transcript {
+			c := s.proxied.Dial(t)
+			cutReplies(r, "doomed", wire.MsgReadyForQuery, faultlink.Nothing)
+			if results := c.Do(doomedInserts(formats, harness.Flush())); len(results.Lines("CommandComplete")) != 2 {
+				t.Fatalf("got:\n%v", results)
+			}
+			return c.Do(harness.Step{harness.Sync()})
+		}
+		expectEnding(t, commit(0), "08007", "I")
+		if replies := commit(libpqFormats); len(replies) != 1 || !replies.Broken() {
+			t.Errorf("want only a reset, got:\n%v", replies)
+		}
+	})
+}
