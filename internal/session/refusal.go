@@ -42,6 +42,9 @@ func (s *session) endRefused(cause *wire.Error) error {
 	s.m.log.Warn("ending a session whose later statements could rely on a refused one", "client", s.client.Raw.RemoteAddr())
 	s.m.metrics.ended.stateLost.Inc()
 	e := cause.WithSeverity("FATAL")
+	if e.Code == errUnsent().Code { // after which a session always goes on
+		e = wire.Fatalf("08006", "%s", e.Message)
+	}
 	e.Detail = "Neither this request nor any behind it has run. The session ends, since later statements could rely on it."
 	return e
 }

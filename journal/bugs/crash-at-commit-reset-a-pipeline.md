@@ -11,3 +11,6 @@ postgres.js is known by its login. libpq, under psycopg, gives each Bind exactly
 **Not taken.** Knowing libpq by its login: pgx sends its parameters in a random order, which is often libpq's.
 
 **Tests.** `TestCrashAtACommitGivesAPipeline08007` and `TestLossBehindFetchedResultsIsToldWhereADriverCanTakeIt` in test/sessions.
+
+**Found in the next run.** A `SET` whose backend was lost before it was sent ended its session, as it must, but with 08001. Everywhere else that code means that the session goes on.
+It is now 08006 (`TestLossThatRefusesASetEndsTheSessionWith08006`).

@@ -54,3 +54,14 @@ func TestLossBehindFetchedResultsIsToldWhereADriverCanTakeIt(t *testing.T) {
 		}
 	})
 }
+
+// 08001 would say that the session goes on.
+func TestLossThatRefusesASetEndsTheSessionWith08006(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		cutReplies(r, "doomed", wire.MsgParseComplete, faultlink.Nothing)
+		if replies := c.Do(parseMessages(t, "P - SET app.tenant = 'doomed' | H | B | E | S")); replies.Code() != "08006" || !replies.Broken() {
+			t.Errorf("got:\n%v", replies)
+		}
+	})
+}
