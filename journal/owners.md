@@ -46,3 +46,17 @@ So that one call is refused with 0A000 before it runs. Refusing every call behin
 The first of those options was then built: three lines in `review`. The case was right with it. But of 60 clients on 24 backends that each called a function in a
 transaction, 20 got 53300 when that function was replaced ten times, in both of two runs. Without it none did. An ordinary migration would so refuse clients
 to save a setting that only a body which came and went has named. It was taken out, and the bug stays open.
+
+## An owner at each read that is not accounted for
+
+The check tells whether a backend has read any definition in its transaction. Two rules were built on that; [the patch](owner-at-a-read.patch) has the first.
+60 clients on 24 backends called a function in transactions for 3 s, on PostgreSQL 18, with a `backend-wait` of 2 s. Each cell has two runs.
+
+| An owner is made | The case | Its sibling | With no DDL | The function is replaced once |
+|---|---|---|---|---|
+| Never, as today | Lost | Lost | No owner, no error | No owner, no error |
+| If it has read one, and a version differs | Right | Lost | No owner, no error | 0 and 18 owners, no error |
+| If it has read one | Right | Right | 35 and 42 clients got 53300 | 42 and 42 did |
+
+In the sibling, an overload is created, called and dropped, so that no version differs. The first rule would thus pass the case and leave the bug, while one migration could take three quarters
+of the backends for good. The second takes each cold backend for such a one, and refuses most clients of a node that has just started. Neither was kept.
