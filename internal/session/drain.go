@@ -15,6 +15,7 @@ import (
 var (
 	errDraining = errors.New("the node is draining")
 	errSeenOff  = errors.New("the client has been told of the drain")
+	errUnheeded = errors.New("the client goes by the close alone")
 )
 
 // Behind a balancer the node cannot see what a client has received, and its close may come as a reset that discards the
@@ -23,6 +24,10 @@ const (
 	slowReader = 128 << 10
 	mostBehind = time.Minute
 )
+
+// balancerLag is how long a busy balancer is given to pass a goodbye on. If HAProxy finds the close along with it,
+// the firewall rule drops both, and the client's statement seems uncertain.
+const balancerLag = 3 * time.Second
 
 // mostRefusals is enough for a statement, and for the rollback or ping by which a pool then finds its connection broken.
 // A client that asks again goes by the close alone. Its request waits for that, or all its others would fail meanwhile.
@@ -48,6 +53,12 @@ func (s *session) seeOff() error {
 	var refused int
 	var told, silent bool
 	var begun, failed bool // of the present request
+	over := func() error {
+		if silent {
+			return errUnheeded
+		}
+		return errSeenOff
+	}
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
 		if err == nil && !begun && s.opensBlock(typ, body) {
@@ -55,9 +66,17 @@ func (s *session) seeOff() error {
 		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) && told:
-			return errSeenOff
+			return over()
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return errShutdown()
+			if !s.mayLinger() {
+				return errShutdown()
+			}
+			s.out, until = errShutdown().Append(s.out), time.Now().Add(parting)
+			if err := s.sendReplies(); err != nil {
+				return err
+			}
+			s.letGo()
+			told, failed = true, true // that answers its next request
 		case err != nil, typ == wire.MsgTerminate:
 			return errClientLeft
 		case !told && !begun && s.answerAftermath(typ, body):
@@ -84,7 +103,21 @@ func (s *session) seeOff() error {
 			return err
 		}
 	}
-	return errSeenOff
+	return over()
+}
+
+// mayLinger reports whether a close should wait for a balancer. Two drivers use a connection until it is closed.
+func (s *session) mayLinger() bool {
+	return s.client.Balanced && !s.client.Asyncpg && !s.client.PostgresJS && !s.killed.Load()
+}
+
+// closeBy returns when to close on a client that has had its last message, and stays silent.
+func (s *session) closeBy(cause error) time.Time {
+	wait := parting
+	if errors.Is(cause, errSeenOff) && s.mayLinger() {
+		wait = max(wait, min(balancerLag, time.Until(*s.m.leaveBy.Load())))
+	}
+	return time.Now().Add(wait)
 }
 
 // nextBy waits for the client's next message until the given time, or until the drain must end.

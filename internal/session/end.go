@@ -98,7 +98,7 @@ func (s *session) part(cause error, prompt bool) error {
 	if s.client.Raw.SetWriteDeadline(time.Now().Add(parting)); !s.killed.Load() { // it may be behind with replies that it is owed
 		s.client.Raw.SetWriteDeadline(time.Now().Add(max(lastWords, s.m.cfg.ClientStallTimeout)))
 	}
-	s.client.Raw.SetReadDeadline(time.Now().Add(parting))
+	s.client.Raw.SetReadDeadline(s.closeBy(cause))
 	for begun := false; ; {
 		if _, err := s.client.Conn.Write(s.out); err != nil {
 			return err

@@ -61,6 +61,7 @@ type Client struct {
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
 	PostgresJS bool // it has logged in as that driver does
+	Asyncpg    bool // likewise
 	Balanced   bool // a balancer may stand between it and the node
 
 	okAt    int // in Unsent
@@ -245,6 +246,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
 	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
+	client.Asyncpg = s.params["client_encoding"] == "'utf-8'"
 	client.Upstream, client.Console = to.index, to.console
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
