@@ -17,6 +17,19 @@ const (
 // Settings returns what c has been given since its login.
 func (c *Conn) Settings() Settings { return c.settings }
 
+// HasOtherRole reports whether those may have changed its role.
+func (c *Conn) HasOtherRole() bool {
+	_, role := c.settings.Get(settingRole)
+	_, user := c.settings.Get(settingAuthorization)
+	return role || user
+}
+
+// HasIdleSetting reports whether one of them is idle_session_timeout, which a pooled backend has had lifted.
+func (c *Conn) HasIdleSetting() bool {
+	_, set := c.settings.Get(settingIdle)
+	return set
+}
+
 // Adopt records the settings that a client's own statements left on c.
 func (c *Conn) Adopt(s Settings) {
 	if s != c.settings {

@@ -31,7 +31,7 @@ func (l *ledger) borrowable(q *queue, want backend.Settings) (best *slot) {
 		return 2*one(q.lenders == flushLenders && s.conn.HasPrepared()) + one(s.kind == q.kind)
 	}
 	for _, s := range q.group.idle {
-		serves := s.kind == q.kind || q.lenders.include(s) && !l.paused
+		serves := s.kind == q.kind || q.lenders.include(s) && !l.paused && (s.kind != backend.General || !s.conn.HasIdleSetting())
 		if serves && q.starts(s) && s.conn.Suits(want) && (best == nil || rank(s) >= rank(best)) {
 			best = s
 		}

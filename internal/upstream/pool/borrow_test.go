@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -9,12 +10,15 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-func TestLookupBorrowsTheFlushBackendWithoutItsSettings(t *testing.T) {
+func TestLookupBorrowsTheFlushBackendWithoutItsRole(t *testing.T) {
 	p, login, _ := start(t, 12)
 	flush := acquire(t, p, pool.Flush, login, none.With("role", "pg_monitor"))
 	flush.Release()
-	rows, err := p.ScriptAs(t.Context(), login, "SELECT pg_backend_pid(), current_user")
-	harness.Must(t, err)
+	var rows [][]string
+	harness.Must(t, p.WithLogin(t.Context(), login, func(ctx context.Context, conn *backend.Conn) (err error) {
+		rows, err = conn.Script(ctx, "SELECT pg_backend_pid(), current_user")
+		return err
+	}))
 	if got, want := fmt.Sprint(rows[0]), fmt.Sprintf("[%d %s]", flush.Conn.PID, login.User); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

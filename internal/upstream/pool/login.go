@@ -85,7 +85,13 @@ func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange
 	if err := p.retryOptions(login); err != nil {
 		return err
 	}
-	return p.lookUp(p.ctx, func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }, settings, exchange)
+	acquire := func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }
+	return p.lookUp(p.ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
+		if err := conn.Configure(ctx, settings); err != nil {
+			return err
+		}
+		return exchange(ctx, conn)
+	})
 }
 
 // retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only

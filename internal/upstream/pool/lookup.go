@@ -64,7 +64,7 @@ func (p *Pool) queryOwnPrepared(ctx context.Context, sql string, args ...string)
 
 // WithOwn runs a harmless exchange as the proxy's own user, in the upstream URL's database.
 func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *backend.Conn) error) error {
-	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, false) }, backend.Settings{}, exchange)
+	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, false) }, exchange)
 }
 
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
@@ -77,15 +77,20 @@ func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args
 	return rows, err
 }
 
-// WithLogin runs a harmless exchange under a client's login, on a backend that no client uses. It gives up
-// after a second if the login is at its connection limit, since the caller may hold the only backend.
+// WithLogin runs a harmless exchange under a client's login, on a backend that no client uses. That may have a flush's
+// settings, but no other role. It gives up after a second if the login is at its connection limit, since the caller may hold the only backend.
 func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func(context.Context, *backend.Conn) error) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
 	acquire := func() (*Lease, error) { return p.acquire(ctx, borrowing(flushLenders), login, backend.Settings{}) }
-	return p.lookUp(context.WithoutCancel(ctx), acquire, backend.Settings{}, func(ctx context.Context, conn *backend.Conn) error {
-		err := exchange(ctx, conn)
+	return p.lookUp(context.WithoutCancel(ctx), acquire, func(ctx context.Context, conn *backend.Conn) (err error) {
+		if conn.HasOtherRole() {
+			err = conn.Configure(ctx, backend.Settings{})
+		}
+		if err == nil {
+			err = exchange(ctx, conn)
+		}
 		if ctx.Err() != nil {
 			conn.Close() // or the cancel could meet its next lease
 			go p.stopAbandoned(conn)
@@ -94,10 +99,12 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 	})
 }
 
-// ScriptAs is WithLogin for some statements.
+// ScriptAs is WithLogin for some statements, under the login's default settings.
 func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
 	err = p.WithLogin(ctx, login, func(ctx context.Context, conn *backend.Conn) error {
-		rows, err = conn.Script(ctx, sql)
+		if err = conn.Configure(ctx, backend.Settings{}); err == nil {
+			rows, err = conn.Script(ctx, sql)
+		}
 		return err
 	})
 	return rows, err
@@ -143,17 +150,15 @@ func (p *Pool) whenLimited(ctx context.Context, login backend.Login, do func()) 
 	}
 }
 
-// lookUp runs a harmless exchange under the given settings, and once more if it loses its backend.
-func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
+// lookUp runs a harmless exchange, and once more if it loses its backend.
+func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), exchange func(context.Context, *backend.Conn) error) error {
 	for range 2 {
 		lease, err := acquire()
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
-		if err = lease.Conn.Configure(ctx, settings); err == nil {
-			err = exchange(ctx, lease.Conn)
-		}
+		err = exchange(ctx, lease.Conn)
 		cancel()
 		lease.Release()
 		if e, ok := errors.AsType[*wire.Error](err); err == nil || ok && !e.Fatal() {
