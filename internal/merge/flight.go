@@ -26,7 +26,6 @@ type flight struct {
 	serial       bool          // its queue's rows share hot keys
 	hurried      bool          // it has met a blocked row, and others are likely
 	waitedInFull bool          // for that lock
-	repeats      int           // of the most frequent key
 	report       batch.Report
 
 	groups   []batch.Group[*row] // still to be flushed, last first
@@ -45,7 +44,7 @@ var flights = sync.Pool{New: func() any { return new(flight) }}
 // board gives the flight that the queue has reserved its backend, if there is one, and its batch.
 func (q *queue) board(l lease) *flight {
 	f := flights.Get().(*flight)
-	f.engine, f.queue, f.backend, f.hurried, f.waitedInFull, f.repeats = q.engine, q, l, false, false, 0
+	f.engine, f.queue, f.backend, f.hurried, f.waitedInFull = q.engine, q, l, false, false
 	f.takeBatch()
 	return f
 }
@@ -187,10 +186,10 @@ func (f *flight) flush(group batch.Group[*row]) {
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
 		// Its guards cannot be inline, and a flush that fails costs more than their round trip.
-		job.Near = job.Near || group.Care != batch.Bare && r.shape.Plan.OwnOnly && r.shape.Plan.Code != nil
+		job.Near = job.Near || group.Care != batch.Bare && r.shape.Plan.ScreensFirst()
 		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
 	}
-	job.Stripe = uint8(f.queue.key.part - firstStripe)
+	job.Stripe = f.queue.key.part.stripe()
 	if f.queue.key.units {
 		f.fitToUnits(group)
 	}
@@ -370,15 +369,6 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	if f.queue.key.table == 0 && (result.Worked > f.slowFrom(rows, result) || report.TooLong) {
 		for _, r := range rows {
 			r.shape.table.setApart(now)
-		}
-	}
-	if f.repeats = max(f.repeats, result.Repeats); result.Repeats >= hotKeyRepeats && f.queue.key.table != 0 && f.queue.key.part != retries {
-		size := len(f.rows)
-		if f.queue.key.part >= firstStripe {
-			size *= stripeCount
-		}
-		if size >= minStripedRows {
-			rows[len(rows)-1].shape.table.stripedTill.store(now + hotKeysLast)
 		}
 	}
 }

@@ -17,7 +17,8 @@ type queue struct {
 
 	mu         sync.Mutex // guards the rest
 	rows       batch.Queue[*row]
-	serialTill time.Duration // until then, its flushes would only wait for each other
+	serialTill time.Duration  // until then, its flushes would only wait for each other
+	keys       *batch.HotKeys // nil until it has had a row that updates
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -107,8 +108,9 @@ func (q *queue) take(f *flight) {
 	defer q.mu.Unlock()
 	f.began = q.engine.now()
 	f.usual, f.usualWork = q.rows.Usual()
-	f.serial = f.began < q.serialTill
 	f.entries, f.careful = q.rows.Take(f.entries[:0], f.began)
+	q.watchKeys(f.entries, f.began)
+	f.serial = f.began < q.serialTill
 	q.advance(f.began)
 }
 
@@ -117,9 +119,6 @@ func (q *queue) finish(f *flight) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.engine.now()
-	if f.repeats >= hotKeyRepeats && q.key.table != 0 && q.key.part != largeRows {
-		q.serialTill = max(q.serialTill, now+hotKeysLast)
-	}
 	q.rows.Finish(f.report, now)
 	q.advance(now)
 }

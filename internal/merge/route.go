@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
@@ -20,9 +21,7 @@ const (
 	largeRows part = iota + 1
 	// retries are the rows that have been blocked, or are likely to be; see blocked.go. They have one flight at a time.
 	retries
-	// A flush holds its keys until it commits. So upserts whose batches all have the same hot keys run one at a
-	// time, on all nodes together, and use one of the server's cores. When that is not enough, they are divided by
-	// key into stripes. Every node divides them alike, and a flush waits only for those of its own stripe.
+	// Rows with hot keys have a queue for each batch.Stripe, from this part on. It has one flight at a time.
 	firstStripe
 )
 
@@ -37,13 +36,6 @@ const (
 	busyWindow = 200 * time.Millisecond
 	// apartLasts is how long a table stays out after the last reason.
 	apartLasts = 2 * time.Second
-
-	// A table has hot keys for hotKeysLast after a batch has held one key hotKeyRepeats times.
-	hotKeyRepeats = 3
-	hotKeysLast   = time.Second
-	stripeCount   = 4
-	// Batches grow to this size only if flushes can hardly keep up. Smaller ones are not worth dividing.
-	minStripedRows = 128
 )
 
 // traffic is what a table's rows have lately met.
@@ -51,7 +43,7 @@ type traffic struct {
 	window      instant // when the current one began
 	rows        atomic.Int32
 	apartTill   instant
-	stripedTill instant
+	stripes     batch.Stripes
 	blockedTill instant
 }
 
@@ -87,15 +79,15 @@ func (r *row) route(now time.Duration) queueKey {
 	if p := r.shape.Plan; code.Apart() || p.Keyed() && p.OncePerKey { // another shape could reach its row by another key
 		key.shape = r.shape
 	}
-	switch loose := r.shape.looseKeys.Load(); {
+	switch loose, stripe := r.shape.looseKeys.Load(), t.stripes.Of(r.Key(), now); {
 	case now < r.shape.inTurnTill.load():
 		key.part = firstStripe
 	case r.blockedAt != 0, r.likelyBlocked:
 		key.part = retries
 	case code != nil && code.Turn != 0 && !r.suspect:
-		key.table, key.part = code.Turn, firstStripe+part(r.TurnKey()%stripeCount)
-	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && now < t.stripedTill.load():
-		key.part = firstStripe + part(r.Key()%stripeCount)
+		key.table, key.part = code.Turn, firstStripe+part(t.stripes.Of(r.TurnKey(), now))
+	case !loose && r.shape.Plan.Conflict == plan.DoUpdate && !r.suspect && stripe > 0:
+		key.part = firstStripe + part(stripe)
 	case r.bytes > largeRow:
 		key.part = largeRows
 	case !t.isApart(now):

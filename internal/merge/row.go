@@ -110,7 +110,7 @@ func (r *row) passesScreen() bool {
 		return true
 	}
 	for i, cell := range r.Cells {
-		if !r.binding.Sources[i].Codec.Plausible(cell) {
+		if source := &r.binding.Sources[i]; source.Required && cell.Bytes == nil || !source.Codec.Plausible(cell) {
 			r.Guard = plan.GuardValues
 			return false
 		}

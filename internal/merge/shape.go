@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,17 +61,15 @@ func (s *shape) spend(cost int64, now time.Duration) {
 // slowRowsAFlush rows, each of which takes longer than running it alone would, make a slow flush.
 const slowRowsAFlush = 25
 
-// chargeForTime makes shapes pay for statements of their own that keep each other waiting for longer than a commit would.
+// chargeForTime makes shapes pay for functions, or statements of their own, that keep each other waiting for longer than a commit would.
 func (f *flight) chargeForTime(rows []*row, result *flush.Result, now time.Duration) {
-	own := result.Rows[flush.Own]
 	cost := int64(result.Running * slowRowsAFlush / f.engine.config.Limits.SlowFlush)
-	if own == 0 || cost <= int64(len(rows)) {
+	if cost <= int64(len(rows)) {
 		return
 	}
-	for _, r := range rows {
-		if r.shape.Plan.OwnOnly {
-			r.shape.spend(1+cost/int64(own), now)
-		}
+	slow := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.shape.Plan.OwnOnly && r.shape.Plan.Code == nil })
+	for _, r := range slow {
+		r.shape.spend(1+cost/int64(max(len(slow), result.Rows[flush.Own])), now)
 	}
 }
 

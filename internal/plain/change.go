@@ -62,17 +62,9 @@ func (s *scanner) noteChange(c cursor) {
 
 // conflictKey reads [AS alias] (columns) VALUES (..) ON CONFLICT (columns).
 func (s *scanner) conflictKey(c cursor) (found []Equality) {
-	list := func() []cursor {
-		inside, _ := c.takeBrackets("(", ")")
-		items, _ := inside.split(",")
-		return items
-	}
-	c.takeUntil("(", "values")
-	columns := list()
-	c.take("values")
-	values := list()
+	columns, values := c.takeRow()
 	c.take("on", "conflict")
-	for _, key := range list() {
+	for _, key := range c.takeList() {
 		at := slices.IndexFunc(columns, func(column cursor) bool { return variableAt(&column) == variableAt(&key) })
 		if at < 0 || at >= len(values) {
 			continue

@@ -21,6 +21,7 @@ func (s *scanner) command(c cursor) {
 			s.query(c)
 		}
 		s.noteChange(c)
+		s.noteInsert(c)
 		return
 	}
 	verb, rest := c.word(), *c.next()

@@ -40,6 +40,7 @@ type deeds struct {
 	consulted     []string // likewise, or AllColumns
 	rowAssigned   bool     // that row may get a new value, or another name
 	feeds         []Feed
+	stores        *Stores
 	changes       []Change
 	lookups       []Change // only their conditions
 	notifications []Notification
@@ -51,6 +52,7 @@ type deeds struct {
 // detail is what a scanner needs to know of a function for its deeds.
 type detail struct {
 	result uint32
+	inputs []Argument
 	row    *variable // NEW and OLD
 }
 
@@ -67,7 +69,7 @@ var oddWords = []string{"json_value", "json_query", "json_table", "xmltable", "x
 // noteWords notes the deeds of a query or expression that no name leads to.
 func (s *scanner) noteWords(c cursor) {
 	s.noteCasts(c)
-	for dotted, roundedAt := false, -1; !c.done(); c.advance() {
+	for dotted, roundedAt, channelAt := false, -1, -1; !c.done(); c.advance() {
 		name, _ := c.lexer.Ident(c.tok)
 		if dotted || s.columns || wordTraits[name] != ReadsID || s.vars.find(name) == nil {
 			s.traits |= wordTraits[name]
@@ -83,6 +85,9 @@ func (s *scanner) noteWords(c cursor) {
 		switch dotted = c.is("."); {
 		case name == "pg_notify":
 			s.notifyWords++
+			if channel := c.next(); channel.take("(") && channel.next().is(",") { // which is text
+				channelAt = channel.tok.Start
+			}
 		case slices.Contains(oddWords, name):
 			s.unusual("has " + strings.ToUpper(name))
 		case name == "json_exists": // its path can hold times
@@ -92,7 +97,7 @@ func (s *scanner) noteWords(c cursor) {
 		case c.is("do") && c.next().is("select"), c.is("merge") && c.next().is("into"), c.is("skip") && c.next().is("locked"),
 			c.is("nowait"), c.is("for") && c.next().is("update", "share", "no", "key"): // a transaction does not meet its own locks
 			s.unusual("has " + strings.ToUpper(strings.TrimSpace(name+" "+c.next().word())))
-		case c.tok.Kind == sqltext.String && mayBeLocalTime(&c):
+		case c.tok.Kind == sqltext.String && c.tok.Start != channelAt && mayBeLocalTime(&c):
 			s.traits |= LocalTimes
 		}
 	}

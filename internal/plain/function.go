@@ -147,6 +147,7 @@ func (f *function) bind(args []argument) []argument {
 func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
 	vars := new(scope)
 	vars.enter(f.Name)
+	var inputs []Argument
 	for i, n := 0, 0; i < len(f.Types); i++ {
 		held, datatype := unknown, datatypeOf(f.Types[i])
 		if given != nil {
@@ -154,7 +155,10 @@ func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
 		}
 		if output := f.mode(i) == "o" || f.mode(i) == "t"; !output || f.Language != "sql" {
 			n++
-			vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i)).timeless = catalog.Timeless(f.Types[i])
+			v := vars.declare(datatype, datatype.hold(held), "$"+strconv.Itoa(n), f.name(i))
+			if v.timeless = catalog.Timeless(f.Types[i]); !output {
+				inputs = append(inputs, Argument{len(inputs), f.name(i), v})
+			}
 		}
 	}
 	if f.Result == triggerOID {
@@ -162,7 +166,7 @@ func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
 	}
 	s := newScanner(standard, fromBody)
 	if s.kept = true; detailed {
-		s.detail = &detail{result: f.Result, row: vars.find("new")}
+		s.detail = &detail{result: f.Result, inputs: inputs, row: vars.find("new")}
 		if f.Result != triggerOID {
 			s.detail.row = nil
 		}

@@ -30,6 +30,7 @@ type Work struct {
 	Tables        []*Table
 	Relations     []uint32 // those, and any whose row type it uses
 	Notifications []Notification
+	Stores        *Stores       // of the Root itself, or nil
 	Watch         catalog.Watch // with the parts of the Relations, this covers all that the Work rests on
 
 	// Of a trigger's own row:
@@ -187,7 +188,7 @@ func (w *walk) follow(f *function, t *trigger, isRoot bool) {
 		body = f.scan(nil, t, true)
 	}
 	if isRoot {
-		k.outline, k.stages = &f.outline, body.stages
+		k.outline, k.stages, k.Stores = &f.outline, body.stages, body.stores
 	}
 	if t == nil {
 		k.bodies[f] = body

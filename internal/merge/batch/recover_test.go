@@ -47,8 +47,8 @@ func randomOutcome(random *rand.Rand, g Group[int]) Outcome {
 
 func TestRoundsHoldNoKeyTwice(t *testing.T) {
 	rows := []int{1, 1, 1, 2, 3, 3}
-	if n := Rounds(rows, func(a, b int) bool { return a == b }); n != 3 || !slices.Equal(rows, []int{1, 2, 3, 1, 3, 1}) {
-		t.Errorf("%d rounds: %v", n, rows)
+	if Rounds(rows, func(a, b int) bool { return a == b }); !slices.Equal(rows, []int{1, 2, 3, 1, 3, 1}) {
+		t.Errorf("got %v", rows)
 	}
 }
 

@@ -1,10 +1,10 @@
 package batch
 
-// Rounds orders an upsert's rows, which are sorted by key, and returns how often the most frequent key comes.
+// Rounds orders an upsert's rows, which are sorted by key.
 //
 // One statement may not touch a key twice, so round n holds each key's nth row. The first
 // round takes every lock, in key order, so that batches cannot deadlock each other.
-func Rounds[R any](rows []R, sameKey func(a, b R) bool) (rounds int) {
+func Rounds[R any](rows []R, sameKey func(a, b R) bool) {
 	var repeats []R
 	for done := 0; done < len(rows); repeats = repeats[:0] {
 		rest := rows[done:]
@@ -18,7 +18,5 @@ func Rounds[R any](rows []R, sameKey func(a, b R) bool) (rounds int) {
 			}
 		}
 		copy(rows[done:], repeats)
-		rounds++
 	}
-	return rounds
 }

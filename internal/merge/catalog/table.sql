@@ -67,7 +67,7 @@ WITH RECURSIVE named AS (
   SELECT ARRAY(
     SELECT c FROM (SELECT indclass FROM indexes UNION ALL SELECT partclass FROM partition_keys) k, pg_catalog.unnest(indclass) c WHERE c >= 16384) AS oids
 ), triggers AS (
-  SELECT tgrelid, tgname, tgfoid, tgqual, tgtype, tgconstraint, NOT tgisinternal AND tgenabled <> 'D' AS users
+  SELECT tgrelid, tgname, tgfoid, tgqual, tgtype, tgconstraint, tgnewtable, tgoldtable, NOT tgisinternal AND tgenabled <> 'D' AS users
   FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ((SELECT oids FROM members)::oid[])
 ), referenced AS (
   -- The columns to which foreign keys point. A null stands for a generated one, which may depend on any.
@@ -196,9 +196,10 @@ SELECT pg_catalog.json_build_object(
   'triggers', ARRAY(
     SELECT pg_catalog.json_build_object(
       'name', tgname, 'function', tgfoid::int8, 'events', tgtype & 28, 'forRow', tgtype & 1 <> 0, 'before', tgtype & 2 <> 0, 'constraint', constrains,
-      'when', pg_catalog.json_build_object('place', 'the condition of trigger ' || tgname, 'tree', tree))
-    FROM (SELECT DISTINCT tgname, tgfoid, tgtype, tgconstraint <> 0 AS constrains, tgqual::text AS tree FROM triggers WHERE users) own
-    ORDER BY tgname, tgfoid, tgtype, constrains, tree),
+      'transitions', transitions, 'when', pg_catalog.json_build_object('place', 'the condition of trigger ' || tgname, 'tree', tree))
+    FROM (SELECT DISTINCT tgname, tgfoid, tgtype, tgconstraint <> 0 AS constrains, tgqual::text AS tree, coalesce(tgnewtable, tgoldtable) IS NOT NULL AS transitions
+      FROM triggers WHERE users) own
+    ORDER BY tgname, tgfoid, tgtype, constrains, tree, transitions),
   'columns', ARRAY(
     SELECT pg_catalog.json_build_object(
       'name', attname, 'number', attnum, 'type', atttypid::int8, 'modifier', atttypmod, 'collation', attcollation::int8,

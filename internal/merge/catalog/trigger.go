@@ -2,13 +2,14 @@ package catalog
 
 // Trigger is a user's trigger that may be enabled, on a table or on one of its partitions.
 type Trigger struct {
-	Name       string
-	Function   uint32
-	Events     Events
-	Before     bool
-	ForRow     bool
-	Constraint bool
-	When       Expression
+	Name        string
+	Function    uint32
+	Events      Events
+	Before      bool
+	ForRow      bool
+	Constraint  bool
+	Transitions bool // it is given all of its statement's rows, as a table
+	When        Expression
 }
 
 // Events is a set of a trigger's events, as in pg_trigger.tgtype.

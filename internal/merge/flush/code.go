@@ -3,7 +3,6 @@ package flush
 import (
 	"slices"
 
-	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -74,11 +73,10 @@ func (p *program) fitZone(r *Row) {
 	ran.planned, ran.zone = true, new(r.zone())
 }
 
-// isScreenedCode reports whether the guards can read a row from arrays, although its functions need a statement of its own.
-// A bad row would otherwise waste the work of all those ahead of it.
-func (r *Row) isScreenedCode() bool {
+// isScreened reports whether the guards can read a row from arrays, although it needs a statement of its own.
+func (r *Row) isScreened() bool {
 	p := r.Form.Shape.Plan
-	if !p.OwnOnly || p.Code == nil || p.Code.HoldsZone || p.Guards&plan.Conditional == 0 {
+	if !p.ScreensFirst() {
 		return false
 	}
 	for i, cell := range r.Cells {

@@ -13,6 +13,7 @@ import (
 
 // The SQLSTATEs that get their own treatment.
 const (
+	codeNotNull            = "23502"
 	codeForeignKey         = "23503"
 	codeUnique             = "23505"
 	codeCheck              = "23514"
@@ -140,6 +141,8 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 			return true
 		}
 		guards = []plan.Guards{plan.GuardKeys, plan.GuardUnique}
+	case e.Code == codeNotNull:
+		guards = []plan.Guards{plan.GuardValues}
 	case e.Code == codeForeignKey:
 		guards = []plan.Guards{plan.GuardParents}
 	case e.Code == codeCheck && e.Field(wire.FieldConstraint) == "":

@@ -36,7 +36,7 @@ type Job struct {
 	Near bool
 	// InTurn keeps the flush from running beside others of its table that ask for the same, on any node.
 	InTurn bool
-	Stripe uint8 // each has its own turns
+	Stripe batch.Stripe // it waits only for those that overlap this
 	// Claims is how many advisory locks the flush may take.
 	Claims int
 }
@@ -58,8 +58,6 @@ type Result struct {
 	Rows [Encodings]int
 	// NoTurn says that it has failed for want of its turn.
 	NoTurn bool
-	// Repeats is how often an upsert's most frequent key came.
-	Repeats int
 }
 
 // TimedOut reports whether the server has rolled the flush back for lasting too long, as it does after a stall.
@@ -90,6 +88,9 @@ func (b *Backend) flushRows(job *Job) Result {
 			return p.rolledBack(failure)
 		}
 	}
+	if p.job.InTurn && len(p.rows) > 1 {
+		p.takeTurn()
+	}
 	for i := range p.pieces {
 		p.encode(&p.pieces[i])
 	}
@@ -119,9 +120,6 @@ func (p *program) setUp() {
 	}
 	p.limitTime()
 	p.fitPlans()
-	if p.job.InTurn && len(p.rows) > 1 {
-		p.takeTurn()
-	}
 	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}
@@ -192,5 +190,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Prepared: p.parses(), Running: max(0, p.worked-p.turnTook), Rows: p.sent, Repeats: p.repeats}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Prepared: p.parses(), Running: max(0, p.worked-p.turnTook), Rows: p.sent}
 }

@@ -3,10 +3,12 @@ package flush
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -41,7 +43,10 @@ func (b *Backend) ParentIsLocked(s *Shape, wait time.Duration) bool {
 // turnWait is how long a flush waits for its turn. With its rows' own waits it must stay below Patience.age.
 const turnWait = 200 * time.Millisecond
 
-var turnStatement = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp() FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
+var (
+	turnStatement  = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp() FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
+	shareStatement = Statement{SQL: "SELECT pg_catalog.pg_advisory_xact_lock_shared($1)", Params: []uint32{pgtype.Int8OID}, light: true}
+)
 
 // takeTurn queues a wait for all nodes' other flushes that take turns at the first row's table, or at that which its functions update.
 func (p *program) takeTurn() {
@@ -51,14 +56,24 @@ func (p *program) takeTurn() {
 	if first.Code != nil {
 		table = cmp.Or(first.Code.Turn, table)
 	}
-	key := appendInt32([]byte(prefix), int(table))
-	key[len(prefix)-1] += p.job.Stripe
+	key := func(s batch.Stripe) []byte {
+		key := appendInt32([]byte(prefix), int(table))
+		key[len(prefix)-1] += byte(s)
+		return key
+	}
 	p.set("lock_timeout", milliseconds(turnWait))
+	var wider []batch.Stripe // which another node may not have divided
+	for s := p.job.Stripe; s > 0; s = s.Parent() {
+		wider = append(wider, s.Parent())
+	}
+	for _, s := range slices.Backward(wider) {
+		p.query(&shareStatement, step{role: forTurn}, key(s))
+	}
 	p.query(&turnStatement, step{role: forTurn, onRow: func(p *program, _ *step) error {
 		p.turnTook = time.Duration(readDraw(p.values[len(p.values)-1]).Value-readDraw(p.values[0]).Value) * time.Microsecond
 		return nil
-	}}, key)
-	p.set("lock_timeout", milliseconds(p.backend.patience.Lock))
+	}}, key(p.job.Stripe))
+	p.set("lock_timeout", milliseconds(p.job.LockWait))
 }
 
 // TurnKey returns a hash that is equal on all nodes for two rows whose functions may lock the same row.

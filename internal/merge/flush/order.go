@@ -38,7 +38,7 @@ func compareRows(a, b *Row) int {
 		return cmp.Compare(x.id, y.id)
 	case a.encoding != b.encoding:
 		return cmp.Compare(a.encoding, b.encoding)
-	case x.Plan.ZonedLater && a.zone() != b.zone():
+	case (x.Plan.ZonedLater || x.Plan.Code != nil && x.Plan.Code.HoldsZone) && a.zone() != b.zone():
 		return cmp.Compare(a.zone(), b.zone())
 	}
 	return compareKeys(a, b)
@@ -77,7 +77,6 @@ func (r *Row) keyPrefix() uint64 {
 
 // separateRepeats puts an upsert's rows in rounds, since one statement may not touch a key twice.
 func (p *program) separateRepeats() {
-	p.repeats = 0
 	var end int
 	for first := 0; first < len(p.rows); first = end {
 		head := p.rows[first]
@@ -95,7 +94,7 @@ func (p *program) separateRepeats() {
 				r.Fate = TurnedAway
 			}
 		}
-		p.repeats = max(p.repeats, batch.Rounds(rows, sameKey))
+		batch.Rounds(rows, sameKey)
 	}
 	p.leaveOut()
 }

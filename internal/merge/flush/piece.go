@@ -72,7 +72,7 @@ func (p *program) arrange(job *Job) {
 			}
 		}
 	}
-	job.Careful = job.Careful || !slices.ContainsFunc(p.shapes, func(s shaped) bool { return !s.Plan.OwnOnly || s.Plan.Code == nil })
+	job.Careful = job.Careful || !slices.ContainsFunc(p.shapes, func(s shaped) bool { return !s.Plan.ScreensFirst() })
 	early, claims := 0, job.Claims
 	for i := range p.shapes {
 		s := &p.shapes[i]
@@ -126,7 +126,7 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	if s.inline != 0 {
 		s.copyable = 0
 	}
-	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful { // the statement can guard itself as cheaply
+	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful && !s.Plan.OwnOnly { // the statement can guard itself as cheaply
 		s.guardInline()
 	}
 }

@@ -35,7 +35,6 @@ type program struct {
 	tables     []*Table
 	pieces     []piece
 	twoTrips   bool
-	repeats    int
 	sent       [Encodings]int
 	claimed    []*Row // one for each claim
 	seen       map[uint64]struct{}

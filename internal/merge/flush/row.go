@@ -98,7 +98,7 @@ func (r *Row) Prepare(ownOnly bool) {
 		}
 	}
 	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists || r.zoned && r.Zone == ""
-	r.ownOnly = r.ownOnly && !r.isScreenedCode()
+	r.ownOnly = r.ownOnly && !r.isScreened()
 	r.Keys, r.unit, r.apart, r.exempt = r.Keys[:0], nil, false, 0
 	for i, key := range p.Keys {
 		r.Keys = append(r.Keys, r.hash(p.Table.OID+uint32(i)<<24, key))

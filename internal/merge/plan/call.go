@@ -59,10 +59,11 @@ func (b *builder) arguments() string {
 		if b.note(err); len(e.Sequences) > 0 || len(b.plan.witnesses) > 0 {
 			b.note(refuse("Compute the value in the application, or in the function.", "an argument calls nextval, or has a branch with a parameter"))
 		}
+		argument := c.sql
 		if name := b.Insert.Call.Names[i]; name != "" {
-			c.sql = sqltext.QuoteIdent(name) + " => " + c.sql
+			argument = sqltext.QuoteIdent(name) + " => " + c.sql
 		}
-		b.row, arguments = append(b.row, c), append(arguments, c.sql)
+		b.row, arguments = append(b.row, c), append(arguments, argument)
 	}
 	return strings.Join(arguments, ", ")
 }

@@ -35,6 +35,8 @@ type Code struct {
 	Turn uint32
 	// TurnSlots are equal for two rows that lock the same one, so rows that differ in them need not take turns. There may be none.
 	TurnSlots []int
+
+	zoneInValues bool // HoldsZone is true of a function that a guard may call
 }
 
 // Apart reports whether no other shape may share its flushes.
@@ -151,9 +153,9 @@ func (b *builder) vetSite(f *catalog.Function, at site, place string) error {
 		return refuse("Give each time in it an offset, and write IMMUTABLE functions' expressions in their place.",
 			"%s calls function %s, in which the server may fix a local time once and for all", place, f.Name)
 	}
-	code.HoldsZone = code.HoldsZone || holdsZone
+	code.HoldsZone, code.zoneInValues = code.HoldsZone || holdsZone, code.zoneInValues || holdsZone && at != alone
 	b.plan.Zoned = b.plan.Zoned || work.Has(plain.Times)
-	b.plan.OwnOnly = b.plan.OwnOnly || holdsZone || f.Acts() || len(work.Tables) > 0 || work.Has(plain.OwnTypes)
+	b.plan.OwnOnly = b.plan.OwnOnly || holdsZone || at != alone && (f.Acts() || len(work.Tables) > 0) || work.Has(plain.OwnTypes)
 	return nil
 }
 
@@ -196,6 +198,7 @@ func (b *builder) finishCode() {
 	b.note(b.vetNotifications())
 	b.note(b.vetReadsAgainstWrites())
 	b.addTurnSlots()
+	p.OwnOnly = p.OwnOnly || slices.ContainsFunc(b.triggers(), b.needsOwnStatement)
 	for _, work := range b.works {
 		b.note(b.vetTimedWrites(work))
 	}

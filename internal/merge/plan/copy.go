@@ -39,7 +39,7 @@ func (b *builder) buildCopy() {
 	if b.Table.Decodable && !b.SharesLSN {
 		return
 	}
-	if p.OwnOnly || b.Table.RowSecurity || b.rulesZoned ||
+	if p.OwnOnly || len(b.triggers()) > 0 || b.Table.RowSecurity || b.rulesZoned ||
 		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return
 	}

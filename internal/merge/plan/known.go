@@ -76,7 +76,7 @@ func (b *builder) noteKnown() {
 		} else if c.timed {
 			ok = b.ISODates
 		}
-		if !ok {
+		if !ok || c.changed {
 			return
 		}
 		all, ifCopied = append(all, known), ifCopied || known.Echo != nil || known.Type == pgtype.UUIDOID

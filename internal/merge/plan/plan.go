@@ -152,24 +152,26 @@ type Binding struct {
 
 // Source is the parameter that fills a slot.
 type Source struct {
-	Param   int  // counted from 0
-	Textual bool // it is a string that is cast to the slot's type, so text in either format
-	Codec   value.Codec
-	Default *value.Cell // the constant that DEFAULT would give the slot's column, if any
+	Param    int  // counted from 0
+	Textual  bool // it is a string that is cast to the slot's type, so text in either format
+	Codec    value.Codec
+	Required bool        // a NULL is likely to fail the statement
+	Default  *value.Cell // the constant that DEFAULT would give the slot's column, if any
 }
 
 // builder holds what the steps of Build hand to each other.
 type builder struct {
 	Input
-	plan       Plan
-	binding    Binding
-	row        []*column          // every column of the table, in its order
-	columns    map[string]*column // the same, by name
-	used       map[int]bool       // parameters, counted from 1
-	ownSlots   map[int]int        // by parameter, the slots that have its own type
-	rulesZoned bool               // a check, a policy or a domain depends on TimeZone
-	refusals   []*Refusal
-	sharesTime bool // all rows of a flush get its now()
+	plan          Plan
+	binding       Binding
+	row           []*column          // every column of the table, in its order
+	columns       map[string]*column // the same, by name
+	used          map[int]bool       // parameters, counted from 1
+	ownSlots      map[int]int        // by parameter, the slots that have its own type
+	rulesZoned    bool               // a check, a policy or a domain depends on TimeZone
+	assignedSlots map[string]int     // by column, those that SET assigns as they are
+	refusals      []*Refusal
+	sharesTime    bool // all rows of a flush get its now()
 
 	// Of its Code:
 	mayDraw      []uint32 // the statement's own sequences, if it may store no row
@@ -183,7 +185,7 @@ type builder struct {
 
 // Build plans a statement. Its error is a *Refusal or catalog.ErrChanging.
 func Build(in Input) (*Plan, *Binding, error) {
-	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}, ownSlots: map[int]int{}}
+	b := &builder{Input: in, columns: map[string]*column{}, used: map[int]bool{}, ownSlots: map[int]int{}, assignedSlots: map[string]int{}}
 	b.plan.Table = in.Table
 	if err := b.vetFacts(); err != nil {
 		return nil, nil, err
@@ -193,13 +195,13 @@ func Build(in Input) (*Plan, *Binding, error) {
 		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
 	}
 	if in.Insert.Call != nil {
-		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.finishCode}; !b.callWrites() {
+		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.buildCallGuards, b.finishCode}; !b.callWrites() {
 			return nil, nil, ErrNoWrite
 		}
 	} else if in.Insert.Verb != sqltext.Inserts {
 		steps = []func(){
 			b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
-			b.buildKeyed, b.buildReturning, b.finishCode,
+			b.buildKeyed, b.buildReturning, b.buildKeyedGuards, b.finishCode,
 		}
 	}
 	for _, step := range steps {

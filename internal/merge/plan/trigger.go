@@ -13,9 +13,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-// In one statement for many rows, a statement's trigger would fire once, and a row's would see later clients' rows.
-// So where there is a trigger, each row has a statement of its own.
-
 // Events returns those at which a statement may fire triggers.
 func Events(insert *sqltext.Insert) catalog.Events {
 	switch {
@@ -50,7 +47,7 @@ const TriggerCause = "trigger "
 func (b *builder) vetTriggers() {
 	for _, t := range b.triggers() {
 		f, place, earlier := b.functionOf(t), TriggerCause+t.Name, len(b.refusals)
-		if b.plan.OwnOnly, b.plan.Zoned = true, true; b.plan.Code == nil {
+		if b.plan.Zoned, b.plan.ZonedLater = true, b.plan.ZonedLater || !t.Before; b.plan.Code == nil {
 			b.plan.Code = new(Code)
 		}
 		switch effect := f.Effect(); {
@@ -75,6 +72,22 @@ func (b *builder) vetTriggers() {
 			b.plan.Code.Drops = true
 		}
 	}
+}
+
+// needsOwnStatement reports whether a trigger could tell that many rows share a statement, or leaves something whose row would not be known.
+func (b *builder) needsOwnStatement(t *catalog.Trigger) bool {
+	f := b.functionOf(t)
+	switch {
+	case f.Work == nil, !t.ForRow, t.Transitions, f.Work.Has(plain.Notices), f.Work.Kinds.Has(plain.Draws), len(f.Work.Sequences) > 0:
+		return true
+	case t.Before: // it runs just before its row is stored, but also for one that GuardUnique then leaves out
+		return f.Acts() || f.Work.Has(plain.Drops)
+	}
+	// It runs in its row's turn, but once all are stored. It cannot read those, so it must only not write them, or point to them.
+	referenced := slices.ContainsFunc(b.Table.Columns, func(c catalog.Column) bool { return c.Referenced })
+	return slices.ContainsFunc(b.plan.Code.Written, func(oid uint32) bool {
+		return referenced || overlap(b.Names.Reached[oid].Members, b.Table.Members)
+	})
 }
 
 // feedsClock reports whether a trigger's function may store a text in a column or variable that is a time.

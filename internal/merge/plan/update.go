@@ -53,7 +53,7 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 			return "", err
 		}
 		b.readInTail(slot)
-		c.twin = slot
+		c.twin, b.assignedSlots[c.Name] = slot, slot
 		b.binding.Sources[slot].Codec.NotNull = false // that is tested only if there is a conflict
 		if !b.holdsAny(c, c.base.OID) {
 			b.plan.witnesses = append(b.plan.witnesses, c.assigned(slotSQL(slot)))

@@ -1,0 +1,45 @@
+package merge
+
+import (
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+)
+
+// hotKeysLast is how long a queue has one flight at a time after it has seen a hot key.
+const hotKeysLast = time.Second
+
+// stripe returns the keys that a queue of this part may have.
+func (p part) stripe() batch.Stripe { return batch.Stripe(max(p, firstStripe) - firstStripe) }
+
+// watchKeys looks at a batch that has just been taken, and not at its outcome: flushes that fight over keys may never
+// commit, and are cut too small to hold a key twice. The caller holds q.mu.
+func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
+	if q.key.table == 0 || q.key.units || q.key.part == largeRows || q.key.part == retries {
+		return
+	}
+	var noted *table
+	crowd := q.rows.Crowd()
+	for _, e := range entries {
+		r := e.Row
+		switch code := r.shape.Plan.Code; {
+		case r.suspect:
+			continue
+		case code != nil && code.Turn != 0:
+		case r.shape.Plan.Conflict != plan.DoUpdate || r.Key() == 0 || !q.isHot(r.Key(), crowd):
+			continue
+		}
+		if t := r.shape.table; t != noted {
+			noted, q.serialTill = t, max(q.serialTill, now+hotKeysLast)
+			t.stripes.Note(q.key.part.stripe(), crowd, now)
+		}
+	}
+}
+
+func (q *queue) isHot(key uint64, crowd int) bool {
+	if q.keys == nil {
+		q.keys = new(batch.HotKeys)
+	}
+	return q.keys.Add(key, crowd)
+}
