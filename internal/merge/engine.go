@@ -37,6 +37,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pgcarpool/pgcarpool/internal/contain"
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -65,6 +66,7 @@ type Engine struct {
 	queues    queues
 	searches  searches
 	load      load
+	work      batch.WorkMeter
 	stats     statsLog
 	passed    passedLog
 	switches  switches

@@ -120,6 +120,7 @@ func (q *queue) finish(f *flight) {
 	defer q.mu.Unlock()
 	now := q.engine.now()
 	q.rows.Finish(f.report, now)
+	q.engine.work.Record(f.report, q.rows.Worth, now)
 	q.advance(now)
 }
 
@@ -194,7 +195,7 @@ func (q *queue) launch() {
 // reserve reports whether a flight is due, which the caller must then run, and
 // otherwise sets the timer. The caller holds q.mu.
 func (q *queue) reserve(now time.Duration) bool {
-	q.rows.Server, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.load.maxFlights(now)
+	q.rows.Server, q.rows.Work, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.work.Work(), q.engine.load.maxFlights(now)
 	if q.key.part == retries || now < q.serialTill {
 		q.rows.MaxFlights = 1
 	} else if s := q.key.shape; s != nil && s.Plan.Code != nil && s.Plan.Code.Notifies { // they commit one at a time, so more would only wait with smaller batches

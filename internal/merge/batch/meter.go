@@ -24,28 +24,24 @@ type meter struct {
 	Slow time.Duration
 
 	trip         float64 // a flush's mean time
-	cost         float64 // the server's mean time for a row, with its share of the fixed cost
 	worked, sent float64 // means for a flush
 	least        float64 // of the server's times for a row, lately. A crowded server spares a short flush now and then.
 	untried      int     // flushes in a row that were no larger than slow rows allow
-	eager        float64 // the share of rows whose clients send the next at once
-	// By Little's law, the clients number cycles over gap: the time that a batch's rows each take to come round again, summed, over that between batches.
-	cycles, gap float64
-	tookAt      time.Duration
+
+	// The rows that were lately taken, and the sum of the times that their clients need to come round again.
+	taken            window
+	arrivals, cycles float64
 
 	failed, tried         float64 // rows, among the last failureRows or so
 	failedAt, carefulTill time.Duration
 
-	flying   int // rows
-	inside   float64
-	insideAt time.Duration
+	flying     int // rows
+	recordedAt time.Duration
 }
 
 const (
 	// Means move by one part in smoothing at each flush.
-	smoothing = 8
-	// The mean of the rows in flight is over this time, which is several flushes'.
-	insideTime = 0.02
+	smoothing  = 8
 	leastRise  = 1.02  // at each flush
 	leastStall = 0.003 // no shorter flush is taken for a stall
 	// The rate of failures is taken over so many rows, or over a few seconds if they take longer.
@@ -60,23 +56,14 @@ func follow(mean *float64, sample float64) {
 	*mean += (sample - *mean) / smoothing
 }
 
-// addFlying changes the number of rows in flight.
-func (m *meter) addFlying(rows int, now time.Duration) {
-	elapsed := (now - m.insideAt).Seconds()
-	m.inside += (float64(m.flying) - m.inside) * (1 - math.Exp(-elapsed/insideTime))
-	fading := math.Exp(-elapsed / failureTime)
-	m.failed, m.tried = m.failed*fading, m.tried*fading
-	m.flying, m.insideAt = m.flying+rows, now
-}
-
-func (m *meter) record(r Report, worth float64, now time.Duration) {
-	m.addFlying(-r.Rows, now)
+func (m *meter) record(r Report, now time.Duration) {
 	if r.Named > 0 {
 		m.failedAt = now
 	} else if now > m.failedAt+cleanTime {
 		m.failed = 0
 	}
-	fading := math.Exp(-float64(r.Rows) / failureRows)
+	fading := math.Exp(-float64(r.Rows)/failureRows - (now-m.recordedAt).Seconds()/failureTime)
+	m.flying, m.recordedAt = m.flying-r.Rows, now
 	m.failed, m.tried = m.failed*fading+float64(r.Named), m.tried*fading+float64(r.Rows)
 	if r.Unguarded && m.safeRows() < carefulRows {
 		m.carefulTill = now + carefulTime
@@ -100,7 +87,6 @@ func (m *meter) record(r Report, worth float64, now time.Duration) {
 		} else if !r.Cold {
 			m.least *= leastRise
 		}
-		follow(&m.cost, min(r.Worked.Seconds(), 3*m.trip)/(float64(r.Sent)+worth))
 	}
 }
 

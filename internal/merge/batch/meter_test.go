@@ -15,8 +15,7 @@ func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 		for range flushes {
 			took := fixed + perRow*time.Duration(rows)
 			now += took
-			m.addFlying(rows, now)
-			m.record(Report{Rows: rows, Sent: rows, Took: took, Worked: took}, 15, now)
+			m.record(Report{Rows: rows, Sent: rows, Took: took, Worked: took}, now)
 			rows, sum = int(min(parked, m.quickRows(Server{}))), sum+rows
 		}
 		return float64(sum) / flushes

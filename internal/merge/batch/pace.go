@@ -2,9 +2,6 @@ package batch
 
 import "time"
 
-// Unknown is the pause of a client that has sent no row before.
-const Unknown time.Duration = -1
-
 // longPause caps a sample, so that one long pause is forgotten within a few inserts.
 const longPause = 200 * time.Millisecond
 
@@ -14,10 +11,10 @@ type Pace struct {
 	pause    time.Duration // average
 }
 
-// Arrive records a new insert and returns the client's usual pause.
+// Arrive records a new insert and returns the client's usual pause, which is zero at first.
 func (p *Pace) Arrive(now time.Duration) time.Duration {
 	if p.answered == 0 {
-		return Unknown
+		return 0
 	}
 	sample := min(now-p.answered, longPause)
 	if p.pause == 0 {
