@@ -47,7 +47,7 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 // pacesGrowth reports whether it is too soon for another backend.
 func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
 	q := r.queue
-	return l.growsFastEnough(r, now) || !r.fresh && l.strain.holds(q, now)
+	return l.growsFastEnough(r, now) || !r.fresh && (l.saturates(q, now) || l.strain.holds(q, now))
 }
 
 // growsFastEnough reports whether r must wait for new backends or, if its queue has many leases, for its login's dials. An idle server answers

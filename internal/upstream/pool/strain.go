@@ -1,6 +1,9 @@
 package pool
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // strain slows the pool's growth while the server is short of processors. All nodes' requests then wait, and if each node
 // opened backends for them, the server would spend seconds on warming those up. The signs are a slow login, and NoteStrain.
@@ -8,6 +11,10 @@ type strain struct {
 	quickest   time.Duration // login
 	quickestAt time.Time
 	till       time.Time
+
+	excess        float64 // of the last login's time over slowLogin, in multiples of the quickest
+	saturatedTill time.Time
+	nodes         int
 
 	overloadedTill time.Time
 	part           int // of overloadedLeases
@@ -18,6 +25,9 @@ const (
 	quickestLasts = time.Hour
 	// longestStrain bounds the wait for another backend, which a request may need to end the others' wait for a lock.
 	longestStrain = time.Second
+	// Logins take as many times longer as there are processes for each core. For each time beyond slowLogin, all nodes together
+	// wait saturatedPause before they add a backend to those that work well.
+	saturatedPause, longestPause = 250 * time.Millisecond, 3 * time.Second
 	// All nodes together give an overloaded server so many brief statements of each login and use, but any node two.
 	overloadedLeases = 32
 )
@@ -30,6 +40,20 @@ func (s *strain) note(took time.Duration, nodes int, now time.Time) {
 	if till := now.Add(min((took-slowLogin*s.quickest)*time.Duration(nodes), longestStrain)); till.After(s.till) {
 		s.till = till
 	}
+	excess := float64(took)/float64(s.quickest) - slowLogin
+	pause := min(excess, s.excess) * float64(nodes) * float64(saturatedPause) // one slow login may be chance
+	s.excess, s.nodes, s.saturatedTill = excess, nodes, now.Add(time.Duration(min(pause, float64(longestPause))))
+}
+
+// saturates reports whether the server would gain nothing from another backend for q. It has no processor to spare,
+// the node has a fair number at such work, and q's own soon come back. After each pause one login shows whether that is still so.
+func (l *ledger) saturates(q *queue, now time.Time) bool {
+	working := l.budget.leased[q.class] - l.budget.pinned*one(q.class == Session)
+	if l.strain.excess <= 0 || q.class != Flush && q.class != Session || q.pins || working < max(2, l.config.BusyBackends/l.strain.nodes) {
+		return false
+	}
+	dials := func(s *slot) bool { return s.state == dialing && now.Sub(s.since) < longestStrain }
+	return 2*q.briefLeases(now) > q.leases && (now.Before(l.strain.saturatedTill) || slices.ContainsFunc(l.slots, dials))
 }
 
 // NoteStrain says that the server has more work than it can do just now.
@@ -49,11 +73,15 @@ func (s *strain) crowds(q *queue, now time.Time) bool {
 	if q.leases < s.part || q.pins || q.class != Session && q.class != Replay || !now.Before(s.overloadedTill) {
 		return false
 	}
-	brief := 0
-	for _, slot := range q.group.slots {
-		brief += one(slot.queue == q && slot.charged && !slot.pinned && now.Sub(slot.since) < stuckAfter)
+	return q.briefLeases(now) >= s.part
+}
+
+// briefLeases counts those that are likely to end soon.
+func (q *queue) briefLeases(now time.Time) (n int) {
+	for _, s := range q.group.slots {
+		n += one(s.queue == q && s.charged && !s.pinned && now.Sub(s.since) < stuckAfter)
 	}
-	return brief >= s.part
+	return n
 }
 
 // holds reports whether a queue should make do with the backends that it has.
