@@ -222,10 +222,8 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	}
 	row.suspect = row.suspect || !row.passesScreen()
 	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode}
-	if row.scope = under.key.scope; under != c.template {
+	if row.scope = c.scopes.toFlush(v, under.key.scope); under != c.template {
 		row.Own.SearchPath = c.scopes.path
-	} else if v.plan.ReadsSettings {
-		row.scope = c.scopes.custom
 	}
 	return true
 }

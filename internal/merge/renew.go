@@ -14,7 +14,7 @@ import (
 
 // renewable reports whether v's table has changed, and its plan follows from that table's facts and from built-in objects alone.
 func (v *verdict) renewable() bool {
-	if v == nil || v.usable() || v.borrowed || v.identity.Condition != "" || v.shape.table.Verified() < v.renewed {
+	if v == nil || v.usable() || v.borrowed || v.identity.Condition != "" && v.identity.Condition != habitsHoldSQL || v.shape.table.Verified() < v.renewed {
 		return false
 	}
 	facts := v.plan.Table

@@ -26,13 +26,28 @@ func (s scope) withoutPath() (scope, bool) {
 	return s, true
 }
 
-// scopes are a client's scope with and without its custom settings. Few inserts can read those, and each client may have its own.
+// scopes are a client's scope without its habits, with them, and with its custom settings too.
+// Few inserts can read those, and each client may have its own.
 type scopes struct {
-	plain, custom        unique.Handle[scope]
-	zone, planMode, path string
-	schemas              []string // see parsePath
-	customBytes          int
-	compiles             bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
+	plain, habitual, custom unique.Handle[scope]
+	zone, planMode, path    string
+	schemas                 []string // see parsePath
+	customBytes             int
+	compiles                bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
+}
+
+// toFlush returns the scope in which to flush a row whose verdict was found in another, which is plain or its pathless twin.
+func (s *scopes) toFlush(v *verdict, studied unique.Handle[scope]) unique.Handle[scope] {
+	switch {
+	case v.plan.ReadsSettings:
+		return s.custom
+	case v.ignoresHabits, s.habitual == s.plain:
+		return studied
+	case studied == s.plain:
+		return s.habitual
+	}
+	pathless, _ := s.habitual.Value().withoutPath()
+	return unique.Make(pathless)
 }
 
 // Queues keep their scopes alive, and are bounded only in number. So an insert that may read more custom settings than this passes through.
@@ -75,6 +90,7 @@ func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.D
 			settings = settings.Without(name)
 		}
 	}
-	s.plain = unique.Make(scope{login: login, settings: settings, dialect: dialect})
+	s.habitual = unique.Make(scope{login: login, settings: settings, dialect: dialect})
+	s.plain = unique.Make(scope{login: login, settings: withoutHabits(settings), dialect: dialect})
 	return s
 }

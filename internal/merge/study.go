@@ -27,6 +27,7 @@ type planned struct {
 	description *Description
 	// literalsParsed says that Parse itself reads some of its literals, and may refuse them.
 	literalsParsed bool
+	ignoresHabits  bool
 	renewed        time.Duration // when, if ever; see renew.go
 }
 
@@ -128,6 +129,11 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 			return nil, err
 		}
 		conditions = append(conditions, condition)
+	}
+	if p.ignoresHabits, err = ignoresHabits(b, &in, p.plan); err != nil {
+		return nil, err
+	} else if p.ignoresHabits {
+		conditions = append(conditions, habitsHoldSQL)
 	}
 	p.identity.Condition = strings.TrimPrefix(strings.Join(conditions, " AND "), " AND ")
 	if err := vetResult(b, p, own.Fields); err != nil {

@@ -46,4 +46,9 @@ func (b *builder) noteNotices() {
 	b.plan.OwnOnly = b.plan.OwnOnly || slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return warnsOfLongWords(f.Name) })
 }
 
+// MayNotice reports whether built-in code or an index's may send a notice while a row is stored.
+func (in *Input) MayNotice() bool {
+	return len(in.Table.Extensions) > 0 || slices.ContainsFunc(in.Names.Functions, func(f catalog.Function) bool { return warnsOfLongWords(f.Name) })
+}
+
 func warnsOfLongWords(function string) bool { return strings.HasSuffix(function, "to_tsvector") }
