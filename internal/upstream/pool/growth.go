@@ -11,7 +11,6 @@ import (
 const (
 	roomyShare     = 8                      // with this many slots for each login, free ones are handed out at once
 	growAfter      = 10 * time.Millisecond  // a shorter wait is cheaper than another backend
-	warmAfter      = 100 * time.Millisecond // a dial or a first lease that takes longer is waiting for something
 	convertAfter   = 50 * time.Millisecond  // a backend idle for this long may serve another use of its login
 	stuckAfter     = 250 * time.Millisecond // a lease this old may not end soon, so it is not counted on
 	coldAfter      = 500 * time.Millisecond // a backend idle for this long is not needed by its login
@@ -42,42 +41,6 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 		return move{action: open}
 	}
 	return l.planScarce(r, limits, free, now)
-}
-
-// pacesGrowth reports whether it is too soon for another backend.
-func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
-	q := r.queue
-	return l.growsFastEnough(r, now) || !r.fresh && (l.saturates(q, now) || l.strain.holds(q, now))
-}
-
-// growsFastEnough reports whether r must wait for new backends or, if its queue has many leases, for its login's dials. An idle server answers
-// those at once. A saturated one is slow to, and so is not also given dozens of backends to warm up.
-func (l *ledger) growsFastEnough(r *request, now time.Time) bool {
-	const atOnce = 2
-	q := r.queue
-	return r.awaitsWarming(now) || q.class == Session && q.leases >= l.config.BusyBackends &&
-		l.count(func(s *slot) bool { return s.state == dialing && s.group == q.group }) >= atOnce
-}
-
-// awaitsWarming reports whether r must wait for the new backends that its queue has. Each takes the server as long as a hundred statements
-// do on a warm one. If every request that waited meanwhile opened another, the server would do little else for seconds.
-func (r *request) awaitsWarming(now time.Time) bool {
-	const atOnce, warmForEachMore = 2, 4
-	q := r.queue
-	if q.class != Flush && q.class != Session || r.fresh || q.pins || q.leases == 0 {
-		return false
-	}
-	cold, warm := 0, 0
-	for _, s := range q.group.slots {
-		switch {
-		case s.queue != q || !s.charged:
-		case s.cold && now.Sub(s.since) < warmAfter:
-			cold++
-		default:
-			warm++
-		}
-	}
-	return cold >= atOnce+warm/warmForEachMore
 }
 
 // crowdsOutLookups reports whether other uses fill the budget, so that logins and the health check need a backend

@@ -1,9 +1,6 @@
 package pool
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // strain slows the pool's growth while the server is short of processors. All nodes' requests then wait, and if each node
 // opened backends for them, the server would spend seconds on warming those up. The signs are a slow login, and NoteStrain.
@@ -45,17 +42,6 @@ func (s *strain) note(took time.Duration, nodes int, now time.Time) {
 	s.excess, s.nodes, s.saturatedTill = excess, nodes, now.Add(time.Duration(min(pause, float64(longestPause))))
 }
 
-// saturates reports whether the server would gain nothing from another backend for q. It has no processor to spare,
-// the node has a fair number at such work, and q's own soon come back. After each pause one login shows whether that is still so.
-func (l *ledger) saturates(q *queue, now time.Time) bool {
-	working := l.budget.leased[q.class] - l.budget.pinned*one(q.class == Session)
-	if l.strain.excess <= 0 || q.class != Flush && q.class != Session || q.pins || working < max(2, l.config.BusyBackends/l.strain.nodes) {
-		return false
-	}
-	dials := func(s *slot) bool { return s.state == dialing && now.Sub(s.since) < longestStrain }
-	return 2*q.briefLeases(now) > q.leases && (now.Before(l.strain.saturatedTill) || slices.ContainsFunc(l.slots, dials))
-}
-
 // NoteStrain says that the server has more work than it can do just now.
 func (p *Pool) NoteStrain() {
 	p.mu.Lock()
@@ -73,31 +59,20 @@ func (s *strain) crowds(q *queue, now time.Time) bool {
 	if q.leases < s.part || q.pins || q.class != Session && q.class != Replay || !now.Before(s.overloadedTill) {
 		return false
 	}
-	return q.briefLeases(now) >= s.part
-}
-
-// briefLeases counts those that are likely to end soon.
-func (q *queue) briefLeases(now time.Time) (n int) {
-	for _, s := range q.group.slots {
-		n += one(s.queue == q && s.charged && !s.pinned && now.Sub(s.since) < stuckAfter)
-	}
-	return n
-}
-
-// holds reports whether a queue should make do with the backends that it has.
-func (s *strain) holds(q *queue, now time.Time) bool {
-	if q.leases == 0 || q.pins || !q.kind.ServesClients() {
-		return false
-	}
-	young, old, overdue := 0, 0, false
+	brief := 0
 	for _, slot := range q.group.slots {
-		switch age := now.Sub(slot.since); {
-		case slot.queue != q || !slot.charged || slot.pinned:
-		case age >= longestStrain: // it is waiting for something else than a processor
-			old++
-		default:
-			young, overdue = young+1, overdue || slot.state == dialing && s.quickest > 0 && age > slowLogin*s.quickest
-		}
+		brief += one(slot.queue == q && slot.charged && !slot.pinned && now.Sub(slot.since) < stuckAfter)
 	}
-	return young > old && (overdue || now.Before(s.till))
+	return brief >= s.part
+}
+
+// holds reports whether a queue should make do with the backends that it can count on. The node always may have its part of least.
+func (s *strain) holds(k kin, least int, now time.Time) bool {
+	switch {
+	case k.young <= k.old:
+		return false
+	case now.Before(s.till), k.dials > 0 && (s.excess > 0 || s.quickest > 0 && k.longestDial > slowLogin*s.quickest):
+		return true
+	}
+	return now.Before(s.saturatedTill) && k.turning && k.cold+k.warm >= max(2, least/s.nodes)
 }

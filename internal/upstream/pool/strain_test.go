@@ -34,7 +34,7 @@ func TestSlowLoginsHoldBackOnlyQueuesWhoseBackendsWillReturn(t *testing.T) {
 				q.group.slots = append(q.group.slots, &slot{queue: q, charged: true, state: state, since: now.Add(-age)})
 			}
 		}
-		if s.holds(q, now) != c.holds {
+		if s.holds(q.kin(now), 16, now) != c.holds {
 			t.Errorf("%s: want holds to be %t", name, c.holds)
 		}
 	}
