@@ -34,7 +34,7 @@ type queueKey struct {
 
 // A flush's fixed cost is that of about so many rows. Storing a large row costs more than a flush does.
 const (
-	smallRowsAFlush = 15
+	smallRowsAFlush = 20
 	largeRowsAFlush = 0.25
 )
 

@@ -14,8 +14,8 @@ const (
 	maxBytes = 1 << 20 // unless a batch's first row is larger
 	// No row waits for company for more seconds, unless flushes take twice that, or the server is crowded.
 	maxPatience, crowdedPatience = 0.010, 0.024
-	// While a queue's flushes are stalled, it starts another at least so often.
-	longestBackOff = 100 * time.Millisecond
+	// While a queue's flushes are stalled, it starts another after at most so many seconds.
+	longestBackOff = 0.2
 )
 
 // Never is the time of an event that is not planned.
@@ -66,14 +66,14 @@ type Queue[R comparable] struct {
 	// MaxFlights bounds the flushes at a time.
 	MaxFlights int
 
-	entries    []Entry[R]
-	bytes      int
-	hurry      bool          // rows have been left behind or returned, and wait for no more
-	holdOff    time.Duration // no flush starts before this
-	starting   bool
-	startedAt  time.Duration
-	flights    int
-	progressAt time.Duration // when a flush last ended, or began alone
+	entries   []Entry[R]
+	bytes     int
+	hurry     bool          // rows have been left behind or returned, and wait for no more
+	holdOff   time.Duration // no flush starts before this
+	starting  bool
+	startedAt time.Duration
+	flights   int
+	abreast   float64 // their mean number, as each ends
 
 	meter
 }
@@ -128,13 +128,16 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 	return true, Never
 }
 
-// backOff returns the time before which no flush should join those that are overdue. More would only take more backends into the
-// same stall, so the gaps between them double for as long as none ends.
+// width returns how many flushes may run at once without delay: somewhat more than have lately got through together.
+func (q *Queue[R]) width() int { return min(int(1.25*max(1, q.abreast))+2, q.MaxFlights) }
+
+// backOff returns the time before which no flush should start beyond the width. In a stall, more would only draw idle or new backends
+// into it, and those are slow at first. So the gaps between them double.
 func (q *Queue[R]) backOff() time.Duration {
-	if q.flights < 2 {
+	if q.flights < q.width() {
 		return 0
 	}
-	return q.taken.at + min(q.taken.at-q.progressAt-seconds(q.trip), longestBackOff)
+	return q.taken.at + seconds(min(math.Ldexp(max(q.trip, leastStall), 1+q.flights-q.width()), longestBackOff))
 }
 
 // gatheredAt returns the time until which the parked rows wait for company.
@@ -159,9 +162,7 @@ func (q *Queue[R]) balanced(more float64) float64 {
 	if q.trip > 0 {
 		own *= min(1, q.worked/q.trip)
 	}
-	// The busier the server's cores, the more their time is worth beside a row's.
-	thrift := min(max(q.Server.Running/2, 1), 2)
-	return math.Sqrt(thrift*q.Worth*max(own, q.Work.Rows)/q.Server.Share) * q.Server.Crowding
+	return math.Sqrt(q.Worth*max(own, q.Work.Rows)/q.Server.Share) * q.Server.Crowding
 }
 
 func (q *Queue[R]) largest() float64 {
@@ -173,7 +174,7 @@ func (q *Queue[R]) largest() float64 {
 func (q *Queue[R]) Take(dst []Entry[R], now time.Duration) (batch []Entry[R], careful bool) {
 	// A long queue is cut evenly, unless backends are too scarce to take the other parts.
 	parked := float64(len(q.entries))
-	parts := min(math.Floor(parked/max(1, q.balanced(parked))), float64(q.MaxFlights-q.flights))
+	parts := min(math.Floor(parked/max(1, q.balanced(parked))), float64(q.width()-q.flights))
 	if parts < 1 || now-q.startedAt > seconds(q.trip) {
 		parts = 1
 	}
@@ -182,9 +183,6 @@ func (q *Queue[R]) Take(dst []Entry[R], now time.Duration) (batch []Entry[R], ca
 	for ; n < most && (n == 0 || bytes+q.entries[n].Bytes <= maxBytes); n++ {
 		e := &q.entries[n]
 		bytes, cycles = bytes+e.Bytes, cycles+(now-e.Arrived+e.Pause).Seconds()+q.trip
-	}
-	if q.flights == 0 {
-		q.progressAt = now
 	}
 	dst = append(dst, q.entries[:n]...)
 	q.entries = slices.Delete(q.entries, 0, n)
@@ -196,6 +194,7 @@ func (q *Queue[R]) Take(dst []Entry[R], now time.Duration) (batch []Entry[R], ca
 
 // Finish ends a flush.
 func (q *Queue[R]) Finish(r Report, now time.Duration) {
-	q.flights, q.progressAt = q.flights-1, now
+	follow(&q.abreast, float64(q.flights))
+	q.flights--
 	q.record(r, now)
 }

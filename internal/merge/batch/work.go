@@ -15,7 +15,7 @@ type Work struct {
 }
 
 // The longest wait for company is this many seconds for each busy backend, times each that larger batches could spare.
-const patiencePrice = 0.001
+const patiencePrice = 0.002
 
 // patience returns how long the server's load justifies waiting for company, in seconds. The first backend is free.
 func (w Work) patience(s Server) float64 {
