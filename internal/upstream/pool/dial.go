@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -43,7 +44,10 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		return
 	}
 	p.outage.NoteDial()
-	g.dials, g.dialled = g.dials+1, now
+	g.dials, g.dialled, q.shortage.past = g.dials+1, now, 0
+	if !r.fresh && !q.pins && q.kind.ServesClients() {
+		g.dialers = append(g.dialers, r)
+	}
 	d := &dial{
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, cold: true, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
@@ -88,6 +92,8 @@ func (p *Pool) run(d *dial) {
 	p.mu.Lock()
 	defer p.unlock()
 	defer p.dispatch()
+	g := d.slot.group
+	g.dialers = slices.DeleteFunc(g.dialers, func(r *request) bool { return r == d.request })
 	if d.victim != nil {
 		p.budget.evicting[d.request.queue.class]--
 	}

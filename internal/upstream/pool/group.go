@@ -38,6 +38,7 @@ type group struct {
 	alone     bool             // the refused dial met none of the group's other backends
 	contested bool             // under a connection limit, another client took the place of an evicted backend
 	dials     uint64           // how many have begun
+	dialers   []*request       // whose dials are under way, and whom any backend would serve
 	dialled   time.Time        // when the latest did
 
 	lapsed   backend.Secret // the last that Irreplaceable has found refused

@@ -8,7 +8,7 @@ func TestQueueOpensBackendsOnlyAsFastAsTheyWarmUp(t *testing.T) {
 		q := c.queue("shop", "web", class)
 		c.leases(q, 2)
 		c.slots[0].cold, c.slots[1].cold = true, true
-		r := c.asks(q, start)
+		r := c.asks(q, start.Add(-backendPrice))
 		c.expect(t, start, nil, stay)
 		c.expect(t, start.Add(warmAfter), r, open) // they may be waiting for this very request
 

@@ -86,4 +86,5 @@ func (l *Lease) end(reuse bool) {
 		p.discardSlot(s)
 	}
 	p.dispatchAt(now)
+	p.relieveDialer(s.group, now)
 }

@@ -71,11 +71,11 @@ func TestBusyLimitHoldsBackOnlyFurtherBriefTransactions(t *testing.T) {
 	q := c.queue("shop", "web", Session)
 	c.leases(q, 16)
 	c.crowd.allowed = 16
-	held := c.asks(q, start)
+	held := c.asks(q, start.Add(-backendPrice))
 	c.expect(t, start, nil, stay)
 	for _, other := range []*queue{c.queue("shop", "jobs", Session), c.queue("shop", "web", Flush), c.queue("shop", "web", Waiter)} {
 		r := c.asks(other, start)
-		c.expect(t, start.Add(growAfter), r, open)
+		c.expect(t, start.Add(backendPrice), r, open)
 		c.dequeue(r)
 	}
 	c.ageLeases(start.Add(2 * briefLease))
@@ -87,7 +87,7 @@ func TestLoginWithManyLeasesOpensTwoBackendsAtATime(t *testing.T) {
 	q := c.queue("shop", "web", Session)
 	c.leases(q, c.config.BusyBackends-1)
 	c.slots[0].state, c.slots[1].state = dialing, dialing
-	r := c.asks(q, start)
+	r := c.asks(q, start.Add(-backendPrice))
 	c.expect(t, start, r, open)
 	c.leases(q, 1)
 	c.expect(t, start, nil, stay)

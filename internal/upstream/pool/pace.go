@@ -1,6 +1,9 @@
 package pool
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A new backend takes the server as long as a hundred statements do on a warm one. If every request that waited meanwhile
 // opened another, the server would do little else for seconds. See journal/busy-backends.md.
@@ -9,6 +12,10 @@ const (
 	warmAfter       = 100 * time.Millisecond // a dial or a first lease that takes longer is waiting for something
 	coldAtOnce      = 2
 	warmForEachMore = 4
+	// While its backends come back, a queue gets another only once it has been short of one for about as long as that costs the server.
+	// All nodes meet the same stall, so each pays for all.
+	backendPrice, highestPrice = 20 * time.Millisecond, 500 * time.Millisecond
+	shortageFades              = 5 * time.Second
 )
 
 // pacesGrowth reports whether it is too soon for another backend.
@@ -22,7 +29,40 @@ func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
 		return false
 	}
 	k := q.kin(now)
+	price := backendPrice
+	if q.class != Flush && k.young > 1 { // with only one, each slow statement would hold up the others
+		price = min(time.Duration(l.nodes())*price, highestPrice)
+	}
+	if k.turning && k.young > k.old && q.shortage.lasted(now) < price {
+		return true
+	}
 	return k.young+k.old > 0 && k.cold >= coldAtOnce+k.warm/warmForEachMore || l.strain.holds(k, l.config.BusyBackends, now)
+}
+
+// shortage is the time for which a queue has lately had requests waiting, since it last got a new backend.
+type shortage struct {
+	past         time.Duration
+	began, ended time.Time // the present wait, and the last
+}
+
+func (s *shortage) lasted(now time.Time) time.Duration { return s.past + now.Sub(s.began) }
+
+func (s *shortage) begin(now time.Time) {
+	s.past = time.Duration(float64(s.past) * math.Exp(-max(0, now.Sub(s.ended).Seconds())/shortageFades.Seconds()))
+	s.began = now
+}
+
+func (s *shortage) end(now time.Time) { s.past, s.ended = s.lasted(now), now }
+
+// relieveDialer gives a backend that has come back to a request that is waiting for its own dial. The new one is then left idle.
+func (p *Pool) relieveDialer(g *group, now time.Time) {
+	for _, r := range g.dialers {
+		if len(g.idle) > 0 && !r.answered && p.admits(r.queue, now) {
+			if lease := p.takeIdle(r.queue, r.want, now); lease != nil {
+				p.reply(r, lease, nil)
+			}
+		}
+	}
 }
 
 // kin counts a login's backends of one kind that are being opened or will come back, whichever use has them now.

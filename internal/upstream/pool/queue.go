@@ -74,6 +74,7 @@ type queue struct {
 	use
 	group    *group
 	requests line
+	shortage shortage
 	leases   int // that it holds or is opening, but for pinned ones
 }
 
@@ -122,6 +123,7 @@ func (p *Pool) enqueue(r *request) {
 	}
 	if r.queue.requests.Len() == 0 {
 		p.queues = append(p.queues, r.queue)
+		r.queue.shortage.begin(r.arrived)
 	}
 	r.queue.requests.insert(r)
 }
@@ -134,6 +136,7 @@ func (p *Pool) dequeue(r *request) {
 	q.requests.remove(r)
 	if q.requests.Len() == 0 {
 		p.queues = without(p.queues, q)
+		q.shortage.end(time.Now())
 	}
 }
 

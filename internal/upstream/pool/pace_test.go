@@ -1,0 +1,57 @@
+package pool
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBriefWaitsAddUpToABackend(t *testing.T) {
+	c := newScene(100)
+	q := c.queue("shop", "web", Session)
+	c.leases(q, 2)
+	r := c.asks(q, start)
+	c.expect(t, start.Add(backendPrice/2), nil, stay)
+	c.expect(t, start.Add(backendPrice), r, open)
+
+	q.shortage.end(start.Add(backendPrice * 3 / 4))
+	q.shortage.begin(start.Add(backendPrice))
+	c.expect(t, start.Add(backendPrice), nil, stay)
+	c.expect(t, start.Add(backendPrice*3/2), r, open)
+}
+
+func TestOtherUsesOfALoginWaitForItsColdBackends(t *testing.T) {
+	c := newScene(100)
+	c.leases(c.queue("shop", "web", Session), 2)
+	c.slots[0].cold, c.slots[1].cold = true, true
+	r := c.asks(c.queue("shop", "web", Replay), start)
+	c.expect(t, start, nil, stay)
+	c.expect(t, start.Add(warmAfter), r, open)
+}
+
+func TestSaturatedServerGetsANewBackendOnlyNowAndThen(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		logins   [2]time.Duration
+		ago, age time.Duration
+		leases   int
+		holds    bool
+	}{
+		"two slow logins":         {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, ms, 16, true},
+		"after the pause":         {[2]time.Duration{60 * ms, 60 * ms}, 1100 * ms, ms, 16, false},
+		"one slow by chance":      {[2]time.Duration{10 * ms, 60 * ms}, 500 * ms, ms, 16, false},
+		"a server that recovered": {[2]time.Duration{60 * ms, 10 * ms}, 100 * ms, ms, 16, false},
+		"few backends":            {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, ms, 15, false},
+		"none comes back":         {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, stuckAfter, 16, false},
+	} {
+		s, now := newScene(100), start.Add(c.age)
+		q := s.queue("shop", "web", Session)
+		s.leases(q, c.leases)
+		s.strain.note(10*ms, 1, now.Add(-time.Minute))
+		for _, took := range c.logins {
+			s.strain.note(took, 1, now.Add(-c.ago))
+		}
+		if s.pacesGrowth(s.asks(q, now.Add(-time.Second)), now) != c.holds {
+			t.Errorf("%s: want it to be held back: %t", name, c.holds)
+		}
+	}
+}
