@@ -188,7 +188,7 @@ func (l *load) record(now time.Duration, r reading) {
 	quota := l.quota.Observe(r.waits, part, passed)
 	l.ration.set(quota*flown/worked, now)
 	l.server.Store(&batch.Server{
-		Share: share, Nodes: 1 / max(share, equal), Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
+		Share: share, Nodes: 1 / max(share, equal), Delay: max(0, l.meanTrip-l.leastTrip), Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
 		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1) * min(max(1, l.crowding.Factor()), 2)),
 	})
 	l.pause.store(min(time.Duration(r.nodes)*loadPerNode, loadTime/3))

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 	"unique"
@@ -111,7 +112,22 @@ func (q *queue) take(f *flight) {
 	f.entries, f.careful = q.rows.Take(f.entries[:0], f.began)
 	q.watchKeys(f.entries, f.began)
 	f.serial = f.began < q.serialTill
+	if q.key.table == 0 {
+		q.weigh(f.entries)
+	}
 	q.advance(f.began)
+}
+
+// weigh follows the fixed cost of a shared queue's flushes. About half of the usual one comes again with each further table.
+func (q *queue) weigh(entries []batch.Entry[*row]) {
+	const mostTables, smoothing = 32, 8
+	tables := make([]*table, 0, mostTables)
+	for _, e := range entries {
+		if t := e.Row.shape.table; len(tables) < mostTables && !slices.Contains(tables, t) {
+			tables = append(tables, t)
+		}
+	}
+	q.rows.Worth += (smallRowsAFlush*float64(1+max(1, len(tables)))/2 - q.rows.Worth) / smoothing
 }
 
 // finish ends a flight.

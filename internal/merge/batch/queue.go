@@ -36,6 +36,8 @@ type Server struct {
 	Nodes             float64 // how many would carry its load, if each had as much as this one
 	Crowding, Running float64 // see Crowding
 	Rationed          bool    // the node has a Quota
+	// Delay is by how much an empty request usually takes longer than it could: mostly its wait for a core, whoever is using those.
+	Delay time.Duration
 	// Spacing is the least time between batches that are below their size. It grows with the number of busy nodes.
 	Spacing time.Duration
 }

@@ -14,13 +14,13 @@ type Work struct {
 	Rows     float64 // that the server is working on
 }
 
-// The longest wait for company is this many seconds for each busy backend, times each that larger batches could spare.
-const patiencePrice = 0.002
+// For each backend that larger batches could spare, a row may wait so many seconds for each busy one, and so many times the server's Delay.
+const busyPrice, delayPrice = 0.002, 10
 
 // patience returns how long the server's load justifies waiting for company, in seconds. The first backend is free.
 func (w Work) patience(s Server) float64 {
 	nodes := max(1, s.Nodes)
-	return patiencePrice * max(0, nodes*w.Backends-1) * nodes * w.Fixed
+	return nodes * w.Fixed * (busyPrice*max(0, nodes*w.Backends-1) + delayPrice*s.Delay.Seconds())
 }
 
 // WorkMeter follows a node's Work. It is safe for concurrent use.
