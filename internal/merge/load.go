@@ -22,6 +22,8 @@ const (
 	// Other nodes' backends report their rows once a second, so the share is taken over a longer time.
 	loadTime = 2 * time.Second
 	minShare = 1.0 / 128
+	// A request's time varies by this much on an idle server too.
+	usualDelay = 200 * time.Microsecond
 )
 
 // loadSQL returns how many rows the server has ever written, what its lock table is sized for, and batch.Waits. A backend
@@ -56,7 +58,7 @@ type load struct {
 	written            int64 // at the last reading; zero if there was none
 	trips              int
 	leastTrip          time.Duration
-	meanTrip           time.Duration
+	meanTrip, delay    time.Duration
 	crowding           batch.Crowding
 	quota              batch.Quota
 	mine, others       float64
@@ -188,7 +190,7 @@ func (l *load) record(now time.Duration, r reading) {
 	quota := l.quota.Observe(r.waits, part, passed)
 	l.ration.set(quota*flown/worked, now)
 	l.server.Store(&batch.Server{
-		Share: share, Nodes: 1 / max(share, equal), Delay: max(0, l.meanTrip-l.leastTrip), Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
+		Share: share, Nodes: 1 / max(share, equal), Delay: max(0, l.delay-usualDelay), Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
 		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1) * min(max(1, l.crowding.Factor()), 2)),
 	})
 	l.pause.store(min(time.Duration(r.nodes)*loadPerNode, loadTime/3))
@@ -206,6 +208,7 @@ func (l *load) recordTrip(trip, network time.Duration) {
 	}
 	l.leastTrip = min(trip, l.leastTrip+l.leastTrip/32)
 	l.meanTrip += (trip - l.meanTrip) / time.Duration(min(l.trips, enough))
+	l.delay += (min(trip-l.leastTrip, 4*l.delay+2*time.Millisecond) - l.delay) / 4 // a stall counts only in part
 	if l.trips >= enough {
 		network = max(network, 2*l.leastTrip-max(l.meanTrip, l.leastTrip))
 	}

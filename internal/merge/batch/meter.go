@@ -123,7 +123,7 @@ func (m *meter) quickRows(s Server) float64 {
 		return math.Inf(1)
 	}
 	perRow := m.worked / m.sent
-	if s.Rationed { // its flushes' time was spent waiting for others, and smaller batches would make more of those
+	if s.Rationed || s.Delay > m.Slow/5 { // its flushes' time was spent waiting for others, and smaller batches would make more of those
 		return max(1, safeWork*m.Slow.Seconds()*(m.sent+minSafeRows)/m.worked)
 	}
 	if m.untried < trialAfter {

@@ -131,7 +131,11 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 }
 
 // width returns how many flushes may run at once without delay: somewhat more than have lately got through together.
-func (q *Queue[R]) width() int { return min(int(1.25*max(1, q.abreast))+2, q.MaxFlights) }
+// It is fewer once they queue for the server's cores. Each would get slower, and its batch be cut for that, until fixed costs were all.
+func (q *Queue[R]) width() int {
+	const growth, halvingDelay = 1.25, 0.01
+	return min(int(max(1, growth*q.abreast/(1+q.Server.Delay.Seconds()/halvingDelay)))+2, q.MaxFlights)
+}
 
 // backOff returns the time before which no flush should start beyond the width. In a stall, more would only draw idle or new backends
 // into it, and those are slow at first. So the gaps between them double.

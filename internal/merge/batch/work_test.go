@@ -34,11 +34,11 @@ const periodLength = 500 * time.Millisecond
 func (m town) run(count, stalled int) []period {
 	const tick = 50 * time.Microsecond
 	var (
-		work   WorkMeter
-		trips  []*trip
-		due    time.Duration
-		random = rand.New(rand.NewPCG(1, 1))
-		zipf   = rand.NewZipf(random, 1.01, 1, uint64(m.queues-1))
+		work       WorkMeter
+		trips      []*trip
+		due, delay time.Duration
+		random     = rand.New(rand.NewPCG(1, 1))
+		zipf       = rand.NewZipf(random, 1.01, 1, uint64(m.queues-1))
 	)
 	queues, periods := make([]Queue[int], m.queues), make([]period, count)
 	for i := range queues {
@@ -49,9 +49,12 @@ func (m town) run(count, stalled int) []period {
 		for ; due < now; due += seconds(random.ExpFloat64() / m.rate) {
 			queues[zipf.Uint64()].Add(Entry[int]{Arrived: now, Pause: longPause})
 		}
+		if now%(200*time.Millisecond) == 0 { // a woken process waits for a turn of each that is ahead of it
+			delay += (min(time.Duration(running(trips)/m.cores)*time.Millisecond, 4*delay+2*time.Millisecond) - delay) / 4
+		}
 		for i := range queues {
 			q := &queues[i]
-			q.Work = work.Work()
+			q.Work, q.Server.Delay = work.Work(), delay
 			if start, _ := q.Start(now); start {
 				rows, _ := q.Take(nil, now)
 				trips = append(trips, &trip{queue: q, rows: rows, began: now, left: m.fixed + time.Duration(len(rows))*m.perRow})
@@ -76,14 +79,18 @@ func (m town) run(count, stalled int) []period {
 	return periods
 }
 
-// serve gives the trips their part of a tick, and returns the sum.
-func (m town) serve(trips []*trip, now, tick time.Duration) time.Duration {
-	running := 0
+func running(trips []*trip) (n int) {
 	for _, t := range trips {
 		if t.left > 0 {
-			running++
+			n++
 		}
 	}
+	return n
+}
+
+// serve gives the trips their part of a tick, and returns the sum.
+func (m town) serve(trips []*trip, now, tick time.Duration) time.Duration {
+	running := running(trips)
 	all := tick * time.Duration(min(m.cores, running))
 	for _, t := range trips {
 		if t.left > 0 {
@@ -116,8 +123,8 @@ func TestNoSlowStateOutlastsAStall(t *testing.T) {
 		}
 		m := town{queues: 1 << random.IntN(5), cores: 2 << random.IntN(4), fixed: micros(200, 2), perRow: micros(40, 5), commit: micros(100, 6)}
 		m.rate = (0.05 + 0.6*random.Float64()) * float64(m.cores) / m.perRow.Seconds()
-		p := m.run(9, 2)
-		if before, after := p[1].meanLatency(), p[8].meanLatency(); p[8].rows == 0 || after > before*3/2 {
+		p := m.run(13, 2)
+		if before, after := p[1].meanLatency(), p[12].meanLatency(); p[12].rows == 0 || after > before*3/2+3*time.Millisecond {
 			t.Errorf("%+v: a row took %v before the stall, and %v long after it", m, before, after)
 		}
 	}

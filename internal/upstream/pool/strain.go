@@ -9,9 +9,11 @@ type strain struct {
 	quickestAt time.Time
 	till       time.Time
 
-	excess        float64 // of the last login's time over slowLogin, in multiples of the quickest
-	saturatedTill time.Time
-	nodes         int
+	// Of the last login:
+	at     time.Time
+	excess float64       // of its time over slowLogin, in multiples of the quickest
+	pause  time.Duration // that follows from it
+	nodes  int
 
 	overloadedTill time.Time
 	part           int // of overloadedLeases
@@ -23,8 +25,8 @@ const (
 	// longestStrain bounds the wait for another backend, which a request may need to end the others' wait for a lock.
 	longestStrain = time.Second
 	// Logins take as many times longer as there are processes for each core. For each time beyond slowLogin, all nodes together
-	// wait saturatedPause before they add a backend to those that work well.
-	saturatedPause, longestPause = 250 * time.Millisecond, 3 * time.Second
+	// wait saturatedPause before they add a backend to a fair number, and longer in proportion if they have more.
+	saturatedPause, longestPause = 250 * time.Millisecond, 5 * time.Second
 	// All nodes together give an overloaded server so many brief statements of each login and use, but any node two.
 	overloadedLeases = 32
 )
@@ -39,7 +41,7 @@ func (s *strain) note(took time.Duration, nodes int, now time.Time) {
 	}
 	excess := float64(took)/float64(s.quickest) - slowLogin
 	pause := min(excess, s.excess) * float64(nodes) * float64(saturatedPause) // one slow login may be chance
-	s.excess, s.nodes, s.saturatedTill = excess, nodes, now.Add(time.Duration(min(pause, float64(longestPause))))
+	s.at, s.excess, s.pause, s.nodes = now, excess, time.Duration(min(pause, float64(longestPause))), nodes
 }
 
 // NoteStrain says that the server has more work than it can do just now.
@@ -74,5 +76,6 @@ func (s *strain) holds(k kin, least int, now time.Time) bool {
 	case now.Before(s.till), k.dials > 0 && (s.excess > 0 || s.quickest > 0 && k.longestDial > slowLogin*s.quickest):
 		return true
 	}
-	return now.Before(s.saturatedTill) && k.turning && k.cold+k.warm >= max(2, least/s.nodes)
+	have, fair := time.Duration(k.cold+k.warm), time.Duration(max(2, least/max(1, s.nodes)))
+	return k.turning && have >= fair && now.Sub(s.at) < min(s.pause*have/fair, longestPause)
 }
