@@ -20,6 +20,7 @@ type queue struct {
 	rows       batch.Queue[*row]
 	serialTill time.Duration  // until then, its flushes would only wait for each other
 	keys       *batch.HotKeys // nil until it has had a row that updates
+	own        *table         // of its last batch, unless tables share it
 	timer      *time.Timer
 	timerAt    time.Duration // when it will fire, or batch.Never
 }
@@ -114,6 +115,8 @@ func (q *queue) take(f *flight) {
 	f.serial = f.began < q.serialTill
 	if q.key.table == 0 {
 		q.weigh(f.entries)
+	} else if len(f.entries) > 0 {
+		q.own = f.entries[0].Row.shape.table
 	}
 	q.advance(f.began)
 }
@@ -135,6 +138,9 @@ func (q *queue) finish(f *flight) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.engine.now()
+	if q.own != nil && f.report.Sent > 0 {
+		q.own.noteOwnFlush(f.report.TooLong || f.report.Worked > q.rows.Slow, now)
+	}
 	q.rows.Finish(f.report, now)
 	q.engine.work.Record(f.report, q.rows.Worth, now)
 	q.advance(now)

@@ -36,6 +36,8 @@ const (
 	busyWindow = 200 * time.Millisecond
 	// apartLasts is how long a table stays out after the last reason.
 	apartLasts = 2 * time.Second
+	// quickToRejoin is how many quick flushes end a table's trial.
+	quickToRejoin = 4
 )
 
 // traffic is what a table's rows have lately met.
@@ -43,6 +45,8 @@ type traffic struct {
 	window      instant // when the current one began
 	rows        atomic.Int32
 	apartTill   instant
+	trialTill   instant
+	quickTrials atomic.Int32
 	stripes     batch.Stripes
 	blockedTill instant
 }
@@ -54,17 +58,36 @@ func (t *traffic) count(rows int, now time.Duration) {
 		t.rows.Store(0)
 	}
 	if t.rows.Add(int32(rows)) >= busyRows {
-		t.setApart(now)
+		t.keepApart(now)
 	}
 }
 
-func (t *traffic) isApart(now time.Duration) bool { return now < t.apartTill.load() }
-func (t *traffic) setApart(now time.Duration)     { t.apartTill.store(now + apartLasts) }
+func (t *traffic) isApart(now time.Duration) bool {
+	return now < t.apartTill.load() || now < t.trialTill.load() && t.quickTrials.Load() < quickToRejoin
+}
+
+func (t *traffic) keepApart(now time.Duration) { t.apartTill.store(now + apartLasts) }
+
+// setApart begins the trial of a table that has shared a slow flush. That does not tell which table is slow, and on a busy
+// server often none is. So the quick ones soon share again, or their small flushes would make the server busier still.
+func (t *traffic) setApart(now time.Duration) {
+	t.quickTrials.Store(0)
+	t.trialTill.store(now + apartLasts)
+}
+
+// noteOwnFlush takes a flush from one of the table's own queues.
+func (t *traffic) noteOwnFlush(slow bool, now time.Duration) {
+	if slow {
+		t.keepApart(now)
+	} else if now < t.trialTill.load() {
+		t.quickTrials.Add(1)
+	}
+}
 
 // noteBlocked records that a row has waited for a lock in vain.
 func (t *traffic) noteBlocked(now time.Duration) {
 	t.blockedTill.store(now + blockedLasts)
-	t.setApart(now)
+	t.keepApart(now)
 }
 
 func (t *traffic) isBlocked(now time.Duration) bool { return now < t.blockedTill.load() }

@@ -78,7 +78,7 @@ func (c *Client) addMember(m *member) bool {
 		return false
 	}
 	if m.row.scope != first.scope {
-		first.scope = c.scopes.plain
+		first.scope = c.scopes.habitual
 		if slices.ContainsFunc(u.list[:len(u.Rows)+1], func(m *member) bool { return m.verdict.plan.ReadsSettings }) {
 			first.scope = c.scopes.custom
 		}

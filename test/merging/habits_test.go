@@ -26,6 +26,7 @@ func TestDriversHabitsDivideOnlyRowsThatCanTell(t *testing.T) {
 	eachStage(t, schema, func(t *testing.T, s *stage) {
 		for sql, together := range map[string]int{
 			insertLongFloat: 3,
+			"INSERT INTO t (v) VALUES ('a'); INSERT INTO loud (v) VALUES ('b')":            2,
 			"INSERT INTO t (v) VALUES (current_setting('extra_float_digits')) RETURNING v": 1,
 			"INSERT INTO loud (v) VALUES ('a')":                                            1,
 			"INSERT INTO t (v) VALUES (length(to_tsvector('simple', repeat('a', 3000))))":  1,

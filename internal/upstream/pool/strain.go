@@ -76,6 +76,6 @@ func (s *strain) holds(k kin, least int, now time.Time) bool {
 	case now.Before(s.till), k.dials > 0 && (s.excess > 0 || s.quickest > 0 && k.longestDial > slowLogin*s.quickest):
 		return true
 	}
-	have, fair := time.Duration(k.cold+k.warm), time.Duration(max(2, least/max(1, s.nodes)))
-	return k.turning && have >= fair && now.Sub(s.at) < min(s.pause*have/fair, longestPause)
+	have, fair := k.cold+k.warm, max(2, least/max(1, s.nodes))
+	return k.turning && have >= fair && now.Sub(s.at) < min(s.pause*time.Duration(have)/time.Duration(fair), longestPause)
 }
