@@ -1,6 +1,7 @@
 # A crash at its commit reset a pipeline
 
 **How it showed.** In each of two fault campaigns, two pipelines got a reset where `26056ac` gave 08007. Both mean "uncertain", but only the error says so.
+Four lone updates in a run of `TestShortCampaignWithUpdates` got no error either. `TestCrashAtACommitGivesALoneUpdate08007` shows that this cause did that too.
 
 **Causes.** A success is held back while its commit is under way, so that an error can still take its place. But a backend warns its client of a crash, and any notice let the held replies out.
 The client then had all its results, and every such client was reset for [the sake of two drivers](../endings.md).
