@@ -18,8 +18,11 @@ type table struct {
 	staleAt     instant
 	nearEndTill instant
 
-	checkMu  sync.Mutex
-	checking *check
+	rowsTake instant // how long a row has lately needed from its arrival to its commit
+
+	checkMu   sync.Mutex
+	checking  *check
+	lastCheck time.Duration // when it began
 }
 
 // nearEndLasts is how long rows run alone before a flush looks at their sequences again.
@@ -49,16 +52,24 @@ type check struct {
 	err   error
 }
 
-// verify starts a check of t outside any flush, or returns the one that is running.
+// Some drivers ask for a description before each row, and checks that followed each other closely would cost the
+// server as much as the commits do. So they are apart by a small part of the time that a row takes in any case.
+const (
+	checksARow  = 3
+	maxCheckGap = 3 * time.Millisecond
+)
+
+// verify starts a check of t outside any flush, or returns the one that is running or about to.
 func (e *Engine) verify(s scope, t *table) *check {
 	t.checkMu.Lock()
 	defer t.checkMu.Unlock()
 	if t.checking != nil {
 		return t.checking
 	}
-	c := &check{began: e.now(), done: make(chan struct{})}
-	t.checking = c
+	c := &check{began: max(e.now(), t.lastCheck+min(t.rowsTake.load()/checksARow, maxCheckGap)), done: make(chan struct{})}
+	t.checking, t.lastCheck = c, c.began
 	e.spawn(func() {
+		time.Sleep(c.began - e.now())
 		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Verify(t.Table, c.began) })
 		t.record(c.err, c.began)
 		t.checkMu.Lock()
