@@ -183,7 +183,7 @@ func (p *program) result(end ending) Result {
 	p.judgeGuardsCost()
 	for _, t := range p.tables {
 		p.backend.prepared[&t.check].stood = true
-		t.verified.Store(int64(p.job.Now))
+		t.noteCommit(len(p.rows), p.job.Now)
 	}
 	for _, r := range p.rows {
 		if r.Fate == Stored && r.answeredHere() {

@@ -49,6 +49,7 @@ type Table struct {
 	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
 	verified atomic.Int64  // when the latest check that passed began
 	led      atomic.Int64  // when a check last came before the rows
+	crowded  atomic.Int32  // see crowdedFlushes
 }
 
 // Identity is all that must stay the same for plans on a table to hold.
@@ -138,12 +139,30 @@ func (t *Table) Verified() time.Duration { return time.Duration(t.verified.Load(
 func (t *Table) Retire() { t.retired.Store(true) }
 
 // leadInterval is how often a check also comes before the rows, so that a change which is already there wastes no IDs.
-const leadInterval = 10 * time.Millisecond
+// After a run of crowdedFlushes that each had several rows, no client can tell a gap from the others' IDs.
+const (
+	leadInterval, crowdedLeadInterval = 10 * time.Millisecond, time.Second
+	crowdedFlushes                    = 32
+)
+
+// noteCommit records a flush of so many rows, on any tables.
+func (t *Table) noteCommit(rows int, began time.Duration) {
+	t.verified.Store(int64(began))
+	if crowded := t.crowded.Load(); rows == 1 {
+		t.crowded.Store(crowded / 2)
+	} else if crowded < 4*crowdedFlushes {
+		t.crowded.Add(1)
+	}
+}
 
 func (t *Table) dueBeforeRows(now time.Duration) bool {
+	interval := leadInterval
+	if t.crowded.Load() >= crowdedFlushes {
+		interval = crowdedLeadInterval
+	}
 	// A backend that is listing its role's groups just as a GRANT commits can keep the old list. An insert
 	// that waits for its table's lock has not begun that list, so nothing that precedes the lock may either.
-	if now < time.Duration(t.led.Load())+leadInterval || len(t.facts.PolicyRoles) > 0 {
+	if now < time.Duration(t.led.Load())+interval || len(t.facts.PolicyRoles) > 0 {
 		return false
 	}
 	t.led.Store(int64(now))
