@@ -49,6 +49,7 @@ type Table struct {
 	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
 	verified atomic.Int64  // when the latest check that passed began
 	led      atomic.Int64  // when a check last came before the rows
+	warned   atomic.Int64  // see warnOthers
 	crowded  atomic.Int32  // see crowdedFlushes
 }
 
@@ -155,9 +156,11 @@ func (t *Table) noteCommit(rows int, began time.Duration) {
 	}
 }
 
+func (t *Table) isCrowded() bool { return t.crowded.Load() >= crowdedFlushes }
+
 func (t *Table) dueBeforeRows(now time.Duration) bool {
 	interval := leadInterval
-	if t.crowded.Load() >= crowdedFlushes {
+	if t.isCrowded() {
 		interval = crowdedLeadInterval
 	}
 	// A backend that is listing its role's groups just as a GRANT commits can keep the old list. An insert
@@ -180,9 +183,24 @@ func readStamp(p *program, s *step) error {
 	if len(p.values) != 1 || len(p.values[0]) != 8 {
 		return errMismatch
 	}
-	copy(p.backend.prepared[&s.table.check].stamp, p.values[0])
+	if there := p.backend.prepared[&s.table.check]; !slices.Equal(there.stamp, p.values[0]) {
+		copy(there.stamp, p.values[0])
+		s.table.warnOthers(there)
+	}
 	p.backend.checked(s.table)
 	return nil
+}
+
+// warnInterval bounds the cost of warnings that are needless, as when one backend has dropped its plans.
+const warnInterval = time.Second
+
+// warnOthers follows a check that had to compare the version, and so to plan that query, for some milliseconds.
+// The other backends have it prepared for stamp.
+func (t *Table) warnOthers(own *prepared) {
+	if now, last := t.verified.Load(), t.warned.Load(); (last == 0 || now > last+int64(warnInterval)) && t.epoch.CompareAndSwap(own.epoch, own.epoch+1) {
+		t.warned.Store(now)
+		own.epoch++
+	}
 }
 
 // stamp compares the version of each table that has no stamp on this backend, in a transaction of its own.
