@@ -66,7 +66,11 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 		p.call(&checkAtOnce)
 	}
 	if shape.short { // each attempt draws again
-		p.parseOnly(shape.lock.SQL) // the test locks the sequence, which an insert does only once it has the table
+		if shape.Plan.Code == nil { // the test locks the sequence, which an insert does only once it has the table
+			p.query(&shape.lock, step{role: forLock, bindOnly: true})
+		} else {
+			p.parseOnly(shape.lock.SQL) // planning may run a function
+		}
 		p.query(&shape.ample, step{role: forCheck, table: shape.Table, testsSequences: true})
 	}
 	if r.Own.SearchPath != "" {
