@@ -15,7 +15,7 @@ import (
 func (p *program) arrays(piece *piece) {
 	rows := p.rows[piece.first:piece.end]
 	s := p.shaped(rows[0].Form.Shape)
-	key := variantKey{guards: s.inline, ticks: p.job.Units}
+	key := variantKey{guards: s.inline, ticks: p.job.Units, onlyKey: s.probes && s.on&plan.GuardUnique == 0}
 	zone := ""
 	for _, r := range rows {
 		if r.Form.list >= 0 {
@@ -94,6 +94,9 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 		for _, part := range s.Plan.Slots[i].Parts() {
 			out = appendPart(out, rows, s, i, part)
 		}
+	}
+	if s.Plan.Parents != nil {
+		out = p.appendKnownParents(out, s, p.rows[first:end])
 	}
 	if key.zones {
 		out = p.appendZones(out, p.rows[first:end])

@@ -164,6 +164,10 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	if p.job.Units { // which can have no other
 		applied |= s.on | plan.GuardUnique
 	}
+	if e.Code == codeForeignKey && s.recalls && applied&plan.GuardParents != 0 {
+		s.parents.forget(p.job.Now)
+		return true
+	}
 	for _, guard := range guards {
 		if applied&guard == 0 && s.Guards.turnOn(guard, p.job.Now) {
 			// A row that has a statement of its own only for lack of company will never have the guard.

@@ -181,6 +181,7 @@ func (p *program) result(end ending) Result {
 		return p.rolledBack(end.failure)
 	}
 	p.judgeGuardsCost()
+	p.rememberParents()
 	for _, t := range p.tables {
 		p.backend.prepared[&t.check].stood = true
 		t.noteCommit(len(p.rows), p.job.Now)

@@ -95,6 +95,7 @@ type variantKey struct {
 	guards       plan.Guards
 	lists        uint64 // a bit for each
 	zones, ticks bool
+	onlyKey      bool
 }
 
 // variant is such a statement.
@@ -123,7 +124,7 @@ func (s *Shape) variant(key variantKey) *variant {
 	}
 	var (
 		v       = &variant{picks: make([][]pick, len(s.lists))}
-		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks}
+		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks, OnlyKey: key.onlyKey}
 		columns []column
 	)
 	for i, list := range s.lists {

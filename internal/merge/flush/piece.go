@@ -40,6 +40,7 @@ type shaped struct {
 	on, early, inline plan.Guards
 	locked            bool
 	probes            bool // GuardUnique stands in for GuardKeys
+	recalls           bool // see parents.go
 	found             int  // rows with a conflict clause whose keys the probe has found
 }
 
@@ -108,6 +109,7 @@ func (p *program) arrange(job *Job) {
 func (s *shaped) chooseGuards(job *Job, claims *int) {
 	on := s.Guards.On()
 	s.on = on
+	s.recalls = s.mayRecallParents(job.Now)
 	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
 	if !job.Near || s.rows < minCopyRows {
 		s.guardInline()

@@ -35,6 +35,7 @@ type Shape struct {
 	refusedTill [Encodings]atomic.Int64
 	unusual     atomic.Bool // the Condition of its Copy was false
 	newKeys     newKeys
+	parents     parentMemory
 
 	mu      sync.Mutex
 	lists   [][]column // that its forms ask the server for

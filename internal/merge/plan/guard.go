@@ -48,7 +48,7 @@ func (b *builder) buildGuards() {
 	}
 	if p.Conflict == NoClause && len(b.Table.Keys) > 0 {
 		p.Guards |= GuardUnique
-		conditions[GuardKeys] = b.keyConditions()
+		conditions[GuardKeys], p.onlyKey = b.keyConditions(), b.onlyKey()
 	}
 	for _, key := range b.Table.ForeignKeys {
 		exists, ok := b.parentCondition(key)
@@ -60,7 +60,7 @@ func (b *builder) buildGuards() {
 			p.OwnOnly = true
 		}
 		if ok && key.ParentPartitions <= maxProbedPartitions {
-			conditions[GuardParents] = append(conditions[GuardParents], exists)
+			conditions[GuardParents] = append(conditions[GuardParents], b.unlessKnown(key, exists))
 		}
 	}
 	p.conditions = map[Guards]string{}
@@ -70,6 +70,22 @@ func (b *builder) buildGuards() {
 			p.conditions[guard] = strings.Join(list, " AND ")
 		}
 	}
+}
+
+// onlyKey returns a conflict target, if new rows are likely to repeat just one of the table's keys and the role may name that.
+func (b *builder) onlyKey() string {
+	keys := slices.DeleteFunc(slices.Clone(b.Table.Keys), func(key catalog.Key) bool {
+		return slices.ContainsFunc(key.Columns, func(name string) bool { return b.columns[name].drawn || b.columns[name] == b.uuidColumn() })
+	})
+	if len(keys) == 0 || !keys[0].Plain || !b.Table.Readable ||
+		slices.ContainsFunc(keys[1:], func(key catalog.Key) bool { return !slices.Equal(key.Columns, keys[0].Columns) }) { // partitions repeat it
+		return ""
+	}
+	var names []string
+	for _, name := range keys[0].Columns {
+		names = append(names, sqltext.QuoteIdent(name))
+	}
+	return "(" + strings.Join(names, ", ") + ") "
 }
 
 // keyConditions returns tests that a row repeats no stored key. Drawn IDs are taken to be new.

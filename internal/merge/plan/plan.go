@@ -60,6 +60,9 @@ type Plan struct {
 	KeyOrder []int
 	// ParentSlots lists the slots of a plain insert's foreign keys.
 	ParentSlots []int
+	// Parents has the slots of each foreign key whose parent GuardParents can take for granted. If there is one, the statement
+	// for many rows takes a further array, with a bit for each that a row's parent is known.
+	Parents [][]int
 	// LooseKeys says that the conflict clause may find two keys equal whose values differ, as under lower().
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
@@ -96,6 +99,7 @@ type Plan struct {
 	conflict   string
 	ticks      string // the parameter with a Variant's Ticks, while that is being written
 	conditions map[Guards]string
+	onlyKey    string // see Variant.OnlyKey
 }
 
 // MaySkip reports whether a row's statement may succeed with a count of 0.

@@ -127,6 +127,9 @@ func (p *Plan) Params() []uint32 {
 			params = append(params, array)
 		}
 	}
+	if p.Parents != nil {
+		params = append(params, pgtype.Int4ArrayOID)
+	}
 	return params
 }
 
@@ -182,6 +185,9 @@ func (p *Plan) source(draws, zones bool) string {
 				list = append(list, fmt.Sprintf("pg_catalog.unnest%s AS %s", p.param(i, part), part.column(i)))
 			}
 		}
+	}
+	if p.Parents != nil {
+		list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS known", len(p.Params())))
 	}
 	if zones {
 		list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS zone", len(p.Params())+1))
@@ -248,6 +254,8 @@ type Variant struct {
 	Zones bool
 	// Ticks adds one behind that, which stands for each row's place in its time.
 	Ticks bool
+	// OnlyKey lets GuardUnique leave out the keys that have a drawn value, which saves a search of each.
+	OnlyKey bool
 }
 
 // Tagged reports whether the statement for many rows returns a row for each one that
@@ -299,7 +307,9 @@ func (p *Plan) SQL(v Variant) string {
 	if !p.Tagged(v) {
 		return sql
 	}
-	if v.Guards&GuardUnique != 0 {
+	if v.OnlyKey {
+		sql += "\nON CONFLICT " + p.onlyKey + "DO NOTHING"
+	} else if v.Guards&GuardUnique != 0 {
 		sql += "\nON CONFLICT DO NOTHING"
 	} else if p.Conflict != NoClause {
 		sql += "\n" + p.inTail(p.conflict)
