@@ -83,7 +83,8 @@ func (p parameters) isDefault(i int) bool {
 func (r *row) fill(v *verdict, params parameters) {
 	n := len(v.binding.Sources)
 	r.Form, r.shape, r.binding = v.form, v.shape, v.binding
-	r.Cells, r.arena, r.bytes, r.attempt, r.Guard = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}, 0
+	r.Cells, r.arena, r.bytes, r.attempt = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}
+	r.Fate, r.Guard = flush.Stored, 0
 	for i := range v.binding.Sources {
 		source := &v.binding.Sources[i]
 		if params.isDefault(source.Param) { // outline.learn has seen that there is one

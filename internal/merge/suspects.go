@@ -1,7 +1,9 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -15,6 +17,7 @@ const maxInnocent = 4
 // runSuspects runs the rows that the flight has set aside.
 func (f *flight) runSuspects() {
 	defer func() { clear(f.suspects); f.suspects = f.suspects[:0] }()
+	slices.SortStableFunc(f.suspects, func(a, b *row) int { return cmp.Compare(a.Fate, b.Fate) }) // the Contested last, since they may wait
 	innocent := 0
 	for i, r := range f.suspects {
 		row, now := f.suspects[i:i+1], f.engine.now()

@@ -40,16 +40,20 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 		return Verdict{End: batch.RolledBack, Err: failure.err}
 	}
 	p.begin()
-	p.alone(r, lockWait)
+	p.alone(r, lockWait, now)
 	ends := p.run()
+	if f := ends[0].failure; f != nil && f.step.role == forClaims {
+		giveUpClaims([]*Row{r}, now)
+		return Verdict{End: batch.RolledBack, Err: errClaimed}
+	}
 	if ends[0].committed() {
 		ends[0].uncertain = b.vouch(r)
 	}
 	return b.verdict(r, ends[0], ends[1])
 }
 
-func (p *program) alone(r *Row, lockWait time.Duration) {
-	shape := r.Form.Shape
+func (p *program) alone(r *Row, lockWait, now time.Duration) {
+	shape, follows := r.Form.Shape, r.FollowsRival(now)
 	r.reset(Skipped)
 	planMode := r.Own.PlanMode
 	if planMode == "" && searchesPartitions(shape.Plan) {
@@ -59,6 +63,9 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	p.call(&aloneSetUp, milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode))
 	p.limitTime()
 	p.fitPlans()
+	if follows {
+		p.awaitClaims([]*Row{r}, now)
+	}
 	if shape.Plan.DropsCache {
 		p.call(&dropSequences)
 	}

@@ -60,6 +60,8 @@ func endsWait(err error) bool {
 func (p *program) rolledBack(f *failure) Result {
 	if f.step.role == forCheck {
 		f.err = p.backend.checkFailed(&f.step, f.err)
+	} else if f.step.role == forClaims {
+		giveUpClaims(p.rows, p.job.Now)
 	}
 	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
@@ -88,7 +90,7 @@ func (p *program) diagnose(f *failure) batch.Failure {
 			return p.blameTable(s.table, cause)
 		}
 		fallthrough
-	case !refused, s.role == forTurn, len(p.rows) == 0: // the guards may have turned all away
+	case !refused, s.role == forTurn, s.role == forClaims, len(p.rows) == 0: // the guards may have turned all away
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}
@@ -138,6 +140,8 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	case e.Code == codeUnique, e.Code == codeExclusion:
 		if s := p.shaped(p.rows[failure.First].Form.Shape); at.encoding == Copy && s.copiesNewKeys() {
 			s.copiedOldKey()
+			return true
+		} else if s.early&plan.GuardKeys != 0 && s.Table.isCrowded() && s.Guards.excusesSlip() {
 			return true
 		}
 		guards = []plan.Guards{plan.GuardKeys, plan.GuardUnique}

@@ -87,6 +87,8 @@ func (b *Backend) flushRows(job *Job) Result {
 		if failure := p.prelude(); failure != nil {
 			return p.rolledBack(failure)
 		}
+	} else if job.Claims > 0 && !job.InTurn {
+		p.awaitClaims(p.rows, job.Now)
 	}
 	if p.job.InTurn && len(p.rows) > 1 {
 		p.takeTurn()
@@ -182,6 +184,7 @@ func (p *program) result(end ending) Result {
 	}
 	p.judgeGuardsCost()
 	p.rememberParents()
+	p.noteClaims()
 	for _, t := range p.tables {
 		p.backend.prepared[&t.check].stood = true
 		t.noteCommit(len(p.rows), p.job.Now)

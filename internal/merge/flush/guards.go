@@ -13,6 +13,7 @@ const (
 	// and their time. So a guard stays on for this many rows after the last bad one that it has caught.
 	guardRows = 16 << 10
 	retryRows = 16 * guardRows // see retryKeys
+	slipRows  = guardRows / 2  // see excusesSlip
 	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
 	maxStrikes, maxSlow = 4, 8
 	// After that time it gets another chance, since the cause may have passed.
@@ -25,6 +26,7 @@ const (
 type GuardState struct {
 	exist  plan.Guards
 	rows   atomic.Int64 // that the shape has sent
+	slip   atomic.Int64 // how many it had when a duplicate last got past GuardKeys
 	slow   atomic.Int32
 	guards [plan.GuardCount]struct {
 		tillRow       atomic.Int64
@@ -84,6 +86,13 @@ func (s *GuardState) retryKeys(now time.Duration) {
 	if s.rows.Load() >= s.guards[bits.TrailingZeros8(uint8(plan.GuardKeys))].tillRow.Load()+retryRows {
 		s.turnOn(plan.GuardKeys, now)
 	}
+}
+
+// excusesSlip notes that a duplicate has got past GuardKeys, as one can whose rival has made no claim.
+// It reports whether that is so rare that the rollbacks cost less than GuardUnique would.
+func (s *GuardState) excusesSlip() bool {
+	rows := s.rows.Load()
+	return rows-s.slip.Swap(rows) > slipRows
 }
 
 func (s *GuardState) judgeCost(guards plan.Guards, slow bool, now time.Duration) {

@@ -6,10 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
-	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
 // The server ends a flush's transaction that lasts too long, as when the node is paused. Rows sent into one
@@ -92,53 +89,6 @@ func (p *program) rowsOf(s *Shape) (first, end int) {
 		}
 	}
 	return first, end
-}
-
-// claimStatement tries an advisory lock on each hash, and returns the number of each that it could not have. A probe
-// that follows has a later snapshot, so it sees the key of any flush that had the lock before. No flush of any node then
-// aborts or waits for another's key. It also turns sorting off, on which the probes count.
-var claimStatement = Statement{
-	SQL: `SELECT n FROM (SELECT pg_catalog.unnest($1) AS hash, pg_catalog.generate_series(0, pg_catalog.cardinality($1) OPERATOR(pg_catalog.-) 1) AS n OFFSET 0) AS claims
-WHERE (SELECT pg_catalog.set_config('enable_sort', 'off', true) IS NOT NULL) AND NOT pg_catalog.pg_try_advisory_xact_lock(hash)`,
-	Params: []uint32{pgtype.Int8ArrayOID},
-}
-
-// claim queues the claims of all shapes that probe for keys. A lock does not keep out the flush's own rows, so it does.
-func (p *program) claim() {
-	p.claimed = p.claimed[:0]
-	clear(p.seen)
-	hashes, mark := value.BeginArray(p.scratch[:0], pgtype.Int8OID)
-	var s *shaped
-	for _, r := range p.rows {
-		if s == nil || s.Shape != r.Form.Shape {
-			s = p.shaped(r.Form.Shape)
-		}
-		for _, key := range r.Keys {
-			if key == 0 || r.ownOnly || s.early&plan.GuardKeys == 0 {
-				continue
-			}
-			if _, repeated := p.seen[key]; repeated {
-				if s.Plan.Conflict == plan.NoClause {
-					r.Fate = Contested
-				}
-				continue
-			}
-			p.seen[key], p.claimed = struct{}{}, append(p.claimed, r)
-			hashes = binary.BigEndian.AppendUint64(appendInt32(hashes, 8), key)
-		}
-	}
-	if p.scratch = value.EndArray(hashes, mark, len(p.claimed)); len(p.claimed) > 0 {
-		p.query(&claimStatement, step{role: forGuard, end: len(p.rows), guards: plan.GuardKeys, encoding: Copy, onRow: readLostClaim}, p.scratch[4:])
-	}
-}
-
-func readLostClaim(p *program, _ *step) error {
-	n, ok := int32At(p.values, 0)
-	if !ok || n < 0 || n >= len(p.claimed) {
-		return errMismatch
-	}
-	p.claimed[n].Fate = Contested
-	return nil
 }
 
 func readObjection(p *program, s *step) error {

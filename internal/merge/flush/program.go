@@ -55,8 +55,9 @@ const (
 	forSetUp role = iota
 	forLock       // of its rows' table
 	forTurn       // at that
-	forCheck      // of its table
-	forGuard      // on its rows
+	forClaims
+	forCheck // of its table
+	forGuard // on its rows
 	forRows
 	forAge    // of the transaction
 	forCommit // the Sync

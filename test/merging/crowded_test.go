@@ -1,0 +1,82 @@
+package merging
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+// crowdTable has the crowd send until its table counts as crowded, which takes a run of flushes with several rows.
+func (c *crowd) crowdTable(row rowMaker) (made []exchange) {
+	for range 40 {
+		made = append(made, c.abreast(row)...)
+	}
+	return made
+}
+
+// A node looks for no parent that it has found before. The children of one that is then deleted must still be refused, and only they.
+func TestChildrenOfAParentThatWasDeleted(t *testing.T) {
+	const schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(0, 4);
+		CREATE TABLE t (id bigserial, n int, p int REFERENCES parent ON DELETE CASCADE, q int REFERENCES parent ON DELETE CASCADE)`
+	eachNamed(t, map[string]string{"copy": "id", "arrays": "-n"}, func(t *testing.T, returning string) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			c := s.crowd(s.proxied(), 25)
+			row := func(n int) harness.Step {
+				return harness.Extended("INSERT INTO t (n, p, q) VALUES ($1, $2, $3) RETURNING "+returning, int4(n), int4(n%5), ifBad(n, 9, 0))
+			}
+			expectCodes(t, c.crowdTable(row), badGet("23503"))
+			s.admin("DELETE FROM parent WHERE id = 3")
+			before, want := s.count("SELECT count(*) FROM t"), 0
+			expectCodes(t, slices.Concat(c.abreast(row), c.abreast(row), c.abreast(row), c.abreast(row)), func(n int) string {
+				if n%5 == 3 || isBad(n) {
+					return "23503"
+				}
+				want++
+				return ""
+			})
+			if got := s.count("SELECT count(*) FROM t") - before; got != want {
+				t.Errorf("%d rows were acknowledged, and %d stored", want, got)
+			}
+		})
+	})
+}
+
+// Large flushes claim their keys, while small ones and replays wait for those claims. Of two rows with one key, just one may be stored.
+func TestRivalsInLargeAndSmallFlushes(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (id bigserial PRIMARY KEY, k int UNIQUE, n int)"}, func(t *testing.T, s *stage) {
+		row := func(n int) harness.Step {
+			k := n
+			if n%10 == 0 {
+				k -= 1 + 10*(n%3)
+			}
+			return harness.Extended("INSERT INTO t (k, n) VALUES ($1, $2) RETURNING id, k, n", int4(k), int4(n))
+		}
+		c := s.crowd(s.proxied(), 60)
+		made := c.crowdTable(row)
+		var direct []exchange
+		var beside sync.WaitGroup
+		rivals := s.crowd(s.direct, 2)
+		beside.Go(func() { direct = rivals.send(300, row) })
+		for range 10 {
+			made = slices.Concat(made, c.abreast(row), c.send(300, row))
+		}
+		beside.Wait()
+		var got []string
+		for _, e := range slices.Concat(made, direct) {
+			if code := e.replies.Code(); code != "" && code != "23505" || e.replies.Broken() || code != "" && e.n%10 != 0 && e.n%10 != 9 {
+				t.Fatalf("row %d got:\n%v", e.n, e.replies)
+			}
+			got = append(got, e.replies.Rows()...)
+		}
+		want := s.direct.Rows(t, "SELECT id, k, n FROM t")
+		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+			t.Errorf("%d replies differ from the table's %d rows", len(got), len(want))
+		}
+		rows := len(made) + len(direct)
+		if keys := s.count("SELECT count(*) FROM t WHERE k > 0"); keys != rows-rows/10 {
+			t.Errorf("%d keys are stored, want %d", keys, rows-rows/10)
+		}
+	})
+}
