@@ -22,7 +22,7 @@ func TestChildrenOfAParentThatWasDeleted(t *testing.T) {
 		CREATE TABLE t (id bigserial, n int, p int REFERENCES parent ON DELETE CASCADE, q int REFERENCES parent ON DELETE CASCADE)`
 	eachNamed(t, map[string]string{"copy": "id", "arrays": "-n"}, func(t *testing.T, returning string) {
 		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
-			c := s.crowd(s.proxied(), 25)
+			c := s.crowd(s.proxied(), 50)
 			row := func(n int) harness.Step {
 				return harness.Extended("INSERT INTO t (n, p, q) VALUES ($1, $2, $3) RETURNING "+returning, int4(n), int4(n%5), ifBad(n, 9, 0))
 			}

@@ -111,7 +111,7 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	s.on = on
 	s.recalls = s.mayRecallParents(job.Now)
 	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
-	if !job.Near || s.rows < minCopyRows {
+	if !job.Near || s.rows < minCopyRows || s.savesTrip(job) {
 		s.guardInline()
 		return
 	}
@@ -131,6 +131,15 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful && !s.Plan.OwnOnly { // the statement can guard itself as cheaply
 		s.guardInline()
 	}
+}
+
+// Below so many rows a COPY saves WAL, but its prelude costs the server more CPU than it saves.
+const minCrowdedTripRows = 48
+
+// savesTrip reports whether the shape's flushes are so many that this matters.
+func (s *shaped) savesTrip(job *Job) bool {
+	needsPrelude := job.Careful || job.Units || s.Plan.OwnOnly || s.Plan.Code != nil || s.Plan.Conflict == plan.DoUpdate
+	return s.rows < minCrowdedTripRows && s.Table.isCrowded() && !needsPrelude
 }
 
 // guardInline does without a second round trip.
