@@ -58,9 +58,10 @@ func endsWait(err error) bool {
 
 // rolledBack returns the Result of a flush that has certainly stored nothing.
 func (p *program) rolledBack(f *failure) Result {
-	if f.step.role == forCheck {
+	switch f.step.role {
+	case forCheck:
 		f.err = p.backend.checkFailed(&f.step, f.err)
-	} else if f.step.role == forClaims {
+	case forClaims:
 		giveUpClaims(p.rows, p.job.Now)
 	}
 	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}

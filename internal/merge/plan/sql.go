@@ -307,11 +307,12 @@ func (p *Plan) SQL(v Variant) string {
 	if !p.Tagged(v) {
 		return sql
 	}
-	if v.OnlyKey {
+	switch {
+	case v.OnlyKey:
 		sql += "\nON CONFLICT " + p.onlyKey + "DO NOTHING"
-	} else if v.Guards&GuardUnique != 0 {
+	case v.Guards&GuardUnique != 0:
 		sql += "\nON CONFLICT DO NOTHING"
-	} else if p.Conflict != NoClause {
+	case p.Conflict != NoClause:
 		sql += "\n" + p.inTail(p.conflict)
 	}
 	sql += "\nRETURNING "
