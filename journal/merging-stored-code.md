@@ -89,6 +89,26 @@ Single changes, from one or two short runs each on a shared machine (3 cores for
 - A lookup's witnesses were first put in its `WHERE`. The planner drops them with the scan: under `LIMIT 0`, or with no partition for the key. They now have a statement of their own.
 - Offering every `SELECT f(..)` to the engine would cost each read a study, and list it as a write. A session offers one only if its own proof says that it writes.
 
+## What a shared transaction would change
+
+Each line has a test in test/merging. Those in quotes are cases in its testdata.
+
+| If merged carelessly | Test |
+|---|---|
+| Triggers see one `now()` or transaction ID | "every spelling of the transaction's time and ID" |
+| A history that is keyed by the time loses rows | "what a written table hides", "a key or a condition that is made of the row's time" |
+| Equal notifications are heard once | `TestEveryRowsNotificationIsHeard` |
+| Every row wins a try-lock; `SET LOCAL` or an `ON COMMIT DROP` table reaches the next client | "what a transaction keeps until its end" |
+| An `ON COMMIT DELETE ROWS` table has others' rows | "a temporary table that is emptied at the commit" |
+| A deferred check passes +5 with -5 | "a deferred balance" |
+| A batch that is sent again repeats notices, locks and draws | "each client gets its own notices, once", "what a transaction keeps until its end", `TestCountersAndDrawsOfTwoNodesAddUp` |
+| A transaction that locks in the other order gets 40P01 | `TestTransactionThatLocksCountersInAnotherOrderGoesOn` |
+| `NOT EXISTS` lets doubles in | "reads that are not by a key, or are of what is written" |
+| A row that one client has read is missing for another | `TestLookupSharesNoCommitWithAWriteOfItsTable` |
+| A quick row waits for a slow one | `TestSlowTriggerPassesThrough` |
+| An update gets 40001 | "at REPEATABLE READ" |
+| A statement's trigger fires once for several clients | "a statement's trigger sees only its own row" |
+
 ## What stays out
 
 | Kind | Why |
@@ -98,4 +118,4 @@ Single changes, from one or two short runs each on a shared machine (3 cores for
 | Constant payloads, and `NOTIFY` | Twenty rows would wake a listener once |
 | A named function that reads the time and upserts, such as graphile-worker's `add_job` | The proof cannot tell that the key is not made of the time |
 | `BEGIN ATOMIC` bodies that write | Their parsed form is not yet searched for the difference between a target and a read |
-| `WITH`, joins, and subqueries outside the inserted row | Not built |
+| A `WITH` that writes, joins, and subqueries outside the inserted row | Not built |

@@ -23,6 +23,7 @@ const rowWeight = 512
 var (
 	errUnitApart = &plan.Refusal{Reason: "it looks rows up or notifies, beside a row of another shape", Hint: "Send that row by itself."}
 	errUnitTimes = &plan.Refusal{Reason: "only some of its statements have the time of share-transaction", Hint: "Send those by themselves."}
+	errUnitClock = &plan.Refusal{Reason: "it reads statement_timestamp() behind another statement", Hint: "Use now() or clock_timestamp()."}
 	errUnitKeys  = &plan.Refusal{Reason: "two rows of one upsert may have the same key"}
 )
 
@@ -99,6 +100,8 @@ func vetMember(m *member, own, first *plan.Plan, sameShape bool) error {
 		return errUnitApart
 	case own.InUnit.SharesTime != first.InUnit.SharesTime:
 		return errUnitTimes
+	case own.InUnit.TimesStatement && m.statement > 0:
+		return errUnitClock
 	case m.cut:
 		return own.InUnit.RowsRefusal
 	}

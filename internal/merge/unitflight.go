@@ -12,7 +12,7 @@ import (
 // Units park in queues of their own, since their flushes need another order and other guards.
 
 // unitTurnsLast is how long units take turns after a wait that may have been a deadlock of their flushes.
-const unitTurnsLast = 2 * time.Second
+const unitTurnsLast = 500 * time.Millisecond
 
 // routeUnit is route for the first row of a unit.
 func (r *row) routeUnit(now time.Duration) queueKey {
@@ -77,7 +77,7 @@ func (f *flight) fitToUnits(group batch.Group[*row]) {
 
 // mayHaveDeadlocked reports whether a unit has waited in vain for what another flush may hold out of order. Its like then take turns.
 func (f *flight) mayHaveDeadlocked(first *row, result *flush.Result, now time.Duration) bool {
-	if result.Cause != batch.BlockedRow || !first.unit.LocksInAnyOrder() || f.queue.key.part == retries {
+	if result.Cause != batch.BlockedRow || !first.unit.SharesKeys() || f.queue.key.part == retries {
 		return false
 	}
 	if first.shape.unitTurnsTill.store(now + unitTurnsLast); f.queue.key.part != firstStripe {

@@ -56,6 +56,7 @@ type unitMaker struct {
 	*rand.Rand
 	literals bool
 	keys     []string
+	made     []string // the new keys of the current request
 	args     []any
 	params   int // of the current statement
 }
@@ -70,6 +71,9 @@ func (m *unitMaker) value(mark string) string {
 	switch usual := m.IntN(6) > 0; {
 	case mark == "<n>" && usual:
 		v = fmt.Sprint(100 + m.IntN(1000))
+		m.made = append(m.made, v)
+	case mark == "<p>" && usual && m.made != nil:
+		v = m.oneOf(m.made...)
 	case mark == "<p>" && usual:
 		v = m.oneOf("1", "2")
 	case mark == "<v>":
@@ -100,7 +104,7 @@ func (m *unitMaker) write() string {
 
 // request fills in the values of some statements.
 func (m *unitMaker) request(statements []string) insert {
-	m.args, statements = nil, slices.Clone(statements)
+	m.args, m.made, statements = nil, nil, slices.Clone(statements)
 	for i, sql := range statements {
 		m.params = 0
 		statements[i] = valueMark.ReplaceAllStringFunc(sql, m.value)
@@ -205,6 +209,24 @@ func TestCrowdOfUnits(t *testing.T) {
 	})
 }
 
+func TestParentsAndChildrenOfManyUnitsAreCopied(t *testing.T) {
+	schema := []string{"CREATE TABLE u (id bigserial, k int); CREATE TABLE t (k int PRIMARY KEY); ALTER TABLE u ADD FOREIGN KEY (k) REFERENCES t"}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		order := func(n int) harness.Step {
+			return statement{sql: "INSERT INTO t VALUES ($1) && INSERT INTO u (k) VALUES ($1), ($2)"}.with(int4(n), int4(n), ifBad(n, -1, n)).step
+		}
+		c := s.crowd(s.proxied(), 40)
+		c.warm(order)
+		for range 8 {
+			expectCodes(t, c.abreast(order), badGet("23503"))
+		}
+		s.expectNone("parents lack a child", "t WHERE (SELECT count(*) FROM u WHERE u.k = t.k) <> 2")
+		if m := s.metrics(); m.Sum("pgcarpool_flushed_rows_total", `encoding="copy"`) == 0 || m.Inserts("replayed") > m.Inserts("merged") {
+			t.Error("no row was copied, or the guard for parents has turned good units away")
+		}
+	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+}
+
 var twoTables = []string{"CREATE TABLE t (k int); CREATE TABLE u (k int PRIMARY KEY, n int DEFAULT 0); INSERT INTO u VALUES (0)"}
 
 func intoBoth(n int) harness.Step {
@@ -246,10 +268,14 @@ func TestCancelWithdrawsAWholeUnit(t *testing.T) {
 		c := s.crowd(s.proxied(), 1)
 		c.warm(intoBoth)
 		client, resume := c.clients[0], s.paused()
-		harness.Must(t, client.Send(intoBoth(-1)))
-		harness.Eventually(t, "the unit to park", func() bool { return s.metrics().Parked() == 1 })
-		harness.Must(t, client.Cancel(s.proxy.Addr))
-		expect(t, client, "57014")
+		unit := intoBoth(-1)
+		named := statement{sql: "INSERT INTO t VALUES ($1)", via: "named P B E S"}.with(-1).step
+		for _, step := range []harness.Step{unit, slices.Concat(unit[:len(unit)-1], named)} {
+			harness.Must(t, client.Send(step))
+			harness.Eventually(t, "the unit to park", func() bool { return s.metrics().Parked() == 1 })
+			harness.Must(t, client.Cancel(s.proxy.Addr))
+			expect(t, client, "57014")
+		}
 		resume()
 		c.warm(intoBoth)
 		s.expectNone("rows of the cancelled unit are stored", "(SELECT k FROM t UNION SELECT k FROM u) stored WHERE k < 0")

@@ -1,12 +1,14 @@
 package flush
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -21,33 +23,75 @@ type Unit struct {
 	// Blamed is the row for whose sake it was last left out or rolled back, or else the first.
 	Blamed *Row
 
-	shapes []*Shape // in the order of their first rows
-	free   bool     // the order between its shapes does not matter
-	byKey  bool     // nor that between its keys
-	tick   int
+	shapes  []*Shape // in the order of their first rows
+	freedom freedom
+	tick    int
 }
+
+// freedom is how a unit's rows may be sorted among those of like units.
+type freedom uint8
+
+const (
+	unsorted freedom = iota
+	byShape
+	byKey // within each shape
+)
 
 // Join makes a unit of u.Rows, which have been prepared.
 func (u *Unit) Join() {
-	u.shapes, u.Blamed, u.free, u.byKey = u.shapes[:0], u.Rows[0], true, true
+	u.shapes, u.Blamed, u.freedom = u.shapes[:0], u.Rows[0], byKey
 	for _, r := range u.Rows {
 		s := r.Form.Shape
 		if r.unit = u; !slices.Contains(u.shapes, s) {
-			u.free = u.free && !slices.ContainsFunc(u.shapes, func(earlier *Shape) bool { return !s.Plan.Independent(earlier.Plan) })
+			if slices.ContainsFunc(u.shapes, func(earlier *Shape) bool { return !s.Plan.Independent(earlier.Plan) }) {
+				u.freedom = unsorted
+			}
 			u.shapes = append(u.shapes, s)
 		}
-		u.byKey = u.byKey && (s.Plan.Conflict != plan.DoUpdate || s.Plan.InUnit.Commutes && r.HasExactKey())
+		if s.Plan.Conflict == plan.DoUpdate && (!s.Plan.InUnit.Commutes || !r.HasExactKey()) {
+			u.freedom = min(u.freedom, byShape)
+		}
 	}
-	u.byKey = u.byKey && u.free
+	if len(u.shapes) > 1 && !u.bringsParents() {
+		u.freedom = unsorted
+	}
 	for _, r := range u.Rows {
 		s := r.Form.Shape
 		clause := s.Plan.Conflict != plan.NoClause
 		r.apart = s.Plan.Code != nil || clause && s.returnedSequences() > 0 || s.Plan.Conflict == plan.DoUpdate && !r.HasExactKey()
-		r.copyable, r.exempt = r.copyable && u.free && !clause, 0
+		r.copyable, r.exempt = r.copyable && u.freedom >= byShape && !clause, 0
 		for _, other := range u.shapes {
 			r.exempt |= s.Plan.MisledBy(other.Plan)
 		}
 	}
+}
+
+// bringsParents reports whether none of its rows could find a parent in a like unit that is to follow it, or in a later row of its own.
+func (u *Unit) bringsParents() bool {
+	for i, r := range u.Rows {
+		own := r.Form.Shape
+		for k := range own.Plan.Table.ForeignKeys {
+			key := &own.Plan.Table.ForeignKeys[k]
+			for at, s := range u.shapes {
+				isParent := func(earlier *Row) bool { return earlier.Form.Shape == s && r.pointsTo(earlier, key) }
+				if s != own && s.Plan.MayAddParent(key) && (at > slices.Index(u.shapes, own) || !slices.ContainsFunc(u.Rows[:i], isParent)) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// pointsTo reports whether a foreign key of r certainly finds another row.
+func (r *Row) pointsTo(parent *Row, key *catalog.ForeignKey) bool {
+	p, q := r.Form.Shape.Plan, parent.Form.Shape.Plan
+	return key.Parent == q.Table.OID && slices.EqualFunc(key.Columns, key.ParentColumns, func(own, theirs string) bool {
+		i, given := p.InUnit.Slots[own]
+		j, stored := q.InUnit.Slots[theirs]
+		return given && stored && p.Slots[i].Type.OID == q.Slots[j].Type.OID && parent.Cells[j].Bytes != nil &&
+			r.Cells[i].Format == parent.Cells[j].Format && bytes.Equal(r.Cells[i].Bytes, parent.Cells[j].Bytes)
+	})
 }
 
 // Leave undoes Join.
@@ -60,10 +104,10 @@ func (u *Unit) Leave() {
 	u.Rows, u.Blamed = u.Rows[:0], nil
 }
 
-// LocksInAnyOrder reports whether its flush may deadlock with another.
-func (u *Unit) LocksInAnyOrder() bool {
+// SharesKeys reports whether other units may well write the same rows, so that their flushes can deadlock.
+func (u *Unit) SharesKeys() bool {
 	return slices.ContainsFunc(u.shapes, func(s *Shape) bool {
-		return s.Plan.Conflict == plan.DoUpdate && !u.byKey || s.Plan.Conflict == plan.DoNothing || s.Plan.Code != nil && s.Plan.Code.Turn != 0
+		return s.Plan.Conflict != plan.NoClause || s.Plan.Code != nil && s.Plan.Code.Turn != 0
 	})
 }
 
@@ -169,8 +213,8 @@ func (p *program) orderUnits() {
 		if u.tick, rows = i, append(rows, u.Rows...); i+1 < len(units) && compareUnits(u, units[i+1]) == 0 {
 			continue
 		}
-		if u.free {
-			gather(rows[first:], u.byKey)
+		if u.freedom >= byShape {
+			u.gather(rows[first:])
 		}
 		first = len(rows)
 	}
@@ -201,22 +245,17 @@ func compareShapes(x, y *Shape) int {
 }
 
 func compareUnits(a, b *Unit) int {
-	switch c := slices.CompareFunc(a.shapes, b.shapes, compareShapes); {
-	case c != 0 || a.byKey == b.byKey:
-		return cmp.Or(c, cmp.Compare(a.Rows[0].encoding, b.Rows[0].encoding))
-	case a.byKey:
-		return -1
-	}
-	return 1
+	return cmp.Or(slices.CompareFunc(a.shapes, b.shapes, compareShapes), cmp.Compare(a.freedom, b.freedom), cmp.Compare(a.Rows[0].encoding, b.Rows[0].encoding))
 }
 
-// gather sorts the rows of like units by shape, and perhaps by key. Two rows of one key stay in their order.
-func gather(rows []*Row, byKey bool) {
+// gather sorts the rows of units like u as far as they may be. Two rows of one key stay in their order.
+func (u *Unit) gather(rows []*Row) {
+	byKey := u.freedom == byKey
 	slices.SortStableFunc(rows, func(a, b *Row) int {
 		if a.Form.Shape == b.Form.Shape && byKey && a.mayUpdate() {
 			return compareKeys(a, b)
 		}
-		return compareShapes(a.Form.Shape, b.Form.Shape)
+		return slices.Index(u.shapes, a.Form.Shape) - slices.Index(u.shapes, b.Form.Shape)
 	})
 	for byKey && len(rows) > 0 {
 		n := 1

@@ -16,17 +16,36 @@ type InUnit struct {
 	ExactKey bool
 	// Commutes says that otherwise their order does not matter.
 	Commutes bool
+	// Slots has, by its name, each column that stores just what one slot holds.
+	Slots map[string]int
+	// TimesStatement says that they read the time of their statement, which is that of the unit only for its first.
+	TimesStatement bool
+
+	showsOrder bool // their values or effects may tell when they were written
 }
 
 const hintByItself = "Send each row by itself, in autocommit."
 
+var timelessFunctions = []string{"nextval", "random", "gen_random_uuid", "uuidv4", "uuid_generate_v4"}
+
 func (b *builder) buildInUnit() {
 	p := &b.plan
 	u := InUnit{SharesTime: b.sharesTime, ExactKey: b.exactKey != nil && b.UTF8}
+	for _, f := range b.Names.Functions {
+		u.TimesStatement = u.TimesStatement || f.Name == "statement_timestamp"
+		u.showsOrder = u.showsOrder || f.Effect() == catalog.Fresh && !slices.Contains(timelessFunctions, f.Name)
+	}
+	u.showsOrder = u.showsOrder || p.Code != nil
+	u.Slots = map[string]int{}
+	for _, c := range b.row {
+		if c.direct && c.base.modifier < 0 && p.Conflict == NoClause {
+			u.Slots[c.Name] = c.slots[0]
+		}
+	}
 	setsKey := func(k catalog.Key) bool {
 		return slices.ContainsFunc(k.Columns, func(name string) bool { return b.columns[name].Generated || slices.Contains(b.assignedColumns(), name) })
 	}
-	u.Commutes = u.ExactKey && p.Code == nil && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
+	u.Commutes = u.ExactKey && !u.showsOrder && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
 		!slices.ContainsFunc(b.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Self })
 	switch {
 	case p.OncePerKey, p.MaySkip() && !p.SkipIsAnswer:
@@ -35,6 +54,8 @@ func (b *builder) buildInUnit() {
 		u.Refusal = refuse(hintByItself, "it is one of several rows and has a conflict clause, and transactions are REPEATABLE READ")
 	case p.Conflict == DoUpdate && !u.ExactKey: // the server refuses a statement that has a key twice
 		u.RowsRefusal = refuse("Use a key of integers, UUIDs or plain text, and leave it out of SET.", "it upserts several rows by a key of which two spellings may be equal")
+	case p.Code != nil && len(p.Code.Read) > 0: // one statement has one snapshot
+		u.RowsRefusal = refuse(hintByItself, "it has several rows, and looks values up for them")
 	default:
 		u.RowsRefusal = b.vetOrderOfRows()
 	}
@@ -70,21 +91,32 @@ func overlap(a, b []uint32) bool {
 	return slices.ContainsFunc(a, func(oid uint32) bool { return slices.Contains(b, oid) })
 }
 
-// Independent reports whether rows of two plans give the same in either order.
+// Independent reports whether rows of two plans give the same in either order, as long as each finds its parents.
 func (p *Plan) Independent(q *Plan) bool {
-	const fewPartitions = 64
 	s, t := p.Table, q.Table
 	shared := func(a Sequence) bool {
 		return slices.ContainsFunc(q.Sequences, func(b Sequence) bool { return a.OID == b.OID })
 	}
-	return p.Code == nil && q.Code == nil && !s.Partition && !t.Partition && len(s.Members)+len(t.Members) <= fewPartitions &&
-		!overlap(s.Members, t.Members) && !overlap(s.Members, t.Related) && !overlap(t.Members, s.Related) && !slices.ContainsFunc(p.Sequences, shared)
+	return !p.InUnit.showsOrder && !q.InUnit.showsOrder && s.OID != t.OID && !slices.ContainsFunc(p.Sequences, shared) &&
+		!mayPointUnseen(s, t) && !mayPointUnseen(t, s)
+}
+
+// mayPointUnseen reports whether a table may be tied to another by more than its ForeignKeys: as its partition, or by a key
+// that only a partition has, or that has a PERIOD.
+func mayPointUnseen(from, to *catalog.Table) bool {
+	referenced := slices.ContainsFunc(to.Columns, func(c catalog.Column) bool { return c.Referenced })
+	return from.Partition || referenced && (from.Partitioned || slices.ContainsFunc(to.Keys, func(k catalog.Key) bool { return !k.Plain && k.Constraint != "" }) || to.Partitioned)
+}
+
+// MayAddParent reports whether a row of p may be the one that a foreign key looks for.
+func (p *Plan) MayAddParent(k *catalog.ForeignKey) bool {
+	return !p.Keyed() && slices.Contains(p.Table.Members, k.Parent)
 }
 
 // MisledBy returns the guards that may object to a good row, since they run before that of another plan in its unit is written.
 func (p *Plan) MisledBy(q *Plan) (guards Guards) {
 	written := func(k catalog.ForeignKey) bool {
-		return k.Parent == q.Table.OID || q.Code != nil && slices.Contains(q.Code.Written, k.Parent)
+		return q.MayAddParent(&k) || q.Code != nil && slices.Contains(q.Code.Written, k.Parent)
 	}
 	if slices.ContainsFunc(p.Table.ForeignKeys, written) {
 		guards |= GuardParents

@@ -35,7 +35,7 @@ var (
 	errNegation     = &Unsupported{"a minus sign applies to a number through parentheses or another sign", "Put the sign straight before the number."}
 	errParams       = &Unsupported{"a parameter number is out of range", "Number the parameters from $1 to at most $65535."}
 	errSeveral      = &Unsupported{"one Parse has several statements", "Give each a Parse of its own."}
-	errManyRows     = &Unsupported{"the statement has a WITH and several rows", "Use subqueries in VALUES."}
+	errManyRows     = &Unsupported{"the statement has a WITH and several rows", hintOneRow}
 	errSelect       = &Unsupported{"the rows come from a query, not from VALUES", hintOneRow}
 	errWith         = &Unsupported{"the statement begins with WITH, and that does more than look columns up", "Write each of its queries as SELECT columns FROM table WHERE key = value, or send a plain INSERT."}
 	errSubquery     = &Unsupported{"the statement has a subquery", hintCompute}
