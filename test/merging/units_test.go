@@ -36,6 +36,13 @@ func (s statement) batch(args []any) (in insert) {
 	return in
 }
 
+func TestCasesOfUnits(t *testing.T) {
+	t.Parallel()
+	eachCase(t, "units", func(t *testing.T, pg *harness.Postgres, c testCase) {
+		c.play(t, pg, func(s *stage) { s.run(c) })
+	})
+}
+
 // unitSchema makes up two tables, with what may tie their rows together.
 func unitSchema(random *rand.Rand) []string {
 	oneOf := func(options ...string) string { return options[random.IntN(len(options))] }
