@@ -88,11 +88,13 @@ func (s *session) acquire(n need) *wire.Error {
 		return errCancelled()
 	}
 	l, ahead := s.link, op{hidden: true, begins: true}
-	if l.hasDrawn {
-		for _, st := range lease.Forget {
+	if len(l.leftovers) > 0 {
+		l.executeOwn(lease.Open, ahead)
+		for _, st := range l.leftovers {
 			l.executeOwn(st, ahead)
 		}
-		l.hasDrawn = false
+		l.executeOwn(lease.Commit, ahead)
+		l.leftovers = l.leftovers[:0]
 	}
 	if strings.EqualFold(strings.TrimSuffix(s.begin, ";"), lease.Begin.SQL) && l.sharing == shared {
 		l.bindAndExecute(ownName, l.prepareOwn(lease.Begin, ahead), ahead, nil) // the unnamed portal would stay
@@ -212,7 +214,7 @@ func (s *session) takeBackend(ctx context.Context, n need, login backend.Login, 
 	if pins {
 		return s.m.pool.AcquirePinned(ctx, login, want)
 	}
-	return s.m.pool.AcquireFor(ctx, n.class, n.table, login, want)
+	return s.m.pool.AcquireAgain(ctx, s.planner, n.class, n.table, login, want)
 }
 
 // meet reads what must be known of a backend that no session has had since it took its kind.

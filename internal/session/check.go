@@ -28,7 +28,6 @@ type counts struct {
 	reads    lease.Reads       // as of its last mark or check; empty if it needs a mark
 	others   lease.Reads       // of all but relations, as of its last mark
 	drawn    map[uint32]string // the reads of each sequence's page since the mark
-	hasDrawn bool              // it has the values that its last client has drawn
 	markedAt plain.Moment
 	movedAt  plain.Moment // it has read no definition for a client that is newer than this
 	deniedAt time.Time    // when the server last refused its role the mark
@@ -82,37 +81,58 @@ func (l *link) noteRoles(row []string) {
 }
 
 // checkAhead saves a round trip: if the queued request should end the transaction, the check goes behind it.
-// It returns how many messages then follow the request's last.
+// Where it can, it shares the request's Sync, which spares the server a send. It returns how many messages then follow the request's last.
 func (s *session) checkAhead() int {
 	l := s.link
 	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens && !l.mixed && s.asciiSafe
 	if !ends || l.copies || s.skipping || l.ops.Head() == nil || !s.mayCheck() {
 		return 0
 	}
-	request, end := len(l.ops.Pending()), op{hidden: true, asked: true}
-	shares := l.endsInCommit() // sharing its Sync spares the server a send, and the counts a zeroing
-	if shares {
-		l.send, end.hidden = l.send[:len(l.send)-wire.HeaderLen], false
-		l.ops.Pop()
+	own, last := op{hidden: true, asked: true}, l.lastExecute()
+	switch {
+	case last != nil && last.stmt != nil && endsTransaction(last.stmt.Summary): // which also spares the counts a zeroing
+		l.takeBackSync()
+		l.undefer()
+		s.queueCheck(own, s.leavesOnlyDraws())
+		l.sync(op{asked: true})
+	case last != nil && s.tx == wire.TxIdle && !l.commits && !l.closes && !l.reach.unproved && s.mayCheckInside(&l.reach.State):
+		l.takeBackSync()
+		own.inside = true
+		s.queueCheck(own, s.leavesOnlyDraws())
+		l.sync(op{})
+	default:
+		request := len(l.ops.Pending())
+		l.undefer()
+		s.queueCheck(own, s.leavesOnlyDraws())
+		l.sync(own)
+		return len(l.ops.Pending()) - request
 	}
-	s.queueCheck(s.leavesOnlyDraws())
-	if l.sync(end); shares {
-		return 0
-	}
-	return len(l.ops.Pending()) - request
+	return 0
+}
+
+// mayCheckInside reports whether the check may come ahead of the commit of such statements. They only read, so their commit
+// runs nothing. If DDL has made them do more, the backend has read that before the check.
+func (s *session) mayCheckInside(does *plain.State) bool {
+	const ample = time.Second // for the check, which gets the client's timeout anew
+	return !does.Kinds.Has(listed|plain.Writes|plain.Draws|plain.Notifies|plain.SkipsWithin) && len(does.Locals) == 0 && s.holds == 0 &&
+		s.link.sharing == shared && (s.statementTimeout == 0 || s.statementTimeout >= ample)
 }
 
 func (s *session) mayCheck() bool { return s.link.reads != "" && !s.owns() }
 
-// endsInCommit reports whether the queued messages end with the client's Execute of a COMMIT or ROLLBACK, and its Sync.
-func (l *link) endsInCommit() bool {
+// lastExecute returns the client's Execute, if the queued messages end with one and the client's Sync.
+func (l *link) lastExecute() *op {
 	ops := l.ops.Pending()
 	n := len(ops)
-	if n < 2 || ops[n-1].typ != wire.MsgSync || ops[n-1].hidden {
-		return false
+	if n < 2 || ops[n-1].typ != wire.MsgSync || ops[n-1].hidden || ops[n-2].typ != wire.MsgExecute || ops[n-2].hidden {
+		return nil
 	}
-	last := &ops[n-2]
-	return last.typ == wire.MsgExecute && last.stmt != nil && endsTransaction(last.stmt.Summary)
+	return &ops[n-2]
+}
+
+func (l *link) takeBackSync() {
+	l.send = l.send[:len(l.send)-wire.HeaderLen]
+	l.ops.Pop()
 }
 
 func endsTransaction(text *classify.Summary) bool {
@@ -120,16 +140,15 @@ func endsTransaction(text *classify.Summary) bool {
 }
 
 // queueCheck queues all of a check but its Sync. If the backend is expected to be released, it also gives up what it can.
-func (s *session) queueCheck(releases bool) {
+func (s *session) queueCheck(o op, releases bool) {
 	l := s.link
 	l.answer, l.check = answer{}, checking
-	l.undefer()
 	var args []string
 	if releases {
-		s.closePlaced()
+		s.closePlaced(o)
 		args = s.askForDraws()
 	}
-	l.executeOwn(lease.Checks[len(args)/2], op{hidden: true, asked: true}, args...)
+	l.executeOwn(lease.Checks[len(args)/2], o, args...)
 }
 
 // dropCheck is for a transaction that has not ended after all.
@@ -151,7 +170,8 @@ func (s *session) checked() bool {
 	}
 	if len(l.answer.rows) == 0 || l.check == unchecked { // the client's error has skipped it, or it has met a lock or a cancel
 		if l.answer, l.draws = (answer{}), drawsUnread; s.mayCheck() {
-			s.queueCheck(false)
+			l.undefer()
+			s.queueCheck(op{hidden: true, asked: true}, false)
 			l.sync(op{hidden: true, asked: true})
 			_ = s.exchange()
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
@@ -58,7 +59,9 @@ func (s *session) endLease(synced bool) error {
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()
 	} else if s.reportParams(); l.draws != drawsUnread && len(l.placed) == 0 {
-		l.hasDrawn = l.draws == drawsRead // forgetting them now would cost a round trip
+		if l.draws == drawsRead {
+			l.leftovers = append(l.leftovers, lease.ForgetDraws)
+		}
 		s.release(proof)
 	}
 	if err != nil { // the request's outcome is known, so it is delivered before the session ends

@@ -53,7 +53,7 @@ func (s *session) askForDraws() []string {
 		return nil
 	}
 	s.m.metrics.probes.sequences.Inc()
-	args := append(make([]string, 0, 1+2*lease.MaxSequences), string(l.reads))
+	args := make([]string, 0, 2*lease.MaxSequences)
 	for _, oid := range r.Sequences {
 		args = append(args, strconv.FormatUint(uint64(oid), 10), cmp.Or(l.drawn[oid], "0"))
 	}
@@ -76,10 +76,11 @@ func (s *session) takeDraws(row []string) {
 	lastval, rest := row[lease.DrawsColumn], row[lease.DrawsColumn+1:]
 	texts, sources := []string{"0 " + lastval}, 0
 	for i, oid := range l.reach.Sequences {
-		count, currval := rest[2*i], rest[2*i+1]
-		if l.drawn[oid] = count; currval != "" {
+		columns := rest[i*lease.SequenceColumns:]
+		if l.drawn[oid] = columns[lease.CountColumn]; columns[lease.ReadableColumn] != "" {
+			currval := columns[lease.CurrvalColumn]
 			texts = append(texts, strconv.FormatUint(uint64(oid), 10)+" "+currval)
-			if currval == lastval || currval == lease.Unreadable {
+			if currval == lastval || currval == "" {
 				sources++
 			}
 		}

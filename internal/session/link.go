@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -28,6 +29,8 @@ type link struct {
 	kept    map[string]*keptCopy // by their texts
 	own     uint16               // a bit for each lease.Statement that it has
 	placed  []classify.Name      // of the client's statements that it may have
+
+	leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
 
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
 

@@ -167,6 +167,7 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	}
 	if l.plans.since == 0 && runsCode {
 		l.plans = plans{profile: s.profile(), since: plain.Now(), maker: s.pid}
+		s.planner = l.conn.PID
 	}
 	return nil
 }
@@ -175,6 +176,10 @@ func (s *session) dropPlans(idle bool) error {
 	l := s.link
 	if l.adjusted { // or the server would read the literals of the client's statements anew
 		s.statements.Leave()
+	}
+	if idle && l.sharing == shared && s.lease.Phase() != lease.Pinned {
+		l.plans, l.leftovers = plans{}, append(l.leftovers, lease.ForgetPlans)
+		return nil
 	}
 	old := l.plans
 	queue := func() error {
@@ -219,12 +224,13 @@ func (l *link) prepareOwn(st lease.Statement, o op) []byte {
 const maxPlaced = 128
 
 // closePlaced closes the statements that the backend has under the client's names.
-func (s *session) closePlaced() {
+func (s *session) closePlaced(o op) {
 	l := s.link
 	s.statements.Leave()
 	placed := l.placed
 	for i := range placed {
-		l.close(wire.KindStatement, placed[i].Bytes(), op{hidden: true, asked: true, undone: func() { l.placed = placed }})
+		o.undone = func() { l.placed = placed }
+		l.close(wire.KindStatement, placed[i].Bytes(), o)
 	}
 	l.placed = nil
 }

@@ -71,6 +71,7 @@ type session struct {
 
 	loggedIn plain.Moment
 	calls    calls
+	planner  uint32       // the process ID of the backend on which it has last made plans
 	leasedAt plain.Moment // when it asked for a backend for its present transaction
 
 	hadTemporary bool // a connection of its own would have a temporary schema
