@@ -36,7 +36,8 @@ SELECT 'many', '', {{jsonb_build_object()}} WHERE k.many
 UNION ALL
 SELECT p.* FROM relations c, LATERAL (
   SELECT 'relation', concat(c.oid, c.relkind, c.relhassubclass),
-    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname)}}
+    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname, 'Columns', (
+      SELECT jsonb_object_agg(attname, atttypid::int8) FROM pg_attribute WHERE k.by_name AND c.oid >= 16384 AND attrelid = c.oid AND attnum > 0 AND attname ~ '^[A-Za-z0-9_]+$'))}}
   UNION ALL
   SELECT 'column', concat(c.oid, ' ', attnum, ' ', xmin), {{jsonb_build_object('Type', CASE WHEN atttypid >= 16384 THEN atttypid::int8 END)}}
   FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND c.oid >= 16384 AND (k.form <> 'like' OR atttypid >= 16384)
@@ -47,7 +48,7 @@ SELECT p.* FROM relations c, LATERAL (
     {{jsonb_build_object('Sort', ev_type, 'Tree', concat(ev_qual, ' ', ev_action))}} FROM pg_rewrite WHERE ev_class = c.oid) p
 
 UNION ALL
-SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, reltype, relchecks, relhastriggers, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
+SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, reltype, relchecks, relhastriggers, relhasrules, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
   SELECT CASE generated WHEN '' THEN 'default' WHEN 's' THEN 'check' ELSE 'planned' END, concat(oid, ' ', xmin), {{jsonb_build_object('Tree', adbin::text)}}
   FROM pg_attrdef, LATERAL (SELECT attgenerated FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum OFFSET 0) a (generated)
   WHERE adrelid = c.oid AND (f.root OR generated <> '')
@@ -72,6 +73,7 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT 'trigger', concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
+      'Always', f.root AND c.relkind = 'r' AND NOT (c.relhassubclass OR c.relhasrules OR tgdeferrable) AND tgqual IS NULL AND cardinality(tgattr) = 0,
       'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'
@@ -94,11 +96,12 @@ SELECT p.* FROM lineage c, LATERAL (
 
 UNION ALL
 SELECT 'function', concat(oid, ' ', xmin), {{jsonb_build_object('Function', CASE WHEN oid < 16384
-  THEN jsonb_build_object('BuiltIn', true, 'Name', proname, 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes), 'Result', prorettype::int8)
+  THEN jsonb_build_object('BuiltIn', true, 'Name', proname, 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes), 'Result', prorettype::int8,
+    'Sort', CASE WHEN NOT proretset THEN prokind END)
   ELSE jsonb_build_object('OID', oid::int8, 'Name', proname, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = pronamespace), 'Sort', prokind,
     'Language', (SELECT lanname FROM pg_language WHERE oid = prolang), 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes),
     'Source', prosrc, 'Library', probin, 'Tree', prosqlbody::text, 'Defaults', proargdefaults::text, 'Settings', proconfig,
-    'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8,
+    'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8, 'Strict', proisstrict,
     'Extension', (SELECT extname FROM pg_extension WHERE oid = (
       SELECT min(refobjid) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = f.oid AND deptype = 'e')),
     'Required', pronargs - pronargdefaults, 'Names', proargnames, 'Modes', proargmodes,

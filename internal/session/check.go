@@ -197,6 +197,7 @@ func (s *session) judge(row []string) bool {
 		l.reads, l.movedAt, l.draws = "", max(l.movedAt, s.readSince()), drawsUnread
 	}
 	since := s.doubtedSince()
+	s.catalog.noteMove(since)
 	doubted := func(v *plain.Verdict) bool { return v.Verified() <= since || v.Proved() >= l.began }
 	return !s.owns() && !slices.ContainsFunc(l.reach.verdicts, doubted)
 }

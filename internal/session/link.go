@@ -75,6 +75,7 @@ type transaction struct {
 // inFlight is what the statements since the last ReadyForQuery may do.
 type inFlight struct {
 	admitted *prepared.Statement // by the client's last message, Describes aside
+	steady   *plain.Verdict      // on the text last admitted, if that is steady and for the unnamed portal
 
 	executed  bool // run something since the last end of a transaction among them
 	commits   bool // commit before the request's end

@@ -86,6 +86,7 @@ type database struct {
 	turns   atomic.Uint64 // at that, so far
 	changed atomic.Int64  // the plain.Moment of the last DDL through this node
 	read    atomic.Int64  // and of the last look-up
+	moved   atomic.Int64  // see noteMove
 }
 
 // takeTurn waits for other sessions' look-ups, unless one is stuck, and returns what ends the turn. After DDL, or when many

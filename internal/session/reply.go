@@ -200,7 +200,9 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 		switch typ {
 		case wire.MsgCommandComplete:
-			l.noteResult(o, body)
+			if l.noteResult(o, body); o.steady != nil {
+				s.noteSteady(o.steady, body)
+			}
 		case wire.MsgPortalSuspended:
 			l.noteResult(o, []byte("SELECT"))
 		}
