@@ -30,6 +30,7 @@ type counts struct {
 	drawn    map[uint32]string // the reads of each sequence's page since the mark
 	markedAt plain.Moment
 	movedAt  plain.Moment // it has read no definition for a client that is newer than this
+	rereadAt plain.Moment // but for relations, which are no newer than this
 	deniedAt time.Time    // when the server last refused its role the mark
 	naming   naming
 }
@@ -38,7 +39,9 @@ type counts struct {
 const markLife = plain.Moment(400 * time.Millisecond)
 
 // doubtedSince returns the moment after which a definition must have been verified, for the backend to be known to have it.
-func (s *session) doubtedSince() plain.Moment { return max(s.link.movedAt, s.catalog.lastChange()) }
+func (s *session) doubtedSince() plain.Moment {
+	return max(s.link.movedAt, s.link.rereadAt, s.catalog.lastChange())
+}
 
 // mark comes last ahead of a transaction. It fails only if the backend is lost; without a mark, the check is refuted.
 func (s *session) mark() error {
@@ -53,9 +56,18 @@ func (s *session) mark() error {
 	l.sync(own)
 	l.undefer()
 	l.executeOwn(lease.Unhindered, own)
+	looks := l.mayLook()
+	if looks {
+		l.executeOwn(lease.Names, own)
+	}
 	l.executeOwn(lease.Mark, own)
 	l.sync(own)
 	rows, err := s.takeAnswer()
+	if looks { // its row is the second
+		from, to := min(1, len(rows)), min(2, len(rows))
+		s.takeLook(rows[from:to], err, l.markedAt)
+		rows, l.began = slices.Delete(rows, from, to), plain.Now()
+	}
 	for _, row := range rows {
 		l.noteRoles(row)
 	}
@@ -63,7 +75,7 @@ func (s *session) mark() error {
 		row := rows[len(rows)-1]
 		l.reads, l.others, l.defaultPath = lease.Reads(row[lease.ReadsColumn]), lease.Reads(row[lease.OthersColumn]), row[lease.PathColumn]
 	}
-	if isDenial(err) {
+	if isDenial(err) && looks == l.mayLook() {
 		l.deniedAt = time.Now()
 	}
 	if l.broken != nil {
@@ -194,10 +206,18 @@ func (s *session) judge(row []string) bool {
 	if row == nil {
 		l.reads, l.movedAt, l.draws = "", plain.Now(), drawsUnread
 	} else if l.noteRoles(row); lease.Reads(row[lease.ReadsColumn]) != l.reads {
-		l.reads, l.movedAt, l.draws = "", max(l.movedAt, s.readSince()), drawsUnread
+		l.reads, l.draws = "", drawsUnread
+		s.explainReads()
 	}
 	since := s.doubtedSince()
 	s.catalog.noteMove(since)
-	doubted := func(v *plain.Verdict) bool { return v.Verified() <= since || v.Proved() >= l.began }
-	return !s.owns() && !slices.ContainsFunc(l.reach.verdicts, doubted)
+	if s.owns() || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
+		return false
+	}
+	return l.verifiedSince(since) || s.verifyLate()
+}
+
+// verifiedSince reports whether each of the transaction's proofs was made before that began, and has been verified since a moment.
+func (l *link) verifiedSince(since plain.Moment) bool {
+	return !slices.ContainsFunc(l.reach.verdicts, func(v *plain.Verdict) bool { return v.Verified() <= since || v.Proved() >= l.began })
 }

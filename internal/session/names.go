@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -39,34 +40,61 @@ func (q *lull) covers(from, until plain.Moment) bool {
 	return q.from <= from && until <= q.until
 }
 
+func (l *link) mayLook() bool { return time.Since(l.naming.refusedAt) >= forbiddenFor }
+
 // lookAtNames asks an idle backend whether a relation has changed since its last look, and returns its reads of all else.
 // A loss shows at the next exchange.
 func (s *session) lookAtNames() (others lease.Reads) {
-	l, w, own, sent := s.link, &s.link.naming, op{hidden: true, asked: true}, plain.Now()
-	quiet := false
-	if time.Since(w.refusedAt) >= forbiddenFor {
-		l.undefer()
-		l.executeOwn(lease.Names, own)
-		l.sync(own)
-		if rows, err := s.takeAnswer(); err == nil && len(rows) == 1 {
-			quiet, others = rows[0][0] == "t", lease.Reads(rows[0][1])
-		} else if isDenial(err) {
+	l, own, sent := s.link, op{hidden: true, asked: true}, plain.Now()
+	if !l.mayLook() {
+		return s.takeLook(nil, nil, sent)
+	}
+	l.undefer()
+	l.executeOwn(lease.Names, own)
+	l.sync(own)
+	rows, err := s.takeAnswer()
+	return s.takeLook(rows, err, sent)
+}
+
+// takeLook takes the row of lease.Names, or else why there is none.
+func (s *session) takeLook(rows [][]string, err error, sent plain.Moment) (others lease.Reads) {
+	w := &s.link.naming
+	if len(rows) == 0 {
+		if w.quietSince = plain.Now(); isDenial(err) {
 			w.refusedAt = time.Now()
 		}
+		return ""
 	}
-	if quiet && w.quietSince != 0 { // a converted backend may have been asked before
+	if rows[0][0] == "t" && w.quietSince != 0 { // a converted backend may have been asked before
 		s.catalog.lull.add(w.quietSince, sent)
 	} else {
 		w.quietSince = plain.Now()
 	}
-	return others
+	return lease.Reads(rows[0][1])
 }
 
-// readSince is for an idle backend that has read definitions since its mark. It returns a moment since which those have not changed.
-// Mostly it has only met a table or a partition for the first time, and then the proofs hold.
-func (s *session) readSince() plain.Moment {
-	if others := s.lookAtNames(); others == "" || others != s.link.others {
-		return plain.Now()
+// explainReads is for an idle backend that has read definitions since its mark. Mostly it has only met a table or a partition
+// for the first time, or again after an ANALYZE, and no relation has changed since before the transaction.
+func (s *session) explainReads() {
+	l := s.link
+	if others := s.lookAtNames(); others != "" && others == l.others && l.naming.quietSince < l.began {
+		l.rereadAt = l.naming.quietSince
+	} else {
+		l.movedAt = plain.Now()
 	}
-	return s.link.naming.quietSince
+}
+
+// verifyLate verifies a transaction's proofs after its end, where only relations are in doubt. That counts if none has
+// changed from before the transaction until now, since nothing can then have come and gone.
+func (s *session) verifyLate() bool {
+	l := s.link
+	quiet := l.naming.quietSince
+	if quiet >= l.began {
+		return false
+	}
+	if _, err := s.refresh(s.askCatalog, quiet, slices.Clone(l.reach.verdicts)); err != nil || !l.verifiedSince(quiet) {
+		return false
+	}
+	s.lookAtNames()
+	return l.naming.quietSince == quiet
 }

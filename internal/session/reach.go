@@ -102,6 +102,10 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 	since := plain.Moment(0)
 	if s.mustOwn(v) && !s.owns() {
 		since = s.leasedAt
+	} else if moved := s.link.movedAt; s.link.bound && v.Verified() < moved && s.mayCheck() && !v.Unread { // or its check would fail
+		if ready, _ := s.m.pool.Aside(s.client.Login); ready {
+			since = moved
+		}
 	}
 	if v.Unread && !s.link.reach.unread || v.Verified() < since {
 		_, _ = s.refresh(s.aside(), since, []*plain.Verdict{v})
