@@ -96,8 +96,8 @@ func (l *link) noteRoles(row []string) {
 // Where it can, it shares the request's Sync, which spares the server a send. It returns how many messages then follow the request's last.
 func (s *session) checkAhead() int {
 	l := s.link
-	ends := (s.tx == wire.TxIdle || l.closes) && !l.opens && !l.mixed && s.asciiSafe
-	if !ends || l.copies || s.skipping || l.ops.Head() == nil || !s.mayCheck() {
+	ends := (s.tx == wire.TxIdle || l.block.closes()) && !l.block.opens() && !l.mixed && s.asciiSafe
+	if !ends || l.copy == copyInText || s.skipping || l.ops.Head() == nil || !s.mayCheck() {
 		return 0
 	}
 	own, last := op{hidden: true, asked: true}, l.lastExecute()
@@ -107,7 +107,7 @@ func (s *session) checkAhead() int {
 		l.undefer()
 		s.queueCheck(own, s.leavesOnlyDraws())
 		l.sync(op{asked: true})
-	case last != nil && s.tx == wire.TxIdle && !l.commits && !l.closes && !l.reach.unproved && s.mayCheckInside(&l.reach.State):
+	case last != nil && s.tx == wire.TxIdle && !l.commits && !l.block.closes() && !l.reach.unproved && s.mayCheckInside(&l.reach.State):
 		l.takeBackSync()
 		own.inside = true
 		s.queueCheck(own, s.leavesOnlyDraws())

@@ -53,7 +53,7 @@ func (l *link) nothingCommits() bool { return !l.commits && l.committed|l.split 
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
 	l.temporary = s.holds&carry.Temporary != 0
-	commits := s.tx == wire.TxIdle && !l.opens
+	commits := s.tx == wire.TxIdle && !l.block.opens()
 	if st != nil {
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
 	}

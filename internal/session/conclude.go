@@ -32,7 +32,7 @@ func (s *session) conclude() error {
 	if s.tx == wire.TxIdle {
 		return s.endLease(true)
 	}
-	resets, chained := l.resets, l.chained
+	resets, chained := l.resets, l.block == blockChained
 	l.inFlight = inFlight{}
 	if resets && l.runs && s.tx == wire.TxOpen { // outside a transaction, save does this
 		if err := s.restoreName(&l.reach.State); isRefusal(err) {

@@ -40,8 +40,8 @@ func (s *session) copyIn(o *op) error {
 		l.broken = pumpErr
 		return s.readError(pumpErr)
 	}
-	if err == nil && p.flushes && p.synced && !p.finished {
-		l.synced = l.failedBeforeData(p.started)
+	if err == nil && p.flushes && p.synced && !p.finished && l.failedBeforeData(p.started) {
+		l.copy = copySynced
 	}
 	if err == nil && p.stray != 0 {
 		return s.refuseStray(p.stray)

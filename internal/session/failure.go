@@ -18,7 +18,7 @@ func (s *session) failure(o *op, body []byte) error {
 		return l.lose(e)
 	case e.Fatal():
 		if l.aborted = !pipeline.EndsInReady(o.typ); isStatementsOwn(e) {
-			l.stopped, l.inFailed = true, s.failsBlock()
+			s.noteStop()
 			s.relayError(o, e, e.WithSeverity("ERROR").Append(nil)[wire.HeaderLen:])
 		}
 		if err := l.lose(e); !s.terminatedByKill(o) {
@@ -39,7 +39,9 @@ func (s *session) failure(o *op, body []byte) error {
 		s.noteFailed()
 		l.noteAnswer(e)
 		l.noteError(o)
-		l.thwarted = o.notices && e.Code == wire.CodeCancelled
+		if o.notices && e.Code == wire.CodeCancelled && l.stop.failsBlock() {
+			l.stop = thwarted
+		}
 		s.relayError(o, e, body)
 	}
 	l.ops.Fail(s.undo)
@@ -50,14 +52,20 @@ func (s *session) failure(o *op, body []byte) error {
 // noteFailed records that the client is being given an error.
 func (s *session) noteFailed() {
 	l := s.link
-	l.inFailed = s.failsBlock()
-	l.failed, l.stopped, l.rolledBack, l.completed, l.channel.Answered = true, true, true, false, true
+	s.noteStop()
+	l.failed, l.rolledBack, l.completed, l.channel.Answered = true, true, false, true
+}
+
+func (s *session) noteStop() {
+	if s.link.stop = stopped; s.failsBlock() {
+		s.link.stop = stoppedInBlock
+	}
 }
 
 // endThwarted rolls back a transaction whose COMMIT the server has skipped. Drivers count on a COMMIT that fails to do that.
 func (s *session) endThwarted() error {
 	l := s.link
-	for i := 0; l.thwarted && s.tx == wire.TxFailed && i < askAttempts; i++ {
+	for i := 0; l.stop == thwarted && s.tx == wire.TxFailed && i < askAttempts; i++ {
 		if _, err := s.ask("ROLLBACK"); l.broken != nil {
 			return err
 		}
@@ -70,7 +78,7 @@ func (s *session) endThwarted() error {
 func (s *session) failsBlock() bool {
 	for i, o := range s.link.ops.Pending() {
 		switch {
-		case o.hidden || o.stmt == nil || s.link.converted:
+		case o.hidden || o.stmt == nil || s.link.converted():
 		case o.typ == wire.MsgExecute:
 			return !o.splits && (i > 0 || o.stmt.Summary.Only() != classify.Commit)
 		case o.typ == wire.MsgQuery:
@@ -105,7 +113,7 @@ func (e beginError) Error() string { return e.cause.Error() }
 
 func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	l := s.link
-	if l.converted || o.inside { // a simple Query is not complete before its commit
+	if l.converted() || o.inside { // a simple Query is not complete before its commit
 		s.out = trimReplies(s.out, successes...)
 	} else if o.outrunsText() {
 		s.out = s.out[:s.startOfLast(wire.MsgCommandComplete)]

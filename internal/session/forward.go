@@ -182,7 +182,7 @@ func (s *session) forwardSync() error {
 			return err
 		}
 	}
-	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.closes { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
+	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.block.closes() { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true, trails: true})
 	}
 	s.midPipeline, l.atSync = false, true
@@ -340,7 +340,7 @@ func (s *session) followExecute(summary *classify.Summary) error {
 	if summary.Has(classify.Copy) ||
 		summary.Has(classify.Prepare, classify.Deallocate, classify.DeallocateAll, classify.DiscardAll,
 			classify.DiscardSequences) && !s.nextIs(wire.MsgSync) {
-		if err := s.catchUp(); err == nil && l.synced {
+		if err := s.catchUp(); err == nil && l.copy == copySynced {
 			return s.forwardSync()
 		} else if err != nil || s.skipping || !summary.Has(classify.DiscardAll) {
 			return err
@@ -358,7 +358,9 @@ func (s *session) followExecute(summary *classify.Summary) error {
 }
 
 // inBlock reports whether a transaction block is open after the queued messages, if none of them fails.
-func (s *session) inBlock() bool { return s.link.opens || s.tx != wire.TxIdle && !s.link.closes }
+func (s *session) inBlock() bool {
+	return s.link.block.opens() || s.tx != wire.TxIdle && !s.link.block.closes()
+}
 
 // leadUpToExecute must come just before the Execute of a client's statement, whose summary is nil if it is not known.
 func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
@@ -375,14 +377,9 @@ func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
 // noteRun follows the transaction through a text that is about to run. A nil summary is of one that leaves it as it is.
 func (s *session) noteRun(summary *classify.Summary) {
 	l := s.link
-	if l.chained = chains(summary); summary == nil {
-		l.executed = true
-		return
-	}
-	closes := summary.Has(classify.Commit, classify.Rollback)
-	l.executed = !closes || summary.Count > 1 || !s.inBlock()
-	l.commits = l.commits || summary.Has(classify.Commit)
-	l.closes, l.opens = l.closes || closes, summary.Opens || l.opens && !closes
+	l.executed = summary == nil || !summary.Has(classify.Commit, classify.Rollback) || summary.Count > 1 || !s.inBlock()
+	l.commits = l.commits || summary != nil && summary.Has(classify.Commit)
+	l.block = l.block.after(summary)
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

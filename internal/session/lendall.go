@@ -30,7 +30,7 @@ func (s *session) lendAll() error {
 		switch { // leave out a statement whose tables are gone
 		case s.tx == wire.TxIdle && !l.bound:
 			err = s.apart(lend)
-		case s.tx == wire.TxOpen && !l.closes:
+		case s.tx == wire.TxOpen && !l.block.closes():
 			err = s.underSavepoint(lend)
 		default:
 			err = s.afterTrial(st, lend)

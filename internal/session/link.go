@@ -1,9 +1,6 @@
 package session
 
 import (
-	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -71,58 +68,6 @@ type transaction struct {
 	mixed    bool // a Query has come inside a pipeline
 	adjusted bool // a statement may have changed how literals are read
 }
-
-// inFlight is what the statements since the last ReadyForQuery may do.
-type inFlight struct {
-	admitted *prepared.Statement // by the client's last message, Describes aside
-	steady   *plain.Verdict      // on the text last admitted, if that is steady and for the unnamed portal
-
-	executed  bool // run something since the last end of a transaction among them
-	commits   bool // commit before the request's end
-	ends      bool // and that end, which may commit, has been queued
-	stopped   bool // the server has failed one of them, and the client has been given that error
-	inFailed  bool // and that has left a failed transaction block
-	atSync    bool // the client's Sync has been taken
-	aborted   bool // the server has ended the backend before it came to the request's end
-	closes    bool // end a transaction, one way or the other
-	opens     bool // leave a new transaction open
-	chained   bool // and nothing has run in it
-	recovers  bool // end the failed state of one
-	copies    bool // ask for COPY data
-	synced    bool // a Sync has come during a COPY that had failed already
-	resets    bool // reset settings
-	converted bool // they are a Query, sent in the extended protocol
-	thwarted  bool // a message of the proxy's own has failed just ahead of a COMMIT
-
-	// What is added ahead of the Query's EXECUTE commands, by their places.
-	inText   map[int]string // the PREPARE of what they execute
-	renewals map[int]string // or else what tells its calls which values the backend lacks
-
-	listings []*prepared.Statement // what the text last admitted runs, if that must be told of statements that the backend lacks
-	listed   *merge.Description    // and then that text's own result
-
-	named int // statements that the client has asked to prepare under a name, since it last asked to run one
-
-	noticed int // where the last notice ends in session.out, so that no search for the last reply need go further back
-
-	parsing parsingState // how far session.parsing has kept up with them
-
-	lone        loneState
-	resumable   *prepared.Statement // that insert, until the next Bind: a further Execute only fetches more of its rows
-	replaySince time.Time           // when the merge engine handed that insert back, if it did
-}
-
-// loneState says whether a request is a lone insert, whose replies are held back until its outcome is certain.
-type loneState uint8
-
-const (
-	nothingExecuted loneState = iota
-	loneExecute               // so far
-	loneQuery                 // the same, and the client sent it as a simple Query
-	notLone
-)
-
-func (f *inFlight) isLone() bool { return f.lone == loneExecute || f.lone == loneQuery }
 
 // reset forgets a client, and keeps the memory.
 func (l *link) reset() {

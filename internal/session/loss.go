@@ -33,7 +33,7 @@ func (l *link) fate() fate {
 		return unsent
 	case wire.HasCode(l.broken, codeIdle): // the server was still waiting for the request
 		return rolledBack
-	case l.stopped:
+	case l.stop != unstopped:
 		return rolledBack
 	case l.commits || l.ends && !l.aborted:
 		return uncertain
@@ -68,12 +68,12 @@ func (s *session) reportLoss() error {
 	} else {
 		s.m.metrics.ended.backendLost.Inc()
 	}
-	if fate != uncertain && l.stopped { // the client has its error
+	if fate != uncertain && l.stop != unstopped { // the client has its error
 		if s.holds == 0 && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
-			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(l.inFailed)
+			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(l.stop.failsBlock())
 			return s.surviveLoss(nil)
 		}
-		return s.endLost(nil, l.inFailed)
+		return s.endLost(nil, l.stop.failsBlock())
 	}
 	// No success that is still here leaves, since a driver may take it for the commit.
 	before := beforeSuccess(s.out)
@@ -158,7 +158,7 @@ func (l *link) outlivePreparing() {
 func (s *session) surviveLoss(e *wire.Error) error {
 	l := s.link
 	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
-	ops, stopped, owed := l.ops.Pending(), l.stopped, l.owesReply()
+	ops, stopped, owed := l.ops.Pending(), l.stop != unstopped, l.owesReply()
 	for _, o := range ops {
 		if o.typ == wire.MsgParse && !o.hidden && o.stmt != nil && owed {
 			s.weighParse(o.name, o.stmt, nil)

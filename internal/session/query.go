@@ -81,7 +81,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		return s.forwardConverted()
 	}
 	if first && st == &s.query && s.needsBeforeCommit(st) {
-		l.lone = notLone
+		l.lone = convertedRead
 		return s.forwardConverted()
 	}
 	inBlock := s.inBlock()
@@ -111,7 +111,6 @@ func (s *session) forwardConverted() error {
 	if err := s.admit(&s.query, nil); err != nil {
 		return err
 	}
-	l.converted = true
 	l.bindUnnamed(s.rewrite(&s.query))
 	l.describe(wire.KindPortal, nil, op{})
 	if err := s.leadUpToExecute(s.query.Summary); err != nil {
@@ -159,7 +158,9 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 		}
 		s.noteRun(summary)
 	}
-	l.copies = s.query.Summary.Has(classify.Copy)
+	if s.query.Summary.Has(classify.Copy) {
+		l.copy = copyInText
+	}
 	ops := l.ops.Pending()
 	if n := len(ops); l.ops.State() == pipeline.Synced && (n == 0 || ops[n-1].begins) {
 		return true, nil

@@ -54,7 +54,7 @@ func (s *session) shouldSend() bool {
 	switch {
 	case o.hidden || l.completed && pipeline.EndsInReady(o.typ):
 		return false
-	case o.typ == wire.MsgSync && !l.executed && !l.stopped: // a loss may yet take the place of its ParseComplete
+	case o.typ == wire.MsgSync && !l.executed && l.stop == unstopped: // a loss may yet take the place of its ParseComplete
 		return full
 	case l.isLone():
 		return full && o.typ == wire.MsgExecute
@@ -191,7 +191,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 	case o.unedited != nil && typ == wire.MsgRowDescription:
 		s.out = appendUnedited(s.out, body, o.unedited)
-	case typ != wire.MsgNoData || !l.converted:
+	case typ != wire.MsgNoData || !l.converted():
 		s.out = wire.Append(s.out, typ, body)
 		l.noteAnswer(nil)
 		l.completed, l.channel.Answered = slices.Contains(successes, typ), true
@@ -298,7 +298,7 @@ func (s *session) notice(o *op, body []byte) {
 // relayNotice puts a notice where a direct client would get it.
 func (s *session) relayNotice(o *op, body []byte) {
 	l, at := s.link, len(s.out)
-	if l.converted || o.outrunsText() { // a simple Query's tag follows its commit
+	if l.converted() || o.outrunsText() { // a simple Query's tag follows its commit
 		at = s.startOfLast(wire.MsgCommandComplete)
 	}
 	if at == len(s.out) && l.lone == loneQuery { // and it describes its rows only once it has run

@@ -188,7 +188,7 @@ func (s *session) parsesAhead(name []byte, st *prepared.Statement, text *classif
 		return false, nil
 	case s.tx == wire.TxIdle && !l.bound:
 		err = s.apart(try)
-	case s.tx == wire.TxOpen && !l.closes && !text.Early:
+	case s.tx == wire.TxOpen && !l.block.closes() && !text.Early:
 		err = s.underSavepoint(try)
 	default:
 		return st.Source == nil, nil
@@ -271,7 +271,7 @@ func (s *session) runLead(text *prepared.Statement, v *plain.Verdict) (early boo
 	if s.tx != wire.TxOpen || !summary.Early || l.runs && !l.ended {
 		return false
 	}
-	if text != &s.query || l.closes || summary.Count == 1 && !summary.Runs || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) && !kindsOf(v).Has(plain.RunsCode) {
+	if text != &s.query || l.block.closes() || summary.Count == 1 && !summary.Runs || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) && !kindsOf(v).Has(plain.RunsCode) {
 		return true
 	}
 	lead := classify.Lead(text.SQL, s.dialect)

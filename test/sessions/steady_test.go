@@ -15,7 +15,8 @@ func TestSteadyCallsSharePlans(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := quietStage(t, script{undisturbed: true}.server(t, install))
-		s.behind.Exec(t, `CREATE SCHEMA app; CREATE TABLE public.hidden AS SELECT 'before' AS a;
+		s.behind.As("postgres", "").Exec(t, "CREATE SCHEMA AUTHORIZATION app")
+		s.behind.Exec(t, `CREATE TABLE public.hidden AS SELECT 'before' AS a;
 CREATE FUNCTION public.f() RETURNS text LANGUAGE plpgsql AS 'DECLARE v text; BEGIN SELECT a INTO v FROM hidden; RETURN v; END'`)
 		a, b := s.proxied.Dial(t), s.proxied.Dial(t)
 		harness.Eventually(t, "a call on another client's plan", func() bool {

@@ -1,0 +1,112 @@
+package session
+
+import (
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+)
+
+// inFlight is what the statements since the last ReadyForQuery may do.
+type inFlight struct {
+	admitted *prepared.Statement // by the client's last message, Describes aside
+	steady   *plain.Verdict      // on the text last admitted, if that is steady and for the unnamed portal
+
+	block blockState
+	stop  stopState
+	copy  copyState
+
+	executed bool // run something since the last end of a transaction among them
+	commits  bool // commit before the request's end
+	ends     bool // and that end, which may commit, has been queued
+	atSync   bool // the client's Sync has been taken
+	aborted  bool // the server has ended the backend before it came to the request's end
+	recovers bool // end the failed state of one
+	resets   bool // reset settings
+
+	// What is added ahead of the Query's EXECUTE commands, by their places.
+	inText   map[int]string // the PREPARE of what they execute
+	renewals map[int]string // or else what tells its calls which values the backend lacks
+
+	listings []*prepared.Statement // what the text last admitted runs, if that must be told of statements that the backend lacks
+	listed   *merge.Description    // and then that text's own result
+
+	named int // statements that the client has asked to prepare under a name, since it last asked to run one
+
+	noticed int // where the last notice ends in session.out, so that no search for the last reply need go further back
+
+	parsing parsingState // how far session.parsing has kept up with them
+
+	lone        loneState
+	resumable   *prepared.Statement // that insert, until the next Bind: a further Execute only fetches more of its rows
+	replaySince time.Time           // when the merge engine handed that insert back, if it did
+}
+
+// blockState is what the statements do to the transaction block, if none fails.
+type blockState uint8
+
+const (
+	blockUntouched blockState = iota
+	blockOpened
+	blockClosed // one way or the other
+	blockReopened
+	blockChained // and nothing has run in the new one
+)
+
+func (b blockState) opens() bool  { return b == blockOpened || b >= blockReopened }
+func (b blockState) closes() bool { return b >= blockClosed }
+
+// after follows one more text. A nil summary is of one that leaves the block as it is.
+func (b blockState) after(text *classify.Summary) blockState {
+	closes, opens := text != nil && text.Has(classify.Commit, classify.Rollback), text != nil && text.Opens
+	switch {
+	case chains(text):
+		return blockChained
+	case opens && (closes || b.closes()):
+		return blockReopened
+	case opens:
+		return blockOpened
+	case closes:
+		return blockClosed
+	}
+	return min(b, blockReopened)
+}
+
+// stopState says whether the client has been given an error for one of the statements.
+type stopState uint8
+
+const (
+	unstopped stopState = iota
+	stopped
+	stoppedInBlock // which has failed with it
+	thwarted       // the same, by a message of the proxy's own just ahead of a COMMIT
+)
+
+func (s stopState) failsBlock() bool { return s >= stoppedInBlock }
+
+// copyState is what a COPY among the statements needs.
+type copyState uint8
+
+const (
+	noCopy     copyState = iota
+	copyInText           // the Query may ask for data
+	copySynced           // a Sync has come during one that had failed already
+)
+
+// loneState says whether a request is a lone insert, whose replies are held back until its outcome is certain.
+type loneState uint8
+
+const (
+	nothingExecuted loneState = iota
+	loneExecute               // so far
+	loneQuery                 // the same, and the client sent it as a simple Query
+	convertedRead             // it is a simple Query too, but no insert
+	notLone
+)
+
+// converted reports whether the request is a Query that goes in the extended protocol.
+func (f *inFlight) converted() bool { return f.lone == loneQuery || f.lone == convertedRead }
+
+func (f *inFlight) isLone() bool { return f.lone == loneExecute || f.lone == loneQuery }
