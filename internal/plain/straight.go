@@ -45,9 +45,10 @@ func (s *straightness) declaration(c cursor) bool {
 	name := variableAt(&c)
 	c.advance()
 	c.take("constant")
-	spelt, word := c.takeUntil(":=", "=", "default", "not"), ""
+	spelt := c.takeUntil(":=", "=", "default", "not")
+	word := spelt.word()
 	delete(s.rows, name)
-	s.families[name], word = unrelated, spelt.word()
+	s.families[name] = unrelated
 	parts := spelt.takeName()
 	spelt.takeBrackets("(", ")")
 	if row := spelt.take("%", "rowtype"); parts != nil && spelt.done() {
