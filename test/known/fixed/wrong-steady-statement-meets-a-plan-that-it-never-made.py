@@ -1,11 +1,14 @@
-"""Clients share the plans of a function with no branch. One whose own session would have no plan by now must find a new namesake."""
+"""A function with no branch shares its plans. A client whose own session would have none must find a new namesake."""
+
 from rig import main, same
 
 SETUP = """
 DROP SCHEMA IF EXISTS old, new CASCADE; CREATE SCHEMA old; CREATE SCHEMA new;
 CREATE TABLE old.t AS SELECT 'old' AS a; CREATE TABLE old.u AS SELECT 1 AS k, '' AS a;
-CREATE FUNCTION old.f(n int) RETURNS text LANGUAGE plpgsql AS $$DECLARE v text; BEGIN PERFORM 1 / n; SELECT a INTO v FROM t; RETURN v; END$$;
-CREATE FUNCTION old.g(n int) RETURNS text STRICT LANGUAGE plpgsql AS $$DECLARE v text; BEGIN SELECT a INTO v FROM t; RETURN v; END$$;
+CREATE FUNCTION old.f(n int) RETURNS text LANGUAGE plpgsql AS
+$$DECLARE v text; BEGIN PERFORM 1 / n; SELECT a INTO v FROM t; RETURN v; END$$;
+CREATE FUNCTION old.g(n int) RETURNS text STRICT LANGUAGE plpgsql AS
+$$DECLARE v text; BEGIN SELECT a INTO v FROM t; RETURN v; END$$;
 CREATE FUNCTION old.other() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
 CREATE FUNCTION old.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.a := (SELECT a FROM t); RETURN NEW; END';
 CREATE TRIGGER fire BEFORE UPDATE ON old.u FOR EACH ROW EXECUTE FUNCTION old.fire()"""
