@@ -25,6 +25,7 @@ type server interface {
 type lease interface {
 	Flush(*flush.Job) flush.Result
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
+	Rehearse(rows []*flush.Row, lockWait, now time.Duration) []flush.Verdict
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
 	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() (ended int, waiting bool)

@@ -264,11 +264,24 @@ func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
 }
 
 func (l *modelLease) RunAlone(r *flush.Row, lockWait, _ time.Duration) flush.Verdict {
+	return l.alone(r, lockWait, l.store)
+}
+
+func (l *modelLease) Rehearse(rows []*flush.Row, lockWait, _ time.Duration) (verdicts []flush.Verdict) {
+	for _, r := range rows {
+		v := l.alone(r, lockWait, func(...*flush.Row) {})
+		v.End = batch.RolledBack
+		verdicts = append(verdicts, v)
+	}
+	return verdicts
+}
+
+func (l *modelLease) alone(r *flush.Row, lockWait time.Duration, store func(...*flush.Row)) flush.Verdict {
 	n := numberOf(r)
 	l.work(1)
 	if l.lost || l.fault("lost alone") != "" {
 		if !l.lost && !l.anyFails([]*flush.Row{r}) {
-			l.store(r)
+			store(r)
 		}
 		l.lost = true
 		return flush.Verdict{End: batch.Uncertain, Err: errModelLost}
@@ -290,7 +303,7 @@ func (l *modelLease) RunAlone(r *flush.Row, lockWait, _ time.Duration) flush.Ver
 	if l.bad(n) {
 		return refusal("23514")
 	}
-	l.store(r)
+	store(r)
 	return flush.Verdict{End: batch.Committed}
 }
 

@@ -17,6 +17,7 @@ type shape struct {
 	credit      atomic.Int64 // see spend
 	rest        instant      // how long its rows last passed through
 	restingTill instant
+	refusals    atomic.Int64 // of its suspects, since one was last stored
 
 	// looseKeys says that two of its upserts have had keys that were equal without looking alike, as under lower().
 	// Its flushes then lock their keys in no common order, and one statement cannot be kept from meeting a key twice.

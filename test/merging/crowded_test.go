@@ -1,7 +1,9 @@
 package merging
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -70,13 +72,66 @@ func TestRivalsInLargeAndSmallFlushes(t *testing.T) {
 			}
 			got = append(got, e.replies.Rows()...)
 		}
-		want := s.direct.Rows(t, "SELECT id, k, n FROM t")
-		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
-			t.Errorf("%d replies differ from the table's %d rows", len(got), len(want))
-		}
+		s.expectRows(got, "SELECT id, k, n FROM t")
 		rows := len(made) + len(direct)
 		if keys := s.count("SELECT count(*) FROM t WHERE k > 0"); keys != rows-rows/10 {
 			t.Errorf("%d keys are stored, want %d", keys, rows-rows/10)
 		}
 	})
+}
+
+// After a run of refusals, suspects share a round trip in which none is stored. Each must get its own error and lastval, and a good one must be stored once.
+func TestSuspectsThatShareARoundTrip(t *testing.T) {
+	const schema = `CREATE TABLE t (id bigserial, k int PRIMARY KEY, v int NOT NULL CHECK (v > 0), note timestamptz); INSERT INTO t (k, v) VALUES (0, 1)`
+	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+		codes := map[int]string{0: "23514", 4: "23502", 8: "22P02", 12: "23505"}
+		innocents := false
+		row := func(n int) harness.Step {
+			args := []any{int4(n), int4(1), nil}
+			switch n % 16 {
+			case 0:
+				args[1] = int4(0)
+			case 4:
+				args[1] = nil
+			case 8:
+				args[1] = fmt.Sprint(n, "a")
+			case 12:
+				args[0] = int4(0)
+			case 2:
+				if innocents {
+					args[2] = "now" // which no batch can carry
+				}
+			}
+			return harness.Extended("INSERT INTO t (k, v, note) VALUES ($1, $2, $3) RETURNING id, k", args...)
+		}
+		c := s.crowd(s.proxied(), 32)
+		var got []string
+		for round := range 24 {
+			innocents = round%8 == 7
+			made := c.abreast(row)
+			expectCodes(t, made, func(n int) string { return codes[n%16] })
+			for _, e := range made {
+				got = append(got, e.replies.Rows()...)
+				want := ""
+				switch e.n % 16 {
+				case 0, 4:
+					want = fmt.Sprintf("Failing row contains (%s, %d, ", c.clients[e.client].MustQuery(t, "SELECT lastval()")[0], e.n)
+				case 8:
+					want = fmt.Sprint(e.n, "a")
+				}
+				if !strings.Contains(fmt.Sprint(e.replies), want) {
+					t.Fatalf("row %d should be told %q, but got:\n%v", e.n, want, e.replies)
+				}
+			}
+		}
+		s.expectRows(got, "SELECT id, k FROM t WHERE k > 0")
+	})
+}
+
+// expectRows checks that the rows which clients were told of are those of a query, in any order.
+func (s *stage) expectRows(told []string, query string) {
+	s.t.Helper()
+	if want := s.direct.Rows(s.t, query); !slices.Equal(slices.Sorted(slices.Values(told)), slices.Sorted(slices.Values(want))) {
+		s.t.Errorf("%d replies differ from the table's %d rows", len(told), len(want))
+	}
 }

@@ -41,17 +41,22 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	}
 	p.begin()
 	p.alone(r, lockWait, now)
-	ends := p.run()
-	if f := ends[0].failure; f != nil && f.step.role == forClaims {
-		giveUpClaims([]*Row{r}, now)
-		return Verdict{End: batch.RolledBack, Err: errClaimed}
+	if r.Own.SearchPath != "" { // or the check would be parsed again
+		p.set("search_path", []byte(NeutralPath))
 	}
+	p.readAnyDraws(r)
+	p.readCodeDraws(r)
+	p.conclude(p.tables, nil)
+	p.sync()
+	p.afterAlone(r)
+	ends := p.run()
 	if ends[0].committed() {
 		ends[0].uncertain = b.vouch(r)
 	}
-	return b.verdict(r, ends[0], ends[1])
+	return b.verdict(r, ends[0], ends[1], now)
 }
 
+// alone queues a row's transaction, as far as its statement.
 func (p *program) alone(r *Row, lockWait, now time.Duration) {
 	shape, follows := r.Form.Shape, r.FollowsRival(now)
 	r.reset(Skipped)
@@ -88,21 +93,20 @@ func (p *program) alone(r *Row, lockWait, now time.Duration) {
 	bind := *r.Own.Bind
 	bind.Statement = nil
 	p.out = wire.AppendExecute(bind.Append(p.out), bind.Portal, 0)
-	if r.Own.SearchPath != "" { // or the check would be parsed again
-		p.set("search_path", []byte(NeutralPath))
-	}
+}
+
+// afterAlone queues the transaction that follows. An error is the client's own only if the table is still one whose
+// inserts cannot tell this backend from the client's.
+func (p *program) afterAlone(r *Row) {
+	p.check(r.table(), func(p *program, s *step) error { p.backend.checked(s.table); return nil })
+	p.readAnyDraws(r) // a failed insert has drawn too
+	p.sync()
+}
+
+func (p *program) readAnyDraws(r *Row) {
 	if len(r.Sequences) > 0 {
 		p.readDraws(r)
 	}
-	p.readCodeDraws(r)
-	p.conclude([]*Table{shape.Table}, nil)
-	p.sync()
-	// An error is the client's own only if the table is still one whose inserts cannot tell this backend from the client's.
-	p.check(shape.Table, func(p *program, s *step) error { p.backend.checked(s.table); return nil })
-	if len(r.Sequences) > 0 { // a failed insert has drawn too
-		p.readDraws(r)
-	}
-	p.sync()
 }
 
 func readAloneRow(p *program, s *step) error {
@@ -120,13 +124,16 @@ func readAloneTag(p *program, s *step, tag []byte) {
 }
 
 // verdict passes an error on only if the replies that come with it, and what the row has drawn, are known too.
-func (b *Backend) verdict(r *Row, end, after ending) Verdict {
+func (b *Backend) verdict(r *Row, end, after ending, now time.Duration) Verdict {
 	f := end.failure
 	switch {
 	case end.uncertain != nil:
 		return Verdict{End: batch.Uncertain, Err: end.uncertain}
 	case f == nil:
 		return Verdict{End: batch.Committed}
+	case f.step.role == forClaims:
+		giveUpClaims([]*Row{r}, now)
+		return Verdict{End: batch.RolledBack, Err: errClaimed}
 	case f.step.role == forCheck:
 		return Verdict{End: batch.RolledBack, Err: b.checkFailed(&f.step, f.err)}
 	}
