@@ -92,5 +92,6 @@ func (b *builder) adoptGuards(g *builder) {
 	if len(b.refusals) == 0 {
 		g.buildGuards()
 		b.plan.Guards, b.plan.conditions, b.plan.Trial = g.plan.Guards&^GuardUnique, g.plan.conditions, g.plan.Trial
+		b.plan.Parents = g.plan.Parents
 	}
 }
