@@ -46,6 +46,9 @@ func (c *Client) findFirst(r *Request) (*template, error) {
 			return t, err
 		}
 	}
+	if len(r.SQL) > MaxUnitBytes {
+		return nil, errLargeUnit
+	}
 	u := unitPool.Get().(*unit)
 	c.row.unit = u
 	if err := u.split(r, c.scopes.plain.Value().dialect); err != nil {

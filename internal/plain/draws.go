@@ -21,8 +21,7 @@ func (w *walk) orderDraws() (draws [][]uint32) {
 	}
 	var all []uint32
 	for _, stage := range k.stages {
-		for _, choice := range w.choices(stage) {
-			drawn := w.drawsOf(choice)
+		for _, drawn := range w.split(stage) {
 			draws = append(draws, drawn)
 			include(&all, drawn...)
 		}
@@ -33,37 +32,66 @@ func (w *walk) orderDraws() (draws [][]uint32) {
 	return draws
 }
 
-// choices returns a stage once for each table that its only insert may go to. Just one of them runs, so their order is no matter.
-func (w *walk) choices(stage *facts) (choices []*facts) {
+// split returns a stage's draws, in finer stages if it is one insert.
+func (w *walk) split(stage *facts) (draws [][]uint32) {
 	at := slices.IndexFunc(stage.keys, func(key catalog.Key) bool { return stage.refs[key].has(insert) })
 	if at < 0 || stage.inserts > 1 {
-		return []*facts{stage}
+		return [][]uint32{w.drawsOf(stage)}
 	}
 	target := w.find(stage.keys[at])
-	if target == nil || target.many || len(target.relations) < 2 {
-		return []*facts{stage}
+	if target == nil || target.many || len(target.relations) == 0 {
+		return [][]uint32{w.drawsOf(stage)}
 	}
-	for _, r := range target.relations {
-		choice := &facts{calls: stage.calls}
-		for i, key := range stage.keys {
-			u := stage.refs[key]
-			if i == at {
-				choice.refer(catalog.ByOID(r.OID), u&(write|fill))
-				u &^= insert | fill
-			}
-			choice.refer(key, u)
+	rest := &facts{calls: stage.calls}
+	for i, key := range stage.keys {
+		if i == at {
+			rest.refer(key, stage.refs[key]&^(insert|fill))
+		} else {
+			rest.refer(key, stage.refs[key])
 		}
-		choices = append(choices, choice)
 	}
-	return choices
+	values := w.drawsOf(rest)
+	for _, r := range target.relations { // it goes to just one of them, so their order is no matter
+		early, late := w.drawsOfInsert(r.OID)
+		include(&early, values...)
+		draws = append(draws, early, late)
+	}
+	return draws
 }
 
-// drawsOf returns the sequences that a part of what w has followed may draw from.
+// drawsOfInsert returns what an insert draws up to its last row, and what its rows' AFTER triggers draw then.
+func (w *walk) drawsOfInsert(table uint32) (early, late []uint32) {
+	o := w.find(catalog.ByOID(table))
+	if o == nil || slices.ContainsFunc(o.effects, func(e effect) bool { return e.passes }) {
+		return slices.Clone(w.Sequences), nil
+	}
+	for _, e := range o.effects {
+		if !e.when.has(insert | fill) {
+			continue
+		}
+		if include(&early, w.drawsOf(e.facts)...); e.trigger == nil {
+			continue
+		}
+		if drawn := w.drawsIn(func(apart *walk) { apart.fire(e.trigger, insert) }); e.trigger.followsWrite {
+			include(&late, drawn...)
+		} else {
+			include(&early, drawn...)
+		}
+	}
+	return early, late
+}
+
 func (w *walk) drawsOf(part *facts) []uint32 {
+	return w.drawsIn(func(apart *walk) { apart.add(part) })
+}
+
+// drawsIn returns the sequences that a part of what w has followed may draw from.
+func (w *walk) drawsIn(part func(*walk)) []uint32 {
 	whole, apart := w.work, w.newWalk()
 	w.work, apart.searched = newWork(), slices.Clone(w.searched)
 	w.work.within = someCaller
-	apart.all(part)
+	part(apart)
+	apart.all(new(facts))
 	if w.work = whole; apart.level() == Owner || apart.Kinds.Has(DrawsAny) {
 		return w.Sequences
 	}

@@ -12,7 +12,7 @@ A `DROP` or `REVOKE` was still tested against the guessed one.
 
 **Fix.** No flush asks for `lastval()`. The plan proves one order for all rows: statement triggers, columns in the table's order, row triggers by name, and
 each function's statements from the top. A form passes through if one statement, loop or inner function reaches two sequences, or a sequence comes up again behind another.
-An audit table followed by an outbox merges, as does one insert into a table that is picked by name, and the role no longer needs the right to read their sequences.
+An audit table followed by an outbox merges, as does one insert into a table that is picked by name or has an audit trigger, and the role no longer needs the right to read their sequences.
 
 **Not taken.** Sessions tell the sequence by the lock that `lastval()` takes in a new transaction, but a flush holds all those locks already.
 Running a tied row alone would be the rule, not the exception, for sequences that began together.

@@ -46,6 +46,7 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		play("INSERT INTO maybe VALUES (1)", "INSERT INTO audited VALUES (1), (2)", "SET work_mem = '5MB'", "SELECT set_config('app.tenant', 'a', true)",
 			"SELECT run() /* \x1b[2J */", "SELECT pg_advisory_lock(1)", insertEvent)
 		play("INSERT INTO leases VALUES (now() + interval '1 day')")
+		play("INSERT INTO events (n) VALUES (1), (2)")
 		play("BEGIN", "INSERT INTO orders VALUES (1)")
 
 		const state = "SELECT pg_snapshot_xmax(pg_current_snapshot()), last_value FROM events_id_seq"
@@ -56,7 +57,7 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 			t.Errorf("status %d, or a control character", status)
 		}
 		wantRows(t, app.Rows(t, state), before)
-		wantMentions(t, adviceUnder(t, report, "Would merge"), "200 calls by app", "INSERT INTO events", "INSERT INTO leases")
+		wantMentions(t, adviceUnder(t, report, "Would merge"), "200 calls by app", "INSERT INTO events", "INSERT INTO leases", "($1), ($2)")
 		wantMentions(t, adviceUnder(t, report, "but may run in one"), "INSERT INTO maybe")
 		wantMentions(t, adviceUnder(t, report, "only in transactions"), "INSERT INTO orders")
 		wantMentions(t, adviceUnder(t, report, "Writes that would pass through"), "INSERT INTO audited", "Cause: ")
