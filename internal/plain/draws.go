@@ -50,10 +50,12 @@ func (w *walk) split(stage *facts) (draws [][]uint32) {
 			rest.refer(key, stage.refs[key])
 		}
 	}
-	values := w.drawsOf(rest)
+	others := w.drawsOf(rest)
 	for _, r := range target.relations { // it goes to just one of them, so their order is no matter
 		early, late := w.drawsOfInsert(r.OID)
-		include(&early, values...)
+		if include(&early, others...); len(late) > 0 { // they may be an update's triggers
+			include(&late, others...)
+		}
 		draws = append(draws, early, late)
 	}
 	return draws

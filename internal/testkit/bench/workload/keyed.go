@@ -43,7 +43,7 @@ TRUNCATE {table}_queue; INSERT INTO {table}_queue TABLE {table}; ANALYZE {table}
 		table: "CREATE TABLE {table} ({columns})",
 		after: []string{"CREATE TABLE {table}_queue (LIKE {table} INCLUDING INDEXES)", refill}, refill: refill,
 		audited:   "NOT EXISTS (SELECT FROM {table}_queue q WHERE q.id = {name}.id)",
-		statement: "DELETE FROM {table}_queue WHERE id = $id RETURNING id, payload",
+		statement: "DELETE FROM {table}_queue WHERE id = $id AND payload = $payload RETURNING id, payload",
 		returns:   []string{"id, payload"}, bad: []Kind{BadSyntax, BadRange},
 	}
 }
