@@ -179,7 +179,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	e, job, began := f.engine, &f.job, f.engine.now()
 	wait, full := f.lockWait(group.Rows, began)
 	*job = flush.Job{
-		Rows: job.Rows[:0], Now: began, LockWait: wait,
+		Rows: job.Rows[:0], Now: began, LockWait: wait, HotKeys: f.serial,
 		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
 	for _, r := range group.Rows {
@@ -361,7 +361,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	case f.queue.key.units && f.mayHaveDeadlocked(rows[result.First], result, now):
 	case !f.queue.key.units && f.metLooseKeys(rows[result.First].shape, result, now):
 	case result.Remedied, f.queue.key.part == retries:
-	case result.Cause == batch.BlockedRow && !rows[result.First].shape.table.isBlocked(now): // smaller batches are no cure for a crowd
+	case result.Cause == batch.BlockedRow && (f.serial || !rows[result.First].shape.table.isBlocked(now)): // smaller batches are no cure for a crowd
 	case result.Named:
 		report.Named++
 	default:

@@ -15,7 +15,7 @@ type metrics struct {
 	inserts                          [replan]prometheus.Counter // by Outcome
 	committed, rolledBack, uncertain prometheus.Counter
 	flushedRows                      [flush.Encodings]prometheus.Counter
-	studies                          prometheus.Counter
+	studies, foldedRows              prometheus.Counter
 	parked                           prometheus.Gauge
 	parkedTime, flushTime, batchRows prometheus.Histogram
 }
@@ -40,6 +40,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		batchRows:  histogram("pgcarpool_batch_rows", "Rows in a committed flush.", 1, 12),
 	}
 	m.studies = factory.NewCounter(prometheus.CounterOpts{Name: "pgcarpool_studies_total", Help: "Times that the database was asked about a form of insert."})
+	m.foldedRows = factory.NewCounter(prometheus.CounterOpts{Name: "pgcarpool_folded_rows_total", Help: "Upserts in committed flushes that were folded into one update for each key."})
 	flushedRows := factory.NewCounterVec(prometheus.CounterOpts{Name: "pgcarpool_flushed_rows_total", Help: "Rows in committed flushes, by how they were sent."}, []string{"encoding"})
 	for encoding := range flush.Encodings {
 		m.flushedRows[encoding] = flushedRows.WithLabelValues(encoding.String())
@@ -70,6 +71,7 @@ func (m *metrics) countFlush(rows []*row, result *flush.Result, took time.Durati
 	case batch.Committed:
 		m.committed.Inc()
 		m.batchRows.Observe(float64(len(rows)))
+		m.foldedRows.Add(float64(result.Folded))
 		for encoding, n := range result.Rows {
 			m.flushedRows[encoding].Add(float64(n))
 		}

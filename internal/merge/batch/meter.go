@@ -118,12 +118,12 @@ func (m *meter) safeRows() float64 {
 func (m *meter) slowCost() float64 { return m.least * m.least / (slowRow * m.Slow.Seconds()) }
 
 // quickRows is the largest batch that the server gets through in longestWork.
-func (m *meter) quickRows(s Server) float64 {
+func (m *meter) quickRows(s Server, serial bool) float64 {
 	if m.worked == 0 {
 		return math.Inf(1)
 	}
 	perRow := m.worked / m.sent
-	if s.Rationed || s.Delay > m.Slow/5 { // its flushes' time was spent waiting for others, and smaller batches would make more of those
+	if s.Rationed || s.Delay > m.Slow/5 || serial { // its flushes' time was spent waiting for others, and smaller batches would make more of those
 		return max(1, safeWork*m.Slow.Seconds()*(m.sent+minSafeRows)/m.worked)
 	}
 	if m.untried < trialAfter {

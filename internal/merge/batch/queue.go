@@ -67,6 +67,8 @@ type Queue[R comparable] struct {
 	Work   Work
 	// MaxFlights bounds the flushes at a time.
 	MaxFlights int
+	// Serial says that each flush waits for hot keys, and for as long whatever its size.
+	Serial bool
 
 	entries   []Entry[R]
 	bytes     int
@@ -172,7 +174,7 @@ func (q *Queue[R]) balanced(more float64) float64 {
 }
 
 func (q *Queue[R]) largest() float64 {
-	return min(maxRows, q.safeRows(), q.quickRows(q.Server))
+	return min(maxRows, q.safeRows(), q.quickRows(q.Server, q.Serial))
 }
 
 // Take appends the reserved flush's batch to dst, and says whether it should be careful.

@@ -22,6 +22,7 @@ type Expression struct {
 	Calls     []uint32 // with repeats
 	Folded    []uint32 // those of Calls that take no column, and that the planner makes once if they are immutable
 	Casts     []uint32 // the types that it casts to without a call, and those of its constants that are not built in
+	Reads     []int    // the numbers of the columns that it reads, with 0 for a whole row or a system column
 	Constant  uint32   // the type of its first constant
 	Schema    bool     // has CURRENT_SCHEMA
 	Subquery  bool
@@ -32,6 +33,11 @@ type Expression struct {
 	RowOperator bool // compares rows with a user's operator, which is not among Calls
 	SystemID    bool // names xmin or its like
 	Lazy        bool // may leave some of its calls out
+}
+
+// MayRead reports whether e could read a column of a table that has no partitions.
+func (e *Expression) MayRead(c *Column) bool {
+	return slices.Contains(e.Reads, c.Number) || slices.Contains(e.Reads, 0)
 }
 
 // UnmarshalJSON reads an expression that comes with the text of its node tree.
@@ -130,6 +136,7 @@ func (e *Expression) readField(w words) {
 			e.RowOperator = e.RowOperator || w.number(ahead) >= FirstUserOID
 		}
 	case ":varattno":
+		e.Reads = append(e.Reads, int(value))
 		e.SystemID = e.SystemID || len(w) > 1 && slices.Contains([]string{"-2", "-3", "-4", "-5"}, w[1])
 	case ":funcid", ":opfuncid":
 		if value != 0 {

@@ -15,7 +15,7 @@ import (
 func (p *program) arrays(piece *piece) {
 	rows := p.rows[piece.first:piece.end]
 	s := p.shaped(rows[0].Form.Shape)
-	key := variantKey{guards: s.inline, ticks: p.job.Units, onlyKey: s.probes && s.on&plan.GuardUnique == 0}
+	key := variantKey{guards: s.inline, ticks: p.job.Units, folds: rows[0].folded, onlyKey: s.probes && s.on&plan.GuardUnique == 0}
 	zone := ""
 	for _, r := range rows {
 		if r.Form.list >= 0 {
@@ -42,8 +42,12 @@ func (p *program) arrays(piece *piece) {
 		p.enter(zone)
 	}
 	p.tryTexts(s.Shape, s.inline, piece.first, piece.end)
+	onRow, onTag := readTagged, readArraysTag
+	if key.folds {
+		onRow, onTag = readFolded, readFoldedTag
+	}
 	name := p.add(&v.Statement, step{
-		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: readTagged, onTag: readArraysTag,
+		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: onRow, onTag: onTag,
 	})
 	p.bindArrays(name, s.Shape, piece.first, piece.end, nil, key, v.formats)
 }
@@ -80,7 +84,7 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 	if key.zones {
 		params++
 	}
-	if key.ticks {
+	if key.ticks || key.folds {
 		params++
 	}
 	out = appendInt16(out, params)
@@ -103,6 +107,9 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 	}
 	if key.ticks {
 		out = appendTicks(out, p.rows[first:end])
+	}
+	if key.folds {
+		out = appendSums(out, p.rows[first:end])
 	}
 	out = appendInt16(out, len(results))
 	for _, format := range results {

@@ -34,6 +34,8 @@ type Job struct {
 	Careful bool
 	// Near says that the server is near enough for a second round trip to pay.
 	Near bool
+	// HotKeys says that keys are likely to repeat.
+	HotKeys bool
 	// InTurn keeps the flush from running beside others of its table that ask for the same, on any node.
 	InTurn bool
 	Stripe batch.Stripe // it waits only for those that overlap this
@@ -56,6 +58,8 @@ type Result struct {
 	Prepared int
 	// Rows counts those sent in each Encoding.
 	Rows [Encodings]int
+	// Folded counts those that have shared an update; see plan.Fold.
+	Folded int
 	// NoTurn says that it has failed for want of its turn.
 	NoTurn bool
 }
@@ -194,5 +198,5 @@ func (p *program) result(end ending) Result {
 			r.Reply = p.appendKnown(r.Reply, r)
 		}
 	}
-	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Prepared: p.parses(), Running: max(0, p.worked-p.turnTook), Rows: p.sent}
+	return Result{Outcome: batch.Outcome{End: batch.Committed}, Sent: len(p.rows), Worked: max(0, p.worked), Prepared: p.parses(), Running: max(0, p.worked-p.turnTook), Rows: p.sent, Folded: p.folded()}
 }

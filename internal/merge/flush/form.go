@@ -28,6 +28,7 @@ type Form struct {
 	localTime bool
 	// conditional says that its rows may be copied only under the Copy's Condition.
 	conditional bool
+	folds       bool // see plan.Binding
 }
 
 const (
@@ -46,7 +47,7 @@ type column struct {
 
 // NewForm returns the Form of a binding, whose client asks for the given formats.
 func NewForm(s *Shape, binding *plan.Binding, formats wire.Formats) *Form {
-	f := &Form{Shape: s, own: Statement{SQL: binding.Own, Params: s.Plan.OwnParams(), light: true, table: s.Table}, known: binding.Known, list: noList}
+	f := &Form{Shape: s, own: Statement{SQL: binding.Own, Params: s.Plan.OwnParams(), light: true, table: s.Table}, known: binding.Known, list: noList, folds: binding.Folds}
 	var list []column
 	for i, item := range binding.Returned {
 		c := column{sql: item.SQL, format: formats.At(i)}
@@ -92,19 +93,20 @@ func (s *Shape) addList(list []column) int {
 
 // variantKey selects one of a shape's statements over arrays.
 type variantKey struct {
-	guards       plan.Guards
-	lists        uint64 // a bit for each
-	zones, ticks bool
-	onlyKey      bool
+	guards         plan.Guards
+	lists          uint64 // a bit for each
+	zones, ticks   bool
+	onlyKey, folds bool
 }
 
 // variant is such a statement.
 type variant struct {
 	Statement
-	tagged  bool
-	formats wire.Formats // of its result
-	asked   int          // how many of those are the clients'
-	picks   [][]pick     // for each of the shape's lists that it serves
+	tagged   bool
+	formats  wire.Formats // of its result
+	asked    int          // how many of those are the clients'
+	counters []int        // if it folds: for each of those, which of the Fold's it is, or -1
+	picks    [][]pick     // for each of the shape's lists that it serves
 }
 
 // pick is where a client's column is in a variant's result.
@@ -124,7 +126,7 @@ func (s *Shape) variant(key variantKey) *variant {
 	}
 	var (
 		v       = &variant{picks: make([][]pick, len(s.lists))}
-		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks, OnlyKey: key.onlyKey}
+		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks, OnlyKey: key.onlyKey, Folds: key.folds}
 		columns []column
 	)
 	for i, list := range s.lists {
@@ -147,6 +149,12 @@ func (s *Shape) variant(key variantKey) *variant {
 	}
 	if key.ticks {
 		v.Params = append(v.Params, pgtype.Int4ArrayOID)
+	}
+	if key.folds {
+		v.Params = append(v.Params, pgtype.Int8ArrayOID)
+		for _, c := range columns {
+			v.counters = append(v.counters, s.Plan.Fold.CounterOf(c.sql))
+		}
 	}
 	if v.asked, v.tagged = len(columns), s.Plan.Tagged(of); v.tagged {
 		v.formats = append(v.formats, slices.Repeat(allBinary, s.returnedSequences()+1)...)

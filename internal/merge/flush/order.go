@@ -94,7 +94,7 @@ func (p *program) separateRepeats() {
 				r.Fate = TurnedAway
 			}
 		}
-		batch.Rounds(rows, sameKey)
+		batch.Rounds(p.setFoldsAside(rows), sameKey)
 	}
 	p.leaveOut()
 }

@@ -66,6 +66,7 @@ func (p *program) arrange(job *Job) {
 	p.job, p.rows, p.shapes, p.tables, p.sent = job, job.Rows, p.shapes[:0], p.tables[:0], [Encodings]int{}
 	for _, r := range p.rows {
 		r.reset(Stored)
+		r.folded = false
 		if s := p.shaped(r.Form.Shape); !r.ownOnly {
 			r.copyable = r.copyable && (!r.Form.conditional || !s.unusual.Load())
 			if s.rows++; r.copyable {
@@ -128,7 +129,7 @@ func (s *shaped) chooseGuards(job *Job, claims *int) {
 	if s.inline != 0 {
 		s.copyable = 0
 	}
-	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful && !s.Plan.OwnOnly { // the statement can guard itself as cheaply
+	if s.copyable == 0 && s.early&plan.GuardKeys == 0 && !job.Units && !job.Careful && !s.Plan.OwnOnly && !s.mayFold(job) { // the statement can guard itself as cheaply
 		s.guardInline()
 	}
 }
@@ -195,9 +196,9 @@ func (p *program) cut() {
 func joins(last, next *Row) bool {
 	s := next.Form.Shape
 	switch {
-	case last.Form.Shape != s || last.encoding != next.encoding:
+	case last.Form.Shape != s || last.encoding != next.encoding || last.folded != next.folded:
 		return false
-	case next.encoding != Arrays:
+	case next.encoding != Arrays, next.folded:
 		return true
 	}
 	newRound := s.Plan.Conflict == plan.DoUpdate && next.Key() != 0 && compareKeys(next, last) <= 0

@@ -42,6 +42,7 @@ type Row struct {
 	uuid     [16]byte // drawn for a COPY
 	place    int      // in its flush
 	encoding Encoding
+	folded   bool // see repeats.go
 }
 
 // Original is a statement as its client sent it.

@@ -29,11 +29,11 @@ func (b *builder) buildConflict() {
 		inAnyKey := slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return slices.Contains(k.Columns, c.Name) })
 		return (slices.Contains(key, c.Name) || len(key) == 0 && inAnyKey) && (!b.equalIsSame(c) || !c.direct && !c.fresh && len(c.slots) > 0 || c.Generated)
 	})
-	p.conflict = "ON CONFLICT " + conflict.Target.SQL(nil)
+	p.arbiter = "ON CONFLICT " + conflict.Target.SQL(nil)
 	if !conflict.Update {
 		// Rows of concurrent flushes have the same time more often than rows that run alone.
 		p.SkipIsAnswer = !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return b.timed(k.Columns) })
-		p.Conflict, p.conflict = DoNothing, p.conflict+" DO NOTHING"
+		p.Conflict, p.conflict = DoNothing, p.arbiter+" DO NOTHING"
 		return
 	}
 	b.vetAssigned(key)
@@ -41,7 +41,7 @@ func (b *builder) buildConflict() {
 	if b.timed(key) {
 		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
 	}
-	p.Conflict, p.conflict = DoUpdate, p.conflict+" DO UPDATE SET "+b.updateAction()
+	p.Conflict, p.conflict = DoUpdate, p.arbiter+" DO UPDATE SET "+b.updateAction()
 	p.SkipIsAnswer = b.skipIsAnswer()
 }
 

@@ -88,6 +88,7 @@ type Plan struct {
 
 	Code *Code // nil unless it runs a trigger, or a function in SQL or PL/pgSQL
 	Copy *Copy // nil if a COPY cannot stand in
+	Fold *Fold // nil if each repeat of a key needs an update of its own
 
 	// The pieces of the statement for one row.
 	target     string // the table, and its alias; or all of a Call
@@ -97,7 +98,9 @@ type Plan struct {
 	with       string   // the queries of its WITH, if any
 	lookup     string   // the FROM and WHERE of its row, if any
 	conflict   string
-	ticks      string // the parameter with a Variant's Ticks, while that is being written
+	arbiter    string   // the start of that, up to DO
+	assigned   []listed // and its SET
+	ticks      string   // the parameter with a Variant's Ticks, while that is being written
 	conditions map[Guards]string
 	onlyKey    string // see Variant.OnlyKey
 }
@@ -152,6 +155,8 @@ type Binding struct {
 	KnownIfCopied []Known
 	// Returned has the client's columns.
 	Returned []Returned
+	// Folds says that the plan's Fold can give each row those.
+	Folds bool
 }
 
 // Source is the parameter that fills a slot.
@@ -221,6 +226,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	b.buildCopy()
 	b.buildInUnit()
 	b.noteNotices()
+	b.buildFold()
 	b.noteSettings()
 	b.binding.Own = b.plan.ownSQL(b.binding.Returned)
 	return &b.plan, &b.binding, nil

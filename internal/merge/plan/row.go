@@ -19,6 +19,7 @@ type column struct {
 	given  *sqltext.Expr // the client's expression, unless it leaves the column to its default
 	listed bool          // a statement for many rows names the column
 	sql    string        // its value, or empty if only the server knows how to compute it
+	set    string        // what SET assigns to it, if anything
 	slots  []int
 	draws  []uint32 // the sequences that its value may draw from
 	twin   int      // the slot, if not zero, that SET assigns to it

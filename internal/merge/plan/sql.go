@@ -256,6 +256,9 @@ type Variant struct {
 	Ticks bool
 	// OnlyKey lets GuardUnique leave out the keys that have a drawn value, which saves a search of each.
 	OnlyKey bool
+	// Folds is for the repeats of keys; see Fold. It excludes Guards, Zones and Ticks, and adds an array of bigint. That has
+	// for each row a 1 if it is its key's last, and then each counter's sum of the key's earlier steps.
+	Folds bool
 }
 
 // Tagged reports whether the statement for many rows returns a row for each one that
@@ -312,6 +315,8 @@ func (p *Plan) SQL(v Variant) string {
 		sql += "\nON CONFLICT " + p.onlyKey + "DO NOTHING"
 	case v.Guards&GuardUnique != 0:
 		sql += "\nON CONFLICT DO NOTHING"
+	case v.Folds:
+		sql += "\n" + p.foldSQL()
 	case p.Conflict != NoClause:
 		sql += "\n" + p.inTail(p.conflict)
 	}

@@ -28,6 +28,7 @@ func (b *builder) updateAction() string {
 		}
 		sql, err := b.assignment(c, a.Value)
 		b.note(err)
+		c.set, b.plan.assigned = sql, append(b.plan.assigned, listed{name: sqltext.QuoteIdent(a.Column), sql: sql})
 		items = append(items, sqltext.QuoteIdent(a.Column)+" = "+sql)
 	}
 	action := strings.Join(items, ", ")

@@ -59,7 +59,7 @@ func (c *Column) AppendEcho(dst []byte, cell Cell, format wire.Format, utc bool)
 	case pgtype.Float8OID:
 		return appendShortFloat(dst, math.Float64frombits(binary.BigEndian.Uint64(v)))
 	case pgtype.DateOID:
-		return appendISO(dst, time.Unix(serverEpoch+readInteger(v)*secondsInDay, 0), time.DateOnly)
+		return appendISO(dst, time.Unix(serverEpoch+ReadInteger(v)*secondsInDay, 0), time.DateOnly)
 	}
 	return AppendText(dst, c.OID, v), HasText(c.OID)
 }
@@ -100,7 +100,7 @@ func (c *Column) appendStoredTime(dst, v []byte, format wire.Format, utc bool) (
 	if len(v) != 8 {
 		return dst, false
 	}
-	micros := readInteger(v)
+	micros := ReadInteger(v)
 	switch {
 	case c.Modifier >= 0 && c.Modifier < allDecimals && micros%int64(math.Pow10(allDecimals-int(c.Modifier))) != 0:
 		return dst, false

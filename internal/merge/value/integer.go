@@ -31,7 +31,7 @@ func (c *Codec) appendInteger(dst, v []byte, format wire.Format) ([]byte, bool) 
 	if format == wire.Text {
 		n, ok = parseInteger(v)
 	} else if ok = len(v) == integerBits(c.From)/8; ok {
-		n = readInteger(v)
+		n = ReadInteger(v)
 	}
 	switch {
 	case !ok || !fits(n, c.From):
@@ -61,7 +61,8 @@ func parseInteger(text []byte) (int64, bool) {
 	return n, err == nil
 }
 
-func readInteger(v []byte) int64 {
+// ReadInteger returns the value of an integer of any width, in binary.
+func ReadInteger(v []byte) int64 {
 	n := int64(int8(v[0]))
 	for _, b := range v[1:] {
 		n = n<<8 | int64(b)

@@ -18,7 +18,7 @@ func HasText(oid uint32) bool {
 func AppendText(dst []byte, oid uint32, binary []byte) []byte {
 	switch {
 	case IsInteger(oid):
-		return strconv.AppendInt(dst, readInteger(binary), 10)
+		return strconv.AppendInt(dst, ReadInteger(binary), 10)
 	case oid == pgtype.BoolOID:
 		return append(dst, "ft"[binary[0]])
 	case oid == pgtype.UUIDOID:
