@@ -135,23 +135,28 @@ const (
 	maxQueueingWait = 400 * time.Millisecond
 	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
 	hurriedLockWait = 2 * time.Millisecond
+	minHotWait = 25 * time.Millisecond // but they must outwait another node's flush
 )
 
 // lockWait returns how long a flush of rows may wait for each lock, and whether that is the full time.
 func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, full bool) {
 	var last *shape
-	blocked := f.queue.key.part == retries
+	retrying := f.queue.key.part == retries
+	blocked, hot := retrying, false
 	for _, r := range f.withUnits(rows) {
 		if r.shape != last {
-			last, blocked = r.shape, blocked || r.shape.table.isBlocked(now)
+			last, blocked, hot = r.shape, blocked || r.shape.table.isBlocked(now), hot || now < r.shape.table.hotTill.load()
 		}
 	}
 	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.
 	crowding := f.engine.load.server.Load().Stretch()
 	stretched := func(wait time.Duration) time.Duration { return time.Duration(float64(wait) * crowding) }
 	switch queueing, usual := min(queueingFlights*f.usual, maxQueueingWait), f.engine.config.Limits.LockWait; {
-	case f.serial && (blocked || f.hurried):
-		return max(queueing, hurriedLockWait), false
+	case retrying && hot && !f.hurried:
+		// Some flush nearly always has a hot key. Each row that gave up would queue for it with a commit of its own, and so block more.
+		return max(maxQueueingWait, usual), true
+	case retrying && hot, f.serial && (blocked || f.hurried):
+		return max(queueing, min(usual, minHotWait)), false
 	case blocked:
 		return stretched(hurriedLockWait), false
 	case f.hurried:

@@ -48,6 +48,7 @@ type traffic struct {
 	trialTill   instant
 	quickTrials atomic.Int32
 	stripes     batch.Stripes
+	hotTill     instant
 	blockedTill instant
 }
 

@@ -32,6 +32,7 @@ func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
 		}
 		if t := r.shape.table; t != noted {
 			noted, q.serialTill = t, max(q.serialTill, now+hotKeysLast)
+			t.hotTill.store(now + hotKeysLast)
 			t.stripes.Note(q.key.part.stripe(), crowd, now)
 		}
 	}

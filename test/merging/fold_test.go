@@ -16,12 +16,16 @@ const foldedRows = "pgcarpool_folded_rows_total"
 type foldCase struct {
 	change, set, returning string
 	middle                 []any
-	folds                  bool
+	folds, uncounted       bool
 }
 
 func (c foldCase) inserts() (inserts []insert) {
+	set := c.set
+	if !c.uncounted {
+		set = "turn = t.turn + 1, " + set // which tells the referee their order
+	}
 	st := statement{
-		sql:  "INSERT INTO t (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET " + c.set + " RETURNING " + cmp.Or(c.returning, "n, k, small, n, label"),
+		sql:  "INSERT INTO t (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET " + set + " RETURNING turn, " + cmp.Or(c.returning, "n, k, small, n, label"),
 		then: []string{"SELECT lastval() > 0"},
 	}
 	for i := range 18 {
@@ -43,7 +47,7 @@ func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
 	eachNamed(t, map[string]foldCase{
 		"a constant":            {set: "n = t.n + 1", folds: true},
 		"two counters":          {set: "n = (EXCLUDED.n + t.n), small = t.small - EXCLUDED.v", folds: true},
-		"the latest value":      {set: overwrite + ", at = now()", folds: true},
+		"the latest value":      {set: overwrite + ", at = now()", folds: true, uncounted: true},
 		"a negative step":       {set: add, middle: []any{-7}, folds: true},
 		"a NULL step":           {set: add, middle: []any{nil}, folds: true},
 		"a step that is bad":    {set: add, change: "ALTER TABLE t ADD CHECK (v < 99)", middle: []any{99}, folds: true},
