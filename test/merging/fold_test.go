@@ -39,7 +39,7 @@ func (c foldCase) inserts() (inserts []insert) {
 }
 
 const foldSchema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 18);
-	CREATE TABLE t (id bigserial, k int PRIMARY KEY, n bigint DEFAULT 1, small smallint DEFAULT 0, v int, label text DEFAULT 'new', at timestamptz);
+	CREATE TABLE t (id bigserial, k int PRIMARY KEY, turn int DEFAULT 0, n bigint DEFAULT 1, small smallint DEFAULT 0, v int, label text DEFAULT 'new', at timestamptz);
 	INSERT INTO t (id, k, n, small, label) VALUES (1, 1, 100, 32000, 'old'), (2, 2, NULL, -5, NULL);`
 
 func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
@@ -68,7 +68,9 @@ func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
 	}, func(t *testing.T, c foldCase) {
 		eachStage(t, []string{foldSchema + c.change}, func(t *testing.T, s *stage) {
 			inserts := c.inserts()
-			s.compare(inserts[:1], false)
+			if r := s.compare(inserts[:1], false); r.stores() != 1 {
+				t.Fatal(r.replies[0])
+			}
 			s.awaitStudies()
 			rounds := 0
 			harness.Eventually(t, "repeats to fold", func() bool {

@@ -38,7 +38,7 @@ func compareRows(a, b *Row) int {
 		return cmp.Compare(x.id, y.id)
 	case a.encoding != b.encoding:
 		return cmp.Compare(a.encoding, b.encoding)
-	case (x.Plan.ZonedLater || x.Plan.Code != nil && x.Plan.Code.HoldsZone) && a.zone() != b.zone():
+	case (x.Plan.ZonedLater || a.encoding == Own && x.Plan.Code != nil) && a.zone() != b.zone(): // each change would take a statement
 		return cmp.Compare(a.zone(), b.zone())
 	}
 	return compareKeys(a, b)
