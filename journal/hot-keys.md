@@ -35,3 +35,7 @@ now only batches of 128 rows start the division.
 Since clients pile up behind the hottest key, we gave the few hottest keys a queue of their own, so that the stripes would run free (7accba7). It was worse: 42,000 to 70,000 rows/s
 with a p99 of 1.1 to 1.7 s, against 65,000 to 78,000 and 230 to 320 ms without it, on a busy host. Each node found its own set of hot keys. Where two disagreed, one's stripe waited for the other's
 hot queue, which stripes by a common hash never do. It was removed in 61d1407.
+
+## Since then
+
+Stripes are now halved one by one, into eight at most, and [the repeats of a key are folded](folding-repeats.md). The halves nest, so nodes that have divided differently wait only within one branch.

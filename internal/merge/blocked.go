@@ -135,7 +135,7 @@ const (
 	maxQueueingWait = 400 * time.Millisecond
 	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
 	hurriedLockWait = 2 * time.Millisecond
-	minHotWait = 25 * time.Millisecond // but they must outwait another node's flush
+	minHotWait      = 25 * time.Millisecond // but they must outwait another node's flush
 )
 
 // lockWait returns how long a flush of rows may wait for each lock, and whether that is the full time.

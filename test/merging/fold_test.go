@@ -14,9 +14,9 @@ const foldedRows = "pgcarpool_folded_rows_total"
 
 // foldCase has 18 clients, on the stored keys 1 and 2 and the new key 3. They send 1, 2, 3 and so on, but for the one in the middle.
 type foldCase struct {
-	change, set, returning string
-	middle                 []any
-	folds, uncounted       bool
+	change, alias, set, returning string
+	middle                        []any
+	folds, uncounted              bool
 }
 
 func (c foldCase) inserts() (inserts []insert) {
@@ -25,7 +25,7 @@ func (c foldCase) inserts() (inserts []insert) {
 		set = "turn = t.turn + 1, " + set // which tells the referee their order
 	}
 	st := statement{
-		sql:  "INSERT INTO t (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET " + set + " RETURNING turn, " + cmp.Or(c.returning, "n, k, small, n, label"),
+		sql:  "INSERT INTO t AS " + cmp.Or(c.alias, "t") + " (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET " + set + " RETURNING turn, " + cmp.Or(c.returning, "n, k, small, n, label"),
 		then: []string{"SELECT lastval() > 0"},
 	}
 	for i := range 18 {
@@ -57,6 +57,7 @@ func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
 		"another's sum":         {set: "n = t.small + 1, small = t.small + 1"},
 		"a condition":           {set: "n = t.n + 1 WHERE t.n < 103"},
 		"a returned expression": {set: add, returning: "-n"},
+		"a qualified counter":   {alias: "new", set: "n = new.n + 1", returning: "new.n", uncounted: true},
 		"a returned value":      {set: overwrite, returning: "v"},
 		"a check on the way":    {set: "n = t.n + 1", change: "ALTER TABLE t ADD CHECK (n <> 103)"},
 		"an index on the way":   {set: "n = t.n + 1", change: "CREATE INDEX ON t ((1 / (n - 103)))"},

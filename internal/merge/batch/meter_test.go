@@ -16,7 +16,7 @@ func TestDearFlushIsNotTakenForSlowRows(t *testing.T) {
 			took := fixed + perRow*time.Duration(rows)
 			now += took
 			m.record(Report{Rows: rows, Sent: rows, Took: took, Worked: took}, now)
-			rows, sum = int(min(parked, m.quickRows(Server{}))), sum+rows
+			rows, sum = int(min(parked, m.quickRows(Server{}, false))), sum+rows
 		}
 		return float64(sum) / flushes
 	}

@@ -65,9 +65,10 @@ func (b *builder) buildFold() {
 	}
 	b.plan.Fold = fold
 	returned := b.returnedColumns()
-	b.binding.Folds = len(returned) == len(b.Fields) && !slices.ContainsFunc(returned, func(c *column) bool {
-		return c.set != "" && fold.CounterOf(sqltext.QuoteIdent(c.Name)) < 0
-	})
+	b.binding.Folds = len(returned) == len(b.Fields)
+	for i, c := range returned {
+		b.binding.Folds = b.binding.Folds && (c.set == "" || fold.CounterOf(b.binding.Returned[i].SQL) >= 0)
+	}
 }
 
 // mayFold reports whether rows with the same bytes in their key meet the same row, and nothing sees its versions.
