@@ -135,7 +135,7 @@ const (
 	maxQueueingWait = 400 * time.Millisecond
 	// While rows of a table are blocked, its flushes hardly wait, so that batch mates do not pay much for each.
 	hurriedLockWait = 2 * time.Millisecond
-	minHotWait      = 25 * time.Millisecond // but they must outwait another node's flush
+	minHotWait      = 25 * time.Millisecond
 )
 
 // lockWait returns how long a flush of rows may wait for each lock, and whether that is the full time.
@@ -155,7 +155,9 @@ func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, f
 	case retrying && hot && !f.hurried:
 		// Some flush nearly always has a hot key. Each row that gave up would queue for it with a commit of its own, and so block more.
 		return max(maxQueueingWait, usual), true
-	case retrying && hot, f.serial && (blocked || f.hurried):
+	case (retrying && hot || f.serial) && f.hurried:
+		return max(queueing, hurriedLockWait), false
+	case f.serial && blocked: // it must still outwait another node's flush
 		return max(queueing, min(usual, minHotWait)), false
 	case blocked:
 		return stretched(hurriedLockWait), false
