@@ -51,7 +51,7 @@ func (l *Link) PID() uint32 { return l.pid.Load() }
 // Busy reports whether a Bind or Query has been seen since the last ReadyForQuery.
 func (l *Link) Busy() bool { return l.busy.Load() }
 
-// Inserted reports whether the exchange under way has completed an INSERT, a COPY or a flush's UPDATE,
+// Inserted reports whether the exchange under way has completed an INSERT, a COPY or a flush's UPDATE or DELETE,
 // and has met no error since.
 func (l *Link) Inserted() bool { return l.inserted.Load() }
 
@@ -144,7 +144,7 @@ func (l *Link) observe(m Message) {
 		l.busy.Store(false)
 	case m.Type == 'C' && (bytes.HasPrefix(m.Body, []byte("INSERT ")) || bytes.HasPrefix(m.Body, []byte("COPY "))):
 		l.inserted.Store(true)
-	case m.Type == 'C' && bytes.HasPrefix(m.Body, []byte("UPDATE ")) && l.IsFlush():
+	case m.Type == 'C' && (bytes.HasPrefix(m.Body, []byte("UPDATE ")) || bytes.HasPrefix(m.Body, []byte("DELETE "))) && l.IsFlush():
 		l.inserted.Store(true)
 	case m.Type == 'K' && len(m.Body) >= 4:
 		l.pid.Store(binary.BigEndian.Uint32(m.Body))

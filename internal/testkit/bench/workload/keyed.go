@@ -44,6 +44,6 @@ TRUNCATE {table}_queue; INSERT INTO {table}_queue TABLE {table}; ANALYZE {table}
 		after: []string{"CREATE TABLE {table}_queue (LIKE {table} INCLUDING INDEXES)", refill}, refill: refill,
 		audited:   "NOT EXISTS (SELECT FROM {table}_queue q WHERE q.id = {name}.id)",
 		statement: "DELETE FROM {table}_queue WHERE id = $id AND payload = $payload RETURNING id, payload",
-		returns:   []string{"id, payload"}, bad: []Kind{BadSyntax, BadRange},
+		returns:   []string{"id, payload"}, bad: []Kind{BadSyntax},
 	}
 }
