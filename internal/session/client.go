@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/dock"
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
@@ -78,17 +79,18 @@ func (s *session) attend() error {
 
 // wait blocks for the next message, a wake-up or, if there is something to do after one, a pause.
 func (s *session) wait() error {
-	// The deadline is not renewed for each message. It fires early, at most once a pause, which is cheaper.
-	if !s.armed && (s.link != nil || s.grown || s.begin != "") {
-		s.armed = true
-		s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+	// The deadline is not renewed for each message, which is cheaper. But one that is left from before a wait for a backend
+	// would have each transaction of a queueing client watched.
+	inWork := s.link != nil || s.begin != ""
+	if s.armedAt == 0 && (inWork || s.grown) || inWork && plain.Now()-s.armedAt > plain.Moment(pause/2) {
+		s.arm()
 	}
 	if s.idleTimeout > 0 && s.link == nil && s.between() { // a pinned backend keeps that time itself
 		if s.idleSince.IsZero() {
 			s.idleSince = time.Now()
 		}
 		s.client.Raw.SetReadDeadline(s.idleSince.Add(s.idleTimeout))
-		s.armed = false
+		s.armedAt = 0
 	}
 	if s.woken.Load() {
 		return os.ErrDeadlineExceeded
@@ -107,8 +109,13 @@ func (s *session) wait() error {
 	return err
 }
 
+func (s *session) arm() {
+	s.armedAt = plain.Now()
+	s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+}
+
 func (s *session) disarm() {
-	s.armed = false
+	s.armedAt = 0
 	s.client.Raw.SetReadDeadline(time.Time{})
 }
 

@@ -250,7 +250,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.noteAdmitted(st); err != nil {
 		return err
 	}
-	if v.Steady {
+	if st.OnlyRead = !summary.Writes && !kindsOf(v).Has(plain.Writes); v.Steady {
 		l.steady = v
 	}
 	s.notePassed(st)

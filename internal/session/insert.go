@@ -22,7 +22,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 	if !r.runs() || !s.mayMerge() || s.cancelled.Load() || !r.simple && s.isDated(st) {
 		return false
 	}
-	if s.watched.Stale() && (s.docked || !s.followReload(false)) {
+	if s.watched.Stale() && (s.docked || !s.followReload(false)) || !r.simple && st.OnlyRead {
 		return false
 	}
 	s.offering = offering{s, st}

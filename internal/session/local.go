@@ -199,8 +199,7 @@ func (s *session) awaitMore(offset int, executed bool) (bool, error) {
 		}
 		return err == nil, s.readError(err)
 	}
-	s.armed = true
-	s.client.Raw.SetReadDeadline(time.Now().Add(pause))
+	s.arm()
 	for began := time.Now(); ; s.client.Raw.SetReadDeadline(began.Add(pause)) {
 		_, _, err := s.in.PeekAt(offset)
 		if !errors.Is(err, os.ErrDeadlineExceeded) || len(s.in.Buffered()) > offset {

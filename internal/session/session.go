@@ -34,9 +34,9 @@ type session struct {
 
 	memory   *memory.Account // all reading goes through it, and the writing of replies
 	in       *wire.Reader
-	*scratch      // nil while the session waits between requests
-	armed    bool // a read deadline is set
-	grown    bool // the read buffer may have outgrown its first size
+	*scratch              // nil while the session waits between requests
+	armedAt  plain.Moment // when the deadline of a pause was set; zero if there is none
+	grown    bool         // the read buffer may have outgrown its first size
 
 	habit     habit
 	docked    bool

@@ -36,21 +36,29 @@ const (
 	drop                 // the backend is closed
 )
 
+// exit is an event's way out of a phase, if it has one.
+type exit struct {
+	to   Phase
+	open bool
+}
+
+func to(p Phase) exit { return exit{p, true} }
+
 // exits lists where each event leads from each phase. Any other is a bug.
-var exits = [...]map[event]Phase{
-	None:      {begin: Begun, attach: Running, fail: Failed},
-	Begun:     {attach: Running, fail: Failed, end: None},
-	Failed:    {end: None},
-	Running:   {run: Running, pass: Running, save: Saving, scrub: Scrubbing, release: None, drop: None},
-	Saving:    {save: Saving, scrub: Scrubbing, keep: Pinned, drop: None},
-	Scrubbing: {save: Saving, release: None, drop: None},
-	Pinned:    {run: Running, drop: None},
+var exits = [...][drop + 1]exit{
+	None:      {begin: to(Begun), attach: to(Running), fail: to(Failed)},
+	Begun:     {attach: to(Running), fail: to(Failed), end: to(None)},
+	Failed:    {end: to(None)},
+	Running:   {run: to(Running), pass: to(Running), save: to(Saving), scrub: to(Scrubbing), release: to(None), drop: to(None)},
+	Saving:    {save: to(Saving), scrub: to(Scrubbing), keep: to(Pinned), drop: to(None)},
+	Scrubbing: {save: to(Saving), release: to(None), drop: to(None)},
+	Pinned:    {run: to(Running), drop: to(None)},
 }
 
 func (p *Phase) fire(e event) {
-	next, ok := exits[*p][e]
-	if !ok {
+	next := exits[*p][e]
+	if !next.open {
 		panic(fmt.Sprintf("event %d in a lease that is %v", e, *p))
 	}
-	*p = next
+	*p = next.to
 }

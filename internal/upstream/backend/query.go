@@ -110,7 +110,8 @@ func (c *Conn) readRows() (rows [][]string, failure error) {
 
 // TextRow decodes a DataRow, with "" for NULL.
 func TextRow(body []byte) ([]string, error) {
-	values, err := wire.DecodeDataRow(nil, body)
+	var room [8][]byte
+	values, err := wire.DecodeDataRow(room[:0], body)
 	row := make([]string, len(values))
 	for i, v := range values {
 		row[i] = string(v)
