@@ -3,7 +3,6 @@ package flush
 import (
 	"encoding/binary"
 	"fmt"
-	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
@@ -17,21 +16,18 @@ type CodeDraw struct {
 	Draw
 }
 
-const countsSetting = "'pgcarpool.counts'"
-
-// countStatements returns the statement that notes the counts, and the one that follows each row. Both return the counts.
-// The second adds the value of each sequence that the run has drawn from.
+// countStatements returns the statement that notes the counts, and the one that may follow a row.
 func countStatements(code *plan.Code) (before, after Statement) {
-	var counts, values []string
-	for i, s := range code.Sequences {
-		count := fmt.Sprintf("pg_catalog.pg_stat_get_xact_blocks_fetched('%d'::pg_catalog.oid)", s.OID)
-		counts = append(counts, count)
-		rose := fmt.Sprintf("%s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8", count, countsSetting, i+1)
-		values = append(values, fmt.Sprintf("CASE WHEN %s THEN %s END", rose, plan.Currval(s.OID)))
+	const notes = "SELECT %s WHERE pg_catalog.set_config(%s, pg_catalog.concat_ws(' ', %[1]s), true) IS NOT NULL"
+	return Statement{SQL: fmt.Sprintf(notes, code.CountsSQL(), plan.CountsSetting), light: true}, Statement{SQL: "SELECT " + code.DrawsSQL(), light: true}
+}
+
+// drawsShown returns the DrawsShown of the row's Code, and how many values that adds to the result of its own statement.
+func (r *Row) drawsShown() (by plan.Shown, values int) {
+	if code := r.Form.Shape.Plan.Code; code != nil && code.DrawsShown != plan.ByFurtherStatement {
+		return code.DrawsShown, 2 * len(code.Sequences)
 	}
-	list := strings.Join(counts, ", ")
-	return Statement{SQL: fmt.Sprintf("SELECT %s WHERE pg_catalog.set_config(%s, pg_catalog.concat_ws(' ', %[1]s), true) IS NOT NULL", list, countsSetting), light: true},
-		Statement{SQL: "SELECT " + list + ", " + strings.Join(values, ", "), light: true}
+	return plan.ByFurtherStatement, 0
 }
 
 // noteCounts comes before a run of a shape's rows.
@@ -50,20 +46,20 @@ func (p *program) noteCounts(s *Shape) {
 // readCodeDraws follows each of those rows.
 func (p *program) readCodeDraws(r *Row) {
 	if s := r.Form.Shape; s.counts.SQL != "" {
-		p.query(&s.codeDraws, step{row: r, onRow: takeCodeDraws})
+		p.query(&s.codeDraws, step{row: r, onRow: func(p *program, s *step) error { return p.takeCodeDraws(s.row, p.values) }})
 	}
 }
 
-func takeCodeDraws(p *program, s *step) error {
-	r, of := s.row, s.row.Form.Shape.Plan
+func (p *program) takeCodeDraws(r *Row, values [][]byte) error {
+	of := r.Form.Shape.Plan
 	n := len(of.Code.Sequences)
-	if len(p.counts) != n || len(p.values) < 2*n {
+	if len(p.counts) != n || len(values) < 2*n {
 		return errMismatch
 	}
 	ownLast := false
 	for i, sequence := range of.Code.Sequences {
-		if count := readDraw(p.values[i]).Value; count != p.counts[i] {
-			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{sequence.OID, readDraw(p.values[n+i])})
+		if count := readDraw(values[i]).Value; count != p.counts[i] {
+			p.counts[i], r.CodeDraws = count, append(r.CodeDraws, CodeDraw{sequence.OID, readDraw(values[n+i])})
 			ownLast = i < of.Code.Earlier
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -44,15 +45,22 @@ func (p *program) own(piece *piece) {
 			p.lock(s)
 		}
 
+		s := step{role: forRows, first: place, end: place + 1, encoding: Own, row: r, onRow: readOwnRow, onTag: readOwnTag}
+		shown, codeValues := r.drawsShown()
+		if shown == plan.ByOwnRow {
+			s.drawsOf = r
+		} else if shown == plan.ByNextRow && place > piece.first {
+			s.drawsOf = p.rows[place-1]
+		}
 		bind := &p.bind
-		bind.Statement = p.add(&form.own, step{role: forRows, first: place, end: place + 1, encoding: Own, row: r, onRow: readOwnRow, onTag: readOwnTag})
+		bind.Statement = p.add(&form.own, s)
 		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(r.tick())))
 		bind.Params, bind.ParamFormats = append(bind.Params[:0], p.scratch), append(bind.ParamFormats[:0], wire.Binary)
 		for _, cell := range r.Cells {
 			bind.Params, bind.ParamFormats = append(bind.Params, cell.Bytes), append(bind.ParamFormats, cell.Format)
 		}
 		bind.ResultFormats = append(bind.ResultFormats[:0], form.formats...)
-		for range ownDraws(r) {
+		for range ownDraws(r) + codeValues {
 			bind.ResultFormats = append(bind.ResultFormats, wire.Binary)
 		}
 		p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
@@ -61,7 +69,9 @@ func (p *program) own(piece *piece) {
 		if len(r.Sequences) > ownDraws(r) { // a skipped row has drawn too, but returns nothing
 			p.readDraws(r)
 		}
-		p.readCodeDraws(r)
+		if shown == plan.ByFurtherStatement || shown == plan.ByNextRow && place == piece.end-1 {
+			p.readCodeDraws(r)
+		}
 	}
 }
 
@@ -102,15 +112,17 @@ func (p *program) readDraws(r *Row) {
 
 func readOwnRow(p *program, s *step) error {
 	r, asked := s.row, len(s.row.Form.formats)
-	if len(p.values) != asked+ownDraws(r) || p.returned > 1 {
+	if _, codeValues := r.drawsShown(); len(p.values) != asked+ownDraws(r)+codeValues || p.returned > 1 {
 		p.misfit = true
 		return nil
 	}
 	if asked > 0 {
 		r.Reply = wire.AppendDataRow(r.Reply, p.values[:asked])
 	}
-	r.readDraws(p.values[asked:])
-	return nil
+	if r.readDraws(p.values[asked : asked+ownDraws(r)]); s.drawsOf == nil {
+		return nil
+	}
+	return p.takeCodeDraws(s.drawsOf, p.values[asked+ownDraws(r):])
 }
 
 func readOwnTag(p *program, s *step, tag []byte) {
@@ -118,7 +130,8 @@ func readOwnTag(p *program, s *step, tag []byte) {
 	switch {
 	case string(tag) == plan.Verb.Tag(1):
 		r.Fate = Stored
-		p.misfit = p.misfit || p.returned != min(1, len(r.Form.formats)+ownDraws(r))
+		_, codeValues := r.drawsShown()
+		p.misfit = p.misfit || p.returned != min(1, len(r.Form.formats)+ownDraws(r)+codeValues)
 	case string(tag) != plan.Verb.Tag(0) || r.Fate != Skipped:
 		p.misfit = true
 	case !plan.SkipIsAnswer:

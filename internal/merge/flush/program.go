@@ -72,6 +72,7 @@ type step struct {
 	guards     plan.Guards // that it runs
 	variant    *variant    // if it is over arrays
 	row        *Row        // that gets its notices
+	drawsOf    *Row        // whose functions' draws its result ends in, if any
 
 	parses         *Statement
 	bindOnly       bool

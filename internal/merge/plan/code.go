@@ -21,6 +21,8 @@ type Code struct {
 	Earlier int
 	// DrawsAfter says that they draw only in AFTER triggers, and so not for a row that the table refuses.
 	DrawsAfter bool
+	// DrawsShown says where a flush finds DrawsSQL's values for a row.
+	DrawsShown Shown
 	// Drops says that a trigger may drop the row, which is then the client's answer.
 	Drops bool
 	// Skips says that they may skip an insert, which no count shows.

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -106,5 +108,51 @@ func (b *builder) addCodeSequences() error {
 		}
 	}
 	code.DrawsAfter = !b.drawsEarly && len(slices.Concat(slices.Concat(b.triggerStages(true, false), b.triggerStages(true, true))...)) == 0
+	own := func(s Sequence) bool { return slices.Contains(b.mayDraw, s.OID) }
+	switch p := &b.plan; {
+	case p.MaySkip():
+	case p.Verb == sqltext.Calls:
+		code.DrawsShown = ByOwnRow
+	case code.DrawsAfter && !slices.ContainsFunc(p.Sequences, own):
+		code.DrawsShown = ByNextRow
+	}
 	return nil
+}
+
+// Shown says which statement returns what a row's functions have drawn. A further one costs a tenth of a row.
+type Shown uint8
+
+const (
+	// ByFurtherStatement means that one must follow the row's.
+	ByFurtherStatement Shown = iota
+	// ByOwnRow means that the row's own statement returns it last.
+	ByOwnRow
+	// ByNextRow means that the next row's does, since RETURNING comes before the triggers that draw.
+	ByNextRow
+)
+
+// CountsSetting has the values of CountsSQL from before a run of rows, between spaces.
+const CountsSetting = "'pgcarpool.counts'"
+
+// CountsSQL returns a select list with a number for each of the Sequences, which rises with every draw.
+func (c *Code) CountsSQL() string {
+	var counts []string
+	for _, s := range c.Sequences {
+		counts = append(counts, drawCount(s))
+	}
+	return strings.Join(counts, ", ")
+}
+
+// DrawsSQL adds to that the value of each sequence that the run has drawn from.
+func (c *Code) DrawsSQL() string {
+	list := c.CountsSQL()
+	for i, s := range c.Sequences {
+		list += fmt.Sprintf(", CASE WHEN %s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8 THEN %s END",
+			drawCount(s), CountsSetting, i+1, Currval(s.OID))
+	}
+	return list
+}
+
+func drawCount(s catalog.Sequence) string {
+	return fmt.Sprintf("pg_catalog.pg_stat_get_xact_blocks_fetched('%d'::pg_catalog.oid)", s.OID)
 }

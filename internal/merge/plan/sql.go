@@ -78,7 +78,9 @@ func (p *Plan) OwnParams() []uint32 {
 
 // ownSQL returns the statement for one row.
 func (p *Plan) ownSQL(returned []Returned) string {
-	if p.Verb == sqltext.Calls {
+	if p.Verb == sqltext.Calls && p.Code.DrawsShown == ByOwnRow {
+		return fmt.Sprintf("SELECT called.*, %s FROM (%s OFFSET 0) AS called", p.Code.DrawsSQL(), p.target)
+	} else if p.Verb == sqltext.Calls {
 		return p.target
 	}
 	var returning []string
@@ -110,6 +112,9 @@ func (p *Plan) ownSQL(returned []Returned) string {
 		returning = slices.Concat(returning, p.Currvals())
 	} else if p.Conflict != NoClause {
 		parts = append(parts, p.conflict)
+	}
+	if p.Code != nil && p.Code.DrawsShown == ByNextRow {
+		returning = append(returning, p.Code.DrawsSQL())
 	}
 	if len(returning) > 0 {
 		parts = append(parts, "RETURNING", strings.Join(returning, ", "))
