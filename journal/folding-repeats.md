@@ -41,4 +41,4 @@ PostgreSQL 18 on 8 cores, three nodes, 4,000 clients, 1% bad rows and 1% other w
 | Slow commits, up to eight stripes | 78 | 12.9 | 463 | 59 |
 | With folding | 115 | 19.2 | 124 | 41 |
 
-The runs with folding also had the last two fixes of [a slow state](bugs/fight-over-hot-keys-kept-itself-on.md). Updates by key and partitioned tables do not fold yet.
+The runs with folding also had the last two fixes of [a slow state](bugs/fight-over-hot-keys-kept-itself-on.md). Updates by key do not fold yet.

@@ -42,6 +42,10 @@ const foldSchema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent
 	CREATE TABLE t (id bigserial, k int PRIMARY KEY, turn int DEFAULT 0, n bigint DEFAULT 1, small smallint DEFAULT 0, v int, label text DEFAULT 'new', at timestamptz);
 	INSERT INTO t (id, k, n, small, label) VALUES (1, 1, 100, 32000, 'old'), (2, 2, NULL, -5, NULL);`
 
+// partitionedFold gives that table a partition whose columns are in another order.
+const partitionedFold = `ALTER TABLE t RENAME TO whole; CREATE TABLE t (LIKE whole INCLUDING ALL) PARTITION BY RANGE (k);
+	CREATE TABLE part (gone int, LIKE whole); ALTER TABLE part DROP gone; ALTER TABLE t ATTACH PARTITION part DEFAULT; INSERT INTO t TABLE whole;`
+
 func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
 	const add, overwrite = "n = t.n + EXCLUDED.v", "v = EXCLUDED.v"
 	eachNamed(t, map[string]foldCase{
@@ -51,6 +55,9 @@ func TestRepeatsOfAKeyFoldOnlyWhereNothingShows(t *testing.T) {
 		"a negative step":       {set: add, middle: []any{-7}, folds: true},
 		"a NULL step":           {set: add, middle: []any{nil}, folds: true},
 		"a step that is bad":    {set: add, change: "ALTER TABLE t ADD CHECK (v < 99)", middle: []any{99}, folds: true},
+		"a partition":           {set: add, change: partitionedFold, folds: true},
+		"a partition's check":   {set: "n = t.n + 1", change: partitionedFold + "ALTER TABLE part ADD CHECK (n <> 103)"},
+		"a partition's parent":  {set: overwrite, change: partitionedFold + "ALTER TABLE part ADD FOREIGN KEY (v) REFERENCES parent", middle: []any{99}},
 		"an overflow":           {set: "small = t.small + EXCLUDED.v", middle: []any{760}},
 		"a product":             {set: "n = t.n * 2"},
 		"a reversed difference": {set: "n = EXCLUDED.v - t.n"},

@@ -35,9 +35,9 @@ type Expression struct {
 	Lazy        bool // may leave some of its calls out
 }
 
-// MayRead reports whether e could read a column of a table that has no partitions.
-func (e *Expression) MayRead(c *Column) bool {
-	return slices.Contains(e.Reads, c.Number) || slices.Contains(e.Reads, 0)
+// MayRead reports whether e could read a column of t. A partition may number its columns otherwise.
+func (e *Expression) MayRead(t *Table, c *Column) bool {
+	return t.Partitioned && e.Text == "" || slices.Contains(e.Reads, c.Number) || slices.Contains(e.Reads, 0)
 }
 
 // UnmarshalJSON reads an expression that comes with the text of its node tree.

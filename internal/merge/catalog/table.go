@@ -72,7 +72,7 @@ type Table struct {
 	RowSecurity    bool           // policies apply to the role
 	HasRowSecurity bool           // they may apply to some role
 	Deferred       bool           // a constraint is checked at the commit
-	Periods        bool           // a foreign key has a PERIOD
+	UnlistedKeys   bool           // a foreign key has a PERIOD or is a partition's own, and so is not among ForeignKeys
 	Unlogged       bool           // it or one of its partitions is
 	Decodable      bool           // logical decoding may read its rows
 	Readable       bool           // the role sees all of its rows

@@ -190,7 +190,7 @@ SELECT pg_catalog.json_build_object(
         AND objid = ANY (ARRAY(SELECT relam FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relam >= 16384))))
     ORDER BY extname),
   'casts', {{casts}},
-  'periods', EXISTS (SELECT FROM own_constraints WHERE period AND contype = 'f'),
+  'unlistedKeys', EXISTS (SELECT FROM own_constraints WHERE contype = 'f' AND period) OR EXISTS (SELECT FROM constraints WHERE contype = 'f' AND NOT own AND conparentid = 0),
   'members', (SELECT oids::int8[] FROM members),
   'related', (SELECT oids::int8[] FROM related),
   'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL ORDER BY 1),

@@ -75,7 +75,7 @@ func (b *builder) buildFold() {
 func (b *builder) mayFold() bool {
 	p, t := &b.plan, b.Table
 	if p.Conflict != DoUpdate || p.OwnOnly || p.OncePerKey || p.Code != nil || len(p.Keys) != 1 || b.Insert.Conflict.Where != nil ||
-		t.Decodable || t.RowSecurity || t.Partitioned || t.Partition || t.Periods || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
+		t.Decodable || t.RowSecurity || t.Partition || t.UnlistedKeys || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return false
 	}
 	key := b.conflictKey()
@@ -90,7 +90,7 @@ func (b *builder) mayFold() bool {
 // isTested reports whether anything but its type and NOT NULL could refuse a value of c, or compute with it.
 func (b *builder) isTested(c *column) bool {
 	return c.Referenced ||
-		slices.ContainsFunc(b.rules(), func(e *catalog.Expression) bool { return e.MayRead(c.Column) }) ||
+		slices.ContainsFunc(b.rules(), func(e *catalog.Expression) bool { return e.MayRead(b.Table, c.Column) }) ||
 		slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return slices.Contains(k.Columns, c.Name) }) ||
 		slices.ContainsFunc(b.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return slices.Contains(k.Columns, c.Name) })
 }
