@@ -145,7 +145,7 @@ func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, f
 	blocked, hot := retrying, false
 	for _, r := range f.withUnits(rows) {
 		if r.shape != last {
-			last, blocked, hot = r.shape, blocked || r.shape.table.isBlocked(now), hot || now < r.shape.table.hotTill.load()
+			last, blocked, hot = r.shape, blocked || r.shape.table.isBlocked(now), hot || r.shape.table.isHot(now)
 		}
 	}
 	// On a crowded server flushes also queue to extend the table, and giving up there would only add to the crowd.

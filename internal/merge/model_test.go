@@ -33,6 +33,7 @@ type database struct {
 	crowded         bool          // flushes beyond its cores contend, which makes all of them cost more
 	upserts         bool          // a row's number is its key
 	children        bool          // a row's number is its parent
+	hot             *hotRow       // may be nil
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -144,7 +145,11 @@ func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return &modelLease{database: m.database, free: m.flushing}, nil
+	l := &modelLease{database: m.database, free: m.flushing}
+	if m.hot != nil {
+		return hotLease{l, m.hot}, nil
+	}
+	return l, nil
 }
 
 func (d *database) readLoad() (reading, error) {

@@ -114,7 +114,7 @@ func (r *row) route(now time.Duration) queueKey {
 		key.part = firstStripe + part(stripe)
 	case r.bytes > largeRow:
 		key.part = largeRows
-	case !t.isApart(now):
+	case !t.isApart(now) && !t.isHot(now):
 		key.table = 0
 	}
 	return key

@@ -10,6 +10,8 @@ import (
 // hotKeysLast is how long a queue has one flight at a time after it has seen a hot key.
 const hotKeysLast = time.Second
 
+func (t *traffic) isHot(now time.Duration) bool { return now < t.hotTill.load() }
+
 // stripe returns the keys that a queue of this part may have.
 func (p part) stripe() batch.Stripe { return batch.Stripe(max(p, firstStripe) - firstStripe) }
 
