@@ -145,12 +145,12 @@ func (c *Code) CountsSQL() string {
 
 // DrawsSQL adds to that the value of each sequence that the run has drawn from.
 func (c *Code) DrawsSQL() string {
-	list := c.CountsSQL()
+	list := []string{c.CountsSQL()}
 	for i, s := range c.Sequences {
-		list += fmt.Sprintf(", CASE WHEN %s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8 THEN %s END",
-			drawCount(s), CountsSetting, i+1, Currval(s.OID))
+		list = append(list, fmt.Sprintf("CASE WHEN %s OPERATOR(pg_catalog.>) pg_catalog.split_part(pg_catalog.current_setting(%s), ' ', %d)::pg_catalog.int8 THEN %s END",
+			drawCount(s), CountsSetting, i+1, Currval(s.OID)))
 	}
-	return list
+	return strings.Join(list, ", ")
 }
 
 func drawCount(s catalog.Sequence) string {
