@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -306,5 +307,41 @@ func TestUnitsInTheConsole(t *testing.T) {
 				t.Errorf("SHOW SHAPES lacks %q:\n%s", want, shapes)
 			}
 		}
+	})
+}
+
+// Each unit adds one to two rows, which must therefore look alike to it. Clients of two nodes and of the server itself race.
+func TestRacingUnitsSeeEachOtherWhole(t *testing.T) {
+	const update, upsert = "UPDATE u SET n = n + 1 WHERE k = $1 RETURNING n", " (k) VALUES ($1), ($2) ON CONFLICT (k) DO UPDATE SET n = u.n + 1 RETURNING n"
+	eachNamed(t, map[string]struct{ id, sql string }{
+		"updates":           {"", update + " && " + update},
+		"upserts":           {"", "INSERT INTO u" + upsert},
+		"upserts that draw": {", id bigserial", "INSERT INTO u" + upsert},
+	}, func(t *testing.T, c struct{ id, sql string }) {
+		eachStage(t, []string{"CREATE TABLE u (k int PRIMARY KEY, n int DEFAULT 1" + c.id + ")"}, func(t *testing.T, s *stage) {
+			const pairs, each = 5, 200
+			add := func(n int) harness.Step { return statement{sql: c.sql}.with(int4(n%pairs), int4(n%pairs+pairs)).step }
+			s.crowd(s.proxied(), 1).warm(add)
+			s.admin("DELETE FROM u; INSERT INTO u SELECT k, 0 FROM generate_series(0, 9) k")
+			targets := []harness.Target{s.proxied(), s.direct.Via(harness.StartProxy(t, s.direct.URL(), fewBackends...).Addr), s.direct}
+			made := make([][]exchange, len(targets))
+			var running sync.WaitGroup
+			for i, target := range targets {
+				clients := s.crowd(target, 16-7*i)
+				running.Go(func() { made[i] = clients.send(each, add) })
+			}
+			running.Wait()
+			given := map[string]bool{}
+			for _, e := range slices.Concat(made...) {
+				rows := e.replies.Rows()
+				if e.replies.Failed() || len(rows) != 2 || rows[0] != rows[1] {
+					t.Fatalf("a unit got:\n%v", e.replies)
+				}
+				given[fmt.Sprint(e.n%pairs, rows)] = true
+			}
+			if total := s.count("SELECT sum(n) FROM u"); len(given) != each*len(targets) || total != 2*len(given) {
+				t.Errorf("%d units got %d distinct answers, and added %d", each*len(targets), len(given), total)
+			}
+		}, fewBackends...)
 	})
 }
