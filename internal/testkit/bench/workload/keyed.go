@@ -1,7 +1,7 @@
 package workload
 
 import (
-	"fmt"
+	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -33,7 +33,7 @@ func queuedID(r *Row) int64 { return int64(r.Token) + 1 }
 func dequeue() *form {
 	id := integerColumn("id", "bigint PRIMARY KEY", 8, queuedID).spoiltBy(spoiltInteger)
 	payload := column{name: "payload", ddl: "text", encoder: func(dst []byte, _ *Workload, r *Row, _ wire.Format) []byte {
-		return fmt.Appendf(dst, "{%s%d}", tokenLabel, uint64(r.Token))
+		return append(strconv.AppendUint(append(dst, "{"+tokenLabel...), uint64(r.Token), 10), '}')
 	}}
 	const refill = `INSERT INTO {table} SELECT token + 1, '{` + tokenLabel + `' || token || '}'
   FROM (SELECT (c::bigint << 32) + n AS token FROM generate_series(0, {clients} - 1) c, generate_series(0, {attempts} - 1) n ORDER BY 1) tokens;
