@@ -135,3 +135,27 @@ func (s *stage) expectRows(told []string, query string) {
 		s.t.Errorf("%d replies differ from the table's %d rows", len(told), len(want))
 	}
 }
+
+// Crowded tables that share a flush have one test for all their sequences. It must waste none of the last values either.
+func TestLastValuesOfOneOfSeveralCrowdedTables(t *testing.T) {
+	const schema = "CREATE TABLE t0 (id serial, n int); CREATE TABLE t1 (id serial, n int); CREATE TABLE t2 (id serial, n int)"
+	eachNamed(t, map[string]string{"called": "2147483645, true", "restarted": "2147483646, false"}, func(t *testing.T, position string) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			row := func(n int) harness.Step {
+				return harness.Extended(fmt.Sprintf("INSERT INTO t%d (n) VALUES ($1)", n%3), int4(n))
+			}
+			c := s.crowd(s.proxied(), 9)
+			expectCodes(t, c.crowdTable(row), nil)
+			s.admin("SELECT setval('t1_id_seq', " + position + ")")
+			var codes []string
+			for _, e := range c.abreast(row) {
+				if e.replies.Failed() {
+					codes = append(codes, e.replies.Code())
+				}
+			}
+			if stored := s.count("SELECT count(*) FROM t1 WHERE id > 2147483645"); stored != 2 || !slices.Equal(codes, []string{"2200H"}) {
+				t.Errorf("%d rows got one of the last two values, and the others %v", stored, codes)
+			}
+		})
+	})
+}

@@ -180,7 +180,7 @@ func readTable(query Query, name string) (*Table, error) {
 	}
 	t := &read.Table
 	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
-	rows := t.Version[max(0, len(t.Version)-hex.EncodedLen(sha256.Size)):]
+	rows := t.Version[len(t.Context()):]
 	t.Substance = sha256.Sum256(bytes.Replace(text, []byte(rows), nil, 1))
 	vetMajor(read.Major, t)
 	if read.Timescale {
@@ -223,6 +223,11 @@ func (t *Table) SamePolicies() (conditions []string) {
 		conditions = append(conditions, fmt.Sprintf("pg_catalog.pg_has_role('%d'::pg_catalog.oid, 'USAGE') = %t", r.OID, r.Held))
 	}
 	return conditions
+}
+
+// Context returns the value of VersionStartOfR.
+func (t *Table) Context() string {
+	return t.Version[:max(0, len(t.Version)-hex.EncodedLen(sha256.Size))]
 }
 
 // SameCasts returns a condition that holds until a cast is created or dropped.

@@ -63,6 +63,10 @@ func (p *program) rolledBack(f *failure) Result {
 		f.err = p.backend.checkFailed(&f.step, f.err)
 	case forClaims:
 		giveUpClaims(p.rows, p.job.Now)
+	case forSequences:
+		for _, t := range p.tables {
+			t.crowded.Store(0)
+		}
 	}
 	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
@@ -91,7 +95,7 @@ func (p *program) diagnose(f *failure) batch.Failure {
 			return p.blameTable(s.table, cause)
 		}
 		fallthrough
-	case !refused, s.role == forTurn, s.role == forClaims, len(p.rows) == 0: // the guards may have turned all away
+	case !refused, s.role == forTurn, s.role == forClaims, s.role == forSequences, len(p.rows) == 0: // the guards may have turned all away
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}

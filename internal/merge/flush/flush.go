@@ -143,6 +143,7 @@ func (p *program) setUp() {
 			p.lock(s)
 		}
 	}
+	var ends []sequenceEnd
 	for _, t := range p.tables {
 		if t.dueBeforeRows(p.job.Now) {
 			p.check(t, nil)
@@ -152,10 +153,15 @@ func (p *program) setUp() {
 				if !s.locked { // the test locks the sequence, which an insert does only once it has its table
 					p.lock(s)
 				}
-				p.query(&s.ample, step{role: forCheck, table: t, testsSequences: true})
+				if len(p.tables) >= minTestedTogether && s.ends != nil && t.isCrowded() {
+					ends = append(ends, s.ends...)
+				} else {
+					p.query(&s.ample, step{role: forCheck, table: t, testsSequences: true})
+				}
 			}
 		}
 	}
+	p.testTogether(ends)
 	p.readClock()
 }
 

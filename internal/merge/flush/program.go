@@ -16,6 +16,8 @@ type program struct {
 	backend *Backend
 	out     []byte
 	steps   []step
+	// databaseCheck has been queued since the last row, and in this transaction.
+	databaseCheck string
 
 	next     int  // the step that the server is at
 	bound    bool // its Bind has succeeded
@@ -56,8 +58,9 @@ const (
 	forLock       // of its rows' table
 	forTurn       // at that
 	forClaims
-	forCheck // of its table
-	forGuard // on its rows
+	forSequences // of several tables
+	forCheck     // of its table
+	forGuard     // on its rows
 	forRows
 	forAge    // of the transaction
 	forCommit // the Sync
@@ -102,6 +105,7 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 func (p *program) begin() {
 	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
 	p.waits, p.worked, p.turnTook, p.clock.current = 0, 0, 0, BaseZone
+	p.databaseCheck = ""
 	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
 }
 
@@ -137,7 +141,7 @@ func (p *program) call(statement *Statement, params ...[]byte) { p.query(stateme
 
 // sync ends a transaction.
 func (p *program) sync() {
-	p.out = wire.AppendSync(p.out)
+	p.out, p.databaseCheck = wire.AppendSync(p.out), ""
 	p.steps = append(p.steps, step{role: forCommit})
 }
 

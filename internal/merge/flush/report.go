@@ -25,6 +25,7 @@ func (p *program) limitTime() {
 
 // conclude queues what must follow a transaction's rows.
 func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
+	p.databaseCheck = ""
 	for _, t := range tables {
 		p.check(t, readStamp)
 	}

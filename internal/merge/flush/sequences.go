@@ -1,11 +1,15 @@
 package flush
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
 // A flush that rolls back wastes its rows' IDs, so a sequence's lastValues are left to rows that
@@ -35,6 +39,45 @@ func ampleStatement(p *plan.Plan) (ample Statement, short bool) {
 		return Statement{}, false
 	}
 	return Statement{SQL: "SELECT WHERE " + failUnless(strings.Join(terms, " AND "), "a sequence is near its end, so these rows will run alone"), light: true}, short
+}
+
+// sequenceEnd is a rising sequence, and a value below which it is ample.
+type sequenceEnd struct {
+	oid   uint32
+	below int64
+}
+
+// sequenceEnds returns what can stand in for ampleStatement, or nil.
+func sequenceEnds(p *plan.Plan) (ends []sequenceEnd) {
+	for _, s := range p.Sequences {
+		if p.Code != nil || !s.Readable || s.Cycles || s.Increment != 1 || s.Max < 0 {
+			return nil
+		}
+		ends = append(ends, sequenceEnd{s.OID, s.Max - lastValues})
+	}
+	return ends
+}
+
+// From so many tables on, one statement for all their sequences is cheaper. If it fails, each table has its own again, which tells why.
+const minTestedTogether = 3
+
+var ampleTogether = Statement{
+	SQL: "SELECT FROM (SELECT pg_catalog.unnest($1) AS s, pg_catalog.unnest($2) AS below) AS ends WHERE NOT " +
+		failUnless("pg_catalog.int8lt(pg_catalog.pg_sequence_last_value(s::pg_catalog.regclass), below)", "a sequence may be near its end, so this batch will be sent again"),
+	Params: []uint32{pgtype.OIDArrayOID, pgtype.Int8ArrayOID}, light: true,
+}
+
+func (p *program) testTogether(ends []sequenceEnd) {
+	if ends == nil {
+		return
+	}
+	oids, oidsMark := value.BeginArray(nil, pgtype.OIDOID)
+	bounds, boundsMark := value.BeginArray(nil, pgtype.Int8OID)
+	for _, end := range ends {
+		oids = binary.BigEndian.AppendUint32(appendInt32(oids, 4), end.oid)
+		bounds = binary.BigEndian.AppendUint64(appendInt32(bounds, 8), uint64(end.below))
+	}
+	p.query(&ampleTogether, step{role: forSequences}, value.EndArray(oids, oidsMark, len(ends))[4:], value.EndArray(bounds, boundsMark, len(ends))[4:])
 }
 
 // codeUnplaced is the SQLSTATE of firstValue's deliberate look-up of a setting that does not exist.

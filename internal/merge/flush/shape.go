@@ -27,6 +27,7 @@ type Shape struct {
 	counts, codeDraws Statement // see draws.go; likewise
 	witness           screen    // its SQL may be empty too
 	short             bool
+	ends              []sequenceEnd
 	params            int    // of the statement for many rows
 	drawn             int    // Plan.Drawn
 	idType            uint32 // of the column that takes that in a COPY
@@ -68,6 +69,7 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 	s.witness.Statement = Statement{Params: p.OwnParams(), light: true, table: t}
 	s.witness.SQL, s.witness.reads = p.WitnessSQL()
 	s.ample, s.short = ampleStatement(p)
+	s.ends = sequenceEnds(p)
 	if p.Code != nil && len(p.Code.Sequences) > 0 {
 		s.counts, s.codeDraws = countStatements(p.Code)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -43,6 +44,7 @@ var (
 type Table struct {
 	facts              *catalog.Table
 	check              Statement
+	databaseCheck      string // the part of it that is the same for all tables
 	runsCode, notifies bool
 
 	retired  atomic.Bool
@@ -64,6 +66,8 @@ type Identity struct {
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
 const codeCheckFailed = "22P02"
 
+const whyChecked = "the table changed or was analyzed, so this batch will be sent again"
+
 // failUnless returns an expression that is true if condition is, and otherwise raises codeCheckFailed.
 func failUnless(condition, why string) string {
 	return fmt.Sprintf("(CASE WHEN %s THEN '1' ELSE 'pgcarpool: %s' END)::pg_catalog.int4::pg_catalog.bool", condition, why)
@@ -73,12 +77,14 @@ func failUnless(condition, why string) string {
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}
 	t.verified.Store(int64(read))
+	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
+	t.databaseCheck = fmt.Sprintf("SELECT WHERE %s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding(), whyChecked), xxhash.Sum64String(facts.Context()))
 	var relations []string
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
 	}
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
-	holds := fmt.Sprintf("%s AND %s AND %s", facts.SameCasts(), facts.SameDecoding(), cmp.Or(id.Condition, "true"))
+	holds := cmp.Or(id.Condition, "true")
 	if id.Name.Name != "" {
 		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, holds)
 	}
@@ -94,7 +100,7 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 		holds += sameColumnRights(facts)
 	}
 	sql := fmt.Sprintf("SELECT 'now'::pg_catalog.timestamptz WHERE %s AND (true OR ARRAY[%s] IS NULL)",
-		failUnless("CASE WHEN $1 IS NULL OR $1 = 'now' THEN true ELSE "+sameVersion(facts)+" END AND "+holds, "the table changed or was analyzed, so this batch will be sent again"),
+		failUnless("CASE WHEN $1 IS NULL OR $1 = 'now' THEN true ELSE "+sameVersion(facts)+" END AND "+holds, whyChecked),
 		strings.Join(relations, ", "))
 	t.check = Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}, light: len(relations) < 16, table: t}
 	return t
@@ -174,7 +180,16 @@ func (t *Table) dueBeforeRows(now time.Duration) bool {
 
 // check queues the check of a table that has a stamp on this backend.
 func (p *program) check(t *Table, onRow func(*program, *step) error) {
+	p.checkDatabase(t)
 	p.query(&t.check, step{role: forCheck, table: t, onRow: onRow}, p.backend.prepared[&t.check].stamp)
+}
+
+// checkDatabase must precede a table's own check. It costs as much as that, so tables that are checked together share it.
+func (p *program) checkDatabase(t *Table) {
+	if p.databaseCheck != t.databaseCheck {
+		p.databaseCheck = t.databaseCheck
+		p.query(p.backend.constant(t.databaseCheck), step{role: forCheck, table: t})
+	}
 }
 
 // readStamp keeps the stamp of a check that has passed, which is new if it had to compare the version.
@@ -229,6 +244,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		}
 		// The stamp comes first, so that a change after it fails the next check.
 		into, s := findings[len(findings)-1], step{role: forCheck, table: t}
+		p.checkDatabase(t)
 		p.query(&t.check, keepValue(s, &into.stamp), nil)
 		p.query(b.constant(catalog.VersionSQL, pgtype.TextOID), keepValue(s, &into.version), []byte(t.facts.RelationList()))
 	}
@@ -266,6 +282,7 @@ func (b *Backend) Verify(t *Table, now time.Duration) error {
 		var stamp []byte
 		p := &b.program
 		p.begin()
+		p.checkDatabase(t)
 		p.query(&t.check, keepValue(step{}, &stamp), nil)
 		if failure := p.runHarmless(); failure == nil && slices.Equal(stamp, there.stamp) {
 			t.verified.Store(int64(now))
