@@ -264,7 +264,7 @@ func (f *flight) settle(rows []*row) {
 		switch {
 		case r.Fate == flush.Stored, r.Fate == flush.Skipped:
 			f.answer(rows[i:i+1], Committed)
-		case r.Fate == flush.Contested && r.contests < maxContests && !r.FollowsRival(f.began):
+		case r.Fate == flush.Contested && r.contests < maxContests && !r.FollowsRival():
 			r.contests++
 			contested = append(contested, r)
 		default:

@@ -40,7 +40,7 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 		return Verdict{End: batch.RolledBack, Err: failure.err}
 	}
 	p.begin()
-	p.alone(r, lockWait, now)
+	p.alone(r, lockWait)
 	if r.Own.SearchPath != "" { // or the check would be parsed again
 		p.set("search_path", []byte(NeutralPath))
 	}
@@ -53,12 +53,12 @@ func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	if ends[0].committed() {
 		ends[0].uncertain = b.vouch(r)
 	}
-	return b.verdict(r, ends[0], ends[1], now)
+	return b.verdict(r, ends[0], ends[1])
 }
 
 // alone queues a row's transaction, as far as its statement.
-func (p *program) alone(r *Row, lockWait, now time.Duration) {
-	shape, follows := r.Form.Shape, r.FollowsRival(now)
+func (p *program) alone(r *Row, lockWait time.Duration) {
+	shape, follows := r.Form.Shape, r.FollowsRival()
 	r.reset(Skipped)
 	planMode := r.Own.PlanMode
 	if planMode == "" && searchesPartitions(shape.Plan) {
@@ -69,7 +69,7 @@ func (p *program) alone(r *Row, lockWait, now time.Duration) {
 	p.limitTime()
 	p.fitPlans()
 	if follows {
-		p.awaitClaims([]*Row{r}, now)
+		p.awaitClaims(r)
 	}
 	if shape.Plan.DropsCache {
 		p.call(&dropSequences)
@@ -124,7 +124,7 @@ func readAloneTag(p *program, s *step, tag []byte) {
 }
 
 // verdict passes an error on only if the replies that come with it, and what the row has drawn, are known too.
-func (b *Backend) verdict(r *Row, end, after ending, now time.Duration) Verdict {
+func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 	f := end.failure
 	switch {
 	case end.uncertain != nil:
@@ -132,7 +132,7 @@ func (b *Backend) verdict(r *Row, end, after ending, now time.Duration) Verdict 
 	case f == nil:
 		return Verdict{End: batch.Committed}
 	case f.step.role == forClaims:
-		giveUpClaims([]*Row{r}, now)
+		giveUpClaims(r)
 		return Verdict{End: batch.RolledBack, Err: errClaimed}
 	case f.step.role == forCheck:
 		return Verdict{End: batch.RolledBack, Err: b.checkFailed(&f.step, f.err)}

@@ -61,36 +61,38 @@ func readLostClaim(p *program, _ *step) error {
 }
 
 // A transaction without a prelude cannot leave out a row whose key another flush has claimed, and would roll that one
-// back by storing it. So while a shape's flushes make claims, such a transaction waits for its own.
+// back by storing it. So while a table's flushes make claims, such a transaction waits for its own.
 
-// claiming says whether they do. It is safe for concurrent use.
-type claiming struct {
-	tillRow    atomic.Int64 // of those that GuardState counts
+// claiming says whether they do, whatever their shapes. Tables that share a place in it only wait for claims needlessly.
+var claiming [1 << 10]struct {
+	till       atomic.Int64 // in Unix nanoseconds, since each engine has a clock of its own
 	gaveUpTill atomic.Int64 // a wait was in vain, perhaps for a paused node
 }
 
-// claimingRows is for how many rows after a flush with claims there are likely to be others.
-const claimingRows = 1024
+// claimingLasts is for how long after a flush with claims there are likely to be others.
+const claimingLasts = 100 * time.Millisecond
 
 var errClaimed = errors.New("another flush keeps a key")
+
+func (t *Table) placeInClaiming() int { return int(t.facts.OID) % len(claiming) }
 
 // noteClaims follows a commit.
 func (p *program) noteClaims() {
 	for i := range p.shapes {
 		if s := &p.shapes[i]; s.early&plan.GuardKeys != 0 && s.Table.isCrowded() {
-			s.claiming.tillRow.Store(s.Guards.rows.Load() + claimingRows)
+			claiming[s.Table.placeInClaiming()].till.Store(time.Now().Add(claimingLasts).UnixNano())
 		}
 	}
 }
 
-func (s *Shape) awaitsClaims(now time.Duration) bool {
-	return s.Guards.rows.Load() < s.claiming.tillRow.Load() && int64(now) >= s.claiming.gaveUpTill.Load() && s.Plan.Conflict != plan.DoUpdate
+func (r *Row) awaitsClaims(now int64) bool {
+	c, p := &claiming[r.table().placeInClaiming()], r.Form.Shape.Plan
+	return now < c.till.Load() && now >= c.gaveUpTill.Load() && p.Conflict != plan.DoUpdate
 }
 
 // FollowsRival reports whether a Contested row should run alone at once. It is likely a duplicate, which another flush could only turn away.
-func (r *Row) FollowsRival(now time.Duration) bool {
-	s := r.Form.Shape
-	return r.Fate == Contested && r.unit == nil && s.Plan.Conflict == plan.NoClause && r.RunsAlone() && s.awaitsClaims(now)
+func (r *Row) FollowsRival() bool {
+	return r.Fate == Contested && r.unit == nil && r.Form.Shape.Plan.Conflict == plan.NoClause && r.RunsAlone() && r.awaitsClaims(time.Now().UnixNano())
 }
 
 var awaitStatement = Statement{
@@ -99,10 +101,11 @@ var awaitStatement = Statement{
 }
 
 // awaitClaims queues the wait for those of the rows that need it. All wait in one order, and before they have stored anything.
-func (p *program) awaitClaims(rows []*Row, now time.Duration) {
+func (p *program) awaitClaims(rows ...*Row) {
 	var keys []uint64
+	now := time.Now().UnixNano()
 	for _, r := range rows {
-		if r.Form.Shape.awaitsClaims(now) {
+		if r.awaitsClaims(now) {
 			keys = append(keys, r.Keys...)
 		}
 	}
@@ -119,8 +122,8 @@ func (p *program) awaitClaims(rows []*Row, now time.Duration) {
 }
 
 // giveUpClaims follows a failure of that wait.
-func giveUpClaims(rows []*Row, now time.Duration) {
+func giveUpClaims(rows ...*Row) {
 	for _, r := range rows {
-		r.Form.Shape.claiming.gaveUpTill.Store(int64(now + suspension))
+		claiming[r.table().placeInClaiming()].gaveUpTill.Store(time.Now().Add(suspension).UnixNano())
 	}
 }

@@ -62,7 +62,7 @@ func (p *program) rolledBack(f *failure) Result {
 	case forCheck:
 		f.err = p.backend.checkFailed(&f.step, f.err)
 	case forClaims:
-		giveUpClaims(p.rows, p.job.Now)
+		giveUpClaims(p.rows...)
 	case forSequences:
 		for _, t := range p.tables {
 			t.crowded.Store(0)

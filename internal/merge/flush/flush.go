@@ -92,7 +92,7 @@ func (b *Backend) flushRows(job *Job) Result {
 			return p.rolledBack(failure)
 		}
 	} else if job.Claims > 0 && !job.InTurn {
-		p.awaitClaims(p.rows, job.Now)
+		p.awaitClaims(p.rows...)
 	}
 	if p.job.InTurn && len(p.rows) > 1 {
 		p.takeTurn()

@@ -34,7 +34,7 @@ func (b *Backend) Rehearse(rows []*Row, lockWait, now time.Duration) []Verdict {
 		if i > 0 {
 			p.readAnyDraws(rows[i-1])
 		}
-		p.alone(r, lockWait, now)
+		p.alone(r, lockWait)
 		p.call(&rollBack)
 		p.sync()
 	}
@@ -48,7 +48,7 @@ func (b *Backend) Rehearse(rows []*Row, lockWait, now time.Duration) []Verdict {
 				after.failure = next
 			}
 		}
-		verdicts[i] = b.verdict(r, ends[i], after, now)
+		verdicts[i] = b.verdict(r, ends[i], after)
 		verdicts[i].End = batch.RolledBack
 	}
 	return verdicts

@@ -37,7 +37,6 @@ type Shape struct {
 	unusual     atomic.Bool // the Condition of its Copy was false
 	newKeys     newKeys
 	parents     parentMemory
-	claiming    claiming
 
 	mu      sync.Mutex
 	lists   [][]column // that its forms ask the server for
