@@ -143,6 +143,12 @@ func (p *program) setUp() {
 			p.lock(s)
 		}
 	}
+	p.testAhead()
+	p.readClock()
+}
+
+// testAhead queues the tests that keep the flush from wasting IDs.
+func (p *program) testAhead() {
 	var ends []sequenceEnd
 	for _, t := range p.tables {
 		if t.dueBeforeRows(p.job.Now) {
@@ -162,7 +168,6 @@ func (p *program) setUp() {
 		}
 	}
 	p.testTogether(ends)
-	p.readClock()
 }
 
 var (

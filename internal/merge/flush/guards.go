@@ -14,6 +14,8 @@ const (
 	guardRows = 16 << 10
 	retryRows = 16 * guardRows // see retryKeys
 	slipRows  = guardRows / 2  // see excusesSlip
+	// That time doubles, up to so often, whenever a guard is needed again within retryRows of its end.
+	maxRelapses = 3
 	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
 	maxStrikes, maxSlow = 4, 8
 	// After that time it gets another chance, since the cause may have passed.
@@ -32,6 +34,7 @@ type GuardState struct {
 		tillRow       atomic.Int64
 		suspendedTill atomic.Int64
 		strikes       atomic.Int32
+		relapses      atomic.Int32
 	}
 }
 
@@ -60,7 +63,14 @@ func (s *GuardState) turnOn(guard plan.Guards, now time.Duration) bool {
 	if s.exist&guard == 0 || s.isSuspended(guard, now) {
 		return false
 	}
-	s.guards[bits.TrailingZeros8(uint8(guard))].tillRow.Store(s.rows.Load() + guardRows)
+	g, rows := &s.guards[bits.TrailingZeros8(uint8(guard))], s.rows.Load()
+	switch till := g.tillRow.Load(); {
+	case till <= 0, rows >= till+retryRows, guard == plan.GuardUnique:
+		g.relapses.Store(0)
+	case rows >= till:
+		g.relapses.Store(min(g.relapses.Load()+1, maxRelapses))
+	}
+	g.tillRow.Store(rows + guardRows<<g.relapses.Load())
 	return true
 }
 

@@ -19,3 +19,20 @@ func TestTheCheaperGuardForKeysComesBack(t *testing.T) {
 		t.Errorf("guards %b are on", s.On())
 	}
 }
+
+func TestAGuardLearnsToOutlastTheGapsBetweenBadRows(t *testing.T) {
+	s := GuardState{exist: plan.GuardChecks}
+	rollbacks := 0
+	for range 100 {
+		if s.rows.Add(3 * guardRows); !s.IsOn(plan.GuardChecks) {
+			rollbacks++
+		}
+		s.Judge(plan.GuardChecks, true, 0)
+	}
+	if rollbacks != 3 {
+		t.Errorf("%d bad rows met no guard, want 3", rollbacks)
+	}
+	if s.rows.Add(guardRows << maxRelapses); s.IsOn(plan.GuardChecks) {
+		t.Error("the guard stays on without bad rows")
+	}
+}
