@@ -63,31 +63,28 @@ func readLostClaim(p *program, _ *step) error {
 // A transaction without a prelude cannot leave out a row whose key another flush has claimed, and would roll that one
 // back by storing it. So while a table's flushes make claims, such a transaction waits for its own.
 
-// claiming says whether they do, whatever their shapes. Tables that share a place in it only wait for claims needlessly.
-var claiming [1 << 10]struct {
-	till       atomic.Int64 // in Unix nanoseconds, since each engine has a clock of its own
-	gaveUpTill atomic.Int64 // a wait was in vain, perhaps for a paused node
-}
+// claiming says until when they do, whatever their shapes: in Unix nanoseconds, since each engine has a clock of its own.
+// Tables that share a place in it only wait for claims needlessly.
+var claiming [1 << 10]atomic.Int64
 
 // claimingLasts is for how long after a flush with claims there are likely to be others.
-const claimingLasts = 100 * time.Millisecond
+const claimingLasts = 250 * time.Millisecond
 
 var errClaimed = errors.New("another flush keeps a key")
 
-func (t *Table) placeInClaiming() int { return int(t.facts.OID) % len(claiming) }
+func (t *Table) claimingTill() *atomic.Int64 { return &claiming[int(t.facts.OID)%len(claiming)] }
 
 // noteClaims follows a commit.
 func (p *program) noteClaims() {
 	for i := range p.shapes {
 		if s := &p.shapes[i]; s.early&plan.GuardKeys != 0 && s.Table.isCrowded() {
-			claiming[s.Table.placeInClaiming()].till.Store(time.Now().Add(claimingLasts).UnixNano())
+			s.Table.claimingTill().Store(time.Now().Add(claimingLasts).UnixNano())
 		}
 	}
 }
 
 func (r *Row) awaitsClaims(now int64) bool {
-	c, p := &claiming[r.table().placeInClaiming()], r.Form.Shape.Plan
-	return now < c.till.Load() && now >= c.gaveUpTill.Load() && p.Conflict != plan.DoUpdate
+	return !r.claimedInVain && now < r.table().claimingTill().Load() && r.Form.Shape.Plan.Conflict != plan.DoUpdate
 }
 
 // FollowsRival reports whether a Contested row should run alone at once. It is likely a duplicate, which another flush could only turn away.
@@ -121,9 +118,9 @@ func (p *program) awaitClaims(rows ...*Row) {
 	p.query(&awaitStatement, step{role: forClaims}, p.scratch[4:])
 }
 
-// giveUpClaims follows a failure of that wait.
+// giveUpClaims follows a failure of that wait. The claim may be a paused node's.
 func giveUpClaims(rows ...*Row) {
 	for _, r := range rows {
-		claiming[r.table().placeInClaiming()].gaveUpTill.Store(time.Now().Add(suspension).UnixNano())
+		r.claimedInVain = true
 	}
 }

@@ -37,7 +37,8 @@ type Row struct {
 	apart  bool        // in that, it needs a statement of its own
 	exempt plan.Guards // and these cannot judge it
 
-	rank uint64 // see keyPrefix
+	rank          uint64 // see keyPrefix
+	claimedInVain bool   // see giveUpClaims
 
 	uuid     [16]byte // drawn for a COPY
 	place    int      // in its flush
@@ -83,6 +84,7 @@ const (
 // Prepare must follow a change of Form or Cells. ownOnly asks for a statement of the row's own.
 func (r *Row) Prepare(ownOnly bool) {
 	p := r.Form.Shape.Plan
+	r.claimedInVain = false
 	r.zoned, r.copyable, r.ownOnly = p.Zoned || r.Form.zonedText && r.Form.list != noList, p.Copy != nil, ownOnly || p.OwnOnly
 	// A row that a statement over arrays skips does not tell what it has drawn.
 	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false
