@@ -76,12 +76,13 @@ func TestWhichTriggersLetRowsShareAStatement(t *testing.T) {
 		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
 			c, row := s.crowd(s.proxied(), 12), numbered("INSERT INTO t VALUES ($1)")
 			c.warm(row)
-			harness.Eventually(t, "three rows to share a commit", func() bool {
+			shared := func() bool { return s.metrics().Sum("pgcarpool_flushed_rows_total", `encoding="arrays"`) > 0 }
+			harness.Eventually(t, "three rows to share all that they may", func() bool {
 				expectCodes(t, c.abreast(row), nil)
-				return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) commits") >= 3
+				return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) commits") >= 3 && (shared() || !f.shares)
 			})
-			if shared := s.metrics().Sum("pgcarpool_flushed_rows_total", `encoding="arrays"`) > 0; shared != f.shares {
-				t.Errorf("rows have shared a statement: %v", shared)
+			if shared() && !f.shares {
+				t.Error("rows have shared a statement")
 			}
 		}, fewBackends...)
 	})

@@ -83,10 +83,15 @@ func (b *builder) needsOwnStatement(t *catalog.Trigger) bool {
 	case t.Before: // it runs just before its row is stored, but also for one that GuardUnique then leaves out
 		return f.Acts() || f.Work.Has(plain.Drops)
 	}
-	// It runs in its row's turn, but once all are stored. It cannot read those, so it must only not write them, or point to them.
-	referenced := slices.ContainsFunc(b.Table.Columns, func(c catalog.Column) bool { return c.Referenced })
+	// It runs in its row's turn, but once all are stored. It cannot read those, so it must only not write them, point to them or supply their parents.
+	own := b.Table
+	referenced := slices.ContainsFunc(own.Columns, func(c catalog.Column) bool { return c.Referenced })
 	return slices.ContainsFunc(b.plan.Code.Written, func(oid uint32) bool {
-		return referenced || overlap(b.Names.Reached[oid].Members, b.Table.Members)
+		written := b.Names.Reached[oid]
+		parent := own.UnlistedKeys || slices.ContainsFunc(own.ForeignKeys, func(k catalog.ForeignKey) bool {
+			return written.Partition || slices.Contains(written.Members, k.Parent)
+		})
+		return referenced || parent || overlap(written.Members, own.Members)
 	})
 }
 
