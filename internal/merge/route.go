@@ -69,7 +69,7 @@ func (t *traffic) isApart(now time.Duration) bool {
 
 func (t *traffic) keepApart(now time.Duration) { t.apartTill.store(now + apartLasts) }
 
-// setApart begins the trial of a table that has shared a slow flush. That does not tell which table is slow, and on a busy
+// setApart begins the trial of a table that was in a slow flush. A shared one does not tell which table is slow, and on a busy
 // server often none is. So the quick ones soon share again, or their small flushes would make the server busier still.
 func (t *traffic) setApart(now time.Duration) {
 	t.quickTrials.Store(0)
@@ -79,7 +79,7 @@ func (t *traffic) setApart(now time.Duration) {
 // noteOwnFlush takes a flush from one of the table's own queues.
 func (t *traffic) noteOwnFlush(slow bool, now time.Duration) {
 	if slow {
-		t.keepApart(now)
+		t.setApart(now)
 	} else if now < t.trialTill.load() {
 		t.quickTrials.Add(1)
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	maxRows  = 2048
 	maxBytes = 1 << 20 // unless a batch's first row is larger
-	// No row waits for company for more seconds, unless flushes take twice that, or the server is crowded.
+	// No row waits for company for more seconds, unless a flush takes that long, or the server is crowded.
 	maxPatience, crowdedPatience = 0.010, 0.024
 	// While a queue's flushes are stalled, it starts another after at most so many seconds.
 	longestBackOff = 0.2
@@ -136,7 +136,11 @@ func (q *Queue[R]) Start(now time.Duration) (start bool, askAt time.Duration) {
 // It is fewer once they queue for the server's cores. Each would get slower, and its batch be cut for that, until fixed costs were all.
 func (q *Queue[R]) width() int {
 	const growth, halvingDelay = 1.25, 0.01
-	return min(int(max(1, growth*q.abreast/(1+q.Server.Delay.Seconds()/halvingDelay)))+2, q.MaxFlights)
+	width := int(max(1, growth*q.abreast/(1+q.Server.Delay.Seconds()/halvingDelay))) + 2
+	if q.trip > 0 && q.Work.patience(q.Server) == 0 { // rows leave as they come, at random
+		width *= 2
+	}
+	return min(width, q.MaxFlights)
 }
 
 // backOff returns the time before which no flush should start beyond the width. In a stall, more would only draw idle or new backends
@@ -155,7 +159,7 @@ func (q *Queue[R]) gatheredAt() time.Duration {
 	}
 	parked, rate, crowding := float64(len(q.entries)), q.taken.rate(q.arrivals), max(1, q.Server.Crowding)
 	slack := q.cycles / q.arrivals * min(0.9, crowding/2)
-	patience := min(q.Work.patience(q.Server), max(maxPatience*crowding, q.trip/2), crowdedPatience)
+	patience := min(q.Work.patience(q.Server), max(maxPatience*crowding, q.trip), crowdedPatience)
 	patience = min(max(patience, q.Server.Spacing.Seconds()), slack)
 	if rate*patience < 1 || parked+1 > min(rate*slack, q.balanced(0), q.largest()) {
 		return 0
