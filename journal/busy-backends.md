@@ -58,3 +58,20 @@ Dials are slow just when the server is saturated, so that paces itself: the firs
 
 `BenchmarkHandOver` has 1,000 goroutines queue for 32 backends, on three cores of a busy machine. It took 4.0 µs and five allocations. With requests that are
 reused and linked to each other, and waiters woken after the lock is released, it takes 2.9 µs and one. With no queue, an acquire and release takes 0.4 to 0.5 µs.
+
+## When to open another
+
+With 36 tables, three nodes opened all 300 backends in 7 s on a 4-core server, and ran at 2,800 statements a second. Direct connections got 14,600. Each figure below is of one run of that load.
+
+| Rule | Backends | Statements/s, after about 14 s |
+|---|---|---|
+| A slow login holds back a queue whose leases are brief | 300 | 5,600 |
+| It holds back all uses of a login, which then dial one at a time and pause between | 85 | 10,200 |
+| And a queue earns a backend by waiting; with [larger batches](price-of-a-flush.md) | 60 | 16,700 |
+
+The first failed because a queue is narrow: there is one for each time zone and, for rows that run alone, for each table. Each was without a lease, so 28 dialled at once.
+
+A login is work of a known size, so its time over the quickest says how many processes share a core. It took 8 to 12 ms on the idle server and 30 to 100 on the full one.
+
+A fixed wait before a request may dial was rejected on paper: 64 clients with statements of 0.1 ms never wait 10 ms for their one backend, and would never get a second.
+So the waits add up, and fade over 5 s. We did not close backends sooner after a peak, since the next stall would open them again.
