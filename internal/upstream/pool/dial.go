@@ -135,10 +135,12 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		p.dropAbandoned()
 		p.closeSlots(func(other *slot) bool { return !p.current(other) })
 		for _, other := range p.groups {
+			other.quickest = quickest{}
 			p.evict(other, func(m *member) bool { return m.defaults != nil && !m.defaults.SameCluster(conn.Defaults) })
 		}
 	}
-	p.strain.note(s.opened.Sub(s.dialled), p.nodes(), now)
+	took := s.opened.Sub(s.dialled)
+	p.strain.note(took, g.quickest.note(took, now), p.nodes(), now)
 	p.learnLogin(d)
 	if !g.limited() || now.Sub(g.retry) > limitMemory {
 		g.refusal = nil

@@ -45,6 +45,7 @@ type group struct {
 	lapsedAt time.Time
 
 	unanswered backoff
+	quickest   quickest
 
 	standing logins.Standing
 	checked  bool      // the server asks for a secret

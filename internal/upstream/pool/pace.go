@@ -67,9 +67,8 @@ func (p *Pool) relieveDialer(g *group, now time.Time) {
 
 // kin counts a login's backends of one kind that are being opened or will come back, whichever use has them now.
 type kin struct {
-	cold, warm  int
-	dials       int // but for those that hang
-	longestDial time.Duration
+	cold, warm, brief int
+	dials, overdue    bool // but for those that hang
 
 	// Of those that could serve a given queue:
 	young, old int  // an old lease is waiting for something else than a processor
@@ -87,9 +86,10 @@ func (q *queue) kin(now time.Time) (k kin) {
 			continue
 		}
 		cold := s.cold && age < warmAfter
-		k.cold, k.warm = k.cold+one(cold), k.warm+one(!cold)
+		k.cold, k.warm, k.brief = k.cold+one(cold), k.warm+one(!cold), k.brief+one(age < briefLease)
 		if s.state == dialing && age < longestStrain {
-			k.dials, k.longestDial = k.dials+1, max(k.longestDial, age)
+			quickest := q.group.quickest.took
+			k.dials, k.overdue = true, k.overdue || quickest > 0 && age > slowLogin*quickest
 		}
 		if serves {
 			k.young, k.old = k.young+one(age < longestStrain), k.old+one(age >= longestStrain)

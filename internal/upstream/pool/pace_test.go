@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -30,25 +31,27 @@ func TestOtherUsesOfALoginWaitForItsColdBackends(t *testing.T) {
 
 func TestSaturatedServerGetsANewBackendOnlyNowAndThen(t *testing.T) {
 	const ms = time.Millisecond
+	slow, quick := slices.Repeat([]time.Duration{60 * ms}, 4), slices.Repeat([]time.Duration{10 * ms}, 4)
 	for name, c := range map[string]struct {
-		logins   [2]time.Duration
+		logins   []time.Duration
 		ago, age time.Duration
 		leases   int
 		holds    bool
 	}{
-		"two slow logins":         {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, ms, 16, true},
-		"after the pause":         {[2]time.Duration{60 * ms, 60 * ms}, 1100 * ms, ms, 16, false},
-		"one slow by chance":      {[2]time.Duration{10 * ms, 60 * ms}, 500 * ms, ms, 16, false},
-		"a server that recovered": {[2]time.Duration{60 * ms, 10 * ms}, 100 * ms, ms, 16, false},
-		"few backends":            {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, ms, 15, false},
-		"none comes back":         {[2]time.Duration{60 * ms, 60 * ms}, 500 * ms, stuckAfter, 16, false},
+		"slow logins":                  {slow, 500 * ms, ms, 16, true},
+		"after the pause":              {slow, 2000 * ms, ms, 16, false},
+		"which many backends lengthen": {slow, 2000 * ms, ms, 32, true},
+		"one slow by chance":           {slices.Concat(quick, slow[:1]), 500 * ms, ms, 16, false},
+		"one quick by chance":          {slices.Concat(slow, quick[:1]), 300 * ms, ms, 16, true},
+		"a server that recovered":      {slices.Concat(slow, quick, quick), 100 * ms, ms, 16, false},
+		"few backends":                 {slow, 500 * ms, ms, 15, false},
+		"transactions that wait":       {slow, 500 * ms, briefLease, 16, false},
 	} {
 		s, now := newScene(100), start.Add(c.age)
 		q := s.queue("shop", "web", Session)
 		s.leases(q, c.leases)
-		s.strain.note(10*ms, 1, now.Add(-time.Minute))
 		for _, took := range c.logins {
-			s.strain.note(took, 1, now.Add(-c.ago))
+			s.strain.note(took, 10*ms, 1, now.Add(-c.ago))
 		}
 		if s.pacesGrowth(s.asks(q, now.Add(-time.Second)), now) != c.holds {
 			t.Errorf("%s: want it to be held back: %t", name, c.holds)

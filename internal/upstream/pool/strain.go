@@ -1,19 +1,19 @@
 package pool
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // strain slows the pool's growth while the server is short of processors. All nodes' requests then wait, and if each node
 // opened backends for them, the server would spend seconds on warming those up. The signs are a slow login, and NoteStrain.
 type strain struct {
-	quickest   time.Duration // login
-	quickestAt time.Time
-	till       time.Time
+	till time.Time
 
-	// Of the last login:
-	at     time.Time
-	excess float64       // of its time over slowLogin, in multiples of the quickest
-	pause  time.Duration // that follows from it
-	nodes  int
+	at      time.Time     // of the last login
+	stretch float64       // the mean time of the last few, in multiples of the quickest
+	pause   time.Duration // that follows from it
+	nodes   int
 
 	overloadedTill time.Time
 	part           int // of overloadedLeases
@@ -24,24 +24,36 @@ const (
 	quickestLasts = time.Hour
 	// longestStrain bounds the wait for another backend, which a request may need to end the others' wait for a lock.
 	longestStrain = time.Second
-	// Logins take as many times longer as there are processes for each core. For each time beyond slowLogin, all nodes together
-	// wait saturatedPause before they add a backend to a fair number, and longer in proportion if they have more.
-	saturatedPause, longestPause = 250 * time.Millisecond, 5 * time.Second
+	// Logins take as many times longer as there are processes for each core. For each time beyond idleStretch, all nodes together
+	// wait saturatedPause before they add a backend to a fair number, and much longer if they have more.
+	idleStretch                  = 1.5
+	saturatedPause, longestPause = 400 * time.Millisecond, 10 * time.Second
 	// All nodes together give an overloaded server so many brief statements of each login and use, but any node two.
 	overloadedLeases = 32
 )
 
-// note takes the time of a login. Each of the nodes gets as long for its own as this one was slow.
-func (s *strain) note(took time.Duration, nodes int, now time.Time) {
-	if took < s.quickest || now.Sub(s.quickestAt) > quickestLasts {
-		s.quickest, s.quickestAt = took, now
+// quickest is the least time that a role has lately needed to log in to a database. Another may need far more, as for a trigger.
+type quickest struct {
+	took time.Duration
+	at   time.Time
+}
+
+func (q *quickest) note(took time.Duration, now time.Time) time.Duration {
+	if took < q.took || now.Sub(q.at) > quickestLasts {
+		*q = quickest{took, now}
 	}
-	if till := now.Add(min((took-slowLogin*s.quickest)*time.Duration(nodes), longestStrain)); till.After(s.till) {
+	return q.took
+}
+
+// note takes the time of a login. Each of the nodes gets as long for its own as this one was slow.
+func (s *strain) note(took, quickest time.Duration, nodes int, now time.Time) {
+	if till := now.Add(min((took-slowLogin*quickest)*time.Duration(nodes), longestStrain)); till.After(s.till) {
 		s.till = till
 	}
-	excess := float64(took)/float64(s.quickest) - slowLogin
-	pause := min(excess, s.excess) * float64(nodes) * float64(saturatedPause) // one slow login may be chance
-	s.at, s.excess, s.pause, s.nodes = now, excess, time.Duration(min(pause, float64(longestPause))), nodes
+	const weight, most = 0.25, 8 // one login may be slow or quick by chance
+	stretch := math.Pow(max(1, s.stretch), 1-weight) * math.Pow(min(float64(took)/float64(quickest), most), weight)
+	pause := (stretch - idleStretch) * float64(nodes) * float64(saturatedPause)
+	s.at, s.stretch, s.pause, s.nodes = now, stretch, time.Duration(min(pause, float64(longestPause))), nodes
 }
 
 // NoteStrain says that the server has more work than it can do just now.
@@ -73,9 +85,9 @@ func (s *strain) holds(k kin, least int, now time.Time) bool {
 	switch {
 	case k.young <= k.old:
 		return false
-	case now.Before(s.till), k.dials > 0 && (s.excess > 0 || s.quickest > 0 && k.longestDial > slowLogin*s.quickest):
+	case now.Before(s.till), k.overdue, k.dials && s.stretch > idleStretch:
 		return true
 	}
-	have, fair := k.cold+k.warm, max(2, least/max(1, s.nodes))
-	return k.turning && have >= fair && now.Sub(s.at) < min(s.pause*time.Duration(have)/time.Duration(fair), longestPause)
+	plenty := float64(k.brief) / float64(max(2, least/max(1, s.nodes)))
+	return k.turning && plenty >= 1 && now.Sub(s.at) < min(time.Duration(float64(s.pause)*plenty*plenty), longestPause)
 }

@@ -26,9 +26,8 @@ func TestSlowLoginsHoldBackOnlyQueuesWhoseBackendsWillReturn(t *testing.T) {
 	} {
 		var s strain
 		now := time.Now()
-		s.note(10*ms, c.nodes, now.Add(-time.Minute))
-		s.note(c.login, c.nodes, now.Add(-c.ago))
-		q := &queue{use: use{class: Session}, group: new(group), leases: len(c.leases) + len(c.dials)}
+		s.note(c.login, 10*ms, c.nodes, now.Add(-c.ago))
+		q := &queue{use: use{class: Session}, group: &group{quickest: quickest{took: 10 * ms}}, leases: len(c.leases) + len(c.dials)}
 		for state, all := range map[slotState]ages{leased: c.leases, dialing: c.dials} {
 			for _, age := range all {
 				q.group.slots = append(q.group.slots, &slot{queue: q, charged: true, state: state, since: now.Add(-age)})
