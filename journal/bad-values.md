@@ -37,7 +37,7 @@ The reference load before this change, in good rows a second. Some of its "bad" 
 That puts a replay at about 150 µs of the server's CPU, or 1.5 µs a row at 1%. Runs with and without 1% took 32 and 30 µs a row.
 
 With nothing but rows that fail a check, the node got through 13% less than with merging off, and the p99 was 1.7 s against 0.27.
-That was one run, in which the server stalled on both sides, and it has not been explained.
+That was one run, in which the server stalled on both sides, and it was [explained later](cost-of-a-flush.md#what-was-built).
 
 ## A state that kept itself on
 
@@ -45,6 +45,8 @@ Found by reading. While the probe for keys was suspended, a duplicate turned on 
 then caught every duplicate, and so was renewed for ever. Now its catches give the probe another chance.
 
 ## Not built
+
+[cost-of-a-flush.md](cost-of-a-flush.md) has what became of these.
 
 - Bad rows are answered after their batch: a median of 14.3 ms against 11.2 for all, and a p99 of 39 against 25. Those that the node
   suspects on arrival could leave at once, and a contested key could wait for its claim and not for another batch.
