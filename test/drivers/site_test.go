@@ -98,7 +98,9 @@ func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
 			exec("SELECT pg_stat_clear_snapshot()")
 			passed := query(t, s.history, pgx.RowTo[int], `SELECT pid FROM pg_stat_activity
 				WHERE datname = current_database() AND wait_event_type = 'Lock' AND application_name <> $1`, faultlink.FlushApplication)
-			return s.proxy.Metrics(t).Parked()+len(passed) >= len(clients)
+			// A driver that asks for a description first waits for the flush's backend, and its row cannot park before that is free.
+			metrics := s.proxy.Metrics(t)
+			return metrics.Parked()+len(passed) >= len(clients) || metrics.Sum("pgcarpool_backend_waiters", `class="flush"`) > 0
 		})
 		exec("COMMIT")
 	})
