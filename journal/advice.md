@@ -43,3 +43,27 @@ All eight fell inside, most in the upper half. That is the easy case: tables wer
 were not tried, and may be faster on two cores. The ranges are wide, up to a factor of 3.2, so the check shows little more than that the verdict is right.
 
 The last load first ran with prepared statements, and stalled for 30 s. All 75 backends were idle in transactions, whose pgbench threads were blocked in another client's Parse.
+
+## Real applications, and more that merges
+
+`advise` was then run beside [four real applications](real-applications.md). Its verdicts were right, but for the wrong reasons in two:
+
+- **It never saw River's insert.** It took any statement that names `pg_catalog` for its own, and sqlc writes that in casts. An application of sqlc that would gain could have been told that it would not.
+  Now only a statement that writes nothing, and names that schema outside a cast, is left out.
+- **It could not read DBOS's writes.** The statistics turn `EXTRACT(EPOCH FROM now())` into `EXTRACT($6 FROM now())`. That is now tried as `date_part`.
+
+pg-boss ran at 0.89 to 1.01 of its direct rate, since its statements are long. So the upper end for work that passes through is now 1.0. Nothing else in the model was changed before or after these runs,
+which had PostgreSQL on three cores, the node on five and pgbench on four. Direct runs took 2 s, beside `advise`; the proxied rate is of seconds 2 to 5.
+
+| Load | Direct, 48 | Proxied | Ratio | Estimate |
+|---|---|---|---|---|
+| Insert with `RETURNING`, two indexes | 22,924 | 161,704 | 7.1 | 2.1 to 8.0 |
+| Half that, half reads by key | 25,613 | 83,309 | 3.3 | 1.2 to 3.7 |
+| Update of one of 200,000 rows | 16,124 | 85,157 | 5.3 | 2.5 to 8.0 |
+| Eight rows in one `VALUES` | 9,967 | 46,175 | **4.6** | 1.1 to 4.4 |
+| Insert with a trigger that logs | 14,100 | 120,973 | **8.6** | 1.7 to 6.8 |
+| Call of a function that inserts | 24,195 | 97,442 | 4.0 | 2.1 to 8.0 |
+| Read by key | 77,672 | 69,323 | 0.89 | 0.4 to 1.0 |
+| `BEGIN`, an insert, `COMMIT` | 10,085 | 8,166 | 0.81 | 0.4 to 1.0 |
+
+Two were above their range, and none below.

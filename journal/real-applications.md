@@ -1,0 +1,54 @@
+# Five real applications
+
+Through 0.2.0, queues and workflow engines ran at 0.1 to 0.3 of their rate through PgBouncer. The redesign was measured only by pgbench. The aim was 0.9.
+
+## Method
+
+PostgreSQL 18.6 had four cores, the node or one PgBouncer 1.26 two, and four processes of the application six, on a shared machine. The data was in memory, so commits were cheap
+and merging could gain little. The node had default settings, and PgBouncer transaction mode and 32 backends. Each run began with a new database and a cold pooler.
+
+| Application | A job | Connections |
+|---|---|---|
+| River 0.52 | `Insert`, and a worker that does nothing; it fetches every 5 ms | 64 |
+| pg-boss 10.4 | `send`, `fetch` and `complete` | 64 |
+| graphile-worker 0.17 | `addJob`, and a task that does nothing | 68 |
+| DBOS 5.3 for TypeScript | A workflow of three steps | 64 |
+| Temporal 1.31 with pgx | A workflow of one activity | About 60 |
+
+Jobs were counted as sent, as done, and in the database. PgBouncer drops `LISTEN`, so graphile-worker's idle workers are not woken there, which spares the server their queries.
+
+## What was slow
+
+The first figures, of three alternating runs of 2 s after 3 s (Temporal: two, after 6 s):
+
+| Application | Jobs a second: node, PgBouncer, direct | Over PgBouncer | Server's ms a job: node, PgBouncer |
+|---|---|---|---|
+| River | 3,502; 7,694; 7,664 | 0.42 to 0.46 | 1.1, 0.47 |
+| pg-boss | 1,825; 1,776; 1,898 | 0.91 to 1.05 | 2.2, 2.2 |
+| graphile-worker | 824; 1,890; 1,366 | 0.30 to 0.58 | 4.6, 1.5 |
+| DBOS | 606; 597; 1,074 | 0.91 to 1.11 | 6.2, 5.1 |
+| Temporal | 164; 220 | 0.74, 0.75 | 17, 12 |
+
+We had expected owners and barriers. There was no owner, and only graphile-worker, whose function has `DO NOTHING`, needs many barriers. The counts of plans in `pg_stat_statements` showed the causes:
+
+- **Every statement of River was planned anew.** A partial index calls an SQL function, so each change of client dropped the backend's plans. Since [such a function no longer counts](steady-plans.md), and with fewer backends, one run gave 0.85.
+- **graphile-worker's `add_job` has branches,** so its plans [serve only their maker](new-names.md). A client now gets its last backend if that is idle, but 95% of calls still met another's plans.
+  Dropping those also drops the plan of the prepared query that fetches jobs, and the node's own.
+- **A cold backend fails its first checks,** and each failure drops its statements. After 8 s, 17% of the calls of Temporal's commonest statements were planned, against 1% through PgBouncer. After 14 s it was 1% for both.
+- What remains is the check behind each transaction, and a node's higher cost for each message. DBOS has 14 transactions a job, and 2 of 3 samples of the node were in system calls.
+
+DBOS's first figure flattered the node: with a warm-up of 3 s, PgBouncer had not reached its rate either. After 11 s the ratio was 0.70.
+
+## What else was tried
+
+All five went through `PAUSE`, `RESUME`, `UPGRADE` and `RELOAD` on ten backends with no error. Six workflows of Temporal's had not ended 3 s after that run's load, when the count was taken.
+With a longer wait, a direct run's last workflows also took over 3 s, and every run's ended.
+
+Their migrations gave the same schemas as directly, but slowly: one run each, on a busy machine.
+
+| | River | pg-boss | graphile-worker | DBOS | Temporal | Its visibility store |
+|---|---|---|---|---|---|---|
+| Direct, s | 0.08 | 0.35 | 0.48 | 1.0 | 0.25 | 0.57 |
+| Through a node | 0.41 | 0.79 | 1.4 | 6.8 | 2.3 | 4.2 |
+
+Each DDL statement is followed by a sweep, which took the server about 6 ms in seven queries, none over a quarter. That was left. It grows with the catalog: PostgreSQL's regression suite took 8 minutes.
