@@ -43,9 +43,9 @@ func (b *builder) buildInUnit() {
 		}
 	}
 	setsKey := func(k catalog.Key) bool {
-		return slices.ContainsFunc(k.Columns, func(name string) bool { return b.columns[name].Generated || slices.Contains(b.assignedColumns(), name) })
+		return !k.Plain || slices.ContainsFunc(k.Columns, func(name string) bool { return b.columns[name].Generated || slices.Contains(b.assignedColumns(), name) })
 	}
-	u.Commutes = u.ExactKey && !u.showsOrder && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
+	u.Commutes = u.ExactKey && !b.Table.UnlistedKeys && !u.showsOrder && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
 		!slices.ContainsFunc(b.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Self })
 	switch {
 	case p.OncePerKey, p.MaySkip() && !p.SkipIsAnswer:
