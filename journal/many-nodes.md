@@ -23,6 +23,9 @@ With `--one-zone`, fifty nodes of the same build made no login at all, and held 
 | The test of a login's rights is a union of ten functions, not their join | The join took 6 to 13 ms to plan, for each profile |
 | A look-up waits a second for its lender, not 0.1 s | On separate machines flushes took longer than that after a cold start. Look-ups then evicted the node's own backend: 36 of 100 nodes had theirs, with 95 logins a second |
 
+Together, with the [pacing of new backends](busy-backends.md): 49 nodes with four zones on a server of four cores, offered 20,000 rows/s, stored 11,700 at a median of 566 ms before, and all of them at 20 ms after.
+Reads and transactions waited 10 s before and 1.2 s after, so the p99 is still 2 s. One machine had hidden all this, because the zones come in a cycle of five clients: with 50 or 100 nodes each node gets one.
+
 ### Sharing backends between time zones
 
 It would end the rest, and `--one-zone` shows by how much. We did not build it, since no design was sound.
@@ -52,3 +55,8 @@ The answer, with 40,000 clients at 70,000 rows/s, where the network's own p99 wa
 - **It is the session backends.** About six were busy, and 220 open. A hiccup opened 30 to 40 more within a second, for 1.7 s of CPU. One automatic `ANALYZE` made all of them fail their checks.
 - **It is not lost packets** (one segment in 10,000 or fewer was sent again) **or collections** (one in 14 s on the node that we looked at).
 - **One slow machine sets the floor.** With inserts alone, half of the nodes had a p99 of 26 to 31 ms. One whose host took 40% of its cores had 70.
+
+## The second question
+
+Again written first. New backends are now paced, and on one machine a killed node costs a p99 of 74 to 192 ms for a second, against 642. Does the pacing keep the session backends few where the hosts
+stall the machines several times a second, which one machine does not? And does a hundred nodes' spacing suit a primary that also pays for each packet?
