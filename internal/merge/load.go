@@ -17,8 +17,8 @@ const (
 	// A reading costs more with each connection, so many nodes ask less often, unless the server has spent loadWork on their flushes.
 	loadPerNode = 10 * time.Millisecond
 	loadWork    = 100 * time.Millisecond
-	// Between two of a node's small batches, each other node gets this long for one of its own.
-	flushSpacing = 250 * time.Microsecond
+	// Between two of a node's small batches, each other node gets this long for one of its own. A crowd multiplies that.
+	flushSpacing, widestSpacing = 250 * time.Microsecond, 2
 	// Other nodes' backends report their rows once a second, so the share is taken over a longer time.
 	loadTime = 2 * time.Second
 	minShare = 1.0 / 128
@@ -187,11 +187,15 @@ func (l *load) record(now time.Duration, r reading) {
 	flown := float64(1 + l.flown.Swap(0))
 	worked := max(1, flown-float64(l.outside.Swap(0)))
 	part := min(1, max(equal, worked/float64(passed)/(1+r.waits.All())))
-	quota := l.quota.Observe(r.waits, part, passed)
+	quota := l.quota.Observe(r.waits, part, flown/float64(passed), passed)
 	l.ration.set(quota*flown/worked, now)
+	wider := min(max(1, l.crowding.Factor()), widestSpacing)
+	if l.quota.Lately() { // or the crowd returns as soon as the quota ends
+		wider = widestSpacing
+	}
 	l.server.Store(&batch.Server{
 		Share: share, Nodes: 1 / max(share, equal), Delay: max(0, l.delay-usualDelay), Crowding: l.crowding.Factor(), Running: l.crowding.Running(),
-		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1) * min(max(1, l.crowding.Factor()), 2)),
+		Rationed: quota > 0, Spacing: time.Duration(float64(flushSpacing) * (1/max(share, equal) - 1) * wider),
 	})
 	l.pause.store(min(time.Duration(r.nodes)*loadPerNode, loadTime/3))
 	l.written = written

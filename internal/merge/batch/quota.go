@@ -11,8 +11,10 @@ import (
 // do not end that while there is a backlog. So all nodes work out one bound from the wait events, which they all see alike, and each
 // keeps to its part. No node holds anything that another needs, so one that stops holds up no other.
 type Quota struct {
-	useful   float64 // the mean number of flushes that were not contending
+	useful   float64       // the mean number of flushes that were not contending
+	crowded  time.Duration // for how long the server has lately been beyond the bound
 	flushes  float64
+	lasting  bool // crowded has reached lastingCrowd, and not yet faded
 	exceeded bool
 }
 
@@ -22,14 +24,27 @@ const (
 	// While the server has room, a quota doubles in this time. It ends at ampleQuota times the node's part of the bound, or of one flush.
 	quotaDoubling = 500 * time.Millisecond
 	ampleQuota    = 2
+	// A brief crowd, as after an ANALYZE, passes sooner without a quota. So one must have lasted for lastingCrowd, while the node
+	// had at least leastBusy flights under way. One that is over greatCrowd times the fair contention counts for longer.
+	// Time with room takes away a crowdFading part of itself.
+	longestSample, lastingCrowd, longestCrowd = time.Second / 4, time.Second, 3 * time.Second
+	leastBusy, greatCrowd, crowdFading        = 0.5, 3, 4
 )
 
-// Observe takes a sample, the node's part of the load, and the time since the last sample. It returns Flushes.
-func (q *Quota) Observe(w Waits, part float64, passed time.Duration) float64 {
+// Observe takes a sample, the node's part of the load, the mean number of its flights, and the time since the last sample.
+// It returns Flushes.
+func (q *Quota) Observe(w Waits, part, busy float64, passed time.Duration) float64 {
 	q.useful = max(w.useful(), q.useful+(w.useful()-q.useful)*sampleWeight)
 	fair := fairContention*q.useful + chanceContention
 	own := part * (q.useful + fair)
-	if q.exceeded = w.Contending > fair; q.exceeded {
+	if w.Contending <= fair {
+		q.crowded = max(0, q.crowded-passed/crowdFading)
+	} else if busy >= leastBusy || q.flushes > 0 {
+		weight := max(1, w.Contending/(greatCrowd*fair))
+		q.crowded = min(q.crowded+time.Duration(weight*float64(min(passed, longestSample))), longestCrowd)
+	}
+	q.lasting = q.crowded >= lastingCrowd || q.lasting && q.crowded > 0
+	if q.exceeded = w.Contending > fair && q.lasting; q.exceeded {
 		q.flushes = own
 	} else if q.flushes *= math.Exp2(min(16, float64(passed)/float64(quotaDoubling))); q.flushes > ampleQuota*max(1, own) {
 		q.flushes = 0
@@ -39,6 +54,9 @@ func (q *Quota) Observe(w Waits, part float64, passed time.Duration) float64 {
 
 // Flushes returns the quota, which may be a fraction of one flush. It is zero if there is none.
 func (q *Quota) Flushes() float64 { return q.flushes }
+
+// Lately reports whether the server has had a lasting crowd, and not yet had room for long.
+func (q *Quota) Lately() bool { return q.lasting }
 
 // Exceeded reports whether the last sample was beyond the bound.
 func (q *Quota) Exceeded() bool { return q.exceeded }
