@@ -60,3 +60,34 @@ The answer, with 40,000 clients at 70,000 rows/s, where the network's own p99 wa
 
 Again written first. New backends are now paced, and on one machine a killed node costs a p99 of 74 to 192 ms for a second, against 642. Does the pacing keep the session backends few where the hosts
 stall the machines several times a second, which one machine does not? And does a hundred nodes' spacing suit a primary that also pays for each packet?
+
+The answer. Three of the nodes' machines now had 8 cores. The build also had cheaper flushes.
+
+| Nodes | Load | p50/p99, ms | Notes |
+|---|---|---|---|
+| 16 | An `ANALYZE` after 9 of 14 s | 18/246 | 36 to 65 ms in the calm seconds, and 500 in the two after it. 145 session backends, and 16 logins in all |
+| 16 | A standby; one node killed | 30/390 | 576 in that second. The standby's host took a quarter of its cores |
+| 100 | One zone, after a ramp of 22 s | 38/168 | No login. The p99.9 was 347 |
+| 3 | A standby | 21/756 | By node 69, 173 and 1,254. The last had lost a third of its cores, and sent one segment in 85 again |
+| 16 | No quotas; an `ANALYZE`, and one node killed | 9/33 | 46 and 74 in those two seconds |
+| 16 | The same with quotas, and by chance an automatic `ANALYZE` too | 13/173 | 87, 300 and 349 |
+| 100 | One zone, no quotas | 42/99.5 | The p99.9 was 132 |
+
+So the spacing was no problem. We had not suspected the quotas, but rows had a worse tail than reads, on a server with idle cores.
+
+## The common bound made the tail
+
+One reading with seven flushes waiting for a page gave a node a quota of 0.7 flushes, and it then rested after each. On a calm server one node's readings did that four times in 10 s.
+
+| Design | Outcome |
+|---|---|
+| Delete the quotas | Sixteen saturated nodes on the 32-core machine, in turn, three runs each: 70, 77 and 95 thousand rows a second, against 94, 135 and 143 with them. A hundred nodes recovered from a cold start about as fast |
+| Keep quotas, but delete the rests | The model's hundred nodes never recover from a stall: a median of 443 ms |
+| Rests of 150 ms at most, not 600 | No gain in the model |
+| A quota only once a crowd has lasted a second, for a node that is busy | Eight saturated nodes, in turn: 76 and 90 thousand, against 72 and 87 before. But the model's crowds, of 90 flushes, then lasted up to 2 s |
+| **That, and a great crowd counts for longer** | The model is as before: a median of 14 to 18 ms, and a relapse in 16 of 18 runs, with a p99 of 460 |
+| **And small batches stay twice as far apart for some seconds after** | The relapse came when the flushes were back at 3,500 a second. Now it comes in 2 of 30 runs. The p99 is 50 and the median 18 to 24 |
+
+## The third question
+
+Written first. Does the new rule keep the tail of the runs without quotas? Chance crowds are far more frequent on those machines than on one, so we run the old rule, the new one and none in turn there.

@@ -95,5 +95,8 @@ func linkOf(conn *backend.Conn) *link {
 		l = &link{conn: conn, counts: counts{movedAt: plain.Now()}}
 		conn.Local = l
 	}
+	if conn.Lent { // or the look-up's reads of the catalog would fail the next check
+		conn.Lent, l.reads = false, ""
+	}
 	return l
 }

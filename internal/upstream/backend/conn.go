@@ -22,6 +22,7 @@ type Conn struct {
 	Local any // the user's own state
 
 	Converted bool // it has been of another kind, and may have what DISCARD ALL leaves
+	Lent      bool // a look-up has run on it, of which Local does not know yet
 
 	Process
 	channel

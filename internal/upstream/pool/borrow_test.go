@@ -44,4 +44,7 @@ func TestProfileBorrowsASessionsBackendWithoutItsSettings(t *testing.T) {
 	if profile.Param("TimeZone") != "Asia/Tokyo" || profile.LockTimeout != 0 || p.Dials(login) != dials {
 		t.Errorf("after %d more logins, got %+v", p.Dials(login)-dials, profile)
 	}
+	if !acquire(t, p, pool.Session, login, none).Conn.Lent {
+		t.Error("the next session is not told of the look-up")
+	}
 }

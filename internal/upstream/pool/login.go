@@ -87,6 +87,7 @@ func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange
 	}
 	acquire := func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }
 	return p.lookUp(p.ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
+		conn.Lent = true
 		if err := conn.Configure(ctx, settings); err != nil {
 			return err
 		}
