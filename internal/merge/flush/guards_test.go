@@ -36,3 +36,18 @@ func TestAGuardLearnsToOutlastTheGapsBetweenBadRows(t *testing.T) {
 		t.Error("the guard stays on without bad rows")
 	}
 }
+
+func TestStragglersLeaveATableCrowded(t *testing.T) {
+	var table Table
+	for range crowdedFlushes {
+		for _, rows := range []int{200, 1, 1, 1} {
+			table.noteCommit(rows, 1)
+		}
+	}
+	if !table.isCrowded() {
+		t.Error("it is not crowded")
+	}
+	if table.noteCommit(1, 2*claimingLasts); table.isCrowded() {
+		t.Error("it is still crowded for a lone client")
+	}
+}

@@ -47,12 +47,13 @@ type Table struct {
 	databaseCheck      string // the part of it that is the same for all tables
 	runsCode, notifies bool
 
-	retired  atomic.Bool
-	epoch    atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
-	verified atomic.Int64  // when the latest check that passed began
-	led      atomic.Int64  // when a check last came before the rows
-	warned   atomic.Int64  // see warnOthers
-	crowded  atomic.Int32  // see crowdedFlushes
+	retired   atomic.Bool
+	epoch     atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
+	verified  atomic.Int64  // when the latest check that passed began
+	led       atomic.Int64  // when a check last came before the rows
+	warned    atomic.Int64  // see warnOthers
+	largeTill atomic.Int64  // soon after its last large flush
+	crowded   atomic.Int32  // see crowdedFlushes
 }
 
 // Identity is all that must stay the same for plans on a table to hold.
@@ -155,10 +156,14 @@ const (
 // noteCommit records a flush of so many rows, on any tables.
 func (t *Table) noteCommit(rows int, began time.Duration) {
 	t.verified.Store(int64(began))
-	if crowded := t.crowded.Load(); rows == 1 {
+	if rows >= minCrowdedTripRows {
+		t.largeTill.Store(int64(began + claimingLasts))
+	}
+	switch crowded := t.crowded.Load(); {
+	case rows > 1:
+		t.crowded.Store(min(crowded+1, 4*crowdedFlushes))
+	case int64(began) > t.largeTill.Load(): // a crowd has stragglers too
 		t.crowded.Store(crowded / 2)
-	} else if crowded < 4*crowdedFlushes {
-		t.crowded.Add(1)
 	}
 }
 
