@@ -46,7 +46,10 @@ func (s *session) doubtedSince() plain.Moment {
 // mark comes last ahead of a transaction. It fails only if the backend is lost; without a mark, the check is refuted.
 func (s *session) mark() error {
 	l, own := s.link, op{hidden: true, asked: true}
-	if l.began = plain.Now(); l.reads != "" && l.began-l.markedAt < markLife || s.owns() || time.Since(l.deniedAt) < forbiddenFor {
+	l.began = plain.Now()
+	// Once one backend has been swept for a changed relation, the others are marked, so that they hear of that ahead.
+	oldest := max(l.began-markLife, plain.Moment(s.catalog.surprised.Load()))
+	if l.reads != "" && l.markedAt > oldest || s.owns() || time.Since(l.deniedAt) < forbiddenFor {
 		return nil
 	}
 	l.reads, l.markedAt = "", l.began

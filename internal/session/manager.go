@@ -80,13 +80,14 @@ type Manager struct {
 // database is what the sessions in one database have learnt of it.
 type database struct {
 	plain.Prover
-	customs carry.Customs
-	lull    lull
-	reading chan struct{} // full while a session reads definitions
-	turns   atomic.Uint64 // at that, so far
-	changed atomic.Int64  // the plain.Moment of the last DDL through this node
-	read    atomic.Int64  // and of the last look-up
-	moved   atomic.Int64  // see noteMove
+	customs   carry.Customs
+	lull      lull
+	reading   chan struct{} // full while a session reads definitions
+	turns     atomic.Uint64 // at that, so far
+	changed   atomic.Int64  // the plain.Moment of the last DDL through this node
+	read      atomic.Int64  // and of the last look-up
+	moved     atomic.Int64  // see noteMove
+	surprised atomic.Int64  // when a backend last heard of a changed relation only within a transaction
 }
 
 // takeTurn waits for other sessions' look-ups, unless one is stuck, and returns what ends the turn. After DDL, or when many

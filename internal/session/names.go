@@ -82,6 +82,9 @@ func (s *session) explainReads() {
 	} else {
 		l.movedAt = plain.Now()
 	}
+	if l.naming.quietSince > l.began {
+		s.catalog.surprised.Store(int64(l.naming.quietSince))
+	}
 }
 
 // verifyLate verifies a transaction's proofs after its end, where only relations are in doubt. That counts if none has
