@@ -48,3 +48,5 @@ transaction. That comes from the backend's cache of the catalog, which no reset 
 On quiet cores, a prepared call of a function that selects a row and inserts one fell from 19,400 to 9,300 a second (500 clients, 32 backends, one run each). Planning the node's own check anew is about
 40 µs of each. Two ways to win that back exactly were thought through, and not built: sharing only the plans of bodies that have no name which could be hidden, such as an `updated_at` trigger; and, for a lone call,
 a look between the call and its commit that has it run again, as a flush does.
+
+[steady-plans.md](steady-plans.md) has what was done instead.

@@ -11,38 +11,44 @@ CREATE FUNCTION old.g(n int) RETURNS text STRICT LANGUAGE plpgsql AS
 $$DECLARE v text; BEGIN SELECT a INTO v FROM t; RETURN v; END$$;
 CREATE FUNCTION old.other() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
 CREATE FUNCTION old.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.a := (SELECT a FROM t); RETURN NEW; END';
-CREATE TRIGGER fire BEFORE UPDATE ON old.u FOR EACH ROW EXECUTE FUNCTION old.fire()"""
-CALL, UPDATE = "SELECT f(1)", "UPDATE u SET k = k WHERE k < {} RETURNING a"
+CREATE TRIGGER fire BEFORE INSERT ON old.u FOR EACH ROW EXECUTE FUNCTION old.fire()"""
+CALL, INSERT = "SELECT f(1)", "INSERT INTO u (k) SELECT generate_series(1, {}) RETURNING a"
 
 # What the client has done, what happens then, and the statement that another client has run since.
 PLAYS = [
     ([], None, CALL),
     (["SELECT f(0)"], None, CALL),
     (["SELECT g(nullif(1, 1))"], None, "SELECT g(nullif(1, 2))"),
-    ([UPDATE.format(0)], None, UPDATE.format(9)),
+    ([INSERT.format(0)], None, INSERT.format(1)),
     ([CALL], "ANALYZE old.t", CALL),
     ([CALL, "DISCARD PLANS"], None, CALL),
     ([CALL, "BEGIN", "SET LOCAL search_path = old", CALL, "COMMIT"], None, CALL),
 ]
 
 
+def everywhere(crowd, sql):
+    """Runs a statement on as many backends as the crowd has clients."""
+    for step in "BEGIN", sql, "ROLLBACK", ";":
+        for client in crowd:
+            client.must(step)
+
+
 def play(server, endpoint, earlier, between, statement):
     server.sql(SETUP)
-    a, b = endpoint.wire(), endpoint.wire()
-    for _ in range(6):
-        a.must(statement)
-        b.must("SELECT other()")
-        for sql in earlier:
-            b.query(sql)
-    b.must("SELECT other()")
+    client, *crowd = (endpoint.wire() for _ in range(4))
+    for _ in range(4):
+        everywhere(crowd, statement)
+        for sql in *earlier, "SELECT other()", ";":
+            client.query(sql)
     if between:
         server.sql(between)
-    a.must("SELECT other() FROM u")  # which is not steady, so that the plans are made anew
-    for _ in range(6):
-        a.must(statement)
+    everywhere(crowd, "DISCARD PLANS")
+    for _ in range(4):
+        everywhere(crowd, statement)
     server.sql("CREATE TABLE new.t AS SELECT 'new' AS a")
-    answer = b.must(statement)
-    a.close(), b.close()
+    answer = client.must(statement)
+    for each in client, *crowd:
+        each.close()
     return answer
 
 
