@@ -69,6 +69,7 @@ A rollback delays 100 to 300 rows, so two a second use up much of what a p99 all
 | A small flush or a replay made no claim, and stored a key that a large flush had claimed | They wait for their claims, while any shape of the table makes some. At first we asked only of their own shape |
 | A few flushes of one row ended "crowded", and with it that wait. Contested rows then came back as more such flushes, so the state kept itself on | Such a flush does not count just after a large one |
 | One such rollback added `ON CONFLICT` behind the probe for 16,000 rows: a quarter of all rows in two runs | It takes two within 8,000 rows |
+| Where keys under `DO NOTHING` repeat too often for `COPY` to pay, each node still tried it for a while after every 16,000 rows, and met the keys of nodes that made no claims | The pause doubles, up to half a million rows |
 | A rare kind of bad value outlasted its guard | A guard that is soon needed again lasts twice as long, up to eight times |
 | The rival passes through, in its client's transaction | None |
 

@@ -51,3 +51,15 @@ func TestStragglersLeaveATableCrowded(t *testing.T) {
 		t.Error("it is still crowded for a lone client")
 	}
 }
+
+func TestACopyThatDoesNotPayIsTriedEverMoreRarely(t *testing.T) {
+	var k newKeys
+	for want := int64(guardRows); want <= 32*guardRows; want *= 2 {
+		if !k.earn(2*minCredit) || k.pause() != want {
+			t.Fatalf("it pauses for %d rows, want %d", k.pause(), want)
+		}
+	}
+	if k.earn(2 * maxCredit); !k.earn(-2*maxCredit) || k.pause() != guardRows {
+		t.Errorf("after a time in which it paid, it pauses for %d rows", k.pause())
+	}
+}

@@ -15,6 +15,7 @@ import (
 // newKeys is a shape's account of whether that pays. It is safe for concurrent use.
 type newKeys struct {
 	credit     atomic.Int64 // each copied row earns one
+	losses     atomic.Int32 // how often that has been spent since it was last full
 	unbroken   atomic.Int64 // rows that have been copied since a key was last found
 	clauseTill atomic.Int64 // no row is copied until the shape has sent so many
 	// Nor is one in this second of Unix time. A node that copies nothing claims nothing, and so makes
@@ -26,6 +27,7 @@ const (
 	// What a row costs that is probed for in vain, and one that is sent again.
 	foundCost, resentCost = 3, 8
 	minCredit, maxCredit  = -1000, 8000
+	maxLosses             = 6
 )
 
 // earn reports whether the account is spent. It then starts afresh.
@@ -33,11 +35,16 @@ func (k *newKeys) earn(credit int) (spent bool) {
 	total := k.credit.Add(int64(credit))
 	if total > maxCredit {
 		k.credit.Store(maxCredit)
+		k.losses.Store(0)
 	} else if total < minCredit {
 		k.credit.Store(0)
+		k.losses.Store(min(k.losses.Load()+1, maxLosses))
 	}
 	return total < minCredit
 }
+
+// pause returns for how many rows a spent account copies none. It grows, since each trial meets the keys of nodes that claim none.
+func (k *newKeys) pause() int64 { return guardRows / 2 << k.losses.Load() }
 
 // chooseProbe decides whether rows with a conflict clause are copied, and whether a probe comes first.
 func (s *shaped) chooseProbe(job *Job) {
@@ -83,7 +90,7 @@ func (p *program) judgeProbes() {
 			}
 		}
 		if s.newKeys.earn(copied - foundCost*s.found) {
-			s.newKeys.clauseTill.Store(s.Guards.rows.Load() + guardRows)
+			s.newKeys.clauseTill.Store(s.Guards.rows.Load() + s.newKeys.pause())
 		}
 		if s.found > 0 {
 			s.newKeys.unbroken.Store(0)
