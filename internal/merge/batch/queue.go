@@ -164,7 +164,7 @@ func (q *Queue[R]) gatheredAt() time.Duration {
 	if rate*patience < 1 || parked+1 > min(rate*slack, q.balanced(0), q.largest()) {
 		return 0
 	}
-	return q.taken.at + seconds(patience)
+	return q.entries[0].Arrived + seconds(patience-1/rate) // not from the last batch, or the first row of each wave would leave alone
 }
 
 // balanced returns the best size of a batch, once so many more rows are in flight. Those that only wait for

@@ -129,3 +129,20 @@ func TestNoSlowStateOutlastsAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRowOfAWaveWaitsForTheOthers(t *testing.T) {
+	const wave, gap = 200, 40 * time.Millisecond
+	q := Queue[int]{Worth: 20, MaxFlights: 8, Server: Server{Share: 1, Crowding: 1}, Work: Work{Backends: 8, Fixed: 1, Rows: 2000}}
+	q.Slow = 25 * time.Millisecond
+	for now := gap; now < 10*gap; now += gap {
+		q.Add(Entry[int]{Arrived: now})
+		if start, _ := q.Start(now); start && now > gap {
+			t.Fatalf("it leaves alone at %v", now)
+		}
+		for range wave - 1 {
+			q.Add(Entry[int]{Arrived: now})
+		}
+		rows, _ := q.Take(nil, now+time.Millisecond)
+		q.Finish(Report{Rows: len(rows), Sent: len(rows), Took: gap / 2, Worked: gap / 4}, now+gap*3/4)
+	}
+}
