@@ -14,6 +14,8 @@ const (
 	maxBytes = 1 << 20 // unless a batch's first row is larger
 	// No row waits for company for more seconds, unless a flush takes that long, or the server is crowded.
 	maxPatience, crowdedPatience = 0.010, 0.024
+	// Where flushes mostly wait for their commit or the network, about so many share that time evenly. More would gain little.
+	spreadFlights = 10
 	// While a queue's flushes are stalled, it starts another after at most so many seconds.
 	longestBackOff = 0.2
 )
@@ -159,7 +161,8 @@ func (q *Queue[R]) gatheredAt() time.Duration {
 	}
 	parked, rate, crowding := float64(len(q.entries)), q.taken.rate(q.arrivals), max(1, q.Server.Crowding)
 	slack := q.cycles / q.arrivals * min(0.9, crowding/2)
-	patience := min(q.Work.patience(q.Server), max(maxPatience*crowding, q.trip), crowdedPatience)
+	spread := q.trip * float64(q.flights) / (spreadFlights * spreadFlights)
+	patience := min(max(q.Work.patience(q.Server), spread), max(maxPatience*crowding, q.trip), crowdedPatience)
 	patience = min(max(patience, q.Server.Spacing.Seconds()), slack)
 	if rate*patience < 1 || parked+1 > min(rate*slack, q.balanced(0), q.largest()) {
 		return 0

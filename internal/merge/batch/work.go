@@ -15,12 +15,15 @@ type Work struct {
 }
 
 // For each backend that larger batches could spare, a row may wait so many seconds for each busy one, and so many times the server's Delay.
-const busyPrice, delayPrice = 0.002, 10
+const busyPrice, delayPrice = 0.003, 10
 
-// patience returns how long the server's load justifies waiting for company, in seconds. The first backend is free.
+// A load that keeps no more backends busy is light, and no row waits for its sake.
+const freeBackends = 1.5
+
+// patience returns how long the server's load justifies waiting for company, in seconds.
 func (w Work) patience(s Server) float64 {
 	nodes := max(1, s.Nodes)
-	return nodes * w.Fixed * (busyPrice*max(0, nodes*w.Backends-1) + delayPrice*s.Delay.Seconds())
+	return nodes * w.Fixed * (busyPrice*max(0, nodes*w.Backends-freeBackends) + delayPrice*s.Delay.Seconds())
 }
 
 // WorkMeter follows a node's Work. It is safe for concurrent use.
