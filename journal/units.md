@@ -15,7 +15,7 @@ A unit that may be bad is replayed by its session, so no code has to know which 
 | In one statement | Rule |
 |---|---|
 | An upsert with a key twice fails with 21000 | Keys must be equal only if their bytes are, and differ. Not a NULL, nor a text that the node has not read |
-| A statement's trigger fires once; `AFTER` triggers follow the last row | No such trigger; functions act either before or after. Draws are put in that order for `lastval()` |
+| A statement's trigger fires once, and a transition table has all rows; `AFTER` triggers follow the last row | No such trigger; functions act either before or after. Draws are put in that order for `lastval()` |
 | Listed values are computed before other defaults | Only one column may draw |
 | All look-ups have one snapshot | None |
 | A parameter has one type, and all rows one length | A parameter belongs to one row, or to what follows them; the lengths are compared |
@@ -43,6 +43,19 @@ pgbench, one run of 2 s each on a shared machine: PostgreSQL 18 on 4 cores, one 
 
 Upserts that draw IDs gain least where their keys meet often. Sorting them would put a statement's IDs out of order, on which some ORMs rely.
 
+## Measurements
+
+Commit e956a16 on a quiet 32-core machine: PostgreSQL 18 on 8 cores, 3 nodes, 4,000 clients, 1% bad statements. Three runs each of
+`carpoolbench run --form F --no-bulk --direct 32,64,128 --step 1500ms --warm-up 3s --duration 3s`; `dequeue` had `--queue 2400000`, 64 and 128 direct connections, and 2 s.
+Every audit was clean. The target was 2.5 times the best direct rate.
+
+| Form | Direct, thousands/s | Merged | Times direct | Server µs, direct | Merged |
+|---|---|---|---|---|---|
+| `three-rows` | 16 to 18 | 84 to 88 | 5.03, 5.18, 4.85 | 315 to 332 | 76 to 80 |
+| `outbox` | 21 to 22 | 123 to 147 | 6.35, 5.95, 6.82 | 253 to 291 | 43 to 47 |
+| `with` | 23 to 24 | 57 to 70 | 2.50, 2.96, 2.94 | 261 to 270 | 83 to 102 |
+| `dequeue` | 32 to 35 | 172 to 182 | 5.23, 5.43, 4.90 | 168 to 184 | 37 to 39 |
+
 ## `WITH`
 
 Its queries are ordinary look-ups, and stay in the row's own statement. A `FROM` that lists only their names has at most one row.
@@ -51,3 +64,5 @@ Its queries are ordinary look-ups, and stay in the row's own statement. A `FROM`
 
 - pgJDBC commits each statement of a batch by itself if whole rows are returned as generated keys. Those merge as single rows.
 - The guard for parents runs before any row is written, so it would turn away each unit that brings its own parent. Such rows are exempt.
+- A model that probed the first version found three wrong results. Updates were sorted past a partial unique index, whose condition is not among a key's columns.
+  A row's trigger can have a transition table too. And a default operator class was taken to be that of the column's own type, but the one for `char` serves `varchar` as well.

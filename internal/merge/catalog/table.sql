@@ -148,7 +148,12 @@ WITH RECURSIVE named AS (
         SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')) END AS name,
       own AND NOT indisexclusion AND indisvalid AND indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
         SELECT FROM pg_catalog.generate_series(0, indnkeyatts - 1) i
-        WHERE NOT (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
+        WHERE NOT ( -- another type's default class may serve the column too, as that of char does for text
+          SELECT opcdefault AND ((SELECT typtype = 'p' FROM pg_catalog.pg_type WHERE oid = opcintype) OR opcintype = (
+            SELECT CASE WHEN base = 'pg_catalog.varchar'::regtype THEN 'pg_catalog.text'::regtype::oid ELSE base END FROM (
+              SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE oid END FROM pg_catalog.pg_type
+              WHERE oid = (SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) own(base)))
+          FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
            OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) AS plain,
       ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped

@@ -37,7 +37,9 @@ func (b *builder) buildConflict() {
 		return
 	}
 	b.vetAssigned(key)
-	b.noteExactKey(key, b.assignedColumns())
+	if conflict.Columns != nil || conflict.Constraint != "" { // or else key has the columns of a condition too
+		b.noteExactKey(key, b.assignedColumns())
+	}
 	if b.timed(key) {
 		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
 	}

@@ -72,8 +72,8 @@ func (b *builder) vetOrderOfRows() error {
 	early, late := b.actsInValues, false
 	for _, t := range b.triggers() {
 		f := b.functionOf(t)
-		if !t.ForRow {
-			return refuse(hintByItself, "it has several rows, and trigger %s fires once for all of them", t.Name)
+		if !t.ForRow || t.Transitions {
+			return refuse(hintByItself, "it has several rows, and trigger %s sees all of them at once", t.Name)
 		} else if !f.Acts() {
 			continue
 		}
@@ -98,14 +98,7 @@ func (p *Plan) Independent(q *Plan) bool {
 		return slices.ContainsFunc(q.Sequences, func(b Sequence) bool { return a.OID == b.OID })
 	}
 	return !p.InUnit.showsOrder && !q.InUnit.showsOrder && s.OID != t.OID && !slices.ContainsFunc(p.Sequences, shared) &&
-		!mayPointUnseen(s, t) && !mayPointUnseen(t, s)
-}
-
-// mayPointUnseen reports whether a table may be tied to another by more than its ForeignKeys: as its partition, or by a key
-// that only a partition has, or that has a PERIOD.
-func mayPointUnseen(from, to *catalog.Table) bool {
-	referenced := slices.ContainsFunc(to.Columns, func(c catalog.Column) bool { return c.Referenced })
-	return from.Partition || referenced && (from.Partitioned || slices.ContainsFunc(to.Keys, func(k catalog.Key) bool { return !k.Plain && k.Constraint != "" }) || to.Partitioned)
+		!s.Partition && !t.Partition && !s.UnlistedKeys && !t.UnlistedKeys
 }
 
 // MayAddParent reports whether a row of p may be the one that a foreign key looks for.
