@@ -53,5 +53,11 @@ the transaction until its proofs have been verified, nothing can have come and g
 
 ## What is left
 
+`carpoolbench pgbench --cores 6 --processes 3 --backends 24 --scale 24`, over PgBouncer, in three runs of a second. The aim of 0.8, with no load under 0.6, is missed.
+
+| Prepared select | Simple select | Insert transaction | TPC-B | Call | Geometric mean |
+|---|---|---|---|---|---|
+| 0.60, 0.56, 0.54 | 0.46, 0.41, 0.47 | 0.80, 1.37, 0.74 | 0.83, 0.71, 1.13 | 0.68, 0.70, 0.98 | 0.66, 0.69, 0.73 |
+
 Selects stay bound by the node. Only fewer sends for each can change that: several clients' reads in one write, with one check. A prototype of that got 1.7 to 3.3 times PgBouncer's rate. It was not built, since it hands a backend on
 before its check, and needs a way out from behind a slow or blocked read.
