@@ -119,3 +119,5 @@ Each line has a test in test/merging. Those in quotes are cases in its testdata.
 | A named function that reads the time and upserts, such as graphile-worker's `add_job` | The proof cannot tell that the key is not made of the time |
 | `BEGIN ATOMIC` bodies that write | Their parsed form is not yet searched for the difference between a target and a read |
 | A `WITH` that writes, joins, and subqueries outside the inserted row | Not built |
+
+[Later work](triggers-over-arrays.md) found why notifying flushes aborted, and made most of these forms faster.

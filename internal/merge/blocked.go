@@ -155,15 +155,15 @@ func (f *flight) lockWait(rows []*row, now time.Duration) (wait time.Duration, f
 	case retrying && hot && !f.hurried:
 		// Some flush nearly always has a hot key. Each row that gave up would queue for it with a commit of its own, and so block more.
 		return max(maxQueueingWait, usual), true
-	case (retrying && hot || f.serial) && f.hurried:
+	case (retrying && hot || f.overlaps) && f.hurried:
 		return max(queueing, hurriedLockWait), false
-	case f.serial && blocked: // it must still outwait another node's flush
+	case f.overlaps && blocked: // it must still outwait another node's flush
 		return max(queueing, min(usual, minHotWait)), false
 	case blocked:
 		return stretched(hurriedLockWait), false
 	case f.hurried:
 		return max(min(f.usual, maxQueueingWait), stretched(hurriedLockWait)), false
-	case f.serial || f.queue.key.part == largeRows:
+	case f.overlaps || f.queue.key.part == largeRows:
 		return max(queueing, minQueueingWait, usual), true
 	default:
 		return max(queueing, stretched(usual)), true

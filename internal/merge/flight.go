@@ -24,6 +24,7 @@ type flight struct {
 	usualWork    time.Duration // and the server's part of that
 	careful      bool          // its queue asks for a statement for each row
 	serial       bool          // its queue's rows share hot keys
+	overlaps     bool          // they share any, so it may have to wait for other flushes
 	hurried      bool          // it has met a blocked row, and others are likely
 	waitedInFull bool          // for that lock
 	report       batch.Report
@@ -361,7 +362,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 	case f.queue.key.units && f.mayHaveDeadlocked(rows[result.First], result, now):
 	case !f.queue.key.units && f.metLooseKeys(rows[result.First].shape, result, now):
 	case result.Remedied, f.queue.key.part == retries:
-	case result.Cause == batch.BlockedRow && (f.serial || !rows[result.First].shape.table.isBlocked(now)): // smaller batches are no cure for a crowd
+	case result.Cause == batch.BlockedRow && (f.overlaps || !rows[result.First].shape.table.isBlocked(now)): // smaller batches are no cure for a crowd
 	case result.Named:
 		report.Named++
 	default:

@@ -16,13 +16,14 @@ type queue struct {
 	key    queueKey
 	scope  scope
 
-	mu         sync.Mutex // guards the rest
-	rows       batch.Queue[*row]
-	serialTill time.Duration  // until then, its flushes would only wait for each other
-	keys       *batch.HotKeys // nil until it has had a row that updates
-	own        *table         // of its last batch, unless tables share it
-	timer      *time.Timer
-	timerAt    time.Duration // when it will fire, or batch.Never
+	mu          sync.Mutex // guards the rest
+	rows        batch.Queue[*row]
+	serialTill  time.Duration  // until then, its flushes would only wait for each other
+	overlapTill time.Duration  // and until then, some do
+	keys        *batch.HotKeys // nil until it has had a row that updates
+	own         *table         // of its last batch, unless tables share it
+	timer       *time.Timer
+	timerAt     time.Duration // when it will fire, or batch.Never
 }
 
 // queueKey selects a queue; see route.go.
@@ -112,7 +113,7 @@ func (q *queue) take(f *flight) {
 	f.usual, f.usualWork = q.rows.Usual()
 	f.entries, f.careful = q.rows.Take(f.entries[:0], f.began)
 	q.watchKeys(f.entries, f.began)
-	f.serial = f.began < q.serialTill
+	f.serial, f.overlaps = f.began < q.serialTill, f.began < max(q.serialTill, q.overlapTill)
 	if q.key.table == 0 {
 		q.weigh(f.entries)
 	} else if len(f.entries) > 0 {

@@ -29,7 +29,7 @@ func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
 		case r.suspect:
 			continue
 		case code != nil && code.Turn != 0:
-		case r.shape.Plan.Conflict != plan.DoUpdate || r.Key() == 0 || !q.isHot(r.Key(), crowd):
+		case r.shape.Plan.Conflict != plan.DoUpdate || r.Key() == 0 || !q.isHot(r.Key(), crowd, now):
 			continue
 		}
 		if t := r.shape.table; t != noted {
@@ -40,9 +40,13 @@ func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
 	}
 }
 
-func (q *queue) isHot(key uint64, crowd int) bool {
+func (q *queue) isHot(key uint64, crowd int, now time.Duration) bool {
 	if q.keys == nil {
 		q.keys = new(batch.HotKeys)
 	}
-	return q.keys.Add(key, crowd)
+	times := q.keys.Add(key, crowd)
+	if times > 1 {
+		q.overlapTill = now + hotKeysLast
+	}
+	return times == batch.Hot
 }

@@ -60,15 +60,21 @@ type HotKeys struct {
 	}
 }
 
-// Add takes the hash of the next row's key, and reports whether that has come three times in the last crowd rows.
-// Twice could be a client that sends its key again.
-func (h *HotKeys) Add(key uint64, crowd int) (hot bool) {
+// Hot is how often a hot key comes within a crowd. Twice may be chance, or a client that sends its key again.
+const Hot = 3
+
+// Add takes the hash of the next row's key, and returns how often that has come in the last crowd rows, up to Hot.
+func (h *HotKeys) Add(key uint64, crowd int) (times int) {
 	h.rows++
 	s := &h.slots[key>>56]
 	if s.key != key {
 		s.key, s.last, s.before = key, 0, 0
 	}
-	hot = s.before > 0 && h.rows-s.before < crowd
+	for _, row := range [Hot]int{s.before, s.last, h.rows} {
+		if row > 0 && h.rows-row < crowd {
+			times++
+		}
+	}
 	s.last, s.before = h.rows, s.last
-	return hot
+	return times
 }

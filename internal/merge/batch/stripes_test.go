@@ -38,13 +38,13 @@ func TestHotKeysAreNotClientsThatRepeatTheirOwn(t *testing.T) {
 		found := false
 		for i := range 1000 {
 			key := keys[i%clients]
-			if own.Add(key, clients) {
+			if own.Add(key, clients) == Hot {
 				t.Fatalf("one of %d clients' own keys counts as hot", clients)
 			}
 			if i%4 == 0 {
 				key = common
 			}
-			found = shared.Add(key, clients) || found
+			found = shared.Add(key, clients) == Hot || found
 		}
 		if found != (clients >= 10) {
 			t.Errorf("with %d clients, a key in every fourth row counts as hot: %v", clients, found)

@@ -1,0 +1,38 @@
+# Less work for rows with triggers, updates and calls
+
+## Problem
+
+Four of [nine forms](merging-stored-code.md#measurements) missed 2.5 times direct. Each row had a statement of its own, whose start costs the server as much as the row.
+Updates and calls had no guards, so 9 to 17% of their flushes rolled back, and their batches were cut to 20 to 40 rows.
+
+## Changes
+
+PostgreSQL 18 on 4 or 5 shared cores, 1% bad rows, one run of 2 or 3 s each. The host's speed varied by a tenth, so the last line is at the edge of what shows.
+
+| Change | Form | Before | After |
+|---|---|---|---|
+| Row triggers over arrays, with [a channel's name as text](bugs/channel-was-taken-for-a-time.md) | `notifying` | 253 µs a row, 42% of flushes aborted | 51 µs, 0.1% |
+| Guards for what `SET` assigns, with [stripes that are halved](folding-repeats.md) | `increment` | 26,000 and 47,000 rows/s; 16 and 11% aborted | 77,000; 0.8% |
+| Guards for the arguments that a function's first insert stores | `appended` | 89 µs, in batches of 23 | 66 µs, in batches of 239 |
+| What functions drew is returned by the call itself, or by the next row's insert | `audited` | 49 µs in the row's statements | 43 |
+
+Two more were not timed by themselves. A counter's flush now takes its turn after its guards, so the turn no longer spans a round trip. And rows with statements of their own are sorted by `TimeZone`, since each change took a statement.
+
+## Which triggers cannot tell
+
+We had given up one statement because an `AFTER` trigger sees later clients' rows. But the proof already refuses a trigger that reads its own table. What is left:
+
+| It could tell by | So a statement for each row if it |
+|---|---|
+| A transition table, which a trigger for each row may have too | Has one |
+| Updating a later row by its key | Writes its own table |
+| A foreign key from what it appends to a later row, or from an earlier row to that | Writes while its table is a parent, or writes a parent |
+| Acting for a row that a guard's `ON CONFLICT` then leaves out | Acts `BEFORE` |
+
+All triggers of a statement run in its last row's `TimeZone`, so each zone gets a statement.
+
+## Not built
+
+- **Audit triggers over arrays.** `lastval()` must give each client its own audit row's ID. Nothing of ours can run between two rows' triggers, and other backends draw in between, so the IDs cannot be counted off.
+  That keeps `audited` the slowest form: its insert takes 42 of the server's 71 µs.
+- **Savepoints,** to keep the work ahead of a bad row. They need a `COMMIT` statement, and without one an error proves that nothing was committed. Guards remove most of the same waste.
