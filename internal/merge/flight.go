@@ -194,6 +194,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	if f.queue.key.units {
 		f.fitToUnits(group)
 	}
+	job.Rivals = int(e.load.claims.Load())
 	job.Claims = e.load.takeClaims(job.Claims)
 	defer e.load.returnClaims(job.Claims)
 

@@ -41,6 +41,8 @@ type Job struct {
 	Stripe batch.Stripe // it waits only for those that overlap this
 	// Claims is how many advisory locks the flush may take.
 	Claims int
+	// Rivals is how many the node's other flushes may have.
+	Rivals int
 }
 
 // Result is how a flush ended. Only the first Sent rows took part in that; the Fate of the others holds in any case.

@@ -106,13 +106,17 @@ func (p *program) arrange(job *Job) {
 	p.order()
 }
 
+// Beside so many claims, even a few rows make theirs. An unclaimed key could fail a large flush, whose statements have no other guard.
+const minRivals = 64
+
 // chooseGuards supposes that there will be two round trips. It leaves copyable at zero unless those rows should be copied.
 func (s *shaped) chooseGuards(job *Job, claims *int) {
 	on := s.Guards.On()
 	s.on = on
 	s.recalls = s.mayRecallParents(job.Now)
 	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
-	if !job.Near || s.rows < minCopyRows || s.savesTrip(job) {
+	few := s.rows < minCopyRows && (!s.Plan.ScreensFirst() || s.early&plan.GuardKeys == 0 || job.Rivals < minRivals)
+	if !job.Near || few || s.savesTrip(job) {
 		s.guardInline()
 		return
 	}
