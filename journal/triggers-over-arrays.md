@@ -18,6 +18,13 @@ PostgreSQL 18 on 4 or 5 shared cores, 1% bad rows, one run of 2 or 3 s each. The
 
 Two more were not timed by themselves. A counter's flush now takes its turn after its guards, so the turn no longer spans a round trip. And rows with statements of their own are sorted by `TimeZone`, since each change took a statement.
 
+## What the gains cost
+
+- With guards, batches of `heartbeat` grew from 40 rows to 200, and so met each other on evenly used keys. After one full timeout, the short waits that follow made more flushes fail: 16% in one run, which was slower than
+  without guards (96,000 rows/s against 112,000). A queue that has seen a key twice now waits as one with hot keys does. Most runs never entered that state, so two clean ones since prove little.
+- Flushes of under eight rows skipped the guards, so their duplicates rolled back 6 to 10% of all flushes. Guarding them while the table counted as crowded gained nothing, since lone rows end that.
+  Guarding them beside other flushes' claims left 1 to 2%, at the same rate.
+
 ## Which triggers cannot tell
 
 We had given up one statement because an `AFTER` trigger sees later clients' rows. But the proof already refuses a trigger that reads its own table. What is left:
