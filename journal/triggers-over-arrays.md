@@ -18,6 +18,18 @@ PostgreSQL 18 on 4 or 5 shared cores, 1% bad rows, one run of 2 or 3 s each. The
 
 Two more were not timed by themselves. A counter's flush now takes its turn after its guards, so the turn no longer spans a round trip. And rows with statements of their own are sorted by `TimeZone`, since each change took a statement.
 
+## At full size
+
+Commits 46c2695 and 6172548 took turns on 8 cores, for one run of each form. The second also has other work on batch sizes and sessions, but not the two fixes of the next section.
+[The manual](../docs/functions.md#speed) has its multiples. On an earlier build and another host, `audited` had got 2.2.
+
+| Thousand rows/s | `audited` | `appended` | `tallied` | `increment` | `heartbeat` | `notifying` | `computed` | `uuid7` | `looked-up` |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 53 | 55 | 32 | 37 | 112 | 26 | 76 | 132 | 69 |
+| After | 61 | 78 | 75 | 90 | 96 | 127 | 62 | 73 | 41 |
+
+The host stole processors during the last three runs of the new build, and not during the old one's, so those columns compare nothing.
+
 ## What the gains cost
 
 - With guards, batches of `heartbeat` grew from 40 rows to 200, and so met each other on evenly used keys. After one full timeout, the short waits that follow made more flushes fail: 16% in one run, which was slower than
