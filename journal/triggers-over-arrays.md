@@ -29,6 +29,7 @@ Commits 46c2695 and 6172548 took turns on 8 cores, for one run of each form. The
 | After | 61 | 78 | 75 | 90 | 96 | 127 | 62 | 73 | 41 |
 
 The host stole processors during the last three runs of the new build, and not during the old one's, so those columns compare nothing.
+Run again in turn on 5 cores, `computed` went from 69 to 86, `uuid7` from 86 to 88 and `looked-up` from 53 to 57.
 
 ## What the gains cost
 

@@ -16,4 +16,9 @@ Its p99 was near 3 s, 57 to 76 backends waited for a `transactionid`, and up to 
 | With the first fix | 25,700 | 2,527 |
 | With all, and [folding](../folding-repeats.md) | 44,600 | 766 |
 
+A simulation then showed a fourth cause: one flush at a time made the table look quiet, so it went back to the shared queue and fought again. A table with hot keys now stays apart.
+
+That workload was still at 2.9 times direct, against an aim of 4.5. With the later rule for [batch sizes](../price-of-a-flush.md) it got 50,000 rows/s on 4 cores, with a p99 of 76 ms and 30% of the server spent on what passes through.
+Workload 15, which is like it, still takes some five seconds after a cold start to stop timing out.
+
 **What failed.** With a wait of at least 200 ms for every such flush, fewer rolled back (1.5% for 5.9%), but the rate on 5 cores fell from 26,400 to 18,900. A waiting flush holds its other keys.
