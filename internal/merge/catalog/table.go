@@ -231,7 +231,12 @@ func (t *Table) Context() string {
 }
 
 // SameCasts returns a condition that holds until a cast is created or dropped.
-func (t *Table) SameCasts() string { return castsSQL + " = " + sqltext.QuoteLiteral(t.Casts) }
+func (t *Table) SameCasts() string {
+	if t.Casts == "{}" { // which is cheaper to test
+		return "NOT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE oid >= '16384')"
+	}
+	return castsSQL + " = " + sqltext.QuoteLiteral(t.Casts)
+}
 
 // SameDecoding returns a condition that holds while Decodable does. After a transaction's rows, it speaks of those.
 func (t *Table) SameDecoding() string { return fmt.Sprintf("%s = %t", decodableSQL, t.Decodable) }

@@ -182,11 +182,12 @@ func elementAt(array, place string) string {
 }
 
 // source returns the subquery u. Set-returning functions in a select list advance together, and pad a short array with NULL.
-func (p *Plan) source(draws, zones bool) string {
+// If reads is not nil, u has only the slots that it marks, and draws no IDs.
+func (p *Plan) source(reads []bool, zones bool) string {
 	list := []string{places + " AS o"}
 	for i := range p.Slots {
 		for _, part := range p.Slots[i].Parts() {
-			if part != Elements {
+			if part != Elements && (reads == nil || reads[i]) {
 				list = append(list, fmt.Sprintf("pg_catalog.unnest%s AS %s", p.param(i, part), part.column(i)))
 			}
 		}
@@ -197,7 +198,7 @@ func (p *Plan) source(draws, zones bool) string {
 	if zones {
 		list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS zone", len(p.Params())+1))
 	}
-	if drawn := p.Drawn(); draws && drawn >= 0 {
+	if drawn := p.Drawn(); reads == nil && drawn >= 0 {
 		list = append(list, fmt.Sprintf(
 			"\n  pg_catalog.unnest((SELECT CASE WHEN %s IS NOT NULL THEN d.ids END"+
 				"\n    FROM (SELECT ARRAY(SELECT pg_catalog.nextval(%s) FROM %s) AS ids OFFSET 0) AS d)) AS id",
@@ -238,7 +239,7 @@ func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 	}
 	whens := p.objections(guards, func(guard Guards) string { return fmt.Sprint(int(guard)) })
 	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE CASE WHEN guard IS NOT NULL THEN %s IS NOT NULL END",
-		whens, p.source(false, false), appendTo(ObjectedSetting, "o, ' '")), reads
+		whens, p.source(reads, false), appendTo(ObjectedSetting, "o, ' '")), reads
 }
 
 // markSlots marks the slots that sql reads.
@@ -289,7 +290,7 @@ func (p *Plan) SQL(v Variant) string {
 			values = append(values, p.inRow(c.sql))
 		}
 	}
-	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(true, v.Zones))
+	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(nil, v.Zones))
 
 	whens, witnesses := "", slices.Clone(p.witnesses)
 	for i := range p.Slots { // alone, each is read when it is bound
