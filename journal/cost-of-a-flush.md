@@ -49,7 +49,7 @@ On a quieter table CPU does not matter, and `COPY` saves WAL.
 
 | Change | Before | After |
 |---|---|---|
-| A driver that describes before each row had its table checked without a pause. Checks are now a third of a row's usual time apart, and 3 ms at most | Seeds 5 and 6 at 35,000 rows/s: 4,700 and 5,800 checks a second in all | At 55,000: 3,600 and 2,500, with the next line |
+| A driver that describes before each row had its table checked without a pause. Checks were then a third of a row's whole time apart, and 3 ms at most. So that slow commits pay nothing, it is now half of its time in the queue | Seeds 5 and 6 at 35,000 rows/s: 4,700 and 5,800 checks a second in all | At 55,000: 3,600 and 2,500, with the next line |
 | A crowded table is checked ahead of its rows once a second, not each 10 ms | | |
 | A flush's tables share one test of the casts, and from three on, one of their sequences | 100 tables: the tests cost 0.71 of what the inserts did | 0.49 |
 | No probe for a parent that was found before. A deleted one rolls a flush back, and its shape then trusts none for 10 s | Seed 1 on 8 cores: 59, 55, 49 µs a row | 52, 54, 50, which is within the noise. The probe was 6% of a profile |

@@ -351,7 +351,7 @@ func (f *flight) measure(rows []*row, result *flush.Result, took time.Duration) 
 		report.Sent, report.Took, report.Worked = len(rows), took, result.Worked
 		report.Cold = result.Prepared > 0
 		f.chargeForTime(f.withUnits(rows), result, now)
-		rows[0].shape.table.rowsTake.store(now - rows[0].arrived)
+		rows[0].shape.table.gathering.store(f.began - f.entries[0].Arrived)
 	case result.End == batch.Uncertain:
 	case result.NoTurn:
 		for _, r := range rows {

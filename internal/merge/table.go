@@ -18,7 +18,7 @@ type table struct {
 	staleAt     instant
 	nearEndTill instant
 
-	rowsTake instant // how long a row has lately needed from its arrival to its commit
+	gathering instant // for how long the rows of its last flush did
 
 	checkMu   sync.Mutex
 	checking  *check
@@ -53,11 +53,8 @@ type check struct {
 }
 
 // Some drivers ask for a description before each row, and checks that followed each other closely would cost the
-// server as much as the commits do. So they are apart by a small part of the time that a row takes in any case.
-const (
-	checksARow  = 3
-	maxCheckGap = 3 * time.Millisecond
-)
+// server as much as the commits do. So they gather for half as long as rows do, which is hardly at all while the server has time.
+const maxCheckGap = 3 * time.Millisecond
 
 // verify starts a check of t outside any flush, or returns the one that is running or about to.
 func (e *Engine) verify(s scope, t *table) *check {
@@ -66,7 +63,7 @@ func (e *Engine) verify(s scope, t *table) *check {
 	if t.checking != nil {
 		return t.checking
 	}
-	c := &check{began: max(e.now(), t.lastCheck+min(t.rowsTake.load()/checksARow, maxCheckGap)), done: make(chan struct{})}
+	c := &check{began: max(e.now(), t.lastCheck+min(t.gathering.load()/2, maxCheckGap)), done: make(chan struct{})}
 	t.checking, t.lastCheck = c, c.began
 	e.spawn(func() {
 		time.Sleep(c.began - e.now())
