@@ -24,11 +24,13 @@ const (
 	// While the server has room, a quota doubles in this time. It ends at ampleQuota times the node's part of the bound, or of one flush.
 	quotaDoubling = 500 * time.Millisecond
 	ampleQuota    = 2
-	// A brief crowd, as after an ANALYZE, passes sooner without a quota. So one must have lasted for lastingCrowd, while the node
-	// had at least leastBusy flights under way. One that is over greatCrowd times the fair contention counts for longer.
-	// Time with room takes away a crowdFading part of itself.
+	// A brief crowd, as after an ANALYZE, passes sooner without a quota. So one must have lasted for lastingCrowd.
+	// Time without one takes away a crowdFading part of itself.
 	longestSample, lastingCrowd, longestCrowd = time.Second / 4, time.Second, 3 * time.Second
-	leastBusy, greatCrowd, crowdFading        = 0.5, 3, 4
+	crowdFading                               = 4
+	// A crowd of over greatCrowd times the fair contention counts for longer. A smaller one counts only while the node has
+	// leastBusy flights under way: among a hundred nodes that keep up, some always meet.
+	greatCrowd, leastBusy = 3, 0.5
 )
 
 // Observe takes a sample, the node's part of the load, the mean number of its flights, and the time since the last sample.
@@ -37,19 +39,24 @@ func (q *Quota) Observe(w Waits, part, busy float64, passed time.Duration) float
 	q.useful = max(w.useful(), q.useful+(w.useful()-q.useful)*sampleWeight)
 	fair := fairContention*q.useful + chanceContention
 	own := part * (q.useful + fair)
-	if w.Contending <= fair {
-		q.crowded = max(0, q.crowded-passed/crowdFading)
-	} else if busy >= leastBusy || q.flushes > 0 {
-		weight := max(1, w.Contending/(greatCrowd*fair))
-		q.crowded = min(q.crowded+time.Duration(weight*float64(min(passed, longestSample))), longestCrowd)
-	}
-	q.lasting = q.crowded >= lastingCrowd || q.lasting && q.crowded > 0
-	if q.exceeded = w.Contending > fair && q.lasting; q.exceeded {
+	if q.exceeded = q.hasLasted(w.Contending/fair, busy, passed); q.exceeded {
 		q.flushes = own
 	} else if q.flushes *= math.Exp2(min(16, float64(passed)/float64(quotaDoubling))); q.flushes > ampleQuota*max(1, own) {
 		q.flushes = 0
 	}
 	return q.flushes
+}
+
+// hasLasted takes a crowd, as a multiple of the fair contention, and reports whether it calls for a quota.
+func (q *Quota) hasLasted(crowd, busy float64, passed time.Duration) bool {
+	counts := crowd > greatCrowd || crowd > 1 && busy >= leastBusy
+	if counts {
+		q.crowded = min(q.crowded+time.Duration(max(1, crowd/greatCrowd)*float64(min(passed, longestSample))), longestCrowd)
+	} else {
+		q.crowded = max(0, q.crowded-passed/crowdFading)
+	}
+	q.lasting = q.crowded >= lastingCrowd || q.lasting && q.crowded > 0
+	return counts && q.lasting
 }
 
 // Flushes returns the quota, which may be a fraction of one flush. It is zero if there is none.

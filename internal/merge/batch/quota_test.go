@@ -12,13 +12,14 @@ func TestOnlyALastingCrowdGivesABusyNodeAQuota(t *testing.T) {
 		busy     float64
 		want     bool
 	}{
-		"a brief crowd":                 {"...xxx", 2, false},
-		"chance crowds":                 {"x......x......x......x......x......x", 2, false},
-		"a great one":                   {"X", 2, true},
-		"a lasting crowd":               {"xxxxx", 2, true},
-		"the same, but of other nodes":  {"xxxxxxxxxx", 0.2, false},
-		"one that returns after a lull": {"xxxxx..........x", 2, true},
-		"one that has gone":             {"xxxxxxxxxx..........", 2, false},
+		"a brief crowd":                  {"...xxx", 2, false},
+		"chance crowds":                  {"x......x......x......x......x......x", 2, false},
+		"a great one":                    {"X", 2, true},
+		"a lasting crowd":                {"xxxxx", 2, true},
+		"the same, but of other nodes":   {"xxxxxxxxxx", 0.2, false},
+		"one that returns after a lull":  {"xxxxx..........x", 2, true},
+		"a small one behind a great one": {"Xxxxxxxxxxx", 0.2, false},
+		"one that has gone":              {"xxxxxxxxxx..........", 2, false},
 	} {
 		var q Quota
 		for _, reading := range c.readings {
