@@ -1,9 +1,11 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"strings"
 )
 
 // Holdings is what a proxy has taken from its machine.
@@ -18,14 +20,22 @@ func (h Holdings) String() string {
 
 // ReadHoldings has a proxy collect its garbage, and returns what it still holds. The proxy must serve profiles.
 func ReadHoldings(ctx context.Context, addr string) (Holdings, error) {
+	var heap float64
 	for range 2 { // what is in a sync.Pool outlives one collection
-		if err := get(ctx, "http://"+addr+"/debug/pprof/heap?gc=1", func(io.Reader) error { return nil }); err != nil {
-			return Holdings{}, err
+		// The metric of the heap would also have the garbage of this profile, which grows with the process's age.
+		err := get(ctx, "http://"+addr+"/debug/pprof/heap?gc=1&debug=1", func(body io.Reader) error {
+			profile, err := io.ReadAll(body)
+			_, figure, _ := strings.Cut(string(profile), "\n# HeapAlloc = ")
+			_, unread := fmt.Sscan(figure, &heap)
+			return cmp.Or(err, unread)
+		})
+		if err != nil {
+			return Holdings{}, fmt.Errorf("read the heap's size: %w", err)
 		}
 	}
 	m, err := fetch(ctx, addr)
 	return Holdings{
-		HeapMB: m.sum("go_memstats_heap_alloc_bytes", "") / 1e6, ResidentMB: m.sum("process_resident_memory_bytes", "") / 1e6,
+		HeapMB: heap / 1e6, ResidentMB: m.sum("process_resident_memory_bytes", "") / 1e6,
 		Goroutines: m.sum("go_goroutines", ""), Descriptors: m.sum("process_open_fds", ""),
 	}, err
 }
