@@ -233,7 +233,7 @@ func (c *Client) park(v *verdict) {
 	c.parked, row.outcome = v, Gone
 	row.abandoned.Store(false)
 	row.returned.Store(false)
-	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key {
+	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key || c.queue.forgotten.Load() {
 		c.queue = c.engine.queueFor(key)
 	}
 	c.queue.park(row, !c.waiter.noBlock)

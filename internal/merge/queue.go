@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -16,6 +17,8 @@ type queue struct {
 	key    queueKey
 	scope  scope
 
+	forgotten atomic.Bool // clients that hold it should look for its successor
+
 	mu          sync.Mutex // guards the rest
 	rows        batch.Queue[*row]
 	serialTill  time.Duration  // until then, its flushes would only wait for each other
@@ -24,6 +27,7 @@ type queue struct {
 	own         *table         // of its last batch, unless tables share it
 	timer       *time.Timer
 	timerAt     time.Duration // when it will fire, or batch.Never
+	usedAt      time.Duration // when it was made, or last gave a batch
 }
 
 // queueKey selects a queue; see route.go.
@@ -45,8 +49,28 @@ const notifyingFlights = 3
 
 // queues holds a bounded number of queues. Those that it drops keep working for the clients that hold them.
 type queues struct {
-	mu    sync.Mutex
-	byKey map[queueKey]*queue
+	mu      sync.Mutex
+	byKey   map[queueKey]*queue
+	sweptAt time.Duration
+}
+
+// queueLife is how long an unused queue is kept. It has room for its largest backlog, and its table may have been dropped.
+const queueLife = time.Minute
+
+// forgetUnused needs all.mu.
+func (all *queues) forgetUnused(now time.Duration) {
+	if now-all.sweptAt < queueLife {
+		return
+	}
+	all.sweptAt = now
+	for key, q := range all.byKey {
+		q.mu.Lock()
+		if now-q.usedAt >= queueLife && q.rows.Idle() {
+			q.forgotten.Store(true)
+			delete(all.byKey, key)
+		}
+		q.mu.Unlock()
+	}
 }
 
 func (e *Engine) queueFor(key queueKey) *queue {
@@ -56,10 +80,11 @@ func (e *Engine) queueFor(key queueKey) *queue {
 	if q := all.byKey[key]; q != nil {
 		return q
 	}
-	if all.byKey == nil || len(all.byKey) >= max(e.config.MaxForms, 1000) {
+	now := e.now()
+	if all.forgetUnused(now); all.byKey == nil || len(all.byKey) >= max(e.config.MaxForms, 1000) {
 		all.byKey = map[queueKey]*queue{}
 	}
-	q := &queue{engine: e, key: key, scope: key.scope.Value(), timerAt: batch.Never}
+	q := &queue{engine: e, key: key, scope: key.scope.Value(), usedAt: now, timerAt: batch.Never}
 	q.rows.Slow = e.config.Limits.SlowFlush
 	if q.rows.Worth = smallRowsAFlush; key.part == largeRows {
 		q.rows.Worth = largeRowsAFlush
@@ -110,6 +135,7 @@ func (q *queue) take(f *flight) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f.began = q.engine.now()
+	q.usedAt = f.began
 	f.usual, f.usualWork = q.rows.Usual()
 	f.entries, f.careful = q.rows.Take(f.entries[:0], f.began)
 	q.watchKeys(f.entries, f.began)

@@ -92,6 +92,9 @@ func (q *Queue[R]) Usual() (took, worked time.Duration) { return seconds(q.trip)
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
+// Idle reports whether no row is parked or in a flush.
+func (q *Queue[R]) Idle() bool { return len(q.entries) == 0 && q.flights == 0 }
+
 // Add parks a row.
 func (q *Queue[R]) Add(e Entry[R]) {
 	q.entries, q.bytes = append(q.entries, e), q.bytes+e.Bytes
