@@ -31,6 +31,12 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [updates-by-key](updates-by-key.md): merging updates and deletes by key.
 - [held-rate](held-rate.md): the rate that holds a p99 of 25 ms.
 - [wider-merging-under-faults](wider-merging-under-faults.md): wider merging and upgrades, under faults.
+- [cost-of-a-flush](cost-of-a-flush.md): what a flush and a replay cost the server.
+- [folding-repeats](folding-repeats.md): folding the repeats of a hot key.
+- [many-nodes](many-nodes.md): what many nodes cost the server.
+- [price-of-a-flush](price-of-a-flush.md): the price of a flush.
+- [triggers-over-arrays](triggers-over-arrays.md): less work for rows with triggers, updates and calls.
+- [units](units.md): units: a few rows or statements as one.
 
 ## Sessions, logins and backends
 
@@ -61,6 +67,9 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [shared-budget](shared-budget.md): lending backends between uses, sizing the budget from the server, and what a full or stalled server may cost.
 - [new-names](new-names.md): a name gets a new meaning behind a shared plan.
 - [second-attempts](second-attempts.md): four fixes that were built and not kept.
+- [cheaper-check](cheaper-check.md): what passing through costs, and its floor.
+- [real-applications](real-applications.md): five real applications.
+- [steady-plans](steady-plans.md): sharing functions' plans, exactly.
 
 ## Failures and operation
 
