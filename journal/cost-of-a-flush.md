@@ -57,6 +57,8 @@ On a quieter table CPU does not matter, and `COPY` saves WAL.
 | Up to eight suspects share a round trip and a check | 20% bad rows: 39,000 good rows/s, at 94 µs | 53,000, at 67 |
 | A resting shape's suspects go to their sessions, and do not queue for one backend | Only bad rows: 0.85 of passing through; p99 874 ms against 274 | 0.99; 125 against 139. The pool changed meanwhile too |
 
+As a statement of its own, the test of casts cost a lone client about 7 µs of 350. So with one table it is part of the last statement.
+
 Suspects [were pipelined once before](one-flush.md#finding-a-bad-row), and a lost backend then left several uncertain. Now each ends in `ROLLBACK`, and one that gets so far runs again by itself.
 That wastes an ID and logs a warning, so it is done only after 32 refusals in a row.
 
@@ -72,6 +74,16 @@ A rollback delays 100 to 300 rows, so two a second use up much of what a p99 all
 | Where keys under `DO NOTHING` repeat too often for `COPY` to pay, each node still tried it for a while after every 16,000 rows, and met the keys of nodes that made no claims | The pause doubles, up to half a million rows |
 | A rare kind of bad value outlasted its guard | A guard that is soon needed again lasts twice as long, up to eight times |
 | The rival passes through, in its client's transaction | None |
+
+## The limit
+
+A 2-core primary got 0.27 of `COPY` in one run, so the aim of 0.7 is missed again. `COPY` stored about 235,000 rows/s there, which is 8.5 µs a row. Another run took 26.5 µs a row, in batches of 170:
+
+| `COPY` | Guards and claims | The 1% that passes through | Replays | Commits | IDs | All other statements |
+|---|---|---|---|---|---|---|
+| 9.5 | 5.6 | 4.3 | 2.0 | 1.9 | 0.8 | 2.4 |
+
+The aim would leave under 3 µs for all but the first.
 
 ## Not built
 

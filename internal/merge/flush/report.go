@@ -25,7 +25,11 @@ func (p *program) limitTime() {
 
 // conclude queues what must follow a transaction's rows.
 func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
-	p.databaseCheck = ""
+	last, at := &report, step{}
+	if p.databaseCheck = ""; len(tables) == 1 && !tables[0].runsCode { // that saves a statement
+		t := tables[0]
+		p.databaseCheck, last, at = t.databaseCheck, p.backend.constant(t.checkedReport), step{role: forCheck, table: t}
+	}
 	for _, t := range tables {
 		p.check(t, readStamp)
 	}
@@ -36,7 +40,8 @@ func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 	if onRow == nil {
 		onRow = readLoaded
 	}
-	p.query(&report, step{onRow: onRow})
+	at.onRow = onRow
+	p.query(last, at)
 }
 
 // readLoaded passes on the news of a reload, which the rows' clients must get with their answers.

@@ -45,6 +45,7 @@ type Table struct {
 	facts              *catalog.Table
 	check              Statement
 	databaseCheck      string // the part of it that is the same for all tables
+	checkedReport      string // report with that part
 	runsCode, notifies bool
 
 	retired   atomic.Bool
@@ -79,7 +80,8 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
-	t.databaseCheck = fmt.Sprintf("SELECT WHERE %s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding(), whyChecked), xxhash.Sum64String(facts.Context()))
+	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding(), whyChecked), xxhash.Sum64String(facts.Context()))
+	t.databaseCheck, t.checkedReport = "SELECT WHERE "+database, report.SQL+" AND "+database
 	var relations []string
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
