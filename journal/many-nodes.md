@@ -91,3 +91,18 @@ One reading with seven flushes waiting for a page gave a node a quota of 0.7 flu
 ## The third question
 
 Written first. Does the new rule keep the tail of the runs without quotas? Chance crowds are far more frequent on those machines than on one, so we run the old rule, the new one and none in turn there.
+
+It was not answered, since this primary's host took up to two of its cores, and the server really was overloaded. Each run of sixteen nodes had an `ANALYZE` and a killed node.
+
+| Rule, in the order of the runs | Rows/s | p50/p99, ms | Cores stolen |
+|---|---|---|---|
+| New | 69,400 | 113/669 | 1.9 |
+| Old | 68,900 | 47/259 | 1.1 |
+| None | 64,100 | 145/1,766 | Under 0.3 |
+| New | 73,100 | 54/722 | 1.2 |
+| Old | 69,000 | 51/847 | 0.9 |
+| New, with 100 nodes and one zone | 69,200 | 75/490 | 0.3 |
+
+It did show that a slow primary needs the quotas. And the hundred nodes' rows waited 47 to 142 ms for flushes of 17 to 30, on a server that was a fifth idle. A node that had a quota counted every crowd,
+so we take it that theirs had never ended since the cold start. A small crowd now counts only while the node is busy, quota or not. That is worse in the model, whose p99 passes 90 ms in 16 of 30 runs, but stays under 300.
+With 49 nodes on one machine the two could not be told apart: 60 and 90 ms before, 110 and 50 after.

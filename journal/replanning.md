@@ -52,3 +52,19 @@ Direct clients were not timed here, so the aim is met for a migration and not sh
 | Slow growth as it is now | Normal after 4 s, with a p99 of 3 to 4 ms |
 
 A slow flush set all of its tables apart. Their small flushes needed more backends, each of which had to prepare every table, which made flushes slow.
+
+## Beside direct clients
+
+The same 900 forms on 12 cores that nothing else used, three restarts each. The planned form's longest wait was 34, 46 and 48 ms among 900 direct connections, and 65, 66 and 82 through a node, so the aim is met there.
+Before new backends were [paced](many-nodes.md) it was 83, 99 and 116. All 900 rows still take 0.7 to 0.9 s, against 0.08 directly.
+
+Under load, with 400 clients at 6,000 rows/s on 100 tables, two nodes and six cores for the server, one run each:
+
+| Build | The restart, ms | p99 over 8 s, ms | Backends afterwards |
+|---|---|---|---|
+| Look-ups borrow backends | 584 | 1,441 | 83 |
+| New backends are paced too | 377; 457 | 741; 1,102 | 60; 52 |
+| The same with `max-backends=12` | 336 | 668 | 24 |
+
+In the first 3 s of the second run, reading the tables again took the server 0.9 s, the proofs' look-ups 0.6, sweeps 0.6 and comparing versions 0.5. Inserts were planned 10,700 times.
+Only the first of those is paid once by a node. The rest is paid by each backend for each table, so the next step is to send a table's rows to backends that know it.
