@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,13 +158,16 @@ func (l *Link) observe(m Message) {
 	}
 }
 
+// parsesCall matches the Parse of a call, by itself or inside the query that also returns what it drew.
+var parsesCall = regexp.MustCompile(`\x00SELECT ("|called\.)`)
+
 // observeCall lets a merged call count as an insert. Its tag is like those of a flush's own statements, but only a
 // row's Bind has the row's place, which is a float8 and begins at zero.
 func (l *Link) observeCall(m Message) {
 	if m.Index == 0 {
 		l.calling.Store(false)
 	}
-	if m.Type == 'P' && l.IsFlush() && bytes.Contains(m.Body, []byte("\x00SELECT \"")) {
+	if m.Type == 'P' && l.IsFlush() && parsesCall.Match(m.Body) {
 		l.hasCall.Store(true)
 	} else if m.Type == 'B' && l.hasCall.Load() && bytes.Contains(m.Body, []byte{3: 8, 11: 0}) {
 		l.calling.Store(true)
