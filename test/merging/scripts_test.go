@@ -57,7 +57,7 @@ var scripts = []script{
 			h.Bind("s", 3), h.Execute(0), h.Sync(),
 		},
 	}},
-	{"inserts under one Sync fail together", 0, []h.Step{
+	{"inserts under one Sync fail together", 1, []h.Step{
 		{h.Parse("s", scriptInsert), h.Bind("s", 1), h.Execute(0), h.Bind("s", 0), h.Execute(0), h.Sync()},
 		{h.Bind("s", 2), h.Execute(0), h.Bind("s", 3), h.Execute(0), h.Sync()},
 	}},
