@@ -24,7 +24,7 @@ PostgreSQL 18 on a shared host, whose speed drifted by a third between runs; 24 
 | **The counts in an array,** with OIDs for names | On an idle backend the check runs in 6.0 µs, not 7.8. With its planning it takes 25, not 50 |
 | The counts as columns | 7.5 and 38 µs |
 | No counts of scans | 5.0 and 26 µs, which is not worth a weaker proof |
-| **A read's check inside its transaction** | With the array: the server 73 and 61 µs for a select, against 79 and 83; the node 64 and 55, against 63 and 68 |
+| A read's check inside its transaction, since taken out | With the array: the server 73 and 61 µs for a select, against 79 and 83; the node 64 and 55, against 63 and 68 |
 | The same for a simple Query, by sending it in the extended protocol | 44.5, 44.8 and 42.5 thousand a second, against 40.6, 43.5 and 41.6. The server gains nothing, and `statement_timestamp()` and its log would differ. Left out |
 | **Renew the deadline of a pause** that has run out in the queue | Each transaction of a queueing client had its backend watched, or its `BEGIN` sent alone. An insert transaction: 12.0, 14.5 and 13.6 thousand, against 11.8, 11.9 and 11.7 |
 | **No offer of a known read for merging,** and an array for the lease's phases | A select: 67, 69 and 47 thousand, against 56, 55 and 58. The profile allows about 4% |
@@ -37,8 +37,9 @@ A merged row takes 29 µs here, where the load generator takes 21 to write a req
 ## A check inside the transaction
 
 No query of ours was to run between a client's last statement and its commit, since the commit may run code that the check would miss. A proved read's commit runs none. If DDL has made it write, the backend has read
-that definition before the check, which then fails. The price is that an error in the check rolls the read back. So it goes to the client, in place of the tag. That is right for a cancel. Under a `statement_timeout` of less than a second
-the check keeps its own transaction. If the right to the statistics functions is revoked, a read may get that error until the backend's next mark.
+that definition before the check, which then fails. But an error in the check rolls the read back, and so had to go to the client. We first took that for a small price. It is a wrong answer:
+once the right to a statistics function was revoked, a bystander's `SELECT 1` got 42501. The error cannot be hidden either, since the statement may have written. So this was [taken out](check-inside.patch).
+The column "After" above, and the prepared select below, were measured with it.
 
 ## After an ANALYZE
 

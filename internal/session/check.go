@@ -96,41 +96,25 @@ func (l *link) noteRoles(row []string) {
 }
 
 // checkAhead saves a round trip: if the queued request should end the transaction, the check goes behind it.
-// Where it can, it shares the request's Sync, which spares the server a send. It returns how many messages then follow the request's last.
+// It shares the Sync of a COMMIT or ROLLBACK, which spares the server a send, and the counts a zeroing. It must not share any other,
+// or its failure would be the client's. It returns how many messages then follow the request's last.
 func (s *session) checkAhead() int {
 	l := s.link
 	ends := (s.tx == wire.TxIdle || l.block.closes()) && !l.block.opens() && !l.mixed && s.asciiSafe
 	if !ends || l.copy == copyInText || s.skipping || l.ops.Head() == nil || !s.mayCheck() {
 		return 0
 	}
-	own, last := op{hidden: true, asked: true}, l.lastExecute()
-	switch {
-	case last != nil && last.stmt != nil && endsTransaction(last.stmt.Summary): // which also spares the counts a zeroing
+	request, end, last := len(l.ops.Pending()), op{hidden: true, asked: true}, l.lastExecute()
+	shares := last != nil && last.stmt != nil && endsTransaction(last.stmt.Summary)
+	if shares {
 		l.takeBackSync()
-		l.undefer()
-		s.queueCheck(own, s.leavesOnlyDraws())
-		l.sync(op{asked: true})
-	case last != nil && s.tx == wire.TxIdle && !l.commits && !l.block.closes() && !l.reach.unproved && s.mayCheckInside(&l.reach.State):
-		l.takeBackSync()
-		own.inside = true
-		s.queueCheck(own, s.leavesOnlyDraws())
-		l.sync(op{})
-	default:
-		request := len(l.ops.Pending())
-		l.undefer()
-		s.queueCheck(own, s.leavesOnlyDraws())
-		l.sync(own)
-		return len(l.ops.Pending()) - request
+		end.hidden = false
 	}
-	return 0
-}
-
-// mayCheckInside reports whether the check may come ahead of the commit of such statements. They only read, so their commit
-// runs nothing. If DDL has made them do more, the backend has read that before the check.
-func (s *session) mayCheckInside(does *plain.State) bool {
-	const ample = time.Second // for the check, which gets the client's timeout anew
-	return !does.Kinds.Has(listed|plain.Writes|plain.Draws|plain.Notifies|plain.SkipsWithin) && len(does.Locals) == 0 && s.holds == 0 &&
-		s.link.sharing == shared && (s.statementTimeout == 0 || s.statementTimeout >= ample)
+	s.queueCheck(s.leavesOnlyDraws())
+	if l.sync(end); shares {
+		return 0
+	}
+	return len(l.ops.Pending()) - request
 }
 
 func (s *session) mayCheck() bool { return s.link.reads != "" && !s.owns() }
@@ -155,15 +139,16 @@ func endsTransaction(text *classify.Summary) bool {
 }
 
 // queueCheck queues all of a check but its Sync. If the backend is expected to be released, it also gives up what it can.
-func (s *session) queueCheck(o op, releases bool) {
+func (s *session) queueCheck(releases bool) {
 	l := s.link
 	l.answer, l.check = answer{}, checking
+	l.undefer()
 	var args []string
 	if releases {
-		s.closePlaced(o)
+		s.closePlaced()
 		args = s.askForDraws()
 	}
-	l.executeOwn(lease.Checks[len(args)/2], o, args...)
+	l.executeOwn(lease.Checks[len(args)/2], op{hidden: true, asked: true}, args...)
 }
 
 // dropCheck is for a transaction that has not ended after all.
@@ -185,8 +170,7 @@ func (s *session) checked() bool {
 	}
 	if len(l.answer.rows) == 0 || l.check == unchecked { // the client's error has skipped it, or it has met a lock or a cancel
 		if l.answer, l.draws = (answer{}), drawsUnread; s.mayCheck() {
-			l.undefer()
-			s.queueCheck(op{hidden: true, asked: true}, false)
+			s.queueCheck(false)
 			l.sync(op{hidden: true, asked: true})
 			_ = s.exchange()
 		}

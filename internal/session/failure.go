@@ -27,7 +27,7 @@ func (s *session) failure(o *op, body []byte) error {
 		return errKilled()
 	case l.owesBegin(): // the server skips all that follows
 		return l.lose(beginError{e})
-	case o.asked && !o.inside:
+	case o.asked:
 		l.answer.err = e
 	case s.stoppedByKill(e):
 		return errKilled()
@@ -113,8 +113,8 @@ func (e beginError) Error() string { return e.cause.Error() }
 
 func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	l := s.link
-	if l.converted() || o.inside { // a simple Query is not complete before its commit
-		s.out = trimReplies(s.out, successes...)
+	if l.converted() { // a simple Query is not complete before its commit
+		s.out = trimReplies(s.out, wire.MsgCommandComplete)
 	} else if o.outrunsText() {
 		s.out = s.out[:s.startOfLast(wire.MsgCommandComplete)]
 	}

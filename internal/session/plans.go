@@ -230,13 +230,12 @@ func (l *link) prepareOwn(st lease.Statement, o op) []byte {
 const maxPlaced = 128
 
 // closePlaced closes the statements that the backend has under the client's names.
-func (s *session) closePlaced(o op) {
+func (s *session) closePlaced() {
 	l := s.link
 	s.statements.Leave()
 	placed := l.placed
 	for i := range placed {
-		o.undone = func() { l.placed = placed }
-		l.close(wire.KindStatement, placed[i].Bytes(), o)
+		l.close(wire.KindStatement, placed[i].Bytes(), op{hidden: true, asked: true, undone: func() { l.placed = placed }})
 	}
 	l.placed = nil
 }

@@ -51,7 +51,7 @@ func (s *session) scrub() bool {
 	l, depth := s.link, lease.State
 	l.undefer()
 	if l.keepsPlans() {
-		s.closePlaced(op{hidden: true, asked: true})
+		s.closePlaced()
 	} else {
 		depth = lease.Everything
 		s.statements.Leave()

@@ -59,7 +59,6 @@ type op struct {
 	typ       byte
 	hidden    bool // the proxy's own: the client sees none of its replies, except an error
 	asked     bool // nor that, which goes to link.answer with any rows
-	inside    bool // it is asked, but its error rolls back the client's last statement, and so is that statement's
 	notices   bool // it is hidden, but its notices are the client's
 	scrubs    bool // it is part of a scrub
 	begins    bool // it goes ahead of the first message: the BEGIN that the client has been answered for, or what forgets leftovers

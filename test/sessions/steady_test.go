@@ -55,3 +55,19 @@ func TestAnalyzeCostsAnIdleBackendNoSweep(t *testing.T) {
 		expectValues(t, s.proxied.Dial(t), "SHOW work_mem", "4MB")
 	})
 }
+
+// A read in the extended protocol ends with a Sync, which the check must not share.
+func TestFailedCheckFailsNoStatement(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, script{undisturbed: true}.server(t, install))
+		c, admin := s.proxied.Dial(t), s.behind.As("postgres", "").Dial(t)
+		admin.MustQuery(t, "BEGIN; LOCK keyless")
+		harness.Must(t, c.Send(harness.Step{harness.Parse("", "TABLE keyless"), harness.Bind(""), harness.Execute(0), harness.Sync()}))
+		harness.Eventually(t, "the read to wait", func() bool { return s.behind.Value(t, "SELECT count(*) FROM pg_locks WHERE NOT granted") != "0" })
+		admin.MustQuery(t, "REVOKE EXECUTE ON FUNCTION pg_stat_get_xact_blocks_fetched FROM PUBLIC; COMMIT")
+		if replies := c.Receive(); replies.Failed() {
+			t.Error(replies)
+		}
+	})
+}
