@@ -87,3 +87,14 @@ batches in the debug log showed the cause at once.
 | `TestLargeRowsMergeAgainAfterOneHasRunAlone` | By reading: a lease counts from its dial, during which the row may go back into a flush | It waits until the row waits in the server |
 | `TestUnreadLogHoldsNothingUp` | Its thousands of round trips had to fit in a minute | It bounds their number |
 | `TestRollingRestartFailsNoInsert` | [A stalled balancer lost a goodbye](stalled-balancer-lost-a-goodbye.md). Three inserts got a reset, in 1 of 12 runs with several processes waiting for each core | Unchanged; the node was fixed |
+
+## A crash that took a minute
+
+`TestShortCampaign` failed once on 15, on a crowded machine. Its silent failover refused 305 rows, where a quiet run refused none, and three rows were acknowledged after 61 s.
+The first guess was a timeout of replication, with commits waiting for the standby. But the refusals show that there was no primary at all.
+
+The test promotes the standby only once the old postmaster has ended. A postmaster that is ending still accepts clients, and starts a child to refuse each.
+15 sends such a child no signal, and waits for it. If the relay has just gone silent, that child waits for its startup packet until `authentication_timeout`, a minute.
+
+With such a client `Crash` took 60 s on 15, and under a second on 18 and 19. It now signals the children that are left after a second. `TestCrashDoesNotWaitForASilentClient` fails on 15 without that.
+The failed run kept no server log, so that this was its cause rests on the version, the fault and the length.

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -57,4 +60,22 @@ func (p *Process) End(signal os.Signal) error {
 	}
 	<-p.Exited
 	return nil
+}
+
+// quitStragglers ends the children that keep a postmaster from ending. Before version 18 it does not signal one that
+// it has started only to refuse a client, and that waits for a silent client until authentication_timeout.
+func (p *Process) quitStragglers() {
+	for {
+		select {
+		case <-p.Exited:
+			return
+		case <-time.After(time.Second):
+		}
+		all, _ := procfs.AllProcs() // without /proc, the postmaster waits
+		for _, process := range all {
+			if stat, err := process.Stat(); err == nil && stat.PPID == p.Pid {
+				_ = syscall.Kill(stat.PID, syscall.SIGQUIT) // fails only if it has ended
+			}
+		}
+	}
 }

@@ -174,7 +174,12 @@ func (s *Server) Shutdown() error { return s.end(syscall.SIGINT) }
 
 // Crash ends the server at once: WAL still in memory is lost, and Restart
 // runs crash recovery.
-func (s *Server) Crash() error { return s.end(syscall.SIGQUIT) }
+func (s *Server) Crash() error {
+	if s.process != nil {
+		go s.process.quitStragglers()
+	}
+	return s.end(syscall.SIGQUIT)
+}
 
 // Stop ends the server and deletes its files.
 func (s *Server) Stop() error { return errors.Join(s.Crash(), os.RemoveAll(s.dir)) }
