@@ -39,7 +39,7 @@ A merged row takes 29 µs here, where the load generator takes 21 to write a req
 No query of ours was to run between a client's last statement and its commit, since the commit may run code that the check would miss. A proved read's commit runs none. If DDL has made it write, the backend has read
 that definition before the check, which then fails. But an error in the check rolls the read back, and so had to go to the client. We first took that for a small price. It is a wrong answer:
 once the right to a statistics function was revoked, a bystander's `SELECT 1` got 42501. The error cannot be hidden either, since the statement may have written. So this was [taken out](check-inside.patch).
-The column "After" above, and the prepared select below, were measured with it.
+The column "After" above, and the prepared select below, were measured with it. Without it that select got 0.63, 0.72 and 0.62, on a busier machine that held PgBouncer to 47 to 68 thousand.
 
 ## After an ANALYZE
 
