@@ -3,6 +3,8 @@
 Unless a line says otherwise, figures are for the reference load: PostgreSQL 18 on 8 cores, three nodes, 4,000 clients and 1% bad rows,
 with three runs of each commit in turn. Rates are in thousand rows a second. The host was shared, so compare only figures from one line.
 
+The rule has since come to follow [all of a node's queues](price-of-a-flush.md).
+
 ## Problem
 
 [0.1.0's rule](flush-policy.md) had thresholds tuned to one server and three nodes. Each node took its own load for the whole, so 16 nodes

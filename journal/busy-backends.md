@@ -73,5 +73,8 @@ The first failed because a queue is narrow: there is one for each time zone and,
 
 A login is work of a known size, so its time over the quickest says how many processes share a core. It took 8 to 12 ms on the idle server and 30 to 100 on the full one.
 
+One login is a poor sample: about one in eight is quick on a full server, and each such let a dozen dials begin, so that one node had 75 backends. By a mean of the last few it had 55.
+The quickest is kept for each role and database, or one with a login trigger would always look slow.
+
 A fixed wait before a request may dial was rejected on paper: 64 clients with statements of 0.1 ms never wait 10 ms for their one backend, and would never get a second.
 So the waits add up, and fade over 5 s. We did not close backends sooner after a peak, since the next stall would open them again.

@@ -65,7 +65,7 @@ The [size rule](batch-size.md) took that for 15 rows. A cell has the p99 in ms, 
 So the cost now counts up to twice, as the running flushes go from two to four. That form was not timed against the old by itself. By the first column a flush costs
 about 650 µs, and no size gives 5 ms on 30% of the CPU: that needs a cheaper flush.
 
-With several tables batches are still too small. Seed 402 kept the server 76% busy at 40,000 rows/s, with 6 rows a batch. The next thing to try is a price that follows the server's whole load.
+With several tables batches are still too small. Seed 402 kept the server 76% busy at 40,000 rows/s, with 6 rows a batch. That led to [a price that follows the server's whole load](price-of-a-flush.md).
 
 ## Cold start
 

@@ -34,3 +34,5 @@ the server's cores are 80% busy, with backends queued for the WAL, which the qui
 
 Neither gain stands out from the noise, so neither was kept. With `--max-backends 12` the two worst 2 s had 84 and 58 ms, against 219 and 131, at the same rate.
 That points to the number of the flood's flushes, and is where to go on.
+
+Since queues [widen by steps](price-of-a-flush.md), one run with a smaller flood, of 6,000 clients, had 23 to 39 ms in each half second, against 6 to 10 in most at rest. That is still a miss.

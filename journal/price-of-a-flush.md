@@ -19,7 +19,7 @@ Counting flushes by queue showed four causes, and only one was the size rule.
 
 ## The rule
 
-    patience = fixed x (2 ms x (busy - 1) + 10 x delay)
+    patience = fixed x (3 ms x (busy - 1.5) + 10 x delay)
 
 `busy` is the backends that all nodes' flushes keep busy, and `fixed` the part of those that larger batches could spare. `delay` is by how much an empty request takes longer than its least,
 which is mostly its wait for a core. It needs no count of cores, and it shows sessions' and other clients' load too: it was 0.1 ms on an idle server and 1.5 to 4 ms on a full one.
@@ -51,10 +51,10 @@ Saturated, in thousand rows/s:
 | Seed 2, one table | 148 | 145 | 135 | 131 | 120 | 132 |
 | Seed 5, one table, three drivers | 132 | 118 | 140 | 121 | 116 | 112 |
 
-So only the load with several tables gained. We had expected larger batches to help all three. They leave cores idle, and exceed the claims that a node may hold.
+So only the load with several tables gained. We had expected larger batches to help all three. On seed 2 they left more of the cores idle.
 Worth is now 20 on any server, and half of that again for each further table in a shared flush.
 
-The runs of seeds 2 and 5 at 100,000 rows/s had a p99 of over a second, where the old rule's shorter runs had 22 and 45 ms. They were still behind from their cold start.
+The runs of seeds 2 and 5 at 100,000 rows/s had a p99 of over a second, where the old rule's shorter runs had 22 and 45 ms. They stored more than was offered, so they were likely still behind from their cold start.
 Flushes did not yet widen by steps then.
 
 ## Slow states
@@ -65,22 +65,30 @@ so that neither crowding nor a quota helps. At first more than 25 of 600 never r
 Flushes that queue for a core look slow, slow flushes were cut smaller, and smaller ones were more. Now `delay` narrows a queue, which left 2 of 200, each with 16 queues.
 Over 5 ms it also stops the cutting, which left none of 500.
 
+No model showed our other mistake. Patience was at first counted from the last batch. On a saturated server rows come in waves, so the first of each left alone, and on two nodes of three
+about a third of the flushes had five rows or fewer. Such flushes have no guards, so 2 to 3% of all aborted. Mending it took a 2-core server from 66,100 to 67,500 rows/s, which is within the noise.
+
 ## What it costs elsewhere
 
 In the model, old and new, as p50/p99 in ms:
 
 | Load | Commits of 0.3 ms | Of 4 ms |
 |---|---|---|
-| 5,000 rows/s on three nodes | 0.62/1.11, 0.71/1.36 | 4.3/5.8, 4.3/5.3 |
-| 10,000 | 0.80/1.56, 1.04/1.46 | 4.4/5.7, 4.7/5.2 |
-| 20,000 | 1.37/2.74, 1.18/1.65 | 5.0/6.4, 4.9/5.3 |
-| 64 clients, back to back | 1.10/2.05, 1.16/1.74 | 4.4/7.2, 4.6/5.4 |
+| 5,000 rows/s on three nodes | 0.62/1.11, 0.62/1.03 | 4.3/5.8, 4.3/5.0 |
+| 10,000 | 0.80/1.56, 0.89/1.21 | 4.4/5.7, 4.5/5.3 |
+| 20,000 | 1.37/2.74, 1.06/1.38 | 5.0/6.4, 4.7/5.3 |
+| 64 clients, back to back | 1.10/2.05, 1.16/1.59 | 4.4/7.2, 4.5/4.6 |
 
-A lone client is unchanged there. On the small set-up 8 clients got 6,800 and then 7,300 rows/s, and 200 got 63,600 and 64,700.
+At 20,000 rows/s a batch has 5 rows and not 9, so one table under a moderate load costs the server more than it did. With only one free backend, the median at 5,000 was 0.76 ms.
+With no wait at all, 64 clients under slow commits took every backend and lost a tenth of their rate. So about ten flushes now share a commit's time evenly.
+
+A lone client is unchanged there. With an earlier form of the rule, on the small set-up, 8 clients got 6,800 and then 7,300 rows/s, and 200 got 63,600 and 64,700.
 
 ## What gained nothing
 
-| Idea | Result, on the small application load |
+| Idea | Result, on the small set-up; for the application load unless said |
 |---|---|
 | A table gets its own queue at 5,000 rows/s, not 1,000 | Batches of 90 and not 25, at the same 135 µs a statement |
 | Test for new casts once a flush, not for each table | Without that test at all, about 1% of the server's time |
+| A backend counts as cold for 0.2 s, not for its first lease | 57 backends either way |
+| Few and large flushes on a 2-core server: Worth 8, 20 and 60, reference row | 63,800, 67,500 and 67,500 rows/s. Batches stay near 200, since the clients are all in them. A fifth of that server goes to 1% of other work, and a fifth to claims and probes |
