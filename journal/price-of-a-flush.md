@@ -92,3 +92,4 @@ A lone client is unchanged there. With an earlier form of the rule, on the small
 | Test for new casts once a flush, not for each table | Without that test at all, about 1% of the server's time |
 | A backend counts as cold for 0.2 s, not for its first lease | 57 backends either way |
 | Few and large flushes on a 2-core server: Worth 8, 20 and 60, reference row | 63,800, 67,500 and 67,500 rows/s. Batches stay near 200, since the clients are all in them. A fifth of that server goes to 1% of other work, and a fifth to claims and probes |
+| No free backends once the rows' own work fills one | Reference row at 25,000 a second: 84 µs a row and not 94, at the same 2.7/6.5 ms. The old rule had 77, at 6.2/12.0. But in the model 500 clients under slow commits lost 6% |
