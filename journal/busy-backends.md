@@ -76,5 +76,9 @@ A login is work of a known size, so its time over the quickest says how many pro
 One login is a poor sample: about one in eight is quick on a full server, and each such let a dozen dials begin, so that one node had 75 backends. By a mean of the last few it had 55.
 The quickest is kept for each role and database, or one with a login trigger would always look slow.
 
+The pauses at first starved a distant server. With 10 ms to it and 60% reads and transactions, three nodes had 9,800 statements a second on 157 backends after 8 s, where they had had 14,300 on 284.
+So leases now count only as far as they outlast the quickest. That gave 13,500 on 284, and the application load has 80 backends and not 65.
+With 2 ms, slow commits and 6% other work, the p99 of a cold start was still 1.4 s against 0.7, in a run whose host took three times as many processors away.
+
 A fixed wait before a request may dial was rejected on paper: 64 clients with statements of 0.1 ms never wait 10 ms for their one backend, and would never get a second.
 So the waits add up, and fade over 5 s. We did not close backends sooner after a peak, since the next stall would open them again.

@@ -57,6 +57,26 @@ Worth is now 20 on any server, and half of that again for each further table in 
 The runs of seeds 2 and 5 at 100,000 rows/s had a p99 of over a second, where the old rule's shorter runs had 22 and 45 ms. They stored more than was offered, so they were likely still behind from their cold start.
 Flushes did not yet widen by steps then.
 
+With the final rule, large. A cell has p50/p99 in ms and the server's µs a row at a fixed rate, and then thousand rows/s saturated:
+
+| Variant | Seed 3, at 100,000 | Seed 4, at 145,000 | Seed 6, at 120,000 |
+|---|---|---|---|
+| **As it is** | 9.4/19.1, 48; 162 | 7.0/14.8, 34; 213 | 9.2/17.2, 47; 160 |
+| Worth 10 | 7.4/18.4, 56; 159 | 6.6/14.3, 38; 217 | 8.3/17.3, 54; 157 |
+| Worth 40 | 168 | 208 | 152 |
+| A longest wait of 5 ms | 7.9/16.9, 57 | 6.9/13.1, 34 | 8.9/17.1, 48 |
+| No growth with crowding | 9.9/19.4, 52; 149 | 6.6/14.9, 33; 215 | 8.8/18.2, 48; 154 |
+| Four more flushes at once | 9.3/19.1, 50 | 6.8/15.6, 33 | 8.9/16.0, 48 |
+
+The runs lasted 20 s and had no checkpoint. No variant is better on all three, so sizes are no longer the limit. Saturated, the server is 82% busy, with four or five flushes waiting for a page.
+Seed 3 needed 6 s to work off its cold start.
+
+## Cold start: missed
+
+The reference row at 70,000 a second, three runs: the p99 of the first 250 ms was 175 to 207 ms, of the second 35 to 88, and of the third 12 to 15. It had been [325, 229 and 78](held-rate.md#cold-start).
+On the small set-up no row is answered for over 60 ms: a login takes 10, the first study 40, and the first flush 12 or more. Sessions' new backends, and the rollbacks that turn guards on, come after that.
+For its first second a node also takes all rows for its own, since other nodes' backends report late. To start from an equal share was not tried.
+
 ## Slow states
 
 `TestNoSlowStateOutlastsAStall` draws servers of 2 to 16 cores with up to 16 queues, at loads of up to 65%, and stalls them for half a second. Their cores are shared evenly and show no contention,

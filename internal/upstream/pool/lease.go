@@ -77,6 +77,7 @@ func (l *Lease) end(reuse bool) {
 	l.slot, s.resting, s.cold = nil, false, false
 	if p.crowd.advance(now); s.busy {
 		p.crowd.observe(now, now.Sub(s.since))
+		s.queue.times.note(now.Sub(s.since))
 	}
 	p.discharge(s)
 	if reuse {

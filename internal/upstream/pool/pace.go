@@ -54,6 +54,27 @@ func (s *shortage) begin(now time.Time) {
 
 func (s *shortage) end(now time.Time) { s.past, s.ended = s.lasted(now), now }
 
+// leaseTimes follows how long a queue's brief leases take, in seconds.
+type leaseTimes struct{ least, mean float64 }
+
+func (t *leaseTimes) note(took time.Duration) {
+	const rise, smoothing = 1.002, 16
+	if t.mean == 0 {
+		t.least, t.mean = took.Seconds(), took.Seconds()
+	}
+	t.least, t.mean = min(took.Seconds(), t.least*rise), t.mean+(took.Seconds()-t.mean)/smoothing
+}
+
+// queueing returns the part of a lease that may be a wait for the server's processors. Where even the quickest takes
+// long, as to a distant server, they mostly wait for something else, and more of them gain in any case.
+func (t leaseTimes) queueing() float64 {
+	const trips = 6 // of a transaction
+	if t.mean == 0 {
+		return 1
+	}
+	return max(0, 1-trips*t.least/t.mean)
+}
+
 // relieveDialer gives a backend that has come back to a request that is waiting for its own dial. The new one is then left idle.
 func (p *Pool) relieveDialer(g *group, now time.Time) {
 	for _, r := range g.dialers {
@@ -67,8 +88,9 @@ func (p *Pool) relieveDialer(g *group, now time.Time) {
 
 // kin counts a login's backends of one kind that are being opened or will come back, whichever use has them now.
 type kin struct {
-	cold, warm, brief int
-	dials, overdue    bool // but for those that hang
+	cold, warm     int
+	competing      float64 // for the server's processors
+	dials, overdue bool    // but for those that hang
 
 	// Of those that could serve a given queue:
 	young, old int  // an old lease is waiting for something else than a processor
@@ -76,7 +98,7 @@ type kin struct {
 }
 
 func (q *queue) kin(now time.Time) (k kin) {
-	unsuited := false
+	unsuited, brief := false, 0
 	for _, s := range q.group.slots {
 		if s.kind != q.kind {
 			continue
@@ -86,7 +108,7 @@ func (q *queue) kin(now time.Time) (k kin) {
 			continue
 		}
 		cold := s.cold && age < warmAfter
-		k.cold, k.warm, k.brief = k.cold+one(cold), k.warm+one(!cold), k.brief+one(age < briefLease)
+		k.cold, k.warm, brief = k.cold+one(cold), k.warm+one(!cold), brief+one(age < briefLease)
 		if s.state == dialing && age < longestStrain {
 			quickest := q.group.quickest.took
 			k.dials, k.overdue = true, k.overdue || quickest > 0 && age > slowLogin*quickest
@@ -99,5 +121,6 @@ func (q *queue) kin(now time.Time) (k kin) {
 	if unsuited && q.leases == 0 { // an idle one has not suited it, so the others may not either
 		return kin{}
 	}
+	k.competing = float64(brief) * q.times.queueing()
 	return k
 }

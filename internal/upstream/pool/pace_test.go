@@ -58,3 +58,20 @@ func TestSaturatedServerGetsANewBackendOnlyNowAndThen(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLoginsDoNotHoldBackLeasesThatWaitForTheNetwork(t *testing.T) {
+	const ms = time.Millisecond
+	for quickest, holds := range map[time.Duration]bool{ms / 10: true, 5 * ms: false} {
+		s := newScene(100)
+		q := s.queue("shop", "web", Session)
+		s.leases(q, 32)
+		for range 50 {
+			q.times.note(quickest)
+			q.times.note(20 * ms)
+			s.strain.note(60*ms, 10*ms, 1, start.Add(-time.Second))
+		}
+		if s.pacesGrowth(s.asks(q, start.Add(-time.Second)), start) != holds {
+			t.Errorf("with leases from %v: want it to be held back: %t", quickest, holds)
+		}
+	}
+}

@@ -75,6 +75,7 @@ type queue struct {
 	group    *group
 	requests line
 	shortage shortage
+	times    leaseTimes
 	leases   int // that it holds or is opening, but for pinned ones
 }
 

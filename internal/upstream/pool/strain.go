@@ -88,6 +88,6 @@ func (s *strain) holds(k kin, least int, now time.Time) bool {
 	case now.Before(s.till), k.overdue, k.dials && s.stretch > idleStretch:
 		return true
 	}
-	plenty := float64(k.brief) / float64(max(2, least/max(1, s.nodes)))
+	plenty := k.competing / float64(max(2, least/max(1, s.nodes)))
 	return k.turning && plenty >= 1 && now.Sub(s.at) < min(time.Duration(float64(s.pause)*plenty*plenty), longestPause)
 }
