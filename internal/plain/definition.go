@@ -88,6 +88,9 @@ const anyUse = read | write | fill | maintain | typed | invoke
 
 // object scans a CREATE or ALTER from the word that tells the sort of object. later is what its use may do with what it names.
 func (s *scanner) object(c cursor, later use) {
+	if c.is("view", "trigger", "rule", "policy", "domain") {
+		s.Kinds |= Attaches
+	}
 	switch c.word() {
 	case "table", "materialized", "index", "schema", "statistics", "domain", "type":
 		s.computed(c)

@@ -63,6 +63,7 @@ const (
 	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
 	Unseen                                       // on an Owner: it runs code that could not be read
 	Notifies                                     // may send a notification
+	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
 
 	escapes // turns standard_conforming_strings off
 	queries // has an expression

@@ -262,6 +262,9 @@ func (s *session) leadUpToTransaction(n need) error {
 	if err := s.lookUp(n); err != nil {
 		return err
 	}
+	if err := s.seekLurking(n); err != nil {
+		return err
+	}
 	if err := s.lendChannels(); err != nil {
 		return err
 	}

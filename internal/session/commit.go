@@ -195,6 +195,9 @@ func (s *session) beforeCommit() error {
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.
 func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 	text := s.summaryOf(query)
-	return s.m.barrier.StandbyAway(s.link.conn) && text.Count == 1 && text.Plannable && !text.Params && !text.Writes &&
-		s.resolve(query, nil).Kinds.Has(hiddenSkips)
+	if !s.m.barrier.StandbyAway(s.link.conn) || text.Count != 1 || !text.Plannable || text.Params || text.Writes {
+		return false
+	}
+	v := s.resolve(query, nil)
+	return (v.Kinds | s.lurkingSkips(v)).Has(hiddenSkips)
 }

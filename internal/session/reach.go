@@ -118,6 +118,7 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.reach.add(v)
+	l.reach.Kinds |= s.lurkingSkips(v)
 	if switchesRole(v) {
 		l.withdraw()
 	}

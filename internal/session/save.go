@@ -28,6 +28,7 @@ func (s *session) save() error {
 	}
 	l.unfit = l.unfit || !expected && (s.valued != settings || s.holds&^holds != 0) // code has come and gone, and may have left more
 	s.takeOwnership()
+	s.noteLurking()
 	s.reportParams()
 
 	switch {

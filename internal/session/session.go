@@ -75,6 +75,7 @@ type session struct {
 	leasedAt plain.Moment // when it asked for a backend for its present transaction
 
 	hadTemporary bool // a connection of its own would have a temporary schema
+	lurking      lurking
 
 	// The backend, while there is one.
 	lease   lease.Lease

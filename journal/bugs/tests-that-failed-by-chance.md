@@ -97,4 +97,5 @@ The test promotes the standby only once the old postmaster has ended. A postmast
 15 sends such a child no signal, and waits for it. If the relay has just gone silent, that child waits for its startup packet until `authentication_timeout`, a minute.
 
 With such a client `Crash` took 60 s on 15, and under a second on 18 and 19. It now signals the children that are left after a second. `TestCrashDoesNotWaitForASilentClient` fails on 15 without that.
-The failed run kept no server log, so that this was its cause rests on the version, the fault and the length.
+The failed run kept no server log. But with a minute's sleep in that place, two runs refused 207 and 243 rows, and one failed in the same way, with a row acknowledged after 61 s.
+We did not trace why that row was not refused sooner.
