@@ -71,3 +71,15 @@ The later time is what every client of the extended protocol gets directly.
 
 The first case also said that a *built-in* setting is lost if a cast or a domain's check comes and goes. It is kept, on 15, 18 and 19, since [the check](the-check.md) counts reads of those catalogs.
 `loss-built-in-setting-of-a-cast-or-check-that-comes-and-goes` now tests that. Only a custom setting is still lost.
+
+## Further ways, judged on paper
+
+None of these was built, and each case stays open.
+
+| Case | Way | Why not |
+|---|---|---|
+| `hang-reads-of-a-hardened-role-wait-for-an-absent-standby` | While the standby is away, read the definitions as the node's own user | A revoke from `PUBLIC` shuts that user out too, so the case would pass only since its node is a superuser. A serving node would also begin to log in to its clients' databases as that user |
+| The same, and `hang-dynamic-read-waits-for-an-absent-standby` | Have the server send each plan, by `debug_print_plan`, and look for a conflict clause | The code can turn that off, which would lose a row. The plans, with their values, would also go to the server's log |
+| `wrong-default-that-comes-and-goes-stays-in-a-backend` | Hold a snapshot during each login, so that the deleted row's index entry can still be counted | Each login would need a second backend, and hold back the pruning of rows |
+
+Reading the code for the first found [a loss](bugs/skip-behind-a-temporary-view.md), which is fixed.

@@ -1,6 +1,7 @@
 """While the synchronous standby is away, a Query of several statements waits for it if one of them only reads by SQL that comes from a table.
 
-Control: the read is its Query's only statement. Found by a model that checked the changed tests.
+So does that of a client with a temporary view. Control: the read is its Query's only statement.
+Found by a model that checked the changed tests.
 """
 
 from rig import CONTROL, main, same, until
@@ -11,10 +12,18 @@ def case(site):
     server.sql("CREATE TABLE history (n int)", "CREATE TABLE report AS SELECT 'TABLE history' AS query")
     server.sql("CREATE FUNCTION run_report() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (TABLE report); END$$")
     node = site.proxy(server)
+    viewers = {endpoint: endpoint.wire() for endpoint in (server, node)}
+    for viewer in viewers.values():
+        viewer.must("CREATE TEMP VIEW own AS TABLE history")
     server.sql("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()")
     until(lambda: server.value("SHOW synchronous_standby_names") == "away")
     queries = ["SELECT run_report()"] if CONTROL else ["BEGIN; SELECT run_report(); COMMIT", "SELECT run_report(); COMMIT; BEGIN"]
-    same(*([endpoint.wire().query(sql, timeout=5).end for sql in queries] for endpoint in (server, node)))
+
+    def play(endpoint):
+        reads = [(endpoint.wire(), sql) for sql in queries] + [(viewers[endpoint], "TABLE own" if CONTROL else "BEGIN; TABLE own; COMMIT")]
+        return [client.query(sql, timeout=5).end for client, sql in reads]
+
+    same(play(server), play(node))
 
 
 main(case)
