@@ -4,6 +4,8 @@ So does that of a client with a temporary view. Control: the read is its Query's
 Found by a model that checked the changed tests.
 """
 
+import time
+
 from rig import CONTROL, main, same, until
 
 
@@ -17,6 +19,7 @@ def case(site):
         viewer.must("CREATE TEMP VIEW own AS TABLE history")
     server.sql("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()")
     until(lambda: server.value("SHOW synchronous_standby_names") == "away")
+    time.sleep(1)  # for the next health check
     queries = ["SELECT run_report()"] if CONTROL else ["BEGIN; SELECT run_report(); COMMIT", "SELECT run_report(); COMMIT; BEGIN"]
 
     def play(endpoint):
