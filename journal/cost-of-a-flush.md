@@ -53,7 +53,7 @@ On a quieter table CPU does not matter, and `COPY` saves WAL.
 | A crowded table is checked ahead of its rows once a second, not each 10 ms | | |
 | A flush's tables share one test of the casts, and from three on, one of their sequences | 100 tables: the tests cost 0.71 of what the inserts did | 0.49 |
 | No probe for a parent that was found before. A deleted one rolls a flush back, and its shape then trusts none for 10 s | Seed 1 on 8 cores: 59, 55, 49 µs a row | 52, 54, 50, which is within the noise. The probe was 6% of a profile |
-| After an `ANALYZE`, the first backend to notice has the others use their prepared query for the version | About 3 ms on each, to plan it | 0.3 to 0.4 ms. The tail was not timed |
+| After an `ANALYZE`, the first backend to notice has the others use their prepared query for the version | About 3 ms on each, to plan it | 0.3 to 0.4 ms |
 | Up to eight suspects share a round trip and a check | 20% bad rows: 39,000 good rows/s, at 94 µs | 53,000, at 67 |
 | A resting shape's suspects go to their sessions, and do not queue for one backend | Only bad rows: 0.85 of passing through; p99 874 ms against 274 | 0.99; 125 against 139. The pool changed meanwhile too |
 
@@ -70,10 +70,25 @@ A rollback delays 100 to 300 rows, so two a second use up much of what a p99 all
 |---|---|
 | A small flush or a replay made no claim, and stored a key that a large flush had claimed | They wait for their claims, while any shape of the table makes some. At first we asked only of their own shape |
 | A few flushes of one row ended "crowded", and with it that wait. Contested rows then came back as more such flushes, so the state kept itself on | Such a flush does not count just after a large one |
-| One such rollback added `ON CONFLICT` behind the probe for 16,000 rows: a quarter of all rows in two runs | It takes two within 8,000 rows |
+| One such rollback added `ON CONFLICT` behind the probe for 16,000 rows: about a quarter of all rows in two runs | It takes two within 8,000 rows |
 | Where keys under `DO NOTHING` repeat too often for `COPY` to pay, each node still tried it for a while after every 16,000 rows, and met the keys of nodes that made no claims | The pause doubles, up to half a million rows |
 | A rare kind of bad value outlasted its guard | A guard that is soon needed again lasts twice as long, up to eight times |
 | The rival passes through, in its client's transaction | None |
+
+## Together
+
+On 8 quiet cores, with three nodes and 4,000 clients, in three alternating runs of 4 s. "Off" lacks all that depends on a crowded table, the shared replays, the spaced checks and the
+warning after an `ANALYZE`. Every audit was clean. The changes that have no figure above were not timed by themselves.
+
+| History seed | µs a row, off | On | p99 in ms, off | On |
+|---|---|---|---|---|
+| 1, saturated | 64, 53, 52 | 55, 52, 54 | 79, 60, 70 | 72, 60, 70 |
+| 5, saturated | 60, 56, 54 | 54, 56, 51 | 75, 64, 65 | 55, 59, 50 |
+| Its bad rows | | | 115, 95, 96 | 60, 66, 54 |
+| 6 at 100,000 rows/s, with an `ANALYZE` | 64, 62, 62 | 58, 56, 58 | 64, 33, 28 | 37, 25, 25 |
+| 4 at 70,000 | 41, 43, 43 | 45, 40, 41 | 9.1, 8.9, 9.5 | 8.8, 7.8, 9.3 |
+
+So loads with keys, or with drivers that describe, gain up to a tenth. The memory of parents again showed no gain beyond the noise. We kept it on the profile's word alone.
 
 ## The limit
 
@@ -88,6 +103,6 @@ The aim would leave under 3 µs for all but the first.
 ## Not built
 
 - **The ID as the tag** would save about 1 µs a row over arrays. But a `setval` during the draw can give two rows one ID, and if one of them is skipped, nothing tells which.
-- **Suspects that leave at once.** We took bad rows for the p99. But their p99 was only 1.1 to 1.5 times that of all rows, and they are one in a hundred. Only contested rows waited for two flushes, and they now follow their rival at once.
+- **Suspects that leave at once.** We took bad rows for the p99. But their p99 was mostly 1.1 to 1.7 times that of all rows, and they are one in a hundred. Only contested rows waited for two flushes, and they now follow their rival at once.
 - **Replays as prepared statements** would save a quarter of a replay by our estimate, or 1% of the server. But a generic plan raises some errors later than a client's own would.
 - **No probe for keys.** With claims it is 15 to 20% of the server, though it also warms the pages for the insert. No node knows the others' keys.
