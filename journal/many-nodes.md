@@ -106,3 +106,19 @@ It was not answered, since this primary's host took up to two of its cores, and 
 It did show that a slow primary needs the quotas. And the hundred nodes' rows waited 47 to 142 ms for flushes of 17 to 30, on a server that was a fifth idle. A node that had a quota counted every crowd,
 so we take it that theirs had never ended since the cold start. A small crowd now counts only while the node is busy, quota or not. That is worse in the model, whose p99 passes 90 ms in 16 of 30 runs, but stays under 300.
 With 49 nodes on one machine the two could not be told apart: 60 and 90 ms before, 110 and 50 after.
+
+## A standby
+
+With a round trip of 50 ms, the medians count the round trips to the server. A row takes one, a bad row two, a select two, and an insert between `BEGIN` and `COMMIT` three. One of each of the last two is the
+[mark](the-check.md) of a backend that is seldom used. The p99 of selects and transactions was about sixteen, which fits a first use with its sweep. A standby adds none to the medians.
+
+Three nodes with a standby on one machine, at 25,000 rows/s with four cores for the server, before and after all these changes. Latencies are p50/p99 in ms, and the cores that the host took are in brackets, so most of the difference may be the host's.
+
+| Round trip | Before | After |
+|---|---|---|
+| 1 ms | 15/39 (0); 11/222 (2.1) | 5.6/557 (1.0); 4.0/45 (0); 4.4/11 (0.6) |
+| 5 ms | 12/26 (2.9) | 8.0/18 (0.3) |
+
+## The last question
+
+Written first. What does the final build do at the target's full size, which one machine cannot hold? And with a hundred nodes, is it better to ignore small crowds?
