@@ -82,3 +82,14 @@ With 2 ms, slow commits and 6% other work, the p99 of a cold start was still 1.4
 
 A fixed wait before a request may dial was rejected on paper: 64 clients with statements of 0.1 ms never wait 10 ms for their one backend, and would never get a second.
 So the waits add up, and fade over 5 s. We did not close backends sooner after a peak, since the next stall would open them again.
+
+Pacing made bystanders wait. On a cold pool, 30 clients began to wait, and another of their login sent selects. Its longest, in seconds, in one run each on a busy host:
+
+| They wait for | A lock | Long queries | Their clients | A lock, with logins 50 ms slower |
+|---|---|---|---|---|
+| No pacing | 0.06 | 0.12 | 0.16 | 0.23 |
+| Two cold backends at a time | 0.64 | 0.83 | 0.85 | 1.9 |
+| And the rules above | 0.5 | 1.2 | 1.0 | 2.8 |
+| **But doubling once none has come back for 0.1 s** | 0.25 | 0.30 | 0.34 | 0.34 |
+
+The application load still had 71 backends. We did not try a shorter time, since a cold backend's first statement takes about as long.

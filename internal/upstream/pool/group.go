@@ -45,6 +45,7 @@ type group struct {
 	lapsedAt time.Time
 
 	unanswered backoff
+	returned   time.Time // when a statement last gave a backend back
 	quickest   quickest
 
 	standing logins.Standing

@@ -79,6 +79,9 @@ func (l *Lease) end(reuse bool) {
 		p.crowd.observe(now, now.Sub(s.since))
 		s.queue.times.note(now.Sub(s.since))
 	}
+	if s.kind == backend.General {
+		s.group.returned = now
+	}
 	p.discharge(s)
 	if reuse {
 		p.served(s)

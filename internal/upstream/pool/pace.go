@@ -21,14 +21,18 @@ const (
 // pacesGrowth reports whether it is too soon for another backend.
 func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
 	q := r.queue
-	if q.class == Session && q.leases >= l.config.BusyBackends &&
-		l.count(func(s *slot) bool { return s.state == dialing && s.group == q.group }) >= coldAtOnce {
+	unpaced := r.fresh || q.pins || !q.kind.ServesClients() || q.finishesPrepared()
+	k := q.kin(now)
+	switch {
+	case q.class != Flush && k.lasting && now.Sub(q.group.returned) >= warmAfter:
+		// None comes back, so they wait for a lock, their clients or long queries, and must hold up nobody else.
+		return !unpaced && k.dials >= coldAtOnce+k.cold+k.warm-k.dials
+	case q.class == Session && q.leases >= l.config.BusyBackends &&
+		l.count(func(s *slot) bool { return s.state == dialing && s.group == q.group }) >= coldAtOnce:
 		return true
-	}
-	if r.fresh || q.pins || !q.kind.ServesClients() || q.finishesPrepared() {
+	case unpaced:
 		return false
 	}
-	k := q.kin(now)
 	price := backendPrice
 	if q.class != Flush && k.young > 1 { // with only one, each slow statement would hold up the others
 		price = min(time.Duration(l.nodes())*price, highestPrice)
@@ -88,9 +92,11 @@ func (p *Pool) relieveDialer(g *group, now time.Time) {
 
 // kin counts a login's backends of one kind that are being opened or will come back, whichever use has them now.
 type kin struct {
-	cold, warm     int
-	competing      float64 // for the server's processors
-	dials, overdue bool    // but for those that hang
+	cold, warm int
+	competing  float64 // for the server's processors
+	dials      int     // but for those that hang
+	overdue    bool    // one of those
+	lasting    bool    // a lease has taken warmAfter
 
 	// Of those that could serve a given queue:
 	young, old int  // an old lease is waiting for something else than a processor
@@ -109,9 +115,10 @@ func (q *queue) kin(now time.Time) (k kin) {
 		}
 		cold := s.cold && age < warmAfter
 		k.cold, k.warm, brief = k.cold+one(cold), k.warm+one(!cold), brief+one(age < briefLease)
+		k.lasting = k.lasting || s.state == leased && age >= warmAfter
 		if s.state == dialing && age < longestStrain {
 			quickest := q.group.quickest.took
-			k.dials, k.overdue = true, k.overdue || quickest > 0 && age > slowLogin*quickest
+			k.dials, k.overdue = k.dials+1, k.overdue || quickest > 0 && age > slowLogin*quickest
 		}
 		if serves {
 			k.young, k.old = k.young+one(age < longestStrain), k.old+one(age >= longestStrain)

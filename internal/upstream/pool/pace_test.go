@@ -75,3 +75,18 @@ func TestSlowLoginsDoNotHoldBackLeasesThatWaitForTheNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestBackendsDoubleWhileNoneComesBack(t *testing.T) {
+	const stuck = 20
+	c, now := newScene(100), start.Add(warmAfter)
+	q := c.queue("shop", "web", Session)
+	c.leases(q, 2*stuck)
+	for _, s := range c.slots[stuck:] {
+		s.state, s.cold, s.since = dialing, true, now
+	}
+	c.strain.note(time.Second, time.Millisecond, 16, now)
+	r := c.asks(q, now)
+	c.expect(t, now, r, open)
+	q.group.returned = now
+	c.expect(t, now, nil, stay)
+}

@@ -85,7 +85,7 @@ func (s *strain) holds(k kin, least int, now time.Time) bool {
 	switch {
 	case k.young <= k.old:
 		return false
-	case now.Before(s.till), k.overdue, k.dials && s.stretch > idleStretch:
+	case now.Before(s.till), k.overdue, k.dials > 0 && s.stretch > idleStretch:
 		return true
 	}
 	plenty := k.competing / float64(max(2, least/max(1, s.nodes)))
