@@ -54,7 +54,7 @@ the transaction until its proofs have been verified, nothing can have come and g
 
 ## What is left
 
-`carpoolbench pgbench --cores 6 --processes 3 --backends 24 --scale 24`, over PgBouncer, in three runs of a second. The aim of 0.8, with no load under 0.6, is missed.
+`carpoolbench pgbench --cores 6 --processes 3 --backends 24 --scale 24`, over PgBouncer, in three runs of a second. The aim of 0.8, with no load under 0.6, is missed. The call had [shared plans](steady-plans.md), since taken out; without them it got 0.36 to 0.47.
 
 | Prepared select | Simple select | Insert transaction | TPC-B | Call | Geometric mean |
 |---|---|---|---|---|---|

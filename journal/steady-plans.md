@@ -1,4 +1,4 @@
-# Sharing functions' plans, exactly
+# Winning back functions' plans
 
 ## The problem
 
@@ -13,7 +13,7 @@ A PL/pgSQL call got 0.35 of PgBouncer. River got 0.44 and graphile-worker 0.33, 
 | Look between the call and its commit, and run it again | Not built. No cache tells of new types or casts, and a statement inside a block cannot be run again |
 | **Make the drop cheaper** | It rides in the lease's first write, and the check [plans in half the time](cheaper-check.md) |
 | **Give a client the backend that has its plans,** if that is idle | For any function. It does nothing once clients queue |
-| **Share where the client's own session would have a plan already** | See below |
+| Share where the client's own session would have a plan already | Built, and taken out: see below |
 | **Do not count what is inlined in an index** | A backend keeps that in its cache of the table, which no `DISCARD` ever cleared. This was all of River's code |
 
 ## Steady statements
@@ -29,15 +29,18 @@ success, its *debut*, makes all the plans. A direct session keeps those whatever
 | After `ANALYZE`, a direct session plans anew at its next call | Debuts end when any backend has read a definition anew |
 | It does so too after running under another path | They end with any setting that shapes plans |
 
-One difference remains, which kept statements have too. An unrelated `CREATE SCHEMA` or `CREATE OPERATOR` elsewhere ends a direct session's plans, and makes no backend read anything.
-If a namesake follows, that session finds it, while ours may keep for a minute the meaning that it has already had.
+It was still not exact. An unrelated `CREATE SCHEMA` or `CREATE OPERATOR` ends a direct session's plans, and makes no backend read anything. If another client then calls the function, and a namesake follows,
+that session finds the namesake, and ours kept the old table. A literal `'now'` in the check would show that plans have ended, but our own `DISCARD PLANS` hides that. Demanding a plan older than the client's latest call
+would be exact, but no client in a queue has called since the last drop, so each would drop again. So the sharing was [taken out](steady-plans.patch).
+
+Kept statements have always had the same gap (`wrong-kept-statement-misses-a-namesake-after-a-replan`). Closing it so would mean a Parse for each transaction of a queue, and it stays open.
 
 ## Numbers
 
 PostgreSQL 18 on a shared host, whose speed drifted by a third between runs. pgbench: 500 clients, 24 backends, 6 cores for the server and 3 for the node, one second a run.
 A cell has thousands of transactions a second, and the server's µs for each. Each row's builds took turns.
 
-| Load | Before | Cheaper drop, and the own backend | With sharing and inlining | PgBouncer |
+| Load | Before | Cheaper drop, and the own backend | With sharing, or for River inlining | PgBouncer |
 |---|---|---|---|---|
 | Call | 6.4 (729), 6.6 (702) | 8.5 (506), 7.8 (547) | | 19.0 (189), 21.9 (168) |
 | Call | | 7.8 (519), 9.3 (467) | 13.4 (274), 16.4 (220) | 18.4 (189), 20.8 (176) |

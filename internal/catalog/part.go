@@ -12,7 +12,7 @@ type Kind string
 // The kinds.
 const (
 	Many     Kind = "many"     // the name is in so many schemas that none has been read
-	Relation Kind = "relation" // OID, Name, its row Type, Columns, and pg_class.relkind as Sort
+	Relation Kind = "relation" // OID, Name, its row Type, and pg_class.relkind as Sort
 	Column   Kind = "column"   // its Type, unless that is built in
 	Child    Kind = "child"    // the row Type of a partition or child that has a trigger
 	Policy   Kind = "policy"   // Tree
@@ -23,7 +23,7 @@ const (
 	Check    Kind = "check"    // a Tree that is run for each row that is stored
 	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
 	Identity Kind = "identity" // the OID of its sequence
-	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child, Always and Words; its table's Schema and Name if there is but one
+	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
 	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
 	Routine  Kind = "function" // Function
@@ -42,13 +42,12 @@ type Part struct {
 	Sort         string
 	Tree         string // in the form of pg_node_tree
 	Types, Calls []uint32
-	Leads        []uint32          // the types that it brings in
-	Columns      map[string]uint32 // their types
-	Always       bool              // a hook needs no type that is not built in; a trigger fires at once for any row that a statement counts
-	Events       int               // pg_trigger.tgtype
-	Arguments    string            // in hexadecimal, each ending in a zero
-	Child        bool              // it is a partition's or a child's
-	Words        bool              // the names of the table and its schema have only letters, digits and underscores
+	Leads        []uint32 // the types that it brings in
+	Always       bool     // a hook needs no type that is not built in
+	Events       int      // pg_trigger.tgtype
+	Arguments    string   // in hexadecimal, each ending in a zero
+	Child        bool     // it is a partition's or a child's
+	Words        bool     // the names of the table and its schema have only letters, digits and underscores
 	Tags         []string
 	Function     *Function
 }

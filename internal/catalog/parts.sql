@@ -36,8 +36,7 @@ SELECT 'many', '', {{jsonb_build_object()}} WHERE k.many
 UNION ALL
 SELECT p.* FROM relations c, LATERAL (
   SELECT 'relation', concat(c.oid, c.relkind, c.relhassubclass),
-    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname, 'Columns', (
-      SELECT jsonb_object_agg(attname, atttypid::int8) FROM pg_attribute WHERE k.by_name AND c.oid >= 16384 AND attrelid = c.oid AND attnum > 0 AND attname ~ '^[A-Za-z0-9_]+$'))}}
+    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname)}}
   UNION ALL
   SELECT 'column', concat(c.oid, ' ', attnum, ' ', xmin), {{jsonb_build_object('Type', CASE WHEN atttypid >= 16384 THEN atttypid::int8 END)}}
   FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND c.oid >= 16384 AND (k.form <> 'like' OR atttypid >= 16384)
@@ -48,7 +47,7 @@ SELECT p.* FROM relations c, LATERAL (
     {{jsonb_build_object('Sort', ev_type, 'Tree', concat(ev_qual, ' ', ev_action))}} FROM pg_rewrite WHERE ev_class = c.oid) p
 
 UNION ALL
-SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, reltype, relchecks, relhastriggers, relhasrules, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
+SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, reltype, relchecks, relhastriggers, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
   SELECT CASE generated WHEN '' THEN 'default' WHEN 's' THEN 'check' ELSE 'planned' END, concat(oid, ' ', xmin), {{jsonb_build_object('Tree', adbin::text)}}
   FROM pg_attrdef, LATERAL (SELECT attgenerated FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum OFFSET 0) a (generated)
   WHERE adrelid = c.oid AND (f.root OR generated <> '')
@@ -73,7 +72,6 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT 'trigger', concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
-      'Always', f.root AND c.relkind = 'r' AND NOT (c.relhassubclass OR c.relhasrules OR tgdeferrable) AND tgqual IS NULL AND cardinality(tgattr) = 0,
       'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'

@@ -52,7 +52,6 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		defer func() { w.Kinds = w.Kinds&^RunsCode | ran }()
 	} else if f.body != nil || f.Tree != "" || w.vouches(f) {
 		w.Kinds |= RunsCode
-		w.runs = append(w.runs[:min(len(w.runs), maxRuns)], run{f, t})
 	}
 	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})

@@ -39,8 +39,6 @@ type relation struct {
 	OID      uint32
 	Name     string
 	writable bool
-	rowType  uint32
-	columns  map[string]uint32 // their types
 }
 
 type trigger struct {
@@ -49,7 +47,6 @@ type trigger struct {
 	arguments     []string // nil if they are not known
 	operations    []string // likewise
 	followsWrite  bool
-	always        bool // it has fired by the end of any statement that writes a row with its operation
 }
 
 var ambient = catalog.Key{Form: catalog.Ambient}
@@ -132,7 +129,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 }
 
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
-	o.namesakes, o.relations = o.namesakes+1, append(o.relations, relation{p.OID, p.Name, p.Sort != "S" && p.Sort != "c", p.Type, p.Columns})
+	o.namesakes, o.relations = o.namesakes+1, append(o.relations, relation{p.OID, p.Name, p.Sort != "S" && p.Sort != "c"})
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
 	if isOwn(p.OID) {
@@ -173,7 +170,7 @@ func (o *object) addTrigger(p catalog.Part) {
 			when |= u
 		}
 	}
-	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}, always: p.Always}
+	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}}
 	const forRow, before, instead = 1, 2, 64
 	t.followsWrite = p.Events&(forRow|instead) == forRow && (p.Events&before == 0 || !when.has(insert))
 	if p.Name == "" {

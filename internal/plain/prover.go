@@ -72,7 +72,6 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
 	}
-	v.Steady = !v.Unread && w.isSteady()
 	return v, w.asked
 }
 

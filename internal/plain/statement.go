@@ -101,7 +101,6 @@ type Path func() []string
 type claim struct {
 	facts   *facts
 	root    *Root
-	aim     aim
 	dialect sqltext.Dialect
 	values  map[input]value // any other is not known
 	schemas []string
@@ -135,7 +134,7 @@ func (st *Statement) claim(params [][]byte, path Path) claim {
 	for _, oid := range st.types {
 		s.referOID(oid, typed)
 	}
-	c := claim{facts: s.facts, aim: aimOf(newCursor(st.sql, st.dialect)), dialect: st.dialect, values: map[input]value{}}
+	c := claim{facts: s.facts, dialect: st.dialect, values: map[input]value{}}
 	if path != nil {
 		c.schemas = append([]string{}, path()...)
 	}

@@ -150,8 +150,6 @@ type Verdict struct {
 
 	// Unread is set on an Owner only for want of definitions, which Refresh reads.
 	Unread bool
-	// Steady says that one success with a row makes every plan of its functions that another could meet.
-	Steady bool
 	// Work is set if the verdict comes from Study.
 	Work *Work
 

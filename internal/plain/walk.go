@@ -25,7 +25,6 @@ type walk struct {
 	types     map[uint32]bool
 	operators map[string]frame // in which each is named. The empty name has all that run queries
 	events    [][]string
-	runs      []run
 	searched  []string  // schemas that functions search
 	ambiguous []pending // names that the search path must decide
 	depth     int       // of definitions inside each other

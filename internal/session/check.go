@@ -197,7 +197,6 @@ func (s *session) judge(row []string) bool {
 		s.explainReads()
 	}
 	since := s.doubtedSince()
-	s.catalog.noteMove(since)
 	if s.owns() || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
 		return false
 	}

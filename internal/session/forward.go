@@ -225,7 +225,7 @@ func (s *session) endPreparing() error {
 // admit accounts for a statement that is about to run, and gives the backend what the statement refers to.
 func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	l, summary := s.link, s.summaryOf(st)
-	l.recovers, l.steady = l.recovers || summary.Recovers(), nil
+	l.recovers = l.recovers || summary.Recovers()
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse it as it is
 		return nil
 	}
@@ -250,9 +250,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.noteAdmitted(st); err != nil {
 		return err
 	}
-	if st.OnlyRead = !summary.Writes && !kindsOf(v).Has(plain.Writes); v.Steady {
-		l.steady = v
-	}
+	st.OnlyRead = !summary.Writes && !kindsOf(v).Has(plain.Writes)
 	s.notePassed(st)
 	s.noteShownPID(summary)
 	if err := s.refreshParsing(st); err != nil {
@@ -298,9 +296,7 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	var execute wire.Execute
 	o := op{typ: wire.MsgExecute, splits: !s.inBlock()}
 	if execute.Decode(body) == nil {
-		if o.stmt = l.statementOf(execute.Portal); admitted != nil && len(execute.Portal) == 0 {
-			o.steady = l.steady
-		}
+		o.stmt = l.statementOf(execute.Portal)
 	}
 	if o.stmt != nil && o.stmt != admitted { // what its Bind lent may have been replaced since
 		if err := s.admit(o.stmt, nil); err != nil {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
@@ -12,7 +11,6 @@ import (
 // inFlight is what the statements since the last ReadyForQuery may do.
 type inFlight struct {
 	admitted *prepared.Statement // by the client's last message, Describes aside
-	steady   *plain.Verdict      // on the text last admitted, if that is steady and for the unnamed portal
 
 	block blockState
 	stop  stopState

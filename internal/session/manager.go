@@ -86,7 +86,6 @@ type database struct {
 	turns     atomic.Uint64 // at that, so far
 	changed   atomic.Int64  // the plain.Moment of the last DDL through this node
 	read      atomic.Int64  // and of the last look-up
-	moved     atomic.Int64  // see noteMove
 	surprised atomic.Int64  // when a backend last heard of a changed relation only within a transaction
 }
 

@@ -16,8 +16,7 @@ import (
 
 // A backend keeps the plans of its functions from one lease to the next. A plan holds what its maker's settings and role
 // made of a text, and the tables that its names stood for then. The server does not plan anew when
-// a namesake comes to hide one, which it may do in the middle of a call. So a plan serves only the client that has made it,
-// but for those of steady statements: see steady.go.
+// a namesake comes to hide one, which it may do in the middle of a call. So a plan serves only the client that has made it.
 
 // sharing says whose the statements and plans on a backend are.
 type sharing uint8
@@ -42,7 +41,6 @@ type plans struct {
 type calls struct {
 	first, latestNew plain.Moment
 	functions        map[plain.FunctionName]bool
-	debuts           debuts
 }
 
 // areNew reports whether a statement may run a function that the client has not.
@@ -130,14 +128,13 @@ func (l *link) withdraw() {
 	l.kept, l.own = nil, 0
 }
 
-// plansSuit reports whether the backend's plans may serve a statement of the client's.
-func (s *session) plansSuit(v *plain.Verdict) bool {
-	l, p, debut := s.link, &s.link.plans, s.debutOf(v)
+// plansSuit reports whether the backend's plans may serve the client.
+func (s *session) plansSuit() bool {
+	l, p := s.link, &s.link.plans
 	if p.since == 0 || l.sharing == private {
 		return true
 	}
-	return l.sharing == shared && (p.maker == s.pid || debut != 0 && debut < p.since) &&
-		p.profile == s.profile() && p.since >= max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife)
+	return l.sharing == shared && p.maker == s.pid && p.profile == s.profile() && p.since >= max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife)
 }
 
 // fitPlans comes ahead of a statement, and drops the plans that it must not meet. idle says that no message of the
@@ -146,7 +143,6 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	l := s.link
 	if s.spoils(summary, v) {
 		l.withdraw()
-		s.calls.debuts = debuts{}
 	}
 	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
 	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn
@@ -157,7 +153,7 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	if runsCode {
 		s.calls.note(v)
 	}
-	if !s.plansSuit(v) {
+	if !s.plansSuit() {
 		if early {
 			l.withdraw()
 			return nil
@@ -172,8 +168,6 @@ func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, ea
 	if l.plans.since == 0 && runsCode {
 		l.plans = plans{profile: s.profile(), since: plain.Now(), maker: s.pid}
 		s.planner = l.conn.PID
-	} else if runsCode && l.plans.maker != s.pid {
-		l.plans.maker = 0
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.executeUnnamed(st)
 		return s.forwardSync()
 	}
-	l.query(sql, op{stmt: st, steady: l.steady, edited: edits, unedited: l.listed, splits: !inBlock && st.Summary.Count == 1})
+	l.query(sql, op{stmt: st, edited: edits, unedited: l.listed, splits: !inBlock && st.Summary.Count == 1})
 	l.bound = true
 	return s.conclude()
 }
@@ -132,7 +132,7 @@ func (l *link) bindUnnamed(sql []byte, edits *carry.Edited) {
 // executeUnnamed runs what bindUnnamed has bound. If st is given, its commands are followed.
 func (l *link) executeUnnamed(st *prepared.Statement) {
 	l.send = wire.AppendExecute(l.send, "", 0)
-	l.push(op{typ: wire.MsgExecute, stmt: st, steady: l.steady})
+	l.push(op{typ: wire.MsgExecute, stmt: st})
 }
 
 // leadUpToQuery does what must come before the current Query, and reports whether that may then run.

@@ -200,9 +200,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		}
 		switch typ {
 		case wire.MsgCommandComplete:
-			if l.noteResult(o, body); o.steady != nil {
-				s.noteSteady(o.steady, body)
-			}
+			l.noteResult(o, body)
 		case wire.MsgPortalSuspended:
 			l.noteResult(o, []byte("SELECT"))
 		}

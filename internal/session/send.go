@@ -6,7 +6,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
@@ -70,7 +69,6 @@ type op struct {
 	shift int32 // the characters that the client had ahead of the text, which an error's position must count
 
 	stmt     *prepared.Statement
-	steady   *plain.Verdict      // on what it runs, if that is steady
 	copies   *prepared.Statement // of which the backend has no sound copy unless this op succeeds
 	name     []byte              // the client's name for a statement, if this op changes what that stands for
 	portal   []byte              // of a Bind

@@ -1,4 +1,4 @@
-"""A function with no branch shares its plans. A client whose own session would have none must find a new namesake."""
+"""Others have run a function with no branch. A client whose own session would have no plan must find a new namesake."""
 
 from rig import main, same
 
@@ -21,6 +21,7 @@ PLAYS = [
     (["SELECT g(nullif(1, 1))"], None, "SELECT g(nullif(1, 2))"),
     ([INSERT.format(0)], None, INSERT.format(1)),
     ([CALL], "ANALYZE old.t", CALL),
+    ([CALL], "CREATE SCHEMA unrelated; DROP SCHEMA unrelated", CALL),
     ([CALL, "DISCARD PLANS"], None, CALL),
     ([CALL, "BEGIN", "SET LOCAL search_path = old", CALL, "COMMIT"], None, CALL),
 ]

@@ -1,35 +1,12 @@
 package sessions
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
-
-// A namesake shows whose plan has run: like a direct session, a client that has called the function keeps the old table.
-func TestSteadyCallsSharePlans(t *testing.T) {
-	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		s := quietStage(t, script{undisturbed: true}.server(t, install))
-		s.behind.As("postgres", "").Exec(t, "CREATE SCHEMA AUTHORIZATION app")
-		s.behind.Exec(t, `CREATE TABLE public.hidden AS SELECT 'before' AS a;
-CREATE FUNCTION public.f() RETURNS text LANGUAGE plpgsql AS 'DECLARE v text; BEGIN SELECT a INTO v FROM hidden; RETURN v; END'`)
-		a, b := s.proxied.Dial(t), s.proxied.Dial(t)
-		harness.Eventually(t, "a call on another client's plan", func() bool {
-			s.behind.Exec(t, "DROP TABLE IF EXISTS app.hidden")
-			for range 8 {
-				b.MustQuery(t, "SELECT f()")
-				a.MustQuery(t, "SELECT f()")
-			}
-			s.behind.Exec(t, "CREATE TABLE app.hidden AS SELECT 'after' AS a")
-			return strings.Contains(fmt.Sprint(b.Do(harness.Query("SELECT f()"))), "before")
-		})
-	})
-}
 
 // A backend that hears of an ANALYZE at its mark reads the table anew in its next transaction. That is no reason for a sweep.
 func TestAnalyzeCostsAnIdleBackendNoSweep(t *testing.T) {
