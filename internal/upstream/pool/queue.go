@@ -50,6 +50,8 @@ func (r *request) before(other *request) bool {
 	switch {
 	case r.urgent != other.urgent:
 		return r.urgent
+	case r.fresh != other.fresh && r.queue == other.queue && r.queue.kind == backend.Own: // only a new login can end a stall
+		return r.fresh
 	case r.urgent && r.queue.isRare() != other.queue.isRare():
 		return other.queue.isRare()
 	case r.queue.leases != other.queue.leases:
