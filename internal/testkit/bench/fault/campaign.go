@@ -139,6 +139,7 @@ func (s *site) play(ctx context.Context, r round) (*Result, error) {
 	}
 	events, err := s.deal(ctx, run)
 	if err != nil {
+		err = fmt.Errorf("%w%s", err, s.state(ctx))
 		s.killNodes() // or the clients might wait out their timeout
 	}
 	log, hung := s.stopLoad(run)
