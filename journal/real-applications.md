@@ -39,6 +39,29 @@ We had expected owners and barriers. There was no owner, and only graphile-worke
 
 DBOS's first figure flattered the node: with a warm-up of 3 s, PgBouncer had not reached its rate either. After 11 s the ratio was 0.70.
 
+## Afterwards
+
+Three alternating runs of 2 s after 7 s, on `ad1f806`. That build still shared the plans of functions without branches, which was then [withdrawn](steady-plans.md). Every count agreed, and there was no error.
+
+| Application | Node | PgBouncer | Direct | Over PgBouncer | Server's ms a job: node, PgBouncer |
+|---|---|---|---|---|---|
+| River | 5,209, 6,318, 5,360 | 6,912, 8,040, 8,736 | 7,136, 8,890, 10,855 | **0.75** | 0.61, 0.44 |
+| pg-boss | 1,708, 1,882, 2,212 | 1,840, 1,800, 1,738 | 1,885, 1,754, 1,706 | 1.05 | 2.1, 2.2 |
+| graphile-worker | 1,239, 1,214, 1,264 | 1,338, 1,388, 1,511 | 1,298, 1,158, 1,058 | **0.87** | 2.9, 1.5 |
+| DBOS | 523, 528, 488 | 674, 814, 805 | 853, 734, 826 | **0.65** | 6.3, 4.7 |
+| Temporal | 103, 82, 69 | 84, 104, 81 | 88, 74, 85 | **0.85** | 19, 15 |
+
+So four of five miss the aim. Two of those figures flatter the node. Through PgBouncer, graphile-worker left half of the server idle. And in this series Temporal ran at under half
+of its earlier rate on every path, with CPU to spare, for no reason that we found; at the higher rate, one run had given 0.78.
+
+Through the node, River and DBOS left the server 15 to 25% idle. For DBOS that is the [limit on busy backends](busy-backends.md), which counts a brief transaction while it waits for its client:
+it did 584, 574 and 654 jobs a second, and with `busy-backends = 100` in turn 702, 718 and 768. That is not fixed, and is the next thing to try.
+
+## Their own tests
+
+River's main package passed its 730 tests on `385ae8a`. On `cbce7b8`, pg-boss 10.4.0 passed its 190, and PostgreSQL 19's regression tests differed from a direct run in the
+[same six](probing-pass-through.md#real-software-with-default-settings) as before: `constraints`, `guc`, `plancache`, `prepare`, `rowtypes_alter` and `event_trigger_login`.
+
 ## What else was tried
 
 All five went through `PAUSE`, `RESUME`, `UPGRADE` and `RELOAD` on ten backends with no error. Six workflows of Temporal's had not ended 3 s after that run's load, when the count was taken.
