@@ -88,6 +88,8 @@ this network a flush of that many rows took half as long as they took to gather.
 
 ## What limits each miss
 
+[many-nodes.md](many-nodes.md) follows these up, and corrects the guess about 100 nodes.
+
 | Miss | Evidence | To try next |
 |---|---|---|
 | 16 nodes, with or without a standby | The database uses 55 to 60% of its cores, the tunnels some more, and the host takes up to two. Any stall then makes a backlog, with batches of 700 to 1,000 and all 340 backends open. In calm seconds the p99 was 69 to 125 ms. The 24 ms is not shown to help, and the two worst runs had it | A primary with steady cores. Closing backends that a peak opened |
