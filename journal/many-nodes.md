@@ -130,6 +130,6 @@ Written first. What does the final build do at the target's full size, which one
 | Miss | Evidence | Tried | To try next |
 |---|---|---|---|
 | 16 nodes | In the better run 13 nodes had a p99 of 19 to 27 ms, and two whose hosts took 25 and 40% of their cores had 54. In the worse, the seconds before the `ANALYZE` had 33 to 67, and the three after it over 300. In earlier profiles it doubled the CPU of 140 session backends | Pacing new backends; look-ups on warm ones; no quota for a brief crowd | Sharing session backends between startup parameters, if a sound way is found. Each set takes at least one on each node |
-| A standby | Flushes took 12 to 25 ms against 7, with 7 to 13 backends in `SyncRep`, and 44 in the worst second. 1.3 to 1.9% of flushes rolled back, against 0.4 at most without; we did not log why. On one machine three nodes had a p99 of 11 and 18 ms in their better runs | The same three. None shortens the standby's own delay, which we did not time here | Log the rollbacks' causes there. Racing keys that outwait the other's commit are the suspect |
+| A standby | Flushes took 12 to 25 ms against 7, with 7 to 13 backends in `SyncRep`, and 44 in the worst second. 1.3 to 1.9% of flushes rolled back, against 0.4 at most without; we did not log why, and a commit delay of 15 ms on one machine did not bring them on. On one machine three nodes had a p99 of 11 and 18 ms in their better runs | The same three. None shortens the standby's own delay, which we did not time here | Log the rollbacks' causes there. Racing keys that outwait the other's commit are the suspect |
 | A killed node | For a second or two, a row costs the server up to 1.6 times as much, against three times before. In earlier profiles, 0.4 to 1 s of CPU went to 18 to 42 logins. Each node makes two trial logins when clients come after a pause | Profiles on borrowed backends, with a new mark after them; the cheaper test of rights. A first Parse showed nothing among the costly statements | One trial in place of two |
 | 100 nodes with four zones | Reads and transactions wait 7 s for their zone's turn, and their clients' rows behind them. The turns' logins raise a row's cost from 56 to 89 µs | Flushes keep their backend; longer turns. The rate rose from 29,200 to 62,400, with all other changes | As for 16 nodes. Until then such nodes need six connections each |
