@@ -37,6 +37,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [price-of-a-flush](price-of-a-flush.md): the price of a flush.
 - [triggers-over-arrays](triggers-over-arrays.md): less work for rows with triggers, updates and calls.
 - [units](units.md): units: a few rows or statements as one.
+- [three-small-differences](three-small-differences.md): three differences that became stated limits.
 
 ## Sessions, logins and backends
 
@@ -110,6 +111,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [probing-pass-through](probing-pass-through.md): what got past the proof and kept plans, and real software's own suites.
 - [final-check](final-check.md): a last check of each promise under faults, what it left out, and the earlier checks.
 - [probing-wider-merging](probing-wider-merging.md): probing the wider merging.
+- [soak](soak.md): the soak, and a roll from 0.2.0.
+- [units-under-faults](units-under-faults.md): units, folded counters and slower pools, under faults.
 
 ## Replaced designs
 

@@ -23,8 +23,8 @@ const (
 	// ticketLife is how long a slow or silent client can keep another waiting.
 	// So however slow they are, 250 logins start each second on each core.
 	ticketLife = 64 * time.Millisecond
-	// maxLulls bounds the open files.
-	maxLulls = 32
+	// maxLulls bounds the open files. A login holds one only for its wait, so a few keep many cores busy.
+	maxLulls = 8
 )
 
 func newPace() (pace, error) {
