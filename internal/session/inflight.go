@@ -24,6 +24,8 @@ type inFlight struct {
 	recovers bool // end the failed state of one
 	resets   bool // reset settings
 
+	asksTypes bool // they are the end of a login; see typesQuery
+
 	// What is added ahead of the Query's EXECUTE commands, by their places.
 	inText   map[int]string // the PREPARE of what they execute
 	renewals map[int]string // or else what tells its calls which values the backend lacks

@@ -47,6 +47,12 @@ func (l *link) fate() fate {
 // it does.
 func (s *session) reportLoss() error {
 	l := s.link
+	if l.asksTypes {
+		s.m.metrics.ended.backendLost.Inc()
+		s.out = beforeSuccess(s.out)
+		s.discard()
+		return errTypesRefused
+	}
 	if refused, ok := errors.AsType[beginError](l.broken); ok {
 		return s.surviveLoss(refused.cause)
 	}

@@ -21,6 +21,7 @@ import (
 
 func (s *session) forwardParse(body []byte) error {
 	l, p := s.link, &s.parse
+	l.asksTypes = s.asksTypes(body)
 	if p.Decode(body) != nil {
 		l.fail(errMalformed())
 		return nil

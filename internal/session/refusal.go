@@ -114,9 +114,13 @@ const typesQuery = "select b.oid, b.typarray"
 
 var errTypesRefused = errors.New("postgres.js got no backend for the end of its login")
 
+func (s *session) asksTypes(parse []byte) bool {
+	return s.client.PostgresJS && bytes.Contains(parse, []byte(typesQuery))
+}
+
 // turnAwayMessage refuses a request at one of its messages.
 func (s *session) turnAwayMessage(e *wire.Error, typ byte, body []byte) error {
-	if s.client.PostgresJS && typ == wire.MsgParse && bytes.Contains(body, []byte(typesQuery)) {
+	if typ == wire.MsgParse && s.asksTypes(body) {
 		return errTypesRefused
 	}
 	s.weighMessage(typ, body)
