@@ -55,7 +55,8 @@ So four of five miss the aim. Two of those figures flatter the node. Through PgB
 of its earlier rate on every path, with CPU to spare, for no reason that we found; at the higher rate, one run had given 0.78.
 
 Through the node, River and DBOS left the server 15 to 25% idle. For DBOS that is the [limit on busy backends](busy-backends.md), which counts a brief transaction while it waits for its client:
-it did 584, 574 and 654 jobs a second, and with `busy-backends = 100` in turn 702, 718 and 768. That is not fixed, and is the next thing to try.
+it did 584, 574 and 654 jobs a second, and with `busy-backends = 100` in turn 702, 718 and 768. River loses by that setting: 5,810, 6,778 and 4,299 by default, against 5,339, 5,118 and 2,780. So the default stays.
+Those runs were after the withdrawal, and cost the server the same as before it. PgBouncer did 7,400, 5,136 and 3,962 beside them, on a machine that had become noisy.
 
 ## Their own tests
 
