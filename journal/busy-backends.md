@@ -93,3 +93,16 @@ Pacing made bystanders wait. On a cold pool, 30 clients began to wait, and anoth
 | **But doubling once none has come back for 0.1 s** | 0.25 | 0.30 | 0.34 | 0.34 |
 
 The application load still had 71 backends. We did not try a shorter time, since a cold backend's first statement takes about as long.
+
+## A larger budget is still a little slower
+
+The application load on 8 cores, with three nodes and 4,000 clients, for 5 s after 12. Runs took turns, and the first lost 4 of the machine's 32 cores to its host.
+
+| | Thousand statements/s | Server µs each | Backends | Batch |
+|---|---|---|---|---|
+| 64 direct connections | 26.5, 32.2, 32.1 | 251, 206, 206 | | |
+| `max-backends = 24` | 34.8, 50.2, 49.6 | 211, 152, 154 | 72 | 60-63 |
+| Default | 45.2, 46.3, 45.8 | 170, 167, 169 | 141-145 | 37-41 |
+
+A login is a weak sign on 8 cores, where a new process seldom waits for one although 45 backends queue for the WAL. The next thing to try is to stop growth by those wait events.
+The limit on busy backends errs the other way for DBOS's short transactions: with it a 4-core server used 3.3 to 3.5 cores, and without it 3.8.
