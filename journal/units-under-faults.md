@@ -53,10 +53,19 @@ The second figure is with logins that have become 50 ms slower. Merged inserts a
 Directly, it connects again after a broken link. No row is harmed. Both 26056ac and d12f097 do this.
 
 **psycopg 3.2 got 26000 for statements that it took for prepared,** 818 times in two runs. If a bad row fails a pipeline, the server skips a later Parse, and psycopg does not notice. A direct connection shows the same. Not every client was traced.
-With bad rows only at the end of its pipelines, three further runs of the whole mix had none. One client's errors stay unexplained, since its statement never stood behind a bad row.
-About 18,000 requests that prepared a statement while links broke did not bring that back.
+With bad rows only at the end of its pipelines, three further runs of the whole mix had none. One client's statement never stood behind a bad row, and its errors began while links broke.
+That fits [a bug of the node's](bugs/loss-between-parse-and-bind.md), which is fixed. About 18,000 requests that prepared a statement while links broke had missed it, since their server had no standby.
+
+Thirty pipelines with two named Parses, some with a Close or `DEALLOCATE`, met a bad row, a lock, a cancel or a timeout on 18. All had the replies and left the statements of a direct connection. An uncertain unit ends its session.
+A unit that is cancelled while it is parked keeps none of its statements if a later one has a named Parse. The replies say so, as a server's do when it is cancelled in the first Parse, and psycopg overlooks both.
 
 **Four backends are right, but slow.** That is the least `max-backends`. With 208 clients and no fault, statements waited up to 9 s if there were two sets of startup parameters, as on 501c820, and 3.5 s with one.
+
+## Draws in shared flushes
+
+A flush reads what a function drew in the row's own statement, or in the next row's. Twenty-four clients in three time zones sent the same requests directly and through a node, with several forms and some bad rows in each round.
+They called functions that return void, NULL, a record, a composite or a set, and inserted under `BEFORE` and `AFTER` triggers. All of those drew only for some rows.
+Values, descriptions, error codes, `lastval()` and `currval()` were compared, each ID by the row that has it. None of 5,712 requests differed on 18.
 
 ## Changed tests
 

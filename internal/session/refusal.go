@@ -99,7 +99,9 @@ func (s *session) weighMessage(typ byte, body []byte) {
 	case typ == wire.MsgClose: // its name is taken for free
 		s.refusal.stake = max(s.refusal.stake, awaited)
 	case typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.refusal.unnamed:
-	case typ == wire.MsgBind && n.first == nil && !bytes.HasPrefix(s.bind.Statement, []byte(psycopgStatement)): // its Parse has been weighed
+	case typ == wire.MsgBind && bytes.HasPrefix(s.bind.Statement, []byte(psycopgStatement)) && !s.isParsed(n.first):
+		s.refusal.stake = max(s.refusal.stake, assumed)
+	case typ == wire.MsgBind && n.first == nil: // its Parse has been weighed
 	case n.first == nil:
 		s.refusal.stake = max(s.refusal.stake, assumed)
 	case typ == wire.MsgParse:
@@ -107,6 +109,12 @@ func (s *session) weighMessage(typ byte, body []byte) {
 	default:
 		s.weigh(n.first, n.params)
 	}
+}
+
+// isParsed reports whether a statement exists, and would not be undone with a Parse that its backend has yet to answer.
+func (s *session) isParsed(st *prepared.Statement) bool {
+	parses := func(o op) bool { return o.typ == wire.MsgParse && o.stmt == st }
+	return st != nil && (s.link == nil || !slices.ContainsFunc(s.link.ops.Pending(), parses))
 }
 
 // typesQuery is how postgres.js 3 ends each login. An error for it ends the application, where a close makes it connect again.
