@@ -65,7 +65,8 @@ A unit that is cancelled while it is parked keeps none of its statements if a la
 
 A flush reads what a function drew in the row's own statement, or in the next row's. Twenty-four clients in three time zones sent the same requests directly and through a node, with several forms and some bad rows in each round.
 They called functions that return void, NULL, a record, a composite or a set, and inserted under `BEFORE` and `AFTER` triggers. All of those drew only for some rows.
-Values, descriptions, error codes, `lastval()` and `currval()` were compared, each ID by the row that has it. None of 5,712 requests differed on 18.
+Values, descriptions, error codes, `lastval()` and `currval()` were compared, each ID by the row that has it. None of 5,712 requests differed, on each of 15, 18 and 19.
+The function that built its composite with `ROW` did not merge. One in SQL did, and none of its 672 requests differed on 18.
 
 ## Changed tests
 
