@@ -43,7 +43,7 @@ type Part struct {
 	Tree         string // in the form of pg_node_tree
 	Types, Calls []uint32
 	Leads        []uint32 // the types that it brings in
-	Always       bool     // a hook needs no type that is not built in
+	Always       bool     // it needs no type that is not built in
 	Events       int      // pg_trigger.tgtype
 	Arguments    string   // in hexadecimal, each ending in a zero
 	Child        bool     // it is a partition's or a child's
@@ -52,14 +52,13 @@ type Part struct {
 	Function     *Function
 }
 
-// Function is a function, procedure or aggregate. One that is BuiltIn has only its Name, Volatility, Internal and Result, and its Sort unless it returns a set.
+// Function is a function, procedure or aggregate. One that is BuiltIn has only its Name, Volatility, Internal and Result.
 type Function struct {
 	OID          uint32
 	Schema, Name string
 	BuiltIn      bool
 	Volatility   string // pg_proc.provolatile
 	Internal     bool   // it takes the type internal, so only the server can call it
-	Strict       bool
 	Sort         string // pg_proc.prokind
 	Language     string
 	Source       string

@@ -94,12 +94,11 @@ SELECT p.* FROM lineage c, LATERAL (
 
 UNION ALL
 SELECT 'function', concat(oid, ' ', xmin), {{jsonb_build_object('Function', CASE WHEN oid < 16384
-  THEN jsonb_build_object('BuiltIn', true, 'Name', proname, 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes), 'Result', prorettype::int8,
-    'Sort', CASE WHEN NOT proretset THEN prokind END)
+  THEN jsonb_build_object('BuiltIn', true, 'Name', proname, 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes), 'Result', prorettype::int8)
   ELSE jsonb_build_object('OID', oid::int8, 'Name', proname, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = pronamespace), 'Sort', prokind,
     'Language', (SELECT lanname FROM pg_language WHERE oid = prolang), 'Volatility', provolatile, 'Internal', 2281 = ANY (proargtypes),
     'Source', prosrc, 'Library', probin, 'Tree', prosqlbody::text, 'Defaults', proargdefaults::text, 'Settings', proconfig,
-    'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8, 'Strict', proisstrict,
+    'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8,
     'Extension', (SELECT extname FROM pg_extension WHERE oid = (
       SELECT min(refobjid) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = f.oid AND deptype = 'e')),
     'Required', pronargs - pronargdefaults, 'Names', proargnames, 'Modes', proargmodes,

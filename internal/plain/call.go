@@ -48,11 +48,6 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	if (f.body != nil || f.Tree != "") && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "") { // another caller may meet its plans
 		w.Kinds |= Plans
 	}
-	if ran := w.Kinds & RunsCode; w.isPartOfIndex(f, args) {
-		defer func() { w.Kinds = w.Kinds&^RunsCode | ran }()
-	} else if f.body != nil || f.Tree != "" || w.vouches(f) {
-		w.Kinds |= RunsCode
-	}
 	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return

@@ -59,12 +59,10 @@ type call struct {
 }
 
 type argument struct {
-	name   string // if it is passed by name
-	value  value
-	input  input // where the client gives the value, if it does
-	moves  bool  // it has a column, a variable or a parameter
-	column bool  // it is just a column, in a tree
-	infers bool  // it is just a column, in the target of ON CONFLICT
+	name  string // if it is passed by name
+	value value
+	input input // where the client gives the value, if it does
+	moves bool  // it has a column, a variable or a parameter
 }
 
 // Limits past which code is not proved, or arguments are not known.
@@ -107,7 +105,7 @@ func (f *facts) refer(key catalog.Key, u use) {
 
 func (f *facts) call(key catalog.Key, args []argument) {
 	alike := func(a, b argument) bool {
-		return a.name == b.name && a.input == b.input && a.moves == b.moves && a.column == b.column && a.infers == b.infers && a.value.equal(b.value)
+		return a.name == b.name && a.input == b.input && a.moves == b.moves && a.value.equal(b.value)
 	}
 	if f.stages != nil {
 		f.stages[len(f.stages)-1].call(key, args)

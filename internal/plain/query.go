@@ -47,7 +47,6 @@ type reader struct {
 	callsFrom  bool  // a function stands for a table, so its alias may be no row
 	lookupsAt  []int // see noteLookups
 	keyed      bool  // the last name is at one of those
-	infers     bool  // it is between ON CONFLICT and DO
 	holeFields bool  // a field's name is a hole
 }
 
@@ -190,7 +189,7 @@ func (r *reader) reserved(word string) {
 	case "default":
 		r.alsoDone |= fill
 	case "do":
-		if r.infers = false; r.c.is("update") {
+		if r.c.is("update") {
 			r.alsoDone |= update
 		} else if r.c.take("nothing") {
 			r.skips()
@@ -285,8 +284,6 @@ func (r *reader) keyword(word, previous string, writing use) {
 		}
 	case "portion": // what is left of a period is inserted
 		r.alsoDone, r.level().parts = r.alsoDone|insert|fill, true
-	case "conflict":
-		r.infers = previous == "on" && len(r.targets) > 0 && r.c.is("(")
 	case "join":
 		r.level().from, r.at = true, inFrom
 	case "current_schema", "system_user":
@@ -403,7 +400,7 @@ func (r *reader) arguments(function string) []argument {
 			c.advance()
 		}
 		if r.origin == fromClient {
-			args[i].input, args[i].infers = inputAt(c), r.infers && c.atName() && c.hasVariable() && c.next().done()
+			args[i].input = inputAt(c)
 		} else {
 			args[i].moves = c.hasVariable()
 		}

@@ -69,7 +69,7 @@ func (t *treeReader) function(oid uint32, given []*catalog.Node) {
 	const nextval = 1574
 	args := []argument{}
 	for _, arg := range given {
-		if args = append(args, argument{value: treeValue(arg), moves: t.moving[arg], column: arg.Word == "VAR"}); arg.Word == "NAMEDARGEXPR" {
+		if args = append(args, argument{value: treeValue(arg), moves: t.moving[arg]}); arg.Word == "NAMEDARGEXPR" {
 			t.call(catalog.ByOID(oid), nil)
 			return
 		}
