@@ -1,6 +1,6 @@
 # Statements and plans stay on backends
 
-The rules for statements still hold. Clients no longer share a function's plans: see [new-names](new-names.md) and [steady-plans](steady-plans.md).
+The rules for statements still hold. Clients no longer share a function's plans: see [new-names](new-names.md) and [steady-plans](steady-plans.md). [kept-names](kept-names.md) bounds a copy's age.
 
 ## The problem
 

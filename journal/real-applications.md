@@ -31,7 +31,7 @@ The first figures, of three alternating runs of 2 s after 3 s (Temporal: two, af
 
 We had expected owners and barriers. There was no owner, and only graphile-worker, whose function has `DO NOTHING`, needs many barriers. The counts of plans in `pg_stat_statements` showed the causes:
 
-- **Every statement of River was planned anew.** A partial index calls an SQL function, so each change of client dropped the backend's plans. Since [such a function no longer counts](steady-plans.md), and with fewer backends, one run gave 0.85.
+- **Every statement of River was planned anew.** A partial index calls an SQL function, so each change of client dropped the backend's plans. While such a function did not count, and with fewer backends, one run gave 0.85. That [gave wrong answers](bugs/inlined-function-in-a-shared-plan.md), and it counts again.
 - **graphile-worker's `add_job` has branches,** so its plans [serve only their maker](new-names.md). A client now gets its last backend if that is idle, but 95% of calls still met another's plans.
   Dropping those also drops the plan of the prepared query that fetches jobs, and the node's own.
 - **A cold backend fails its first checks,** and each failure drops its statements. After 8 s, 17% of the calls of Temporal's commonest statements were planned, against 1% through PgBouncer. After 14 s it was 1% for both.
@@ -41,7 +41,7 @@ DBOS's first figure flattered the node: with a warm-up of 3 s, PgBouncer had not
 
 ## Afterwards
 
-Three alternating runs of 2 s after 7 s, on `ad1f806`. That build still shared the plans of functions without branches, which was then [withdrawn](steady-plans.md). Every count agreed, and there was no error.
+Three alternating runs of 2 s after 7 s, on `ad1f806`. That build still shared the plans of functions without branches, which was then [withdrawn](steady-plans.md). Nor did it count River's function, so River's row no longer holds. Every count agreed, and there was no error.
 
 | Application | Node | PgBouncer | Direct | Over PgBouncer | Server's ms a job: node, PgBouncer |
 |---|---|---|---|---|---|

@@ -14,7 +14,7 @@ A PL/pgSQL call got 0.35 of PgBouncer. River got 0.44 and graphile-worker 0.33, 
 | **Make the drop cheaper** | It rides in the lease's first write, and the check [plans in half the time](cheaper-check.md) |
 | **Give a client the backend that has its plans,** if that is idle | For any function. It does nothing once clients queue |
 | Share where the client's own session would have a plan already | Built, and taken out: see below |
-| **Do not count what is inlined in an index** | A backend keeps that in its cache of the table, which no `DISCARD` ever cleared. This was all of River's code |
+| Do not count what is inlined in an index | This was all of River's code. Built, and [taken out](bugs/inlined-function-in-a-shared-plan.md) |
 
 ## Steady statements
 
@@ -33,7 +33,7 @@ It was still not exact. An unrelated `CREATE SCHEMA` or `CREATE OPERATOR` ends a
 that session finds the namesake, and ours kept the old table. A literal `'now'` in the check would show that plans have ended, but our own `DISCARD PLANS` hides that. Demanding a plan older than the client's latest call
 would be exact, but no client in a queue has called since the last drop, so each would drop again. So the sharing was [taken out](steady-plans.patch).
 
-Kept statements have always had the same gap (`wrong-kept-statement-misses-a-namesake-after-a-replan`). Closing it so would mean a Parse for each transaction of a queue, and it stays open.
+Kept statements have always had the same gap (`wrong-kept-statement-misses-a-namesake-after-a-replan`). Closing it so would mean a Parse for each transaction of a queue, and it [stays open for a short time](kept-names.md).
 
 ## Numbers
 

@@ -31,6 +31,12 @@ func (k *keptCopy) serves(st *prepared.Statement, want profile) bool {
 		(k.desc == st.Desc || slices.Equal(k.desc.Params, st.Desc.Params) && prepared.SameResult(k.desc.Fields, st.Desc.Fields))
 }
 
+// oldestCopy returns the moment before which a copy is not trusted to have met all namesakes. Another client may have had it planned
+// anew just ahead of one, where a session of the client's own would do so only now. See journal/kept-names.md.
+func (s *session) oldestCopy() plain.Moment {
+	return max(s.link.naming.quietSince, s.catalog.lastChange(), plain.Now()-planLife)
+}
+
 // mayKeep reports whether the current Bind, of a statement that has been admitted, may go to a kept copy.
 func (s *session) mayKeep(st *prepared.Statement) bool {
 	if st == nil {
@@ -57,7 +63,7 @@ func (s *session) provideForBind(name []byte, st *prepared.Statement) ([]byte, e
 	}
 	want := s.profile() // with no roles, since the client's own Parse has shown its right to the schemas
 	k := l.kept[string(st.SQL)]
-	if k.serves(st, want) {
+	if k.serves(st, want) && k.parsed >= s.oldestCopy() {
 		return k.name, nil
 	}
 	if len(l.send)+len(st.SQL) > maxAhead && l.awaitsRows() {
