@@ -18,8 +18,10 @@ PLAYS = {
         "SELECT a FROM t WHERE pg_catalog.lower(a) = 'x' AND a::text = 'X' AND n = 1 AND $1::text IS NOT NULL",
     ),
     "partition key": (
-        "DROP TABLE t; CREATE TABLE t (a varchar, n int) PARTITION BY LIST (norm(a));"
-        "CREATE TABLE x PARTITION OF t FOR VALUES IN ('x'); CREATE TABLE rest PARTITION OF t DEFAULT",
+        (
+            "DROP TABLE t; CREATE TABLE t (a varchar, n int) PARTITION BY LIST (norm(a));"
+            "CREATE TABLE x PARTITION OF t FOR VALUES IN ('x'); CREATE TABLE rest PARTITION OF t DEFAULT"
+        ),
         INSERT + "DO NOTHING RETURNING tableoid::regclass",
     ),
 }
