@@ -58,6 +58,13 @@ Through the node, River and DBOS left the server 15 to 25% idle. For DBOS that i
 it did 584, 574 and 654 jobs a second, and with `busy-backends = 100` in turn 702, 718 and 768. River loses by that setting: 5,810, 6,778 and 4,299 by default, against 5,339, 5,118 and 2,780. So the default stays.
 Those runs were after the withdrawal, and cost the server the same as before it. PgBouncer did 7,400, 5,136 and 3,962 beside them, on a machine that had become noisy.
 
+On `dc05ea1c`, where River's function counts again, the same series gave:
+
+| Application | Node | PgBouncer | Direct | Over PgBouncer | Server's ms a job: node, PgBouncer |
+|---|---|---|---|---|---|
+| River | 2,380, 3,735, 3,774 | 5,295, 6,816, 7,074 | 6,653, 7,222, 9,226 | **0.53** | 0.93, 0.48 |
+| Temporal | 112, 158, 154 | 178, 138, 186 | 174, 190, 202 | **0.83** | 16, 12 |
+
 ## Their own tests
 
 River's main package passed its 730 tests on `385ae8a`. On `cbce7b8`, pg-boss 10.4.0 passed its 190, and PostgreSQL 19's regression tests differed from a direct run in the

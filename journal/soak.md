@@ -10,6 +10,7 @@ The runs had PostgreSQL 18 with its data in memory, 600 clients, 1,500 rows a se
 |---|---|---|---|---|---|---|---|---|---|
 | 1, `997d05c` | 31 | 759 | 2,595,612 | 11,381 | 0 | From 23 to 30 | 23-28 | 29-31 | **Failed:** the heap grew |
 | 2, `e330775` | 13 | 297 | 1,060,186 | 4,866 | 0 | 23-27, last 24 | 23-25 | 29 | **Stopped** in round 10 |
+| 3, with those fixes | 25 | 660 | 2,159,566 | 8,762 | 0 | From 19.6 to 24.7 | 23-24 | 29-30 | **Failed:** the heap grew |
 
 ## What they found
 
@@ -20,6 +21,10 @@ The runs had PostgreSQL 18 with its data in memory, 600 clients, 1,500 rows a se
 - **With a silent host in `upstream`, a primary's restart of one second cost ten.** One search waits `connect-timeout` for that host while the primary is down, and the next once it is up.
   The second wait is meant, since the silent host may have been promoted. The first could be spared, and was left; the manual has the remedy.
 - Run 2 stopped because the relay no longer recognised a merged call, whose SQL had changed, and so found no commit reply to lose. That was the test's fault, and is fixed.
+
+**Flat memory is still not shown.** In run 3 the heap rose by 3.2 MB after the first round, and by 1.9 MB over the next 17, most of which brought a new form. Two coarse profiles of the idle node
+showed those forms' plans and proofs, whose caches are bounded, and about 4 MB of sessions whose clients had left. What holds those was not found; reused lists of rows and stopped timers are the suspects.
+The stall after a long pause was gone: at most 0.3 s in 20.
 
 ## The roll
 
