@@ -71,6 +71,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [cheaper-check](cheaper-check.md): what passing through costs, and its floor.
 - [real-applications](real-applications.md): five real applications.
 - [steady-plans](steady-plans.md): sharing functions' plans, exactly.
+- [kept-names](kept-names.md): a namesake behind a shared statement.
 
 ## Failures and operation
 

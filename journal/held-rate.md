@@ -43,6 +43,27 @@ about 5 ms for each of 90 backends, all at once. So the stall grows with the num
 The direct rates are from short runs on another host. In such runs bulk gets 10 to 13 times direct, but over 70 s, with grown indexes and a checkpoint, it holds 6 times on only two loads of five.
 Other sizes of batch were not tried. In the checkpoint's first seconds the disk takes about 600 MB/s, eight times the usual.
 
+## Before and after batches were priced for the whole node
+
+Before, one run a figure; a star marks a busy host:
+
+| Load | Measure | Thousand rows/s | Multiple | p99, ms |
+|---|---|---|---|---|
+| Reference row | Held | 84, 78\* | 3.2, 2.8 | 15, 16 |
+| | Not held | 143, 87\* | 5.3, 3.1 | 164, 44 |
+| | Saturated | 185, 114\*, 129\*, 186 | 6.9, 6.7, 4.8, 6.6 | 40, 67, 70, 45 |
+| The same, previous release | Held | 42 | 1.6 | 9 |
+| | Not held | 60\* | 2.1 | 60 |
+| | Saturated | 50\* | 2.9 | 303 |
+| History seed 403 | Held | 67 | 3.1 | 12 |
+| Seeds 401, 402 and 403 | Not held | 91, 40\*, 71\* | 4.0, 2.4, 3.1 | 64, 53, 26 |
+| Seeds 401, 402 and 403 | Saturated | 117, 85\*, 112\* | 5.2, 5.1, 5.2 | 81, 102, 78 |
+| Seed 402, previous release | Saturated | 45\* | 2.7 | 313 |
+
+[The manual](../docs/performance.md) has the figures after. On the way, with seeds that were tuned on, seed 6 held 4.3 times at 19.5 ms. Seed 4 had a p99 of 60 ms at 120,000 rows/s,
+then 32 with fewer backends, and 52 at 130,000. Seed 2 had 26 at 85,000 before, and 31 at 100,000 after. In the calm seconds of these the p99 was mostly 12 to 22.
+What is left is the checkpoint's first three seconds, and the first `ANALYZE`, whose second still had 78 and 101 ms.
+
 ## The limit
 
 A saturated reference row costs the server 31 to 37 µs, so 6 times direct needs 80% of its cores. In its profile the processors idle for 22%, and the first entries are the way down
