@@ -64,6 +64,9 @@ Before, one run a figure; a star marks a busy host:
 then 32 with fewer backends, and 52 at 130,000. Seed 2 had 26 at 85,000 before, and 31 at 100,000 after. In the calm seconds of these the p99 was mostly 12 to 22.
 What is left is the checkpoint's first three seconds, and the first `ANALYZE`, whose second still had 78 and 101 ms.
 
+The builds before and after then took turns on seed 613 at 90,000 rows/s. That decided nothing: in five runs of six the host took 1.5 to 11 cores. The p99 was 326, 26,132 and 3,187 ms before,
+and 25,182, 9,708 and 141 after. Only the first of those runs had a quiet host.
+
 ## The limit
 
 A saturated reference row costs the server 31 to 37 µs, so 6 times direct needs 80% of its cores. In its profile the processors idle for 22%, and the first entries are the way down
