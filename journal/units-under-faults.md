@@ -57,7 +57,7 @@ With bad rows only at the end of its pipelines, three further runs of the whole 
 That fits [a bug of the node's](bugs/loss-between-parse-and-bind.md), which is fixed. About 18,000 requests that prepared a statement while links broke had missed it, since their server had no standby.
 
 Thirty pipelines with two named Parses, some with a Close or `DEALLOCATE`, met a bad row, a lock, a cancel or a timeout on 18. All had the replies and left the statements of a direct connection. An uncertain unit ends its session.
-A unit that is cancelled while it is parked keeps none of its statements if a later one has a named Parse. The replies say so, as a server's do when it is cancelled in the first Parse, and psycopg overlooks both.
+A unit that is cancelled while it is parked kept none of its statements if a later one had a named Parse, which psycopg overlooked. That is [fixed](bugs/cancelled-pipeline-lost-its-statements.md).
 
 **Four backends are right, but slow.** That is the least `max-backends`. With 208 clients and no fault, statements waited up to 9 s if there were two sets of startup parameters, as on 501c820, and 3.5 s with one.
 

@@ -35,6 +35,9 @@ type refusal struct {
 	stake   stake
 	opens   bool // it would have left a transaction open
 	unnamed bool // its Binds of the unnamed statement are of one that has been weighed
+
+	lastName string              // of its last Parse with one of psycopg's names
+	last     *prepared.Statement // what that would have made
 }
 
 // endRefused returns the error that ends the session.
@@ -101,13 +104,26 @@ func (s *session) weighMessage(typ byte, body []byte) {
 	case typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.refusal.unnamed:
 	case typ == wire.MsgBind && bytes.HasPrefix(s.bind.Statement, []byte(psycopgStatement)) && !s.isParsed(n.first):
 		s.refusal.stake = max(s.refusal.stake, assumed)
+		s.keepCounted(s.bind.Statement)
 	case typ == wire.MsgBind && n.first == nil: // its Parse has been weighed
 	case n.first == nil:
 		s.refusal.stake = max(s.refusal.stake, assumed)
 	case typ == wire.MsgParse:
-		s.weighParse(s.parse.Name, n.first, n.params)
+		if s.weighParse(s.parse.Name, n.first, n.params); bytes.HasPrefix(s.parse.Name, []byte(psycopgStatement)) {
+			s.refusal.lastName, s.refusal.last = string(s.parse.Name), s.statements.Create(&s.parse, s.reading())
+		}
 	default:
 		s.weigh(n.first, n.params)
+	}
+}
+
+// keepCounted keeps a statement that psycopg has prepared and bound in a refused request, as its session may outlive
+// that, after a cancel. A server would have parsed it by then. Its next use does so, and shows any error.
+func (s *session) keepCounted(name []byte) {
+	st := s.refusal.last
+	if st != nil && s.refusal.lastName == string(name) && s.statements.Get(name) == nil &&
+		s.freezeOf(st) != classify.Moment && s.roomFor(prepared.SizeOf(len(st.SQL), len(st.Declared))) == nil {
+		s.statements.Put(name, st)
 	}
 }
 
