@@ -47,7 +47,7 @@ type durability struct {
 }
 
 // nothingCommits reports whether no message so far may have committed something that is yet to be secured.
-func (l *link) nothingCommits() bool { return !l.commits && l.committed|l.split == 0 }
+func (l *link) nothingCommits() bool { return l.commit != commitsEarly && l.committed|l.split == 0 }
 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
@@ -110,7 +110,7 @@ func (d *durability) noteResult(o *op, tag []byte) {
 
 // noteError takes a client's message that has failed.
 func (l *link) noteError(o *op) {
-	calls := l.commits
+	calls := l.commit == commitsEarly
 	if o.typ == wire.MsgQuery {
 		calls = o.stmt != nil && !o.stmt.Summary.Plannable
 	}

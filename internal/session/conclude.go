@@ -10,7 +10,9 @@ import (
 // conclude runs the queued messages, which end in one that the server answers with ReadyForQuery.
 func (s *session) conclude() error {
 	l := s.link
-	l.asked, l.ends = true, l.executed && !s.inBlock()
+	if l.stage = max(l.stage, atMessage); l.executed && !s.inBlock() {
+		l.commit = max(l.commit, commitsAtEnd)
+	}
 	if err := s.exchangeBut(s.checkAhead()); err != nil {
 		return err
 	}
@@ -33,13 +35,13 @@ func (s *session) conclude() error {
 		return s.endLease(true)
 	}
 	resets, chained := l.resets, l.block == blockChained
-	l.inFlight = inFlight{}
+	l.inFlight = inFlight{stage: atMessage}
 	if resets && l.runs && s.tx == wire.TxOpen { // outside a transaction, save does this
 		if err := s.restoreName(&l.reach.State); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
-	if l.asked = false; chained && s.tx == wire.TxOpen {
+	if l.stage = betweenMessages; chained && s.tx == wire.TxOpen {
 		s.restInBlock()
 	}
 	s.reportParams()
@@ -50,7 +52,7 @@ func (s *session) conclude() error {
 // Neither the client nor the pool waits for the other. synced says that the client is owed a ReadyForQuery.
 func (s *session) endLease(synced bool) error {
 	l := s.link
-	l.inFlight, l.asked = inFlight{}, false
+	l.inFlight = inFlight{}
 	s.setRunning(nil)
 	if s.owed = owesReplies; synced {
 		s.owed = owesReady

@@ -56,13 +56,13 @@ func (s *session) forward(typ byte, body []byte) error {
 	if e := s.reachBackend(typ, body); e != nil {
 		return s.turnAwayMessage(e, typ, body)
 	}
-	s.link.asked = true
+	s.link.stage = atMessage
 	err := s.forwardLeased(typ, body, simple)
 	if err != nil && !s.skipping {
 		s.midPipeline = !simple // which says whether a Sync will follow
 		s.weighMessage(typ, body)
 	} else if err == nil && s.link != nil {
-		s.link.asked = false
+		s.link.stage = betweenMessages
 	}
 	return err
 }
@@ -185,7 +185,7 @@ func (s *session) forwardSync() error {
 	if l.mixed && s.tx == wire.TxOpen && !l.executed && !l.block.closes() { // with no command between them, PostgreSQL 18 fails to commit a Query at Sync
 		l.parseAs(nil, nil, nil, op{hidden: true, trails: true})
 	}
-	s.midPipeline, l.atSync = false, true
+	s.midPipeline, l.stage = false, atSync
 	l.sync(op{})
 	return s.conclude()
 }
@@ -362,7 +362,9 @@ func (s *session) inBlock() bool {
 func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
 	l := s.link
 	if !s.inBlock() { // a procedure and some DDL commit by themselves
-		l.commits = l.commits || summary == nil || !summary.Plannable && !summary.Opens
+		if summary == nil || !summary.Plannable && !summary.Opens {
+			l.commit = commitsEarly
+		}
 	} else if summary != nil && summary.Only() == classify.Commit && s.tx != wire.TxFailed {
 		err = s.beforeCommit()
 	}
@@ -374,7 +376,9 @@ func (s *session) leadUpToExecute(summary *classify.Summary) (err error) {
 func (s *session) noteRun(summary *classify.Summary) {
 	l := s.link
 	l.executed = summary == nil || !summary.Has(classify.Commit, classify.Rollback) || summary.Count > 1 || !s.inBlock()
-	l.commits = l.commits || summary != nil && summary.Has(classify.Commit)
+	if summary != nil && summary.Has(classify.Commit) {
+		l.commit = commitsEarly
+	}
 	l.block = l.block.after(summary)
 }
 

@@ -12,14 +12,13 @@ import (
 type inFlight struct {
 	admitted *prepared.Statement // by the client's last message, Describes aside
 
-	block blockState
-	stop  stopState
-	copy  copyState
+	stage  stage
+	commit commitState
+	block  blockState
+	stop   stopState
+	copy   copyState
 
 	executed bool // run something since the last end of a transaction among them
-	commits  bool // commit before the request's end
-	ends     bool // and that end, which may commit, has been queued
-	atSync   bool // the client's Sync has been taken
 	aborted  bool // the server has ended the backend before it came to the request's end
 	recovers bool // end the failed state of one
 	resets   bool // reset settings
@@ -43,6 +42,24 @@ type inFlight struct {
 	resumable   *prepared.Statement // that insert, until the next Bind: a further Execute only fetches more of its rows
 	replaySince time.Time           // when the merge engine handed that insert back, if it did
 }
+
+// stage is how far the session has got with its client's request.
+type stage uint8
+
+const (
+	betweenMessages stage = iota
+	atMessage             // one has been taken, and is being forwarded
+	atSync                // and that is the Sync
+)
+
+// commitState says when the statements may commit.
+type commitState uint8
+
+const (
+	commitsNothing commitState = iota
+	commitsAtEnd               // of the request, which has been queued
+	commitsEarly               // before that end
+)
 
 // blockState is what the statements do to the transaction block, if none fails.
 type blockState uint8

@@ -38,7 +38,6 @@ type link struct {
 	answer answer // to the session's own query
 	broken error  // why the backend is lost
 	unfit  bool   // it works, but must not serve another lease
-	asked  bool   // a message of the client's is being forwarded
 
 	cause plain.Cause // why its client is an owner
 	transaction

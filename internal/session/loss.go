@@ -35,9 +35,9 @@ func (l *link) fate() fate {
 		return rolledBack
 	case l.stop != unstopped:
 		return rolledBack
-	case l.commits || l.ends && !l.aborted:
+	case l.commit == commitsEarly || l.commit == commitsAtEnd && !l.aborted:
 		return uncertain
-	case l.mixed && l.atSync && !l.aborted: // PostgreSQL 18 reports a block after a Query in a pipeline, and yet commits at the Sync
+	case l.mixed && l.stage == atSync && !l.aborted: // PostgreSQL 18 reports a block after a Query in a pipeline, and yet commits at the Sync
 		return uncertain
 	}
 	return rolledBack
@@ -119,12 +119,12 @@ func (s *session) endLost(e *wire.Error, inBlock bool) error {
 
 // owesReply reports whether the client waits for the answer to a message.
 func (l *link) owesReply() bool {
-	return l.asked || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden || o.reason != nil })
+	return l.stage != betweenMessages || slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden || o.reason != nil })
 }
 
 // owesOnlyReady reports whether the server has answered all of the client's messages ahead of its Sync.
 func (l *link) owesOnlyReady() bool {
-	return l.atSync && !slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden && o.typ != wire.MsgSync || o.reason != nil })
+	return l.stage == atSync && !slices.ContainsFunc(l.ops.Pending(), func(o op) bool { return !o.hidden && o.typ != wire.MsgSync || o.reason != nil })
 }
 
 // beforeSuccess cuts out off at the first end of a statement.

@@ -22,7 +22,7 @@ func (s *session) stream(length int) error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	mayCommit := (l.ends || l.commits) && l.reach.Kinds.Has(plain.Writes)
+	mayCommit := l.commit != commitsNothing && l.reach.Kinds.Has(plain.Writes)
 	if l.completed = false; mayCommit && length <= maxWhole {
 		if _, _, err := l.conn.R.Peek(); err != nil {
 			return l.lose(err)
