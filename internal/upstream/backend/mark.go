@@ -41,8 +41,8 @@ type Mark struct {
 	Run      Run
 	At       time.Time // just before that
 
-	Standby   bool // commits wait for one
-	NoSenders bool // none is connected
+	Standby bool // commits wait for one
+	Absent  bool // no replication connection may be that one
 }
 
 // commitNews is what the Own backends have last shown of the primary's commits.
@@ -71,7 +71,9 @@ func (n *commitNews) noteSettings(c *Conn, now commitSettings) {
 // StandbySQL is true if commits wait for a standby.
 const StandbySQL = `(pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '') AND NOT pg_catalog.pg_is_in_recovery())`
 
-const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `, NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders())`
+// markSQL counts a sender whose priority the login may not see.
+const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `,
+NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() WHERE pg_catalog.int4eq(sync_priority, 0) IS NOT TRUE)`
 
 // TakeMark renews the LastMark of all backends. c must be an Own one.
 func (c *Conn) TakeMark(ctx context.Context) error {
@@ -80,7 +82,7 @@ func (c *Conn) TakeMark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", NoSenders: rows[0][2] == "t"}
+	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: rows[0][2] == "t"}
 	for old := c.LastMark(); (old == nil || old.At.Before(at)) && !c.commits.mark.CompareAndSwap(old, mark); {
 		old = c.LastMark()
 	}

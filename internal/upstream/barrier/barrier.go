@@ -151,5 +151,5 @@ const stuckAfter = time.Second
 // StandbyAway reports whether Secure would probably wait for long, unless it can be spared.
 func (b *Barrier) StandbyAway(conn *backend.Conn) bool {
 	mark, since := conn.LastMark(), b.committing.Load()
-	return mark != nil && mark.Standby && (mark.NoSenders || since != nil && time.Since(*since) > stuckAfter)
+	return mark != nil && mark.Standby && (mark.Absent || since != nil && time.Since(*since) > stuckAfter)
 }

@@ -1,6 +1,6 @@
 """While the synchronous standby is away, a Query of several statements waits for it if one of them only reads by SQL that comes from a table.
 
-So does that of a client with a temporary view. Control: the read is its Query's only statement.
+So does that of a client with a temporary view, and a lone read before the node has noticed. Control: a lone read, afterwards.
 Found by a model that checked the changed tests.
 """
 
@@ -19,6 +19,7 @@ def case(site):
         viewer.must("CREATE TEMP VIEW own AS TABLE history")
     server.sql("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()")
     until(lambda: server.value("SHOW synchronous_standby_names") == "away")
+    early = [] if CONTROL else [endpoint.wire().query("SELECT run_report()", timeout=5).end for endpoint in (node, server)]
     time.sleep(1)  # for the next health check
     queries = ["SELECT run_report()"] if CONTROL else ["BEGIN; SELECT run_report(); COMMIT", "SELECT run_report(); COMMIT; BEGIN"]
 
@@ -26,7 +27,7 @@ def case(site):
         reads = [(endpoint.wire(), sql) for sql in queries] + [(viewers[endpoint], "TABLE own" if CONTROL else "BEGIN; TABLE own; COMMIT")]
         return [client.query(sql, timeout=5).end for client, sql in reads]
 
-    same(play(server), play(node))
+    same(early[1:] + play(server), early[:1] + play(node))
 
 
 main(case)

@@ -7,7 +7,7 @@ from rig import CONTROL, main, same, until
 
 
 def case(site):
-    server = site.postgres(wal_level="logical")
+    server = site.postgres(wal_level="logical", autovacuum="off")
     server.sql(
         "CREATE TABLE orders AS SELECT 'SELECT 1' AS command",
         "CREATE FUNCTION obey() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE (SELECT command FROM orders); END$$",
