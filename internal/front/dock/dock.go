@@ -65,6 +65,7 @@ func (d *Dock) watch() {
 		}
 		d.mu.Unlock()
 		d.crew.add(ready...)
+		clear(ready)
 	}
 }
 

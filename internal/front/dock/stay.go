@@ -78,6 +78,7 @@ func (c *Conn) leave() {
 	c.dock.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.work = nil // it holds the whole session, and stopped timers and reused lists of rows may point to c long after that has ended
 	c.stream = os.NewFile(uintptr(c.fd), "client")
 	if c.io = socket.NewStream(c.stream); c.closed {
 		c.stream.Close()
