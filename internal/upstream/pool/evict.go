@@ -79,17 +79,6 @@ func (l *ledger) keepsForFlushes(s *slot, q *queue, now time.Time) bool {
 	return flushes(s) && q.class != Flush && now.Sub(s.since) < coldAfter && l.count(flushes) <= l.budget.forFlushes()
 }
 
-// Where uses take turns, each turn costs the server a login. So a backend stays for longer, the more nodes there are.
-const (
-	turnPerNode = 20 * time.Millisecond
-	longestTurn = 2 * time.Second
-)
-
-// hasHadTurn reports whether s may make way for other clients.
-func (l *ledger) hasHadTurn(s *slot, now time.Time) bool {
-	return !s.kind.ServesClients() || now.Sub(s.opened) >= min(time.Duration(l.nodes()-1)*turnPerNode, longestTurn)
-}
-
 // mayOverdraw reports whether r may have the one backend beyond an automatic budget. A trial needs it for a moment only.
 func (l *ledger) mayOverdraw(r *request) bool {
 	return r.trial() && r.queue.class == Lookup && l.budget.overdraws && l.serverHasRoom && len(l.slots) == l.budget.size &&

@@ -39,6 +39,11 @@ func (l *ledger) next(now time.Time) (next *request, step move) {
 			}
 		}
 	}
+	if step.action == open && step.victim != nil && next.queue.kind == backend.General {
+		if r := l.owed(step.victim, now); r != nil {
+			return r, move{action: reuse}
+		}
+	}
 	return next, step
 }
 
