@@ -144,6 +144,9 @@ func (s *session) attach(n need) *wire.Error {
 			s.discard()
 			continue
 		} else if err == nil {
+			err = s.hearOut(ctx, held)
+		}
+		if err == nil {
 			err = s.setUp(n)
 		}
 		if err == nil && s.resetsName && mayName && !named && !held.Irreplaceable(ctx) { // by definitions that it has just read
@@ -156,6 +159,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.discard()
 		switch e := asServerError(err); {
 		case used && e.Code == codeReservedName: // by a library that another client has loaded
+		case errors.Is(err, errUnheard) && ctx.Err() == nil:
 		case e.Class() == "22" || e.Class() == "42":
 			e = e.WithSeverity("FATAL")
 			e.Hint = "A setting of this session is no longer valid, so pgcarpool cannot give it to a backend. Connect again."
@@ -325,6 +329,9 @@ func (s *session) detach() (l *link) {
 	l, s.link, s.holds, s.emptyBlock = s.link, nil, 0, false
 	s.hadTemporary = s.hadTemporary && !s.lease.Borrowed
 	s.statements.Leave()
+	if s.listener != nil {
+		s.listener.Claim(0, s.pid)
+	}
 	s.published.backend.Store(0)
 	s.published.pin.Store(nil)
 	return l

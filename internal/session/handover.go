@@ -27,6 +27,7 @@ func (s *session) lendChannels() error {
 		return nil
 	}
 	l.channel.Lent = s.listener.Channels()
+	s.listener.Claim(l.conn.PID, s.pid)
 	for some := range slices.Chunk(l.channel.Lent, lentAtOnce) {
 		l.reach.Kinds |= plain.Channels
 		if err := s.listenOnBackend(some); err != nil {
@@ -57,7 +58,7 @@ const channelsSQL = "SET LOCAL statement_timeout = 0; SET LOCAL client_encoding 
 // settleChannels moves the lease's changes to the hub, and leaves the backend with no channel.
 func (s *session) settleChannels() error {
 	ch := &s.link.channel
-	if ch.Lent == nil && !s.link.reach.Kinds.Has(plain.Channels) {
+	if s.holds &^= carry.Unmarked; ch.Lent == nil && !s.link.reach.Kinds.Has(plain.Channels) {
 		return nil
 	}
 	s.m.metrics.probes.channels.Inc()
@@ -77,12 +78,10 @@ func (s *session) settleChannels() error {
 // adoptChannels makes the backend's channels those of the session.
 func (s *session) adoptChannels(listed []string) error {
 	ch := &s.link.channel
+	s.link.noteUnmarked()
 	kept := map[string]bool{}
 	if ch.Lent != nil {
-		onBackend := map[string]bool{}
-		for _, channel := range listed {
-			onBackend[channel] = true
-		}
+		onBackend := setOf(listed)
 		var left []string
 		for _, channel := range ch.Lent {
 			if onBackend[channel] {
@@ -99,30 +98,18 @@ func (s *session) adoptChannels(listed []string) error {
 	if len(kept) == 0 {
 		return nil
 	}
-	if s.link.mayLackOwnNotifications() {
+	if s.link.needsMark() {
 		return s.handOver(listed, kept)
 	}
 	return s.leaveToHub()
 }
 
-// mayLackOwnNotifications reports whether only a mark shows that the backend and the hub have had all that the client sent.
-// Since PostgreSQL 19 a commit wakes no listener that another is about to wake, not even its own backend.
-func (l *link) mayLackOwnNotifications() bool {
-	const wakesLate = 19
-	return l.conn.MayBeAtLeast(wakesLate) && (l.reach.Kinds.Has(plain.Notifies) || !l.holds(l.check == passed))
-}
-
 // leaveToHub ends the listening of a backend that has had no notification which the hub lacks.
 func (s *session) leaveToHub() error {
-	ch := &s.link.channel
 	if _, err := s.ask("UNLISTEN *"); err != nil {
 		return err
 	}
-	// The server delivers all that has been committed before it answers. After a cancel they only come later.
-	// The client's own are the last from this backend, until it is given up.
-	if pid := s.link.conn.PID; s.listener.Sync(s.waitContext()) == nil {
-		s.listener.Claim(carry.CountFrom(ch.Received, pid), pid, s.pid)
-	}
+	_ = s.listener.Sync(s.waitContext()) // after a cancel they only come later
 	return nil
 }
 
@@ -137,11 +124,9 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		return waitError(s.ctx, err)
 	}
 	defer s.listener.Unlisten(mark)
-	// A commit that notifies keeps all others from doing so, for as long as it waits for a standby. Then none is under way.
-	// Nor is any while the server's queue is full.
 	err := s.sendMark(mark, markPatience)
-	if wire.HasCode(err, wire.CodeLockTimeout) || wire.HasCode(err, queueFull) {
-		if !l.channel.Overflowed() && carry.AllOn(l.channel.Received, kept) {
+	if noneCanNotify(err) { // then none is under way
+		if !l.channel.Overflowed() && carry.AllOn(l.channel.Received, kept) && (len(kept) == 0 || s.doWithoutMark()) {
 			return s.leaveToHub()
 		}
 		err = s.sendMark(mark, "0")
@@ -161,23 +146,32 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		err = notify.Overflow()
 	} else if err == nil {
 		own := carry.Before(l.channel.Received, mark)
-		earlier, had := carry.Without(shared, own), len(s.out)
 		carry.ReplaceSender(own, l.conn.PID, s.pid)
+		earlier, had := carry.Without(shared, own), len(s.out)
 		s.out = slices.Concat(s.out, earlier, own)
 		s.showSenders(s.out[had:])
+		l.unmarked, l.marked = false, true
 	}
 	return err
 }
 
-const (
-	markPatience = "'200ms'"
-	queueFull    = "54000"
-)
+const markPatience = "'200ms'"
+
+// noneCanNotify reports whether a mark has failed because the server's queue is full, or because a commit that notifies
+// keeps all others from doing so, as while it waits for a standby.
+func noneCanNotify(err error) bool {
+	const queueFull = "54000"
+	return wire.HasCode(err, wire.CodeLockTimeout) || wire.HasCode(err, queueFull)
+}
+
+func markSQL(mark, lockTimeout string) string {
+	return "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = " + lockTimeout + "; NOTIFY " + sqltext.QuoteIdent(mark)
+}
 
 // sendMark notifies a channel, and returns when the backend has read the queue up to there.
 func (s *session) sendMark(mark, lockTimeout string) error {
-	ch, quoted := &s.link.channel, sqltext.QuoteIdent(mark)
-	_, err := s.ask("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = " + lockTimeout + "; LISTEN " + quoted + "; NOTIFY " + quoted)
+	ch := &s.link.channel
+	_, err := s.ask(markSQL(mark, lockTimeout) + "; LISTEN " + sqltext.QuoteIdent(mark))
 	// PostgreSQL 19 does not wake a backend for its own notification if another is about to.
 	for seen := 0; err == nil && !ch.Overflowed(); err = s.receive() {
 		if seen += len(carry.Before(ch.Received[seen:], mark)); seen < len(ch.Received) {

@@ -30,6 +30,7 @@ type link struct {
 	leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
 
 	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
+	unmarked     bool // it may have sent a notification since its last mark
 
 	// The messages under way.
 	send   []byte
@@ -59,6 +60,7 @@ type transaction struct {
 	portals map[classify.Name]*prepared.Statement // named portals whose statements are followed
 	lent    []classify.Name                       // the statements that PREPARE has made on the backend
 	channel carry.Channels
+	marked  bool // a mark has followed it
 
 	bound    bool // a portal has been made or a Query run
 	runs     bool // a query, a write or a call has
@@ -71,6 +73,7 @@ type transaction struct {
 // reset forgets a client, and keeps the memory.
 func (l *link) reset() {
 	l.unnamed, l.cause = nil, plain.Cause{}
+	l.noteUnmarked()
 	l.forgetTransaction()
 }
 
@@ -81,6 +84,7 @@ func (t *transaction) forgetTransaction() {
 
 // nextTransaction forgets as much as a pinned backend may.
 func (l *link) nextTransaction(holds carry.Holds) {
+	l.noteUnmarked()
 	if holds&carry.Unread != 0 { // all must be read again
 		l.transaction = transaction{reach: l.reach, runs: l.runs, lent: l.lent, channel: l.channel}
 		return
@@ -91,7 +95,7 @@ func (l *link) nextTransaction(holds carry.Holds) {
 func linkOf(conn *backend.Conn) *link {
 	l, ok := conn.Local.(*link)
 	if !ok {
-		l = &link{conn: conn, counts: counts{movedAt: plain.Now()}}
+		l = &link{conn: conn, counts: counts{movedAt: plain.Now()}, unmarked: conn.Converted}
 		conn.Local = l
 	}
 	if conn.Lent { // or the look-up's reads of the catalog would fail the next check

@@ -26,7 +26,7 @@ func (s *session) save() error {
 	if isRefusal(err) || l.broken != nil { // mostly a lock or a half-dropped object, which is over in a moment
 		err = s.collect()
 	}
-	l.unfit = l.unfit || !expected && (s.valued != settings || s.holds&^holds != 0) // code has come and gone, and may have left more
+	l.unfit = l.unfit || !expected && (s.valued != settings || s.holds&^(holds|carry.Unmarked) != 0) // code has come and gone, and may have left more
 	s.takeOwnership()
 	s.noteLurking()
 	s.reportParams()

@@ -12,15 +12,28 @@ they have delivered all before it. The proof says which statements may notify, a
 **Weighed, not built.** Nothing but a signal makes a listening backend read the queue, so a further round trip would only narrow the gap.
 A mark behind every write needs no proof, but would take the cluster's lock for notifiers in each transaction of a listener.
 
-**Cost.** Such a transaction takes one more commit that notifies, and a `LISTEN` on the shared backend. If the mark cannot be sent, because that lock is held for 200 ms or the queue is full, the session counts as before.
-It is then wrong only if another notifier has still not sent its signal.
+**Cost.** Such a transaction takes one more commit that notifies, and a `LISTEN` on the shared backend.
 
 **Tests.** `TestOwnNotificationIsKnownWhenItsBackendWakesLate` and `TestOwnNotificationIsKnownWhenTheSharedBackendWakesLate`. A relay holds the notification back until the next one. Both failed at their first statement without the fix.
 
-**Still open:** `wrong-own-notification-without-a-mark-on-19`. The notification arrives, once and in order, with the backend's process ID. These ways were weighed against the source of 19:
+## When no mark can be sent
 
-| Way | Why not |
+Case: `wrong-own-notification-without-a-mark-on-19`. If the notifiers' lock was held for 200 ms, or the queue was full, the session counted as before, and could be wrong.
+
+| Way | Result |
 |---|---|
-| Wait for the mark however long | A transaction that only *may* have notified would [hang while a standby is away](channel-handover-counted-on-its-mark.md), which is far likelier than this race |
-| Wake the backend otherwise | Only a commit that notifies sends that signal. A `LISTEN` reads the queue only if it is the session's first |
-| Close the backend, and claim all that still comes from its ID | The shared backend may be late with what the previous holder sent. A client that skips its own notifications would then miss one |
+| Wait for the mark however long | Not built. A transaction that only *may* have notified would [hang while a standby is away](channel-handover-counted-on-its-mark.md) |
+| Wake the backend otherwise | Not built. Only a commit that notifies sends that signal. A `LISTEN` reads the queue only if it is the session's first |
+| Close the backend, and claim all that still comes from its ID | Not built. Nothing says when that claim ends, and the system may give the ID to another process |
+| Claim by the lease, and keep the backend until a mark gets through | Built and kept |
+
+**Fix.** The count is gone. Whatever the shared backend delivers from a backend while a listener has it is that client's own. That is exact if all has been heard at both ends of the lease:
+
+- At the start, a Sync of the shared backend shows that. On 19 it takes a mark, but only if the backend may have notified since its last one. If that mark cannot be sent, the backend is closed and the listener takes another.
+- At the end, a listener whose mark cannot be sent stays pinned, so its claim goes on. Its next transaction tries again. Without a pin it waits for the mark, which is a stated limit: the node only waits, for want of a backend.
+
+**Cost.** One more Sync of the shared backend for each lease of a listener. On 19, while nobody can notify, a listener waits 200 ms for each backend that it must close. Clients that do not listen only set a flag.
+
+**A wrong guess.** A spare pin seemed enough. A node that had just started had none, and the listener waited for the standby.
+
+**Test.** The case now has the leased backend, the shared one or both wake late, and blocks either mark.

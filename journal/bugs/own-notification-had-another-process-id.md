@@ -9,7 +9,7 @@ its own, and dropped those that other clients had sent from that backend.
 
 **Fix.** A leased backend listens on its client's channels, so the session knows how many notifications are the client's own. Before it gives the
 backend up, it marks that many of the last from this backend in its queue. They are delivered with the ID that the client was told last: at
-login, or by a `SELECT` of `pg_backend_pid()`. Another's that has this ID gets 0. It costs no round trip.
+login, or by a `SELECT` of `pg_backend_pid()`. Another's that has this ID gets 0. It costs no round trip. [The lease has since replaced that count](own-notification-came-after-its-count.md#when-no-mark-can-be-sent).
 
 **Weighed.** Answering `pg_backend_pid()` with the login's ID. Clients also look that up in `pg_locks` and `pg_stat_activity`.
 

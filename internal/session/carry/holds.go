@@ -5,7 +5,7 @@ package carry
 import "strings"
 
 // Holds is a set of reasons why a session cannot leave its backend.
-type Holds uint8
+type Holds uint16
 
 // The reasons.
 const (
@@ -13,10 +13,11 @@ const (
 	Lock
 	Cursor
 	Prepared
-	Owner   // it has run code that is not proved, or has state that cannot be read back; lasts until DISCARD ALL
-	Unread  // a probe failed
-	Setting // another backend might refuse one of its settings; lasts until they change
-	Frozen  // a prepared statement has the time of its Parse
+	Owner    // it has run code that is not proved, or has state that cannot be read back; lasts until DISCARD ALL
+	Unread   // a probe failed
+	Setting  // another backend might refuse one of its settings; lasts until they change
+	Frozen   // a prepared statement has the time of its Parse
+	Unmarked // its own notifications may be still to come; lasts until its next transaction
 )
 
 func (h Holds) String() string {
@@ -24,6 +25,7 @@ func (h Holds) String() string {
 	for i, reason := range [...]string{
 		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
 		"state that cannot be read back", "a failed probe", "a setting that another backend might refuse", "a time fixed by a prepared statement",
+		"notifications that may be still to come",
 	} {
 		if h&(1<<i) != 0 {
 			reasons = append(reasons, reason)

@@ -34,16 +34,6 @@ func notifications(stream []byte) iter.Seq[notification] {
 	}
 }
 
-// CountFrom returns how many of a stream's notifications have a process ID.
-func CountFrom(stream []byte, pid uint32) (count int) {
-	for n := range notifications(stream) {
-		if n.isFrom(pid) {
-			count++
-		}
-	}
-	return count
-}
-
 // ReplaceSender changes one process ID to another throughout a stream.
 func ReplaceSender(stream []byte, from, to uint32) {
 	for n := range notifications(stream) {

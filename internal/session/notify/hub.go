@@ -107,8 +107,7 @@ type notification struct {
 	waiting     int
 	conversions map[string]*request // by client_encoding
 
-	sender    *Subscriber // if that has claimed it
-	senderPID uint32      // and the process ID that it is to see
+	sender *Subscriber // if that has claimed it
 }
 
 // deliver queues n for each of the subscribers.

@@ -29,6 +29,8 @@ type Subscriber struct {
 	due      uint64      // the number of the last notification that Take waits for
 	backlog  int         // bytes in queue
 	lost     *wire.Error // set once notifications have been missed
+	claimed  uint32      // the backend whose notifications are the client's own
+	pid      uint32      // which they get
 }
 
 // Listen returns once the client listens on the channels: it will get every notification that is committed after
@@ -163,22 +165,18 @@ func (s *Subscriber) SyncTo(ctx context.Context, mark string, kept map[string]bo
 	return s.lost
 }
 
-// Claim gives another process ID, for this client alone, to the last few waiting notifications from a backend.
-func (s *Subscriber) Claim(few int, backendPID, pid uint32) {
+// Claim gives another process ID, for this client alone, to the notifications that come from a backend from now on.
+// It ends the last claim, and a backendPID of 0 makes no new one.
+func (s *Subscriber) Claim(backendPID, pid uint32) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
-	for i := len(s.queue) - 1; i >= 0 && few > 0; i-- {
-		if n := s.queue[i]; binary.BigEndian.Uint32(n.message[wire.HeaderLen:]) == backendPID {
-			n.sender, n.senderPID = s, pid
-			few--
-		}
-	}
+	s.claimed, s.pid = backendPID, pid
 }
 
 // appendPID appends the process ID of a notification, as this client is to see it.
 func (s *Subscriber) appendPID(dst []byte, n *notification) []byte {
 	if n.sender == s {
-		return binary.BigEndian.AppendUint32(dst, n.senderPID)
+		return binary.BigEndian.AppendUint32(dst, s.pid)
 	}
 	return append(dst, n.message[wire.HeaderLen:textStart]...)
 }
@@ -238,6 +236,9 @@ func (s *Subscriber) push(n *notification) {
 	if len(s.queue) == 0 {
 		h.behind[s] = struct{}{}
 		h.waking = append(h.waking, s)
+	}
+	if s.claimed != 0 && binary.BigEndian.Uint32(n.message[wire.HeaderLen:]) == s.claimed {
+		n.sender = s
 	}
 	n.waiting++
 	if n.waiting == 1 {
