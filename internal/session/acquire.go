@@ -144,10 +144,7 @@ func (s *session) attach(n need) *wire.Error {
 			s.discard()
 			continue
 		} else if err == nil {
-			err = s.hearOut(ctx, held)
-		}
-		if err == nil {
-			err = s.setUp(n)
+			err = s.setUp(ctx, held, n)
 		}
 		if err == nil && s.resetsName && mayName && !named && !held.Irreplaceable(ctx) { // by definitions that it has just read
 			s.discard()
@@ -238,8 +235,11 @@ func (s *session) meet() error {
 
 // setUp prepares a newly leased backend. It waits for each answer, since the client's statement must not run with the
 // wrong role or settings. Mostly there is nothing to do.
-func (s *session) setUp(n need) error {
+func (s *session) setUp(ctx context.Context, held *pool.Lease, n need) error {
 	l := s.link
+	if err := s.hearOut(ctx, held); err != nil {
+		return err
+	}
 	if l.conn.Settings() != s.settings {
 		ctx, cancel := context.WithTimeout(s.ctx, choreTimeout)
 		defer cancel()

@@ -55,13 +55,16 @@ class Listener(Wire):
 
 def case(site):
     server = site.postgres(synchronous_standby_names="away")
+    relay = LateWake(site, server.port)
+    node = site.proxy(relay)
+    node.sql("SELECT pg_advisory_lock(1)")  # waits until the node has room for pins
     for late in (("leased",), ("shared",), ("leased", "shared")):
         for blocked_at in (b"'200ms'", b"; LISTEN"):  # the mark ahead of the client's transaction, or the one behind it
-            run(site, server, late, blocked_at)
+            run(server, relay, node, late, blocked_at)
 
 
-def run(site, server, late, blocked_at):
-    relay, writer = LateWake(site, server.port), server.wire()
+def run(server, relay, node, late, blocked_at):
+    writer = server.wire()
 
     def block_the_mark(_, data):
         if blocked_at in data and not server.sql("SELECT 1 " + WAITING):
@@ -73,7 +76,6 @@ def run(site, server, late, blocked_at):
             relay.late = ()
         return True
 
-    node = site.proxy(relay)
     client = Listener(node.port, user="postgres", database="postgres")
     client.must("LISTEN news")
     ahead = blocked_at == b"'200ms'"
@@ -89,7 +91,8 @@ def run(site, server, late, blocked_at):
     if server.sql("SELECT pg_cancel_backend(pid) " + WAITING):
         writer.read()
     client.must("SELECT 1")
-    expect("still to come" not in str(node.console("SHOW PINS")), "the listener stays pinned although a mark can be sent")
+    expect(until(lambda: not node.console("SHOW PINS")), "the listener stays pinned although a mark can be sent")
+    client.close()
 
 
 main(case)
