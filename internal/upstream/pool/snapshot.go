@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -42,12 +43,14 @@ func (p *Pool) Snapshot() Snapshot {
 	p.mu.Lock()
 	defer p.unlock()
 	snap := Snapshot{Max: max(p.ceiling(), p.budget.places()), Budget: p.budget.places(), Paused: p.paused, Primary: p.upstream.Primary()}
-	for _, g := range p.groups {
-		if info := g.describe(); len(g.slots) > 0 || info.Clients > 0 || info.Waiting > 0 {
-			snap.Logins = append(snap.Logins, info)
+	byLogin := map[groupKey]LoginInfo{}
+	for key, g := range p.groups {
+		key.own = false // the proxy's own backends count with those of its role's clients
+		if info := g.addTo(byLogin[key]); len(g.slots) > 0 || info.Clients > 0 || info.Waiting > 0 {
+			byLogin[key] = info
 		}
 	}
-	slices.SortFunc(snap.Logins, func(a, b LoginInfo) int {
+	snap.Logins = slices.SortedFunc(maps.Values(byLogin), func(a, b LoginInfo) int {
 		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.User, b.User))
 	})
 	for _, s := range p.slots {
@@ -60,8 +63,10 @@ func (p *Pool) Snapshot() Snapshot {
 	return snap
 }
 
-func (g *group) describe() LoginInfo {
-	info := LoginInfo{Database: g.key.database, User: g.key.user, Clients: g.members.Len(), Idle: len(g.idle)}
+func (g *group) addTo(info LoginInfo) LoginInfo {
+	info.Database, info.User = g.key.database, g.key.user
+	info.Clients += g.members.Len()
+	info.Idle += len(g.idle)
 	for _, s := range g.slots {
 		switch {
 		case s.pinned:
