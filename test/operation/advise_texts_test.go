@@ -16,11 +16,12 @@ func TestAdviseJudgesQualifiedCastsAndExtract(t *testing.T) {
 		writes := []string{
 			"INSERT INTO jobs VALUES ('2020-01-01'::pg_catalog.timestamptz)",        // as River writes it
 			"INSERT INTO steps VALUES ((EXTRACT(EPOCH FROM now()) * 1000)::bigint)", // as DBOS does
+			"INSERT INTO dues VALUES (timestamp with time zone '2020-01-01')",
 		}
 		pg.Admin().Exec(t, "CREATE EXTENSION pg_stat_statements; CREATE TABLE jobs (at timestamptz); CREATE TABLE steps (ms bigint)",
-			"SELECT pg_stat_statements_reset()")
+			"CREATE TABLE dues (at timestamptz)", "SELECT pg_stat_statements_reset()")
 		pg.Admin().Exec(t, writes...)
 		report, _ := pgcarpool(t, "advise", "--upstream", pg.URL, "--watch=0s")
-		wantMentions(t, adviceUnder(t, report, "Would merge"), "INSERT INTO jobs", "INSERT INTO steps")
+		wantMentions(t, adviceUnder(t, report, "Would merge"), "INSERT INTO jobs", "INSERT INTO steps", "INSERT INTO dues")
 	})
 }

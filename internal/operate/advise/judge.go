@@ -52,7 +52,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 
 // The extension makes parameters of the constants in interval '1 day' and EXTRACT(EPOCH FROM t), which is no longer SQL.
 var (
-	typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time|timestamp|timestamptz|uuid|jsonb?|numeric)\s+(\$\d+)`)
+	typedLiteral = regexp.MustCompile(`(?i)\b(interval|date|time(?:stamp)?(?:tz|\s+with(?:out)?\s+time\s+zone)?|uuid|jsonb?|numeric)\s+(\$\d+)`)
 	timeField    = regexp.MustCompile(`(?i)\bextract\s*\(\s*(\$\d+)\s+from\b`)
 )
 
