@@ -1,0 +1,33 @@
+# What left the manual
+
+The manual had grown to 189 KB, mostly by a sentence for each fix. Many of those gave a branch of a mechanism, on which no reader could act.
+A page now keeps a sentence if it says what a client sees, names a limit, or gives a remedy. A list of every difference from a direct connection is long, but it stayed, since it bounds the promises.
+
+The rules below were true when they were cut. They are constants of the code, not promises, and the code has the present values.
+
+## Backends
+
+A new backend is slow at first. So a login adds only two at a time for flushes and two for sessions, and one more for every four that are at work.
+The next follows when one has ended its first lease, or has taken 100 ms over that or its login.
+
+While a login's backends keep coming back, it gets another only once its requests have lately waited for 20 ms in all. For statements that have two already, that is 20 ms for
+each node, and at most 0.5 s. A request that has begun a login still takes a backend that comes back sooner.
+
+If none of its statements has given a backend back for 0.1 s, they are waiting for a lock, their clients or long queries. Its backends then double with each round of logins, however slow those are.
+So a crowd of such clients holds the others up for about 0.3 s.
+
+The node finds the limit by trial: for a fifth of a second each, it allows a sixth fewer and a fifth more. If that finds no need for a limit, it tries again
+more and more rarely, down to every 26 s, and a trial may then delay some statements by up to 60 ms. Nodes try together if their clocks agree within
+about 50 ms; if not, they limit less. `pgcarpool_backends_busy_limit` shows the limit. To turn it off, set `busy-backends` to the budget.
+
+A new backend is costly, so a node opens them one at a time while logins usually take half as long again as their quickest. Beyond its share of `busy-backends`
+it then also pauses between them, the longer the slower they are, and for up to 10 s, unless its statements mostly wait for the network. For a second after flushes have [overloaded the server](../docs/scaling.md#when-the-primary-is-overloaded)
+it opens none for a use that has one, and runs only its share of 32 brief transactions for each login, but at least two. Backends that have been held for a second hold nobody back. No setting turns this off.
+
+Under 12 backends, `barrier` and `flush` share a place. A twelfth of the budget is kept for roles without a backend, and from 24 up the last of those places is for a database without one.
+Look-ups borrow an idle backend of their login. Without `max-backends`, a login's check may go one past the budget if the server had room at the last count. A node that has `max-backends` is left that many, up to an equal share.
+
+Once a transaction has waited a second for a pin while other statements wait too, such transactions keep half of what the pins leave, and the rest are refused.
+Where logins take turns at a backend, a turn serves the statements that waited for it, for up to 0.25 s. It lasts at least 20 ms for each other node, up to 2 s.
+
+Clients are disconnected from a primary that lacks transactions, even ones that rolled back, because drivers keep the IDs of types.
