@@ -68,3 +68,13 @@ Under load, with 400 clients at 6,000 rows/s on 100 tables, two nodes and six co
 
 In the first 3 s of the second run, reading the tables again took the server 0.9 s, the proofs' look-ups 0.6, sweeps 0.6 and comparing versions 0.5. Inserts were planned 10,700 times.
 Only the first of those is paid once by a node. The rest is paid by each backend for each table, so the next step is to send a table's rows to backends that know it.
+
+## Noticing that the server is back
+
+Those restarts were brief. After a longer one the node lost more time before it even knew: its pause between dials doubled up to a second. That pause now stays at 0.1 s, or 30 ms for each node,
+and grows to a second only over half a minute. A young outage then costs a starting server about 30 refused logins a second from up to 30 nodes.
+
+Two nodes, one of each build, watched the same eight restarts of 2 to 3 s. From the server's "ready" to the node's took 93 to 538 ms before, with a median of 327, and 33 to 140 after, with a median of 66.
+
+The backlog is as it was. By the server's log of statements over a millisecond, the first second after a restart under load had 81 logins. Reading the tables took 1.2 s, of which 0.8 went on parsing and planning that query,
+on 17 backends. 37 new session backends were swept, for 0.4 s. The server's six cores had six to seven processes ready throughout.

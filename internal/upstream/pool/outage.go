@@ -97,7 +97,7 @@ func (p *Pool) extendOutage(cause error, now time.Time) {
 	if p.outage.Cause == nil {
 		p.dropAbandoned()
 	}
-	if p.outage.Extend(cause, now) {
+	if p.outage.Extend(cause, p.nodes(), now) {
 		message := "cannot reach a writable database"
 		if p.upstream.Config().Standby {
 			message = "cannot reach a standby"

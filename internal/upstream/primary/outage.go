@@ -12,6 +12,13 @@ const (
 	LastBackoff  = time.Second
 )
 
+// Most outages are restarts of a few seconds, which the longest pause would lengthen by much. So a pause is no longer than
+// RecoveryInterval, unless there are many nodes to ask, or it is a small part of the outage so far. See journal/replanning.md.
+const (
+	pausePerNode = 30 * time.Millisecond
+	outageParts  = 30
+)
+
 // Jitter returns from half of d to all of it, so that nodes do not move in step.
 func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
 
@@ -25,6 +32,7 @@ type Outage struct {
 	Stalled bool
 	Fenced  bool // the server has said that it is no longer the primary
 
+	began   time.Time
 	backoff time.Duration
 	retry   time.Time
 	trying  bool
@@ -41,10 +49,14 @@ func (o *Outage) NoteDial() { o.trying = true }
 // Hasten ends the pause, since a new primary has been seen.
 func (o *Outage) Hasten() { o.backoff, o.retry = 0, time.Time{} }
 
-// Extend puts off the next dial, and reports whether the cause is worth a line in the log.
-func (o *Outage) Extend(cause error, now time.Time) (news bool) {
+// Extend puts off the next dial of one among so many nodes, and reports whether the cause is worth a line in the log.
+func (o *Outage) Extend(cause error, nodes int, now time.Time) (news bool) {
+	if o.Cause == nil {
+		o.began = now
+	}
 	news = o.Cause == nil || o.Cause.Error() != cause.Error() && o.backoff < LastBackoff
 	o.backoff = min(max(FirstBackoff, 2*o.backoff), LastBackoff)
-	o.Cause, o.retry, o.trying = cause, now.Add(Jitter(o.backoff)), false
+	pause := min(o.backoff, max(RecoveryInterval, time.Duration(nodes)*pausePerNode, now.Sub(o.began)/outageParts))
+	o.Cause, o.retry, o.trying = cause, now.Add(Jitter(pause)), false
 	return news
 }
