@@ -18,9 +18,9 @@ soak: build
 	scripts/with-postgres bin/carpoolbench faults soak --duration 30m --clients 1000 --rate 3000 --seed $$(date +%s)
 
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
-# Each runs a server, a node and many clients, which together keep about three cores busy.
+# Each runs a server, a node and many clients, which together keep about three cores busy. Vetting is left to lint.
 PARALLEL ?= $(shell echo $$(( $$(nproc) / 3 + 2 )))
-GO_TEST = scripts/with-postgres go test -p 3 -parallel $(PARALLEL) -count=1 -timeout=60m
+GO_TEST = scripts/with-postgres go test -vet=off -p 3 -parallel $(PARALLEL) -count=1 -timeout=60m
 LONG = ^($(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|'))$$
 test:
 	$(GO_TEST) -skip '$(LONG)' ./...
