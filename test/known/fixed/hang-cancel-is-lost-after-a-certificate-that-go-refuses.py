@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from rig import CONTROL, HOST, Query, expect, main
+from rig import CONTROL, HOST, Query, expect, main, until
 
 
 def case(site):
@@ -27,7 +27,7 @@ def case(site):
     server.sql("SELECT pg_reload_conf()")
     time.sleep(1)
     client.send(Query("SELECT pg_sleep(5)"))
-    time.sleep(0.5)
+    assert until(lambda: server.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
     client.cancel()
     reply = client.read()
     expect(reply.code == "57014", f"the cancelled statement gave {reply}")

@@ -1,6 +1,6 @@
 """A role with `CONNECTION LIMIT 2` keeps a custom setting that is made by SQL from a table."""
 
-from rig import CONTROL, main, same
+from rig import CONTROL, main, same, until
 
 
 def case(site):
@@ -16,6 +16,8 @@ def case(site):
         client.must("SELECT run()")
         answers.append(client.must("SELECT current_setting('app.tenant', true)"))
         client.close()
+        if target is server:  # its backend counts against the limit
+            assert until(lambda: not server.sql("SELECT FROM pg_stat_activity WHERE usename = 'app'"))
     same(*answers)
 
 

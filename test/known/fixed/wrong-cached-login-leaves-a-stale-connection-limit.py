@@ -16,6 +16,7 @@ def case(site):
     connect = lambda target: psycopg.connect(target.url("app", password="pw"), autocommit=True)
     connect(node).close()
     time.sleep(4)
+    assert until(lambda: not server.sql("SELECT FROM pg_stat_activity WHERE usename = 'app'"), 30)
     other = connect(server)
     pid = other.info.backend_pid
     if CONTROL:
