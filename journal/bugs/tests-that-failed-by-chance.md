@@ -98,4 +98,10 @@ The test promotes the standby only once the old postmaster has ended. A postmast
 
 With such a client `Crash` took 60 s on 15, and under a second on 18 and 19. It now signals the children that are left after a second. `TestCrashDoesNotWaitForASilentClient` fails on 15 without that.
 The failed run kept no server log. But with a minute's sleep in that place, two runs refused 207 and 243 rows, and one failed in the same way, with a row acknowledged after 61 s.
-We did not trace why that row was not refused sooner.
+
+Those rows could not be refused, since they had been sent. With a sleep of 75 s, four rows in three runs waited to its end, and the nodes' stacks showed
+each in its session, reading from its backend. We had looked for a parked row that misses its timer, and there was none.
+
+`session-silence` should have ended those links after 30 s. With a sleep of 105 s they ended after 86 to 89 s. Inferred from that: the relay drops only what it receives, so it
+keeps resending a reply that was under way, and each copy counts as an acknowledgment. The gaps double, and the first of over 30 s begins after about 52 s.
+A node could count from its own first resend instead. We left that, since it changes no answer, and the manual states the longer wait.
