@@ -31,3 +31,16 @@ Once a transaction has waited a second for a pin while other statements wait too
 Where logins take turns at a backend, a turn serves the statements that waited for it, for up to 0.25 s. It lasts at least 20 ms for each other node, up to 2 s.
 
 Clients are disconnected from a primary that lacks transactions, even ones that rolled back, because drivers keep the IDs of types.
+
+## Logins
+
+A login costs the database one cheap query, which logins that arrive together share. The trial login is repeated in the background while clients keep logging in, and a refusal is never reused.
+Trials of logins that have clients go first. A login that takes over 64 ms stops counting towards the 16 for each core.
+
+When the node itself closes the last backend from an old password's time, the login's other backends take its place. A statement that is known to pin does not get the last backend of several other clients.
+Startup options with a custom setting get a backend at login only while half the budget is free. In the upstream URL's database, a login trigger fires during a pause only for a client's login, and when the node has to log in again.
+
+## Replication connections
+
+A read must not wait for a synchronous standby, which may be this very client. To see whether a `SELECT` writes, the node runs it inside a transaction of its own, or proves it by the catalog if its query commits by itself.
+Without `pg_lock_status` every `SELECT` counts as a write, except the one with which a subscriber or `pg_recvlogical` begins.

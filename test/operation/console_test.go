@@ -86,7 +86,7 @@ func TestShowClientsPoolsAndPins(t *testing.T) {
 
 func TestEveryListedCommandRunsInPsqlAndIsDocumented(t *testing.T) {
 	t.Parallel()
-	s, manual := newSite(t), readFile(t, "../../docs/operation.md")
+	s, manual := newSite(t), readFile(t, "../../docs/monitoring.md")
 	victim := s.proxied.Dial(t)
 	commands := s.show(t, "HELP", "command")
 	if len(commands) == 0 {

@@ -57,7 +57,7 @@ func TestAlertsAndManualNameMetricsOfAFreshNode(t *testing.T) {
 	t.Parallel()
 	metrics := newSite(t).Metrics(t)
 	selector := regexp.MustCompile(`(pgcarpool_\w+)(?:\{(\w+)[=!~]+"([\w|]+)"\})?`)
-	for _, path := range append(released("metrics.txt"), "../../packaging/alerts.yml", "../../docs/operation.md") {
+	for _, path := range append(released("metrics.txt"), "../../packaging/alerts.yml", "../../docs/operation.md", "../../docs/monitoring.md") {
 		uses := selector.FindAllStringSubmatch(readFile(t, path), -1)
 		if len(uses) == 0 {
 			t.Errorf("%s names no metric", path)
