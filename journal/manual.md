@@ -44,3 +44,10 @@ Startup options with a custom setting get a backend at login only while half the
 
 A read must not wait for a synchronous standby, which may be this very client. To see whether a `SELECT` writes, the node runs it inside a transaction of its own, or proves it by the catalog if its query commits by itself.
 Without `pg_lock_status` every `SELECT` counts as a write, except the one with which a subscriber or `pg_recvlogical` begins.
+
+## Merging
+
+A blocked row that finds no backend is tried again after 50 ms, and then ever less often, up to every 8 s. So one whose lock has gone waits at most twice as long again, and a crowd merges once its lock has gone.
+It gets one more try before `statement_timeout` ends its wait.
+
+A batch commits only if every function, type and table that it could reach is as it was proved, and no new one has taken any of their names. Otherwise its backend is closed too.

@@ -21,7 +21,7 @@ Two more were not timed by themselves. A counter's flush now takes its turn afte
 ## At full size
 
 Commits 46c2695 and 6172548 took turns on 8 cores, for one run of each form. The second also has other work on batch sizes and sessions, but not the two fixes of the next section.
-[The manual](../docs/functions.md#speed) has its multiples. On an earlier build and another host, `audited` had got 2.2.
+[The last section](#beside-direct-connections) has its multiples. On an earlier build and another host, `audited` had got 2.2.
 
 | Thousand rows/s | `audited` | `appended` | `tallied` | `increment` | `heartbeat` | `notifying` | `computed` | `uuid7` | `looked-up` |
 |---|---|---|---|---|---|---|---|---|---|
@@ -56,3 +56,28 @@ All triggers of a statement run in its last row's `TimeZone`, so each zone gets 
 - **Audit triggers over arrays.** `lastval()` must give each client its own audit row's ID. Nothing of ours can run between two rows' triggers, and other backends draw in between, so the IDs cannot be counted off.
   That keeps `audited` the slowest form: its insert takes 42 of the server's 71 µs.
 - **Savepoints,** to keep the work ahead of a bad row. They need a `COMMIT` statement, and without one an error proves that nothing was committed. Guards remove most of the same waste.
+
+## Beside direct connections
+
+4,000 clients send 1% bad statements and 1% other work, on [the usual machine](../docs/performance.md#method). A multiple is of the best of 32, 64 and 128 direct connections; the target is 2.5.
+Each line is **one** run of 3 s, with a clean audit. Runs differ by a tenth or more, so `audited` and `looked-up` may miss the target on another day.
+
+| Form | What it is | Thousand a second | Multiple | Server µs for each | p99, ms |
+|---|---|---|---|---|---|
+| `uuid7`\* | A default of one's own | 73 | 5.2 | 72 | 93 |
+| `computed`\* | A trigger that computes | 62 | 4.5 | 68 | 135 |
+| `notifying` | One that notifies | 127 | 56 | 47 | 57 |
+| `tallied` | One that counts, on hot keys | 75 | 3.9 | 77 | 171 |
+| `audited` | One that appends, and draws an ID | 61 | 2.6 | 102 | 147 |
+| `appended` | A call that inserts | 78 | 2.9 | 75 | 124 |
+| `looked-up`\* | A subquery in `VALUES` | 41 | 2.6 | 120 | 359 |
+| `heartbeat` | An `UPDATE` by key | 96 | 3.3 | 65 | 166 |
+| `increment` | The same on hot keys | 90 | 4.6 | 71 | 241 |
+
+\* The host was busy with others' work, which slowed direct connections too.
+
+Upserts that [fold](../docs/merging.md#hot-keys) (`counter`) reached 144,000 a second with a p99 of 66 ms. That is 9.5 times 64 direct connections, the only count tried there.
+
+```sh
+bin/carpoolbench run --no-bulk --direct 32,64,128 --step 1s --warm-up 3s --duration 3s --form audited
+```
