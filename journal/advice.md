@@ -67,3 +67,22 @@ which had PostgreSQL on three cores, the node on five and pgbench on four. Direc
 | `BEGIN`, an insert, `COMMIT` | 10,085 | 8,166 | 0.81 | 0.4 to 1.0 |
 
 Two were above their range, and none below.
+
+## Once more, with look-ups and units
+
+The cores were the same, and the model unchanged. Direct runs took 3 s; the proxied rate is of seconds 2 to 6. Each load ran once, on a busy machine.
+
+| Load | Direct, 32 | Proxied | Ratio | Estimate |
+|---|---|---|---|---|
+| Insert with `RETURNING`, two indexes | 18,104 | 146,354 | **8.1** | 2.5 to 8.0 |
+| That and a read by key, in turn | 15,881 | 36,146 | 2.3 | 1.2 to 3.4 |
+| Update of one of 200,000 rows | 14,540 | 90,786 | 6.2 | 2.5 to 7.9 |
+| Eight rows in one `VALUES` | 13,557 | 37,819 | 2.8 | 1.3 to 5.1 |
+| Two inserts under one Sync | 13,188 | 113,897 | **8.6** | 2.4 to 8.0 |
+| Insert with a trigger that logs | 14,368 | 104,341 | 7.3 | 2.2 to 8.0 |
+| Insert with a look-up | 14,347 | 113,801 | 7.9 | 2.5 to 7.9 |
+| Call of a function that inserts | 18,516 | 184,960 | **10.0** | 2.5 to 8.0 |
+| Read by key | 78,142 | 58,733 | 0.75 | 0.4 to 1.0 |
+| `BEGIN`, an insert, `COMMIT` | 12,224 | 7,451 | 0.61 | 0.4 to 1.0 |
+
+Every verdict was right. Three gained more than their range, and again none less. The cap of 8 stays: these rows are narrower than real ones, and too high a promise does more harm than too low a one.

@@ -1,0 +1,34 @@
+# Trying it as a new user
+
+The tests cover each part of adoption by itself. This run used them together, by the manual, on one machine: three nodes with one config file and no `node-id` or `peers`,
+a PostgreSQL 18 primary with a standby, a second cluster, SCRAM everywhere, and Prometheus.
+
+| Step | What it showed |
+|---|---|
+| `go install ..@latest`, with git pointed at a local clone | It built, and `--version`, the log and `SHOW VERSION` named the commit |
+| `check` | It covered all three upstreams, and warned of a listed database that did not exist |
+| A database, an alias, the second cluster, the standby and two unknown names | Each reached its server, or got the server's error. The standby refused an insert and `LISTEN` |
+| `PAUSE billing`; then a crash of that cluster | Its insert waited and was stored. The other cluster's went on, and so did plain `/readyz` during the pause |
+| Six cancel requests, each through another node than its query, two for each upstream | All cancelled |
+| A lock with one waiter on its own node and one on another | `blocked_by` led through both nodes to the holder |
+| 2,000 rounds on each node of an insert, a read and a transaction of three statements | A node's counts rose by exactly 2,000 merged inserts, 6,000 requests and 4,000 transactions |
+| The dashboard's 19 queries, sent to Prometheus | Each gave series, and the rates matched the load. Grafana itself was not run |
+| `UPGRADE` with a client connected; `PAUSE` with an open transaction | The client kept its setting. The pause took 5.1 s, and warned of one ended client |
+| 48 rules of merging.md and functions.md, by `explain` | 47 held. `nextval` under a `CASE` does not merge, which the page now says |
+| 11 statements that should or should not pin | All did as sessions.md says. Once, `SHOW PINS` still had a pin just after its `DEALLOCATE`; a second try did not show that |
+
+## What was wrong
+
+- **`SHOW POOLS` had two rows for the proxy's own login,** which nothing told apart. They are one now.
+- **`advise` said that an insert with `timestamp with time zone '..'` passes through.** Of 27 kinds of write it agreed with `explain` on 22, and this was its one wrong verdict.
+  Four were not judged, since the statistics had taken the types from literals, as in `concat($1, $2)`. A guessed type could give a wrong verdict, so those stay.
+
+## Settings and files
+
+Beside 0.2.0, after the same two statements, the new build had every flag of `serve`, `check` and `explain`, every series and its labels, and every column of the console in its old place.
+Only the default of `node-id` differed, as the changelog says.
+
+52 variants of a config file, a file of host rules and a password file were tried, as editors and operating systems write them. 41 gave the same result, and one had a key taken out on purpose.
+The other ten were refused: empty files or values, lines that end in a lone CR, a Markdown fence, a no-break space, and spaces behind a password. None was misread.
+
+A search for repeated runs of six lines found no copied logic outside the tests, only imports, tables and declarations.
