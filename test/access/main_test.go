@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -38,6 +39,10 @@ type site struct {
 
 func newSite(t testing.TB, options localpg.Options, setup ...string) site {
 	t.Helper()
+	// A worker would wait for the tests' locks, and commit what a promoted standby lacks.
+	settings := map[string]string{"autovacuum": "off"}
+	maps.Copy(settings, options.Settings)
+	options.Settings = settings
 	pg := harness.StartPostgres(t, options)
 	harness.Must(t, pg.Exec(t.Context(), `
 		CREATE ROLE app LOGIN PASSWORD 'first';
