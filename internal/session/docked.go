@@ -31,7 +31,7 @@ func (h *habit) note(r *request, result *merge.Result) {
 	}
 }
 
-// interrupt takes the start of a transaction that passes through. A client that seldom sends one docks again after its next insert.
+// interrupt takes the start of a transaction that is not merged. A client that seldom sends one docks again after its next insert.
 func (h *habit) interrupt() {
 	if *h == firmHabit {
 		*h = dockingHabit - 1
@@ -68,6 +68,7 @@ func (s *session) stayDocked() error {
 	if done, err := s.answerLocally(st, true); done || err != nil {
 		return err
 	}
+	s.habit.interrupt()
 	return s.passMessage()
 }
 

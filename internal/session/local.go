@@ -103,7 +103,7 @@ func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool
 			return true, err
 		}
 	}
-	switch s.habit = outOfHabit; {
+	switch {
 	case s.link != nil: // for a replay
 	case r.continues:
 	case r.runs() && s.isPing(st) && s.m.pool.Down(): // or its client's pool would keep a useless connection
@@ -114,6 +114,8 @@ func (s *session) answerLocally(st *prepared.Statement, offered bool) (done bool
 	}
 	if !done {
 		s.forget(st)
+	} else if s.tx == wire.TxIdle { // a BEGIN counts with its first statement
+		s.habit.interrupt()
 	}
 	return done, err
 }
