@@ -89,7 +89,7 @@ type Progress uint8
 // The stages of Progress.
 const (
 	Underway Progress = iota // the session will be kicked
-	Stored                   // Finish will return Committed at once
+	Answered                 // Finish will return Committed at once, or Refused for a single row
 	Involved                 // Finish may block, or return something else
 )
 
@@ -100,8 +100,8 @@ func (c *Client) Progress() Progress {
 		return Involved
 	case !c.row.returned.Load() && c.waiter.stayAlert():
 		return Underway
-	case c.row.returned.Load() && c.row.outcome == Committed:
-		return Stored
+	case c.row.returned.Load() && (c.row.outcome == Committed || c.row.outcome == Refused && c.row.unit == nil):
+		return Answered
 	}
 	return Involved
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A docked session's requests are served by the dock's goroutines, as long as each is an insert that parks and
-// commits. For anything else its own goroutine takes over, from wherever the request has got to.
+// gets its answer there. For anything else its own goroutine takes over, from wherever the request has got to.
 
 // habit counts a client's recent inserts that were cheaper docked, less those that were not. Docking takes
 // several system calls, and pays only where many rows arrive together.
@@ -76,7 +76,7 @@ func (s *session) stayDocked() error {
 func (s *session) workDocked() bool {
 	for s.takeScratch(); ; {
 		if st := s.inserting; st != nil {
-			if progress := s.merger.Progress(); progress != merge.Stored {
+			if progress := s.merger.Progress(); progress != merge.Answered {
 				return progress == merge.Underway
 			} else if s.watched.Stale() { // its answer must tell of that
 				return false
