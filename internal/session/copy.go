@@ -18,7 +18,7 @@ func (s *session) copyIn(o *op) error {
 		return err
 	}
 	l := s.link
-	p := &pump{in: s.in, conn: l.conn, rearm: s.disarm, flushes: o.typ == wire.MsgExecute}
+	p := &pump{in: &s.in, conn: l.conn, rearm: s.disarm, flushes: o.typ == wire.MsgExecute}
 	done := make(chan error, 1)
 	s.grown = true
 	go func() {

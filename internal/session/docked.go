@@ -49,17 +49,13 @@ func (s *session) mayDock() bool {
 func (s *session) stayDocked() error {
 	s.disarm()
 	s.docked = true
-	var panicked error
-	err := s.socket.Stay(func() (stays bool) {
-		panicked = s.m.contained.Run(func() { stays = s.workDocked() })
-		return stays
-	})
+	err := s.socket.Stay(s)
 	s.docked = false
 	s.takeScratch()
 
 	st := s.inserting
 	s.inserting = nil
-	if err != nil || panicked != nil { // of a reply, after which no request was begun
+	if err != nil || s.panicked { // of a reply, after which no request was begun
 		return errReset
 	}
 	if st == nil {
@@ -70,6 +66,12 @@ func (s *session) stayDocked() error {
 	}
 	s.habit.interrupt()
 	return s.passMessage()
+}
+
+// Work makes a session a dock.Worker.
+func (s *session) Work() (stays bool) {
+	s.panicked = s.m.contained.Run(func() { stays = s.workDocked() }) != nil
+	return stays
 }
 
 // workDocked does what can be done without blocking, and reports whether the session stays docked.

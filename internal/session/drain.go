@@ -36,7 +36,7 @@ const mostRefusals = 2
 // noteWritten moves the time by which a slow client has read its replies.
 func (s *session) noteWritten(bytes int) {
 	now := time.Now()
-	if !s.client.Balanced {
+	if !s.balanced {
 		bytes = 0
 	}
 	behind := max(0, s.readBy.Sub(now)) + time.Duration(bytes)*time.Second/slowReader

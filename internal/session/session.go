@@ -31,15 +31,17 @@ type session struct {
 	merger    *merge.Client
 	pid       uint32
 	connected time.Time
+	balanced  bool // client.Balanced
 
 	memory   *memory.Account // all reading goes through it, and the writing of replies
-	in       *wire.Reader
+	in       wire.Reader
 	*scratch              // nil while the session waits between requests
 	armedAt  plain.Moment // when the deadline of a pause was set; zero if there is none
 	grown    bool         // the read buffer may have outgrown its first size
 
 	habit     habit
 	docked    bool
+	panicked  bool                // in the dock
 	inserting *prepared.Statement // while docked: of the request that the merge engine has
 
 	idleSince    time.Time // kept only while the client has an idle-session timeout
@@ -126,10 +128,11 @@ const (
 
 func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 	s := &session{
-		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), loggedIn: plain.Now(), tx: wire.TxIdle,
+		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), balanced: client.Balanced,
+		loggedIn: plain.Now(), tx: wire.TxIdle,
 	}
 	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, func() { go s.abort() })
-	s.in = wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())
+	s.in = *wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())
 	s.in.Meter(s.hold)
 	s.merger = m.engine.NewClient(s.socket)
 	s.takeScratch()

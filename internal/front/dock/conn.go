@@ -39,9 +39,9 @@ type Conn struct {
 	state    atomic.Int32
 	readable atomic.Bool
 	evicted  atomic.Bool
-	work     func() bool
+	worker   Worker
 	unsent   []byte
-	left     chan any // ends the stay, with work's panic if it had one
+	left     chan any // ends the stay, with the worker's panic if it had one
 }
 
 // Wrap takes tcp over.

@@ -18,6 +18,12 @@ import (
 	"time"
 )
 
+type workerFunc func() bool
+
+func (f workerFunc) Work() bool { return f() }
+
+func stay(c *Conn, work workerFunc) error { return c.Stay(work) }
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -55,7 +61,7 @@ func echo(c *Conn) error {
 	buf := make([]byte, 100)
 	for {
 		reads := 0
-		if err := c.Stay(func() bool {
+		if err := stay(c, func() bool {
 			for ; reads < 5; reads++ {
 				n, err := c.Read(buf)
 				if err != nil {
@@ -115,7 +121,7 @@ func TestTLSGoesOnAfterMissingInputAndTimeouts(t *testing.T) {
 
 	got := make([]byte, 1)
 	var once sync.Once
-	must(t, c.Stay(func() bool {
+	must(t, stay(c, func() bool {
 		_, err := server.Read(got)
 		once.Do(func() { _, _ = server.Write([]byte{1}) })
 		return errors.Is(err, ErrNoInput)
@@ -140,7 +146,7 @@ func TestWriteThatWouldBlockEndsTheStayAndIsFinished(t *testing.T) {
 	_, _ = rand.Read(sent)
 	written, stayed := make(chan struct{}), make(chan error)
 	go func() {
-		stayed <- c.Stay(func() bool {
+		stayed <- stay(c, func() bool {
 			_, _ = c.Write(sent[:len(sent)-1])
 			_, _ = c.Write(sent[len(sent)-1:])
 			close(written)
@@ -168,7 +174,7 @@ func TestWhatEndsAStay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			conn, peer := connect(t, newDock(t))
 			var once sync.Once
-			must(t, conn.Stay(func() bool {
+			must(t, stay(conn, func() bool {
 				once.Do(func() { go func() { _ = c.end(conn, peer) }() })
 				return true
 			}))
@@ -190,7 +196,7 @@ func TestWorkFollowsEveryKickAndNeverOverlaps(t *testing.T) {
 	c, _ := connect(t, newDock(t))
 	var given, inside atomic.Int32
 	var once sync.Once
-	must(t, c.Stay(func() bool {
+	must(t, stay(c, func() bool {
 		defer inside.Add(-1)
 		if inside.Add(1) > 1 {
 			t.Error("work runs twice at once")
@@ -217,7 +223,7 @@ func TestPanicReachesTheOwner(t *testing.T) {
 		}
 	}()
 	go func() { _, _ = peer.Write([]byte{1}) }()
-	_ = c.Stay(func() bool {
+	_ = stay(c, func() bool {
 		if n, _ := c.Read(make([]byte, 2)); n > 0 {
 			panic("bug")
 		}

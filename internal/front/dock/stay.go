@@ -26,14 +26,19 @@ const (
 	workingAgain // and kicked since that began
 )
 
-// Stay docks c, and returns when it is no longer docked. Meanwhile work is called, once at a time, at first
-// and after each input or Kick. It must not block, and must read until ErrNoInput to hear of more input. The stay
-// ends when work returns false, and also when the peer closes, reads too slowly or sends very much.
+// Worker serves a docked connection. It is no closure, which would be one more cache miss for each call.
+type Worker interface {
+	// Work must not block, and must read until ErrNoInput to hear of more input.
+	Work() (stays bool)
+}
+
+// Stay docks c, and returns when it is no longer docked. Meanwhile Work is called, once at a time, at first
+// and after each input or Kick. The stay ends when that returns false, and also when the peer closes, reads too slowly or sends very much.
 // It clears c's deadlines.
 //
 // Where c cannot be docked, as when descriptors are short, Stay returns at once. Its error is that of a Write.
-func (c *Conn) Stay(work func() bool) error {
-	if !c.enter(work) {
+func (c *Conn) Stay(w Worker) error {
+	if !c.enter(w) {
 		return nil
 	}
 	if c.dock.add(c) != nil {
@@ -54,7 +59,7 @@ func (c *Conn) Stay(work func() bool) error {
 }
 
 // enter takes the socket from the runtime, which lets go of one only by closing its descriptor.
-func (c *Conn) enter(work func() bool) bool {
+func (c *Conn) enter(w Worker) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !canDock || c.unix != nil || control(c.stream, func(fd int) (err error) {
@@ -64,7 +69,7 @@ func (c *Conn) enter(work func() bool) bool {
 		return false
 	}
 	c.stream.Close()
-	c.stream, c.io, c.work = nil, nil, work
+	c.stream, c.io, c.worker = nil, nil, w
 	if c.left == nil {
 		c.left = make(chan any, 1)
 	}
@@ -78,17 +83,17 @@ func (c *Conn) leave() {
 	c.dock.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.work = nil // it holds the whole session, and stopped timers and reused lists of rows may point to c long after that has ended
+	c.worker = nil // it is the whole session, and stopped timers and reused lists of rows may point to c long after that has ended
 	c.stream = os.NewFile(uintptr(c.fd), "client")
 	if c.io = socket.NewStream(c.stream); c.closed {
 		c.stream.Close()
 	}
 }
 
-// Evicted reports whether the stay will end when work returns, whatever that says.
+// Evicted reports whether the stay will end when Work returns, whatever that says.
 func (c *Conn) Evicted() bool { return c.evicted.Load() }
 
-// Kick has work called, and reports false if c is not docked. Any goroutine may call it. A kick that comes as
+// Kick has Work called, and reports false if c is not docked. Any goroutine may call it. A kick that comes as
 // the stay ends is lost, so after Stay the owner must look for all that a kick could have meant.
 func (c *Conn) Kick() bool {
 	was := c.mark()
@@ -117,7 +122,7 @@ func (c *Conn) mark() int32 {
 	}
 }
 
-// serve calls work until no kick is left.
+// serve calls Work until no kick is left.
 func (c *Conn) serve() {
 	var fault any
 	stays := false
@@ -131,7 +136,7 @@ func (c *Conn) serve() {
 		c.state.Store(undocked)
 		c.left <- fault
 	}()
-	for !stays && !c.evicted.Load() && c.work() && !c.evicted.Load() {
+	for !stays && !c.evicted.Load() && c.worker.Work() && !c.evicted.Load() {
 		if stays = c.state.CompareAndSwap(working, resting); !stays {
 			c.state.Store(working)
 		}

@@ -107,11 +107,15 @@ func SameResult(a, b []wire.Field) bool {
 // Statements holds a client's prepared statements. The unnamed one has the empty name.
 type Statements struct {
 	unnamed *Statement
-	Named   map[classify.Name]*Statement
-	size    int        // of the named ones
-	lease   uint64     // counts calls of Leave
-	trims   uint64     // and of Trim
-	spare   *Statement // for drivers that prepare anew for each row
+	Named   map[classify.Name]*Statement // others only read it
+	size    int                          // of the named ones
+	lease   uint64                       // counts calls of Leave
+	trims   uint64                       // and of Trim
+	spare   *Statement                   // for drivers that prepare anew for each row
+
+	// What Get last found. Among thousands of clients the map is seldom in a cache.
+	last     *Statement
+	lastName classify.Name
 }
 
 // maxSpare is the size of the largest statement whose memory is kept for reuse.
@@ -122,7 +126,10 @@ func (all *Statements) Get(name []byte) *Statement {
 	if len(name) == 0 {
 		return all.unnamed
 	}
-	return all.Named[classify.NameOf(name)]
+	if key := classify.NameOf(name); all.last == nil || key != all.lastName {
+		all.last, all.lastName = all.Named[key], key
+	}
+	return all.last
 }
 
 // Put stores st, or removes the name if st is nil. It returns what the name stood for.
@@ -132,6 +139,7 @@ func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 		return old
 	}
 	key := classify.NameOf(name)
+	all.last = nil
 	if old = all.Named[key]; old != nil {
 		all.size, old.size = all.size-old.size, 0
 		delete(all.Named, key)
@@ -184,7 +192,7 @@ func (all *Statements) DropNamed() {
 	for _, st := range all.Named {
 		st.size = 0
 	}
-	all.Named, all.size = nil, 0
+	all.Named, all.size, all.last = nil, 0, nil
 }
 
 // Size returns the memory that the named statements keep.
