@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 	"unique"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -29,6 +30,7 @@ type shapeKey struct {
 type cache struct {
 	mu        sync.RWMutex
 	limit     int
+	sweptAt   time.Duration
 	templates map[templateKey]*template
 	families  map[templateKey]*family
 	outlines  map[templateKey]*outline
@@ -92,17 +94,40 @@ func (c *cache) evict() {
 		all = append(all, ranked{t, rank})
 	}
 	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(b.rank, a.rank) })
-	families, shapes, tables := map[*family]bool{}, map[*shape]bool{}, map[*table]bool{}
-	for i, t := range all {
-		if i >= c.limit/2 {
-			delete(c.templates, t.key)
-			continue
-		}
-		families[t.family] = true
+	for _, t := range all[c.limit/2:] {
+		delete(c.templates, t.key)
+	}
+	c.dropUnneeded()
+}
+
+// formLife is how long an unused template is kept. A login whose clients have all left gets new scopes when they
+// return, so a job that runs each minute would otherwise fill the cache with plans that nobody can reach.
+const formLife = 5 * time.Minute
+
+// forgetUnused drops the templates that have outlived formLife, also from spellings.
+func (c *cache) forgetUnused(now time.Duration, spellings *spellings) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now-c.sweptAt < formLife {
+		return
+	}
+	c.sweptAt = now
+	isUnused := func(t *template) bool { return now-t.used.load() >= formLife }
+	maps.DeleteFunc(c.templates, func(_ templateKey, t *template) bool { return isUnused(t) })
+	spellings.forget(isUnused)
+	c.dropUnneeded()
+}
+
+// dropUnneeded drops what no template needs.
+func (c *cache) dropUnneeded() {
+	scopes, families, shapes, tables := map[unique.Handle[scope]]bool{}, map[*family]bool{}, map[*shape]bool{}, map[*table]bool{}
+	for key, t := range c.templates {
+		scopes[key.scope], families[t.family] = true, true
 		if v := t.verdict.Load(); v != nil && v.shape != nil {
 			shapes[v.shape], tables[v.shape.table] = true, true
 		}
 	}
+	maps.DeleteFunc(c.outlines, func(key templateKey, _ *outline) bool { return !scopes[key.scope] })
 	maps.DeleteFunc(c.families, func(_ templateKey, f *family) bool { return !families[f] })
 	maps.DeleteFunc(c.shapes, func(_ shapeKey, s *shape) bool { return !shapes[s] })
 	maps.DeleteFunc(c.tables, func(_ tableKey, t *table) bool { return !tables[t] })
@@ -110,6 +135,7 @@ func (c *cache) evict() {
 
 // complete gives a verdict that has just been planned its shape and form.
 func (c *cache) complete(e *Engine, t *template, v *verdict) {
+	c.forgetUnused(e.now(), &e.spellings)
 	p := v.plan
 	v.shape = c.shape(e, t, tableKey{scope: t.key.scope, identity: v.identity, fingerprint: p.Table.Fingerprint}, flush.ShapeKey(p),
 		func() *flush.Table { return flush.NewTable(v.identity, p.Table, v.born) },

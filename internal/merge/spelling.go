@@ -59,3 +59,11 @@ func (s *spellings) add(st *statement, t *template, literals []sqltext.Literal) 
 	}
 	s.place(st).Store(&spelling{st.scope, string(st.sql), slices.Clone(st.declared), slices.Clone(st.formats), t, literals})
 }
+
+func (s *spellings) forget(which func(*template) bool) {
+	for i := range s.places {
+		if known := s.places[i].Load(); known != nil && which(known.template) {
+			s.places[i].CompareAndSwap(known, nil)
+		}
+	}
+}
