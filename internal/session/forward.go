@@ -241,9 +241,8 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.surveySequences(st, v, early); err != nil {
 		return err
 	}
-	if s.account(summary, v); l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && !l.reach.vanishes {
-		l.reach.vanishes = mayVanish(st.SQL, s.dialect) || summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
-	}
+	s.account(summary, v)
+	s.noteVanishing(st, v)
 	if err := s.fitText(st, v, false, early || s.tx == wire.TxFailed && summary.Recovers()); err != nil {
 		return err
 	}

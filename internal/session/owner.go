@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -56,24 +55,12 @@ func (l *link) noteAnswer(e *wire.Error) {
 	}
 }
 
-// mayVanish reports whether a text may drop or undo a definition, or make a temporary one.
-func mayVanish(sql []byte, dialect sqltext.Dialect) bool {
-	lexer, first := sqltext.NewLexer(sql, dialect), true
-	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
-		is := func(word string) bool { return lexer.Is(token, word) }
-		if first && slices.ContainsFunc([]string{"do", "rollback", "abort"}, is) || slices.ContainsFunc([]string{"drop", "temp", "temporary", "pg_temp"}, is) {
-			return true
-		}
-	}
-	return false
-}
-
 // takeOwnership follows a transaction that has made an owner.
 func (s *session) takeOwnership() {
 	l := s.link
 	// No later proof sees code that is gone by now, or that belongs to a temporary object.
 	r := &l.reach
-	gone := r.Kinds.Has(plain.Latent) && l.runs && (r.vanishes || l.failed)
+	gone := r.redefined || r.Kinds.Has(plain.Latent) && l.runs && (r.vanishes || l.failed)
 	if (gone || r.Kinds.Has(plain.Lingers) && s.holds&carry.Temporary != 0) && !s.owns() && !s.m.sharesUnproved.Load() {
 		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, beside temporary objects"}
 		if i := slices.IndexFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Kinds.Has(plain.Latent) }); i >= 0 {

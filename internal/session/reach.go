@@ -49,6 +49,9 @@ type reach struct {
 	vanishes bool // what one defines may be out of sight by the end
 	ranCode  bool // one has begun to run a function
 	doubted  bool // the check has not confirmed them
+
+	sinceLatent int  // how many there are, from the first that defines unproved code
+	redefined   bool // that code may have run, and then been changed
 }
 
 func (r *reach) reset() {
