@@ -94,7 +94,7 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 			return true, s.turnAway(withSeverity(result.Err, "ERROR"), false)
 		}
 		if result.Err == merge.ErrRetyped {
-			result.Err = errResultChanged()
+			result.Err = s.askRetyped()
 		}
 		if result.Unbound {
 			r.binds, r.describePortal = false, false

@@ -277,7 +277,7 @@ func (s *session) checkResult(name []byte, st *prepared.Statement) error {
 		return nil
 	}
 	s.setCopy(name, st, prepared.StandIn)
-	l.fail(errResultChanged())
+	l.failRetyped()
 	return s.catchUp()
 }
 
