@@ -270,7 +270,7 @@ Checked by a model that wrote neither. Both copies show their bug on 0.1.0, and 
 | Change | Verdict |
 |---|---|
 | `wrong-failed-transaction-status-after-bad-row` goes on for up to 2,000 turns until it has cut once | As strict. It still plays the first 40 with the same demands, and cannot pass without a cut |
-| `wrong-refused-statements-are-accepted` revokes `pg_advisory_unlock_all` from a role that the client has taken, not from its login | The original can no longer log in after that play. Six plays are unchanged. **The seventh is weaker:** the original's call still succeeds, which is now [a known issue](bugs/unlock-all-needs-no-right.md) |
+| `wrong-refused-statements-are-accepted` revokes `pg_advisory_unlock_all` from a role that the client has taken, not from its login | The original can no longer log in after that play. Six plays are unchanged. The seventh was weaker at first. [Its bug](bugs/unlock-all-needs-no-right.md) has since been fixed, and `wrong-unlock-all-succeeds-after-its-right-is-revoked` revokes the right from the login itself |
 
 ## Changed with the fixes to durable commits
 

@@ -60,3 +60,20 @@ The check tells whether a backend has read any definition in its transaction. Tw
 
 In the sibling, an overload is created, called and dropped, so that no version differs. The first rule would thus pass the case and leave the bug, while one migration could take three quarters
 of the backends for good. The second takes each cold backend for such a one, and refuses most clients of a node that has just started. Neither was kept.
+
+## Counting what the backend has loaded
+
+All those rules fail because one replacement looks like two. The backend's cache can tell them apart. If it has every function ahead of a transaction, each later load is of a changed one.
+A load that is no longer cached at the end was of a body that has gone. That was run as SQL, with the same counts on 15, 18 and 19:
+
+| In one transaction | Loads | Still cached |
+|---|---|---|
+| A call, with or without a replacement behind it | 0 | 0 |
+| A call, a replacement and a call | 1 | 1 |
+| A replacement, a call and a replacement | 1 | **0** |
+| Two replacements, with calls of all three bodies | 2 | **1** |
+
+So an ordinary migration would make no owner. But filling the cache took 11 to 16 ms and 3.7 MB on each backend, in a database with one function of its own, and every application would pay that.
+And it would leave the bug: a domain's check that comes and goes loses its setting too, and needs no new function. It was not built into the node. The case now also plays that check, and a replaced body that its own caller drops.
+
+The same search found that a client's *own* DDL could hide code. [That is fixed](bugs/own-code-was-replaced-unseen.md).

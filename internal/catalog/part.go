@@ -24,6 +24,7 @@ const (
 	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
 	Identity Kind = "identity" // the OID of its sequence
 	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
+	Disabled Kind = "disabled" // as for a Trigger
 	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
 	Routine  Kind = "function" // Function

@@ -69,12 +69,12 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT 'planned', concat(partrelid), {{jsonb_build_object('Tree', partexprs::text)}}
   FROM pg_partitioned_table WHERE c.relkind = 'p' AND partrelid = c.oid AND partexprs IS NOT NULL
   UNION ALL
-  SELECT 'trigger', concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
+  SELECT CASE tgenabled WHEN 'D' THEN 'disabled' ELSE 'trigger' END, concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
       'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
-  WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal AND tgenabled <> 'D'
+  WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal
   UNION ALL
   SELECT 'referrer', concat(oid, ' ', xmin), {{jsonb_build_object('OID', tgconstrrelid::int8, 'Sort', tgfoid::regproc)}}
   FROM pg_trigger WHERE c.relhastriggers AND tgrelid = c.oid AND tgisinternal AND tgconstrrelid <> 0 AND (f.root OR tgparentid = 0)

@@ -17,7 +17,7 @@ func (s *scanner) definition(c cursor) {
 		s.create(c)
 	case "alter":
 		s.Kinds |= Definitions | Releases | Writes | DrawsAny
-		s.object(c, anyUse)
+		s.alter(c)
 	case "drop":
 		if s.Kinds |= Releases | Writes; !c.is("function") || !c.has("pg_temp", ".") || c.has(",") {
 			s.Kinds |= Definitions
@@ -74,12 +74,24 @@ func (s *scanner) create(c cursor) {
 	later := anyUse
 	switch c.word() {
 	case "table", "materialized", "index": // these take at most the defaults and checks of another
-		later = read | typed | fill | maintain
+		if !c.has("partition", "of") { // which also takes its triggers
+			later = read | typed | fill | maintain
+		}
 	case "function", "procedure":
 		later = typed
 	}
 	if s.object(c, later); temporary { // no later proof sees it, so it counts as run
 		s.stored(c, later, s.facts)
+	}
+}
+
+func (s *scanner) alter(c cursor) {
+	later := anyUse
+	if c.has("enable") {
+		later |= enable
+	}
+	if s.object(c, later); c.is("schema") && c.has("rename", "to") {
+		s.defines.refuse("renames all that a schema has", 0)
 	}
 }
 
@@ -123,7 +135,19 @@ func (s *scanner) object(c cursor, later use) {
 	if s.defines == nil {
 		s.defines = new(facts)
 	}
-	s.stored(c, later, s.defines)
+	if s.stored(c, later, s.defines); c.is("operator", "aggregate", "type") && quotesAFunction(c) {
+		s.defines.refuse("names a function by a string", 0)
+	}
+}
+
+// quotesAFunction reports whether a list of options may name a function by a string.
+func quotesAFunction(c cursor) bool {
+	for ; !c.done(); c.advance() {
+		if sign := c.next(); sign.is("=") && sign.next().tok.Kind == sqltext.String && !c.is("initcond", "minitcond", "category", "delimiter", "default") {
+			return true
+		}
+	}
+	return false
 }
 
 // computed scans DDL that may compute what it names, for rows that exist or for those of its query.

@@ -28,6 +28,7 @@ const (
 	native                       // relies on its being the built-in one
 	consult                      // has read, and not just as the target of a write
 	lookUp                       // has read, under a condition that is among the deeds
+	enable                       // wakes its disabled triggers
 
 	write = insert | update | remove | truncate
 )

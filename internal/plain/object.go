@@ -105,6 +105,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		on(fill).draws(p.OID)
 	case catalog.Trigger:
 		o.addTrigger(p)
+	case catalog.Disabled:
+		on(enable).addTree(p.Tree)
+		on(enable).referOID(p.OID, invoke)
 	case catalog.Referrer:
 		addReferrer(p, on)
 	case catalog.Foreign:

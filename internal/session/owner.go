@@ -60,7 +60,7 @@ func (s *session) takeOwnership() {
 	l := s.link
 	// No later proof sees code that is gone by now, or that belongs to a temporary object.
 	r := &l.reach
-	gone := r.redefined || r.Kinds.Has(plain.Latent) && l.runs && (r.vanishes || l.failed)
+	gone := r.redefined || r.Kinds.Has(plain.Latent) && l.runs && (r.vanishes || l.failed || l.detached)
 	if (gone || r.Kinds.Has(plain.Lingers) && s.holds&carry.Temporary != 0) && !s.owns() && !s.m.sharesUnproved.Load() {
 		l.ownership, l.cause = owned, plain.Cause{Why: "defines code that is not plain, beside temporary objects"}
 		if i := slices.IndexFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Kinds.Has(plain.Latent) }); i >= 0 {

@@ -1,29 +1,38 @@
-"""A function is replaced, called and put back, all within its caller's transaction; a custom setting that only the passing body names is lost.
+"""Another session defines code that the node has yet to read. A transaction runs it, and it is gone by that one's end; a custom setting that only it names is lost.
 
-Control: the function is not put back.
+Control: the code stays.
 """
 
 from rig import CONTROL, main, same
 
 DEFINE = "CREATE OR REPLACE FUNCTION sign_in(who text) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN {}; END$$"
+SET = "set_config('app.tenant', 'acme', false)"
+CALL = "SELECT sign_in('acme') FROM pg_am LIMIT 1"  # a new lock makes the backend hear of the DDL
+CAST = "SELECT 'acme'::word FROM pg_am LIMIT 1"
+
+PLAYS = (  # the client's query, the DDL that brings the code, the DDL that takes it away, and whether the client sends that
+    (CALL, DEFINE.format(SET), DEFINE.format("who"), False),
+    (CALL, DEFINE.format(SET), "DROP FUNCTION sign_in", True),
+    (CAST, f"ALTER DOMAIN word ADD CONSTRAINT passing CHECK ({SET} > '')", "ALTER DOMAIN word DROP CONSTRAINT passing", False),
+)
 
 
 def case(site):
     server = site.postgres()
 
-    def play(endpoint):
-        server.sql(DEFINE.format("who"))
+    def play(endpoint, query, comes, goes, own):
+        server.sql(DEFINE.format("who"), "DROP DOMAIN IF EXISTS word; CREATE DOMAIN word AS text")
         client = endpoint.wire()
-        for sql in "SELECT sign_in('acme')", "BEGIN; SELECT 2":
+        for sql in query, query, "BEGIN; SELECT 2":
             client.must(sql)
-        server.sql(DEFINE.format("set_config('app.tenant', who, false)"))
-        client.must("SELECT sign_in('acme') FROM pg_am LIMIT 1")  # a new lock makes the backend hear of the DDL
+        server.sql(comes)
+        client.must(query)
         if not CONTROL:
-            server.sql(DEFINE.format("who"))
+            (client.must if own else server.sql)(goes)
         client.must("COMMIT")
-        return client.query("SELECT current_setting('app.' || 'tenant', true)").gist
+        return client.must("SELECT current_setting('app.' || 'tenant', true)")
 
-    same(play(server), play(site.proxy(server)))
+    same([play(server, *how) for how in PLAYS], [play(site.proxy(server), *how) for how in PLAYS])
 
 
 main(case)
