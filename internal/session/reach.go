@@ -50,7 +50,7 @@ type reach struct {
 	ranCode  bool // one has begun to run a function
 	doubted  bool // the check has not confirmed them
 
-	sinceLatent int  // how many there are, from the first that defines unproved code
+	sinceLatent int  // how many there are, from the first that may define unproved code
 	redefined   bool // that code may have run, and then been changed
 }
 

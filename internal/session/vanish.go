@@ -14,26 +14,23 @@ import (
 func (s *session) noteVanishing(st *prepared.Statement, v *plain.Verdict) {
 	const defines, defineRunAndChange = plain.Temporary | plain.Definitions, 3
 	r := &s.link.reach
-	if !r.Kinds.Has(defines) {
+	latent := r.Kinds.Has(plain.Latent) && !r.redefined
+	if !r.Kinds.Has(defines) || r.vanishes && !latent {
 		return
 	}
-	r.vanishes = r.vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases) ||
-		hasWords(st.SQL, s.dialect, []string{"do", "rollback", "abort"}, []string{"drop", "temp", "temporary", "pg_temp"})
-	if r.Kinds.Has(plain.Latent) && !r.redefined {
-		r.sinceLatent += st.Summary.Count
-		r.redefined = v.Kinds.Has(plain.DefinesWithin) ||
-			r.sinceLatent >= defineRunAndChange && v.Kinds.Has(defines) && hasWords(st.SQL, s.dialect, nil, []string{"alter", "replace", "drop"})
-	}
-}
-
-// hasWords reports whether a statement of a text begins with one of some words, or has one of the others.
-func hasWords(sql []byte, dialect sqltext.Dialect, leading, others []string) bool {
-	lexer, first := sqltext.NewLexer(sql, dialect), true
+	r.vanishes = r.vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
+	callsDDL := latent && st.Summary.Runs && v.Kinds.Has(plain.DefinesWithin)
+	r.redefined = r.redefined || callsDDL && st.Summary.Count == 1
+	lexer, first := sqltext.NewLexer(st.SQL, s.dialect), true
 	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
-		is := func(word string) bool { return lexer.Is(token, word) }
-		if first && slices.ContainsFunc(leading, is) || slices.ContainsFunc(others, is) {
-			return true
+		is := func(words ...string) bool {
+			return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })
 		}
+		if first && latent && (r.sinceLatent > 0 || is("create", "alter")) {
+			r.sinceLatent++
+		}
+		r.vanishes = r.vanishes || first && is("do", "rollback", "abort") || is("drop", "temp", "temporary", "pg_temp")
+		r.redefined = r.redefined || r.sinceLatent >= defineRunAndChange && v.Kinds.Has(defines) && is("alter", "replace", "drop") ||
+			r.sinceLatent > 0 && callsDDL && first && is("select", "call", "do")
 	}
-	return false
 }
