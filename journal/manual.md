@@ -51,3 +51,11 @@ A blocked row that finds no backend is tried again after 50 ms, and then ever le
 It gets one more try before `statement_timeout` ends its wait.
 
 A batch commits only if every function, type and table that it could reach is as it was proved, and no new one has taken any of their names. Otherwise its backend is closed too.
+
+## Sessions
+
+Each request of a listener, but for a merged insert, first waits for the shared backend, and each transaction that passes through repeats its `LISTEN` commands.
+From PostgreSQL 19 on, one that may notify is followed by a notification of the proxy's own, which no client sees.
+
+`lastval()` and `currval()` in a later statement are rewritten, and no sequence is ever set. Within a pool's reset, the right to `pg_advisory_unlock_all` is not looked up, so that the reset never fails the call that it follows.
+psycopg2's `SET default_transaction_isolation TO DEFAULT` counts as such a reset. A backend keeps the types of functions' variables while those hold.
