@@ -91,6 +91,7 @@ type Table struct {
 	Expressions []Expression
 	Checks      []string // the conditions of its enforced CHECK constraints
 	Keys        []Key
+	Indexed     []int // the number of each index's first column. It is only a hint, and no part of Version or Fingerprint.
 	Triggers    []Trigger
 	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
 }
@@ -179,6 +180,7 @@ func readTable(query Query, name string) (*Table, error) {
 		return nil, err
 	}
 	t := &read.Table
+	text = text[:bytes.LastIndex(text, []byte(`"indexed"`))] // which comes last
 	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
 	rows := t.Version[len(t.Context()):]
 	t.Substance = sha256.Sum256(bytes.Replace(text, []byte(rows), nil, 1))

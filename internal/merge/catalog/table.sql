@@ -234,7 +234,8 @@ SELECT pg_catalog.json_build_object(
       FROM pg_catalog.pg_class p,
         LATERAL (SELECT pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE') AND NOT pg_catalog.row_security_active(p.oid)) AS r(nameable)
       WHERE p.oid = confrelid)
-    FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid))
+    FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid),
+  'indexed', ARRAY(SELECT indkey[0] FROM pg_catalog.pg_index WHERE indrelid = t.oid ORDER BY indexrelid))
 FROM target t
 UNION ALL
 SELECT 'null' FROM named WHERE oid IS NULL

@@ -38,6 +38,8 @@ func compareRows(a, b *Row) int {
 		return cmp.Compare(x.id, y.id)
 	case a.encoding != b.encoding:
 		return cmp.Compare(a.encoding, b.encoding)
+	case a.encoding == Copy && a.spot != b.spot:
+		return a.spot.compare(b.spot)
 	case (x.Plan.ZonedLater || a.encoding == Own && x.Plan.Code != nil) && a.zone() != b.zone(): // each change would take a statement
 		return cmp.Compare(a.zone(), b.zone())
 	}
@@ -65,11 +67,11 @@ func (r *Row) keySlots() []int {
 	return r.Form.Shape.Plan.KeyOrder
 }
 
-// keyPrefix returns the first bytes of the row's key.
-func (r *Row) keyPrefix() uint64 {
+// prefix returns the first bytes of some of the row's cells.
+func (r *Row) prefix(slots ...int) uint64 {
 	var prefix [8]byte
 	n := 0
-	for _, slot := range r.keySlots() {
+	for _, slot := range slots {
 		n += copy(prefix[n:], r.Cells[slot].Bytes)
 	}
 	return binary.BigEndian.Uint64(prefix[:])

@@ -66,7 +66,7 @@ func (p *program) arrange(job *Job) {
 	p.job, p.rows, p.shapes, p.tables, p.sent = job, job.Rows, p.shapes[:0], p.tables[:0], [Encodings]int{}
 	for _, r := range p.rows {
 		r.reset(Stored)
-		r.folded = false
+		r.folded, r.spot = false, spot{}
 		if s := p.shaped(r.Form.Shape); !r.ownOnly {
 			r.copyable = r.copyable && (!r.Form.conditional || !s.unusual.Load())
 			if s.rows++; r.copyable {
@@ -102,6 +102,9 @@ func (p *program) arrange(job *Job) {
 	}
 	if slices.ContainsFunc(p.shapes, shaped.copiesNewKeys) {
 		p.leaveRepeatsToClause()
+	}
+	for i := range p.shapes {
+		p.giveSpots(&p.shapes[i])
 	}
 	p.order()
 }

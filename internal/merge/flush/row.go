@@ -37,10 +37,11 @@ type Row struct {
 	apart  bool        // in that, it needs a statement of its own
 	exempt plan.Guards // and these cannot judge it
 
-	rank          uint64 // see keyPrefix
+	rank          uint64 // its key's prefix
 	claimedInVain bool   // see giveUpClaims
 
 	uuid     [16]byte // drawn for a COPY
+	spot     spot     // see locality.go
 	place    int      // in its flush
 	encoding Encoding
 	folded   bool // see repeats.go
@@ -106,7 +107,7 @@ func (r *Row) Prepare(ownOnly bool) {
 	for i, key := range p.Keys {
 		r.Keys = append(r.Keys, r.hash(p.Table.OID+uint32(i)<<24, key))
 	}
-	r.rank, r.copyable = r.keyPrefix(), r.copyable && !r.ownOnly && r.twinsAgree() && r.writeEchoes()
+	r.rank, r.copyable = r.prefix(r.keySlots()...), r.copyable && !r.ownOnly && r.twinsAgree() && r.writeEchoes()
 }
 
 // uncopy sends a row over arrays that was to be copied.

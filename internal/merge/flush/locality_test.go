@@ -1,0 +1,66 @@
+package flush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+)
+
+// The slots of arranged.
+const (
+	constantSlot = iota
+	kindSlot
+	ownerSlot
+	keySlot
+)
+
+// arranged returns a crowded table's rows in the order of their COPY.
+func arranged(t *testing.T, keys [][]int, searched ...int) []*Row {
+	shape := &Shape{Table: new(Table), Plan: &plan.Plan{
+		Table: new(catalog.Table), Slots: make([]plan.Slot, keySlot+1), Keys: keys, KeyOrder: slices.Concat(keys...), Copy: &plan.Copy{Searched: searched},
+	}}
+	shape.Table.crowded.Store(crowdedFlushes)
+	form, job := &Form{Shape: shape, list: noList}, &Job{Near: true}
+	for n := range 100 {
+		r := &Row{Form: form}
+		for _, v := range []int{0, n / 2 % 3, n * 37 % 100, n * 11 % 100} {
+			r.Cells = append(r.Cells, value.Cell{Bytes: appendInt32(nil, v), Format: allBinary[0]})
+		}
+		r.Prepare(false)
+		job.Rows = append(job.Rows, r)
+	}
+	var p program
+	if p.arrange(job); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: Copy}) {
+		t.Fatalf("the pieces are %v", p.pieces)
+	}
+	return p.rows
+}
+
+func TestLikeRowsAreCopiedTogether(t *testing.T) {
+	for _, c := range []struct {
+		keys         [][]int
+		searched     []int
+		rising, runs int // that slot rises in so many runs
+	}{
+		{nil, []int{ownerSlot, keySlot}, ownerSlot, 1},
+		{nil, []int{constantSlot, ownerSlot, kindSlot}, ownerSlot, 3},
+		{[][]int{{keySlot}}, []int{ownerSlot, keySlot}, keySlot, 1},
+		{[][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 3},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			rows, runs := arranged(t, c.keys, c.searched...), 1
+			for i, r := range rows[1:] {
+				if r.prefix(c.rising) < rows[i].prefix(c.rising) {
+					runs++
+				}
+			}
+			if runs != c.runs {
+				t.Errorf("there are %d runs", runs)
+			}
+		})
+	}
+}
