@@ -13,7 +13,8 @@ const (
 	// and their time. So a guard stays on for this many rows after the last bad one that it has caught.
 	guardRows = 16 << 10
 	retryRows = 16 * guardRows // see retryKeys
-	slipRows  = guardRows / 2  // see excusesSlip
+	// One slip in so many rows is excused, and so many of them may come together by chance.
+	slipRows, maxSlips = guardRows / 2, 3
 	// That time doubles, up to so often, whenever a guard is needed again within retryRows of its end.
 	maxRelapses = 3
 	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
@@ -26,11 +27,11 @@ const (
 // becomes of the rows that it turns away keeps it on. It is safe for concurrent use. A race may leave a
 // guard in the wrong state, which changes no answer.
 type GuardState struct {
-	exist  plan.Guards
-	rows   atomic.Int64 // that the shape has sent
-	slip   atomic.Int64 // how many it had when a duplicate last got past GuardKeys
-	slow   atomic.Int32
-	guards [plan.GuardCount]struct {
+	exist     plan.Guards
+	rows      atomic.Int64 // that the shape has sent
+	slipsPaid atomic.Int64 // how many it must have sent to make up for the duplicates that got past GuardKeys
+	slow      atomic.Int32
+	guards    [plan.GuardCount]struct {
 		tillRow       atomic.Int64
 		suspendedTill atomic.Int64
 		strikes       atomic.Int32
@@ -102,7 +103,12 @@ func (s *GuardState) retryKeys(now time.Duration) {
 // It reports whether that is so rare that the rollbacks cost less than GuardUnique would.
 func (s *GuardState) excusesSlip() bool {
 	rows := s.rows.Load()
-	return rows-s.slip.Swap(rows) > slipRows
+	paid := max(s.slipsPaid.Load(), rows) + slipRows
+	if paid > rows+maxSlips*slipRows {
+		return false
+	}
+	s.slipsPaid.Store(paid)
+	return true
 }
 
 func (s *GuardState) judgeCost(guards plan.Guards, slow bool, now time.Duration) {

@@ -63,3 +63,18 @@ func TestACopyThatDoesNotPayIsTriedEverMoreRarely(t *testing.T) {
 		t.Errorf("after a time in which it paid, it pauses for %d rows", k.pause())
 	}
 }
+
+func TestOnlySlipsThatKeepComingAreNotExcused(t *testing.T) {
+	var s GuardState
+	for range 10 {
+		s.rows.Add(maxSlips * slipRows)
+		for range maxSlips {
+			if !s.excusesSlip() {
+				t.Fatal("a few slips together are not excused")
+			}
+		}
+	}
+	if s.rows.Add(slipRows / 2); s.excusesSlip() {
+		t.Error("yet another is excused")
+	}
+}
