@@ -40,7 +40,7 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof) *Descripti
 // confirm waits for a check of v's table that began after asked. It returns nil if v still held then.
 func (c *Client) confirm(t *template, v *verdict, asked time.Duration) (stop *Result) {
 	for v.shape.table.Verified() < asked {
-		check := c.engine.verify(t.key.scope.Value(), v.shape.table)
+		check := c.engine.verify(t.key.scope, v.shape.table)
 		switch stop := c.waiter.wait(check.done, nil); {
 		case stop != nil:
 			return stop

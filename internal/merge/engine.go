@@ -63,6 +63,7 @@ type Engine struct {
 	cache     cache
 	spellings spellings
 	studies   studies
+	checks    checks
 	queues    queues
 	searches  searches
 	load      load
@@ -100,6 +101,7 @@ func newEngine(config Config, reg prometheus.Registerer, log *slog.Logger) *Engi
 	}
 	e.planPanics, e.flushPanics = contain.At("plan", reg, log), contain.At("flush", reg, log)
 	e.studies.init()
+	e.checks.init()
 	e.searches.renewed = map[backend.Login]bool{}
 	e.spellings.seed = maphash.MakeSeed()
 	return e

@@ -283,28 +283,6 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 // Recoveries is backend.Conn.Recoveries.
 func (b *Backend) Recoveries() uint64 { return b.conn.Recoveries() }
 
-// Verify returns ErrStale unless t's facts hold now.
-func (b *Backend) Verify(t *Table, now time.Duration) error {
-	if there := b.prepared[&t.check]; there != nil && there.stamp != nil {
-		var stamp []byte
-		p := &b.program
-		p.begin()
-		p.checkDatabase(t)
-		p.query(&t.check, keepValue(step{}, &stamp), nil)
-		if failure := p.runHarmless(); failure == nil && slices.Equal(stamp, there.stamp) {
-			t.verified.Store(int64(now))
-			return nil
-		} else if b.lost {
-			return failure.err
-		}
-		there.stamp = nil
-	}
-	if failure := b.stamp([]*Table{t}, now); failure != nil {
-		return failure.err
-	}
-	return nil
-}
-
 // checkFailed explains the failure of a table's check.
 func (b *Backend) checkFailed(at *step, err error) error {
 	switch {

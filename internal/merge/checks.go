@@ -1,0 +1,112 @@
+package merge
+
+import (
+	"slices"
+	"sync"
+	"time"
+	"unique"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+)
+
+// Some drivers ask for a description before each row, and checks that followed each other closely would cost the
+// server as much as the commits do. So they gather for half as long as rows do, which is hardly at all while the server has time.
+const maxCheckGap = 3 * time.Millisecond
+
+// check is a check of a table outside any flush. began and err are set before done is closed.
+type check struct {
+	table *table
+	began time.Duration
+	err   error
+	done  chan struct{}
+}
+
+// checks has those that have yet to begin, for each scope that runs any. They will share a transaction.
+type checks struct {
+	mu      sync.Mutex
+	waiting map[unique.Handle[scope]][]*check
+}
+
+func (c *checks) init() { c.waiting = map[unique.Handle[scope]][]*check{} }
+
+// verify returns t's next check, or one that is running by itself.
+func (e *Engine) verify(s unique.Handle[scope], t *table) *check {
+	e.checks.mu.Lock()
+	defer e.checks.mu.Unlock()
+	if t.loneCheck != nil {
+		return t.loneCheck
+	} else if t.nextCheck != nil {
+		return t.nextCheck
+	}
+	waiting, runs := e.checks.waiting[s]
+	t.nextCheck = &check{table: t, done: make(chan struct{})}
+	if e.checks.waiting[s] = append(waiting, t.nextCheck); !runs {
+		e.spawn(func() {
+			for due, more := e.checks.due(s); more; due, more = e.checks.due(s) {
+				time.Sleep(due - e.now())
+				e.runChecks(s.Value(), e.checks.take(s, e.now))
+			}
+		})
+	}
+	return t.nextCheck
+}
+
+// due returns when a scope's next checks should begin. If there are none, the scope runs none from then on.
+func (c *checks) due(s unique.Handle[scope]) (time.Duration, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting[s]) == 0 {
+		delete(c.waiting, s)
+		return 0, false
+	}
+	t := c.waiting[s][0].table
+	return t.lastCheck + min(t.gathering.load()/2, maxCheckGap), true
+}
+
+// take begins them.
+func (c *checks) take(s unique.Handle[scope], now func() time.Duration) []*check {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	taken, began := c.waiting[s], now()
+	for _, check := range taken {
+		check.began, check.table.lastCheck, check.table.nextCheck = began, began, nil
+	}
+	c.waiting[s] = nil
+	return taken
+}
+
+func (e *Engine) runChecks(s scope, checks []*check) {
+	var doubted []*flush.Table
+	for _, c := range checks {
+		doubted = append(doubted, c.table.Table)
+	}
+	err := e.withBackend(e.ctx, s, func(b *flush.Backend) (err error) {
+		doubted, err = b.Doubted(doubted, checks[0].began)
+		return err
+	})
+	for _, c := range checks {
+		if c.err = err; err == nil && slices.Contains(doubted, c.table.Table) {
+			e.checkAlone(s, c)
+		} else {
+			close(c.done)
+		}
+	}
+}
+
+// checkAlone goes on with a check that must compare its table's version. That may take long, and holds up no other table.
+func (e *Engine) checkAlone(s scope, c *check) {
+	e.checks.mu.Lock()
+	defer e.checks.mu.Unlock()
+	t := c.table
+	t.loneCheck = c
+	e.spawn(func() {
+		defer close(c.done)
+		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Verify(t.Table, c.began) })
+		t.record(c.err, c.began)
+		e.checks.mu.Lock()
+		defer e.checks.mu.Unlock()
+		if t.loneCheck == c {
+			t.loneCheck = nil
+		}
+	})
+}
