@@ -26,6 +26,12 @@ var aloneSetUp = Statement{
 	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
+// aloneInTime also does what limitTime does.
+var aloneInTime = Statement{
+	SQL:    aloneSetUp.SQL + " AND pg_catalog.set_config('transaction_timeout', $4, true) IS NOT NULL",
+	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
+}
+
 // RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do.
 func (r *Row) RunsAlone() bool {
 	code := r.Form.Shape.Plan.Code
@@ -65,8 +71,12 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 		planMode = customPlans
 	}
 	p.prepare(&shape.currvals, step{}) // now, since a failure would skip that
-	p.call(&aloneSetUp, milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode))
-	p.limitTime()
+	settings := [][]byte{milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode)}
+	if limit := p.backend.conn.TransactionLimit(); limit > 0 {
+		p.call(&aloneInTime, append(settings, milliseconds(limit))...)
+	} else {
+		p.call(&aloneSetUp, settings...)
+	}
 	p.fitPlans()
 	if follows {
 		p.awaitClaims(r)

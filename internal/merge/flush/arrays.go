@@ -75,7 +75,7 @@ func (s *Shape) returnedSequences() (n int) {
 	return n
 }
 
-// bindArrays appends Bind and Execute for a range of rows. If reads is not nil, only the slots that it marks are filled.
+// bindArrays appends Bind and Execute for a range of rows. If reads is not nil, only the slots that it marks are filled, and what the key's guards test.
 func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool, key variantKey, results wire.Formats) {
 	out, mark := wire.Begin(p.out, wire.MsgBind)
 	out = wire.AppendString(wire.AppendString(out, ""), name) // the portal has no name
@@ -91,11 +91,12 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 	out = appendInt32(appendInt32(out, 4), first)
 	out = appendInt32(appendInt32(out, 4), end-1)
 	for i := range s.Plan.Slots {
-		rows := p.rows[first:end]
-		if reads != nil && !reads[i] {
-			rows = nil
-		}
-		for _, part := range s.Plan.Slots[i].Parts() {
+		slot := &s.Plan.Slots[i]
+		for _, part := range slot.Parts() {
+			rows := p.rows[first:end]
+			if reads != nil && !reads[i] && !slot.Tests(key.guards, part) {
+				rows = nil
+			}
 			out = appendPart(out, rows, s, i, part)
 		}
 	}

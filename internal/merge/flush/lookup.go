@@ -11,7 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-var setLocal = Statement{SQL: "SELECT FROM pg_catalog.set_config($1, $2, true)", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
+var setLocal = Statement{SQL: "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
 
 // set changes a setting for the rest of the transaction. A nil value is the login's.
 func (p *program) set(name string, value []byte) { p.call(&setLocal, []byte(name), value) }

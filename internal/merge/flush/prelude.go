@@ -3,6 +3,7 @@ package flush
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,9 +26,8 @@ func (p *program) prelude() *failure {
 			p.lock(s)
 		}
 	}
-	p.guardsTook = 0
-	guarded := slices.ContainsFunc(p.shapes, func(s shaped) bool { return s.early != 0 })
-	if guarded {
+	timed := slices.ContainsFunc(p.shapes, shaped.timesGuards)
+	if timed {
 		p.query(&stopwatch, step{onRow: timeGuards})
 	}
 	p.claim()
@@ -37,10 +37,10 @@ func (p *program) prelude() *failure {
 			first, end := p.rowsOf(s.Shape)
 			p.tryTexts(s.Shape, s.early, first, end)
 			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})
-			p.bindArrays(name, s.Shape, first, end, screen.reads, variantKey{}, allBinary)
+			p.bindArrays(name, s.Shape, first, end, screen.reads, variantKey{guards: s.early}, allBinary)
 		}
 	}
-	if guarded {
+	if timed {
 		p.query(&stopwatch, step{onRow: timeGuards})
 	}
 	for _, piece := range p.pieces {
@@ -119,6 +119,12 @@ func int32At(values [][]byte, i int) (int, bool) {
 // The server times the guards. The round trip would count its waits for a processor, and a crowd would lose the guards that relieve it.
 var stopwatch = Statement{SQL: "SELECT pg_catalog.clock_timestamp()", light: true}
 
+// timesGuards reports whether the stopwatch should run. On a crowded table samples will do, until one is slow.
+func (s shaped) timesGuards() bool {
+	const oneIn = 8
+	return s.early != 0 && (!s.Table.isCrowded() || s.Guards.slow.Load() > 0 || rand.N(oneIn) == 0)
+}
+
 // timeGuards takes the server's time before the guards, and then after them.
 func timeGuards(p *program, _ *step) error {
 	if len(p.values) != 1 || len(p.values[0]) != 8 {
@@ -133,7 +139,7 @@ func (p *program) judgeGuardsCost() {
 	const factor, least = 4, 5 * time.Millisecond
 	slow := p.guardsTook > least && p.guardsTook > factor*(p.worked-p.guardsTook)
 	for i := range p.shapes {
-		if s := &p.shapes[i]; s.early != 0 {
+		if s := &p.shapes[i]; s.early != 0 && p.guardsTook != 0 {
 			s.Guards.judgeCost(s.early, slow, p.job.Now)
 		}
 	}

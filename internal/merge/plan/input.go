@@ -53,6 +53,11 @@ func (b *builder) inputConditions() (conditions []string) {
 	return append(conditions, "pg_catalog.strpos(pg_catalog.current_setting('"+UnreadSetting+"'), pg_catalog.concat(' ', u.o, ' ')) OPERATOR(pg_catalog.=) 0")
 }
 
+// Tests reports whether GuardInput is among the guards, and reads a part of the slot.
+func (s *Slot) Tests(guards Guards, part Part) bool {
+	return guards&GuardInput != 0 && part == TextCells && s.leavesText()
+}
+
 // leavesText reports whether the slot may hold a text that the node can neither read nor screen.
 func (s *Slot) leavesText() bool {
 	carrier := s.Type.Carrier()

@@ -226,20 +226,21 @@ func (p *Plan) objections(guards Guards, then func(Guards) string) (whens string
 }
 
 // ScreenSQL returns a query that takes the same parameters as SQL, of which only the slots marked in
-// reads matter. It returns the place of each row to which one of the guards objects, and that guard.
+// reads matter, and what Slot.Tests. It returns the place of each row to which one of the guards objects, and that guard.
 func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 	reads = make([]bool, len(p.Slots))
-	for i := range p.Slots {
-		reads[i] = guards&GuardInput != 0 && p.Slots[i].leavesText()
-	}
 	for guard, condition := range p.conditions {
 		if guards&guard != 0 {
 			markSlots(condition, reads)
 		}
 	}
+	listed := slices.Clone(reads)
+	for i := range p.Slots {
+		listed[i] = reads[i] || p.Slots[i].Tests(guards, TextCells)
+	}
 	whens := p.objections(guards, func(guard Guards) string { return fmt.Sprint(int(guard)) })
 	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE CASE WHEN guard IS NOT NULL THEN %s IS NOT NULL END",
-		whens, p.source(reads, false), appendTo(ObjectedSetting, "o, ' '")), reads
+		whens, p.source(listed, false), appendTo(ObjectedSetting, "o, ' '")), reads
 }
 
 // markSlots marks the slots that sql reads.
