@@ -32,8 +32,8 @@ func (p *program) claim() {
 		if s == nil || s.Shape != r.Form.Shape {
 			s = p.shaped(r.Form.Shape)
 		}
-		for _, key := range r.Keys {
-			if key == 0 || r.ownOnly || s.early&plan.GuardKeys == 0 {
+		for i, key := range r.Keys {
+			if key == 0 || r.ownOnly || s.early&plan.GuardKeys == 0 || !s.keys.Has(i) {
 				continue
 			}
 			if _, repeated := p.seen[key]; repeated {

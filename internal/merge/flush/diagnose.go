@@ -140,13 +140,15 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	if at.role != forRows && at.role != forGuard {
 		return false
 	}
+	s := p.shaped(p.rows[failure.First].Form.Shape)
 	var guards []plan.Guards // the cheapest first
 	switch {
 	case e.Code == codeUnique, e.Code == codeExclusion:
-		if s := p.shaped(p.rows[failure.First].Form.Shape); at.encoding == Copy && s.copiesNewKeys() {
+		keys := s.Plan.KeysNamed(e.Field(wire.FieldConstraint))
+		if s.Guards.repeated.Or(uint32(keys)); at.encoding == Copy && s.copiesNewKeys() {
 			s.copiedOldKey()
 			return true
-		} else if s.early&plan.GuardKeys != 0 && s.Table.isCrowded() && s.Guards.excusesSlip() {
+		} else if s.early&plan.GuardKeys != 0 && (keys&^s.keys != 0 || s.Table.isCrowded() && s.Guards.excusesSlip()) {
 			return true
 		}
 		guards = []plan.Guards{plan.GuardKeys, plan.GuardUnique}
@@ -163,7 +165,6 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	case e.Code == codeSyntax, e.Code == codeInternal: // as the input of tsvector or of an extension's type raises
 		guards = []plan.Guards{plan.GuardInput}
 	}
-	s := p.shaped(p.rows[failure.First].Form.Shape)
 	applied := s.early | s.inline | s.on&plan.GuardValues
 	if at.encoding == Own {
 		applied &^= s.inline

@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"cmp"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -28,8 +29,9 @@ const (
 // guard in the wrong state, which changes no answer.
 type GuardState struct {
 	exist     plan.Guards
-	rows      atomic.Int64 // that the shape has sent
-	slipsPaid atomic.Int64 // how many it must have sent to make up for the duplicates that got past GuardKeys
+	rows      atomic.Int64  // that the shape has sent
+	slipsPaid atomic.Int64  // how many it must have sent to make up for the duplicates that got past GuardKeys
+	repeated  atomic.Uint32 // see repeatedKeys
 	slow      atomic.Int32
 	guards    [plan.GuardCount]struct {
 		tillRow       atomic.Int64
@@ -97,6 +99,12 @@ func (s *GuardState) retryKeys(now time.Duration) {
 	if s.rows.Load() >= s.guards[bits.TrailingZeros8(uint8(plan.GuardKeys))].tillRow.Load()+retryRows {
 		s.turnOn(plan.GuardKeys, now)
 	}
+}
+
+// repeatedKeys returns those that GuardKeys should cover: the ones that have ever failed a flush. A random ID beside a
+// natural key never does, and a row that is sent twice is known by its first key.
+func (s *GuardState) repeatedKeys() plan.KeySet {
+	return cmp.Or(plan.KeySet(s.repeated.Load()), plan.AllKeys)
 }
 
 // excusesSlip notes that a duplicate has got past GuardKeys, as one can whose rival has made no claim.

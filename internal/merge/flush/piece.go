@@ -38,6 +38,7 @@ type shaped struct {
 	rows, copyable int // that could share a statement, and a COPY
 	// Its guards that are on run either before the rows are sent, or in their statement.
 	on, early, inline plan.Guards
+	keys              plan.KeySet // that GuardKeys covers
 	locked            bool
 	probes            bool // GuardUnique stands in for GuardKeys
 	recalls           bool // see parents.go
@@ -115,7 +116,7 @@ const minRivals = 64
 // chooseGuards supposes that there will be two round trips. It leaves copyable at zero unless those rows should be copied.
 func (s *shaped) chooseGuards(job *Job, claims *int) {
 	on := s.Guards.On()
-	s.on = on
+	s.on, s.keys = on, s.Guards.repeatedKeys()
 	s.recalls = s.mayRecallParents(job.Now)
 	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
 	few := s.rows < minCopyRows && (!s.Plan.ScreensFirst() || s.early&plan.GuardKeys == 0 || job.Rivals < minRivals)

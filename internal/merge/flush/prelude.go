@@ -33,7 +33,7 @@ func (p *program) prelude() *failure {
 	p.claim()
 	for i := range p.shapes {
 		if s := &p.shapes[i]; s.early != 0 {
-			screen := s.screen(s.early)
+			screen := s.screen(screenKey{s.early, s.keys})
 			first, end := p.rowsOf(s.Shape)
 			p.tryTexts(s.Shape, s.early, first, end)
 			name := p.add(&screen.Statement, step{role: forGuard, first: first, end: end, guards: s.early, encoding: Arrays, onRow: readObjection})

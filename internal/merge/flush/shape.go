@@ -41,13 +41,18 @@ type Shape struct {
 	mu      sync.Mutex
 	lists   [][]column // that its forms ask the server for
 	inserts map[variantKey]*variant
-	screens map[plan.Guards]*screen
+	screens map[screenKey]*screen
 }
 
 // screen is a plan's ScreenSQL.
 type screen struct {
 	Statement
 	reads []bool
+}
+
+type screenKey struct {
+	guards plan.Guards
+	keys   plan.KeySet
 }
 
 var shapeIDs atomic.Uint64
@@ -62,7 +67,7 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 	s := &Shape{
 		Table: t, Plan: p, id: shapeIDs.Add(1), params: len(p.Params()), drawn: p.Drawn(),
 		lock: Statement{SQL: p.LockSQL(), light: true}, currvals: Statement{SQL: "SELECT " + strings.Join(p.Currvals(), ", "), light: true},
-		inserts: map[variantKey]*variant{}, screens: map[plan.Guards]*screen{},
+		inserts: map[variantKey]*variant{}, screens: map[screenKey]*screen{},
 	}
 	s.Guards.exist, s.trial = p.Guards, newTrial(t, p)
 	s.witness.Statement = Statement{Params: p.OwnParams(), light: true, table: t}
@@ -95,12 +100,12 @@ func (s *Shape) refuses(e Encoding, now time.Duration) bool {
 	return int64(now) < s.refusedTill[e].Load()
 }
 
-func (s *Shape) screen(guards plan.Guards) *screen {
+func (s *Shape) screen(key screenKey) *screen {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.screens[guards] == nil {
-		sql, reads := s.Plan.ScreenSQL(guards)
-		s.screens[guards] = &screen{Statement{SQL: sql, Params: s.Plan.Params(), table: s.Table}, reads}
+	if s.screens[key] == nil {
+		sql, reads := s.Plan.Probing(key.keys).ScreenSQL(key.guards)
+		s.screens[key] = &screen{Statement{SQL: sql, Params: s.Plan.Params(), table: s.Table}, reads}
 	}
-	return s.screens[guards]
+	return s.screens[key]
 }

@@ -107,7 +107,7 @@ func (b *builder) copiesNewKeys(result *Copy) bool {
 			return false
 		}
 	}
-	probes := b.keyConditions()
+	probes := probeConditions(b.keyProbes(), AllKeys)
 	if b.Insert.Conflict == nil || len(witnesses) > 0 || len(probes) == 0 || len(p.Keys) == 0 || p.LooseKeys || p.OncePerKey {
 		return false
 	}

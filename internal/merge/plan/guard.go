@@ -48,7 +48,8 @@ func (b *builder) buildGuards() {
 	}
 	if p.Conflict == NoClause && len(b.Table.Keys) > 0 {
 		p.Guards |= GuardUnique
-		conditions[GuardKeys], p.onlyKey = b.keyConditions(), b.onlyKey()
+		p.probes, p.onlyKey = b.keyProbes(), b.onlyKey()
+		conditions[GuardKeys] = probeConditions(p.probes, AllKeys)
 	}
 	for _, key := range b.Table.ForeignKeys {
 		exists, ok := b.parentCondition(key)
@@ -88,11 +89,11 @@ func (b *builder) onlyKey() string {
 	return "(" + strings.Join(names, ", ") + ") "
 }
 
-// keyConditions returns tests that a row repeats no stored key. Drawn IDs are taken to be new.
+// keyProbes returns tests that a row repeats no stored key. Drawn IDs are taken to be new.
 //
 // A key's last column is matched as a range, and sorted by. With sorting turned off, only the key's own
 // index will then do, whereas the planner might take one on its first column alone for as good.
-func (b *builder) keyConditions() (conditions []string) {
+func (b *builder) keyProbes() (probes []probe) {
 	if !b.Table.Readable || len(b.Table.Members) > maxProbedPartitions+1 {
 		return nil
 	}
@@ -116,11 +117,11 @@ func (b *builder) keyConditions() (conditions []string) {
 			order = " LIMIT 1"
 		}
 		condition := fmt.Sprintf("(SELECT true FROM %s AS p WHERE %s%s) IS NULL", table, strings.Join(tests, " AND "), order)
-		if ok && !slices.Contains(conditions, condition) {
-			conditions = append(conditions, condition)
+		if ok {
+			probes = append(probes, probe{key.Constraint, condition, b.keyOn(key.Columns)})
 		}
 	}
-	return conditions
+	return probes
 }
 
 // compare returns a test of each of p's columns against the row's own.

@@ -102,7 +102,8 @@ type Plan struct {
 	assigned   []listed // and its SET
 	ticks      string   // the parameter with a Variant's Ticks, while that is being written
 	conditions map[Guards]string
-	onlyKey    string // see Variant.OnlyKey
+	probes     []probe // of a plain insert
+	onlyKey    string  // see Variant.OnlyKey
 }
 
 // MaySkip reports whether a row's statement may succeed with a count of 0.
