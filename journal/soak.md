@@ -4,13 +4,14 @@ Each round of the [fault campaign](fault-campaign.md) had a new cluster, so no n
 but meets every other fault, and a new primary in each round. Between rounds it has neither clients nor backends, and is then measured. The least reading of the last third
 may exceed that of the first by 4 MB of heap, 24 MB of resident memory, three goroutines and three descriptors. Least readings ignore peaks, and a leak raises them too.
 
-The runs had PostgreSQL 18 with its data in memory, 600 clients, 1,500 rows a second and seed 39, on four cores of a busy machine. The heap includes 17 MB of ballast.
+The runs had PostgreSQL 18 with its data in memory and seed 39, on four cores of a busy machine. The first three had 600 clients and 1,500 rows a second, and the others the 1,000 and 3,000 of `make soak`. The heap includes 17 MB of ballast.
 
 | Run | Minutes | Faults | Acknowledged | Uncertain | Broken promises | Heap, MB | Goroutines | Descriptors | End |
 |---|---|---|---|---|---|---|---|---|---|
 | 1, `997d05c` | 31 | 759 | 2,595,612 | 11,381 | 0 | From 23 to 30 | 23-28 | 29-31 | **Failed:** the heap grew |
 | 2, `e330775` | 13 | 297 | 1,060,186 | 4,866 | 0 | 23-27, last 24 | 23-25 | 29 | **Stopped** in round 10 |
 | 3, with those fixes | 25 | 660 | 2,159,566 | 8,762 | 0 | From 19.6 to 24.7 | 23-24 | 29-30 | **Failed:** the heap grew |
+| 4, `74133b1`: sessions are let go | 31 | 660 | 5,105,096 | 22,635 | 0 | From 20.0 to 23.5 | 23-25 | 29 | Passed, but still growing |
 
 ## What they found
 
@@ -21,10 +22,8 @@ The runs had PostgreSQL 18 with its data in memory, 600 clients, 1,500 rows a se
 - **With a silent host in `upstream`, a primary's restart of one second cost ten.** One search waits `connect-timeout` for that host while the primary is down, and the next once it is up.
   The second wait is meant, since the silent host may have been promoted. The first could be spared, and was left; the manual has the remedy.
 - Run 2 stopped because the relay no longer recognised a merged call, whose SQL had changed, and so found no commit reply to lose. That was the test's fault, and is fixed.
-
-**Flat memory is still not shown.** In run 3 the heap rose by 3.2 MB after the first round, and by 1.9 MB over the next 17, most of which brought a new form. Two coarse profiles of the idle node
-showed those forms' plans and proofs, whose caches are bounded, and about 4 MB of sessions whose clients had left. What holds those was not found; reused lists of rows and stopped timers are the suspects.
-The stall after a long pause was gone: at most 0.3 s in 20.
+- **[Ended sessions stayed in memory](bugs/ended-sessions-stayed.md),** about 4 MB of them in run 3.
+- **[Plans piled up for clients that came and went](bugs/plans-piled-up-for-returning-clients.md).** Run 4 passed with this leak, since it grew by only 0.2 MB a round. A pass alone does not show flat memory; read the series.
 
 ## The roll
 
