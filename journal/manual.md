@@ -59,3 +59,5 @@ From PostgreSQL 19 on, one that may notify is followed by a notification of the 
 
 `lastval()` and `currval()` in a later statement are rewritten, and no sequence is ever set. Within a pool's reset, the right to `pg_advisory_unlock_all` is not looked up, so that the reset never fails the call that it follows.
 psycopg2's `SET default_transaction_isolation TO DEFAULT` counts as such a reset. A backend keeps the types of functions' variables while those hold.
+
+If psycopg cancels a pipeline that waits in the node, the statements that it prepared there are kept, since it counts on them.

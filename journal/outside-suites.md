@@ -58,7 +58,7 @@ Of the 939 tests that pass directly, 931 pass through the node. The others:
 
 | Tests | Cause |
 |---|---|
-| `TestFatalRxError`, `TestFatalTxError`, `TestConnPing`, `TestConnCheckConn`, `TestCheckIdleConn`, `TestPoolAcquireChecksIdleConns` | They give `pg_terminate_backend` the process ID from the cancel key, which named no backend in 0.1.0. It now [reaches that client](../docs/sessions.md#waiting-cancelling-and-leaving) |
+| `TestFatalRxError`, `TestFatalTxError`, `TestConnPing`, `TestConnCheckConn`, `TestCheckIdleConn`, `TestPoolAcquireChecksIdleConns` | They give `pg_terminate_backend` the process ID from the cancel key, which named no backend in 0.1.0. It now [reaches that client](../docs/errors.md) |
 | `TestBeginTxFatalErrorKillsConn` | It expects FATAL when its backend is terminated during a statement, and gets ERROR, [which no driver resends](../docs/compatibility.md#uncertain-outcomes) |
 | `TestPrepareHandlesTimeoutBetweenParseAndDescribe` | It pauses between Parse and Describe to set off `statement_timeout`. The proxy waits for the Sync before it takes a backend, so the statement succeeds |
 
