@@ -38,6 +38,10 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [triggers-over-arrays](triggers-over-arrays.md): less work for rows with triggers, updates and calls.
 - [units](units.md): units: a few rows or statements as one.
 - [three-small-differences](three-small-differences.md): three differences that became stated limits.
+- [adopting](adopting.md): trying it as a new user.
+- [manual](manual.md): what left the manual.
+- [node-cpu](node-cpu.md): what is left of the node's own CPU.
+- [turns](turns.md): more sets of startup parameters than backends.
 
 ## Sessions, logins and backends
 
