@@ -42,11 +42,12 @@ func (p *program) claim() {
 				}
 				continue
 			}
-			p.seen[key], p.claimed = struct{}{}, append(p.claimed, r)
-			hashes = binary.BigEndian.AppendUint64(appendInt32(hashes, 8), key)
+			if p.seen[key] = struct{}{}; s.claims {
+				p.claimed, hashes = append(p.claimed, r), binary.BigEndian.AppendUint64(appendInt32(hashes, 8), key)
+			}
 		}
 	}
-	if p.scratch = value.EndArray(hashes, mark, len(p.claimed)); len(p.claimed) > 0 {
+	if p.scratch = value.EndArray(hashes, mark, len(p.claimed)); len(p.seen) > 0 {
 		p.query(&claimStatement, step{role: forGuard, end: len(p.rows), guards: plan.GuardKeys, encoding: Copy, onRow: readLostClaim}, p.scratch[4:])
 	}
 }
@@ -57,6 +58,7 @@ func readLostClaim(p *program, _ *step) error {
 		return errMismatch
 	}
 	p.claimed[n].Fate = Contested
+	p.claimed[n].Form.Shape.Guards.noteRace()
 	return nil
 }
 
@@ -77,7 +79,7 @@ func (t *Table) claimingTill() *atomic.Int64 { return &claiming[int(t.facts.OID)
 // noteClaims follows a commit.
 func (p *program) noteClaims() {
 	for i := range p.shapes {
-		if s := &p.shapes[i]; s.early&plan.GuardKeys != 0 && s.Table.isCrowded() {
+		if s := &p.shapes[i]; s.early&plan.GuardKeys != 0 && s.claims && s.Table.isCrowded() {
 			s.Table.claimingTill().Store(time.Now().Add(claimingLasts).UnixNano())
 		}
 	}

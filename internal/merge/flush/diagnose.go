@@ -144,6 +144,7 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	var guards []plan.Guards // the cheapest first
 	switch {
 	case e.Code == codeUnique, e.Code == codeExclusion:
+		s.Guards.noteRace()
 		keys := s.Plan.KeysNamed(e.Field(wire.FieldConstraint))
 		if s.Guards.repeated.Or(uint32(keys)); at.encoding == Copy && s.copiesNewKeys() {
 			s.copiedOldKey()

@@ -16,7 +16,9 @@ const (
 	retryRows = 16 * guardRows // see retryKeys
 	// One slip in so many rows is excused, and so many of them may come together by chance.
 	slipRows, maxSlips = guardRows / 2, 3
-	// That time doubles, up to so often, whenever a guard is needed again within retryRows of its end.
+	// Claims cost this many rows far more than one rollback does. So a crowded table makes none once it has gone so long without a race.
+	raceRows = 8 * guardRows
+	// A guard's time doubles, up to so often, whenever a guard is needed again within retryRows of its end.
 	maxRelapses = 3
 	// A guard is suspended once it has been wrong this many times more often than right, or too slow in so many flushes in a row.
 	maxStrikes, maxSlow = 4, 8
@@ -31,6 +33,7 @@ type GuardState struct {
 	exist     plan.Guards
 	rows      atomic.Int64  // that the shape has sent
 	slipsPaid atomic.Int64  // how many it must have sent to make up for the duplicates that got past GuardKeys
+	raced     atomic.Int64  // how many it had sent at the last sign of a race for a key
 	repeated  atomic.Uint32 // see repeatedKeys
 	slow      atomic.Int32
 	guards    [plan.GuardCount]struct {
@@ -106,6 +109,11 @@ func (s *GuardState) retryKeys(now time.Duration) {
 func (s *GuardState) repeatedKeys() plan.KeySet {
 	return cmp.Or(plan.KeySet(s.repeated.Load()), plan.AllKeys)
 }
+
+// noteRace follows a lost claim, or a duplicate that has failed a flush.
+func (s *GuardState) noteRace() { s.raced.Store(s.rows.Load()) }
+
+func (s *GuardState) hasRaces() bool { return s.rows.Load() < s.raced.Load()+raceRows }
 
 // excusesSlip notes that a duplicate has got past GuardKeys, as one can whose rival has made no claim.
 // It reports whether that is so rare that the rollbacks cost less than GuardUnique would.

@@ -10,7 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
-// The slots of arranged.
+// The slots of a crowdedJob.
 const (
 	constantSlot = iota
 	kindSlot
@@ -18,8 +18,8 @@ const (
 	keySlot
 )
 
-// arranged returns a crowded table's rows in the order of their COPY.
-func arranged(t *testing.T, keys [][]int, searched ...int) []*Row {
+// crowdedJob returns rows of a crowded table that suit a COPY.
+func crowdedJob(keys [][]int, searched ...int) *Job {
 	shape := &Shape{Table: new(Table), Plan: &plan.Plan{
 		Table: new(catalog.Table), Slots: make([]plan.Slot, keySlot+1), Keys: keys, KeyOrder: slices.Concat(keys...), Copy: &plan.Copy{Searched: searched},
 	}}
@@ -33,11 +33,7 @@ func arranged(t *testing.T, keys [][]int, searched ...int) []*Row {
 		r.Prepare(false)
 		job.Rows = append(job.Rows, r)
 	}
-	var p program
-	if p.arrange(job); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: Copy}) {
-		t.Fatalf("the pieces are %v", p.pieces)
-	}
-	return p.rows
+	return job
 }
 
 func TestLikeRowsAreCopiedTogether(t *testing.T) {
@@ -52,7 +48,11 @@ func TestLikeRowsAreCopiedTogether(t *testing.T) {
 		{[][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 3},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			rows, runs := arranged(t, c.keys, c.searched...), 1
+			var p program
+			if p.arrange(crowdedJob(c.keys, c.searched...)); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: Copy}) {
+				t.Fatalf("the pieces are %v", p.pieces)
+			}
+			rows, runs := p.rows, 1
 			for i, r := range rows[1:] {
 				if r.prefix(c.rising) < rows[i].prefix(c.rising) {
 					runs++

@@ -39,6 +39,7 @@ type shaped struct {
 	// Its guards that are on run either before the rows are sent, or in their statement.
 	on, early, inline plan.Guards
 	keys              plan.KeySet // that GuardKeys covers
+	claims            bool        // and it claims them too
 	locked            bool
 	probes            bool // GuardUnique stands in for GuardKeys
 	recalls           bool // see parents.go
@@ -117,6 +118,7 @@ const minRivals = 64
 func (s *shaped) chooseGuards(job *Job, claims *int) {
 	on := s.Guards.On()
 	s.on, s.keys = on, s.Guards.repeatedKeys()
+	s.claims = s.Guards.hasRaces() || !s.Table.isCrowded() || s.Plan.Conflict != plan.NoClause || job.Units
 	s.recalls = s.mayRecallParents(job.Now)
 	s.early, s.inline = on&plan.Conditional, on&plan.GuardUnique
 	few := s.rows < minCopyRows && (!s.Plan.ScreensFirst() || s.early&plan.GuardKeys == 0 || job.Rivals < minRivals)
