@@ -21,7 +21,7 @@ const (
 // crowdedJob returns rows of a crowded table that suit a COPY.
 func crowdedJob(keys [][]int, searched ...int) *Job {
 	shape := &Shape{Table: new(Table), Plan: &plan.Plan{
-		Table: new(catalog.Table), Slots: make([]plan.Slot, keySlot+1), Keys: keys, KeyOrder: slices.Concat(keys...), Copy: &plan.Copy{Searched: searched},
+		Table: new(catalog.Table), Slots: make([]plan.Slot, keySlot+1), Keys: keys, KeyOrder: slices.Concat(keys...), Copy: new(plan.Copy), Searched: searched,
 	}}
 	shape.Table.crowded.Store(crowdedFlushes)
 	form, job := &Form{Shape: shape, list: noList}, &Job{Near: true}
@@ -36,20 +36,25 @@ func crowdedJob(keys [][]int, searched ...int) *Job {
 	return job
 }
 
-func TestLikeRowsAreCopiedTogether(t *testing.T) {
+func TestLikeRowsFollowEachOther(t *testing.T) {
 	for _, c := range []struct {
+		encoding     Encoding
 		keys         [][]int
 		searched     []int
 		rising, runs int // that slot rises in so many runs
 	}{
-		{nil, []int{ownerSlot, keySlot}, ownerSlot, 1},
-		{nil, []int{constantSlot, ownerSlot, kindSlot}, ownerSlot, 3},
-		{[][]int{{keySlot}}, []int{ownerSlot, keySlot}, keySlot, 1},
-		{[][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 3},
+		{Copy, nil, []int{ownerSlot, keySlot}, ownerSlot, 1},
+		{Copy, nil, []int{constantSlot, ownerSlot, kindSlot}, ownerSlot, 3},
+		{Copy, [][]int{{keySlot}}, []int{ownerSlot, keySlot}, keySlot, 1},
+		{Copy, [][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 3},
+		{Arrays, nil, []int{ownerSlot, kindSlot}, ownerSlot, 3},
+		{Arrays, [][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 1},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			var p program
-			if p.arrange(crowdedJob(c.keys, c.searched...)); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: Copy}) {
+			job := crowdedJob(c.keys, c.searched...)
+			job.Near = c.encoding == Copy
+			if p.arrange(job); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: c.encoding}) {
 				t.Fatalf("the pieces are %v", p.pieces)
 			}
 			rows, runs := p.rows, 1

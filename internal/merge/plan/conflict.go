@@ -144,6 +144,26 @@ func (b *builder) orderKey() {
 	}
 }
 
+func (b *builder) searchedSlots() (slots []int) {
+	if b.plan.OwnOnly {
+		return nil
+	}
+	add := func(c *column) {
+		if c.direct && !slices.Contains(slots, c.slots[0]) {
+			slots = append(slots, c.slots[0])
+		}
+	}
+	for _, number := range b.Table.Indexed {
+		if i := slices.IndexFunc(b.row, func(c *column) bool { return c.Number == number }); i >= 0 {
+			add(b.row[i])
+		}
+	}
+	for _, key := range b.Table.ForeignKeys {
+		add(b.columns[key.Columns[0]])
+	}
+	return slots
+}
+
 // arbitrates reports whether a row that repeats a key is the business of the statement's conflict clause, if it has one.
 func (b *builder) arbitrates(key catalog.Key) bool {
 	if b.Insert.Conflict == nil {

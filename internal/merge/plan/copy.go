@@ -24,8 +24,6 @@ type Copy struct {
 	Twins [][2]int
 	// Condition must be true if rows are to be copied that have KnownIfCopied, or of a plan that UpdatesPartitions.
 	Condition string
-	// Searched lists the slots by which an index or a foreign key's parent is searched first.
-	Searched []int
 }
 
 // CopyColumn takes its value from Slot, unless Known has a type.
@@ -45,7 +43,7 @@ func (b *builder) buildCopy() {
 		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return
 	}
-	result := &Copy{Condition: value.EchoesSQL, Searched: b.searchedSlots()}
+	result := &Copy{Condition: value.EchoesSQL}
 	var names []string
 	for _, c := range b.row {
 		switch known, ok := b.known(c); {
@@ -70,23 +68,6 @@ func (b *builder) buildCopy() {
 	if p.Conflict == NoClause || b.copiesNewKeys(result) {
 		p.Copy = result
 	}
-}
-
-func (b *builder) searchedSlots() (slots []int) {
-	add := func(c *column) {
-		if c.direct && !slices.Contains(slots, c.slots[0]) {
-			slots = append(slots, c.slots[0])
-		}
-	}
-	for _, number := range b.Table.Indexed {
-		if i := slices.IndexFunc(b.row, func(c *column) bool { return c.Number == number }); i >= 0 {
-			add(b.row[i])
-		}
-	}
-	for _, key := range b.Table.ForeignKeys {
-		add(b.columns[key.Columns[0]])
-	}
-	return slots
 }
 
 // copiesNewKeys completes a Copy for the rows that meet no conflict, and reports whether they can do without their clause.

@@ -58,6 +58,8 @@ type Plan struct {
 	Keys [][]int
 	// KeyOrder has the slots of the first, in the order of its index.
 	KeyOrder []int
+	// Searched lists the slots by which an index or a foreign key's parent is searched first.
+	Searched []int
 	// ParentSlots lists the slots of a plain insert's foreign keys.
 	ParentSlots []int
 	// Parents has the slots of each foreign key whose parent GuardParents can take for granted. If there is one, the statement
@@ -224,6 +226,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")
 	}
 	b.orderKey()
+	b.plan.Searched = b.searchedSlots()
 	b.buildCopy()
 	b.buildInUnit()
 	b.noteNotices()
