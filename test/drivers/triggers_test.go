@@ -22,11 +22,19 @@ CREATE FUNCTION follow() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET s
 CREATE TRIGGER follow AFTER INSERT ON history FOR EACH ROW EXECUTE FUNCTION follow()`
 
 // TestInsertsWithTriggers has each set-up insert into a table whose functions compute, log, count and notify.
-func TestInsertsWithTriggers(t *testing.T) {
+func TestInsertsWithTriggers(t *testing.T) { insertWithTriggers(t, triggers) }
+
+// TestInsertsIntoANamedTable does the same with a log that reads now().
+func TestInsertsIntoANamedTable(t *testing.T) {
+	insertWithTriggers(t, triggers+"; ALTER TABLE log ADD at timestamptz DEFAULT now()", "--share-transaction=history")
+}
+
+func insertWithTriggers(t *testing.T, triggers string, flags ...string) {
+	flags = append(flags, harness.OutwaitLocks...)
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := startServer(t, install)
 		eachSetup(t, autocommitSetups, func(t *testing.T, s setup, sslmode string) {
-			site := startSiteWith(t, pg, sslmode, harness.OutwaitLocks, triggers)
+			site := startSiteWith(t, pg, sslmode, flags, triggers)
 			site.network.SetDelay(time.Millisecond)
 			clients := []*client{startClient(t, s, site.proxied), startClient(t, s, site.proxied), startClient(t, s, site.proxied)}
 			site.warmUp(t, clients...)

@@ -135,19 +135,30 @@ func generateBlock(random *rand.Rand, depth int) string {
 	return block.String()
 }
 
-func TestGeneratedTriggers(t *testing.T) {
+func TestGeneratedTriggers(t *testing.T) { playTriggers(t, bodySchema, "1") }
+
+func TestGeneratedTriggersBesideFunctionsInADefaultAndACheck(t *testing.T) {
+	playTriggers(t, bodySchema+"; ALTER TABLE t ALTER w SET DEFAULT twice(2), ADD CHECK (twice(k) <> w + 10)", "1")
+}
+
+func TestGeneratedTriggersOfANamedTable(t *testing.T) {
+	playTriggers(t, bodySchema, "sign(extract(epoch FROM now()) + txid_current())", "--share-transaction", "t")
+}
+
+// playTriggers makes up triggers whose variable n begins as first.
+func playTriggers(t *testing.T, tables, first string, flags ...string) {
 	eachSeed(t, func(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
-		random, schema := rand.New(rand.NewPCG(seed, 0)), []string{bodySchema}
+		random, schema := rand.New(rand.NewPCG(seed, 0)), []string{tables}
 		for i := range 1 + random.IntN(2) {
-			schema = append(schema, fmt.Sprintf(`CREATE FUNCTION f%d() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE n int := 1; BEGIN %s RETURN NEW; END$$;
-CREATE TRIGGER f%[1]d %[3]s INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f%[1]d()`, i, generateBlock(random, 2), []string{"BEFORE", "AFTER"}[random.IntN(2)]))
+			schema = append(schema, fmt.Sprintf(`CREATE FUNCTION f%d() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE n int := %s; BEGIN %s RETURN NEW; END$$;
+CREATE TRIGGER f%[1]d %[4]s INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f%[1]d()`, i, first, generateBlock(random, 2), []string{"BEFORE", "AFTER"}[random.IntN(2)]))
 		}
 		defer func() {
 			if t.Failed() {
 				t.Logf("repeat with -seed %d -schemas 1; the triggers:\n%s", seed, strings.Join(schema[1:], ";\n"))
 			}
 		}()
-		s := newStage(t, pg, schema, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+		s := newStage(t, pg, schema, slices.Concat(fewBackends, harness.OutwaitLocks, flags)...)
 		clause := []string{"", "ON CONFLICT DO NOTHING", "ON CONFLICT (k) DO UPDATE SET v = excluded.v"}[random.IntN(3)]
 		source := []string{"VALUES ($1, $2)", "VALUES ($1, $2)", "VALUES ((SELECT k FROM rates WHERE k = $1), $2)", "SELECT k, $2 FROM rates WHERE k = $1"}[random.IntN(4)]
 		st := statement{
