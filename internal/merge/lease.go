@@ -19,6 +19,7 @@ type server interface {
 	// nodes returns how many use the database, with this one.
 	nodes() int
 	noteStrain()
+	noteDelay(time.Duration)
 }
 
 // lease is the use of a backend that has been given a scope's settings.
@@ -45,6 +46,8 @@ func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
 func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
 func (p pooled) nodes() int  { return p.pool.Nodes() }
 func (p pooled) noteStrain() { p.pool.NoteStrain() }
+
+func (p pooled) noteDelay(d time.Duration) { p.pool.NoteDelay(d) }
 
 type pooledLease struct {
 	*flush.Backend

@@ -143,6 +143,7 @@ func (e *Engine) readLoad(backend lease) {
 			e.server.noteStrain()
 		}
 		l.recordTrip(r.roundTrip, r.networkTrip)
+		e.server.noteDelay(l.likelyDelay(r))
 		e.log.Debug("read the database's load", "share", l.share(), "crowding", l.crowding.Factor(), "quota", l.quota.Flushes(), "waits", r.waits, "round_trip", r.roundTrip)
 	}
 }
@@ -217,4 +218,13 @@ func (l *load) recordTrip(trip, network time.Duration) {
 		network = max(network, 2*l.leastTrip-max(l.meanTrip, l.leastTrip))
 	}
 	l.roundTrip.store(network)
+}
+
+// likelyDelay returns the wait for a core. The first trips may all have had one, so they are compared with the kernel's.
+func (l *load) likelyDelay(r reading) time.Duration {
+	const first = 6
+	if l.trips <= first {
+		return r.roundTrip - r.networkTrip
+	}
+	return l.delay
 }

@@ -135,6 +135,8 @@ func (m *model) limit() int  { return cap(m.flushing) }
 func (m *model) nodes() int  { return m.engines }
 func (m *model) noteStrain() {}
 
+func (m *model) noteDelay(time.Duration) {}
+
 func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	select {
 	case m.flushing <- struct{}{}:

@@ -15,6 +15,7 @@ type ledger struct {
 	budget  budget
 	crowd   crowd
 	strain  strain
+	delay   delay
 	slots   []*slot
 	groups  map[groupKey]*group
 	queues  []*queue // those that are not empty

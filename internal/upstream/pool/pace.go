@@ -40,7 +40,7 @@ func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
 	if k.turning && k.young > k.old && q.shortage.lasted(now) < price {
 		return true
 	}
-	return k.young+k.old > 0 && k.cold >= coldAtOnce+k.warm/warmForEachMore || l.strain.holds(k, l.config.BusyBackends, now)
+	return k.young+k.old > 0 && k.cold >= coldAtOnce+k.warm/warmForEachMore || l.strain.holds(k, l.config.BusyBackends, now) || l.wouldOnlyWait(r, k, now)
 }
 
 // shortage is the time for which a queue has lately had requests waiting, since it last got a new backend.
@@ -93,6 +93,7 @@ func (p *Pool) relieveDialer(g *group, now time.Time) {
 // kin counts a login's backends of one kind that are being opened or will come back, whichever use has them now.
 type kin struct {
 	cold, warm int
+	brief      int
 	competing  float64 // for the server's processors
 	dials      int     // but for those that hang
 	overdue    bool    // one of those
@@ -104,7 +105,7 @@ type kin struct {
 }
 
 func (q *queue) kin(now time.Time) (k kin) {
-	unsuited, brief := false, 0
+	unsuited := false
 	for _, s := range q.group.slots {
 		if s.kind != q.kind {
 			continue
@@ -114,7 +115,7 @@ func (q *queue) kin(now time.Time) (k kin) {
 			continue
 		}
 		cold := s.cold && age < warmAfter
-		k.cold, k.warm, brief = k.cold+one(cold), k.warm+one(!cold), brief+one(age < briefLease)
+		k.cold, k.warm, k.brief = k.cold+one(cold), k.warm+one(!cold), k.brief+one(age < briefLease)
 		k.lasting = k.lasting || s.state == leased && age >= warmAfter
 		if s.state == dialing && age < longestStrain {
 			quickest := q.group.quickest.took
@@ -128,6 +129,6 @@ func (q *queue) kin(now time.Time) (k kin) {
 	if unsuited && q.leases == 0 { // an idle one has not suited it, so the others may not either
 		return kin{}
 	}
-	k.competing = float64(brief) * q.times.queueing()
+	k.competing = float64(k.brief) * q.times.queueing()
 	return k
 }

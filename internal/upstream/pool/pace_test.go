@@ -1,9 +1,12 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 func TestBriefWaitsAddUpToABackend(t *testing.T) {
@@ -54,6 +57,41 @@ func TestSaturatedServerGetsANewBackendOnlyNowAndThen(t *testing.T) {
 			s.strain.note(took, 10*ms, 1, now.Add(-c.ago))
 		}
 		if s.pacesGrowth(s.asks(q, now.Add(-time.Second)), now) != c.holds {
+			t.Errorf("%s: want it to be held back: %t", name, c.holds)
+		}
+	}
+}
+
+func TestFullServerGetsNoBackendBeyondAFairNumber(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		own, others                     int // leases with the queue's startup parameters, and with other ones
+		ago, age, took, dialled, waited time.Duration
+		holds                           bool
+	}{
+		"a fair number":              {own: 8, others: 8, took: 5 * ms, holds: true},
+		"a server that was full":     {own: 8, others: 8, ago: longestStrain},
+		"after the pause":            {own: 8, others: 8, dialled: delayedPause},
+		"few backends":               {own: 7, others: 8},
+		"transactions that wait":     {own: 8, others: 8, age: briefLease},
+		"a short queue":              {own: 2, others: 2, waited: 10 * ms, holds: true},
+		"slow commits":               {own: 8, others: 8, took: 20 * ms},
+		"others have got most of it": {own: 4, others: 12},
+	} {
+		s, now := newScene(100), start.Add(c.age)
+		q := s.queue("shop", "web", Session)
+		other := q.use
+		other.startup = q.startup.With(backend.Settings{}.With("TimeZone", "UTC"))
+		q.group.startups = map[backend.Startup]int{q.startup: 1, other.startup: 1}
+		s.leases(q, c.own)
+		s.leases(q.group.queue(other), c.others)
+		for _, slot := range s.slots {
+			slot.startup = slot.queue.startup
+		}
+		s.delay, q.group.dialled = delay{ms, now.Add(-c.ago)}, now.Add(-c.dialled)
+		q.times.note(c.took)
+		r := s.asks(q, now.Add(-time.Second))
+		if r.arrived = now.Add(-cmp.Or(c.waited, time.Second)); s.pacesGrowth(r, now) != c.holds {
 			t.Errorf("%s: want it to be held back: %t", name, c.holds)
 		}
 	}
