@@ -94,7 +94,7 @@ Pacing made bystanders wait. On a cold pool, 30 clients began to wait, and anoth
 
 The application load still had 71 backends. We did not try a shorter time, since a cold backend's first statement takes about as long.
 
-## A larger budget is still a little slower
+## A larger budget was still a little slower
 
 The application load on 8 cores, with three nodes and 4,000 clients, for 5 s after 12. Runs took turns, and the first lost 4 of the machine's 32 cores to its host.
 
@@ -104,5 +104,29 @@ The application load on 8 cores, with three nodes and 4,000 clients, for 5 s aft
 | `max-backends = 24` | 34.8, 50.2, 49.6 | 211, 152, 154 | 72 | 60-63 |
 | Default | 45.2, 46.3, 45.8 | 170, 167, 169 | 141-145 | 37-41 |
 
-A login is a weak sign on 8 cores, where a new process seldom waits for one although 45 backends queue for the WAL. The next thing to try is to stop growth by those wait events.
+A login is a weak sign on 8 cores, where a new process seldom waits for one although 45 backends queue for the WAL.
 The limit on busy backends errs the other way for DBOS's short transactions: with it a 4-core server used 3.3 to 3.5 cores, and without it 3.8.
+
+## Growth by the wait for a core
+
+Waits for the WAL were rejected as a sign, on paper: slow commits have the same, and gain from more backends. Flushes already time an empty request, whose
+excess is [the wait for a core](price-of-a-flush.md#the-rule). While that is over 0.5 ms, and a twelfth of a lease, a login with 16 brief leases gets one more backend every 2 s for each node.
+So does one whose requests wait under 20 ms. A node that merges nothing has no such reading, and goes by its logins as before.
+
+On 8 cores, one run each. The rows are from two machines, so compare within a row.
+
+| Load | Before | After | With `max-backends = 24` |
+|---|---|---|---|
+| Application, first attempt: thousand statements/s, and backends | 43.2; 123 | 45.0; 125 | 59.4; 72 |
+| Application | | 53.1; 91 | 55.3; 72 |
+| Workers, over direct connections | 3.12 | 3.27, 3.25 | |
+| The main job with 6% of other work: thousand rows/s | 162 | 164 | |
+
+The first attempt only lengthened the old pause. Logging why each backend opened showed two leaks. On a full server the quickest lease is soon forgotten, so leases seemed to wait for the network.
+And half of the pool had opened in the first 2 s, when the least trip was itself a slow one. The first trips are now compared with the kernel's.
+
+| What gained nothing | Result |
+|---|---|
+| 17, 26 or 42 busy backends a node for the workers, in turns within one run | 70, 74 and 69 hundred leases a turn. With 10, a 4-core server lost an eighth |
+| Batches up to three times as large, after up to 30 ms, likewise | 70, 74 and 73. On 4 cores it gained 6% |
+| Not counting waits for a client towards the limit's floor ([patch](floor-for-slow-clients.patch)) | DBOS's limit rose from about 22 to 31. It did 652, 728, 746 and 793 jobs a second, against 660, 828, 886 and 658. With no limit it now did 712 and 638, so the limit is not its cost |
