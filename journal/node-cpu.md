@@ -40,6 +40,7 @@ With one thread, the part outside the kernel was 32 µs for 750 clients and 12 f
 | And eight sessions' memory read ahead ([patch](warm-ahead.patch), of both) | Narrow | 23.7, 20.6, 20.7, 22.2, 15.3 | 22.7, 19.5, 20.1, 20.1, 15.9 |
 
 The bold ones were kept. The second had been built before, and had shown no gain because an older line undid it. Its gain is still within the noise. The last gains about 4%, but needs `unsafe` and reads that race.
+The three together, in four alternating runs of the reference row, gave 28, 35, 34 and 29 µs against 32, 36, 34 and 34.
 
 ## A select
 
