@@ -61,7 +61,7 @@ func (p *Pool) acquireAgain(ctx context.Context, pid uint32, u use, login backen
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
 	// After every dispatch no queued request can go on, so this overtakes none that could.
-	if q.requests.Len() == 0 && p.admits(q, now) {
+	if q.requests.Len() == 0 && p.admits(q, now) && !q.expectsKeeper(now) {
 		q.group.prefer(pid)
 		if lease := p.takeIdle(q, want, now); lease != nil {
 			p.unlock()

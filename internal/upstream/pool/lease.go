@@ -84,6 +84,7 @@ func (l *Lease) end(reuse bool) {
 	}
 	p.discharge(s)
 	if reuse {
+		s.keeper = s.conn.HasPrepared()
 		p.served(s)
 		p.park(s, now)
 	} else {

@@ -118,10 +118,10 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	u, now := borrowing(flushLenders), time.Now()
 	u.defaults, u.startup = login.Defaults, login.Startup
 	q := g.queue(u)
-	if q.requests.Len() > 0 || !p.admits(q, now) {
+	if q.requests.Len() > 0 && !q.expectsKeeper(now) || !p.admits(q, now) {
 		return false, false
 	}
-	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(briefLease, now)
+	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(briefLease, now) || q.expectsKeeper(now)
 	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
 	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }

@@ -46,6 +46,8 @@ func (r *request) turnAway() move {
 func (l *ledger) plan(r *request, now time.Time) move {
 	g := r.queue.group
 	switch {
+	case r.awaitsKeeper(now):
+		return move{action: stay}
 	case !r.fresh && l.suitable(r.queue, r.want) != nil:
 		return move{action: reuse}
 	case !l.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), l.holdsDials(g), r.fresh && g.holdsBack(now):

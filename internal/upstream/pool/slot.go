@@ -38,6 +38,7 @@ type slot struct {
 	due     bool      // lately
 	busy    bool      // see crowd
 	cold    bool      // its first lease has not ended
+	keeper  bool      // it had a look-up's plans when it last came back
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
 	resting bool      // see Lease.Rest
@@ -65,7 +66,7 @@ func (l *ledger) suitable(q *queue, want backend.Settings) (best *slot) {
 			if best == nil || s.opened.Before(best.opened) {
 				best = s
 			}
-		case equal && (s.queue.class == q.class || q.kind != backend.Flushing):
+		case equal && (s.queue.class == q.class && !s.keeper || q.kind != backend.Flushing):
 			return s
 		case best == nil, best.conn.Settings() != want && (equal || s.conn.Customs() > best.conn.Customs()):
 			best = s

@@ -105,7 +105,7 @@ func (p *Pool) spare(s *slot, now time.Time) bool {
 	case !s.wanted():
 		return idle > unusedFor
 	case s.kind == backend.Internal:
-		return idle > unusedFor && !s.isLast() && !s.standsIn()
+		return idle > unusedFor && !s.isLast() && !s.standsIn() && !s.keepsForMany()
 	default:
 		return idle > p.config.IdleTimeout && s.hasTwin()
 	}
