@@ -109,7 +109,11 @@ func (s *session) leaveToHub() error {
 	if _, err := s.ask("UNLISTEN *"); err != nil {
 		return err
 	}
-	_ = s.listener.Sync(s.waitContext()) // after a cancel they only come later
+	ctx := s.waitContext() // after a cancel, others' notifications only come later
+	if s.link.mayHaveNotified() {
+		ctx = s.ctx // its own must come within the lease
+	}
+	_ = s.listener.Sync(ctx)
 	return nil
 }
 

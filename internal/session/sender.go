@@ -24,8 +24,12 @@ func (l *link) needsMark() bool {
 // noteUnmarked follows a transaction.
 func (l *link) noteUnmarked() {
 	if !l.unmarked && !l.marked {
-		l.unmarked = l.reach.Kinds.Has(plain.Notifies) || !l.holds(l.check == passed)
+		l.unmarked = l.mayHaveNotified()
 	}
+}
+
+func (l *link) mayHaveNotified() bool {
+	return l.reach.Kinds.Has(plain.Notifies) || !l.holds(l.check == passed)
 }
 
 // errUnheard says that a listener needs another backend.
