@@ -77,3 +77,10 @@ So an ordinary migration would make no owner. But filling the cache took 11 to 1
 And it would leave the bug: a domain's check that comes and goes loses its setting too, and needs no new function. It was not built into the node. The case now also plays that check, and a replaced body that its own caller drops.
 
 The same search found that a client's *own* DDL could hide code. [That is fixed](bugs/own-code-was-replaced-unseen.md).
+
+## Weighing the settings' memory
+
+All of those ask what code has run. It would do to ask whether the backend has gained a setting, since that makes no owner at an ordinary migration. The settings' memory tells, in `pg_backend_memory_contexts`.
+With psql on 18 and 19, a new custom setting added 304 bytes. Three built-in ones that were set and reset added none, and loading PL/pgSQL 1,672.
+
+It was not built. PostgreSQL 15 has no such context, and an ordinary role may not read the view on any version. So it would mend the bug for the case's superuser, and for few applications.
