@@ -134,3 +134,17 @@ One pipe gave the best tail, but left a core idle. The benchmark itself, with 10
 So the tail is met, and ECDSA still misses the aim for time. The node's cores are now 85% busy, and no one part can give the rest. In a profile on a busy machine, for each 100 of
 the handshake's own computing there were about 45 of collections, 45 of the login's system calls, 25 for the session's start and 17 for growing stacks; the last two overlap the others.
 A key exchange without ML-KEM would be cheaper, but also weaker, and would lower the yardstick with the cost.
+
+## Two bounds on what is left for ECDSA
+
+In a further profile, the handshake had 46% of the node's CPU, sessions 12% with the bystanders', the collector's workers 10%, the scheduler 8%, SCRAM 6% and accepting 5%.
+Two builds took out a whole cost each, to see whether a careful version could pay. 10,000 logins, the node on 4 cores, three alternating runs on a busy machine:
+
+| Variant | s | Times the cryptography | The same for the node's CPU |
+|---|---|---|---|
+| Unchanged | 3.9, 3.4, 2.5 | 4.8, 5.0, 3.9 | 2.8, 3.1, 3.2 |
+| No socket options for keep-alive, and no second watch on the handshake's deadline | 4.0, 3.1, 2.3 | 5.0, 4.1, 2.8 | 2.9, 2.5, 2.2 |
+| No garbage collection | 3.7, 2.0, 2.3 | 5.0, 2.8, 3.5 | 2.8, 2.2, 2.9 |
+| Both | 3.5, 2.2, 2.4 | 4.6, 3.2, 3.4 | 2.7, 2.6, 2.9 |
+
+Each may save about a tenth of the CPU, which is within the noise, and no run reached 2. The bystanders' p99 was 11 to 41 ms. Neither was kept, and the aim stays missed.

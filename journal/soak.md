@@ -12,6 +12,7 @@ The runs had PostgreSQL 18 with its data in memory and seed 39, on four cores of
 | 2, `e330775` | 13 | 297 | 1,060,186 | 4,866 | 0 | 23-27, last 24 | 23-25 | 29 | **Stopped** in round 10 |
 | 3, with those fixes | 25 | 660 | 2,159,566 | 8,762 | 0 | From 19.6 to 24.7 | 23-24 | 29-30 | **Failed:** the heap grew |
 | 4, `74133b1`: sessions are let go | 31 | 660 | 5,105,096 | 22,635 | 0 | From 20.0 to 23.5 | 23-25 | 29 | Passed, but still growing |
+| 5, `00e49ca`: unused plans too | 31 | 759 | 5,201,401 | 18,224 | 0 | From 20.1; 21.7-22.5 in the second half, last 21.9 | 23-24 | 29 | Passed |
 
 ## What they found
 

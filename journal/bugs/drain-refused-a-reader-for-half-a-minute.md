@@ -19,3 +19,4 @@ The test is `TestDrainStopsAnsweringAClientThatIgnoresItsRefusals`.
 
 **Still open** is the wait (`hang-drain-behind-a-balancer-holds-a-reader-for-seconds`): the last of those inserts waited 8.5 s for the close. Closing sooner is the attempt that was undone above.
 Nothing that a client sends proves what it has read.
+Closing sooner only on a client that has no write among its unread replies would satisfy the case (judged on paper). It would leave the wait for any client that inserts, and cut off a reader that pipelines.

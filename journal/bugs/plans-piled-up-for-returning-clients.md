@@ -11,3 +11,5 @@ The cache dropped nothing before it had `max-insert-forms`. By that size, a job 
 | Compare defaults by value, so that returning clients find their plans | Also saves the studies. But defaults have state that changes, and their identity keeps logins from before and after a change apart. Not tried |
 | Have the pool tell the engine when it forgets a login | Misses tables that are dropped, and statements that a new release no longer sends |
 | **Forget plans that have been unused for five minutes** | Covers all three. A form that rare pays for one study. The sweep runs only when a plan is made, so a quiet node keeps what it has |
+
+With that time cut to 20 s, the run with two forms stayed at 19.6 to 19.7 MB from its third round to its ninth. The full soak then ended at 21.9 MB in place of 23.5.
