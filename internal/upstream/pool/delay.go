@@ -10,26 +10,41 @@ import (
 // cold for seconds. Waits for the WAL are no such sign: with slow commits, more backends gain. See journal/busy-backends.md.
 
 const (
-	leastDelay     = 500 * time.Microsecond // an idle server has a fifth of this
-	delaysForLease = 12                     // a longer lease mostly waits for something else: the network, a disk, a lock or its client
-	delayedPause   = 2 * time.Second        // between new backends, for all nodes together
-	bearableWait   = 20 * time.Millisecond  // a merged row waits as long on such a server
-	ampleNodes     = 3                      // more than these share their BusyBackends
+	leastDelay         = 500 * time.Microsecond // an idle server has a fifth of this
+	delaysForLease     = 12                     // a longer lease mostly waits for something else: the network, a disk, a lock or its client
+	delaysForSlowLease = 16                     // then slow logins do not count either, which may be seconds old
+	delayedPause       = 2 * time.Second        // between new backends, for all nodes together
+	bearableWait       = 20 * time.Millisecond  // a merged row waits as long on such a server
+	ampleNodes         = 3                      // more than these share their BusyBackends
 )
 
 // delay is the last wait for a processor that was long enough to count.
 type delay struct {
 	length time.Duration
 	at     time.Time
+	read   time.Time // when any was last measured
 }
 
 // NoteDelay takes the time for which a request now waits for a processor.
 func (p *Pool) NoteDelay(length time.Duration) {
-	if length >= leastDelay {
-		p.mu.Lock()
-		defer p.unlock()
-		p.delay = delay{length, time.Now()}
+	p.mu.Lock()
+	defer p.unlock()
+	p.delay.note(length, time.Now())
+}
+
+func (d *delay) note(length time.Duration, now time.Time) {
+	if d.read = now; length >= leastDelay {
+		d.length, d.at = length, now
 	}
+}
+
+// isMinor reports whether a recent reading shows that a queue's leases wait far longer for something else than for processors.
+func (d *delay) isMinor(q *queue, now time.Time) bool {
+	length := leastDelay
+	if now.Sub(d.at) < longestStrain {
+		length = d.length
+	}
+	return now.Sub(d.read) < longestStrain && q.times.mean > delaysForSlowLease*length.Seconds()
 }
 
 // wouldOnlyWait reports whether the server has no processor for a new backend of r's.

@@ -40,6 +40,9 @@ func (l *ledger) pacesGrowth(r *request, now time.Time) bool {
 	if k.turning && k.young > k.old && q.shortage.lasted(now) < price {
 		return true
 	}
+	if l.delay.isMinor(q, now) {
+		k.competing = 0
+	}
 	return k.young+k.old > 0 && k.cold >= coldAtOnce+k.warm/warmForEachMore || l.strain.holds(k, l.config.BusyBackends, now) || l.wouldOnlyWait(r, k, now)
 }
 

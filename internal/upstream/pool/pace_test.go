@@ -88,11 +88,28 @@ func TestFullServerGetsNoBackendBeyondAFairNumber(t *testing.T) {
 		for _, slot := range s.slots {
 			slot.startup = slot.queue.startup
 		}
-		s.delay, q.group.dialled = delay{ms, now.Add(-c.ago)}, now.Add(-c.dialled)
+		s.delay.note(ms, now.Add(-c.ago))
+		q.group.dialled = now.Add(-c.dialled)
 		q.times.note(c.took)
 		r := s.asks(q, now.Add(-time.Second))
 		if r.arrived = now.Add(-cmp.Or(c.waited, time.Second)); s.pacesGrowth(r, now) != c.holds {
 			t.Errorf("%s: want it to be held back: %t", name, c.holds)
+		}
+	}
+}
+
+func TestOldSlowLoginsDoNotHoldBackLeasesThatWaitForTheDisk(t *testing.T) {
+	const ms = time.Millisecond
+	for delay, holds := range map[time.Duration]bool{ms / 10: false, ms: false, 3 * ms / 2: true} {
+		s := newScene(100)
+		q := s.queue("shop", "web", Session)
+		s.leases(q, 32)
+		q.times = leaseTimes{least: 1e-4, mean: 0.02}
+		for range 50 {
+			s.strain.note(60*ms, 10*ms, 1, start.Add(-time.Second))
+		}
+		if s.delay.note(delay, start); s.pacesGrowth(s.asks(q, start.Add(-time.Second)), start) != holds {
+			t.Errorf("with waits of %v for a core: want it to be held back: %t", delay, holds)
 		}
 	}
 }
