@@ -33,6 +33,7 @@ type need struct {
 	first     *prepared.Statement // its first, if that is known
 	params    [][]byte
 	runs      bool          // first is about to run, and not only to be prepared
+	runsCode  bool          // and it is proved to run a function
 	overtaken bool          // by another statement, which is bound ahead of it
 	limit     time.Duration // on the wait, in place of the client's own
 	deadline  time.Time     // of a replay that has one
@@ -115,6 +116,7 @@ func (s *session) attach(n need) *wire.Error {
 	}
 	s.leasedAt = plain.Now()
 	first := s.proveFirst(n)
+	n.runsCode = first.Kinds.Has(plain.RunsCode)
 	want, presumed := s.presume(n, first)
 	pins, mayName := s.pinsAhead(first), true
 	if n.first != nil {
@@ -215,7 +217,7 @@ func (s *session) takeBackend(ctx context.Context, n need, login backend.Login, 
 	if pins {
 		return s.m.pool.AcquirePinned(ctx, login, want)
 	}
-	return s.m.pool.AcquireAgain(ctx, s.planner, n.class, n.table, login, want)
+	return s.m.pool.AcquireAgain(ctx, pool.Planning{Own: s.planner, Drops: n.runsCode}, n.class, n.table, login, want)
 }
 
 // meet reads what must be known of a backend that no session has had since it took its kind.

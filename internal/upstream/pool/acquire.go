@@ -19,12 +19,12 @@ func (p *Pool) Acquire(ctx context.Context, class Class, login backend.Login, wa
 
 // AcquireFor is Acquire for a statement that may have to wait for a lock on the given table.
 func (p *Pool) AcquireFor(ctx context.Context, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
-	return p.AcquireAgain(ctx, 0, class, table, login, want)
+	return p.AcquireAgain(ctx, Planning{}, class, table, login, want)
 }
 
-// AcquireAgain is AcquireFor, but prefers the backend with a process ID, if that is idle.
-func (p *Pool) AcquireAgain(ctx context.Context, pid uint32, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
-	return p.acquireAgain(ctx, pid, use{class: class, kind: class.kind(), table: table}, login, want)
+// AcquireAgain is AcquireFor, but spares plans where it can.
+func (p *Pool) AcquireAgain(ctx context.Context, plans Planning, class Class, table Table, login backend.Login, want backend.Settings) (*Lease, error) {
+	return p.acquireAgain(ctx, plans, use{class: class, kind: class.kind(), table: table}, login, want)
 }
 
 // AcquirePinned is Acquire and Pin for a session. It holds no backend while it waits for room for the pin.
@@ -52,23 +52,24 @@ func (p *Pool) acquireNew(ctx context.Context, class Class, login backend.Login)
 }
 
 func (p *Pool) acquire(ctx context.Context, u use, login backend.Login, want backend.Settings) (*Lease, error) {
-	return p.acquireAgain(ctx, 0, u, login, want)
+	return p.acquireAgain(ctx, Planning{}, u, login, want)
 }
 
-func (p *Pool) acquireAgain(ctx context.Context, pid uint32, u use, login backend.Login, want backend.Settings) (*Lease, error) {
+func (p *Pool) acquireAgain(ctx context.Context, plans Planning, u use, login backend.Login, want backend.Settings) (*Lease, error) {
 	now := time.Now()
 	u.defaults, u.startup = login.Defaults, login.Startup
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
 	// After every dispatch no queued request can go on, so this overtakes none that could.
 	if q.requests.Len() == 0 && p.admits(q, now) && !q.expectsKeeper(now) {
-		q.group.prefer(pid)
+		q.group.prefer(plans.Own)
 		if lease := p.takeIdle(q, want, now); lease != nil {
 			p.unlock()
 			return lease, nil
 		}
 	}
 	r := spareRequests.Get().(*request)
+	r.dropsPlans = plans.Drops
 	r.queue, r.want, r.urgent, r.arrived = q, want, u.class == Lookup || u.class == Barrier, now
 	return p.wait(ctx, r)
 }

@@ -20,6 +20,9 @@ type request struct {
 	repeated bool           // a backend was opened for it while its defaults may have changed and changed back
 	arrived  time.Time
 
+	dropsPlans bool // see Planning
+	overtaken  int
+
 	queued        bool
 	ahead, behind *request // its neighbours in its queue, or among Pool.answered
 	shared        bool     // a dial has had it, and may go on after the answer

@@ -44,6 +44,8 @@ type slot struct {
 	resting bool      // see Lease.Rest
 	ended   bool      // see noteEnd
 	missed  time.Time // when a census first missed its process
+
+	dropsPlans bool // as of the last request that queued for it; see Planning
 }
 
 // trustedIdle is how long after its last answer a backend is taken to be alive without asking the kernel.
