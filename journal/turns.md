@@ -21,3 +21,33 @@ One node, `max-backends=4`, four zones, 2,000 clients, 2% reads and transactions
 | | **By turns** | 4,957 | 1.4/56 | 58/220 | 42-54 |
 | 10,000 | Of arrival | 8,632 | 2.5/4,147 | 4,182/7,303 | 54-64 |
 | | **By turns** | 9,901 | 2.6/141 | 139/322 | 27-36 |
+
+## A hundred nodes
+
+There a turn lasts 2 s, so a backlog is served anyway. These runs had 100 nodes, 24,000 clients in four zones and eight cores for the server, on a quiet 32-core machine.
+
+**Turns as long as the server needs** were the first attempt: the time of the backend's login, times a half or a quarter of the nodes. With three backends each and 50,000 rows/s offered, the p99 was 7.4 s as it was, and 4.3 and 6.8 s so.
+All three made 43 to 68 logins a second, which took nearly three cores. A saturated server's logins are slow enough for the longest turn in any case, so we dropped that.
+
+**The wrong guess** was that each further backend helps. With four, or even with six, which is one for each zone, the server collapsed. Each backend had its own turn, so logins doubled. And under that load a lease often took 250 ms,
+which counts as stuck, so a zone that had a backend took another's. Look-ups gave up on their lender too, and a tenth of the nodes had lost their own backend. So now, while logins take twice their quickest or the server is overloaded:
+
+- No turn on a node ends while its youngest backend is within its own.
+- A use takes no backend from another while its own lease is younger than a turn.
+
+And a look-up waits for its lender for at least a turn. The three were measured only together, alternately, at 45,000 rows/s offered, for 12 s from 6 s after a ramp of 10.
+
+| `max-backends` | Build | Rows/s | p50/p99, ms | Logins/s |
+|---|---|---|---|---|
+| 4 | Before | 29,900; 36,800 | 4,448/11,600; 2,585/9,929 | 54-137 |
+| | **After** | 45,100; 44,600 | 481/4,551; 72/1,763 | 36-54 |
+| 6 | Before | 38,300 | 4,608/11,362 | 65-82 |
+| | **After** | 44,500 | 22/55 | 0 |
+
+A first form counted the gap from the eviction. With 49 nodes on a server of three cores that changed nothing: a node's new backend was mostly still being opened when the gap ended.
+
+## Why it is not removed
+
+A hundred nodes with four sets need 400 backends for their sessions, and 200 more for flushes and for themselves. To stay within 400, a backend would have to serve other sets than its own.
+But nothing changes what `RESET` gives on a live connection, and a transaction that has begun on one cannot move when a later statement turns out to reset the zone or read its source.
+[Each design for that](many-nodes.md#sharing-backends-between-time-zones) gives a wrong time in some case. A client that runs `SET TIME ZONE` after its login has none of this cost.

@@ -50,10 +50,14 @@ func (q *queue) expectsLender(young time.Duration, now time.Time) bool {
 const lenderPatience = time.Second
 
 // awaitsLender reports whether r should rather wait for that. free says that a new backend would cost no other its place.
-func (r *request) awaitsLender(free bool, now time.Time) bool {
-	patience, young := lenderPatience, lenderPatience
+func (l *ledger) awaitsLender(r *request, free bool, now time.Time) bool {
+	if r.queue.lenders == noLenders {
+		return false
+	}
+	patience := max(lenderPatience, l.leastTurn()) // all nodes would give up together
+	young := patience
 	if free {
 		patience, young = growAfter, briefLease
 	}
-	return r.queue.lenders != noLenders && now.Sub(r.arrived) < patience && r.queue.expectsLender(young, now)
+	return now.Sub(r.arrived) < patience && r.queue.expectsLender(young, now)
 }

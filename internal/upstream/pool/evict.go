@@ -29,8 +29,9 @@ func (l *ledger) planScarce(r *request, limits limits, free bool, now time.Time)
 		return limits.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses()) && !q.leaves(s)
 	}
 	noOther := waited > stuckAfter && !slices.ContainsFunc(l.slots, func(s *slot) bool { return s.state == idle && fits(s) && !l.keepsForFlushes(s, q, now) })
+	hasHadTurn := l.hasHadTurn(now)
 	mayTake := func(s *slot) bool {
-		return fits(s) && (noOther || !l.keepsForFlushes(s, q, now)) && (!q.kind.ServesClients() || l.hasHadTurn(s, now))
+		return fits(s) && (noOther || !l.keepsForFlushes(s, q, now)) && (!q.kind.ServesClients() || hasHadTurn(s))
 	}
 	switch {
 	case own.coming > 0 && (waited < growAfter || own.coming >= l.share(q)):
@@ -43,6 +44,8 @@ func (l *ledger) planScarce(r *request, limits limits, free bool, now time.Time)
 		return move{action: stay}
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(l.cheapest(mayTake))
+	case q.kind.ServesClients() && l.makesDo(q, now):
+		return move{action: stay}
 	}
 	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
 	// that the budget keeps for a queue without a lease.

@@ -28,7 +28,7 @@ func (l *ledger) planGrowth(r *request, now time.Time) move {
 		limits.database, limits.role = 1, 1
 	}
 	free := len(l.slots) < l.budget.places() && !limits.reached()
-	if r.awaitsLender(free, now) {
+	if l.awaitsLender(r, free, now) {
 		return move{action: stay}
 	}
 	if free && q.kind != backend.Own && len(l.groups)*roomyShare <= l.budget.size {

@@ -1,6 +1,9 @@
 package pool
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Where uses take turns, each turn costs the server a login. So a backend stays for longer, the more nodes there are.
 const (
@@ -8,9 +11,35 @@ const (
 	longestTurn = 2 * time.Second
 )
 
-// hasHadTurn reports whether s may make way for other clients.
-func (l *ledger) hasHadTurn(s *slot, now time.Time) bool {
-	return !s.kind.ServesClients() || now.Sub(s.opened) >= min(time.Duration(l.nodes()-1)*turnPerNode, longestTurn)
+func (l *ledger) leastTurn() time.Duration {
+	return min(time.Duration(l.nodes()-1)*turnPerNode, longestTurn)
+}
+
+// loginsAreSlow reports whether the server has lately had no processor to spare for one.
+func (l *ledger) loginsAreSlow(now time.Time) bool {
+	return l.strain.stretch > slowLogin && now.Sub(l.strain.at) < longestPause || now.Before(l.strain.overloadedTill)
+}
+
+// hasHadTurn returns the test of whether a backend may make way for other clients. While logins are slow, all wait for the
+// youngest, or a larger budget would cost the server more of them.
+func (l *ledger) hasHadTurn(now time.Time) func(*slot) bool {
+	least := l.leastTurn()
+	young := func(s *slot) bool {
+		return s.kind.ServesClients() && (now.Sub(s.opened) < least || s.state == dialing && now.Sub(s.dialled) < 2*least)
+	}
+	held := l.loginsAreSlow(now) && slices.ContainsFunc(l.slots, young)
+	return func(s *slot) bool { return !s.kind.ServesClients() || !held && !young(s) }
+}
+
+// makesDo reports whether q should take no backend from others, since its own may be slow only as logins are.
+func (l *ledger) makesDo(q *queue, now time.Time) bool {
+	if !l.loginsAreSlow(now) {
+		return false
+	}
+	least := l.leastTurn()
+	return q.group.has(func(s *slot) bool {
+		return s.queue == q && (s.state == dialing || s.returns()) && now.Sub(s.since) < least
+	})
 }
 
 // backlogTurn is long enough to repay a login, so that slow statements do not keep the others waiting.

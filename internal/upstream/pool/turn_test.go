@@ -1,8 +1,11 @@
 package pool
 
 import (
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 func TestTurnServesThoseWhoWaitedForIt(t *testing.T) {
@@ -34,5 +37,58 @@ func TestLookupWaitsForNoTurn(t *testing.T) {
 	trial.fresh, trial.urgent = true, true
 	if r, m := c.next(start.Add(growAfter)); r != trial || m.victim != session {
 		t.Errorf("got %+v for %+v", m, r)
+	}
+}
+
+// amongMany makes the node one of a hundred, whose last logins were slow or not. It returns the least turn.
+func (c scene) amongMany(slow bool) time.Duration {
+	c.peers = map[string]node{}
+	for i := range 99 {
+		c.peers[strconv.Itoa(i)] = node{peer: true}
+	}
+	if c.strain.at = start; slow {
+		c.strain.stretch = 2 * slowLogin
+	}
+	return c.leastTurn()
+}
+
+func (g *group) inZone(name string) *queue {
+	zone, _ := backend.ReadStartup(map[string]string{"TimeZone": name})
+	return g.queue(use{class: Session, kind: backend.General, startup: zone})
+}
+
+func TestOneTurnEndsAtATimeWhileLoginsAreSlow(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		c, session, q := newSidecar()
+		least := c.amongMany(slow)
+		c.budget.size++
+		young := c.idles(session.group.inZone("UTC"), start.Add(least))
+		young.opened = young.since
+		c.slots[1].since = start.Add(2 * least) // the flushes go on
+		r := c.asks(q, start)
+		if slow {
+			c.expect(t, young.opened, nil, stay)
+		} else {
+			c.expect(t, young.opened, r, open)
+		}
+		c.expect(t, young.opened.Add(least), r, open)
+	}
+}
+
+func TestSlowLeaseTakesNoOthersBackendWhileLoginsAreSlow(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		c, _, q := newSidecar()
+		least := c.amongMany(slow)
+		c.budget.size++
+		c.leases(q, 1)
+		own := c.slots[3]
+		own.startup, own.since = q.startup, start.Add(least)
+		r := c.asks(q, own.since)
+		if soon := own.since.Add(least - growAfter); slow {
+			c.expect(t, soon, nil, stay)
+		} else {
+			c.expect(t, soon, r, open)
+		}
+		c.expect(t, own.since.Add(least), r, open) // by then it may be waiting for a lock
 	}
 }
