@@ -36,3 +36,23 @@ Neither gain stands out from the noise, so neither was kept. With `--max-backend
 That points to the number of the flood's flushes, and is where to go on.
 
 Since queues [widen by steps](price-of-a-flush.md), one run with a smaller flood, of 6,000 clients, had 23 to 39 ms in each half second, against 6 to 10 in most at rest. That is still a miss.
+
+### Whose delay it is
+
+The guess above was wrong, at least where the node is as busy as the server. Three probes ran beside a closed loop of 5,000 TLS clients, with three cores for the server and four for the node: a direct insert into a quiet table,
+an empty query that the node answers itself, and the same insert through the node. Their p50/p99 were 1.3/7, 2.3/14 and 7.2/25 ms. With at most four flushes for the flood, the last was still 5.1/21.
+
+So most of it is the node's. Go looks at its sockets when a core runs out of work, or else every 10 ms, and the dock's crew fills every core. A quiet row meets that twice: when it arrives, and when the server answers.
+The variants took turns each second within two runs of 17 s. Latencies are p50/p90 in ms, since the host's stalls set the p99 of all three probes.
+
+| The crew | Run | Direct | Empty query | Through the node | The flood, rows/s |
+|---|---|---|---|---|---|
+| As it is | 1 | 0.8/5.0 | 1.3/4.9 | 9.3/17 | 104,000 |
+| Leaves one core free | 1 | 0.5/3.0 | 0.4/3.3 | 5.7/12 | 84,000 |
+| A member of a full crew leaves after 64 connections | 1 | 0.5/2.8 | 0.5/1.8 | 5.8/9.7 | 91,000 |
+| After 16 ([patch](crew-gives-way.patch)) | 1 | 0.5/2.8 | 0.4/2.3 | 3.4/7.8 | 88,000 |
+| As it is | 2 | 0.6/5.2 | 1.6/7.0 | 10/19 | 101,000 |
+| After 384 | 2 | 0.6/6.9 | 1.0/5.3 | 8.2/19 | 95,000 |
+| After 128 | 2 | 0.5/3.6 | 0.6/2.9 | 7.0/12 | 96,000 |
+
+It is a real trade-off: a good half of the quiet table's latency for 15% of a saturated node's rate, whose batches halve. None was kept. A node has this delay only when its cores are full, and that is when the rate matters most.
