@@ -44,7 +44,7 @@ func (l *ledger) planScarce(r *request, limits limits, free bool, now time.Time)
 		return move{action: stay}
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(l.cheapest(mayTake))
-	case q.kind.ServesClients() && l.makesDo(q, now):
+	case l.makesDo(q, now):
 		return move{action: stay}
 	}
 	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places

@@ -33,7 +33,7 @@ func (l *ledger) hasHadTurn(now time.Time) func(*slot) bool {
 
 // makesDo reports whether q should take no backend from others, since its own may be slow only as logins are.
 func (l *ledger) makesDo(q *queue, now time.Time) bool {
-	if !l.loginsAreSlow(now) {
+	if !q.kind.ServesClients() || !l.loginsAreSlow(now) {
 		return false
 	}
 	least := l.leastTurn()
