@@ -46,7 +46,7 @@ Small. Where variants "took turns", that was every 250 ms within one run, and th
 | **No claims after 131,000 rows without a race** | Only old keys as bad rows: claims and commit 3.1, 3.1 | 1.5, 1.2, and under 0.9 for the statement that is left. The reference load has races, and gains nothing |
 | The guard for input gets only texts | Seed 6, in turns: guards 5.8 | 5.3 |
 | A replay's settings in one statement; guards timed in one flush of eight | Seed 1, in turns: settings 1.2 | 1.0. The timing had cost 0.14 |
-| Three duplicates may slip past the probe together, not one. Their rivals pass through, so they come at random, and a pair took `COPY` away for 16,000 rows | Reference, large: rows over arrays 1.0, and 4.6 for seed 8 | Not timed by itself. By those figures it saves 0.5 and 2.3 |
+| Three duplicates may slip past the probe together, not one. Their rivals pass through, so they come at random, and a pair took `COPY` away for 16,000 rows | Reference, large: rows over arrays 1.0, and 4.6 for seed 8 | Not timed by itself. By those figures it saves 0.5 and 2.3. It may cost rollbacks: they were 0 to 0.5% of flushes in the runs below, against 0 to 0.2% |
 
 The node finds a column's few values in each batch, by counting rows that equal the one before. Statistics would be missing for a new table.
 The list of indexes is no part of a table's version, so building a plain index still outdates no plan.
@@ -89,6 +89,22 @@ And a saturated server idles for a fifth of the time. A `COPY` of seed 2 took 3.
 a batch of 200 always shares one with its neighbour, in whatever order it goes. Only batches of many hundreds avoid that, and 4,000 clients cannot fill eight cores with those.
 
 The widest drawn workloads have up to 6% of other work. In six of eight that we profiled it took 18 to 30 µs a row, which is a quarter to over a third of the server. We found no cliff in their flushes.
+
+## A 2-core primary, and a table on disk
+
+The share of `COPY` on 2 cores had been put at 0.63 for the previous release, with no other work, and then at 0.27. That was no regression. On a quiet machine, after 6 s of warm-up, with clean audits:
+
+| Reference row | `COPY`, thousand rows/s | Previous release | Now | Share of `COPY`: release, now | µs a row now |
+|---|---|---|---|---|---|
+| 2 cores | 219 | 28 | 81 | 0.13, 0.37 | 24 |
+| The same with no other work | 226 | 76 | 93 | 0.33, 0.41 | 21 |
+| The same on a busy machine, after 4 s | 144 | 67 | 73 | 0.46, 0.51 | 25 |
+| A table read from disk; `COPY` with 64 writers | 59 | | 55 | now 0.93 | 68 |
+
+We could not reproduce the 0.63. The share depends much on the host, which slows `COPY` more than it slows the nodes' rows.
+
+The disk's aim of 0.8 is met. The 0.7 on 2 cores is missed, and out of this design's reach. It allows 13 µs a row, where the `COPY` took 8.3, the probe 3.6, claims and commit 1.9, and the bad rows' own statements 1.5.
+The changes above gained nothing there: 88,000 rows/s before and 87,000 after. Prepared replays would add about 1%. [Three earlier attempts](cost-of-a-row.md#the-targets) did no better.
 
 ## Not built
 

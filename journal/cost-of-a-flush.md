@@ -1,7 +1,7 @@
 # What a flush and a replay cost the server
 
 **Problem.** A reference row cost the server 31 to 37 µs, where a bare `COPY` costs 12. We blamed the statements around the rows, the second round trip
-and the replays. [cost-of-a-row.md](cost-of-a-row.md) has the earlier attempts.
+and the replays. [cost-of-a-row.md](cost-of-a-row.md) has the earlier attempts, and [above-a-copy.md](above-a-copy.md) the later ones.
 
 Figures are for PostgreSQL 18.6. Unless a line says otherwise they are single runs of 2 s, on 4 cores of a busy host, with two nodes and 1% bad rows.
 A scratch extension read the backend's CPU clock after each statement, since `pg_stat_statements` counts waits, and leaves out Bind, `COPY` and failures.
