@@ -35,12 +35,16 @@ func (l *link) mayHaveNotified() bool {
 // errUnheard says that a listener needs another backend.
 var errUnheard = errors.New("notifications of the backend's earlier clients may be still to come")
 
-// hearOut waits until the hub has all that a newly leased backend has sent for other clients.
-func (s *session) hearOut(ctx context.Context, held *pool.Lease) error {
+// hearOut waits until the hub has all that a newly leased backend has sent for other clients. As in
+// catchUpNotifications, statement_timeout does not end that wait. leasing is the context of the wait for a backend.
+func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
 	l := s.link
 	if s.listener == nil {
 		return nil
-	} else if !l.needsMark() {
+	}
+	ctx, stop := s.patience(0)
+	defer stop()
+	if !l.needsMark() {
 		return s.listener.Sync(ctx)
 	}
 	channels, mark := setOf(s.listener.Channels()), newName()
@@ -52,7 +56,7 @@ func (s *session) hearOut(ctx context.Context, held *pool.Lease) error {
 	}
 	defer s.listener.Unlisten(mark)
 	_, err := s.ask(markSQL(mark, markPatience))
-	if noneCanNotify(err) && !held.Irreplaceable(ctx) {
+	if noneCanNotify(err) && !held.Irreplaceable(leasing) {
 		return errUnheard
 	} else if err == nil {
 		err = s.listener.SyncTo(ctx, mark, channels)

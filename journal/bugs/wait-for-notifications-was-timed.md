@@ -12,3 +12,6 @@ The server does not time that part.
 **Cost.** The request still waits out the burst, and a stalled shared backend holds up a listener whatever its timeout.
 
 **Test.** `TestStatementTimeoutSparesTheWaitForNotifications` in test/sessions.
+
+**It came back once, before any release.** A second wait, at the start of a listener's lease, took the context of the wait for a backend, and with it the
+timeout. That test stalls only the first wait. `wrong-listener-is-timed-out-by-others-notifications` delays every answer of the shared backend.
