@@ -61,3 +61,29 @@ builds that sleep 40 ms, half of the time, behind a reply and around a lease. Th
 | `TestPauseRefusesAWriteOnAReplicationConnectionInTheEnd` | Its `backend-wait` of 1 ms also bounded the look-ups of its logins | It sets that by a reload, after the logins |
 | `TestFailover` | Found by reading: a health check could see a commit that the standby lacked at the crash | The standby must catch up first |
 | `TestCases`, `TestCopy` | They gathered their rows up to three times, since a slow flush makes batches smaller. With 10 s for a slow flush, none does | They gather once |
+
+## A server that is late on purpose
+
+A case failed once in CI on a quiet machine, where overload had never shown it. So we made rare orders likely without tripping any time limit:
+
+- The node slept 1 to 6 ms ahead of up to 8% of its 1,900 statements that lock, count, log, close or use a channel. Each process drew its own.
+- The server slept up to 6 ms around a message, 10 ms after a signal and 30 ms before it ended a session.
+- In about half of the runs, autovacuum woke every second.
+
+| Ran so | Failed |
+|---|---|
+| The scripts of test/known, 2,800 times in all, on 15 and 18; five runs in six had a late node or server | None |
+| The newest tests of access, merging, operation and sessions, 4 or 30 times each | None |
+| test/faults, test/operation, test/sessions, test/merging and the drivers, once each | None |
+| The five short campaigns, seven times each on 15, with nothing late | None |
+| The internal tests that use a server or a socket, 8 times each, with only the server late | None |
+| test/access, once | Four, below |
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestListenerIsToldWhenThePrimaryIsReplaced`, and two of `TestSwitchoverIsFollowed..` | The promoted standby lacked a commit, so the node rightly ended its clients. Inferred: that of an automatic `ANALYZE` | The servers of test/access have no autovacuum. All four then passed six such runs of six |
+| `TestLockedDatabaseHoldsUpOnlyItsOwnClients` | Inferred: it counts all who wait for a lock, and a worker of autovacuum waited too | The same |
+| Two cases with a `CONNECTION LIMIT`, and one that cancels | By reading: an earlier backend could still count, and the statement might not have begun | They wait for those events |
+
+On two cores `make test` had grown to 12 min 14 s, with an empty build cache and PostgreSQL 15. The 35 tests that took ten seconds there went to `make test-long`, and vetting is left to `make lint`.
+Copying one cluster in place of `initdb` would save 0.4 s of CPU for each server. We did not, since all servers would then count as one cluster.
