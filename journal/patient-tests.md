@@ -68,16 +68,16 @@ A case failed once in CI on a quiet machine, where overload had never shown it. 
 
 - The node slept 1 to 6 ms ahead of up to 8% of its 1,900 statements that lock, count, log, close or use a channel. Each process drew its own.
 - The server slept up to 6 ms around a message, 10 ms after a signal and 30 ms before it ended a session.
-- In about half of the runs, autovacuum woke every second.
+- In many of the runs, autovacuum woke every second.
 
 | Ran so | Failed |
 |---|---|
-| The scripts of test/known, 2,800 times in all, on 15 and 18; five runs in six had a late node or server | None |
+| The scripts of test/known, 4,700 times in all, on 15 and 18; five runs in six had a late node or server | None |
 | The newest tests of access, merging, operation and sessions, 4 or 30 times each | None |
-| test/faults, test/operation, test/sessions, test/merging and the drivers, once each | None |
-| The five short campaigns, seven times each on 15, with nothing late | None |
+| test/faults, test/operation, test/sessions, test/merging but for PostGIS, and the drivers, once each | None |
+| The six short campaigns, seven times each on 15, with nothing late | None |
 | The internal tests that use a server or a socket, 8 times each, with only the server late | None |
-| test/access, once | Four, below |
+| test/access, three times | Four, in the one run with autovacuum |
 
 | Test | Cause | Change |
 |---|---|---|
@@ -86,4 +86,5 @@ A case failed once in CI on a quiet machine, where overload had never shown it. 
 | Two cases with a `CONNECTION LIMIT`, and one that cancels | By reading: an earlier backend could still count, and the statement might not have begun | They wait for those events |
 
 On two cores `make test` had grown to 12 min 14 s, with an empty build cache and PostgreSQL 15. The 35 tests that took ten seconds there went to `make test-long`, and vetting is left to `make lint`.
+It then took 9 min 33 s. Other work shared those cores during both runs.
 Copying one cluster in place of `initdb` would save 0.4 s of CPU for each server. We did not, since all servers would then count as one cluster.
