@@ -495,3 +495,19 @@ Later edits were only read. Of those 19, 18 showed their bug there; the other ne
 | The budget's tests count 18 of 24 backends, not 22 | They follow the fixed reserves |
 | `startStandby` and `followsSwitchover` wait for the standby to catch up | A changed timing, but sound: promoting a standby that lacks commits now ends all clients, which other tests demand |
 | `eachLoad` outwaits locks, and demands that all rows merge; a few plays that 19 refuses are left out there | As strict, or stricter |
+
+## Changed since `bc7646c3`
+
+Read by a model that wrote only the changes in the last two rows. It also ran the old text of three rewritten cases on the new build, and the new text of two on the old build, with PostgreSQL 18.
+**No test demands less about an answer, and no fault test has other limits, timing, workload or seed.**
+
+| Change | Verdict |
+|---|---|
+| `wrong-own-notification-without-a-mark-on-19` is fixed, and has six plays for one | Stricter. Its old text passes now, and its new one fails the old build |
+| `limit-error-of-the-node-names-no-source-line` became `wrong-error-of-the-node-names-no-source-line` | Stricter, and fails the old build. The old text fails now, since it demanded that a field be missing |
+| `loss-setting-made-by-a-definition-that-comes-and-goes` and `hang-dynamic-read-waits-for-an-absent-standby` have more plays | Both are still open. Each keeps its first play |
+| `wrong-statement-timestamp-is-later-than-now` has no autovacuum | It still shows its bug. The hang that kept it from running has a case of its own |
+| `TestOutageAllowsOneOwnDialAtATimeEverMoreSlowly` is of one node in a hundred | The same demands. They no longer hold for few nodes, which dial sooner by design, and have a new test |
+| `TestGeneratedTriggers`, `TestInsertsWithTriggers` and the dock's tests use helpers; two tests read docs/monitoring.md; `advise` gets one more statement | As strict, or stricter |
+| Three cases wait for an event; the servers of test/access have no autovacuum | The same demands; see [patient-tests](patient-tests.md#a-server-that-is-late-on-purpose). No second reader has checked these |
+| 35 more tests are in test/long.txt | Unchanged, and CI runs them |
