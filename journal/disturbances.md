@@ -77,3 +77,11 @@ So sessions are a fifth of the trouble. The longest statement of seed 3 at 90,00
 | The first bad row turns all guards on | 681, 1,430\*, 693 | 19-22 | 14 |
 | Five flush backends a node at most | 555, 1,128\*, 498 | 15 | 36 |
 | Four, with both of the others | 505, 848\*, 373 | 12 | 13 |
+
+Only the bound on backends gained in each round, but a fixed one would starve a larger server. So we [paced new flush backends](paced-flush-backends.patch) beyond twelve for all nodes, while requests wait for a core.
+On the small set-up the longest statement then took 435, 370 and 446 ms, against 475, 343 and 470, and as many backends were opened. It was not timed at full size, and is left out, as are the other two.
+
+## A burst
+
+2,000 new clients flooded a new table for a second, beside 2,000 that sent 40,000 reference rows a second. The p99 of those was 60, 96 and 82 ms in the first three half seconds.
+That is one run\*, whose host took 4 to 8 cores, so the aim of 50 ms is not shown. Nothing was tried for a burst alone.

@@ -26,6 +26,7 @@ the checkpoint's first two seconds came with an automatic `ANALYZE`: 118 ms in o
 
 `pg_stat_statements` around a single `ANALYZE` (`--event analyze`) showed why. Each flush backend plans its checks again, and each session backend fails its check and is swept. That is
 about 5 ms for each of 90 backends, all at once. So the stall grows with the number of warm backends, and not with the rate.
+A count of each statement's CPU later found [a larger cost, which is gone](disturbances.md#analyze).
 
 ## What the server alone can hold
 
