@@ -28,12 +28,14 @@ The runs had PostgreSQL 18 with its data in memory and seed 39, on four cores of
 
 ## The roll
 
-The campaign's `--only 'node drained'` rolled three nodes, with a `--binary` that starts 0.2.0 the first time and `ad1f806` after that. There were 600 clients at 3,000 rows a second, 1% bad rows,
+The campaign's `--only 'node drained'` rolled three nodes, with a `--binary` that starts 0.2.0 the first time and a new build after that. There were 600 clients at 3,000 rows a second, 1% bad rows,
 and a synchronous standby. Each server had a round of keyless inserts and one of counters, with 12 drains each, and every node ended on the new build.
 
-| PostgreSQL | Acknowledged | Refused by a drain | Uncertain | Audit |
-|---|---|---|---|---|
-| 18 | 104,437 | 6,907 | 0 | Clean |
-| 15 | 102,304 | 6,967 | 0 | Clean |
+| New build | PostgreSQL | Acknowledged | Refused by a drain | Uncertain | Audit |
+|---|---|---|---|---|---|
+| `ad1f806` | 18 | 104,437 | 6,907 | 0 | Clean |
+| `ad1f806` | 15 | 102,304 | 6,967 | 0 | Clean |
+| `ce32ad1` | 18 | 92,461 | 7,525 | 0 | Clean |
+| `ce32ad1` | 15 | 99,503 | 7,486 | 0 | Clean |
 
 A third round, of updates, could not begin: the campaign aims at a flush, and 0.2.0 merges no update.
