@@ -132,14 +132,16 @@ And half of the pool had opened in the first 2 s, when the least trip was itself
 | Not counting waits for a client towards the limit's floor ([patch](floor-for-slow-clients.patch)) | DBOS's limit rose from about 22 to 31. It did 652, 728, 746 and 793 jobs a second, against 660, 828, 886 and 658. With no limit it now did 712 and 638, so the limit is not its cost |
 
 The same reading can also lift a pause. Logins that were slow in a cold start held a pool at 13 backends for seconds, while the server was half idle. They no longer count where a lease takes over 16 such waits, and 8 ms.
-With commits of 8 ms and 6% of other work, on 4 cores, two runs gave 59 and 56 thousand rows/s against 51 and 51. On an earlier build they gave 40 and 45, against 43 and 43.
+That was seen while a test run shared one node's cores, which we found only later. With commits of 8 ms and 6% of other work, on 4 cores, it then gave 59, 56, 40 and 45 thousand rows/s against 51, 51, 43 and 43.
+One quieter pair gave 79 against 74. It has a cost: in one quiet run of two, the application load had 90 backends and not 66.
 
 ## Functions keep to their backends
 
-In the application load, about a fifth of the leases fire a trigger, and [each of those drops its backend's plans](new-names.md). So the reads behind it, the check and the mark were planned anew too.
+In the application load, some leases fire a trigger, and [each of those drops its backend's plans](new-names.md). So the reads behind it, the check and the mark were planned anew too.
 Every backend also met every trigger, and [each first use](the-check.md) was a sweep. Sampling the server's stacks gave those two causes about 7% and 12% of its time, 11 to 15 s after the start.
 
 A backend now takes the first of 16 queued requests that is like its last. None is overtaken more than 32 times, and a shorter queue keeps its order.
-On 4 cores, in turns, a statement cost the server 142 and 146 µs against 161 and 162, at 23.4 and 24.1 thousand a second against 22.0 and 21.6.
+Beside that test run, a statement cost the server 142 and 146 µs against 161 and 162. **That gain did not repeat.** On quieter cores, this and the last change together gave 24.9 and 26.6 thousand statements a second,
+against 26.7 and 28.1 with neither. One later run with only this gave 29.6. In its samples, parsing and planning took 16.6% of the server against 17.6%, and comparing definitions 3.9% against 5.0%. So it gains about 2% at most. Neither change was timed on 8 cores by itself.
 
 To spare those sweeps by a look at functions and operators was not built: three quarters of them had also read a type, for which no cache tells of changes.
