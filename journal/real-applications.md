@@ -65,6 +65,31 @@ On `dc05ea1c`, where River's function counts again, the same series gave:
 | River | 2,380, 3,735, 3,774 | 5,295, 6,816, 7,074 | 6,653, 7,222, 9,226 | **0.53** | 0.93, 0.48 |
 | Temporal | 112, 158, 154 | 178, 138, 186 | 174, 190, 202 | **0.83** | 16, 12 |
 
+## The last series
+
+On `ba345c23`, by the same method. Every count agreed, and there was no error. The last column compares all jobs of a run, with its warm-up.
+
+| Application | Node | PgBouncer | Direct | Over PgBouncer | For whole runs |
+|---|---|---|---|---|---|
+| River | 4,910, 4,382, 5,391 | 9,802, 8,568, 7,424 | 9,318, 11,298, 8,462 | **0.51** | 0.49, 0.45, 0.72 |
+| pg-boss | 1,758, 2,218, 1,936 | 2,190, 2,105, 1,689 | 1,798, 1,738, 1,857 | 1.05 | 0.83, 1.04, 1.05 |
+| graphile-worker | 1,350, 1,024, 1,002 | 774, 2,030, 2,010 | 1,272, 1,715, 1,311 | **0.50** | 0.91, 0.69, 0.52 |
+| DBOS | 750, 657, 660 | 892, 861, 866 | 1,191, 759, 1,564 | **0.76** | 1.16, 0.98, 0.99 |
+| Temporal | 184, 164, 170 | 167, 129, 140 | 210, 138, 118 | 1.21 | **0.83, 0.88, 0.86** |
+
+Only pg-boss meets the aim. Temporal's 1.21 is no gain: PgBouncer's measured seconds were well below its mean. graphile-worker's ratio fell mostly because PgBouncer's runs were faster this time.
+
+Samples of the server's stacks, from one run each through a node, show the limits:
+
+| Share of the server's time | Parsing and planning | The check, with its planning and the wait for the next request |
+|---|---|---|
+| River | 39% | 21% |
+| graphile-worker | 33% | 17% |
+| DBOS | 45%, nearly all for its own statements | 14% |
+
+So the first two cannot reach 0.9 while [a function's plans serve only their maker](steady-plans.md). Nothing further was tried for them.
+For DBOS, [a higher limit on busy backends, or none](busy-backends.md#growth-by-the-wait-for-a-core), gained nothing this time, so the manual no longer advises it.
+
 ## Their own tests
 
 River's main package passed its 730 tests on `385ae8a`. On `cbce7b8`, pg-boss 10.4.0 passed its 190, and PostgreSQL 19's regression tests differed from a direct run in the
