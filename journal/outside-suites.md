@@ -70,7 +70,7 @@ Each suite had a fresh server, and a node with default settings.
 |---|---|---|---|---|
 | River 0.52, main package, of 730 | 18 | 730 | 730 | 730 |
 | pg-boss 10.4, without its test of an unknown host, of 190 | 18 | 190 | 190 | 190 |
-| PostgreSQL's regression tests without `subscription`, of the 242 that pass directly | 19 | 235 of 241 | 235, 235 | |
+| PostgreSQL's regression tests without `subscription`, of the 242 that pass directly | 19 | 235 of 241 | 235, 235 | 236 |
 
 In the early run `psql` failed directly too, for want of a right to its output file. The regression suite took six and a half minutes through a node. These differ, as they [all did](probing-pass-through.md#real-software-with-default-settings) through `91fca2a`:
 
@@ -80,7 +80,7 @@ In the early run `psql` failed directly too, for want of a right to its output f
 | `guc` | An unknown `plpgsql.` setting is refused, since the backend has loaded PL/pgSQL already |
 | `rowtypes_alter` | A prepared statement with a row's literal still runs after that row's type is altered. Directly it fails |
 | `event_trigger_login` | The trigger's notice is missing, and its count is one higher |
-| `stats` | A new client does not add to `pg_stat_database.sessions`. The early build passed, presumably since it opened a backend just then |
+| `stats` | A new client does not add to `pg_stat_database.sessions`. Two runs of the four passed, presumably since a backend was opened just then |
 
 ## DDL is slow
 
