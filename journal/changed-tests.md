@@ -509,5 +509,5 @@ Read by a model that wrote only the changes in the last two rows. It also ran th
 | `wrong-statement-timestamp-is-later-than-now` has no autovacuum | It still shows its bug. The hang that kept it from running has a case of its own |
 | `TestOutageAllowsOneOwnDialAtATimeEverMoreSlowly` is of one node in a hundred | The same demands. They no longer hold for few nodes, which dial sooner by design, and have a new test |
 | `TestGeneratedTriggers`, `TestInsertsWithTriggers` and the dock's tests use helpers; two tests read docs/monitoring.md; `advise` gets one more statement | As strict, or stricter |
-| Three cases wait for an event; the servers of test/access have no autovacuum | The same demands; see [patient-tests](patient-tests.md#a-server-that-is-late-on-purpose). No second reader has checked these |
+| Three cases wait for an event; the servers of test/access have no autovacuum; one case of `TestDDL` is `serial` | The same demands; see [patient-tests](patient-tests.md#a-server-that-is-late-on-purpose). No second reader has checked these |
 | 35 more tests are in test/long.txt | Unchanged, and CI runs them |

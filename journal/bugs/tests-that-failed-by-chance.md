@@ -85,6 +85,7 @@ batches in the debug log showed the cause at once.
 |---|---|---|
 | `TestLargeRowsGatherWhenTheirBackendsAreBusy` | Rows that wait for their form's plan count as parked, but reach the queue one by one. Reproduced in 1 of 59 runs on a crowded machine | The form is planned first |
 | `TestLargeRowsMergeAgainAfterOneHasRunAlone` | By reading: a lease counts from its dial, during which the row may go back into a flush | It waits until the row waits in the server |
+| `TestDDL`, "the trigger's function comes to read the time", once | Its trigger stores `now()` in a unique key, and one of three rows got 23505. All had passed through, so two transactions began in one microsecond, as they can directly | It is `serial`, like all other cases with such a key |
 | `TestUnreadLogHoldsNothingUp` | Its thousands of round trips had to fit in a minute | It bounds their number |
 | `TestRollingRestartFailsNoInsert` | [A stalled balancer lost a goodbye](stalled-balancer-lost-a-goodbye.md). Three inserts got a reset, in 1 of 12 runs with several processes waiting for each core | Unchanged; the node was fixed |
 
