@@ -1,6 +1,7 @@
 """A batch of upserts holds some clients' keys while it waits for another's, and now and then closes a deadlock that ends an application's transaction with 40P01.
 
 Control: the upserts go straight to the database, where each holds one key at most.
+Shows by chance.
 """
 
 import time

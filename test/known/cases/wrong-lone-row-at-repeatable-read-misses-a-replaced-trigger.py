@@ -1,0 +1,47 @@
+"""A migration locks a table, and replaces its trigger's function with one that stamps each row with the setting app.usr. An insert that has
+waited for that lock runs the new function without its client's setting. It succeeds, and NULL is stored and returned. Directly it gets 'alice'.
+ALTER DOMAIN .. SET DEFAULT in that place does the same. A new trigger is noticed, since that changes the table itself.
+
+Who meets it: an ordinary operation (a migration), in a narrow window. REPEATABLE READ must be the client's default, the row must run alone,
+as for the word 'now' here, and the migration must commit within the 25 ms that the row waits. Default settings.
+Control: the client's default is READ COMMITTED.
+"""
+
+from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same, until
+
+LEVEL = "read committed" if CONTROL else "repeatable read"
+FUNCTION = "CREATE OR REPLACE FUNCTION stamp_{}() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {} RETURN NEW; END$$"
+
+
+def stored(server, endpoint, table):
+    """Returns the application_name of the backend on which the row has waited, and what became of the row."""
+    server.sql(
+        f"CREATE TABLE {table} (id int, at timestamptz, author text)",
+        FUNCTION.format(table, ""),
+        f"CREATE TRIGGER stamp BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION stamp_{table}()",
+    )
+    client, migration, watcher = endpoint.wire(default_transaction_isolation=LEVEL), server.wire(), server.wire()
+    client.must("SET app.usr = 'alice'")
+    insert = f"INSERT INTO {table} (id, at) VALUES ($1, $2) RETURNING author"
+    for key in range(5):
+        assert client.execute(insert, key, "now").ok
+
+    migration.must(f"BEGIN; LOCK {table} IN SHARE MODE; " + FUNCTION.format(table, "NEW.author := current_setting('app.usr', true);"))
+    client.send(Parse(insert), Bind(99, "now"), Execute(), SYNC)
+    waiting = until(lambda: watcher.must("SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"), step=0)
+    migration.must("COMMIT")
+    return waiting[0][0], (client.read().gist, server.sql(f"SELECT author FROM {table} WHERE id = 99"))
+
+
+def case(site):
+    server = site.postgres()
+    node = site.proxy(server)
+    _, direct = stored(server, server, "direct")
+    attempts = [stored(server, node, f"note{n}") for n in range(5)]  # a busy machine may miss the 25 ms
+    if not any(backend == "pgcarpool flush" for backend, _ in attempts):
+        raise RuntimeError(f"no row has run alone on a flush's backend: {attempts}")
+    for _, proxied in attempts:
+        same(direct, proxied, "the reply and the stored author")
+
+
+main(case)

@@ -1,0 +1,28 @@
+"""Under one Sync, a prepared INSERT .. RETURNING is executed with a limit of one row, and a prepared DELETE of that key follows. The server
+does not advance its command counter behind a suspended portal, so directly the DELETE finds nothing and the row stays. Through a node the
+row is deleted. An upsert in that place gets 21000 directly, and succeeds through a node.
+
+Who meets it: contrived. It takes a row limit that the first statement reaches, and no Parse between the two.
+Control: no row limit.
+"""
+
+from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
+
+
+def outcome(server, endpoint, key):
+    client = endpoint.wire()
+    assert client.send(Parse("INSERT INTO t VALUES ($1) RETURNING id > 0", "add"), Parse("DELETE FROM t WHERE id = $1", "drop"), SYNC).read().ok
+    reply = client.send(Bind(key, statement="add"), Execute(rows=0 if CONTROL else 1), Bind(key, statement="drop"), Execute(), SYNC).read()
+    return reply.gist, server.value(f"SELECT count(*) FROM t WHERE id = {key}")
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    node = site.proxy(server)
+    direct = outcome(server, server, 1)
+    for key in (2, 3, 4):
+        same(direct, outcome(server, node, key), "reply and rows left")
+
+
+main(case)
