@@ -219,16 +219,12 @@ func (f *flight) flush(group batch.Group[*row]) {
 func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 	f.settle(next.Done)
 	if result.End == batch.RolledBack {
-		var cause any = result.Err
-		if e, refused := wire.Refusal(result.Err); refused {
-			cause = e.Code // its message may quote a value
-		}
-		f.engine.log.Debug("a flush rolled back", "rows", result.Sent, "cause", cause, "careful", f.job.Careful, "remedied", result.Remedied,
+		f.engine.log.Debug("a flush rolled back", "rows", result.Sent, "cause", wire.Redact(result.Err), "careful", f.job.Careful, "remedied", result.Remedied,
 			"retry", f.queue.key.part == retries)
 	}
 	if len(next.Uncertain) > 0 {
 		f.engine.log.Warn("a flush has an uncertain outcome", "table", next.Uncertain[0].shape.Plan.Table.QualifiedName(),
-			"rows", len(next.Uncertain), "error", result.Err)
+			"rows", len(next.Uncertain), "error", wire.Redact(result.Err))
 		f.answer(next.Uncertain, Uncertain)
 	}
 	if wire.HasCode(result.Err, plan.CodeTooWide) { // only its session can stream its result

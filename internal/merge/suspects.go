@@ -91,7 +91,7 @@ func (e *Engine) judge(r *row, v flush.Verdict) Outcome {
 	r.ranAlone = true
 	switch {
 	case v.End == batch.Uncertain:
-		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", v.Err)
+		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", wire.Redact(v.Err))
 		return Uncertain
 	case v.End == batch.Committed:
 		r.shape.Guards.Judge(r.accuser, false, now)

@@ -38,6 +38,7 @@ func (s *session) copyIn(o *op) error {
 	s.wake()
 	if pumpErr := <-done; pumpErr != nil {
 		l.broken = pumpErr
+		s.noteCutShort(o)
 		return s.readError(pumpErr)
 	}
 	if err == nil && p.flushes && p.synced && !p.finished && l.failedBeforeData(p.started) {
@@ -74,6 +75,7 @@ func (s *session) refuseStray(typ byte) error {
 	if err != nil || !bytes.Contains(body, []byte(strayReason)) {
 		return nil // the reader of the backend will see the failure
 	}
+	s.noteStop()
 	s.out = wire.Errorf("08P01", "unexpected message type 0x%02X during COPY from stdin", typ).Append(s.out)
 	return wire.Fatalf("08P01", "terminating connection because protocol synchronization was lost")
 }

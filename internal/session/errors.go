@@ -29,13 +29,13 @@ func errTimedOut() *wire.Error {
 func errMalformed() *wire.Error { return wire.Errorf("08P01", "invalid message format") }
 
 func errShutdown() *wire.Error {
-	e := wire.Fatalf("57P01", "terminating connection due to administrator command")
+	e := wire.Fatalf(codeTerminated, "terminating connection due to administrator command")
 	e.Detail = "pgcarpool is shutting down. It has run nothing that it has not answered."
 	return e
 }
 
 func errKilled() *wire.Error {
-	return serverError("FATAL", "57P01", "terminating connection due to administrator command", "postgres.c", "ProcessInterrupts")
+	return serverError("FATAL", codeTerminated, "terminating connection due to administrator command", "postgres.c", "ProcessInterrupts")
 }
 
 func errTooManyCommands() *wire.Error {
@@ -53,7 +53,7 @@ func errAborted() *wire.Error {
 	return serverError("ERROR", "25P02", message, "postgres.c", "exec_describe_statement_message")
 }
 
-const codeIdle, codeTransactionTimeout = "57P05", "25P04"
+const codeTerminated, codeIdle, codeTransactionTimeout = "57P01", "57P05", "25P04"
 
 func errIdle() *wire.Error {
 	return serverError("FATAL", codeIdle, "terminating connection due to idle-session timeout", "postgres.c", "ProcessInterrupts")

@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // failure handles an ErrorResponse.
@@ -21,16 +22,17 @@ func (s *session) failure(o *op, body []byte) error {
 			s.noteStop()
 			s.relayError(o, e, e.WithSeverity("ERROR").Append(nil)[wire.HeaderLen:])
 		}
-		if err := l.lose(e); !s.terminatedByKill(o) {
-			return err
+		if e.Code == codeTerminated && s.killed.Load() || endedOnStandby(l.conn, e) {
+			s.noteCutShort(o)
 		}
-		return errKilled()
+		return l.lose(e)
 	case l.owesBegin(): // the server skips all that follows
 		return l.lose(beginError{e})
 	case o.asked:
 		l.answer.err = e
 	case s.stoppedByKill(e):
-		return errKilled()
+		s.noteCutShort(o)
+		return l.lose(errKilled())
 	case o.trails && e.Code == wire.CodeCancelled:
 		// The client waits only for ReadyForQuery. After any error here, even a FATAL one, drivers lose count of their replies.
 		s.m.log.Warn("disconnecting a client whose Sync was cancelled", "client", s.client.Raw.RemoteAddr())
@@ -47,6 +49,11 @@ func (s *session) failure(o *op, body []byte) error {
 	l.ops.Fail(s.undo)
 	s.skipping = l.ops.State() == pipeline.Skipping
 	return nil
+}
+
+// endedOnStandby reports whether a standby has interrupted its backend, on request or for a conflict with recovery.
+func endedOnStandby(conn *backend.Conn, e *wire.Error) bool {
+	return conn.Param("in_hot_standby") == "on" && (e.Code == codeTerminated || e.Class() == "40")
 }
 
 // noteFailed records that the client is being given an error.

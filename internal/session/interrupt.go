@@ -56,13 +56,6 @@ func (s *session) kill() {
 	})
 }
 
-// terminatedByKill reports whether the server has obeyed a kill in the middle of a request, with no commit in doubt.
-func (s *session) terminatedByKill(o *op) bool {
-	l := s.link
-	unfinished := l.aborted || o.typ == wire.MsgQuery && o.stmt != nil && o.done < o.stmt.Summary.Count
-	return s.killed.Load() && wire.HasCode(l.broken, "57P01") && unfinished && !l.inDoubt()
-}
-
 // stoppedByKill reports whether an error comes from a cancel that kill has caused.
 func (s *session) stoppedByKill(e *wire.Error) bool {
 	return e != nil && e.Code == wire.CodeCancelled && s.killed.Load()

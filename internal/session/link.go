@@ -63,6 +63,7 @@ type transaction struct {
 	marked  bool // a mark has followed it
 
 	bound    bool // a portal has been made or a Query run
+	sent     bool // and its message has been written, not only queued
 	runs     bool // a query, a write or a call has
 	failed   bool // a statement has failed
 	ended    bool // a transaction has ended, and the lease went on

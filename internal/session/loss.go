@@ -1,12 +1,17 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // Some drivers take a FATAL error or a closed socket for a stale connection, and send the statement again
@@ -23,13 +28,12 @@ const (
 	uncertain
 )
 
-// fate judges by the messages that were sent, and the replies that were read. A message is sent with the next exchange
-// after it is queued, and only an exchange finds a loss.
+// fate judges by the messages that were written, and the replies that were read.
 func (l *link) fate() fate {
 	switch {
 	case l.inDoubt():
 		return uncertain
-	case !l.bound:
+	case !l.sent:
 		return unsent
 	case wire.HasCode(l.broken, codeIdle): // the server was still waiting for the request
 		return rolledBack
@@ -41,6 +45,44 @@ func (l *link) fate() fate {
 		return uncertain
 	}
 	return rolledBack
+}
+
+// noteCutShort takes the message at which the server has certainly stopped.
+func (s *session) noteCutShort(o *op) {
+	l := s.link
+	if l.aborted = !pipeline.EndsInReady(o.typ); o.typ == wire.MsgQuery && !l.mixed && !s.mayMisread(o.stmt) && o.precedesCommits() {
+		l.commit = commitsNothing
+	}
+}
+
+// precedesCommits reports whether a Query has yet to come to anything that commits. Its last tag follows its own commit.
+func (o *op) precedesCommits() bool {
+	text := o.stmt.Summary
+	if text.Has(classify.Commit) {
+		first := slices.IndexFunc(text.Commands, func(c classify.Command) bool { return c.Verb == classify.Commit })
+		return first >= 0 && o.done < text.Commands[first].Index
+	}
+	return o.done < text.Count && (!o.splits || text.Plannable || text.Only() == classify.Copy)
+}
+
+// mayMisread reports whether the server may find other statements in a Query than the session has.
+func (s *session) mayMisread(query *prepared.Statement) bool {
+	return query == nil || bytes.ContainsRune(query.SQL, ';') && (!s.asciiSafe && !sqltext.IsASCII(query.SQL) || s.link.mixed && s.link.adjusted)
+}
+
+// lastWords takes whatever has stopped a request, and returns why the session ends, if it does. Only a request that
+// cannot have committed is answered by FATAL.
+func (s *session) lastWords(err error) error {
+	if err != nil && s.aborted.Load() {
+		return errReset
+	}
+	if fatal, ok := errors.AsType[*wire.Error](err); ok && s.link != nil && s.link.fate() == uncertain {
+		err = s.link.lose(fatal)
+	}
+	if errors.Is(err, errBackendLost) {
+		return s.reportLoss()
+	}
+	return err
 }
 
 // reportLoss tells the client what the loss of its backend means, and returns why the session ends, if
@@ -62,13 +104,16 @@ func (s *session) reportLoss() error {
 	}
 	fate, intact := l.fate(), s.holds == 0 && s.tx == wire.TxIdle
 	switch {
+	case fate != uncertain && l.stop == unstopped && s.killed.Load():
+		s.out = beforeSuccess(s.out)
+		return errKilled()
 	case fate == unsent && intact && !s.halfPrepared():
 		return s.surviveLoss(errUnsent())
 	case fate == rolledBack && intact && l.isLone() && l.failed && !s.leftState():
 		s.forgetDraws()
 		return s.surviveLoss(nil)
 	}
-	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", fate == uncertain, "cause", l.broken)
+	s.m.log.Warn("lost a client's backend", "client", s.client.Raw.RemoteAddr(), "uncertain", fate == uncertain, "cause", wire.Redact(l.broken))
 	if fate == uncertain {
 		s.m.metrics.ended.uncertain.Inc()
 	} else {
@@ -163,11 +208,13 @@ func (l *link) outlivePreparing() {
 // surviveLoss fails a request that has certainly stored nothing, with e unless it has had its error. The session has lost nothing.
 func (s *session) surviveLoss(e *wire.Error) error {
 	l := s.link
-	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", l.broken)
+	s.m.log.Warn("lost a backend before a client's statement could commit", "client", s.client.Raw.RemoteAddr(), "cause", wire.Redact(l.broken))
 	ops, stopped, owed := l.ops.Pending(), l.stop != unstopped, l.owesReply()
 	for _, o := range ops {
 		if o.typ == wire.MsgParse && !o.hidden && o.stmt != nil && owed {
 			s.weighParse(o.name, o.stmt, nil)
+		} else if o.binds != nil && owed {
+			s.weigh(o.binds, nil)
 		}
 	}
 	for i := range slices.Backward(ops) {

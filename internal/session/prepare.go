@@ -310,7 +310,7 @@ func (s *session) forwardBind(body []byte) error {
 	var room [128]byte
 	l.relay(wire.MsgBind, wire.AppendString(wire.AppendString(room[:0], b.Portal), name), body[len(b.Portal)+len(b.Statement)+2:])
 	l.bound, l.admitted = true, st
-	o := op{typ: wire.MsgBind, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)}
+	o := op{typ: wire.MsgBind, binds: st, portal: l.keep(b.Portal), replaced: l.statementOf(b.Portal)}
 	if st != nil && st.Offset > 0 && !slices.Equal(name, b.Statement) { // a kept copy is not indented
 		o.shift = int32(st.Offset)
 	}

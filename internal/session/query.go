@@ -35,8 +35,8 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 			return s.conclude()
 		}
 	}
-	l.pass(body, op{typ: typ})
 	l.unnamed, l.bound = nil, true
+	l.pass(body, op{typ: typ})
 	return s.conclude()
 }
 
@@ -157,6 +157,9 @@ func (s *session) leadUpToQuery(implicit bool) (runs bool, err error) {
 			}
 		}
 		s.noteRun(summary)
+	}
+	if s.mayMisread(&s.query) {
+		l.commit = commitsEarly
 	}
 	if s.query.Summary.Has(classify.Copy) {
 		l.copy = copyInText

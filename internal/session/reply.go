@@ -20,6 +20,11 @@ func (s *session) exchangeBut(few int) error {
 		return errBackendLost
 	}
 	l.ops.Skip(s.undo)
+	if l.bound && !l.sent {
+		if err := s.hearBackend(); err != nil {
+			return err
+		}
+	}
 	if len(l.send) > 0 {
 		l.write(l.send)
 		if l.send = l.send[:0]; l.broken != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -79,7 +80,7 @@ func (s *session) leftState() bool {
 
 func (s *session) loseState(cause error) error {
 	s.m.metrics.ended.stateLost.Inc()
-	s.m.log.Warn("ending a session whose state cannot be kept", "client", s.client.Raw.RemoteAddr(), "cause", cause)
+	s.m.log.Warn("ending a session whose state cannot be kept", "client", s.client.Raw.RemoteAddr(), "cause", wire.Redact(cause))
 	s.discard()
 	e := asServerError(cause).WithSeverity("FATAL")
 	e.Detail = strings.TrimSpace("The last statement has completed, but the session's state could not be kept. " + e.Detail)

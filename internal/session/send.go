@@ -69,6 +69,7 @@ type op struct {
 	shift int32 // the characters that the client had ahead of the text, which an error's position must count
 
 	stmt     *prepared.Statement
+	binds    *prepared.Statement // of a client's Bind
 	copies   *prepared.Statement // of which the backend has no sound copy unless this op succeeds
 	name     []byte              // the client's name for a statement, if this op changes what that stands for
 	portal   []byte              // of a Bind
@@ -123,7 +124,7 @@ func (l *link) relay(typ byte, head, middle []byte, tail ...byte) {
 // write leaves a failure for the next exchange to report.
 func (l *link) write(p []byte) {
 	if l.broken == nil {
-		l.broken = l.conn.Write(p)
+		l.sent, l.broken = l.bound, l.conn.Write(p)
 	}
 }
 

@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -186,13 +185,7 @@ func (s *session) run() error {
 		} else {
 			err = s.serveNext()
 		}
-		if err != nil && s.aborted.Load() {
-			return errReset
-		}
-		if errors.Is(err, errBackendLost) {
-			err = s.reportLoss()
-		}
-		if err != nil {
+		if err = s.lastWords(err); err != nil {
 			return err
 		}
 	}

@@ -320,7 +320,11 @@ func TestKilledBlockCannotCatchItsEnd(t *testing.T) {
 					return len(pids) == 1
 				})
 				console.MustQuery(t, fmt.Sprint("KILL ", c.PID))
-				expect(t, "the killed client's error", c.Receive().Code(), "57P01")
+				want := "08007" // a block in autocommit may have committed
+				if strings.HasPrefix(before, "BEGIN") {
+					want = "57P01"
+				}
+				expect(t, "the killed client's error", c.Receive().Code(), want)
 				harness.Eventually(t, "its backend to end", func() bool { return len(s.admin.Rows(t, "SELECT pid FROM pg_stat_activity WHERE pid = "+pids[0])) == 0 })
 				expect(t, "rows", s.admin.Value(t, "SELECT count(*) FROM t"), "0")
 			}

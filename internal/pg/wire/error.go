@@ -16,7 +16,8 @@ type Error struct {
 
 	// body is the server's own message. It is sent in place of the fields
 	// above, so that an error is relayed whole.
-	body []byte
+	body    []byte
+	relayed bool // the words are a server's
 }
 
 // Errorf returns an error that ends a statement.
@@ -38,7 +39,7 @@ func Uncertain() *Error {
 
 // DecodeError reads an ErrorResponse or a NoticeResponse, and copies it.
 func DecodeError(body []byte) *Error {
-	e := &Error{body: append([]byte(nil), body...)}
+	e := &Error{body: append([]byte(nil), body...), relayed: true}
 	c := cursor{rest: body}
 	for tag := c.uint8(); tag != 0; tag = c.uint8() {
 		text := c.cstring()
@@ -87,6 +88,15 @@ const (
 func HasCode(err error, code string) bool {
 	e, ok := errors.AsType[*Error](err)
 	return ok && e.Code == code
+}
+
+// Redact returns what may be logged of an error that a client's work has met. The server's message may quote a value,
+// under any SQLSTATE, so only that code is left.
+func Redact(err error) error {
+	if e, ok := errors.AsType[*Error](err); ok && e.relayed {
+		return errors.New("SQLSTATE " + e.Code)
+	}
+	return err
 }
 
 type errorField struct {

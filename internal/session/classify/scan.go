@@ -109,7 +109,8 @@ type scanner struct {
 	selects    uint64 // by depth of parentheses: whether that level is a query,
 	inFrom     uint64 // and whether it is in its FROM clause
 	creates    bool   // it is a CREATE
-	atomicBody int    // depth of BEGIN ATOMIC and CASE, in which a semicolon ends nothing
+	routine    bool   // of a function or a procedure
+	atomicBody bool   // the cursor is between its BEGIN ATOMIC and END, where a semicolon ends nothing
 
 	discarded bool // the values of sequences have been discarded
 }
@@ -140,7 +141,7 @@ func (sc *scanner) run() {
 			continue
 		}
 		sc.form, sc.creates, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
-		sc.head, sc.reads, sc.relationAt = sc.cursor, undecided, -1
+		sc.head, sc.reads, sc.relationAt, sc.routine = sc.cursor, undecided, -1, false
 		commands := len(sc.out.Commands)
 		head := sc.tok.Start
 		sc.command()
@@ -175,8 +176,11 @@ func (sc *scanner) statement() (end int) {
 			sc.out.reaches = true
 		}
 		switch p := sc.punct(); {
-		case p == ';' && (sc.depth > 0 || sc.parens <= 0 && sc.atomicBody == 0):
+		case p == ';' && (sc.depth > 0 || sc.parens <= 0 && !sc.atomicBody):
 			return sc.tok.Start
+		case p == ';' && sc.atomicBody: // no statement of a body starts with END, which anywhere else may be a column's name
+			ahead := sc.cursor
+			sc.atomicBody = !ahead.take(";", "end")
 		case p == '(':
 			sc.parens++
 			sc.selects, sc.inFrom = sc.selects&^sc.level(), sc.inFrom&^sc.level()
@@ -259,9 +263,12 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		sc.selects, sc.inFrom = sc.selects|sc.level(), sc.inFrom&^sc.level()
 	case "execute":
 		sc.execute()
-	case "atomic", "case", "end":
-		sc.nest(word)
-	case "begin", "then", "else", "loop":
+	case "begin":
+		if sc.routine && sc.parens == 0 && !sc.atomicBody && sc.take("atomic") {
+			sc.atomicBody = !sc.is("end")
+		}
+		return sc.depth > 0
+	case "then", "else", "loop":
 		return sc.depth > 0
 	}
 	return false
@@ -278,16 +285,6 @@ func (sc *scanner) execute() {
 
 // level returns the bit of the current depth of parentheses, or none if that is very deep.
 func (sc *scanner) level() uint64 { return 1 << uint(max(sc.parens, 0)) }
-
-// nest follows the blocks of a function body written in place.
-func (sc *scanner) nest(word []byte) {
-	switch opens := string(word) != "end"; {
-	case string(word) == "atomic" && sc.form == definition && sc.parens == 0, opens && sc.atomicBody > 0:
-		sc.atomicBody++
-	case !opens && sc.atomicBody > 0:
-		sc.atomicBody--
-	}
-}
 
 func (c *cursor) takeTemporary() bool {
 	_ = c.take("global") || c.take("local")

@@ -202,7 +202,7 @@ func (f *feed) end(cause error) {
 		}
 	}
 	if count > 0 && h.ctx.Err() == nil {
-		h.log.Warn("lost the backend for notifications", "database", f.key.database, "user", f.key.user, "listeners", count, "error", cause)
+		h.log.Warn("lost the backend for notifications", "database", f.key.database, "user", f.key.user, "listeners", count, "error", wire.Redact(cause))
 	}
 	// The remaining members have missed nothing: their first LISTEN fails.
 	failure := wire.Errorf("08006", "pgcarpool: cannot listen: the connection to the database ended")
