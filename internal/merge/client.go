@@ -289,7 +289,11 @@ func (c *Client) takeBack() {
 func (c *Client) pass(reason string) {
 	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, c.template.form.verb, reason)
 	c.result.reset(Pass)
+	c.result.forNow = reason == reasonUnstudied || reason == reasonResting
 }
+
+// CouldHaveMerged reports whether the last statement, which is left to its session, might as well have been merged.
+func (c *Client) CouldHaveMerged() bool { return c.result.Outcome != Pass || c.result.forNow }
 
 // runAlone is pass for an insert that may be eligible.
 func (c *Client) runAlone(reason string) {

@@ -74,6 +74,7 @@ type Result struct {
 	Notices []byte // whole NoticeResponse messages, to be sent before the outcome
 	// Unbound says of Refused that the server gave Err for the Bind, so that nothing from there on is acknowledged.
 	Unbound bool
+	forNow  bool // says of Pass that the same statement may merge at another time
 
 	// Set if Replay:
 	Table    pool.Table

@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A proof is of the definitions that the node has read, and DDL may have come since. So it counts only once a check behind
@@ -197,10 +198,15 @@ func (s *session) judge(row []string) bool {
 		s.explainReads()
 	}
 	since := s.doubtedSince()
-	if s.owns() || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
+	if s.owns() || row != nil && l.isLowered(row[lease.LevelColumn]) || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
 		return false
 	}
 	return l.verifiedSince(since) || s.verifyLate()
+}
+
+// isLowered reports whether the backend has a level that is not durable, and no proof has said so. That would cost its next clients their rows.
+func (l *link) isLowered(level string) bool {
+	return !backend.IsDurable(level) && l.conn.CommitsDurably() && !slices.Contains(l.reach.Settings, "synchronous_commit")
 }
 
 // verifiedSince reports whether each of the transaction's proofs was made before that began, and has been verified since a moment.

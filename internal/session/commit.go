@@ -2,8 +2,10 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -23,25 +25,27 @@ var errUnreplicated = errors.New("the commit stopped waiting for a standby")
 type deeds uint8
 
 const (
-	ran      deeds = 1 << iota // a statement that may store something
+	touched  deeds = 1 << iota // a message that may have stored something. By itself it vouches for no row that it has met
+	ran                        // a statement that may
 	storedNo                   // an INSERT or a MERGE, whose tag has no rows
+	foundNo                    // an UPDATE or a DELETE that could have merged, likewise
 	declared                   // a cursor, which may run within the commit
 	twoPhase                   // a command that needs the log, whatever was proved or has committed
-	brokeOff                   // a procedure or block that has failed, perhaps behind a COMMIT. It vouches for no row that it has met
 )
 
 // durability follows a backend's commits.
 type durability struct {
 	ticket barrier.Ticket
 
-	open      deeds // since the last commit
-	split     deeds // those among them that a statement may have committed by itself, which no rollback undoes
+	open      deeds // since the last commit, rollback or error
+	shaken    deeds // those before a rollback or error, which only a savepoint can have kept
+	split     deeds // those that a statement may have committed by itself, which no rollback undoes
 	committed deeds // and not yet been shown to be durable
 
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
 	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
-	rolledBack  bool // the last command was a ROLLBACK, or has failed
+	mergeable   bool // the request could have merged, so its counts are promised what a flush's are
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
 	completed   bool // the last reply for the client has ended a statement
 }
@@ -52,7 +56,7 @@ func (l *link) nothingCommits() bool { return l.commit != commitsEarly && l.comm
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
-	l.temporary = s.holds&carry.Temporary != 0
+	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, s.offered && s.merger.CouldHaveMerged()
 	commits := s.tx == wire.TxIdle && !l.block.opens()
 	if st != nil {
 		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
@@ -78,12 +82,35 @@ func (s *session) hearBackend() error {
 	return nil
 }
 
+// noteReply takes any reply for the client but an error. Even a Parse, a Bind or a Describe can run code.
+func (d *durability) noteReply(o *op, typ byte, body []byte) {
+	switch typ {
+	case wire.MsgCloseComplete:
+	case wire.MsgCommandComplete:
+		d.noteResult(o, bytes.TrimSuffix(body, []byte{0}))
+	case wire.MsgPortalSuspended, wire.MsgFunctionCallResponse:
+		d.open |= ran
+	default:
+		if st := cmp.Or(o.stmt, o.binds); st == nil || !onlyControls(st) {
+			d.open |= touched
+		}
+	}
+}
+
+func onlyControls(st *prepared.Statement) bool {
+	return st.Classified && len(st.Params()) == 0 &&
+		slices.Contains([]classify.Verb{classify.Begin, classify.Start, classify.Commit, classify.Rollback}, st.Summary.Only())
+}
+
 // noteResult takes the tag of a client's statement that has succeeded.
 func (d *durability) noteResult(o *op, tag []byte) {
-	tag = bytes.TrimSuffix(tag, []byte{0})
-	d.rolledBack = string(tag) == "ROLLBACK"
 	switch string(tag) {
-	case "ALTER SYSTEM", "ROLLBACK":
+	case "ALTER SYSTEM": // it runs alone and writes only a file. It is how a wait for a lost standby is ended
+		return
+	case "BEGIN", "START TRANSACTION":
+		return
+	case "ROLLBACK":
+		d.noteRollback()
 		return
 	case "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED":
 		d.open, d.detached = d.open|twoPhase, true
@@ -93,10 +120,19 @@ func (d *durability) noteResult(o *op, tag []byte) {
 		return
 	case "INSERT 0 0", "MERGE 0":
 		d.open |= storedNo
+	case "UPDATE 0", "DELETE 0":
+		if d.mergeable {
+			d.open |= foundNo
+		}
 	}
 	switch verb, _, _ := bytes.Cut(tag, []byte{' '}); string(verb) {
-	case "BEGIN", "START", "SAVEPOINT", "RELEASE", "SET", "RESET", "SHOW", "PREPARE", "DEALLOCATE", "DISCARD", "CLOSE", "LOCK",
-		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT", "VACUUM", "ANALYZE":
+	case "SAVEPOINT", "RELEASE", "SET", "RESET", "SHOW", "PREPARE", "DEALLOCATE", "DISCARD", "CLOSE", "LOCK",
+		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT":
+		d.open |= touched
+	case "VACUUM", "ANALYZE":
+		if d.open |= touched; o.splits {
+			d.split |= d.open
+		}
 	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "EXPLAIN", "FETCH", "MOVE", "COPY":
 		d.open |= ran
 	case "DECLARE":
@@ -115,23 +151,23 @@ func (l *link) noteError(o *op) {
 		calls = o.stmt != nil && !o.stmt.Summary.Plannable
 	}
 	if o.splits && calls && l.reach.Kinds.Has(plain.RunsCode) {
-		l.split |= brokeOff
+		l.split |= l.shaken | touched // it may have failed behind a COMMIT
 	}
 }
 
 func (d *durability) noteCommit() {
-	d.committed |= d.open | d.split
-	d.open, d.split = 0, 0
+	d.committed |= d.open | d.shaken | d.split
+	d.open, d.shaken, d.split = 0, 0, 0
 }
+
+func (d *durability) noteRollback() { d.open, d.shaken = 0, d.shaken|d.open }
 
 // noteReady takes the end of a request.
 func (d *durability) noteReady(tx byte) {
 	if d.committed, d.split = d.committed|d.split, 0; tx != wire.TxIdle {
 		return
 	}
-	if d.rolledBack {
-		d.open = 0
-	}
+	d.shaken = 0 // a block with savepoints commits only by a COMMIT
 	d.noteCommit()
 }
 
@@ -163,9 +199,12 @@ func (s *session) awaitBarrier(checked bool) error {
 		return errUnreplicated
 	}
 	spared := func() bool {
-		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkipUnwritten(l.committed) && (checked || l.onlyRead || l.committed == brokeOff || s.stillCannotSkip())
+		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkipUnwritten(l.committed) && (checked || l.onlyRead || l.committed == touched || s.stillCannotSkip())
 	}
-	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
+	read := func() bool {
+		return !l.interrupted && !l.maySkip(l.committed) && l.seemsToRead() && s.stillHolds()
+	}
+	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, Read: read, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
 	doubt.Applies = s.mayApply(checked)
 	for {
 		ctx := s.waitContext()

@@ -61,7 +61,7 @@ func (s *session) endLease(synced bool) error {
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()
 	} else if s.reportParams(); l.draws != drawsUnread && len(l.placed) == 0 {
-		if l.draws == drawsRead {
+		if l.bound || l.reach.parses { // whatever the proofs say
 			l.leftovers = append(l.leftovers, lease.ForgetDraws)
 		}
 		s.release(proof)

@@ -60,7 +60,8 @@ func endedOnStandby(conn *backend.Conn, e *wire.Error) bool {
 func (s *session) noteFailed() {
 	l := s.link
 	s.noteStop()
-	l.failed, l.rolledBack, l.completed, l.channel.Answered = true, true, false, true
+	l.noteRollback()
+	l.failed, l.completed, l.channel.Answered = true, false, true
 }
 
 func (s *session) noteStop() {

@@ -84,7 +84,6 @@ func (s *session) forwardLeased(typ byte, body []byte, simple bool) error {
 
 	if typ == wire.MsgFunctionCall {
 		s.noteRun(nil)
-		s.link.open |= ran
 	}
 	if simple {
 		return s.forwardSimple(typ, body)
@@ -216,7 +215,10 @@ func (s *session) endPreparing() error {
 	}
 	failed := l.failed
 	s.midPipeline = false
-	s.checked()
+	l.noteReady(s.tx)
+	if err := s.secure(s.checked()); err != nil {
+		return err
+	}
 	err := s.endLease(false)
 	s.skipping = failed // only now, since the server no longer skips
 	return err

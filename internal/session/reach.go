@@ -48,6 +48,7 @@ type reach struct {
 	fills    bool // one may insert into a table that it, or another, makes or drops
 	vanishes bool // what one defines may be out of sight by the end
 	ranCode  bool // one has begun to run a function
+	parses   bool // a Parse, which has no verdict among them, may have run a domain's check
 	doubted  bool // the check has not confirmed them
 
 	sinceLatent int  // how many there are, from the first that may define unproved code
@@ -138,12 +139,26 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 
 // accountForParse takes a statement that may only be prepared. A literal that holds values of a domain runs its checks even then.
 func (s *session) accountForParse(st *prepared.Statement) {
-	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && !s.nextIs(wire.MsgBind) {
-		if v, r := s.resolve(st, nil), &s.link.reach; kindsOf(v).Has(lasting) && hasContainer(st.SQL, s.dialect) {
-			r.Add(&plain.State{Kinds: plain.Plans, Locals: slices.Concat(v.Settings, v.Locals)})
-			r.doubted = true
-		}
+	summary := s.summaryOf(st)
+	if !summary.Analysed || !summary.Strings || s.bindsNext() || !hasContainer(st.SQL, s.dialect) {
+		return
 	}
+	v, r := s.resolve(st, nil), &s.link.reach
+	if r.parses = true; v.Level == plain.Owner || v.Kinds.Has(plain.Relaxes) {
+		r.Kinds |= plain.Relaxes
+	}
+	if kindsOf(v).Has(lasting) {
+		r.Add(&plain.State{Kinds: plain.Plans, Locals: slices.Concat(v.Settings, v.Locals)})
+		r.doubted = true
+	}
+}
+
+// bindsNext reports whether the client's next message is known to be a Bind of what it has just parsed.
+func (s *session) bindsNext() bool {
+	typ, body, _, whole := wire.Cut(s.in.Buffered())
+	_, rest, _ := bytes.Cut(body, []byte{0})
+	name, _, _ := bytes.Cut(rest, []byte{0})
+	return whole && typ == wire.MsgBind && bytes.Equal(name, s.parse.Name)
 }
 
 // hasContainer reports whether a text has a literal that could be an array, a row or a range.

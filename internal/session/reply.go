@@ -203,12 +203,7 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 		if len(l.presumed) > 0 && l.completed && !l.failed {
 			l.presumed = l.presumed.advance()
 		}
-		switch typ {
-		case wire.MsgCommandComplete:
-			l.noteResult(o, body)
-		case wire.MsgPortalSuspended:
-			l.noteResult(o, []byte("SELECT"))
-		}
+		l.noteReply(o, typ, body)
 	}
 
 	switch typ {

@@ -24,8 +24,21 @@ func (l *link) onDisk(checked bool) bool {
 
 // proved reports whether they have stored nothing, or else have had a durable level, and would have told of a wait that was cut short.
 func (l *link) proved(checked bool) bool {
+	return l.onDisk(checked) && l.conn.Warns() || l.holds(checked) && l.seemsToRead() || l.ranNoQuery()
+}
+
+// seemsToRead reports whether by the verdicts nothing was stored. That is believed only at a durable level, where a
+// mistake of theirs costs no row.
+func (l *link) seemsToRead() bool {
 	const stores = plain.Writes | plain.Draws | plain.Definitions | plain.Temporary | plain.Remote
-	return checked && l.holds(checked) && !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 || l.onDisk(checked) && l.conn.Warns()
+	return !l.reach.Kinds.Has(stores|plain.Relaxes) && l.committed&twoPhase == 0 && l.conn.CommitsDurably()
+}
+
+// ranNoQuery reports whether the statements were all such as SET, BEGIN and NOTIFY, which have no expression and name no object.
+func (l *link) ranNoQuery() bool {
+	r := &l.reach
+	return !l.runs && !r.parses && !r.unproved && !r.Kinds.Has(plain.Definitions|plain.Statements) && l.committed&twoPhase == 0 &&
+		!slices.ContainsFunc(r.verdicts, restsOnDefinitions)
 }
 
 // mayApply reports whether the commits may have had the level remote_apply. Code that is not proved seldom sets that, and
@@ -44,13 +57,13 @@ func (l *link) mayHideWarnings() bool {
 
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.
 func (l *link) maySkip(d deeds) bool {
-	return l.maySkipUnwritten(d) || !l.onlyRead && d != brokeOff && l.reach.Kinds.Has(plain.SkipsAfterWrite)
+	return l.maySkipUnwritten(d) || !l.onlyRead && d&ran != 0 && l.reach.Kinds.Has(plain.SkipsAfterWrite)
 }
 
 // maySkipUnwritten is maySkip for transactions that have had no ID. Those have changed no row but a foreign table's.
 func (l *link) maySkipUnwritten(d deeds) bool {
 	kinds := l.reach.Kinds
-	return !l.onlyRead && d != brokeOff && (skipsUnwritten(kinds) || kinds.Has(plain.Skips) && d&storedNo != 0)
+	return d&foundNo != 0 || !l.onlyRead && d&ran != 0 && (skipsUnwritten(kinds) || kinds.Has(plain.Skips) && d&storedNo != 0)
 }
 
 func skipsUnwritten(kinds plain.Kinds) bool {
@@ -81,4 +94,13 @@ func (s *session) stillCannotSkip() bool {
 	verdicts := slices.Clone(s.link.reach.verdicts)
 	_, err := s.refresh(s.aside(), plain.Now(), verdicts)
 	return err == nil && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return skipsUnwritten(v.Kinds) })
+}
+
+// stillHolds is for such statements too. It reports whether the server has the definitions by which they were proved.
+func (s *session) stillHolds() bool {
+	if s.owns() { // its level is not known
+		return false
+	}
+	changed, err := s.refresh(s.aside(), plain.Now(), slices.Clone(s.link.reach.verdicts))
+	return !changed && err == nil && !s.isForbidden()
 }

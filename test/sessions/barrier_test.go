@@ -53,7 +53,8 @@ func TestLowSettingsCostABarrierOnlyWhereTheyMatter(t *testing.T) {
 			name, value, sql string
 			waits            bool
 		}{
-			{"synchronous_commit", "off", "SELECT count(*) FROM t", false},
+			{"synchronous_commit", "off", "SHOW work_mem", false},
+			{"synchronous_commit", "off", "SELECT count(*) FROM t", true}, // a mistaken proof would cost a row
 			{"client_min_messages", "error", "UPDATE t SET n = 2 WHERE false", false},
 			{"synchronous_commit", "off", "UPDATE t SET n = 2", true},
 		} {

@@ -138,15 +138,21 @@ func stageWithoutStandby(t *testing.T, install localpg.Install) standbyStage {
 // expectWait checks that a step waits for the standby, and is no success once that wait is cancelled.
 func expectWait(t *testing.T, s standbyStage, c *harness.Client, step harness.Step, name string) {
 	t.Helper()
+	if replies := s.cancelWaits(t, c, step); replies.Code() != "08007" || replies.Lines("CommandComplete") != nil || replies.Lines("FunctionCallResponse") != nil {
+		t.Errorf("%s:\n%v", name, replies)
+	}
+}
+
+// cancelWaits returns the replies to a step, and cancels each wait for the standby meanwhile.
+func (s standbyStage) cancelWaits(t *testing.T, c *harness.Client, step harness.Step) harness.Transcript {
+	t.Helper()
 	answer := make(chan harness.Transcript, 1)
 	go func() { answer <- c.Do(step) }()
 	harness.Eventually(t, "an answer", func() bool {
 		s.watcher.MustQuery(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 		return len(answer) > 0
 	})
-	if replies := <-answer; replies.Code() != "08007" || replies.Lines("CommandComplete") != nil || replies.Lines("FunctionCallResponse") != nil {
-		t.Errorf("%s:\n%v", name, replies)
-	}
+	return <-answer
 }
 
 // While the standby is away, an answer waits exactly if it is durable, and a cancelled wait is no success.

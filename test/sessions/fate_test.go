@@ -452,7 +452,7 @@ func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
 			c.MustQuery(t, "SELECT 2")
 			c.MustQuery(t, ";") // answered once the backend is back
 			rule, hit := faultlink.Once(func(m faultlink.Message) bool {
-				return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
+				return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD TEMP\x00"
 			}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 			r.SetRule(rule)
 			c.MustQuery(t, "SET work_mem = 5000") // whose answer does not wait for the scrub

@@ -73,9 +73,10 @@ const SameRoles = "0"
 const (
 	ReadsColumn = iota
 	RolesColumn
-	DrawsColumn // of a Check: the first of those of the sequences
+	LevelColumn // of a Check: synchronous_commit
+	DrawsColumn // and the first of those of the sequences
 
-	PathColumn   = DrawsColumn    // of a Mark: the search path that RESET gives
+	PathColumn   = LevelColumn    // of a Mark: the search path that RESET gives
 	OthersColumn = PathColumn + 1 // and the Reads of all but relations
 )
 
@@ -126,7 +127,7 @@ const (
 // Checks has the check for each number of sequences. It takes each one's OID and the count of its page's reads so far.
 // A value is asked for only where the count shows a draw, since the server logs an error for any other.
 var Checks = func() (checks [MaxSequences + 1]Statement) {
-	head := "SELECT " + readsSQL + ", " + rolesSQL
+	head := "SELECT " + readsSQL + ", " + rolesSQL + ", pg_catalog.current_setting('synchronous_commit')"
 	checks[0] = Statement{3, head}
 	var readables, columns []string
 	for i := 1; i <= MaxSequences; i++ {

@@ -42,6 +42,9 @@ func durableLevel(level string) string {
 	return "on"
 }
 
+// IsDurable reports whether a commit at a level, as the server prints it, waits for the disk and any synchronous standby.
+func IsDurable(level string) bool { return level == durableLevel(level) }
+
 // dialDurably logs in by dial, with a level among the parameters. A backend cannot see the default that it overrides,
 // unless its role or database has it. So the server's is taken from an Own backend, and a wrong guess costs a second login.
 func (u *Upstream) dialDurably(login Login, kind Kind, params Settings, dial func(Settings) (*Conn, error)) (*Conn, error) {
@@ -86,7 +89,7 @@ func (c *Conn) levelOutdated() bool {
 // CommitsDurably reports whether a commit on c waits for the disk and any synchronous standby, unless a statement lowers its level.
 func (c *Conn) CommitsDurably() bool {
 	level, set := c.settings.Get(settingLevel)
-	return c.levelFixed && c.atLogin.level == durableLevel(c.atLogin.level) && (!set || level == durableLevel(level)) && !c.levelOutdated()
+	return c.levelFixed && IsDurable(c.atLogin.level) && (!set || IsDurable(level)) && !c.levelOutdated()
 }
 
 // Applies reports whether a commit on c waits until a standby shows it, unless a statement lowers its level.

@@ -8,6 +8,7 @@ package barrier
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,10 @@ func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket
 	return TicketFor(conn)
 }
 
-var errCrashed = errors.New("the server may have crashed since the commit")
+var (
+	errCrashed = errors.New("the server may have crashed since the commit")
+	errStalled = errors.New("the server has not answered the barrier's login")
+)
 
 // Doubt is what is known of the commits since a Ticket.
 type Doubt struct {
@@ -70,22 +74,49 @@ type Doubt struct {
 	OnDisk  bool        // so that only a standby may lack them
 	Applies bool        // they were to wait until a standby shows them
 	Spared  func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
+	Read    func() bool // if it is set, reports that they have all but surely only read, and need not wait for a standby that is away
 }
 
 // Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
 // An error leaves the outcome uncertain.
 func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error {
+	standby := MarksMatter(conn)
 	if !b.pool.Down() {
 		r, err := b.looks.join(ctx, conn, d.mark)
+		standby = standby || err == nil && !r.alone
 		if err == nil && r.conn.Witnesses(conn.Run(), d.at) && (r.alone && (r.flushed || d.OnDisk) || slices.Contains(r.quiet, d.mark) && d.Spared()) {
 			return nil
 		}
 	}
+	if standby && d.Read != nil && d.Read() {
+		return b.awaitBriefly(ctx, conn, d)
+	}
+	return b.await(ctx, conn, d)
+}
+
+// awaitBriefly is await, unless the standby is away.
+func (b *Barrier) awaitBriefly(ctx context.Context, conn *backend.Conn, d Doubt) error {
+	if b.StandbyAway(conn) {
+		return nil
+	}
+	brief, stop := context.WithTimeout(ctx, stuckAfter)
+	defer stop()
+	if err := b.await(brief, conn, d); brief.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// await waits for a commit. While the server stalls it can have no backend for that, so it tries for as long as conn lasts.
+func (b *Barrier) await(ctx context.Context, conn *backend.Conn, d Doubt) error {
 	lane := &b.commits
 	if d.Applies {
 		lane = &b.applies
 	}
 	r, err := lane.join(ctx, conn, nil)
+	for errors.Is(err, errStalled) && conn.Alive() {
+		r, err = lane.join(ctx, conn, nil)
+	}
 	if err == nil && !r.conn.Witnesses(conn.Run(), d.at) {
 		return errCrashed
 	}
@@ -136,6 +167,9 @@ func (b *Barrier) connection(ctx context.Context, client *backend.Conn) (conn *b
 		}
 	}
 	conn, err = b.upstream.DialBeside(ctx, client)
+	if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {
+		err = errStalled
+	}
 	return conn, func() { conn.Quit() }, err
 }
 
