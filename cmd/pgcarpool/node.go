@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type node struct {
 	admin     *admin.Admin
 	server    *listener.Server
 	process   *upgrade.Process
+	leadership
+	inherited map[string]legacy
 
 	log        *slog.Logger
 	logLevel   *slog.LevelVar
@@ -51,7 +54,7 @@ type node struct {
 // startNode returns a node that takes clients, whether or not the database is
 // up. After an error the process must exit, as nothing is undone.
 func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo io.Writer) (*node, error) {
-	n := &node{reread: reread, metrics: prometheus.NewRegistry()}
+	n := &node{reread: reread, metrics: prometheus.NewRegistry(), leadership: leadership{led: make(chan struct{})}}
 	n.logQueue = logqueue.New(logTo, n.metrics)
 	n.log, n.logLevel = cfg.Log.Open(n.logQueue)
 	if upgrade.Succeeds() {
@@ -85,6 +88,7 @@ func (n *node) start(cfg *config.Config) error {
 	if err := n.assemble(cfg, inherited); err != nil {
 		return err
 	}
+	n.inherited = inherited
 	n.Limit(shares)
 	n.answerKin()
 	if err := n.catchUp(inherited); err != nil {
@@ -101,7 +105,7 @@ func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err er
 	var shown []admin.Upstream
 	n.allMetrics = prometheus.Gatherers{n.metrics}
 	for _, one := range cfg.Upstreams() {
-		u, err := n.newUpstream(one, len(cfg.Upstreams()), inherited[one.Name].Memory)
+		u, err := n.newUpstream(one, len(cfg.Upstreams()), inherited[one.Name])
 		if err != nil {
 			return one.Blame(err)
 		}
@@ -121,6 +125,7 @@ func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err er
 		Settings:  func() []admin.Setting { return n.cfg.Load().Settings() },
 		Ready:     func() error { return n.server.Ready() },
 		Reload:    n.reload,
+		Settle:    n.settle,
 	}, n.metrics, n.log)
 	return n.newServer(cfg)
 }
@@ -134,7 +139,10 @@ func adminConfigs(cfg *config.Config) (configs []admin.Config) {
 
 func (n *node) newServer(cfg *config.Config) (err error) {
 	n.server, err = listener.New(cfg.Server, cfg.MostBackends(), listener.Handlers{
-		Admit:       n.gate.Admit,
+		Admit: func(ctx context.Context, raw net.Conn) (*auth.Client, *auth.CancelRequest, error) {
+			n.awaitLed(ctx)
+			return n.gate.Admit(ctx, raw)
+		},
 		Cancel:      n.cancels.Cancel,
 		Console:     n.admin.Console,
 		Session:     func(ctx context.Context, c *auth.Client) { n.upstreams[c.Upstream].sessions.Serve(ctx, c) },

@@ -6,9 +6,21 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/listener"
 )
 
-// reload reads the settings and the files that they name again. It returns the
-// names of the changed settings that need a restart.
+// reload is reloadAlone for all of the node's processes. An older one waits for the newest, whose reload may fail.
 func (n *node) reload() ([]string, error) {
+	if n.follows() {
+		return nil, nil
+	}
+	needRestart, err := n.reloadAlone()
+	if err == nil {
+		n.lead()
+	}
+	return needRestart, err
+}
+
+// reloadAlone reads the settings and the files that they name again. It returns the
+// names of the changed settings that need a restart.
+func (n *node) reloadAlone() ([]string, error) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
 	needRestart, err := n.applyChanges()

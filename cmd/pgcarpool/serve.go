@@ -80,6 +80,8 @@ func drain(n *node) error {
 		if err := n.server.DrainNow(ctx); err != nil {
 			n.log.Error("the drain was cut short", "error", err)
 		}
+		n.sideBySide(func(_ int, u *upstream) { u.pool.Abandon() })
+		n.admin.Finish()
 		n.log.Info("an older process has no clients left", "pid", os.Getpid(), "version", release())
 		return nil
 	}

@@ -24,6 +24,7 @@ const (
 	legacyTopic  = "legacy"
 	cancelTopic  = "cancel"
 	reloadTopic  = "reload"
+	ledTopic     = "led"
 	clientsClaim = "max-clients"
 
 	cancelLimit = 5 * time.Second
@@ -32,13 +33,16 @@ const (
 // legacy is what a new process must know of an upstream before it dials.
 type legacy struct {
 	Ready  bool
+	Paused bool
 	Memory backend.Memory
 }
 
 // handover is what it learns at the last moment.
 type handover struct {
-	Switches map[string]admin.Switches
-	Reloaded time.Time
+	Switches  map[string]admin.Switches
+	Reloaded  time.Time
+	Announced time.Time
+	Routes    config.Routes
 }
 
 var started = time.Now()
@@ -72,11 +76,13 @@ func (n *node) inherit(cfg *config.Config) (map[string]legacy, upgrade.Shares, e
 		return nil, nil, err
 	}
 	answers, err := upgrade.Ask[map[string]legacy](context.Background(), n.process, upgrade.Question{Topic: legacyTopic, Within: cancelLimit}, nil)
-	switch {
-	case len(answers) == 0:
+	if len(answers) == 0 {
 		return nil, shares, err
-	case answers[0].Failure != "":
-		return nil, nil, errors.New("ask the running process: " + answers[0].Failure)
+	}
+	for _, a := range answers {
+		if a.Failure != "" {
+			return nil, nil, fmt.Errorf("ask the running process %d: %s", a.PID, a.Failure)
+		}
 	}
 	return answers[0].Reply, shares, nil
 }
@@ -86,9 +92,14 @@ func (n *node) answerKin() {
 	upgrade.Handle(n.process, legacyTopic, func(context.Context, any) (map[string]legacy, error) {
 		all := map[string]legacy{}
 		for _, u := range n.upstreams {
-			all[u.name] = legacy{u.pool.Ready() == nil, u.hosts.Memory()}
+			all[u.name] = legacy{u.pool.Ready() == nil, u.pool.Paused(), u.hosts.Memory()}
 		}
 		return all, nil
+	})
+	upgrade.Handle(n.process, followTopic, n.follow)
+	upgrade.Handle(n.process, ledTopic, func(ctx context.Context, _ any) (any, error) {
+		n.awaitLed(ctx)
+		return nil, nil
 	})
 	upgrade.Handle(n.process, reloadTopic, func(context.Context, any) (any, error) {
 		if n.process.Stopping() {
@@ -103,11 +114,30 @@ func (n *node) answerKin() {
 	}})
 }
 
+// settle waits until the other processes have followed the newest. That in turn may be waiting for this one's end.
+func (n *node) settle(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-n.process.Over():
+			time.AfterFunc(time.Second, stop)
+		case <-ctx.Done():
+		}
+	}()
+	_, _ = upgrade.Ask[any](ctx, n.process, upgrade.Question{Topic: ledTopic, Others: true}, nil) // it fails only as the node ends
+}
+
 // catchUp waits until a new process reaches each primary that its predecessor does.
 func (n *node) catchUp(inherited map[string]legacy) error {
 	for _, u := range n.upstreams {
 		limit := time.After(2 * u.hosts.Config().ConnectTimeout)
 		for err := u.pool.Ready(); err != nil && inherited[u.name].Ready; err = u.pool.Ready() {
+			if inherited[u.name].Paused && u.pool.Down() {
+				if c, err := u.hosts.DialWith(context.Background(), u.hosts.Own(), backend.Own, backend.DialOptions{MayMove: true}); err == nil {
+					c.Quit()
+				}
+			}
 			select {
 			case <-limit:
 				return fmt.Errorf("upstream %s: %w", u.name, err)
@@ -123,10 +153,13 @@ func (n *node) TakeOver(listeners []net.Listener, switches json.RawMessage) erro
 	if err := json.Unmarshal(switches, &set); err != nil {
 		return err
 	}
-	if n.admin.SetSwitches(set.Switches); set.Reloaded.After(started) { // this process may have read the files before that
-		if _, err := n.reload(); err != nil {
+	if set.Switches != nil {
+		if err := n.succeed(set); err != nil {
 			return err
 		}
+	}
+	if err := n.takeLead(); err != nil {
+		return err
 	}
 	clients, web := listeners[:len(listeners)-1], listeners[len(listeners)-1]
 	n.server.Accept(clients)
@@ -135,12 +168,36 @@ func (n *node) TakeOver(listeners []net.Listener, switches json.RawMessage) erro
 	return nil
 }
 
+// succeed takes what has happened to the predecessor since this process started.
+func (n *node) succeed(set handover) error {
+	if set.Announced.After(started) {
+		return errors.New("the primary changed during the upgrade; try again")
+	}
+	for i, one := range n.cfg.Load().Upstreams() {
+		switches, known := set.Switches[one.Name]
+		if was := n.inherited[one.Name]; was.Paused && !switches.Paused && was.Memory.System != n.upstreams[i].hosts.System() {
+			return errors.New("the node was resumed during an upgrade that would move it to another cluster")
+		}
+		for _, route := range one.Auth.Databases {
+			if from := set.Switches[set.Routes.Of(route.Name).Upstream]; !known { // a new upstream is as those were that had its names
+				switches = admin.Switches{Paused: switches.Paused || from.Paused, Disabled: slices.Concat(switches.Disabled, from.Disabled)}
+			}
+		}
+		n.admin.SetSwitches(one.Name, switches)
+	}
+	if set.Reloaded.After(started) { // this process may have read the files before that
+		_, err := n.reloadAlone()
+		return err
+	}
+	return nil
+}
+
 func (n *node) Retire() any {
 	n.server.StopAccepting()
 	n.admin.StopWeb()
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	return handover{n.admin.Switches(), n.reloaded}
+	return handover{n.admin.Switches(), n.reloaded, time.Unix(0, n.announced.Load()), n.cfg.Load().Routes()}
 }
 
 func (n *node) Deserted() bool { return n.server.Deserted() && n.admin.Deserted() }

@@ -34,7 +34,7 @@ type upstream struct {
 }
 
 // newUpstream starts one of the given number.
-func (n *node) newUpstream(cfg *config.Config, among int, known backend.Memory) (u *upstream, err error) {
+func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upstream, err error) {
 	u = &upstream{name: cfg.Name, metrics: n.metrics, log: n.log}
 	if among > 1 {
 		own := prometheus.NewRegistry() // the node's takes no metric both with and without a label
@@ -44,7 +44,8 @@ func (n *node) newUpstream(cfg *config.Config, among int, known backend.Memory) 
 	if u.hosts, err = backend.NewUpstream(cfg.Backend, u.log); err != nil {
 		return nil, err
 	}
-	u.hosts.Recall(known)
+	u.hosts.Recall(known.Memory, known.Ready)
+	u.hosts.SetHerald(n.herald(u.name))
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,8 @@ type Node struct {
 	Ready     func() error // whatever its upstreams do
 	// Reload returns the names of the changed settings that need a restart.
 	Reload func() ([]string, error)
+	// Settle waits until an upgrade that has just succeeded holds for all of the node's processes.
+	Settle func(context.Context)
 }
 
 // Admin serves the console and the HTTP endpoints of one node.
@@ -81,8 +84,9 @@ type Admin struct {
 	webListener net.Listener
 	webConns    webConns
 
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	commands atomic.Int32 // whose replies have yet to be sent
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // New applies the no-merge setting and starts sampling for SHOW SHAPES. It takes settings for each upstream.
@@ -97,6 +101,7 @@ func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logge
 	a.Reload(configs)
 	a.web = a.newWeb()
 	upgrade.Handle(node.Process, consoleTopic, a.obey)
+	upgrade.Handle(node.Process, orphansTopic, a.suspectOrphans)
 	upgrade.Handle(node.Process, metricsTopic, func(context.Context, any) (any, error) { return node.Metrics.Gather() })
 
 	reg.MustRegister(readyGauge("pgcarpool_ready", "1 while /readyz succeeds.", nil, a.Ready),
@@ -116,6 +121,20 @@ func (a *Admin) Reload(configs []Config) {
 	for i, u := range a.upstreams {
 		u.cfg.Store(&configs[i])
 		u.switchMerging(func(disabled []string) []string { return disabled })
+	}
+}
+
+// Outdate says that an upstream's settings, or with "" those of all, are no longer the node's. Its consoles then take no command.
+func (a *Admin) Outdate(name string) {
+	for _, u := range named(a.upstreams, name) {
+		u.outdated.Store(true)
+	}
+}
+
+// Finish waits briefly for the replies to commands under way. One of them may be what ends this process.
+func (a *Admin) Finish() {
+	for began := time.Now(); a.commands.Load() > 0 && time.Since(began) < showLimit; {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -97,10 +97,16 @@ func pauseAll(ctx context.Context, upstreams []*upstream) (ended int, err error)
 
 func (c *console) resume(_ context.Context, args arguments) error {
 	chosen, err := c.choose(args.upstream)
-	for _, u := range chosen {
-		u.Backends.Resume()
-	}
+	sideBySide(chosen, Backends.Resume)
 	return err
+}
+
+func sideBySide(upstreams []*upstream, do func(Backends)) {
+	var running sync.WaitGroup
+	for _, u := range upstreams {
+		running.Go(func() { do(u.Backends) })
+	}
+	running.Wait()
 }
 
 func (c *console) choose(name string) ([]*upstream, error) {

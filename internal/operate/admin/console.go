@@ -24,11 +24,13 @@ func (a *Admin) Console(ctx context.Context, client *auth.Client) {
 	key, release := a.node.Cancels.Register(client.Minor, c.cancel)
 	defer release()
 	open := c.greet(key)
+	defer c.setBusy(0)
 	for {
 		if _, err := client.Conn.Write(c.out); err != nil || !open {
 			return
 		}
 		c.out = nil
+		c.setBusy(0)
 		open = c.next(ctx)
 	}
 }
@@ -43,7 +45,8 @@ type console struct {
 	revoked   func(context.Context) bool
 	in        *wire.Reader
 	out       []byte
-	skipping  bool // an extended query has been refused, and its Sync is awaited
+	busy      int32 // its part of Admin.commands
+	skipping  bool  // an extended query has been refused, and its Sync is awaited
 
 	interrupt atomic.Pointer[context.CancelFunc] // ends the wait for the latest command
 }
@@ -54,7 +57,16 @@ func (c *console) cancel() {
 	}
 }
 
+func (c *console) setBusy(commands int32) {
+	c.admin.commands.Add(commands - c.busy)
+	c.busy = commands
+}
+
 func (c *console) authorize() bool {
+	if c.upstreams[0].outdated.Load() {
+		c.out = wire.Fatalf("57P01", "this console is from before an upgrade, and its settings are out of date; connect again").Append(c.out)
+		return false
+	}
 	admins := c.upstreams[0].cfg.Load().Users
 	if len(admins) == 0 {
 		admins = []string{c.upstreams[0].Backends.Own().User}
@@ -89,6 +101,7 @@ func (c *console) greet(key cancel.Key) bool {
 // next reads one message and answers it.
 func (c *console) next(ctx context.Context) bool {
 	typ, body, err := c.in.Next()
+	c.setBusy(1)
 	switch {
 	case errors.Is(err, wire.ErrTooLarge):
 		c.out = wire.Fatalf("54000", "a query to the console may have %d bytes at most", maxQueryBytes).Append(c.out)

@@ -15,6 +15,7 @@ import (
 
 const (
 	consoleTopic = "console"
+	orphansTopic = "orphans"
 	showLimit    = 10 * time.Second // a stuck process does not hide the others for longer
 )
 
@@ -40,6 +41,7 @@ type outcome struct {
 	Rows    [][][]byte
 	Notices []byte
 	Error   *wire.Error
+	Absent  bool // the process lacks the console's upstream
 }
 
 // obey runs an order. The console that took it has checked its client's rights.
@@ -47,7 +49,7 @@ func (a *Admin) obey(ctx context.Context, o order) (result outcome, _ error) {
 	c := &console{admin: a, upstreams: named(a.upstreams, o.Upstream), scope: o.Upstream}
 	commands, err := parse(o.Text)
 	if err != nil || len(c.upstreams) == 0 { // this process may be older than the command, or the upstream
-		return result, err
+		return outcome{Absent: true}, err
 	}
 	err = a.place.Run(func() { result = c.perform(ctx, commands[0]) })
 	result.Notices = c.out
@@ -75,13 +77,54 @@ func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
 	if cmd.reach == thisProcess {
 		return c.perform(ctx, cmd), nil
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	c.interrupt.Store(&stop)
+	switch cmd.name {
+	case "PAUSE":
+		return c.spreadPause(ctx, cmd)
+	case "RESUME": // if the primary has changed, the older processes hear of it while they are still paused
+		sideBySide(named(c.upstreams, cmd.upstream), Backends.Confirm)
+	}
+	return c.ask(ctx, cmd)
+}
+
+// spreadPause repeats a pause during which a process has ended, since its statements may still be running.
+func (c *console) spreadPause(ctx context.Context, cmd invocation) (result outcome, err error) {
+	for process := c.admin.node.Process; ; {
+		losses, notices := process.Losses(), result.Notices
+		result, err = c.ask(ctx, cmd)
+		if result.Notices = append(notices, result.Notices...); err != nil || result.Error != nil {
+			return result, err
+		}
+		if err := process.CallRoll(ctx, orphansTopic); err != nil && ctx.Err() != nil {
+			return result, cmd.interruption()
+		} else if err != nil || process.Losses() == losses {
+			return result, err
+		}
+	}
+}
+
+func (a *Admin) suspectOrphans(context.Context, any) (any, error) {
+	sideBySide(a.upstreams, Backends.SuspectOrphans)
+	return nil, nil
+}
+
+// Order runs a command in the node's other processes. It returns their notices, and their errors by process ID.
+func (a *Admin) Order(ctx context.Context, command string) (notices []byte, failed map[int]bool, _ error) {
+	answers, err := upgrade.Ask[outcome](ctx, a.node.Process, upgrade.Question{Topic: consoleTopic, Others: true}, order{Text: []byte(command)})
+	failed = map[int]bool{}
+	for _, one := range answers {
+		notices, failed[one.PID] = append(notices, one.Reply.Notices...), one.Failure != "" || one.Reply.Error != nil
+	}
+	return notices, failed, err
+}
+
+func (c *console) ask(ctx context.Context, cmd invocation) (outcome, error) {
 	question := upgrade.Question{Topic: consoleTopic, Steers: cmd.act != nil}
 	if cmd.show != nil {
 		question.Within = showLimit
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	c.interrupt.Store(&stop)
 	answers, err := upgrade.Ask[outcome](ctx, c.admin.node.Process, question, order{cmd.text, c.scope})
 	switch {
 	case ctx.Err() != nil && (len(answers) == 0 || answers[0].Reply.Error != nil):
@@ -106,6 +149,9 @@ func join(cmd *command, answers []upgrade.Answer[outcome]) (all outcome) {
 		one := a.Reply
 		if a.Failure != "" {
 			one.Error = wire.Errorf("55000", "%s", a.Failure)
+		}
+		if i > 0 && (one.Absent || cmd.takes == optionalUpstream && one.Error != nil && one.Error.Code == "42704") { // it is older than that upstream
+			continue
 		}
 		counts := i == 0 || cmd.reach != newestProcess
 		if counts {
@@ -155,10 +201,11 @@ func (c *console) finishUpgrade(context.Context, arguments) error {
 	return nil
 }
 
-func (c *console) upgrade(context.Context, arguments) error {
+func (c *console) upgrade(ctx context.Context, _ arguments) error {
 	if c.scope != "" {
 		return errWholeNode
 	}
+	defer c.admin.node.Settle(ctx)
 	return c.admin.node.Process.Upgrade()
 }
 

@@ -1,5 +1,7 @@
 package admin
 
+import "slices"
+
 // Switches are what the console has set for one upstream. They outlast an upgrade.
 type Switches struct {
 	Paused   bool
@@ -18,13 +20,11 @@ func (a *Admin) Switches() map[string]Switches {
 }
 
 // SetSwitches takes a predecessor's, before the first client.
-func (a *Admin) SetSwitches(all map[string]Switches) {
-	for name, set := range all {
-		for _, u := range named(a.upstreams, name) {
-			u.switchMerging(func([]string) []string { return set.Disabled })
-			if set.Paused {
-				u.Backends.Hold()
-			}
+func (a *Admin) SetSwitches(upstream string, set Switches) {
+	for _, u := range named(a.upstreams, upstream) {
+		u.switchMerging(func([]string) []string { return slices.Compact(slices.Sorted(slices.Values(set.Disabled))) })
+		if set.Paused {
+			u.Backends.Hold()
 		}
 	}
 }

@@ -22,7 +22,9 @@ type Backends interface {
 	Paused() bool
 	Pause(context.Context) (ended int, err error)
 	Hold()
+	Confirm()
 	Resume()
+	SuspectOrphans()
 }
 
 // Merging is what the console needs of the merge engine.
@@ -50,8 +52,9 @@ type Upstream struct {
 // upstream adds what an Admin keeps for it.
 type upstream struct {
 	Upstream
-	cfg     atomic.Pointer[Config]
-	history history
+	cfg      atomic.Pointer[Config]
+	history  history
+	outdated atomic.Bool // see Outdate
 
 	switching sync.Mutex
 	disabled  []string // by DISABLE MERGING

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -59,11 +60,15 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	if err != nil {
 		return append(findings, subject("settings").is(Failed, "%v", err))
 	}
+	writable, _ := upstream.Writable(ctx)
 	db, err := inspect(ctx, upstream)
 	if err != nil {
 		return append(findings, subject("login").is(Failed, "%v", err))
 	}
 	findings = append(findings, db.login())
+	if len(writable) > 1 {
+		findings = append(findings, subject("primary").is(Failed, "%s all take writes, so nodes may store rows on different ones; stop or fence all but one", strings.Join(writable, " and ")))
+	}
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	if !db.standby {
 		findings = append(findings, db.durability(), db.checkpoints(), db.failover())

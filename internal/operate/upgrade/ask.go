@@ -25,6 +25,9 @@ type Answer[Reply any] struct {
 	Failure string
 }
 
+// Unknown reports whether the process is of a version that lacks the topic.
+func (a Answer[Reply]) Unknown() bool { return a.Failure == "404 page not found" }
+
 type rawAnswer = Answer[json.RawMessage]
 
 type envelope struct {
@@ -50,7 +53,11 @@ func Ask[Reply any](ctx context.Context, p *Process, q Question, request any) ([
 	if err != nil {
 		return nil, err
 	}
-	return call[[]Answer[Reply]](ctx, p.link, "ask", envelope{q, encoded})
+	answers, err := call[[]Answer[Reply]](ctx, p.link, "ask", envelope{q, encoded})
+	for _, a := range answers {
+		p.Meet(a.PID)
+	}
+	return answers, err
 }
 
 // askItself spares a process that is the whole node two calls.

@@ -55,11 +55,12 @@ type Process struct {
 	NoteLoaded func(int64)
 
 	server    identity
-	lineage   lineage // read only from a server that is not the known primary
-	blind     bool    // its login has a value of its own that hides whether the server is read-only
+	lineage   lineage   // read only from a server that is not the known primary
+	born      time.Time // likewise: when it started, by this machine's clock
+	blind     bool      // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte
 
-	resumed       position // see history.go
+	resumed       resumption // see history.go
 	hidesProgress bool
 
 	replayed   string // see recovery.go

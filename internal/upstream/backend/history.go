@@ -1,14 +1,17 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// A server that was restored, or a standby that was promoted without the latest commits, gives out their object IDs again.
-// Drivers keep such IDs for as long as they are connected, so no client may outlive that.
+// A server that was restored, or a standby that was promoted without the latest commits, gives out their IDs again, of rows
+// and of objects. Applications and drivers keep those for as long as they are connected, so no client that may have seen one outlives that.
 
 // position is a place in a cluster's history. It is zero if the server does not tell.
 type position struct {
@@ -16,58 +19,118 @@ type position struct {
 	xid uint64 // the first that had not finished
 }
 
-// lacks reports whether a server that resumed at p has lost transactions from before other.
+// resumption is where a server's last recovery ended. If it has had none, its latest checkpoint stands in.
+type resumption struct {
+	position
+	clean bool // it has had none, so its log may have grown since it was restored or promoted
+}
+
+// lacks reports whether the server has lost transactions from before other.
 // The log alone grows without any, and a checkpoint may be older than the end of a recovery.
-func (p position) lacks(other position) bool {
-	return p != position{} && p.lsn < other.lsn && p.xid < other.xid
+func (r resumption) lacks(other position) bool {
+	return r != resumption{} && r.xid < other.xid && (r.clean || r.lsn < other.lsn)
+}
+
+// Moment places an event among the health checks. It rises as each begins, and is never zero.
+type Moment uint64
+
+// milestone says that all which anyone saw before a moment is in the log up to lsn.
+type milestone struct {
+	lsn    uint64
+	before Moment
 }
 
 // history follows the primary's commits from one health check to the next.
 type history struct {
-	kept    position // a synchronous standby has this much too
-	flushed uint64   // at the latest check
-	rewinds uint64   // how many primaries have lacked what was kept
+	of      Appointment // the server
+	alive   time.Time   // when it was last known to run
+	kept    position    // a synchronous standby has this much too
+	flushed uint64      // at the latest check
+	rewinds uint64      // how many primaries have lacked what was kept
+
+	checks            atomic.Uint64
+	latest, preceding milestone
+	snapshot          string // at the latest
+	doubt             Moment // see TakeDoubt
 }
 
 const (
-	// resumedSQL is where a server's last recovery ended, or else where it was shut down.
 	resumedSQL = alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
-(split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8 FROM pg_control_checkpoint()`
+(split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
 	// progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
-	progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0
+	progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s
 FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
 pg_catalog.pg_snapshot_xmin(s) xmin, pg_catalog.pg_snapshot_xmax(s) xmax`
 )
 
-func readPosition(rows [][]string) (p position, err error) {
-	if len(rows) != 1 || len(rows[0]) < 2 {
-		return p, errShape
-	}
-	if p.lsn, err = strconv.ParseUint(rows[0][0], 10, 64); err == nil {
-		p.xid, err = strconv.ParseUint(rows[0][1], 10, 64)
+func readPosition(row []string) (p position, err error) {
+	if p.lsn, err = strconv.ParseUint(row[0], 10, 64); err == nil {
+		p.xid, err = strconv.ParseUint(row[1], 10, 64)
 	}
 	return p, err
 }
 
 func (c *Conn) readResumed() error {
-	rows, err := c.script(resumedSQL)
-	if _, withheld := wire.Refusal(err); withheld {
-		return nil
-	} else if err == nil {
-		c.resumed, err = readPosition(rows)
+	row, err := c.readRow(resumedSQL, 3)
+	if row != nil {
+		c.resumed.clean = row[2] == "t"
+		c.resumed.position, err = readPosition(row)
 	}
 	return err
 }
 
-// resume takes the first backend of a new primary, and reports whether that has lost commits.
-func (h *history) resume(c *Conn) (rewound bool) {
-	rewound = c.resumed.lacks(h.kept)
-	if h.flushed = 0; rewound {
-		h.kept = position{}
+func (h *history) nextMoment() Moment { return Moment(h.checks.Add(1) + 1) }
+
+// Now returns the present moment.
+func (u *Upstream) Now() Moment { return Moment(u.history.checks.Load() + 1) }
+
+// TakeDoubt returns the moment from which clients may have seen commits that the primary lacks, once. Zero is none.
+func (u *Upstream) TakeDoubt() (since Moment) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	since, u.history.doubt = u.history.doubt, 0
+	return since
+}
+
+// sureOfStandby reports whether each commit has waited for the only standby that can follow the primary.
+func (u *Upstream) sureOfStandby() bool {
+	mark := u.commits.mark.Load()
+	return mark != nil && mark.Standby && !mark.Several && len(u.target.Load().hosts) <= 2
+}
+
+// resume takes the first backend of a new primary, and reports whether that has lost commits which any client may have seen.
+func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
+	next := Appointment{c.place(), c.server.started}
+	forked := h.of.Timeline != 0 && next.Timeline != 0 && next.Timeline != h.of.Timeline
+	switch since := Moment(1); {
+	case h.of.Started == "", next.Started == h.of.Started:
+	case c.resumed.lacks(h.kept), forked && next.Timeline < h.of.Timeline:
+		h.kept, rewound = position{}, true
 		h.rewinds++
+	case next.Place == h.of.Place, synchronous && !c.resumed.clean:
+	case forked && c.resumed.clean: // nothing tells where
+		h.doubt = since
+	default:
+		for _, m := range []milestone{h.preceding, h.latest} {
+			if m.lsn != 0 && m.lsn <= c.resumed.lsn {
+				since = m.before
+			}
+		}
+		h.doubt = min(cmp.Or(h.doubt, since), since)
 	}
+	h.of, h.alive, h.flushed, h.snapshot = next, time.Now(), 0, ""
+	h.preceding, h.latest = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}
 	return rewound
+}
+
+// pass takes what a check has read. While no transaction ends, the log that a successor needs does not grow.
+func (h *history) pass(m milestone, snapshot string) {
+	if snapshot == h.snapshot {
+		h.latest.before = m.before
+	} else {
+		h.preceding, h.latest, h.snapshot = h.latest, m, snapshot
+	}
 }
 
 // advance takes what a check has read. While writers are at work, only the log up to the check before is sure to be acknowledged.
@@ -86,17 +149,25 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 	if c.hidesProgress {
 		return nil
 	}
+	began, moment := time.Now(), u.history.nextMoment()
 	rows, err := c.QueryPrepared(ctx, progressSQL)
 	if _, c.hidesProgress = wire.Refusal(err); c.hidesProgress {
+		u.blindToLoss.Do(func() {
+			u.log.Warn("cannot read the position in the log, so clients may stay connected across a restore", "error", err)
+		})
 		return nil
 	} else if err != nil {
 		return err
+	} else if len(rows) != 1 || len(rows[0]) != 4 {
+		return errShape
 	}
-	now, err := readPosition(rows)
+	now, err := readPosition(rows[0])
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if err == nil && c.Generation == u.Generation() {
-		u.history.advance(now, rows[0][len(rows[0])-1] == "t")
+	if h := &u.history; err == nil && c.Generation == u.Generation() && moment > h.latest.before {
+		h.alive = began
+		h.advance(now, rows[0][2] == "t")
+		h.pass(milestone{now.lsn, moment}, rows[0][3])
 	}
 	return err
 }

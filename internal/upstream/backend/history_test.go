@@ -24,7 +24,7 @@ func TestOnlyLostCommitsAreARewind(t *testing.T) {
 		for _, one := range c.checks {
 			h.advance(one.position, one.quiet)
 		}
-		if got := h.resume(&Conn{Process: Process{resumed: c.resumed}}); got != c.want {
+		if got := h.resume(&Conn{Process: Process{resumed: resumption{position: c.resumed}}}, false); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

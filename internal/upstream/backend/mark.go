@@ -43,6 +43,7 @@ type Mark struct {
 
 	Standby bool // commits wait for one
 	Absent  bool // no replication connection may be that one
+	Several bool // there are several such connections
 }
 
 // commitNews is what the Own backends have last shown of the primary's commits.
@@ -73,7 +74,8 @@ const StandbySQL = `(pg_catalog.textne(pg_catalog.current_setting('synchronous_s
 
 // markSQL counts a sender whose priority the login may not see.
 const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `,
-NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() WHERE pg_catalog.int4eq(sync_priority, 0) IS NOT TRUE)`
+NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() WHERE pg_catalog.int4eq(sync_priority, 0) IS NOT TRUE),
+EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() OFFSET 1)`
 
 // TakeMark renews the LastMark of all backends. c must be an Own one.
 func (c *Conn) TakeMark(ctx context.Context) error {
@@ -82,7 +84,7 @@ func (c *Conn) TakeMark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: rows[0][2] == "t"}
+	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: rows[0][2] == "t", Several: rows[0][3] == "t"}
 	for old := c.LastMark(); (old == nil || old.At.Before(at)) && !c.commits.mark.CompareAndSwap(old, mark); {
 		old = c.LastMark()
 	}

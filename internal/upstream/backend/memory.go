@@ -1,22 +1,28 @@
 package backend
 
+import "time"
+
 // Memory is what a node has learnt about primaries, as a new process inherits it. Without it, an upgrade could lead back to an old one.
 type Memory struct {
-	Primary  string
-	System   string
-	Timeline uint64
-	Left     []string
+	Place
+	Left           []string
+	Former         []Place
+	Rivals, Unseen []string
+	LSN, XID       uint64
+	Alive          time.Time
 }
 
 // Memory returns what is known now.
 func (u *Upstream) Memory() Memory {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return Memory{u.primary.address, u.lineage.system, u.lineage.timeline, u.left}
+	return Memory{u.place(), u.left, u.former, u.rivals, u.unseen, u.history.kept.lsn, u.history.kept.xid, u.history.alive}
 }
 
-// Recall must come before the first dial.
-func (u *Upstream) Recall(m Memory) {
-	u.lineage, u.left = lineage{m.System, m.Timeline}, m.Left
-	u.prefer(m.Primary)
+// Recall must come before the first dial. If the primary was working, that dial looks for no better one.
+func (u *Upstream) Recall(m Memory, working bool) {
+	u.primary, u.lineage, u.inherited = identity{address: m.Address}, m.lineage(), working
+	u.left, u.former, u.rivals, u.unseen = m.Left, m.Former, m.Rivals, m.Unseen
+	u.history.kept, u.history.alive = position{m.LSN, m.XID}, m.Alive
+	u.prefer(m.Address)
 }

@@ -1,59 +1,14 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
-
-// identity tells one run of one server from all others.
-type identity struct{ address, started string }
-
-// lineage places a server in a cluster's history. Each promotion starts a higher timeline.
-type lineage struct {
-	system   string // the cluster's identifier, or "" if the server does not tell
-	timeline uint64
-}
-
-// before reports whether l is a primary that other has replaced.
-func (l lineage) before(other lineage) bool {
-	return l.system == other.system && l.timeline < other.timeline
-}
-
-// succeeds reports whether l is known to have been promoted since other.
-func (l lineage) succeeds(other lineage) bool { return l.system != "" && other.before(l) }
-
-// mayBeOf reports whether the two are not known to be of different clusters.
-func (l lineage) mayBeOf(other lineage) bool {
-	return l.system == other.system || l.system == "" || other.system == ""
-}
-
-// lineageSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
-const lineageSQL = alike + `SELECT system_identifier,
-CASE WHEN pg_catalog.pg_is_in_recovery() THEN '0' ELSE pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8) END
-FROM pg_catalog.pg_control_system()`
-
-func (c *Conn) readLineage() error {
-	rows, err := c.script(lineageSQL)
-	if _, withheld := wire.Refusal(err); withheld { // as some managed services do, which fence their own primaries
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if len(rows) != 1 || len(rows[0]) != 2 {
-		return errShape
-	}
-	c.lineage.system = rows[0][0]
-	c.lineage.timeline, err = strconv.ParseUint(rows[0][1], 16, 32)
-	return err
-}
 
 // ErrDemoted matches a dial's error if the known primary itself, and not just another host, has said that it is none.
 var ErrDemoted = errors.New("no longer the primary")
@@ -67,25 +22,6 @@ func (u *Upstream) succeeds(c *Conn) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return c.lineage.succeeds(u.lineage)
-}
-
-// Scout looks for a successor among the other hosts, if Check cannot see that the primary has been made read-only.
-func (u *Upstream) Scout(ctx context.Context) {
-	t := u.target.Load()
-	u.mu.Lock()
-	first, generation := u.first, u.Generation()
-	u.mu.Unlock()
-	for i, h := range t.hosts {
-		if i == first || !u.blind.Load() {
-			continue
-		}
-		if c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{}); err == nil {
-			if u.succeeds(c) {
-				_, _ = u.enrol(c, i, generation) // it fails only if another dial has found a new primary
-			}
-			c.Quit()
-		}
-	}
 }
 
 // TakesLogins reports whether the primary lets a login begin, as it does not in a smart shutdown. The login is one that
@@ -188,57 +124,33 @@ func (u *Upstream) knows(c *Conn) bool {
 	return c.server == u.primary
 }
 
-// checkLineage refuses an old primary that has come back. Rows stored there would be lost with it.
-// Only the proxy's own login may accept a server that does not tell, since a client's role may just lack the right.
-func (u *Upstream) checkLineage(c *Conn, own bool) error {
-	u.mu.Lock()
-	primary, newest, left := u.primary, u.lineage, u.left
-	u.mu.Unlock()
-	if c.server == primary {
-		return nil
-	}
-	if err := c.readLineage(); err != nil {
-		return err
-	}
-	if c.lineage.system == "" && !own {
-		return errors.New("the role may not read its timeline, and the proxy's own login has yet to")
-	}
-	if c.lineage.before(newest) {
-		return fmt.Errorf("%w: it is on timeline %d, and this node has seen timeline %d; if it is the primary after all, restart the node",
-			ErrNotPrimary, c.lineage.timeline, newest.timeline)
-	}
-	if slices.Contains(left, c.lineage.system) {
-		return fmt.Errorf("%w: this node has left its cluster for another; if it is the primary after all, restart the node", ErrNotPrimary)
-	}
-	return c.readResumed()
-}
-
 // enrol gives c its generation. began is the generation at which its dial began.
-func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
+func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint64) (*Conn, error) {
+	var err error
+	if !u.knows(c) {
+		u.electing.Lock()
+		defer u.electing.Unlock()
+		if u.Generation() == began {
+			err = u.announce(ctx, Appointment{c.place(), c.server.started})
+		}
+	}
 	u.mu.Lock()
 	isNew := c.server != u.primary
 	if isNew && u.Generation() != began {
+		err = errors.New("the primary changed during the login")
+	}
+	if err = cmp.Or(err, u.checkAppointed(c)); err != nil {
 		u.mu.Unlock()
 		c.Close()
-		return nil, errors.New("the primary changed during the login")
+		return nil, err
 	}
-	if u.primary.address != "" && u.primary.address != c.server.address || c.lineage.succeeds(u.lineage) {
-		u.endTenure()
-		u.tenure, u.endTenure = context.WithCancel(context.Background())
-	}
-	rewound := isNew && u.history.resume(c) && c.lineage.mayBeOf(u.lineage)
+	rewound := isNew && u.history.resume(c, u.sureOfStandby()) && c.lineage.mayBeOf(u.lineage)
 	if isNew && u.config.Standby && u.primary != (identity{}) {
 		u.history.rewinds++ // it may be behind what clients have read
 	}
 	if u.first = hostIndex; isNew {
+		u.moveTo(c.place())
 		u.primary = c.server
-		if c.lineage.system != "" {
-			if u.lineage.system != "" && u.lineage.system != c.lineage.system {
-				u.left = append(u.left, u.lineage.system)
-				u.history.kept = position{}
-			}
-			u.lineage = c.lineage
-		}
 		u.generation.Add(1)
 	}
 	u.silent.Store(false)
@@ -255,6 +167,24 @@ func (u *Upstream) enrol(c *Conn, hostIndex int, began uint64) (*Conn, error) {
 		u.log.Warn("the primary lacks commits that its predecessor had, so all clients are disconnected")
 	}
 	return c, nil
+}
+
+// moveTo remembers what the node leaves for a new primary, of whose run it knows nothing yet. It needs u.mu.
+func (u *Upstream) moveTo(next Place) {
+	moves := u.primary.address != "" && u.primary.address != next.Address
+	if moves || next.lineage().succeeds(u.lineage) {
+		u.endTenure()
+		u.tenure, u.endTenure = context.WithCancel(context.Background())
+	}
+	if moves && !slices.Contains(u.former, u.place()) {
+		u.former = append(u.former, u.place())
+	}
+	if !next.lineage().mayBeOf(u.lineage) {
+		u.left = append(u.left, u.lineage.system)
+		u.history.kept = position{}
+	}
+	u.lineage = lineage{cmp.Or(next.System, u.lineage.system), cmp.Or(next.Timeline, u.lineage.timeline)}
+	u.primary, u.inherited = identity{address: next.Address}, false
 }
 
 // Primary returns the address of the last primary met.

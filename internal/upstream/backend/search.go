@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -46,7 +47,11 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, options
 
 func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options DialOptions) (*Conn, error) {
 	u.mu.Lock()
-	s := search{DialOptions: options, kind: kind, primary: u.primary, home: u.lineage, first: u.first}
+	s := search{
+		DialOptions: options, kind: kind, primary: u.primary, home: u.lineage, first: u.first,
+		inherited: u.inherited, follows: u.appointed != nil, listed: u.Lists(u.primary.address),
+		former: u.former, rivals: u.rivals, kept: u.history.kept, alive: u.history.alive,
+	}
 	generation, split := u.Generation(), u.split
 	u.mu.Unlock()
 	if split != nil {
@@ -67,7 +72,27 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	if err != nil {
 		return nil, err
 	}
-	return u.enrol(best.conn, best.index, generation)
+	if !s.settledBy(best) && !u.config.Standby {
+		u.noteSearch(ctx, &s, answers)
+	}
+	return u.enrol(ctx, best.conn, best.index, generation)
+}
+
+// noteSearch takes the answers from which a new primary has been chosen.
+func (u *Upstream) noteSearch(ctx context.Context, s *search, answers []answer) {
+	var unseen []string
+	for _, a := range answers {
+		if !a.tells() {
+			unseen = append(unseen, a.address)
+		} else if s.atPrimary(a) && a.conn == nil {
+			u.lookBack(ctx)
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !s.follows {
+		u.unseen = unseen
+	}
 }
 
 // search is what the node knew when a dial began.
@@ -76,7 +101,14 @@ type search struct {
 	kind    Kind
 	primary identity
 	home    lineage
-	first   int // the primary's place among the hosts
+	first   int  // the primary's place among the hosts
+	listed  bool // it is still among them
+
+	inherited, follows bool
+	former             []Place
+	rivals             []string
+	kept               position
+	alive              time.Time
 }
 
 // answer is what came of a login at one host.
@@ -89,6 +121,7 @@ type answer struct {
 
 // ask logs in at the primary's host, and unless that settles the search, at all others at once.
 // A primary that has already been silent for connect-timeout gets no head start, and its successor does not wait for it.
+// Any other host that has been silent so long gets only a moment, and is left to Scout.
 func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []answer) {
 	t := u.target.Load()
 	try := func(ctx context.Context, i int) answer {
@@ -96,6 +129,9 @@ func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []a
 			return u.dialHost(ctx, t, t.hosts[i], login, s.kind, params)
 		})
 		a := answer{i, t.hosts[i].address, c, err}
+		if s.kind == Own {
+			u.noteAnswer(ctx, a)
+		}
 		if s.kind == Own && s.atPrimary(a) && isTimeout(err) {
 			u.silent.Store(true)
 		}
@@ -111,7 +147,15 @@ func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []a
 	defer stop()
 	arrivals := make(chan answer)
 	for n := len(answers); n < len(t.hosts); n++ {
-		go func() { arrivals <- try(ctx, (first+n)%len(t.hosts)) }()
+		go func() {
+			i := (first + n) % len(t.hosts)
+			ctx, giveUp := context.WithCancel(ctx)
+			defer giveUp()
+			if address := t.hosts[i].address; s.primary.address != address && u.isDead(address) && s.primary.started != "" {
+				defer time.AfterFunc(seekLimit, giveUp).Stop()
+			}
+			arrivals <- try(ctx, i)
+		}()
 	}
 	for len(answers) < len(t.hosts) {
 		a := <-arrivals
@@ -133,7 +177,8 @@ func (s *search) isSuccessor(a answer) bool { return a.conn != nil && a.conn.lin
 // settledBy reports whether no other host matters. A primary that refuses the proxy's own login may have been fenced.
 func (s *search) settledBy(a answer) bool {
 	_, late := errors.AsType[*Unanswered](a.err)
-	return late || a.conn != nil && a.conn.server == s.primary || s.atPrimary(a) && isRefusal(a.err) && s.kind != Own
+	known := a.conn != nil && (a.conn.server == s.primary || s.inherited && s.atPrimary(a) && a.conn.lineage == s.home)
+	return late || known || a.conn != nil && s.follows || s.atPrimary(a) && isRefusal(a.err) && s.kind != Own
 }
 
 func isRefusal(err error) bool {
@@ -142,9 +187,14 @@ func isRefusal(err error) bool {
 }
 
 var (
-	errSplit = errors.New("upstream lists writable servers of different clusters")
-	errAlien = errors.New("it is not known to be of this node's cluster; to move there on purpose, PAUSE the node or restart it")
+	errSplit  = errors.New("upstream lists writable servers of different clusters")
+	errAlien  = errors.New("it is not known to be of this node's cluster; to move there on purpose, PAUSE the node or restart it")
+	errRival  = errors.New("it is of another cluster, and may have taken writes beside the primary" + toReplace)
+	errCopy   = errors.New("it has not been promoted, and has run beside the primary or lacks commits of it" + toReplace)
+	errFormer = errors.New("this node has left it, and it has not been promoted since; if it is the primary after all, PAUSE the node or restart it")
 )
+
+const toReplace = "; if it is to take over, take the primary's host out of upstream, or restart the node"
 
 // choose returns the answer of the host to use. The answers are in the order of preference.
 func (s *search) choose(answers []answer) (answer, error) {
@@ -160,8 +210,8 @@ func (s *search) choose(answers []answer) (answer, error) {
 		switch {
 		case a.conn == nil:
 		case fenced != nil && !s.isSuccessor(a) && (a.conn.lineage.system != "" || wire.HasCode(fenced, "53300")): // a full server is not fenced
-		case !s.atHome(a) && !s.MayMove:
-			answers[i].err = errAlien
+		case s.objection(a) != nil:
+			answers[i].err = s.objection(a)
 		default:
 			fit = append(fit, a)
 		}
@@ -176,6 +226,23 @@ func (s *search) choose(answers []answer) (answer, error) {
 		return answer{}, fenced
 	}
 	return answer{}, s.failure(answers)
+}
+
+// objection says why a writable server may not follow the primary. Only a promotion shows by itself that it was meant to.
+func (s *search) objection(a answer) error {
+	switch c := a.conn; {
+	case !s.atHome(a) && !s.MayMove:
+		return errAlien
+	case s.atPrimary(a), c.server.started == s.primary.started:
+	case !s.atHome(a) && s.listed && slices.Contains(s.rivals, a.address):
+		return errRival
+	case !s.atHome(a), c.lineage.timeline == 0, c.lineage.timeline > s.home.timeline:
+	case !s.MayMove && slices.Contains(s.former, c.place()):
+		return errFormer
+	case s.listed && (c.lineage.timeline < s.home.timeline || c.born.Before(s.alive) || c.resumed.lacks(s.kept)):
+		return errCopy
+	}
+	return nil
 }
 
 // atHome reports whether a writable server is of the node's cluster, if the node knows which that is.
@@ -194,7 +261,7 @@ func newest(writable []answer) (answer, error) {
 				return answer{}, fmt.Errorf("%w, %s and %s; take one out or make it read-only, and restart the node", errSplit, other.address, a.address)
 			}
 		}
-		if best.conn.lineage.before(a.conn.lineage) {
+		if best.conn.lineage.timeline < a.conn.lineage.timeline {
 			best = a
 		}
 	}

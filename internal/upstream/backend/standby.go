@@ -1,5 +1,7 @@
 package backend
 
+import "strings"
+
 // With Config.Standby, what this package calls the primary is the standby in use. The node stays with it until it fails
 // or is promoted. No client outlives a change of it, since the next may not have replayed what that client has read.
 
@@ -9,3 +11,20 @@ type notStandby struct{}
 func (notStandby) Error() string { return "it is not a standby" }
 
 func (notStandby) Unwrap() error { return ErrNotPrimary }
+
+// A standby that recovers from the crash of one process keeps its start time, and replays from its last restartpoint.
+// It resets its statistics then.
+const crashesSQL = alike + "SELECT pg_catalog.date_part('epoch', pg_catalog.pg_stat_get_bgwriter_stat_reset_time())::pg_catalog.numeric"
+
+// readCrashes makes each such recovery a run of its own. For a login that may not ask, the run is the last one seen.
+func (u *Upstream) readCrashes(c *Conn) error {
+	row, err := c.readRow(crashesSQL, 1)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if c.server.started += " "; row != nil {
+		c.server.started += row[0]
+	} else if strings.HasPrefix(u.primary.started, c.server.started) {
+		c.server.started = u.primary.started
+	}
+	return err
+}

@@ -41,7 +41,7 @@ func (u *Upstream) SeekSuccessor(ctx context.Context) (moved bool) {
 			defer c.Quit()
 			if u.succeeds(c) && c.resumed.lsn >= kept.lsn && (h.address == old.address || !u.answers(ctx, t, old)) {
 				once.Do(func() {
-					_, err := u.enrol(c, i, generation)
+					_, err := u.enrol(ctx, c, i, generation)
 					moved = err == nil
 					stop()
 				})

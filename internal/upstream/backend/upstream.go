@@ -59,14 +59,24 @@ type Upstream struct {
 	checked    atomic.Pointer[Conn] // on which the latest check ran
 	commits    commitNews
 
-	mu       sync.Mutex
-	primary  identity // of the current generation
-	lineage  lineage  // of the last primary that told it
-	left     []string // the clusters of earlier primaries; only appended to
-	replayed string   // where its last recovery ended
-	history  history
-	first    int   // the host to try first
-	split    error // why no primary may be chosen at all
+	blindToLoss sync.Once // for a warning
+	dead        sync.Map  // the addresses whose latest dial has timed out
+	herald      Herald
+	electing    sync.Mutex // held from the announcement of a new primary to its enrolment
+
+	mu        sync.Mutex
+	primary   identity     // of the current generation
+	lineage   lineage      // of the last primary that told it
+	left      []string     // the clusters of earlier primaries; only appended to
+	former    []Place      // earlier primaries at other addresses; likewise
+	rivals    []string     // see NoteRivals
+	unseen    []string     // the addresses that have not answered since the primary was chosen
+	inherited bool         // the primary is that of a working predecessor, and has yet to be met
+	appointed *Appointment // the only server to use; nil if this process chooses
+	replayed  string       // where its last recovery ended
+	history   history
+	first     int   // the host to try first
+	split     error // why no primary may be chosen at all
 
 	tenure    context.Context // ends when the primary is found at another host
 	endTenure context.CancelFunc

@@ -42,6 +42,9 @@ func (p *Pool) Enter(ctx context.Context, login backend.Login, conn *backend.Con
 	if conn.Generation != p.upstream.Generation() { // it is about to be closed
 		return nil, unavailable()
 	}
+	if p.barred(login.Database) {
+		return nil, errBarred
+	}
 	one := process{login, conn}
 	p.entered = append(p.entered, one)
 	return func() {

@@ -27,8 +27,9 @@ type ledger struct {
 	full       fullness
 	rebalanced time.Time // see planMove
 	paused     bool
-	settled    bool              // a call of Pause has returned since the pause began
-	triggers   func(*group) bool // a dial may write, and so must wait for a pause
+	settled    bool                         // a call of Pause has returned since the pause began
+	bars       []func(database string) bool // see Bar
+	triggers   func(*group) bool            // a dial may write, and so must wait for a pause
 }
 
 // next returns the request whose turn it is among those that can move, or nil.
@@ -53,7 +54,7 @@ func (l *ledger) held(kind backend.Kind) bool { return l.paused && kind.ServesCl
 
 // withholds reports whether a queue gets no backend for now.
 func (l *ledger) withholds(q *queue, now time.Time) bool {
-	return l.held(q.kind) || q.kind.ServesClients() && q.group.awaitsLeavers(now)
+	return l.held(q.kind) || q.kind.ServesClients() && (q.group.awaitsLeavers(now) || l.barred(q.group.key.database))
 }
 
 func (l *ledger) admits(q *queue, now time.Time) bool {

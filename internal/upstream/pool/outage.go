@@ -54,10 +54,14 @@ func (p monitored) Moved() {
 		}
 		return left
 	})
+	p.closeEntered(func(one process) bool { return one.conn.Generation != p.upstream.Generation() })
 }
 
 // Checked takes a census if one is due. Other nodes know this one by its Own backend's name, so a new one gets that at once.
 func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (time.Time, error) {
+	if err := p.watchOrphans(conn); err != nil {
+		return due, err
+	}
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
 		return due, nil
 	}
@@ -120,4 +124,7 @@ func (p *Pool) endOutage() {
 		}
 	}
 	p.outage = primary.Outage{}
+	if !p.paused {
+		p.stillSince.Store(0)
+	}
 }

@@ -15,26 +15,62 @@ import (
 // client that this or another node holds back, and no node can see all such waits. If ctx ends first, the pool stays paused.
 func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
 	p.Hold()
-	p.mu.Lock()
-	var overdue <-chan time.Time
-	if p.config.PauseTimeout > 0 {
-		overdue = time.After(p.config.PauseTimeout)
+	stragglers := sync.OnceValue(func() error {
+		ended = p.endStragglers(ctx)
+		return nil
+	})
+	if err = p.await(ctx, p.quiesce, stragglers); err == nil {
+		err = p.await(ctx, func() bool { return !p.orphansMayCommit() }, p.stuckOrphans)
 	}
-	p.unlock()
-	poll := time.NewTicker(10 * time.Millisecond)
-	defer poll.Stop()
-	for {
-		if quiet, err := p.quiesce(); quiet || err != nil {
-			return ended, err
+	if err == nil {
+		p.survey()
+	}
+	return ended, err
+}
+
+// await polls done, under p.mu. After Config.PauseTimeout it calls overdue too.
+func (p *Pool) await(ctx context.Context, done func() bool, overdue func() error) error {
+	for began, poll := time.Now(), time.Tick(10*time.Millisecond); ; {
+		p.mu.Lock()
+		paused, timeout := p.paused, p.config.PauseTimeout
+		over := paused && done()
+		p.unlock()
+		switch {
+		case !paused:
+			return errResumed
+		case over:
+			return nil
+		case timeout > 0 && time.Since(began) > timeout:
+			if err := overdue(); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
-			return ended, ctx.Err()
-		case <-overdue:
-			ended = p.endStragglers(ctx)
-		case <-poll.C:
+			return ctx.Err()
+		case <-poll:
 		}
 	}
+}
+
+// Abandon has the server end all clients' work. It is for a process that leaves while its node goes on, whose pauses could not end that.
+func (p *Pool) Abandon() {
+	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
+	defer cancel()
+	p.Hold()
+	p.endStragglers(ctx)
+}
+
+// surveyWait keeps a silent primary from holding up a pause.
+const surveyWait = 3 * time.Second
+
+func (p *Pool) survey() {
+	ctx, done := context.WithTimeout(p.ctx, surveyWait)
+	go func() {
+		defer done()
+		p.monitor.Survey(p.ctx)
+	}()
+	<-ctx.Done()
 }
 
 // Hold begins a pause, and waits for nothing.
@@ -46,18 +82,15 @@ func (p *Pool) Hold() {
 	}
 }
 
-func (p *Pool) quiesce() (quiet bool, err error) {
-	p.mu.Lock()
-	defer p.unlock()
-	if !p.paused {
-		return false, errResumed
-	}
+func (p *Pool) quiesce() (quiet bool) {
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
 	quiet = len(p.entered) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
 		return p.mayCommit(s) || s.state == dialing && p.triggers(s.group)
 	})
-	p.settled = p.settled || quiet
-	return quiet, nil
+	if p.settled = p.settled || quiet; quiet {
+		p.stillSince.CompareAndSwap(0, uint64(p.upstream.Now()))
+	}
+	return quiet
 }
 
 // mayCommit reports whether a backend may be at a client's work.
@@ -131,14 +164,29 @@ func (p *Pool) sweepPause() {
 	})
 }
 
-// Resume ends a pause.
+// Confirm looks at the primary of a paused pool, which the operator may have fenced or replaced since the last check.
+func (p *Pool) Confirm() {
+	if p.Paused() {
+		p.monitor.Confirm(p.ctx)
+	}
+}
+
+// Resume ends a pause, unless the pool is draining. If the primary is in doubt, all clients go on waiting until one has been found.
 func (p *Pool) Resume() {
+	p.Confirm()
 	p.mu.Lock()
 	defer p.unlock()
-	if p.paused {
-		p.paused = false
-		close(p.resumed)
+	if !p.paused || p.draining {
+		return
 	}
+	if p.outage.Cause != nil && !p.upstream.Config().Standby {
+		p.noteFence()
+		p.extendOutage(p.outage.Cause, time.Now())
+	} else {
+		p.stillSince.Store(0)
+	}
+	p.paused = false
+	close(p.resumed)
 	p.dispatch()
 }
 

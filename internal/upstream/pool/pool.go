@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,7 +42,8 @@ type Pool struct {
 	profiles   *login.Profiles
 	searches   recent.Cache[struct{}, map[string]node]
 	loginCache time.Duration
-	instance   string // tells this process from all other nodes
+	stillSince atomic.Uint64 // see Tell
+	instance   string        // tells this process from all other nodes
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -66,6 +68,7 @@ type Pool struct {
 	starved    span          // for which statements have waited and none has got a backend
 	resumed    chan struct{} // closed when the latest pause ends
 	redirected bool          // upstream has changed in a pause, and no host has answered since
+	orphans    *orphans      // nil if there are none
 	draining   bool          // no pause will end
 	closed     bool
 }
@@ -77,7 +80,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	}
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
-		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic},
+		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now()},
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
 	p.ctx, p.stop = context.WithCancel(context.Background())

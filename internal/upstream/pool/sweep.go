@@ -41,6 +41,7 @@ func (p *Pool) sweep(now time.Time) {
 	p.grantPins()
 	p.shedPinWaiters(now)
 	p.sweepPause()
+	p.sweepBarred()
 	for _, s := range p.slots {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
 			p.deferred = append(p.deferred, s.conn.Tend)

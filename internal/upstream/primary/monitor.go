@@ -16,6 +16,7 @@ const (
 	RecoveryInterval = 100 * time.Millisecond // the outage's backoff paces the dials
 
 	lateCheck     = 200 * time.Millisecond // from then on, and as often, a successor is sought
+	surveyLimit   = time.Second            // for the other hosts' answers, where an operator waits
 	scoutInterval = 2 * time.Second
 	leastInterval = 10 * time.Millisecond // between checks, however often one is asked for
 )
@@ -116,6 +117,39 @@ func (m *Monitor) check(ctx context.Context, due *time.Time) error {
 	})
 }
 
+// look is a check without the node's chores.
+func (m *Monitor) look(ctx context.Context, fresh bool) error {
+	return m.node.WithOwn(ctx, fresh, func(conn *backend.Conn) error {
+		_, err := m.upstream.Check(ctx, conn)
+		return err
+	})
+}
+
+// Survey notes how things stand in a pause, before the operator changes them: how far the primary has got, and which other hosts take writes.
+func (m *Monitor) Survey(ctx context.Context) {
+	if m.node.Down() {
+		return
+	}
+	brief, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	if writable, late := m.upstream.Writable(brief); m.look(ctx, false) == nil {
+		m.upstream.NoteRivals(append(writable, late...))
+	}
+}
+
+// Confirm finds out whether the primary has been fenced or replaced just now. If so, an outage has begun or the node has moved.
+func (m *Monitor) Confirm(ctx context.Context) {
+	if m.node.Down() {
+		return
+	}
+	if err := m.look(ctx, false); !errors.Is(err, context.DeadlineExceeded) { // this works where a new login is refused
+		_ = m.look(ctx, true) // and this shows a smart shutdown
+	}
+	brief, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	m.upstream.Scout(brief, m.node.Moved)
+}
+
 // seekWhileLate looks for a promoted standby, if stop is not called soon.
 func (m *Monitor) seekWhileLate(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -145,7 +179,10 @@ func (m *Monitor) scout(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(scoutInterval):
-			m.upstream.Scout(ctx)
+			m.upstream.Scout(ctx, m.node.Moved)
+			if m.node.Paused() {
+				m.Survey(ctx)
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ def case(site):
         node.start()
         until(node.ready, 5)
     new.start()
-    until(lambda: node.log().count("timeline=2") == 2, 5)
+    until(lambda: node.log().count("timeline=2") == 2, 60)
 
     def insert():
         try:

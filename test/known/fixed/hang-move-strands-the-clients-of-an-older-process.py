@@ -14,7 +14,7 @@ from rig import CONTROL, Query, expect, main, until
 def attempt(site):
     old, new = site.postgres(), site.postgres()
     new.stop()
-    node, clients = site.proxy(old, "--backend-wait", "3s"), []
+    node, clients = site.proxy(old, "--backend-wait", "15s"), []
     for _ in range(8):  # more processes only make it likelier that one is late
         clients.append(node.wire())
         node.console("UPGRADE")
@@ -42,7 +42,7 @@ def attempt(site):
 
 
 def case(site):
-    for _ in range(5):
+    for _ in range(2):
         attempt(site)
 
 

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// The newest process leads: it chooses each primary and reads the settings first, and waits until the others have
+// followed, or have stopped serving the clients for whom they cannot. follow.go has their part.
+const followTopic = "follow"
+
+// directive is an appointment if it names an upstream, and else the order to read the settings again.
+type directive struct {
+	Term int64
+	Kin  []int // the process IDs
+
+	Upstream    string
+	Appointment backend.Appointment
+
+	Routes config.Routes
+}
+
+// leadership is this process's place in that.
+type leadership struct {
+	term      atomic.Int64 // of its own latest lead, or 0; a later lead has a higher one
+	announced atomic.Int64 // when it last met a new primary, in Unix nanoseconds
+	directing sync.Mutex
+	led       chan struct{} // closed once the others have first followed; no client is admitted before
+	closeLed  sync.Once
+
+	following sync.Mutex // guards the rest
+	newest    int64      // the highest term seen
+	behind    bool       // it could not take all of the leader's settings
+}
+
+// takeLead fails if this process would serve new clients by outdated settings.
+func (n *node) takeLead() error {
+	n.following.Lock()
+	defer n.following.Unlock()
+	if n.behind {
+		n.log.Error("an older process cannot take new clients, since the settings have changed in a way that needs a restart")
+		return errors.New("its settings are out of date")
+	}
+	n.newest = max(time.Now().UnixNano(), n.newest+1)
+	n.term.Store(n.newest)
+	for _, u := range n.upstreams {
+		u.hosts.Lead()
+	}
+	go func() { // no question is passed on until the handover has ended
+		n.lead()
+		n.closeLed.Do(func() { close(n.led) })
+	}()
+	return nil
+}
+
+func (n *node) awaitLed(ctx context.Context) {
+	select {
+	case <-n.led:
+	case <-ctx.Done():
+	}
+}
+
+// lead returns once the other processes have this one's settings and primaries.
+func (n *node) lead() {
+	n.directing.Lock()
+	defer n.directing.Unlock()
+	ctx := context.Background()
+	deaf, err := n.direct(ctx, directive{Routes: n.cfg.Load().Routes()})
+	if err == nil && len(deaf) > 0 {
+		err = n.reloadDeaf(ctx, deaf)
+	}
+	for _, u := range n.upstreams {
+		if !errors.Is(err, errOvertaken) {
+			err = errors.Join(err, u.hosts.Reannounce(ctx))
+		}
+	}
+	if err != nil && !n.process.Stopping() {
+		n.log.Warn("the node's other processes have not all followed", "error", err)
+	}
+}
+
+var errOvertaken = errors.New("a newer process of the node has taken over")
+
+// direct returns the processes that are of a version which takes no directives.
+func (n *node) direct(ctx context.Context, d directive) (deaf []int, _ error) {
+	d.Term, d.Kin = n.term.Load(), n.process.Known()
+	defer time.AfterFunc(cancelLimit, func() { n.log.Warn("waiting for an older process, which may be stopped; see SHOW VERSION") }).Stop()
+	answers, err := upgrade.Ask[bool](ctx, n.process, upgrade.Question{Topic: followTopic, Others: true}, d)
+	for _, a := range answers {
+		switch {
+		case a.Unknown():
+			deaf = append(deaf, a.PID)
+		case a.Failure != "":
+			return nil, fmt.Errorf("the older process %d: %s", a.PID, a.Failure)
+		case !a.Reply:
+			return nil, errOvertaken
+		}
+	}
+	return deaf, err
+}
+
+func (n *node) herald(upstream string) backend.Herald {
+	var last backend.Appointment // calls do not overlap
+	return func(ctx context.Context, a backend.Appointment) error {
+		if a.Place != last.Place && last.Address != "" {
+			n.announced.Store(time.Now().UnixNano())
+		}
+		if last = a; n.term.Load() == 0 { // takeLead will announce it
+			return nil
+		}
+		deaf, err := n.direct(ctx, directive{Upstream: upstream, Appointment: a})
+		if err != nil || len(deaf) == 0 || a.Address == "" {
+			return err
+		}
+		answers, err := upgrade.Ask[map[string]legacy](ctx, n.process, upgrade.Question{Topic: legacyTopic, Others: true}, nil)
+		for _, other := range answers {
+			at := other.Reply[upstream].Memory.Place
+			if slices.Contains(deaf, other.PID) && at.Address != "" && (at.Address != a.Address || at.System != "" && at != a.Place) {
+				return n.expel(ctx)
+			}
+		}
+		return err
+	}
+}
+
+// namesRoutes matches the warning of a reload that has left old routes in force.
+var namesRoutes = regexp.MustCompile(`[ .](upstreams|databases|standby)[,\x00]`)
+
+func (n *node) reloadDeaf(ctx context.Context, deaf []int) error {
+	notices, failed, err := n.admin.Order(ctx, "RELOAD")
+	if namesRoutes.Match(notices) || slices.ContainsFunc(deaf, func(pid int) bool { return failed[pid] }) {
+		return n.expel(ctx)
+	}
+	return err
+}
+
+// expel returns once all other processes have ended.
+func (n *node) expel(ctx context.Context) error {
+	n.log.Warn("ending the older processes, since one is of a version that cannot follow this one's primary or settings")
+	for _, command := range []string{"FINISH UPGRADE", "PAUSE"} {
+		if _, _, err := n.admin.Order(ctx, command); err != nil {
+			return err
+		}
+	}
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		if n.follows() {
+			return errOvertaken
+		} else if _, left, err := n.admin.Order(ctx, "SHOW VERSION"); len(left) == 0 {
+			return err
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+)
+
+// This file looks at the other hosts while the primary answers.
+
+// visit logs in at the chosen hosts at once, and calls look for one answer at a time.
+func (u *Upstream) visit(ctx context.Context, chosen func(address string) bool, look func(answer)) {
+	t := u.target.Load()
+	var looking sync.Mutex
+	var dials sync.WaitGroup
+	for i, h := range t.hosts {
+		if h.address == u.Primary() || !chosen(h.address) {
+			continue
+		}
+		dials.Go(func() {
+			c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{})
+			if err == nil {
+				defer c.Quit()
+			}
+			looking.Lock()
+			defer looking.Unlock()
+			look(u.noteAnswer(ctx, answer{i, h.address, c, err}))
+		})
+	}
+	dials.Wait()
+}
+
+func (u *Upstream) noteAnswer(ctx context.Context, a answer) answer {
+	if ctx.Err() == nil {
+		u.dead.Store(a.address, isTimeout(a.err))
+	}
+	return a
+}
+
+func (u *Upstream) isDead(address string) bool {
+	dead, _ := u.dead.Load(address)
+	return dead == true
+}
+
+// tells reports whether a shows what its host is.
+func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPrimary) }
+
+// Scout moves to a successor that the node may have missed: one that has not answered since the primary was chosen,
+// or any if Check cannot see that the primary has been made read-only.
+func (u *Upstream) Scout(ctx context.Context, moved func()) {
+	u.mu.Lock()
+	unseen, generation, blind := u.unseen, u.Generation(), u.blind.Load()
+	u.mu.Unlock()
+	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
+	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
+		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) {
+			u.lookBack(ctx)
+			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
+				moved()
+			}
+		} else if a.tells() {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			if u.Generation() == generation {
+				u.unseen = slices.DeleteFunc(slices.Clone(u.unseen), func(address string) bool { return address == a.address })
+			}
+		}
+	})
+}
+
+// lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.
+func (u *Upstream) lookBack(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
+	if last := u.checked.Load(); last != nil {
+		if c, err := u.DialBeside(ctx, last); err == nil {
+			_ = u.followHistory(ctx, c) // the last check then counts
+			c.Quit()
+		}
+	}
+}
+
+// Writable returns an address for each server that takes writes, and those that have not answered in time. It leaves the primary out.
+func (u *Upstream) Writable(ctx context.Context) (writable, late []string) {
+	u.mu.Lock()
+	runs := []string{u.primary.started}
+	u.mu.Unlock()
+	u.visit(ctx, func(string) bool { return !u.config.Standby }, func(a answer) {
+		if a.conn != nil && !slices.Contains(runs, a.conn.server.started) {
+			writable, runs = append(writable, a.address), append(runs, a.conn.server.started)
+		} else if isTimeout(a.err) {
+			late = append(late, a.address)
+		}
+	})
+	slices.Sort(writable)
+	return writable, late
+}
+
+// NoteRivals takes the hosts that may be writable beside a working primary. That they are writable later is no sign of a move.
+func (u *Upstream) NoteRivals(addresses []string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.rivals = addresses
+}
