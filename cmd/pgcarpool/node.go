@@ -139,9 +139,9 @@ func adminConfigs(cfg *config.Config) (configs []admin.Config) {
 
 func (n *node) newServer(cfg *config.Config) (err error) {
 	n.server, err = listener.New(cfg.Server, cfg.MostBackends(), listener.Handlers{
-		Admit: func(ctx context.Context, raw net.Conn) (*auth.Client, *auth.CancelRequest, error) {
+		Admit: func(ctx context.Context, raw net.Conn, balanced bool) (*auth.Client, *auth.CancelRequest, error) {
 			n.awaitLed(ctx)
-			return n.gate.Admit(ctx, raw)
+			return n.gate.Admit(ctx, raw, balanced)
 		},
 		Cancel:      n.cancels.Cancel,
 		Console:     n.admin.Console,

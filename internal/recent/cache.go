@@ -125,12 +125,3 @@ func (c *Cache[K, V]) run(key K, e *entry[V], l *load[V], delay time.Duration) {
 	c.mu.Unlock()
 	close(l.done)
 }
-
-// Doubt makes the next Get of a key wait for a new load, as if the last had failed.
-func (c *Cache[K, V]) Doubt(key K) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.entries[key]; e != nil && !e.loaded.IsZero() {
-		*e = entry[V]{failed: e.loaded, running: e.running}
-	}
-}

@@ -45,8 +45,6 @@ func TestLoadsAreSharedRefreshedAheadAndExpire(t *testing.T) {
 		get(t, c, 2, 0)
 		time.Sleep(8 * time.Second) // ten after the second load began
 		get(t, c, 3, time.Second)
-		c.Doubt(0)
-		get(t, c, 4, time.Second)
 	})
 }
 

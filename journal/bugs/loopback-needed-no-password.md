@@ -14,3 +14,4 @@ Case: `leak-remote-client-needs-no-password-behind-local-balancer`. Found by a m
 
 **Not covered.** A role with no password, or any role if the proxy may not read stored passwords, is still trusted on loopback. Nothing tells a
 balancer from a local client, and a local server that trusts must work with no flags. `check` warns of the second.
+[balancer-waived-passwords](balancer-waived-passwords.md) closed that where the settings show a balancer.

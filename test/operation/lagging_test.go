@@ -11,7 +11,7 @@ import (
 // An HAProxy that has had no turn would find the goodbye and the close together, and its firewall rule would drop both.
 func TestDrainGivesABalancerTimeToPassAGoodbyeOn(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, balanced, "--drain-timeout", "1h")
+	s := newSite(t, balanced, harness.TrustAll(t), "--drain-timeout", "1h")
 	idle, asyncpg := s.proxied.Dial(t), s.proxied.With("client_encoding", "'utf-8'").Dial(t)
 	began := time.Now()
 	s.Signal(t, syscall.SIGTERM)

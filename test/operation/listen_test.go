@@ -159,7 +159,7 @@ func TestHostRulesSeeTheClientThatABalancerNames(t *testing.T) {
 		"IPv6 without":          {balancer, proxyHeader(t, 1, "2001:db8::1"), "disable", `reject host "2001:db8::1"`},
 		"another network":       {balancer, proxyHeader(t, 2, "198.51.100.1"), "disable", `reject host "198.51.100.1"`},
 		"a balancer's loopback": {balancer, proxyHeader(t, 2, "127.0.0.1"), "disable", `reject host "` + balancer},
-		"no client named":       {balancer, "PROXY UNKNOWN\r\n", "disable", `reject host "` + balancer},
+		"no client named":       {balancer, "PROXY UNKNOWN\r\n", "disable", `reject host "0.0.0.0"`},
 		"two headers":           {balancer, proxyHeader(t, 1, "198.51.100.1") + proxyHeader(t, 1, "192.0.2.1"), "disable", "08P01"},
 		"a bad header":          {balancer, "PROXY TCP4 nonsense\r\n", "disable", "invalid PROXY header"},
 		"an endless header":     {balancer, "PROXY " + strings.Repeat("x", 200), "disable", "invalid PROXY header"},
@@ -184,6 +184,7 @@ func TestClientsOfALocalBalancerAreNotTrustedButPeersMayCancel(t *testing.T) {
 		t.Errorf("a remote client without a password got %v", err)
 	}
 
+	s = newSite(t, "--proxy-protocol-from=127.0.0.0/8", harness.TrustAll(t))
 	conn, err := loginFrom(t, s.proxied, balancer, proxyHeader(t, 2, "127.0.0.1"))
 	harness.Must(t, err)
 	sleep := conn.Exec(t.Context(), "SELECT pg_sleep(600)")

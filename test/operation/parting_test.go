@@ -26,7 +26,7 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 		"simple begin": {harness.Query("BEGIN"), "E"}, "extended begin": {harness.Extended("BEGIN"), "E"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, balanced, "--drain-timeout", "1h")
+			s := newSite(t, balanced, harness.TrustAll(t), "--drain-timeout", "1h")
 			idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
 			direct := s.direct.Dial(t)
 			for _, c := range []*harness.Client{direct, client} {
@@ -83,7 +83,7 @@ func TestDrainAnswersTheSyncOfAFlushedRequest(t *testing.T) {
 
 func drainAfterWideReply(t *testing.T) *harness.Client {
 	t.Parallel()
-	s := newSite(t, balanced, "--drain-timeout", "1h")
+	s := newSite(t, balanced, harness.TrustAll(t), "--drain-timeout", "1h")
 	idle, client := s.proxied.Dial(t), s.proxied.Dial(t)
 	client.MustQuery(t, "SELECT repeat('x', 8000000)")
 	s.terminate(t)
@@ -146,7 +146,7 @@ func TestUnaskedGoodbyeAfterAWideReplyIsFollowedByTheClose(t *testing.T) {
 
 func TestGoodbyeToALocksHolderIsNotHeldBack(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, balanced)
+	s := newSite(t, balanced, harness.TrustAll(t))
 	harness.Eventually(t, "a goodbye right behind the loss", func() bool {
 		client := s.proxied.Dial(t)
 		pid := client.MustQuery(t, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)")[0]
@@ -159,7 +159,7 @@ func TestGoodbyeToALocksHolderIsNotHeldBack(t *testing.T) {
 
 func wantCloseBehindGoodbye(t *testing.T, connect func(harness.Target) *harness.Client) {
 	t.Parallel()
-	s := newSite(t, balanced)
+	s := newSite(t, balanced, harness.TrustAll(t))
 	harness.Eventually(t, "a close right behind the goodbye", func() bool {
 		client := connect(s.proxied)
 		wantMentions(t, client.Next(), "57P05")
@@ -170,7 +170,7 @@ func wantCloseBehindGoodbye(t *testing.T, connect func(harness.Target) *harness.
 
 func TestGoodbyeToAnIdleTransactionIsPromptBehindAWideReply(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, balanced)
+	s := newSite(t, balanced, harness.TrustAll(t))
 	harness.Eventually(t, "a close right behind the goodbye", func() bool {
 		client := s.proxied.Dial(t)
 		pid := client.MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0]
@@ -186,7 +186,7 @@ func TestGoodbyeToAnIdleTransactionIsPromptBehindAWideReply(t *testing.T) {
 func TestShortDrainStillAnswersAReset(t *testing.T) {
 	t.Parallel()
 	harness.Eventually(t, "a reset to be answered in a short drain", func() bool {
-		s := newSite(t, balanced, "--drain-timeout", "3s")
+		s := newSite(t, balanced, harness.TrustAll(t), "--drain-timeout", "3s")
 		client := s.proxied.Dial(t)
 		client.MustQuery(t, "SELECT repeat('x', 8000000)")
 		s.terminate(t)

@@ -64,7 +64,7 @@ func startEdited(t *testing.T, edits []string, flags ...string) *balanced {
 	replace := append([]string{"maxconn 9000", "maxconn 400"}, edits...)
 	var peers []string
 	for id := 1; id <= 3; id++ {
-		node := harness.NewProxy(t, pg.Admin().Via(b.relay.Addr()).URL(), fmt.Sprint("--node-id=", id), "--drain-delay=3s")
+		node := harness.NewProxy(t, pg.Admin().Via(b.relay.Addr()).URL(), fmt.Sprint("--node-id=", id), "--drain-delay=3s", harness.TrustAll(t))
 		_, port, _ := net.SplitHostPort(node.HTTP)
 		replace = append(replace, fmt.Sprintf("node%d.example.com:6432 port 9432", id), node.Addr+" port "+port)
 		b.nodes, peers = append(b.nodes, node), append(peers, fmt.Sprint(id, "=", node.Addr))

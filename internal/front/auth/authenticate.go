@@ -14,7 +14,7 @@ import (
 
 // authenticate returns what the client was admitted on.
 func (a *attempt) authenticate(ctx context.Context, login backend.Login, console bool) (findings, error) {
-	allowed := a.policy.rulesFor(a.realm.db).match(a.origin)
+	allowed := a.policy.rulesFor(a.realm.db, a.balanced).match(a.origin)
 	if allowed == reject {
 		return findings{}, a.rejection()
 	}
@@ -38,12 +38,14 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		judge = orRemembered{live, remembered, a.realm.db}
 	}
 	found, err := a.examine(ctx, judge, login, allowed)
-	found.triggered = live.stamp.Triggered
+	found.stamp = live.stamp
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
 		a.queue(&pgproto3.AuthenticationOk{})
 	}
 	if err == nil && console {
 		a.realm.console.keep(login.User, found)
+	} else if last := a.realm.console.recall(login.User); last != nil && (isRefusal(err) || err == nil && found.secret != last.secret) {
+		a.realm.revoked(ctx, login.User, last) // which forgets it
 	}
 	return found, err
 }
@@ -59,6 +61,9 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 	} else if err != nil {
 		return found, err
 	}
+	if allowed == byNearness && admission.Identified {
+		allowed = byPassword
+	}
 	trusted := found.asked == backend.Trust && allowed >= byTrust
 	if a.realm.live.query != "" || found.asked != backend.Cleartext && (!trusted || allowed == byNearness) {
 		if found.stored, err = judge.lookUp(ctx, login.User); err != nil {
@@ -67,6 +72,9 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 	}
 	switch {
 	case trusted && !found.stored.barred && (allowed == byTrust || !found.stored.needed):
+		if allowed == byNearness {
+			found.secret = password.Unset
+		}
 		return found, withheld
 	case found.stored.available && found.asked != backend.Cleartext:
 		found.secret, err = a.challenge(found, allowed)
@@ -84,10 +92,14 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 		}
 	}
 	if wrongPassword(err) {
-		judge.doubt(login.User)
 		err = wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
 	}
 	return found, err
+}
+
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	return ok && (&backend.Refusal{Err: e}).Bars()
 }
 
 func wrongPassword(err error) bool {

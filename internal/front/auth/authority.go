@@ -24,8 +24,6 @@ type authority interface {
 	// without a secret, that may be only the method which it asks for.
 	try(context.Context, backend.Login) (logins.Admission, error)
 	lookUp(ctx context.Context, user string) (storedPassword, error)
-	// doubt says that a password was wrong, perhaps because an answer was out of date.
-	doubt(user string)
 }
 
 type storedPassword struct {
@@ -41,6 +39,14 @@ type entry struct {
 	barred   bool              // the operator's query leaves it out
 }
 
+// admits reports whether nothing in s speaks against a secret with which a client has got in.
+func (s storedPassword) admits(secret backend.Secret) bool {
+	if secret.IsZero() {
+		return !s.barred && (secret != password.Unset || !s.needed)
+	}
+	return !s.available || s.verifier.Matches(secret)
+}
+
 const (
 	maxCached = 10000 // logins, and stored passwords
 
@@ -48,8 +54,6 @@ const (
 		"FROM pg_catalog.unnest('{rolname,rolpassword,rolvaliduntil}'::pg_catalog.text[]) c"
 	storedSQL = "SELECT CASE WHEN rolpassword IS NULL THEN '" + noPassword + "' WHEN rolvaliduntil < pg_catalog.now() THEN 'expired' " +
 		"ELSE rolpassword END FROM pg_catalog.pg_authid WHERE rolname = $1"
-
-	unexpiredSQL = "SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE"
 
 	noPassword = "none"   // a look-up's answer for a role that may log in, and has no stored password
 	unsaid     = "unsaid" // stands for the NULL that PgBouncer's query gives both for no password and for an expired one
@@ -78,7 +82,8 @@ type stamped[K comparable] struct {
 // stampedAuthority is a liveAuthority for one attempt.
 type stampedAuthority struct {
 	*liveAuthority
-	stamp logins.Stamp
+	stamp   logins.Stamp
+	arrived time.Time
 }
 
 func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log *slog.Logger) *liveAuthority {
@@ -90,16 +95,15 @@ func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log 
 	l.stamps.MaxAge, l.stamps.Capacity, l.stamps.Load = age, maxCached, l.loadStamp
 	l.logins.MaxAge, l.logins.Capacity, l.logins.Load = age, maxCached, l.loadLogin
 	l.mayRead.MaxAge, l.mayRead.Capacity, l.mayRead.Load = age, 1, l.loadMayRead
-	// A look-up is far cheaper than a login, and a stale one turns a new password away.
-	l.stored.MaxAge, l.stored.Capacity, l.stored.Load = age/5, maxCached, l.loadStored
+	l.stored.MaxAge, l.stored.Capacity, l.stored.Load = age, maxCached, l.loadStored
 	return l
 }
 
-// since returns an authority that knows of every change made to a login's identity and defaults before
+// since returns an authority that knows of every change made to a login's identity, rights and defaults before
 // a time. That takes a query, which all attempts that have arrived by its start share.
 func (l *liveAuthority) since(ctx context.Context, login backend.Login, arrived time.Time) (stampedAuthority, error) {
 	stamp, err := l.stamps.GetSince(ctx, login, arrived)
-	return stampedAuthority{l, stamp}, err
+	return stampedAuthority{l, stamp, arrived}, err
 }
 
 func (l *liveAuthority) loadStamp(login backend.Login) (logins.Stamp, error) {
@@ -112,8 +116,15 @@ func (l *liveAuthority) loadStamp(login backend.Login) (logins.Stamp, error) {
 	return stamp, wire.Fatalf("57P03", "the proxy could not look up the role; its log gives the cause")
 }
 
+// try takes an earlier trial for this one only if the stamp and the look-up show all that the server would test.
 func (l stampedAuthority) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
-	return l.logins.Get(ctx, stamped[backend.Login]{login, l.stamp})
+	key := stamped[backend.Login]{login, l.stamp}
+	admission, err := l.logins.Get(ctx, key)
+	admits := err == nil && (admission.Method == backend.Trust || !login.Secret.IsZero())
+	if admits && (login.Secret.IsText() || !l.stamp.Rights.Known()) {
+		return l.logins.GetSince(ctx, key, l.arrived)
+	}
+	return admission, err
 }
 
 func (l *liveAuthority) loadLogin(login stamped[backend.Login]) (logins.Admission, error) {
@@ -136,9 +147,14 @@ func (l stampedAuthority) lookUp(ctx context.Context, user string) (found stored
 	if !found.available {
 		found.available, err = l.mayRead.Get(ctx, struct{}{})
 	}
-	if found.available {
-		found.entry, err = l.stored.Get(ctx, stamped[string]{user, l.stamp})
+	if !found.available {
+		return found, err
 	}
+	var since time.Time
+	if l.query != "" || l.stamp.Password == "" { // the stamp would not show a change
+		since = l.arrived
+	}
+	found.entry, err = l.stored.GetSince(ctx, stamped[string]{user, l.stamp}, since)
 	return found, err
 }
 
@@ -156,13 +172,14 @@ func (l *liveAuthority) loadStored(user stamped[string]) (entry, error) {
 		query = storedSQL
 	}
 	stored, err := l.lastColumn(query, user.key)
-	if stored == unsaid {
-		// If that cannot be read either, the role may have a password.
-		if rows, _ := l.db.QueryOwn(context.Background(), unexpiredSQL, user.key); len(rows) > 0 {
-			stored = noPassword
-		}
+	if stored == unsaid && user.stamp.Validity == logins.Unexpired {
+		stored = noPassword
 	}
-	return entry{password.ParseVerifier(stored), stored != "" && stored != noPassword, stored == "" && l.query != ""}, err
+	found := entry{needed: stored != "" && stored != noPassword, barred: stored == "" && l.query != ""}
+	if user.stamp.Validity != logins.Expired { // which the operator's query may not test
+		found.verifier = password.ParseVerifier(stored)
+	}
+	return found, err
 }
 
 // lastColumn returns the last value of a query's first row, or "". A failure
@@ -189,19 +206,13 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 
 // judge is a pool.Judge.
 func (l *liveAuthority) judge(ctx context.Context, login backend.Login) (valid func(backend.Secret) bool, err error) {
-	asked := time.Now()
-	now, err := l.since(ctx, login, asked)
+	now, err := l.since(ctx, login, time.Now())
 	if err != nil {
 		return nil, err
 	}
 	stored, err := now.lookUp(ctx, login.User)
-	if err == nil && stored.available {
-		stored.entry, err = l.stored.GetSince(ctx, stamped[string]{login.User, now.stamp}, asked)
-	}
-	return func(secret backend.Secret) bool { return !stored.available || stored.verifier.Matches(secret) }, err
+	return stored.admits, err
 }
-
-func (l stampedAuthority) doubt(user string) { l.stored.Doubt(stamped[string]{user, l.stamp}) }
 
 // CanLookUp tries the password look-up on the default upstream's own role. It reports
 // whether a look-up is available, which clients need in order to use SCRAM, and whether it found a password.

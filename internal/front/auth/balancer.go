@@ -77,8 +77,10 @@ func (a *attempt) readHeader(head []byte) error {
 	if err != nil {
 		return violation("invalid PROXY header: " + err.Error())
 	}
-	// Any other client is on the balancer's machine, which need not be this one.
-	if source, _, ok := header.TCPAddrs(); ok && header.Command.IsProxy() && !source.IP.IsLoopback() {
+	source, _, ok := header.TCPAddrs()
+	if ok = ok && header.Command.IsProxy(); !ok && a.origin.address.IsLoopback() {
+		a.origin.address = netip.IPv4Unspecified() // it may be anywhere
+	} else if ok && !source.IP.IsLoopback() { // or it is on the balancer's machine, which need not be this one
 		if raw, ok := a.conn.(interface{ SetRemoteAddr(net.Addr) }); ok {
 			raw.SetRemoteAddr(source)
 		}

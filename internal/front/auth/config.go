@@ -9,7 +9,7 @@ import (
 type Config struct {
 	TLSCert      string        `name:"tls-cert" reload:"" help:"PEM file with the certificate chain that clients are shown. Without it TLS is not offered."`
 	TLSKey       string        `name:"tls-key" reload:"" help:"PEM file with the certificate's private key."`
-	HBAFile      string        `name:"hba-file" reload:"" help:"File of host rules in the style of pg_hba.conf. Without it a client needs a password, unless it is on loopback, the database trusts the proxy and the role has none."`
+	HBAFile      string        `name:"hba-file" reload:"" help:"File of host rules in the style of pg_hba.conf. Without it a client needs a password, unless it is on loopback, the database trusts the proxy, the role has none, and no setting shows a balancer."`
 	Balancers    []string      `name:"proxy-protocol-from" placeholder:"NETWORK" reload:"" help:"Addresses or networks of the balancers that name their clients by the PROXY protocol, version 1 or 2. Connections from them must have that header, and no others may."`
 	Query        string        `name:"auth-query" help:"Query that returns the stored password of role $1 in its last column, or 'none' if it has none. A role for which it returns nothing is kept out. Without it pg_authid is read, if the upstream URL's user may."`
 	Databases    []Route       `name:"databases" placeholder:"NAME[=DATABASE]" group:"Database" help:"Names by which clients reach this upstream, each a database's own or ALIAS=DATABASE. A name that no upstream lists is a database of the default one."`

@@ -18,13 +18,13 @@ const consoleGrace = 15 * time.Minute
 
 // findings are the answers on which a login was admitted. As an authority they admit that login again.
 type findings struct {
-	asked     backend.Method
-	stored    storedPassword
-	secret    backend.Secret
-	defaults  *backend.Defaults
-	warnings  string
-	triggered bool
-	at        time.Time
+	asked    backend.Method
+	stored   storedPassword
+	secret   backend.Secret
+	defaults *backend.Defaults
+	warnings string
+	stamp    logins.Stamp
+	at       time.Time
 }
 
 func (f *findings) try(_ context.Context, login backend.Login) (logins.Admission, error) {
@@ -36,8 +36,6 @@ func (f *findings) try(_ context.Context, login backend.Login) (logins.Admission
 
 func (f *findings) lookUp(context.Context, string) (storedPassword, error) { return f.stored, nil }
 
-func (*findings) doubt(string) {}
-
 // secondOpinion is findings for a database that may be up though the look-up has failed. If it is, it decides.
 type secondOpinion struct {
 	*findings
@@ -47,7 +45,7 @@ type secondOpinion struct {
 
 func (o secondOpinion) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
 	remembered, err := o.findings.try(ctx, login)
-	if err != nil || login.Secret != o.secret {
+	if err != nil || login.Secret.IsZero() != o.secret.IsZero() {
 		return remembered, err
 	}
 	admission, err := o.realm.db.Verify(ctx, login, logins.Stamp{})
@@ -86,28 +84,47 @@ func (o orRemembered) try(ctx context.Context, login backend.Login) (logins.Admi
 // recheckWait bounds the wait of a console command for the database.
 const recheckWait = 2 * time.Second
 
-// revoked reports whether the database says that a console client's secret no longer admits it.
+// revoked reports whether the database would no longer admit a console client on its findings, and then forgets them.
 // Such a client has no backend, so the termination of its role's would not reach it.
-func (r *realm) revoked(ctx context.Context, login backend.Login) bool {
-	if login.Secret.IsZero() || r.db.Down() {
+func (r *realm) revoked(ctx context.Context, user string, f *findings) bool {
+	if r.db.Down() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckWait)
 	defer cancel()
-	login = backend.Login{Database: login.Database, User: login.User, Secret: login.Secret}
-	var admission logins.Admission
-	live, err := r.live.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now())
-	if err == nil {
-		admission, err = live.try(ctx, login)
-	} else { // the proxy's own password may be the one that has changed
-		admission, err = r.db.Verify(ctx, login, logins.Stamp{})
+	revoked := r.refuses(ctx, backend.Login{Database: r.db.Own().Database, User: user}, f)
+	if last := r.console.recall(user); revoked && last != nil && last.secret == f.secret {
+		r.console.byUser.CompareAndDelete(user, last)
 	}
-	if err == nil && admission.Method == backend.Trust {
-		valid, err := r.live.judge(ctx, backend.Login{Database: login.Database, User: login.User})
-		return err == nil && !valid(login.Secret)
+	return revoked
+}
+
+// refuses is false for want of an answer, since the console must outlast the database.
+func (r *realm) refuses(ctx context.Context, login backend.Login, f *findings) bool {
+	live, err := r.live.since(ctx, login, time.Now())
+	if !f.secret.IsZero() {
+		login.Secret = f.secret
 	}
-	refusal, ok := errors.AsType[*backend.Refusal](err)
-	return ok && refusal.Err.Class() == "28"
+	if err != nil { // the proxy's own password may be the one that has changed
+		return f.refutedBy(r.db.Verify(ctx, login, logins.Stamp{}))
+	}
+	stored, err := live.lookUp(ctx, login.User)
+	checked := err == nil && !f.secret.IsText()
+	outdated := stored.barred || checked && !stored.admits(f.secret)
+	if checked && !outdated && f.stamp.Rights.Known() && f.stamp.Rights == live.stamp.Rights {
+		return false
+	}
+	return f.refutedBy(live.try(ctx, login)) || outdated
+}
+
+// refutedBy takes the outcome of a new trial of the same login.
+func (f *findings) refutedBy(admission logins.Admission, err error) bool {
+	if err != nil {
+		refusal, refused := errors.AsType[*backend.Refusal](err)
+		return refused && refusal.Bars()
+	}
+	replaced := f.defaults != nil && f.defaults.SameDatabase(admission.Defaults) && !f.defaults.SameLogin(admission.Defaults)
+	return replaced || f.secret.IsZero() && admission.Method != backend.Trust
 }
 
 // consoleMemory holds each role's last console login.

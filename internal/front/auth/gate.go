@@ -34,6 +34,7 @@ import (
 type Database interface {
 	Own() backend.Login
 	Vouches() bool
+	HasIdentRule(context.Context) (bool, error)
 	Down() bool
 	LoginCache() time.Duration
 	System() string
@@ -84,7 +85,7 @@ func (c *Client) evict() {
 // UnsentBeforeOk returns Unsent up to its AuthenticationOk.
 func (c *Client) UnsentBeforeOk() []byte { return c.Unsent[:c.okAt] }
 
-// Revoked reports whether a console client could no longer log in with the password that it gave.
+// Revoked reports whether a console client could no longer log in as it did.
 func (c *Client) Revoked(ctx context.Context) bool { return c.revoked != nil && c.revoked(ctx) }
 
 // Leave must be called once the client can run nothing more. It may be repeated.
@@ -160,12 +161,13 @@ type attempt struct {
 	arrived time.Time // when its first packet had come
 	pending []byte    // goes out with the next message
 
-	balanced bool // a PROXY header has come
+	balanced bool // by the settings, or a PROXY header
 }
 
 // Admit returns a client, a cancel request or an error, which it has already
 // told the client and the log. It reads nothing past the login, and leaves raw for the caller to close.
-func (g *Gate) Admit(ctx context.Context, raw net.Conn) (*Client, *CancelRequest, error) {
+// balanced says that the settings show a balancer in front of the node.
+func (g *Gate) Admit(ctx context.Context, raw net.Conn, balanced bool) (*Client, *CancelRequest, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
 	interrupted := make(chan struct{})
@@ -173,7 +175,7 @@ func (g *Gate) Admit(ctx context.Context, raw net.Conn) (*Client, *CancelRequest
 		raw.SetDeadline(time.Now())
 		close(interrupted)
 	})
-	a := &attempt{gate: g, policy: g.freshPolicy(), conn: raw, origin: originOf(raw)}
+	a := &attempt{gate: g, policy: g.freshPolicy(), conn: raw, origin: originOf(raw), balanced: balanced}
 	client, request, err := a.run(ctx, raw)
 	if !stop() {
 		<-interrupted
@@ -245,7 +247,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, err
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
-	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
+	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
 	client.Asyncpg = s.params["client_encoding"] == "'utf-8'"
 	client.Upstream, client.Console = to.index, to.console
 	login.Secret = found.secret
@@ -264,7 +266,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, client.evict)
 		return client, nil, nil
 	} else {
-		client.revoked = func(ctx context.Context) bool { return to.revoked(ctx, login) }
+		client.revoked = func(ctx context.Context) bool { return to.revoked(ctx, s.user, &found) }
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})
 }

@@ -49,9 +49,10 @@ func (c Config) load() (*policy, error) {
 	return p, nil
 }
 
-func (p *policy) rulesFor(db Database) rules {
+// rulesFor returns the rules of a client. Behind a balancer, one that comes over loopback may be anywhere.
+func (p *policy) rulesFor(db Database, balanced bool) rules {
 	if p.hasFile {
 		return p.rules
 	}
-	return defaultRules(db.Vouches())
+	return defaultRules(db.Vouches() || balanced || len(p.balancers) > 0)
 }

@@ -59,7 +59,7 @@ func serveRemote(t *testing.T, url string) (addr string) {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			if client, _, _ := gate.Admit(t.Context(), remote{conn}); client != nil {
+			if client, _, _ := gate.Admit(t.Context(), remote{conn}, false); client != nil {
 				_, _ = client.Conn.Write(wire.AppendReadyForQuery(client.Unsent, wire.TxIdle)) // the client reports a failure
 				client.Leave()
 			}

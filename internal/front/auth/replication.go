@@ -46,7 +46,11 @@ func (r replicationAuthority) try(ctx context.Context, login backend.Login) (log
 	if err != nil {
 		return orAsked(logins.Admission{}, err, login)
 	}
-	defer end()
 	conn.Quit()
-	return logins.Admission{Method: conn.Method}, nil
+	end()
+	admission := logins.Admission{Method: conn.Method}
+	if conn.Method == backend.Trust {
+		admission.Identified, err = r.db.HasIdentRule(ctx)
+	}
+	return admission, err
 }

@@ -86,10 +86,10 @@ func (rs rules) match(o origin) method {
 }
 
 // defaultRules lets a loopback client in as a role that has no password, since it shares the proxy's address.
-// It does not share the proxy's identity, and it may be a balancer or a tunnel that anyone can reach.
-func defaultRules(vouched bool) rules {
+// It does not share the proxy's identity, and it may be a balancer or a tunnel that anyone can reach: where either shows, they are strict.
+func defaultRules(strict bool) rules {
 	anyone := rule{plain: true, encrypted: true, unix: true, databases: names{all: true, physical: true}, users: names{all: true}, method: byPassword}
-	if vouched {
+	if strict {
 		return rules{anyone}
 	}
 	v4, v6 := anyone, anyone

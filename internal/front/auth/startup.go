@@ -157,17 +157,34 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 }
 
 // parseParams reads names and values, each ended by NUL, up to an empty name.
+//
+// The server applies a setting as often as it is given, in order and after the options. So each but the last joins those.
 func parseParams(text string) (map[string]string, error) {
-	params := map[string]string{}
+	params, spellings := map[string]string{}, map[string]string{}
+	var repeated strings.Builder
 	for text != "\x00" {
 		name, rest, _ := strings.Cut(text, "\x00")
 		value, rest, ok := strings.Cut(rest, "\x00")
 		if !ok || name == "" {
 			return nil, violation("invalid startup packet layout: expected terminator as last byte")
 		}
+		if folded := backend.FoldName(name); isSetting(name) {
+			if earlier, given := spellings[folded]; given {
+				repeated.WriteString(" " + backend.Option(earlier, params[earlier]))
+				delete(params, earlier)
+			}
+			spellings[folded] = name
+		}
 		params[name], text = value, rest
 	}
+	if repeated.Len() > 0 {
+		params["options"] += repeated.String()
+	}
 	return params, nil
+}
+
+func isSetting(name string) bool {
+	return !slices.Contains([]string{"user", "database", "replication", "options"}, name) && !strings.HasPrefix(name, "_pq_.")
 }
 
 func counteroffer(minor int, unknownOptions []string) []byte {

@@ -55,7 +55,7 @@ func (c *connection) end() {
 
 // admit returns nil if the connection has served its purpose, or was refused.
 func (c *connection) admit(ctx context.Context) *auth.Client {
-	client, request, err := c.handlers.Admit(ctx, c.raw)
+	client, request, err := c.handlers.Admit(ctx, c.raw, c.cfg.Load().DrainDelay > 0)
 	if err != nil {
 		c.sendOff() // Admit has told the client and the log
 		return nil
@@ -87,7 +87,6 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		// was never read, and send it again. But after a reset, postgres.js 3
 		// can confirm a statement that it never sent.
 		_ = c.raw.ResetOnClose(!client.PostgresJS)
-		client.Balanced = client.Balanced || c.cfg.Load().DrainDelay > 0
 		if client.Replication == backend.NoReplication {
 			c.handlers.Session(ctx, client)
 		} else if c.handlers.Replication(ctx, client) {

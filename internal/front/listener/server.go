@@ -34,7 +34,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interv
 // Handlers are what a Server needs of the rest of the node. All but Drain are
 // called from many goroutines at once.
 type Handlers struct {
-	Admit   func(context.Context, net.Conn) (*auth.Client, *auth.CancelRequest, error)
+	Admit   func(_ context.Context, _ net.Conn, balanced bool) (*auth.Client, *auth.CancelRequest, error)
 	Cancel  func(context.Context, cancel.Key)
 	Console func(context.Context, *auth.Client)
 	Session func(context.Context, *auth.Client)

@@ -54,7 +54,7 @@ func start(t *testing.T, cfg Config) *fakeNode {
 	return n
 }
 
-func admit(_ context.Context, conn net.Conn) (*auth.Client, *auth.CancelRequest, error) {
+func admit(_ context.Context, conn net.Conn, _ bool) (*auth.Client, *auth.CancelRequest, error) {
 	var login [1]byte
 	if _, err := conn.Read(login[:]); err != nil {
 		return nil, nil, err
@@ -176,11 +176,12 @@ func (c closeRecorder) CloseWrite() error {
 func TestCancelRequestIsDeliveredAndThenClosedThroughItsTLS(t *testing.T) {
 	var events []string
 	c := connection{Server: &Server{handlers: Handlers{
-		Admit: func(context.Context, net.Conn) (*auth.Client, *auth.CancelRequest, error) {
+		Admit: func(context.Context, net.Conn, bool) (*auth.Client, *auth.CancelRequest, error) {
 			return nil, &auth.CancelRequest{Conn: closeRecorder{events: &events}}, nil
 		},
 		Cancel: func(context.Context, cancel.Key) { events = append(events, "delivered") },
 	}}}
+	c.cfg.Store(&Config{})
 	c.admit(t.Context())
 	if got := strings.Join(events, ", "); got != "delivered, closed" {
 		t.Errorf("the request was %s", got)

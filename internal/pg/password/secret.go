@@ -30,6 +30,9 @@ type Secret struct {
 	value string // the password, the hash in hex, or ClientKey then ServerKey
 }
 
+// Unset is no secret either, but that of a client who got in only because its role has no password.
+var Unset = Secret{formNone, "unset"}
+
 // FromText returns the secret of a password. An empty password is none.
 func FromText(password string) Secret {
 	if password == "" {
@@ -40,6 +43,9 @@ func FromText(password string) Secret {
 
 // IsZero reports whether there is no secret.
 func (s Secret) IsZero() bool { return s.form == formNone }
+
+// IsText reports whether it is the password itself, which the server may check against something that no catalog shows.
+func (s Secret) IsText() bool { return s.form == formText }
 
 func (Secret) String() string { return "[secret]" }
 

@@ -49,6 +49,7 @@ type Process struct {
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
 	Warnings   string    // the NoticeResponse messages of its admission
+	Identified bool      // the server asked for nothing, but knows who the proxy is. Only a trial reads it
 	Compiled   any       // what the functions that it has run may have assumed. Sessions keep it up to date
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.

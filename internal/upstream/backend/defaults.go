@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -47,6 +48,9 @@ func (d *Defaults) Same(other *Defaults) bool {
 	return d == other || d != nil && other != nil && d.SameLogin(other) && d.superuser == other.superuser && d.set == other.set
 }
 
+// Superuser reports whether the role is known to have been one.
+func (d *Defaults) Superuser() bool { return d != nil && d.superuser }
+
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
 func (d *Defaults) SameLogin(other *Defaults) bool {
 	return d.role == other.role && d.SameDatabase(other)
@@ -82,6 +86,24 @@ func (d *Defaults) AnyoneMaySet(settings Settings) bool {
 	for name := range settings.All() {
 		if _, settable := v.settable.Get(name); !settable {
 			return false
+		}
+	}
+	return true
+}
+
+var customName = regexp.MustCompile(`^[a-z_][a-z0-9_$]*(\.[a-z_][a-z0-9_$]*)+$`)
+
+// TakesAnyValue reports whether a folded name is known to be a custom setting's, with a prefix that no loaded library has.
+func (d *Defaults) TakesAnyValue(name string) bool {
+	if d == nil || d.values.Load() == nil || !customName.MatchString(name) {
+		return false
+	}
+	v, prefix := d.values.Load(), name[:strings.Index(name, ".")+1]
+	for _, defined := range []Settings{v.settable, v.protected} {
+		for other := range defined.All() {
+			if strings.HasPrefix(other, prefix) {
+				return false
+			}
 		}
 	}
 	return true

@@ -103,7 +103,9 @@ func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
 	if withValues {
 		c.Defaults.values.Store(readValues(rows))
 	}
-	c.Version, err = strconv.Atoi(row[2])
+	if c.Version, err = strconv.Atoi(row[2]); err == nil && withValues {
+		err = c.readIdentity()
+	}
 	return err
 }
 

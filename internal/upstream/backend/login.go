@@ -56,12 +56,15 @@ func (c *Conn) logIn(t *target, login Login, params map[string]string) error {
 	if errors.Is(err, password.ErrUnfit) {
 		return &Refusal{Err: errUnfit(login), Method: c.Method, Unfit: true}
 	}
-	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us.
-	if e, ok := errors.AsType[*wire.Error](err); ok && e.Class() != "57" && e.Class() != "08" {
+	// Class 57 is a server that is starting or stopping, class 08 one that cannot speak to us. A login trigger may raise either.
+	if e, ok := errors.AsType[*wire.Error](err); ok && (e.Class() != "57" && e.Class() != "08" || e.Where != "" && e.Field(wire.FieldRoutine) != "ProcessInterrupts") {
 		return &Refusal{Err: e, Method: c.Method, Late: authenticated}
 	}
 	return err
 }
+
+// Bars reports whether the server keeps the login out, as opposed to being unable to take it now.
+func (r *Refusal) Bars() bool { return r.Err.Class() == "28" || r.Err.Code == "42501" }
 
 // errUnfit says why a login was given up before any password was sent.
 func errUnfit(login Login) *wire.Error {

@@ -80,7 +80,7 @@ func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, take
 		var kept []string
 		for _, o := range options {
 			if !isTaken(o.Name) {
-				kept = append(kept, "-c "+optionEscaper.Replace(o.Name+"="+o.Value))
+				kept = append(kept, Option(o.Name, o.Value))
 			}
 		}
 		params[paramOptions] = strings.Join(kept, " ")
@@ -138,6 +138,9 @@ func readOptions(options string) (settings []Param, whole bool) {
 	}
 	return settings, true
 }
+
+// Option spells a setting for the parameter "options".
+func Option(name, value string) string { return "-c " + optionEscaper.Replace(name+"="+value) }
 
 var optionEscaper = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", "\n", "\\\n", "\v", "\\\v", "\f", "\\\f", "\r", "\\\r")
 

@@ -63,12 +63,12 @@ func NewProfiles(maxAge time.Duration, reloads *Reloads, lookUp LookUp) *Profile
 	return p
 }
 
-// Get returns the profile of a login. An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
+// Get returns the profile of a login, as read after a time. An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
 //
 // Clients often differ in application_name or a custom setting alone. These
 // change nothing else in a profile, so such clients share one look-up.
-func (p *Profiles) Get(ctx context.Context, login backend.Login, settings backend.Settings) (*Profile, error) {
-	login.Secret, login.Startup = backend.Secret{}, WithoutCustoms(login.Startup)
+func (p *Profiles) Get(ctx context.Context, login backend.Login, settings backend.Settings, since time.Time) (*Profile, error) {
+	login.Secret, login.Startup = backend.Secret{}, WithoutCustoms(login)
 	key := profileKey{login, settings, p.reloads.count.Load()}
 	var rename *string
 	for name, value := range settings.All() {
@@ -79,7 +79,7 @@ func (p *Profiles) Get(ctx context.Context, login backend.Login, settings backen
 		}
 		key.settings = key.settings.Without(name)
 	}
-	profile, err := p.cache.Get(ctx, key)
+	profile, err := p.cache.GetSince(ctx, key, since)
 	if err != nil || rename == nil {
 		return profile, err
 	}
@@ -94,8 +94,8 @@ func (p *Profiles) Get(ctx context.Context, login backend.Login, settings backen
 }
 
 // WithoutCustoms returns the startup parameters with which a profile is read.
-func WithoutCustoms(startup backend.Startup) backend.Startup {
-	rest, _ := startup.Split(func(name, _ string) bool { return backend.IsCustom(name) })
+func WithoutCustoms(login backend.Login) backend.Startup {
+	rest, _ := login.Startup.Split(func(name, _ string) bool { return login.Defaults.TakesAnyValue(name) })
 	return rest
 }
 

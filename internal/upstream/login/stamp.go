@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,32 +15,75 @@ import (
 
 // Admission is how the server admitted a login.
 type Admission struct {
-	Method   backend.Method
-	Defaults *backend.Defaults // for the client's backend.Login
-	Warnings string            // the messages that it sent with its consent, such as of a password that will soon expire
+	Method     backend.Method
+	Identified bool              // it asked for nothing, but perhaps only because of who the proxy is
+	Defaults   *backend.Defaults // for the client's backend.Login
+	Warnings   string            // the messages that it sent with its consent, such as of a password that will soon expire
 }
 
-// Stamp changes whenever an earlier Admission of a login may have come to be out of date, but for its role's password and attributes.
+// Stamp changes whenever an earlier Admission of a login may have come to be out of date, as far as the proxy may read that.
 type Stamp struct {
-	Role       string // backend.RoleHashSQL
-	database   string // its OID and version
-	reloads    uint64
+	Rights     Rights
+	Password   string    // the version of the role's row in pg_authid, or "" if that is unknown
+	Validity   Validity  // of its password
+	Role       string    // backend.RoleHashSQL
 	Lost       time.Time // when the server last terminated one of the login's backends
+	Changes    int       // how often a new backend has started otherwise than the one before
 	Iterations int       // scram_iterations, or 0 if the server has no such setting
 	Triggered  bool      // the database may have a login trigger
 }
 
+// Rights is all that the server tests at a login, but for the password.
+type Rights struct {
+	database, role, memberships string
+	reloads                     uint64
+}
+
+// Known reports whether the proxy has read all of it.
+func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
+
+// Validity is what VALID UNTIL says. It is empty if that is unknown.
+type Validity string
+
+// The values of Validity.
 const (
-	stampColumns = `SELECT ` + backend.RoleHashSQL + `, pg_catalog.current_setting('scram_iterations', true), ` + backend.LoadedSQL
-	stampRole    = ` FROM (SELECT pg_catalog.to_regrole(pg_catalog.quote_ident($1))::pg_catalog.oid) r (objid)`
-
-	stampSQL = stampColumns + `, ROW(d.oid, d.xmin), pg_catalog.to_jsonb(d) ->> 'dathasloginevt'` + stampRole +
-		` LEFT JOIN pg_catalog.pg_database d ON d.datname = $2`
-	roleStampSQL = stampColumns + `, NULL, NULL` + stampRole
-
-	// CodeBadEncoding is the server's answer to a look-up of a name that is not valid text.
-	CodeBadEncoding = "22021"
+	Unexpired Validity = "unexpired"
+	Expired   Validity = "expired"
 )
+
+// CodeBadEncoding is the server's answer to a look-up of a name that is not valid text.
+const CodeBadEncoding = "22021"
+
+// guarded is the columns of a stamp that need a right to a catalog. Without it they are NULL.
+var guarded = [...]struct{ catalog, query string }{
+	{"pg_database", `SELECT ROW(oid, xmin, datconnlimit) FROM pg_catalog.pg_database WHERE datname = r.database`},
+	{"pg_database", `SELECT pg_catalog.to_jsonb(d) ->> 'dathasloginevt' FROM pg_catalog.pg_database d WHERE datname = r.database`},
+	{"pg_roles", `SELECT ROW(oid, rolsuper, rolcanlogin, rolreplication, rolconnlimit, rolvaliduntil) FROM pg_catalog.pg_roles WHERE oid = r.objid`},
+	{"pg_roles", `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
+FROM pg_catalog.pg_roles WHERE oid = r.objid`},
+	{"pg_auth_members", `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)
+SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(role, pg_catalog.pg_has_role(r.objid, role, 'USAGE'))::pg_catalog.text, 0)) FROM above`},
+	{"pg_authid", `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
+}
+
+// readable says which of guarded the proxy's own user may read.
+type readable [len(guarded)]bool
+
+const openColumns = 3
+
+// sql returns openColumns, then guarded, and then whether each of those may now be read.
+func (r readable) sql() string {
+	var values, rights strings.Builder
+	for i, column := range guarded {
+		if !r[i] {
+			column.query = "NULL"
+		}
+		values.WriteString(", (" + column.query + ")")
+		rights.WriteString(", pg_catalog.has_table_privilege('pg_catalog." + column.catalog + "', 'SELECT')")
+	}
+	return `SELECT ` + backend.RoleHashSQL + `, pg_catalog.current_setting('scram_iterations', true), ` + backend.LoadedSQL + values.String() + rights.String() +
+		` FROM (SELECT pg_catalog.to_regrole(pg_catalog.quote_ident($1))::pg_catalog.oid, $2::pg_catalog.name) r (objid, database)`
+}
 
 // Stamps reads stamps. It is safe for concurrent use.
 type Stamps struct {
@@ -47,24 +91,25 @@ type Stamps struct {
 	Reloads *Reloads
 	Log     *slog.Logger
 
-	denied    atomic.Int64 // the minute in which that user was last denied pg_database
-	triggered sync.Map     // of the databases that had a login trigger at their latest stamp
+	readable  atomic.Value // as the latest stamp found
+	warning   sync.Once
+	triggered sync.Map // of the databases that had a login trigger at their latest stamp
 }
 
-// Read returns a login's stamp, but for Lost. It takes one cheap query.
+// Read returns a login's stamp, but for Lost and Changes. It takes one cheap query.
 func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error) {
-	minute := time.Now().Unix() / 60
-	sql, args := stampSQL, []string{user, database}
-	if s.denied.Load() == minute {
-		sql, args = roleStampSQL, args[:1]
+	assumed, _ := s.readable.Load().(readable)
+	rows, err := s.Query(ctx, assumed.sql(), user, database)
+	if wire.HasCode(err, "42501") {
+		assumed = readable{}
+		rows, err = s.Query(ctx, assumed.sql(), user, database)
 	}
-	rows, err := s.Query(ctx, sql, args...)
-	switch {
-	case wire.HasCode(err, "42501") && sql == stampSQL:
-		if s.denied.Swap(minute) == 0 {
-			s.Log.Warn("the upstream URL's user may not read pg_database, so login triggers do not fire for each client", "error", err)
+	if err == nil {
+		if found := s.learn(rows[0]); found != assumed {
+			rows, err = s.Query(ctx, found.sql(), user, database)
 		}
-		return s.Read(ctx, database, user)
+	}
+	switch {
 	case wire.HasCode(err, CodeBadEncoding) && database != "":
 		return s.Read(ctx, "", user)
 	case wire.HasCode(err, CodeBadEncoding):
@@ -72,9 +117,12 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 	case err != nil:
 		return Stamp{}, err
 	}
-	row := rows[0]
+	row, values := rows[0], rows[0][openColumns:]
 	s.Reloads.NoteText(row[2])
-	stamp := Stamp{Role: row[0], database: row[3], reloads: s.Reloads.count.Load(), Triggered: row[4] == "true"}
+	stamp := Stamp{
+		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load()},
+		Role:   row[0], Triggered: values[1] == "true", Validity: Validity(values[3]), Password: values[5],
+	}
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16
 	if stamp.Triggered {
 		s.triggered.Store(database, true)
@@ -82,6 +130,19 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 		s.triggered.Delete(database)
 	}
 	return stamp, nil
+}
+
+// learn keeps what a stamp's row says of the right to each catalog.
+func (s *Stamps) learn(row []string) (r readable) {
+	for i := range r {
+		r[i] = row[openColumns+len(guarded)+i] == "t"
+	}
+	if s.readable.Store(r); !r[0] {
+		s.warning.Do(func() {
+			s.Log.Warn("the upstream URL's user may not read pg_database, so login triggers do not fire for each client")
+		})
+	}
+	return r
 }
 
 // Triggered reports whether a database had a login trigger at its latest stamp.

@@ -14,8 +14,12 @@ import (
 // Directly, such a session lasts until the operator terminates the role's backends: a purge. Here the rule is that
 // such a client stays only while its login has a backend that was open when the server last accepted the like.
 // A purge that follows the change ends all of those.
+//
+// A backend that opens after what may have been a purge does not by itself vouch for the clients from before. They are in doubt
+// until the secret has been confirmed.
 type Standing struct {
-	secrets  map[backend.Secret]*claim
+	secrets  map[cohort]*claim
+	era      int // how often clients have been put in doubt
 	readOnly claim
 }
 
@@ -23,12 +27,21 @@ type Standing struct {
 type Client struct {
 	Secret   backend.Secret
 	ReadOnly bool // by a default
+
+	era int
 }
 
-// claim is one secret, or the read-only default.
+// cohort is the clients that have joined with one secret, and with no possible purge between them.
+type cohort struct {
+	secret backend.Secret
+	era    int
+}
+
+// claim is a cohort's secret, or the read-only default.
 type claim struct {
 	clients  int
-	outdated bool      // a new login would not get it
+	outdated bool // a new login would not get it
+	doubted  bool
 	good     time.Time // the backends that were open then vouch for it
 	used     time.Time
 }
@@ -37,17 +50,19 @@ func (c *claim) vouched(oldest time.Time) bool { return !c.good.Before(oldest) }
 
 func (c *claim) fallen(oldest time.Time) bool { return c.outdated && !c.vouched(oldest) }
 
+// claim returns that of a client who would join now.
 func (s *Standing) claim(secret backend.Secret) *claim {
-	c := s.secrets[secret]
-	if c == nil {
-		if s.secrets == nil {
-			s.secrets = map[backend.Secret]*claim{}
-		}
-		c = &claim{}
-		s.secrets[secret] = c
+	key := cohort{secret, s.era}
+	if s.secrets == nil {
+		s.secrets = map[cohort]*claim{}
 	}
-	return c
+	if s.secrets[key] == nil {
+		s.secrets[key] = &claim{}
+	}
+	return s.secrets[key]
 }
+
+func (s *Standing) claimOf(c Client) *claim { return s.secrets[cohort{c.Secret, c.era}] }
 
 func (s *Standing) claims() iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
@@ -60,18 +75,20 @@ func (s *Standing) claims() iter.Seq[*claim] {
 // Expect notes the secret of a client that is logging in.
 func (s *Standing) Expect(secret backend.Secret, now time.Time) { s.claim(secret).used = now }
 
-// Join counts a client, whose defaults have just been read.
-func (s *Standing) Join(c Client, now time.Time) {
-	s.claim(c.Secret).clients++
-	if c.ReadOnly {
+// Join counts a client that has just been admitted, and returns it for the other methods.
+func (s *Standing) Join(c Client, now time.Time) Client {
+	own := s.claim(c.Secret)
+	own.clients, own.good, own.outdated = own.clients+1, latest(own.good, now), false
+	if c.era = s.era; c.ReadOnly {
 		s.readOnly.clients++
 		s.readOnly.good = now
 	}
+	return c
 }
 
 // Leave undoes Join.
 func (s *Standing) Leave(c Client) {
-	s.claim(c.Secret).clients--
+	s.claimOf(c).clients--
 	if c.ReadOnly {
 		s.readOnly.clients--
 	}
@@ -79,26 +96,73 @@ func (s *Standing) Leave(c Client) {
 
 // Forget drops the secrets that have no client, and were last expected or accepted before a time.
 func (s *Standing) Forget(before time.Time) {
-	maps.DeleteFunc(s.secrets, func(_ backend.Secret, c *claim) bool { return c.clients == 0 && c.used.Before(before) })
+	maps.DeleteFunc(s.secrets, func(_ cohort, c *claim) bool { return c.clients == 0 && c.used.Before(before) })
 }
 
 // Accept notes that a backend has been opened with a secret.
 func (s *Standing) Accept(secret backend.Secret, opened time.Time) {
-	c := s.claim(secret)
-	c.good, c.used = latest(c.good, opened), opened
+	s.claim(secret).used = opened
+	for key, c := range s.secrets {
+		if key.secret == secret && !c.doubted {
+			c.good = latest(c.good, opened)
+		}
+	}
+}
+
+// Doubt notes that the present clients may have been purged.
+func (s *Standing) Doubt() {
+	s.era++
+	for key, c := range s.secrets {
+		if c.doubted = true; c.clients == 0 {
+			delete(s.secrets, key)
+		}
+	}
+}
+
+// AnyDoubted reports whether some client is in doubt and not yet outdated, for whom no backend from oldest on vouches.
+func (s *Standing) AnyDoubted(oldest time.Time) bool {
+	for _, c := range s.secrets {
+		if c.clients > 0 && c.doubted && !c.outdated && !c.vouched(oldest) {
+			return true
+		}
+	}
+	return false
+}
+
+// Credit notes that no purge before a time went with a change of the secrets that are not outdated.
+func (s *Standing) Credit(until time.Time) {
+	for _, c := range s.secrets {
+		if !c.outdated {
+			c.good = latest(c.good, until)
+		}
+	}
+}
+
+// Confirm undoes Doubt for the secrets that are not outdated.
+func (s *Standing) Confirm() {
+	for _, c := range s.secrets {
+		c.doubted = c.doubted && c.outdated
+	}
+}
+
+// Outdate notes that the server admits none of the present clients.
+func (s *Standing) Outdate() {
+	for _, c := range s.secrets {
+		c.outdated = true
+	}
 }
 
 // Require notes that new backends are opened with this secret, so that the server checks no other.
 func (s *Standing) Require(newest backend.Secret) {
-	for secret, c := range s.secrets {
-		c.outdated = secret != newest
+	for key, c := range s.secrets {
+		c.outdated = key.secret != newest
 	}
 }
 
 // Judge notes which secrets were valid at a time, where the server asks for none.
 func (s *Standing) Judge(valid func(backend.Secret) bool, asked time.Time) {
-	for secret, c := range s.secrets {
-		if c.outdated = !secret.IsZero() && !valid(secret); !c.outdated {
+	for key, c := range s.secrets {
+		if c.outdated = key.secret != (backend.Secret{}) && !valid(key.secret); !c.outdated && !c.doubted {
 			c.good = latest(c.good, asked)
 		}
 	}
@@ -121,15 +185,15 @@ func (s *Standing) HandOver(oldest, next, until time.Time) {
 	}
 }
 
-// Vouched reports whether a backend that was opened at a time vouches for a secret.
+// Vouched reports whether a backend that was opened at a time vouches for a new client with a secret.
 func (s *Standing) Vouched(secret backend.Secret, opened time.Time) bool {
-	c := s.secrets[secret]
+	c := s.secrets[cohort{secret, s.era}]
 	return c != nil && c.vouched(opened)
 }
 
 // Fallen reports whether a client must go, if its login's oldest backend was opened at the given time.
 func (s *Standing) Fallen(c Client, oldest time.Time) bool {
-	return s.claim(c.Secret).fallen(oldest) || c.ReadOnly && s.readOnly.fallen(oldest)
+	return s.claimOf(c).fallen(oldest) || c.ReadOnly && s.readOnly.fallen(oldest)
 }
 
 // AnyFallen reports whether that is so of any client.
@@ -144,8 +208,8 @@ func (s *Standing) AnyFallen(oldest time.Time) bool {
 
 // AnyUnvouched reports whether any client would have to go, were its secret found outdated.
 func (s *Standing) AnyUnvouched(oldest time.Time) bool {
-	for secret, c := range s.secrets {
-		if c.clients > 0 && !secret.IsZero() && !c.vouched(oldest) {
+	for key, c := range s.secrets {
+		if c.clients > 0 && !key.secret.IsZero() && !c.vouched(oldest) {
 			return true
 		}
 	}
@@ -154,12 +218,15 @@ func (s *Standing) AnyUnvouched(oldest time.Time) bool {
 
 // AtRisk reports whether some client is outdated, or must be since others have another secret.
 func (s *Standing) AtRisk() bool {
-	secrets := 0
-	for secret, c := range s.secrets {
-		if c.clients > 0 && !secret.IsZero() {
-			secrets++
+	var first backend.Secret
+	for key, c := range s.secrets {
+		if c.clients == 0 {
+			continue
 		}
-		if c.clients > 0 && c.outdated || secrets > 1 {
+		if first.IsZero() {
+			first = key.secret
+		}
+		if c.outdated || !key.secret.IsZero() && key.secret != first {
 			return true
 		}
 	}

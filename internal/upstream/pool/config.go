@@ -18,7 +18,7 @@ type Config struct {
 	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
 	PauseTimeout     time.Duration `name:"pause-timeout" default:"5s" reload:"" help:"Time that PAUSE waits for open statements and transactions before it ends their clients. At 0 it waits without limit."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
-	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"Time within which a changed password or right reaches new logins."`
+	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long a trial login is remembered, while nothing that the database tests is seen to change."`
 }
 
 // DefaultConfig returns the default settings.

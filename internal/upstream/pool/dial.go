@@ -84,9 +84,11 @@ func (p *Pool) run(d *dial) {
 	if err == nil && d.slot.kind.ServesClients() {
 		p.mu.Lock()
 		d.slot.group.checked = conn.Method != backend.Trust
-		p.unlock()
-		if err = p.vet(d.slot.group); err != nil {
-			conn.Quit()
+		serves := !d.slot.spent
+		if p.unlock(); serves {
+			if err = p.vet(d.slot.group); err != nil {
+				conn.Quit()
+			}
 		}
 	}
 	p.mu.Lock()

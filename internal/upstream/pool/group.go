@@ -3,6 +3,7 @@ package pool
 import (
 	"container/list"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -19,6 +20,7 @@ type group struct {
 	key      groupKey
 	secret   backend.Secret    // the newest that the server has accepted
 	defaults *backend.Defaults // the newest that a backend has read
+	changes  int               // of defaults
 	roleHash string            // as that backend had it
 	idle     []*slot           // the most recently used last
 	slots    []*slot
@@ -56,6 +58,12 @@ type group struct {
 	unvetted bool
 	vetted   time.Time
 
+	rights     logins.Rights // at the latest trial login that succeeded
+	doubted    time.Time     // when its clients were last put in doubt
+	rechecked  time.Time     // when the latest recheck began
+	changing   bool          // each since the doubt has met a change of some role that was not yet committed
+	rechecking sync.Mutex    // taken before the pool's
+
 	replacing bool // see replacePinned
 }
 
@@ -84,7 +92,7 @@ func (p *Pool) groupFor(login backend.Login, kind backend.Kind) *group {
 		}
 		p.groups[key] = g
 	}
-	if g.secret.IsZero() {
+	if g.secret.IsZero() && !login.Secret.IsZero() {
 		g.secret = login.Secret
 	}
 	if g.defaults == nil {
@@ -112,7 +120,7 @@ func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
 	place := g.members.PushBack(m)
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
-	if g.standing.Join(m.Client, time.Now()); g.checked && m.Secret != g.secret {
+	if m.Client = g.standing.Join(m.Client, time.Now()); g.checked && m.Secret != g.secret {
 		g.standing.Require(g.secret)
 	}
 	if g.standing.Fallen(m.Client, p.oldest(g, anySlot)) {
@@ -159,14 +167,27 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults, renamed bool) {
 		return
 	}
 	if g.defaults != nil {
+		g.changes++
 		p.note(slog.LevelInfo, "a login's defaults changed; connected clients keep theirs", "database", g.key.database, "user", g.key.user)
 	}
 	former := g.defaults
 	g.defaults = read
+	if former.Superuser() && !read.Superuser() {
+		p.dropPromoted(g)
+	}
 	p.evict(g, func(m *member) bool {
 		dropped := !renamed && former != nil && m.defaults != nil && m.defaults.SameLogin(former) && !former.SameLogin(read)
 		return dropped || m.defaults != nil && !m.defaults.SameDatabase(read)
 	})
+}
+
+// dropPromoted closes the backends that started as a superuser for clients who had not. Such a backend may keep the
+// right to become any role, and would now suit new clients too.
+func (p *Pool) dropPromoted(g *group) {
+	for _, s := range g.slots {
+		s.spent = s.spent || s.conn == nil || s.conn.Defaults.Superuser() && !s.defaults.Superuser()
+	}
+	p.closeIdle(func(s *slot) bool { return s.group == g && s.spent })
 }
 
 // evict disconnects the clients that match.

@@ -19,7 +19,7 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, 
 	p.mu.Lock()
 	defer p.unlock()
 	if g := p.groups[groupKey{database: database, user: user}]; g != nil {
-		stamp.Lost = g.lost
+		stamp.Lost, stamp.Changes = g.lost, g.changes
 	}
 	return stamp, err
 }
@@ -34,11 +34,29 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	if err != nil {
 		return logins.Admission{}, err
 	}
-	defer lease.Release()
-	if own := p.Own(); login.User == own.User && login.Database == own.Database && lease.Conn.Param("is_superuser") == "off" && p.unused(login) {
-		lease.Conn.Quit() // mostly for the console, and all nodes share this role's connection limit
+	conn := lease.Conn
+	admission := logins.Admission{Method: conn.Method, Defaults: lease.slot.defaults, Warnings: conn.Warnings, Identified: conn.Identified}
+	asksRules := conn.Method == backend.Trust && !conn.TellsIdentity()
+	if own := p.Own(); login.User == own.User && login.Database == own.Database && conn.Param("is_superuser") == "off" && p.unused(login) {
+		conn.Quit() // mostly for the console, and all nodes share this role's connection limit
 	}
-	return logins.Admission{Method: lease.Conn.Method, Defaults: lease.slot.defaults, Warnings: lease.Conn.Warnings}, nil
+	lease.Release()
+	p.mu.Lock()
+	p.group(login).rights = before.Rights
+	p.unlock()
+	if asksRules {
+		admission.Identified, err = p.HasIdentRule(ctx)
+	}
+	return admission, err
+}
+
+// HasIdentRule reports whether pg_hba.conf is known to use the method ident, for any login.
+func (p *Pool) HasIdentRule(ctx context.Context) (bool, error) {
+	rows, err := p.QueryOwn(ctx, `SELECT 1 WHERE pg_catalog.has_function_privilege('pg_catalog.pg_hba_file_rules()', 'EXECUTE')`)
+	if len(rows) > 0 {
+		rows, err = p.QueryOwn(ctx, `SELECT 1 FROM pg_catalog.pg_hba_file_rules() WHERE auth_method = 'ident' LIMIT 1`)
+	}
+	return len(rows) > 0, err
 }
 
 func (p *Pool) unused(login backend.Login) bool {
@@ -66,18 +84,27 @@ func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
 // Profile returns the profile of a client that is logging in, at most Config.LoginCache old.
 // An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
 func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
-	profile, err := p.profile(ctx, login, settings)
+	var since time.Time
+	if needsRight(login) {
+		since = time.Now()
+	}
+	profile, err := p.profile(ctx, login, settings, since)
 	if err == nil {
-		p.reserve(ctx, login, logins.WithoutCustoms(login.Startup) != login.Startup)
+		p.reserve(ctx, login, logins.WithoutCustoms(login) != login.Startup)
 	}
 	return profile, err
 }
 
-func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
+// needsRight reports whether the server may refuse a login's startup options to some roles.
+func needsRight(login backend.Login) bool {
+	return login.Defaults != nil && !login.Defaults.AnyoneMaySet(logins.WithoutCustoms(login).Settings())
+}
+
+func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings, since time.Time) (*logins.Profile, error) {
 	p.mu.Lock()
 	login.Defaults = cmp.Or(login.Defaults, p.group(login).defaults)
 	p.unlock()
-	return p.profiles.Get(ctx, login, settings)
+	return p.profiles.Get(ctx, login, settings, since)
 }
 
 // lookUpAs is a login.LookUp. It gets a backend even when sessions hold all of theirs.
@@ -98,7 +125,7 @@ func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange
 // retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only
 // when a backend starts, so one that is open proves nothing.
 func (p *Pool) retryOptions(login backend.Login) error {
-	if login.Defaults == nil || login.Defaults.AnyoneMaySet(login.Startup.Settings()) {
+	if !needsRight(login) {
 		return nil
 	}
 	lease, err := p.acquireNew(p.ctx, Lookup, login)
@@ -119,7 +146,7 @@ func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, setti
 			wait = 0
 		}
 		limited, stop := context.WithTimeout(ctx, wait)
-		profile, err := p.profile(limited, login, settings)
+		profile, err := p.profile(limited, login, settings, time.Time{})
 		timedOut := limited.Err() != nil && errors.Is(err, context.DeadlineExceeded)
 		if stop(); !timedOut || wait == 0 || ctx.Err() != nil {
 			return profile, err

@@ -152,7 +152,7 @@ func (p *Pool) setDue(s *slot, due bool) {
 // park makes a slot idle, or closes it if it is out of date or not wanted.
 func (p *Pool) park(s *slot, now time.Time) {
 	p.refund(s)
-	if p.closed || s.spent || !p.current(s) || p.held(s.kind) && !p.outlastsPause(s) || p.surplus() > 0 && !s.isLast() && s.kind != backend.Own ||
+	if p.closed || s.spent || p.awaitsChange(s) || !p.current(s) || p.held(s.kind) && !p.outlastsPause(s) || p.surplus() > 0 && !s.isLast() && s.kind != backend.Own ||
 		p.limitsOf(s.group, s.kind).exceeded() {
 		p.closeSlot(s)
 		return

@@ -58,6 +58,13 @@ func (p *Pool) replacePinned(g *group) {
 }
 
 func (p *Pool) openSpare(ctx context.Context, g *group, u use) {
+	if p.logInOnce(ctx, g, u) == nil {
+		_ = p.vet(g) // now, while the password is still its clients'; after an error, its first use asks again
+	}
+}
+
+// logInOnce opens a backend with g's newest secret, and leaves it idle.
+func (p *Pool) logInOnce(ctx context.Context, g *group, u use) error {
 	u.class, u.kind = Lookup, backend.Internal
 	p.mu.Lock()
 	if u.defaults == nil { // or its secret would count as the newest
@@ -66,6 +73,6 @@ func (p *Pool) openSpare(ctx context.Context, g *group, u use) {
 	lease, err := p.wait(ctx, &request{queue: g.queue(u), fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
 	if err == nil {
 		lease.Release()
-		_ = p.vet(g) // now, while the password is still its clients'; after an error, its first use asks again
 	}
+	return err
 }

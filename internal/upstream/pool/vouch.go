@@ -85,6 +85,7 @@ func (p *Pool) noteEnd(s *slot, terminated bool) {
 	g, now, lived := s.group, time.Now(), p.lives(s)
 	if s.ended = true; terminated {
 		p.dropUnlisted(s, now)
+		g.doubt(now)
 		if g.lost = now; p.needsVetting(g) {
 			g.heldSince = now
 			p.vetSoon(g)
@@ -122,6 +123,9 @@ func (p *Pool) evictFallen(g *group) {
 // tend is the sweep's part. A backend vouches for those that it has outlived by longer than a purge takes.
 func (p *Pool) tend(g *group, now time.Time) {
 	g.standing.Forget(now.Add(-longestPurge))
+	if !g.vetting && p.recheckDue(g, now) && g.has(p.lives) {
+		p.vetSoon(g)
+	}
 	if !g.standing.AtRisk() {
 		return
 	}
@@ -165,10 +169,12 @@ func (p *Pool) vetSoon(g *group) {
 func (p *Pool) vet(g *group) (err error) {
 	p.mu.Lock()
 	defer p.unlock()
-	if g.secret.IsZero() && !g.standing.AtRisk() {
-		return nil
-	}
 	p.closeIdle(func(s *slot) bool { return s.group == g && !s.conn.Alive() })
+	if p.noteGap(g, nil); p.recheckDue(g, time.Now()) {
+		p.unlock()
+		p.recheck(g)
+		p.mu.Lock()
+	}
 	if !g.checked && p.needsVetting(g) {
 		p.unlock()
 		_, err = p.askJudge(p.ctx, g)
@@ -252,6 +258,9 @@ func (p *Pool) noteUnreadEnd(s *slot, conn *backend.Conn) {
 // learnLogin takes what a new backend shows of its login's secret and read-only default.
 func (p *Pool) learnLogin(d *dial) {
 	s, g := d.slot, d.slot.group
+	if !s.kind.ServesClients() { // or vet has done that
+		p.noteGap(g, s)
+	}
 	if g.checked = s.conn.Method != backend.Trust; g.checked {
 		if d.request.fresh && d.request.queue.defaults == nil && g.secret != d.login.Secret {
 			if g.secret = d.login.Secret; !g.limited() {

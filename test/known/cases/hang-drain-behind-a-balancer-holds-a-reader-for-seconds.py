@@ -12,7 +12,7 @@ from rig import CONTROL, HOST, expect, main
 
 
 def case(site):
-    node = site.proxy(site.postgres(), "--drain-delay", "1ms")
+    node = site.proxy(site.postgres(), "--drain-delay", "1ms", "--hba-file", site.write("rules", "host all all all trust"))
     client = socket.create_connection((HOST, node.port))
 
     def answered(kind, body):

@@ -38,7 +38,7 @@ def case(site):
     run("ip link set lo up")
     server = site.postgres()
     for ending in signal.SIGTERM, signal.SIGKILL:
-        node = site.proxy(server, "--drain-delay", "100ms")
+        node = site.proxy(server, "--drain-delay", "100ms", "--hba-file", site.write("rules", "host all all all trust"))
         haproxy, front = start_haproxy(site, node)
         client = site.spawn(["node", "-e", CLIENT, front.url()], env={**os.environ, "NODE_PATH": MODULES}, stdout=subprocess.PIPE, text=True)
         assert client.stdout.readline() == "ready\n"

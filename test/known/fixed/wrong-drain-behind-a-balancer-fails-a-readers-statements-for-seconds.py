@@ -33,7 +33,7 @@ const pause = ms => new Promise(r => setTimeout(r, ms))
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE history (n int)")
-    first, second = site.proxy(server, "--drain-delay", "1ms"), site.proxy(server, "--node-id", 2)
+    first, second = site.proxy(server, "--drain-delay", "1ms", "--hba-file", site.write("rules", "host all all all trust")), site.proxy(server, "--node-id", 2)
     url = f"postgres://postgres@127.0.0.1:{first.port},127.0.0.1:{second.port}/postgres"
     client = site.spawn(["node", "-e", CLIENT, url, "100" if CONTROL else "100000"], env={**os.environ, "NODE_PATH": MODULES}, stdout=subprocess.PIPE)
     client.stdout.readline()
