@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -25,7 +26,9 @@ type unixStream struct {
 	*net.UnixConn
 	raw    syscall.RawConn
 	resets atomic.Bool
-	unread atomic.Bool // the socket's first byte has been returned already
+
+	mu     sync.Mutex // held, without waiting, to take from the socket or look into it
+	unread bool       // the socket's first byte has been returned already
 }
 
 func (s *unixStream) Read(p []byte) (n int, err error) {
@@ -34,9 +37,12 @@ func (s *unixStream) Read(p []byte) (n int, err error) {
 		return s.UnixConn.Read(p)
 	}
 	if timeout := s.raw.Read(func(fd uintptr) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		if n, _, err = unix.Recvfrom(int(fd), p, unix.MSG_PEEK); n > 1 {
 			_, err = unix.Read(int(fd), p[:n-1])
 		}
+		s.unread = err == nil && n > 0
 		return !errors.Is(err, unix.EAGAIN)
 	}); timeout != nil {
 		return 0, timeout
@@ -47,14 +53,25 @@ func (s *unixStream) Read(p []byte) (n int, err error) {
 	case n == 0:
 		return 0, io.EOF
 	}
-	s.unread.Store(true)
 	return n, nil
 }
 
 func (s *unixStream) takeUnread() {
-	if s.unread.Swap(false) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unread {
+		s.unread = false
 		_ = s.raw.Control(func(fd uintptr) { _, _ = unix.Read(int(fd), make([]byte, 1)) }) // fails only once closed
 	}
+}
+
+// hasInput reports whether the socket holds bytes that no Read has returned.
+func (s *unixStream) hasInput() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	_ = s.raw.Control(func(fd uintptr) { n, _, _ = unix.Recvfrom(int(fd), make([]byte, 2), unix.MSG_PEEK) }) // a closed socket has none
+	return n > 1 || n == 1 && !s.unread
 }
 
 func (s *unixStream) resetOnClose(reset bool) {
