@@ -113,13 +113,13 @@ func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange
 		return err
 	}
 	acquire := func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }
-	return p.lookUp(p.ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
+	return p.lookUp(p.ctx, acquire, uncancelled(func(ctx context.Context, conn *backend.Conn) error {
 		conn.Lent = true
 		if err := conn.Configure(ctx, settings); err != nil {
 			return err
 		}
 		return exchange(ctx, conn)
-	})
+	}))
 }
 
 // retryOptions returns the server's refusal of a login's startup options, if any of them needs a right. It checks that only

@@ -70,11 +70,23 @@ func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *back
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
 
 func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args ...string) (rows [][]string, err error) {
-	err = p.WithOwn(ctx, func(ctx context.Context, conn *backend.Conn) error {
+	err = p.WithOwn(ctx, uncancelled(func(ctx context.Context, conn *backend.Conn) error {
 		rows, err = query(conn, ctx, sql, args...)
 		return err
-	})
+	}))
 	return rows, err
+}
+
+// uncancelled repeats a look-up that an operator has cancelled among the server's statements.
+func uncancelled(exchange func(context.Context, *backend.Conn) error) func(context.Context, *backend.Conn) error {
+	const tries = 20
+	return func(ctx context.Context, conn *backend.Conn) error {
+		for try := 1; ; try++ {
+			if err := exchange(ctx, conn); !wire.HasCode(err, wire.CodeCancelled) || try == tries || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
 }
 
 // WithLogin runs a harmless exchange under a client's login, on a backend that no client uses. That may have a flush's
