@@ -23,22 +23,26 @@ func (w Watch) Add(table, column string, values ...string) {
 
 func (w Watch) add(s selection, values ...string) {
 	for _, value := range values {
-		w[s] = append(w[s], sqltext.QuoteLiteral(value))
+		w[s] = append(w[s], `"`+elementEscaper.Replace(value)+`"`)
 	}
 }
+
+var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // Functions adds those that a key stands for.
 func (w Watch) Functions(k Key) { w.key("pg_proc", "pro", k, "") }
 
 // Relations adds those that a key stands for.
-func (w Watch) Relations(k Key) { w.key("pg_class", "rel", k, " AND relpersistence <> 't'") }
+func (w Watch) Relations(k Key) {
+	w.key("pg_class", "rel", k, " AND relpersistence OPERATOR(pg_catalog.<>) 't'")
+}
 
 // Types adds those that a key stands for, but for row types.
-func (w Watch) Types(k Key) { w.key("pg_type", "typ", k, " AND typtype <> 'c'") }
+func (w Watch) Types(k Key) { w.key("pg_type", "typ", k, " AND typtype OPERATOR(pg_catalog.<>) 'c'") }
 
 func (w Watch) key(table, prefix string, k Key, condition string) {
 	if k.Schema != "" {
-		condition += fmt.Sprintf(" AND %snamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = %s)", prefix, sqltext.QuoteLiteral(k.Schema))
+		condition += fmt.Sprintf(" AND %snamespace OPERATOR(pg_catalog.=) (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) %s)", prefix, sqltext.QuoteLiteral(k.Schema))
 	}
 	switch k.Form {
 	case Named, Everywhere:
@@ -62,9 +66,11 @@ func (w Watch) Join(other Watch) {
 // SQL returns expressions of which one changes whenever such a row is made, changed or dropped.
 func (w Watch) SQL() (expressions []string) {
 	for s, values := range w {
+		array := "{" + strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ",") + "}"
 		expressions = append(expressions, fmt.Sprintf(
-			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.%s WHERE %s IN (%s) AND oid::pg_catalog.int8 >= %d%s ORDER BY oid::pg_catalog.int8)",
-			s.table, s.column, strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ", "), FirstUserOID, s.condition))
+			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.%s WHERE %s OPERATOR(pg_catalog.=) ANY (%s)"+
+				" AND oid::pg_catalog.int8 OPERATOR(pg_catalog.>=) %d%s ORDER BY oid::pg_catalog.int8)",
+			s.table, s.column, sqltext.QuoteLiteral(array), FirstUserOID, s.condition))
 	}
 	slices.Sort(expressions)
 	return expressions

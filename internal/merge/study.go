@@ -190,7 +190,7 @@ func resolve(b *flush.Backend, recent catalog.Query, ask *catalog.Ask) (*catalog
 		return nil, "", err
 	}
 	names, err = catalog.Resolve(b.Query, ask) // this answer is no older than the digest
-	return names, digest + " = " + sqltext.QuoteLiteral(before), err
+	return names, digest + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(before), err
 }
 
 var paramInMessage = regexp.MustCompile(`\$(\d+)`)

@@ -199,7 +199,8 @@ func textArray(texts []string) string {
 func listedSettings(named []string) string {
 	return `SET LOCAL statement_timeout = 0;
 SELECT pg_catalog.lower(name), pg_catalog.current_setting(name), source, reset_val, vartype, context FROM pg_catalog.pg_show_all_settings()
-WHERE source = 'session' OR name LIKE '%.%' OR pg_catalog.lower(name) = ANY (` + textArray(append(watchedSettings(), named...)) + `)`
+WHERE pg_catalog.texteq(source, 'session') OR pg_catalog.textlike(name, '%.%')
+OR pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY (` + textArray(append(watchedSettings(), named...)) + `)`
 }
 
 // probeSettings reads back the settings that the client's statements may have changed.
@@ -334,7 +335,7 @@ func (s *session) listSettings(named []string) ([][]string, error) {
 	})
 	var hidden [][]string
 	if names := unlisted(); len(names) > 0 && !s.link.failed {
-		hidden, err = s.ask(`SELECT FROM pg_catalog.unnest(` + textArray(names) + `) n WHERE 'NO_SHOW_ALL' <> ALL (pg_catalog.pg_settings_get_flags(n))`)
+		hidden, err = s.ask(`SELECT FROM pg_catalog.unnest(` + textArray(names) + `) n WHERE 'NO_SHOW_ALL' OPERATOR(pg_catalog.<>) ALL (pg_catalog.pg_settings_get_flags(n))`)
 	}
 	if l := s.link; (rounded || len(hidden) > 0) && !s.owns() {
 		l.ownership, l.cause = owned, plain.Cause{Why: "makes a setting that cannot be read back in full"}
@@ -386,7 +387,7 @@ func (s *session) probeAllSettings() error {
 
 // madeAmong returns those of some custom settings that the server does not list, and that the session has made.
 func (s *session) madeAmong(names []string) ([]string, error) {
-	return s.unlistedWhere(names, "pg_catalog.current_setting(n) = '' OR pg_catalog.current_setting(n) <> pg_catalog.set_config(n, NULL, true)")
+	return s.unlistedWhere(names, "pg_catalog.texteq(pg_catalog.current_setting(n), '') OR pg_catalog.textne(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))")
 }
 
 // unlistedWhere returns those of some custom settings that the server does not list, and that meet a condition on their name n.
@@ -395,7 +396,7 @@ func (s *session) unlistedWhere(names []string, condition string) ([]string, err
 		return nil, nil
 	}
 	rows, err := s.ask(`SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(` + textArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n
-WHERE CASE WHEN 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(n)) THEN ` + condition + ` END`)
+WHERE CASE WHEN 'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(n)) THEN ` + condition + ` END`)
 	return slices.Concat(rows...), err
 }
 
@@ -407,7 +408,7 @@ func (s *session) onlyRespelled(old backend.Settings) bool {
 	for name, was := range old.All() {
 		if value, ok := s.settings.Get(name); ok && value != was && !backend.IsCustom(name) {
 			respelled = respelled.With(name, value)
-			tests = append(tests, "pg_catalog.set_config("+sqltext.QuoteLiteral(name)+", "+sqltext.QuoteLiteral(was)+", true) = "+sqltext.QuoteLiteral(value))
+			tests = append(tests, "pg_catalog.set_config("+sqltext.QuoteLiteral(name)+", "+sqltext.QuoteLiteral(was)+", true) OPERATOR(pg_catalog.=) "+sqltext.QuoteLiteral(value))
 		}
 	}
 	if respelled != s.settings {

@@ -4,9 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -17,12 +21,12 @@ import (
 // pg_cancel_backend or pg_terminate_backend with such an ID is replaced by a query that applies the server's rules
 // about who may, and the session signals the other client when that query has completed.
 
-// permitSQL takes the target's role twice, the function's name, and a condition that uses any parameter. It fails with
+// permitSQL takes the target's role, the function's signature and name, and a condition that uses any parameter. It fails with
 // codeRefused unless the caller may signal that role's sessions. Only a superuser may signal a superuser's.
-const permitSQL = `SELECT CASE WHEN pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (
+const permitSQL = `SELECT CASE WHEN %[4]s AND pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (
 SELECT me.rolsuper OR NOT it.rolsuper AND (pg_catalog.pg_has_role(it.oid, 'USAGE') OR pg_catalog.pg_has_role('pg_signal_backend', 'USAGE'))
-FROM pg_catalog.pg_roles me, pg_catalog.pg_roles it WHERE me.rolname = CURRENT_USER AND it.rolname = %[1]s) THEN true
-ELSE pg_catalog.current_setting('pgcarpool refuses a signal')::pg_catalog.bool END AS %[3]s WHERE %[4]s`
+FROM pg_catalog.pg_roles me, pg_catalog.pg_roles it WHERE pg_catalog.nameeq(me.rolname, CURRENT_USER) AND pg_catalog.nameeq(it.rolname, %[1]s)) THEN true
+ELSE pg_catalog.current_setting('pgcarpool refuses a signal')::pg_catalog.bool END AS %[3]s`
 
 const codeRefused = "42704"
 
@@ -33,7 +37,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if signal.Function == "" || summary.Count != 1 {
 		return nil, nil
 	}
-	if pid == 0 && b != nil && len(b.Params) == 1 {
+	if pid == 0 && b != nil && len(b.Params) == 1 && !slices.ContainsFunc(st.Params(), isNoInteger) {
 		pid, condition = pidOf(b), "$1::pg_catalog.int4 IS NOT NULL"
 	}
 	if !cancel.IsClientPID(pid) {
@@ -47,22 +51,30 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if signal.Function == "pg_terminate_backend" {
 		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.kill
 	}
-	sql := fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.client.Login.User), signature, signal.Function, condition)
-	return &prepared.Statement{
-		SQL: []byte(sql), Declared: st.Params(), Reading: s.reading(), Signal: act,
-		Summary: &classify.Summary{Count: 1}, Classified: true,
-	}, nil
+	permit := func(condition string) string {
+		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.client.Login.User), signature, signal.Function, condition)
+	}
+	one := &classify.Summary{Count: 1}
+	if b != nil && len(b.Portal) > 0 { // SQL can put another cursor under that name before its Execute
+		s.link.runAs(permit("true"), op{hidden: true, stmt: &prepared.Statement{Signal: func() {}, Summary: one, Classified: true}})
+	}
+	return &prepared.Statement{SQL: []byte(permit(condition)), Declared: st.Params(), Reading: s.reading(), Signal: act, Summary: one, Classified: true}, nil
+}
+
+// isNoInteger reports whether a parameter's type is given, and its value may be another than its bytes suggest.
+func isNoInteger(oid uint32) bool {
+	return oid != 0 && oid != pgtype.UnknownOID && !value.IsInteger(oid)
 }
 
 // pidOf returns the one parameter of a Bind, or zero.
 func pidOf(b *wire.Bind) uint32 {
-	switch value := b.Params[0]; {
+	switch pid := b.Params[0]; {
 	case !b.ParamFormats.Fits(1):
 	case b.ParamFormats.At(0) != wire.Binary:
-		pid, _ := strconv.ParseUint(string(value), 10, 31)
-		return uint32(pid)
-	case len(value) == 4:
-		return binary.BigEndian.Uint32(value)
+		n, _ := strconv.ParseUint(string(pid), 10, 31)
+		return uint32(n)
+	case len(pid) == 4:
+		return binary.BigEndian.Uint32(pid)
 	}
 	return 0
 }

@@ -69,7 +69,7 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 	var conditions []string
 	for name, source := range ask.Sources {
 		roots, works = append(roots, plain.Root{Relation: source.OID}), append(works, &source.Work)
-		conditions = append(conditions, fmt.Sprintf(" AND pg_catalog.to_regclass(%s) = '%d'::pg_catalog.regclass", sqltext.QuoteLiteral(name.String()), source.OID))
+		conditions = append(conditions, fmt.Sprintf(" AND pg_catalog.to_regclass(%s) OPERATOR(pg_catalog.=) '%d'::pg_catalog.regclass", sqltext.QuoteLiteral(name.String()), source.OID))
 	}
 	if n.Sources = ask.Sources; roots == nil {
 		return "", nil
@@ -106,7 +106,7 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 	if changed, err := prover.Refresh(s.Ask, plain.Now(), verdicts); changed || err != nil {
 		return "", cmp.Or(err, ErrChanging)
 	}
-	return digest + " = " + sqltext.QuoteLiteral(value) + strings.Join(slices.Sorted(slices.Values(conditions)), ""), nil
+	return digest + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(value) + strings.Join(slices.Sorted(slices.Values(conditions)), ""), nil
 }
 
 const triggerOID = 2279

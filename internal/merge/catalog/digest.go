@@ -50,17 +50,17 @@ func (n *Names) Digest(ask *Ask) string {
 		parts = append(parts, "ARRAY(SELECT xmin FROM pg_catalog.pg_ts_config ORDER BY oid::pg_catalog.int8)")
 	}
 	for _, name := range ask.Sequences {
-		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(seqrelid, ' ', xmin) FROM pg_catalog.pg_sequence WHERE seqrelid = pg_catalog.to_regclass(%s))",
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(seqrelid, ' ', xmin) FROM pg_catalog.pg_sequence WHERE seqrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s))",
 			sqltext.QuoteLiteral(name)))
 	}
 	if ask.Constraint != "" { // renaming its index renames it too
-		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.pg_constraint WHERE conrelid = '%d' AND contypid = '0' AND conname = %s)",
+		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.pg_constraint WHERE conrelid OPERATOR(pg_catalog.=) '%d' AND contypid OPERATOR(pg_catalog.=) '0' AND conname OPERATOR(pg_catalog.=) %s)",
 			ask.Table, sqltext.QuoteLiteral(ask.Constraint)))
 	}
 	// The server tests the right to use a schema only when it parses a statement, and a role can lose that without DDL.
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(schemas))) {
 		if name != "pg_catalog" {
-			parts = append(parts, fmt.Sprintf("ARRAY(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = %s AND pg_catalog.has_schema_privilege(oid, 'USAGE'))",
+			parts = append(parts, fmt.Sprintf("ARRAY(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) %s AND pg_catalog.has_schema_privilege(oid, 'USAGE'))",
 				sqltext.QuoteLiteral(name)))
 		}
 	}

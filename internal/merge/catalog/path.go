@@ -24,11 +24,11 @@ func (a *Ask) NoNamesakes(table *Table) string {
 	conditions := []string{"true"}
 	none := func(catalog, column, name, test string) {
 		conditions = append(conditions, fmt.Sprintf(
-			"NOT EXISTS (SELECT FROM pg_catalog.%s WHERE %s = %s AND %s)", catalog, column, sqltext.QuoteLiteral(name), test))
+			"NOT EXISTS (SELECT FROM pg_catalog.%s WHERE %s OPERATOR(pg_catalog.=) %s AND %s)", catalog, column, sqltext.QuoteLiteral(name), test))
 	}
-	users := fmt.Sprint("oid::pg_catalog.int8 >= ", FirstUserOID)
+	users := fmt.Sprint("oid::pg_catalog.int8 OPERATOR(pg_catalog.>=) ", FirstUserOID)
 	if table != nil {
-		none("pg_class", "relname", table.Name, fmt.Sprint("relpersistence <> 't' AND oid::pg_catalog.int8 <> ", table.OID))
+		none("pg_class", "relname", table.Name, fmt.Sprint("relpersistence OPERATOR(pg_catalog.<>) 't' AND oid::pg_catalog.int8 OPERATOR(pg_catalog.<>) ", table.OID))
 	}
 	for _, f := range a.Functions {
 		none("pg_proc", "proname", f.Name, users)

@@ -19,7 +19,8 @@ import (
 )
 
 // Query runs a statement that takes one text parameter and returns one value.
-// The value is nil if no row came back.
+// The value is nil if no row came back. The statement's own names stand for what is built in. Those that it
+// looks up or prints as it runs follow the client's search_path.
 type Query func(sql, param string) ([]byte, error)
 
 // Reasons why there are no facts to give.
@@ -42,7 +43,8 @@ var expand = strings.NewReplacer(
 
 // decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:
 // it lacks the standbys' own. From 19 on, making a slot raises the level, but never in a transaction that has written.
-const decodableSQL = `(coalesce(pg_catalog.current_setting('effective_wal_level', true), pg_catalog.current_setting('wal_level')) NOT IN ('minimal', 'replica'))`
+const decodableSQL = `(coalesce(pg_catalog.current_setting('effective_wal_level', true), pg_catalog.current_setting('wal_level'))
+  OPERATOR(pg_catalog.<>) ALL ('{minimal,replica}'))`
 
 // sequenceSQL gives a Sequence for a row of pg_sequence.
 const sequenceSQL = `pg_catalog.json_build_object(
@@ -52,7 +54,7 @@ const sequenceSQL = `pg_catalog.json_build_object(
   'readable', pg_catalog.has_sequence_privilege(seqrelid, 'USAGE, SELECT'))`
 
 // castsSQL changes with the casts that are not built in. Creating one invalidates no table and no prepared statement.
-const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= '16384' ORDER BY oid)::pg_catalog.text`
+const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384' ORDER BY oid)::pg_catalog.text`
 
 // Table is a table, with all its partitions, as one role sees it.
 type Table struct {
@@ -222,7 +224,7 @@ func (t *Table) Default(c *Column) *Expression {
 // servers, such as 16.4, keep a prepared statement's policies after a GRANT or REVOKE of a role.
 func (t *Table) SamePolicies() (conditions []string) {
 	for _, r := range t.PolicyRoles {
-		conditions = append(conditions, fmt.Sprintf("pg_catalog.pg_has_role('%d'::pg_catalog.oid, 'USAGE') = %t", r.OID, r.Held))
+		conditions = append(conditions, fmt.Sprintf("pg_catalog.pg_has_role('%d'::pg_catalog.oid, 'USAGE') OPERATOR(pg_catalog.=) %t", r.OID, r.Held))
 	}
 	return conditions
 }
@@ -235,13 +237,15 @@ func (t *Table) Context() string {
 // SameCasts returns a condition that holds until a cast is created or dropped.
 func (t *Table) SameCasts() string {
 	if t.Casts == "{}" { // which is cheaper to test
-		return "NOT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE oid >= '16384')"
+		return "NOT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384')"
 	}
-	return castsSQL + " = " + sqltext.QuoteLiteral(t.Casts)
+	return castsSQL + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(t.Casts)
 }
 
 // SameDecoding returns a condition that holds while Decodable does. After a transaction's rows, it speaks of those.
-func (t *Table) SameDecoding() string { return fmt.Sprintf("%s = %t", decodableSQL, t.Decodable) }
+func (t *Table) SameDecoding() string {
+	return fmt.Sprintf("%s OPERATOR(pg_catalog.=) %t", decodableSQL, t.Decodable)
+}
 
 // Relations lists every relation whose change could change the table's facts.
 func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }

@@ -16,22 +16,25 @@ const ContextSQL = `pg_catalog.concat_ws(' ', pg_catalog.current_schemas(true), 
 const VersionStartOfR = `pg_catalog.concat((SELECT ` + ContextSQL + `), pg_catalog.row_security_active(r[1]))`
 
 // indexMatters is true for a row of pg_index that can refuse a row, or run an expression or code that is not built in.
-const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL OR '16384' <= ANY (indclass::pg_catalog.oid[])`
+const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL
+  OR '16384' OPERATOR(pg_catalog.<=) ANY (indclass::pg_catalog.oid[])`
 
 // VersionOfR is an expression for the version of the table whose RelationList is r.
 // Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
 const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode(pg_catalog.sha256(pg_catalog.textsend(pg_catalog.concat(` + backend.StartedSQL + `,
-  ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid = ANY (r) ORDER BY oid),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = ANY (r) AND attnum > 0 ORDER BY attrelid, attnum),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = ANY (r) ORDER BY adrelid, adnum),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = ANY (r) ORDER BY conrelid, contypid, conname),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_index WHERE indrelid = ANY (r) AND (` + indexMatters + `) ORDER BY indrelid, indexrelid),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (r) ORDER BY tgrelid, tgname),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_policy WHERE polrelid = ANY (r) ORDER BY polrelid, polname),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = ANY (r) ORDER BY ev_class, rulename),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ANY (r) ORDER BY oid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) ANY (r) AND attnum OPERATOR(pg_catalog.>) 0 ORDER BY attrelid, attnum),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY adrelid, adnum),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY conrelid, contypid, conname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) ANY (r) AND (` + indexMatters + `) ORDER BY indrelid, indexrelid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY tgrelid, tgname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_policy WHERE polrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY polrelid, polname),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) ANY (r) ORDER BY ev_class, rulename),
   ARRAY(SELECT xmin FROM pg_catalog.pg_inherits
-    WHERE inhparent = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid = ANY (r) AND (relkind = 'p' OR oid = r[1]))) ORDER BY inhparent, inhrelid),
-  ARRAY(SELECT xmin FROM pg_catalog.pg_namespace WHERE oid = (SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = r[1]))))), 'hex'))`
+    WHERE inhparent OPERATOR(pg_catalog.=) ANY (ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ANY (r)
+      AND (relkind OPERATOR(pg_catalog.=) 'p' OR oid OPERATOR(pg_catalog.=) r[1]))) ORDER BY inhparent, inhrelid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_namespace WHERE oid OPERATOR(pg_catalog.=) (
+    SELECT relnamespace FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) r[1]))))), 'hex'))`
 
 // VersionSQL takes a table's RelationList, and returns its version.
 const VersionSQL = `SELECT ` + VersionOfR + `

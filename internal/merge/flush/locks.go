@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // parseOnly queues a Parse. That locks the tables which sql names, and needs no right on them.
@@ -99,6 +100,7 @@ func (b *Backend) EndStuckFlushes() (ended int, waiting bool) {
 	var found []byte
 	p := &b.program
 	p.beginLookUp()
+	p.set("search_path", []byte(backend.OwnPath))
 	p.set("role", []byte("none")) // only the login may signal its backends
 	p.query(b.constant(endStuckSQL, pgtype.TextOID), keepValue(step{}, &found), []byte(StuckAfter.String()))
 	if p.runHarmless() != nil {

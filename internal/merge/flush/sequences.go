@@ -32,7 +32,8 @@ func ampleStatement(p *plan.Plan) (ample Statement, short bool) {
 		short = short || isShort
 		terms = append(terms, fmt.Sprintf(
 			"CASE WHEN pg_catalog.has_sequence_privilege(%[1]s, 'USAGE, SELECT') THEN "+
-				"('%[2]d'::pg_catalog.numeric - COALESCE(pg_catalog.pg_sequence_last_value(%[1]s), %[3]s)) / (%[4]d) > %[5]d ELSE true END",
+				"('%[2]d'::pg_catalog.numeric OPERATOR(pg_catalog.-) COALESCE(pg_catalog.pg_sequence_last_value(%[1]s), %[3]s)) "+
+				"OPERATOR(pg_catalog./) (%[4]d) OPERATOR(pg_catalog.>) %[5]d ELSE true END",
 			plan.Regclass(s.OID), end, firstValue(p.Table, s.OID), s.Increment, lastValues))
 	}
 	if terms == nil {

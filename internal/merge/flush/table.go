@@ -89,12 +89,12 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
 	holds := cmp.Or(id.Condition, "true")
 	if id.Name.Name != "" {
-		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) = %s AND %s", name, table, holds)
+		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) OPERATOR(pg_catalog.=) %s AND %s", name, table, holds)
 	}
 	// Older servers keep a schema in the search path after the role has lost it with a group.
 	holds += fmt.Sprintf(" AND pg_catalog.has_schema_privilege(%s, 'USAGE')", sqltext.QuoteLiteral(facts.Schema))
 	// A role can gain or lose BYPASSRLS without DDL.
-	holds += fmt.Sprintf(" AND pg_catalog.row_security_active(%s) = %t", table, facts.RowSecurity)
+	holds += fmt.Sprintf(" AND pg_catalog.row_security_active(%s) OPERATOR(pg_catalog.=) %t", table, facts.RowSecurity)
 	if facts.Readable {
 		// The proxy stands in for RETURNING without needing this right, and a role can lose it without DDL.
 		holds += fmt.Sprintf(" AND pg_catalog.has_table_privilege(%s, 'SELECT')", table)
@@ -103,7 +103,7 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 		holds += sameColumnRights(facts)
 	}
 	sql := fmt.Sprintf("SELECT 'now'::pg_catalog.timestamptz WHERE %s AND (true OR ARRAY[%s] IS NULL)",
-		failUnless("CASE WHEN $1 IS NULL OR $1 = 'now' THEN true ELSE "+sameVersion(facts)+" END AND "+holds, whyChecked),
+		failUnless("CASE WHEN $1 IS NULL OR $1 OPERATOR(pg_catalog.=) 'now' THEN true ELSE "+sameVersion(facts)+" END AND "+holds, whyChecked),
 		strings.Join(relations, ", "))
 	t.check = Statement{SQL: sql, Params: []uint32{pgtype.TimestamptzOID}, light: len(relations) < 16, table: t}
 	return t
@@ -118,7 +118,7 @@ func sameVersion(facts *catalog.Table) string {
 	if !facts.RunsQueries || len(facts.Relations()) > maxRelationsInFlush {
 		return "false"
 	}
-	query := fmt.Sprintf("SELECT WHERE pg_catalog.current_setting('transaction_isolation') = 'read committed' AND (%s) = %s",
+	query := fmt.Sprintf("SELECT WHERE pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed' AND (%s) OPERATOR(pg_catalog.=) %s",
 		strings.Replace(catalog.VersionSQL, "$1", sqltext.QuoteLiteral(facts.RelationList()), 1), sqltext.QuoteLiteral(facts.Version))
 	return fmt.Sprintf("pg_catalog.textne(pg_catalog.query_to_xml(%s, false, true, '')::pg_catalog.text, '')", sqltext.QuoteLiteral(query))
 }

@@ -32,9 +32,6 @@ func (a Adviser) Run(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("log in to the database: %w", err)
 	}
 	defer conn.Quit()
-	if _, err := conn.Script(ctx, "SET search_path = pg_catalog, pg_temp"); err != nil {
-		return nil, err
-	}
 	r, err := readStatistics(ctx, conn)
 	if err != nil {
 		return nil, err

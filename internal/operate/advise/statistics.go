@@ -68,7 +68,7 @@ func (st *statement) begins() bool {
 }
 
 func readStatistics(ctx context.Context, conn *backend.Conn) (*Report, error) {
-	extension, err := conn.Script(ctx, "SET client_encoding = UTF8; SET search_path = pg_catalog; "+extensionSQL)
+	extension, err := conn.Script(ctx, "SET client_encoding = UTF8; "+extensionSQL)
 	if err != nil || len(extension) == 0 {
 		return nil, cmp.Or(err, errNoExtension)
 	}

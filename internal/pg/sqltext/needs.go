@@ -13,10 +13,10 @@ const (
 func (n Needs) Conditions() (all []string) {
 	if n&QuoteEscapes != 0 {
 		// The value safe_encoding refuses them only in encodings that a Lexer must not be given.
-		all = append(all, "pg_catalog.current_setting('backslash_quote') <> 'off'")
+		all = append(all, "pg_catalog.current_setting('backslash_quote') OPERATOR(pg_catalog.<>) 'off'")
 	}
 	if n&NewNumbers != 0 {
-		all = append(all, "pg_catalog.current_setting('server_version_num')::pg_catalog.int4 >= 160000")
+		all = append(all, "pg_catalog.current_setting('server_version_num')::pg_catalog.int4 OPERATOR(pg_catalog.>=) 160000")
 	}
 	return all
 }

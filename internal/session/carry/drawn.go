@@ -39,8 +39,9 @@ AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mo
 // unnamedSQL lists where else a draw is looked for: in all sequences of a small database, and in temporary ones.
 // Each costs a lock, so a large database has only its first few looked at.
 var unnamedSQL = fmt.Sprintf(`ARRAY((SELECT seqrelid FROM pg_catalog.pg_sequence LIMIT %d) UNION
-(SELECT seqrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_sequence ON seqrelid = objid WHERE refobjid = pg_catalog.pg_my_temp_schema()
-AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNION SELECT pg_catalog.unnest(%%s))`, plain.MaxSequences)
+(SELECT seqrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_sequence ON seqrelid OPERATOR(pg_catalog.=) objid
+WHERE refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
+AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNION SELECT pg_catalog.unnest(%%s))`, plain.MaxSequences)
 
 // Draws is where a transaction may have drawn.
 type Draws struct {

@@ -58,14 +58,17 @@ func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
 	}
 	e.CopyTo(call.Start)
 	if e.Add(" CAST(CASE"); name == "currval" {
-		e.Add(" (")
+		e.Add(" WHEN pg_catalog.set_config(" + literal(askedSetting) + ", (")
 		e.repeat(call.ArgStart, call.ArgEnd)
-		e.Add(")::pg_catalog.regclass::pg_catalog.oid")
+		e.Add(")::pg_catalog.regclass::pg_catalog.oid::pg_catalog.text, true) IS NULL THEN NULL")
 	}
 	e.Add(whens + " ELSE ")
 	e.CopyTo(call.End)
 	e.Add(" END AS pg_catalog.int8) ")
 }
+
+// askedSetting holds currval's argument, so that this is computed once. CASE x WHEN would look for its operator in the client's path.
+const askedSetting = "pgcarpool.sequence"
 
 func oidSQL(oid uint32) string { return fmt.Sprintf("%d::pg_catalog.oid", oid) }
 
@@ -90,7 +93,7 @@ func (q *Sequences) currvalWhens(site *Site) string {
 	var whens strings.Builder
 	for _, v := range q.current {
 		if sql, ours := currvalSQL(v, site); ours {
-			fmt.Fprintf(&whens, " WHEN %s THEN %s", oidSQL(v.OID), sql)
+			fmt.Fprintf(&whens, " WHEN pg_catalog.texteq(pg_catalog.current_setting(%s), %d::pg_catalog.text) THEN %s", literal(askedSetting), v.OID, sql)
 		}
 	}
 	return whens.String()

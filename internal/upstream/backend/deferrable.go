@@ -3,21 +3,23 @@ package backend
 import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
 
 // A transaction that is serializable, read-only and deferrable waits for all serializable writers to end. A role's
-// defaults may ask for that, but no query of the proxy's own needs it.
+// defaults may ask for that, or for a serializable one on a standby, which refuses it. No query of the proxy's own needs that level.
 
-// Undeferred keeps a transaction from that wait. It must precede the first query.
-const Undeferred = "SET transaction_deferrable = off"
+// Undeferred keeps a transaction from that wait and that refusal. It must precede the first query.
+const Undeferred = "SET transaction_isolation = 'read committed'"
 
 // ReadOnlyDefault is the one of those three settings that the server reports.
 const ReadOnlyDefault = "default_transaction_read_only"
 
-// MayDefer reports whether c's next transaction may wait.
-func (c *Conn) MayDefer() bool { return c.Param(ReadOnlyDefault) == "on" }
+// MayDefer reports whether c's next transaction may wait, or be refused.
+func (c *Conn) MayDefer() bool {
+	return c.Param(ReadOnlyDefault) == "on" || c.Param("in_hot_standby") == "on"
+}
 
-// discardAll runs DISCARD ALL, which must be alone in its transaction. So the default is turned off, until that resets it.
+// discardAll runs DISCARD ALL, which must be alone in its transaction. So the default is lowered, until that resets it.
 func (c *Conn) discardAll() (err error) {
 	if c.MayDefer() {
-		_, err = c.insist(wire.AppendQuery(nil, "SET default_transaction_deferrable = off"))
+		_, err = c.insist(wire.AppendQuery(nil, "SET default_transaction_isolation = 'read committed'"))
 	}
 	if err == nil {
 		_, err = c.insist(wire.AppendQuery(nil, "DISCARD ALL"))

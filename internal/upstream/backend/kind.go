@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Kind says what a backend is used for. All log in alike, so that any can take another kind without a new login.
@@ -44,21 +45,44 @@ func (u *Upstream) equip(c *Conn, kind Kind) error {
 		silence = u.config.FlushSilence
 		c.fixed = flushSettings(silence, c.Version, u.target.Load().params)
 	case Own:
-		c.fixed = Settings{}.With("application_name", "pgcarpool").With(settingIdle, "0").
-			With(settingTimeout, "0").With("default_transaction_deferrable", "off")
+		c.fixed = ownSettings(c.Version)
 	}
 	if err := c.setSilence(silence); err != nil || c.fixed == (Settings{}) {
 		return err
 	}
 	var sql strings.Builder
 	for name, value := range c.fixed.All() {
-		fmt.Fprintf(&sql, "SET %s = %s;", name, sqltext.QuoteLiteral(value))
+		if name != settingPath { // which is a list
+			value = sqltext.QuoteLiteral(value)
+		}
+		fmt.Fprintf(&sql, "SET %s = %s;", name, value)
 	}
-	_, err := c.script(sql.String())
+	_, err := c.insist(wire.AppendQuery(nil, sql.String()))
 	return err
 }
 
-const settingIdle = "idle_session_timeout"
+// OwnPath is the search_path under which a bare name stands for what is built in, and for nothing else.
+const OwnPath = "pg_catalog, pg_temp"
+
+// ownSettings returns those of an Own backend. Any database's owner may give it defaults, so these
+// replace all that bear on whose rights a query has, how it is read and answered, and whether it is cut short.
+func ownSettings(version int) (s Settings) {
+	for name, value := range map[string]string{
+		ApplicationName: "pgcarpool", "role": "none", settingPath: OwnPath, "row_security": "on",
+		"default_transaction_isolation": "read committed", "exit_on_error": "off", "jit": "off",
+		settingTimeout: "0", "lock_timeout": "0", settingIdle: "0", "idle_in_transaction_session_timeout": "0",
+		"client_encoding": "SQL_ASCII", "standard_conforming_strings": "on", "array_nulls": "on", "transform_null_equals": "off",
+		"quote_all_identifiers": "off", "bytea_output": "hex", "extra_float_digits": "1", "datestyle": "ISO, MDY", "intervalstyle": "postgres",
+	} {
+		s = s.With(name, value)
+	}
+	if version >= limitsTransactions {
+		s = s.With("transaction_timeout", "0")
+	}
+	return s
+}
+
+const settingIdle, settingPath = "idle_session_timeout", "search_path"
 
 // flushSettings returns those of a flush backend. The upstream URL's parameters keep their values.
 func flushSettings(silence time.Duration, version int, ofURL map[string]string) Settings {

@@ -203,10 +203,10 @@ func (u *Upstream) System() string {
 
 // StartedSQL is when the server started, in microseconds. A restored or promoted server hands out transaction IDs
 // again, so a version that is made of a catalog row's xmin must include it.
-const StartedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()) * 1e6)::pg_catalog.int8"
+const StartedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()) OPERATOR(pg_catalog.*) 1e6)::pg_catalog.int8"
 
 // LoadedSQL is when a backend last read the server's configuration, in microseconds.
-const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()) * 1e6)::pg_catalog.int8"
+const LoadedSQL = "(pg_catalog.date_part('epoch', pg_catalog.pg_conf_load_time()) OPERATOR(pg_catalog.*) 1e6)::pg_catalog.int8"
 
 // Check asks c's server whether it is still a primary. It also returns LoadedSQL's value.
 func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error) {

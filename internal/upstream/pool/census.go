@@ -81,6 +81,9 @@ func (c *census) others(self string) map[string]node {
 	for _, shown := range c.Nodes {
 		n, instance := node{peer: shown.Peer}, ""
 		if read, _ := fmt.Sscanf(shown.Name, nodeFormat+maxFormat, &n.id, &instance, &n.holds, &n.claims, &n.most); read >= 4 && !strings.HasPrefix(instance, self) {
+			if !shown.Peer {
+				instance = "stranger " + instance // who may have copied a node's name
+			}
 			n.holds, n.claims = max(n.holds, nodes[instance].holds), max(n.claims, nodes[instance].claims)
 			n.most = max(n.most, nodes[instance].most)
 			if n.address = nodes[instance].address; shown.Peer {
