@@ -29,7 +29,7 @@ A name in quotes is a case of `TestCases`.
 | Break `ON COMMIT DROP` and `DELETE ROWS` | The same, and "a temporary table that is emptied at the commit" |
 | Let +5 and -5 pass a deferred check | "a deferred balance" |
 | Repeat notices and session locks when rows are sent again | "each client gets its own notices, once", "what a transaction keeps until its end" |
-| Make a transaction that locks in another order a deadlock's victim | `TestTransactionThatLocksCountersInAnotherOrderGoesOn`. A rare timing is [still open](../docs/known-issues.md#wrong-errors) |
+| Make a transaction that locks in another order a deadlock's victim | `TestTransactionThatLocksCountersInAnotherOrderGoesOn`. A rare timing is [still open](../README.md#known-issues) |
 | Multiply the doubles of `NOT EXISTS` | "reads that are not by a key, or are of what is written", and the same for a trigger |
 | Hide a row that another client has read | `TestLookupSharesNoCommitWithAWriteOfItsTable` |
 | Hold a quick row behind a slow one | `TestSlowTriggerPassesThrough` |
