@@ -93,7 +93,7 @@ func (q *Sequences) currvalWhens(site *Site) string {
 	var whens strings.Builder
 	for _, v := range q.current {
 		if sql, ours := currvalSQL(v, site); ours {
-			fmt.Fprintf(&whens, " WHEN pg_catalog.texteq(pg_catalog.current_setting(%s), %d::pg_catalog.text) THEN %s", literal(askedSetting), v.OID, sql)
+			fmt.Fprintf(&whens, " WHEN pg_catalog.texteq(pg_catalog.current_setting(%s, true), %d::pg_catalog.text) THEN %s", literal(askedSetting), v.OID, sql)
 		}
 	}
 	return whens.String()
