@@ -58,7 +58,7 @@ func (c *Client) attemptUnit() {
 // addMember fills the row of the current statement, or else sets c.result.
 func (c *Client) addMember(m *member) bool {
 	first, u := &c.row, c.row.unit
-	m.row.arrived = first.arrived
+	m.row.arrived, m.row.Statement = first.arrived, m.statement
 	under, v := c.admit()
 	if m.verdict = v; v == nil {
 		return false
@@ -151,30 +151,16 @@ func (u *unit) answer(of *Result) *Result {
 			if r.Notices = append(r.Notices, m.row.Notices...); m.row.Fate == flush.Stored {
 				r.Count, replies = r.Count+1, append(replies, m.row.Reply...)
 			}
+			of.addOwnDraws(m.verdict, m.row)
+			of.addCodeDraws(m.row)
 		}
 		if len(replies) > start {
 			r.Row = replies[start:]
 		}
-		of.addDrawsOf(statement)
 		results = append(results, r)
 	}
 	results[0].More, results[0].Sequences = results[1:], of.Sequences
 	return &results[0]
-}
-
-// addDrawsOf adds a statement's draws in the order that they have there, where AFTER triggers follow the last row.
-func (r *Result) addDrawsOf(statement []*member) {
-	late := func(m *member) bool { return m.verdict.plan.Code != nil && m.verdict.plan.Code.DrawsAfter }
-	for _, m := range statement {
-		if r.addOwnDraws(m.verdict, m.row); !late(m) {
-			r.addCodeDraws(m.row)
-		}
-	}
-	for _, m := range statement {
-		if late(m) {
-			r.addCodeDraws(m.row)
-		}
-	}
 }
 
 // release lets go of the client's request.

@@ -179,15 +179,17 @@ func unitsOf(sql string) rowMaker {
 // In each encoding, and beside bad ones, a unit is stored whole or not at all, with its IDs in order and a time of its own.
 func TestCrowdOfUnits(t *testing.T) {
 	const one, three = "INSERT INTO t (k) VALUES ($1)", "INSERT INTO t (k) VALUES ($1), ($2), ($3)"
-	type load struct{ sql, encoding string }
+	statements := strings.Repeat(" && "+one+" RETURNING id, k, at", 3)[4:]
+	type load struct{ sql, rule, code, encoding string }
 	loads := map[string]load{
-		"copied rows":       {three + " RETURNING id, k, at", "copy"},
-		"copied statements": {strings.Repeat(" && "+one+" RETURNING id, k, at", 3)[4:], "copy"},
-		"computed results":  {three + " RETURNING id, k + 0, at", "arrays"},
-		"two shapes":        {"INSERT INTO t (k) VALUES ($1), ($2 + 0), ($3) RETURNING id, k, at", "own"},
+		"copied rows":              {three + " RETURNING id, k, at", "PRIMARY KEY", "23505", "copy"},
+		"copied statements":        {statements, "CHECK (k <> 0 OR id = 0)", "23514", "copy"},
+		"statements that may wait": {statements, "PRIMARY KEY", "23505", "own"},
+		"computed results":         {three + " RETURNING id, k + 0, at", "PRIMARY KEY", "23505", "arrays"},
+		"two shapes":               {"INSERT INTO t (k) VALUES ($1), ($2 + 0), ($3) RETURNING id, k, at", "PRIMARY KEY", "23505", "own"},
 	}
 	eachNamed(t, loads, func(t *testing.T, l load) {
-		schema := []string{"CREATE TABLE t (id bigserial, k int PRIMARY KEY, at timestamptz DEFAULT now()); INSERT INTO t (k) VALUES (0)"}
+		schema := []string{"CREATE TABLE t (id bigserial, k int " + l.rule + ", at timestamptz DEFAULT now()); INSERT INTO t VALUES (0, 0)"}
 		eachStage(t, schema, func(t *testing.T, s *stage) {
 			c := s.crowd(s.proxied(), 40)
 			c.warm(unitsOf(l.sql))
@@ -197,7 +199,7 @@ func TestCrowdOfUnits(t *testing.T) {
 				made = append(made, c.abreast(unitsOf(l.sql))...)
 			}
 			made = append(made, c.send(1000, unitsOf(l.sql))...)
-			expectCodes(t, made, badGet("23505"))
+			expectCodes(t, made, badGet(l.code))
 			var told []string
 			for _, e := range made {
 				if !isBad(e.n) {
@@ -218,7 +220,7 @@ func TestCrowdOfUnits(t *testing.T) {
 }
 
 func TestParentsAndChildrenOfManyUnitsAreCopied(t *testing.T) {
-	schema := []string{"CREATE TABLE u (id bigserial, k int); CREATE TABLE t (k int PRIMARY KEY); ALTER TABLE u ADD FOREIGN KEY (k) REFERENCES t"}
+	schema := []string{"CREATE TABLE u (id uuid DEFAULT gen_random_uuid(), k int); CREATE TABLE t (k int PRIMARY KEY, id bigserial); ALTER TABLE u ADD FOREIGN KEY (k) REFERENCES t"}
 	eachStage(t, schema, func(t *testing.T, s *stage) {
 		order := func(n int) harness.Step {
 			return statement{sql: "INSERT INTO t VALUES ($1) && INSERT INTO u (k) VALUES ($1), ($2)"}.with(int4(n), int4(n), ifBad(n, -1, n)).step

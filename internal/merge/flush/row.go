@@ -18,6 +18,8 @@ type Row struct {
 	Cells []value.Cell // one for each of the plan's slots
 	Zone  string       // the client's TimeZone; empty for its login's
 	Own   Original
+	// Statement says which of its unit's it is from, if it has one.
+	Statement int
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.
 	Keys []uint64
 	// Echoes has the values of its reply that come from its cells or from constants, each behind its length.

@@ -24,46 +24,40 @@ type Unit struct {
 	Blamed *Row
 
 	shapes  []*Shape // in the order of their first rows
-	freedom freedom
+	gathers bool     // its rows may be sorted by their shapes, among those of like units
 	tick    int
 }
 
-// freedom is how a unit's rows may be sorted among those of like units.
-type freedom uint8
-
-const (
-	unsorted freedom = iota
-	byShape
-	byKey // within each shape
-)
-
 // Join makes a unit of u.Rows, which have been prepared.
 func (u *Unit) Join() {
-	u.shapes, u.Blamed, u.freedom = u.shapes[:0], u.Rows[0], byKey
+	u.shapes, u.Blamed, u.gathers = u.shapes[:0], u.Rows[0], true
 	for _, r := range u.Rows {
 		s := r.Form.Shape
 		if r.unit = u; !slices.Contains(u.shapes, s) {
-			if slices.ContainsFunc(u.shapes, func(earlier *Shape) bool { return !s.Plan.Independent(earlier.Plan) }) {
-				u.freedom = unsorted
-			}
+			u.gathers = u.gathers && !slices.ContainsFunc(u.shapes, func(earlier *Shape) bool { return !s.Plan.Independent(earlier.Plan) })
 			u.shapes = append(u.shapes, s)
 		}
-		if s.Plan.Conflict == plan.DoUpdate && (!s.Plan.InUnit.Commutes || !r.HasExactKey()) {
-			u.freedom = min(u.freedom, byShape)
-		}
 	}
-	if len(u.shapes) > 1 && !u.bringsParents() {
-		u.freedom = unsorted
-	}
+	drawsLate := u.drawsBehindALock()
+	u.gathers = u.gathers && !drawsLate && !u.SharesKeys() && u.bringsParents()
 	for _, r := range u.Rows {
 		s := r.Form.Shape
 		clause := s.Plan.Conflict != plan.NoClause
-		r.apart = s.Plan.Code != nil || clause && s.returnedSequences() > 0 || s.Plan.Conflict == plan.DoUpdate && !r.HasExactKey()
-		r.copyable, r.exempt = r.copyable && u.freedom >= byShape && !clause, 0
+		r.apart = s.Plan.Code != nil || (clause || drawsLate) && s.Plan.InUnit.Rises || s.Plan.Conflict == plan.DoUpdate && !r.HasExactKey()
+		r.copyable, r.exempt = r.copyable && u.gathers, 0
 		for _, other := range u.shapes {
 			r.exempt |= s.Plan.MisledBy(other.Plan)
 		}
 	}
+}
+
+// drawsBehindALock reports whether a statement that may wait for another transaction precedes one whose values tell when they were drawn.
+// A shared statement would draw those ahead.
+func (u *Unit) drawsBehindALock() bool {
+	waits := slices.IndexFunc(u.Rows, func(r *Row) bool { return r.Form.Shape.Plan.InUnit.Waits })
+	return waits >= 0 && slices.ContainsFunc(u.Rows, func(r *Row) bool {
+		return r.Statement > u.Rows[waits].Statement && r.Form.Shape.Plan.InUnit.Rises
+	})
 }
 
 // bringsParents reports whether none of its rows could find a parent in a like unit that is to follow it, or in a later row of its own.
@@ -213,7 +207,7 @@ func (p *program) orderUnits() {
 		if u.tick, rows = i, append(rows, u.Rows...); i+1 < len(units) && compareUnits(u, units[i+1]) == 0 {
 			continue
 		}
-		if u.freedom >= byShape {
+		if u.gathers {
 			u.gather(rows[first:])
 		}
 		first = len(rows)
@@ -245,26 +239,18 @@ func compareShapes(x, y *Shape) int {
 }
 
 func compareUnits(a, b *Unit) int {
-	return cmp.Or(slices.CompareFunc(a.shapes, b.shapes, compareShapes), cmp.Compare(a.freedom, b.freedom), cmp.Compare(a.Rows[0].encoding, b.Rows[0].encoding))
+	switch {
+	case a.gathers == b.gathers:
+		return cmp.Or(slices.CompareFunc(a.shapes, b.shapes, compareShapes), cmp.Compare(a.Rows[0].encoding, b.Rows[0].encoding))
+	case a.gathers:
+		return 1
+	}
+	return -1
 }
 
-// gather sorts the rows of units like u as far as they may be. Two rows of one key stay in their order.
+// gather sorts the rows of units like u by their shapes.
 func (u *Unit) gather(rows []*Row) {
-	byKey := u.freedom == byKey
 	slices.SortStableFunc(rows, func(a, b *Row) int {
-		if a.Form.Shape == b.Form.Shape && byKey && a.mayUpdate() {
-			return compareKeys(a, b)
-		}
 		return slices.Index(u.shapes, a.Form.Shape) - slices.Index(u.shapes, b.Form.Shape)
 	})
-	for byKey && len(rows) > 0 {
-		n := 1
-		for n < len(rows) && rows[n].Form.Shape == rows[0].Form.Shape {
-			n++
-		}
-		if rows[0].mayUpdate() {
-			batch.Rounds(rows[:n], sameKey)
-		}
-		rows = rows[n:]
-	}
 }

@@ -73,11 +73,17 @@ func (b *builder) buildGuards() {
 	}
 }
 
+// isNew reports whether each row draws an ID or a UUID for one of a key's columns.
+func (b *builder) isNew(key catalog.Key) bool {
+	return slices.ContainsFunc(key.Columns, func(name string) bool {
+		c := b.columns[name]
+		return (c.drawn || c == b.uuidColumn()) && !c.changed
+	})
+}
+
 // onlyKey returns a conflict target, if new rows are likely to repeat just one of the table's keys and the role may name that.
 func (b *builder) onlyKey() string {
-	keys := slices.DeleteFunc(slices.Clone(b.Table.Keys), func(key catalog.Key) bool {
-		return slices.ContainsFunc(key.Columns, func(name string) bool { return b.columns[name].drawn || b.columns[name] == b.uuidColumn() })
-	})
+	keys := slices.DeleteFunc(slices.Clone(b.Table.Keys), b.isNew)
 	if len(keys) == 0 || !keys[0].Plain || !b.Table.Readable ||
 		slices.ContainsFunc(keys[1:], func(key catalog.Key) bool { return !slices.Equal(key.Columns, keys[0].Columns) }) { // partitions repeat it
 		return ""

@@ -14,14 +14,16 @@ type InUnit struct {
 	SharesTime bool
 	// ExactKey says that two of them update the same row only if their cells for the first of the Keys are equal.
 	ExactKey bool
-	// Commutes says that otherwise their order does not matter.
-	Commutes bool
+	// Waits says that one may wait for another transaction's row.
+	Waits bool
+	// Rises says that their values or effects may tell when they were written, as an ID from a sequence does.
+	Rises bool
 	// Slots has, by its name, each column that stores just what one slot holds.
 	Slots map[string]int
 	// TimesStatement says that they read the time of their statement, which is that of the unit only for its first.
 	TimesStatement bool
 
-	showsOrder bool // their values or effects may tell when they were written
+	showsOrder bool // Rises, other than by their own sequences
 }
 
 const hintByItself = "Send each row by itself, in autocommit."
@@ -38,15 +40,13 @@ func (b *builder) buildInUnit() {
 	u.showsOrder = u.showsOrder || p.Code != nil
 	u.Slots = map[string]int{}
 	for _, c := range b.row {
-		if c.direct && c.base.modifier < 0 && p.Conflict == NoClause {
+		if c.direct && !c.changed && c.base.modifier < 0 && p.Conflict == NoClause {
 			u.Slots[c.Name] = c.slots[0]
 		}
 	}
-	setsKey := func(k catalog.Key) bool {
-		return !k.Plain || slices.ContainsFunc(k.Columns, func(name string) bool { return b.columns[name].Generated || slices.Contains(b.assignedColumns(), name) })
-	}
-	u.Commutes = u.ExactKey && !b.Table.UnlistedKeys && !u.showsOrder && len(p.Sequences) == 0 && !slices.ContainsFunc(b.Table.Keys, setsKey) &&
-		!slices.ContainsFunc(b.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Self })
+	u.Rises = u.showsOrder || len(p.Sequences) > 0
+	u.Waits = p.Conflict != NoClause || p.Code != nil || len(b.Table.ForeignKeys) > 0 || b.Table.UnlistedKeys ||
+		slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return !b.isNew(k) })
 	switch {
 	case p.OncePerKey, p.MaySkip() && !p.SkipIsAnswer:
 		u.Refusal = refuse(hintByItself, "it is one of several rows, and may have to run apart from others with its key or time")
@@ -69,20 +69,13 @@ func (b *builder) vetOrderOfRows() error {
 	if len(drawing) > 1 {
 		return refuse(hintByItself, "it has several rows, each of which draws from sequences for several columns")
 	}
-	early, late := b.actsInValues, false
 	for _, t := range b.triggers() {
-		f := b.functionOf(t)
 		if !t.ForRow || t.Transitions {
 			return refuse(hintByItself, "it has several rows, and trigger %s sees all of them at once", t.Name)
-		} else if !f.Acts() {
-			continue
 		}
-		drawsAlike := len(drawing) > 0 && slices.Contains(f.Work.Sequences, drawing[0].draws[0])
-		early, late = early || t.Before || drawsAlike, late || !t.Before
 	}
-	own := func(oid uint32) bool { return overlap(b.Names.Reached[oid].Members, b.Table.Members) }
-	if late && (early || slices.ContainsFunc(b.plan.Code.Written, own)) {
-		return refuse(hintByItself, "it has several rows, and its AFTER triggers must follow what is done for the last of them")
+	if i := slices.IndexFunc(b.Names.Functions, catalog.Function.Acts); i >= 0 {
+		return refuse(hintByItself, "it has several rows, and function %s does more than compute", b.Names.Functions[i].Name)
 	}
 	return nil
 }
