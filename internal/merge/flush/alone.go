@@ -32,10 +32,15 @@ var aloneInTime = Statement{
 	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
-// RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do.
+// RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do,
+// or the table's check would have a snapshot from before the table's lock.
 func (r *Row) RunsAlone() bool {
-	code := r.Form.Shape.Plan.Code
-	return code == nil || r.Form.Shape.Plan.Verb != sqltext.Calls && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
+	p := r.Form.Shape.Plan
+	if p.Table.OneSnapshot {
+		return false
+	}
+	code := p.Code
+	return code == nil || p.Verb != sqltext.Calls && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
 }
 
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.

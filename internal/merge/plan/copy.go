@@ -110,10 +110,18 @@ func (p *Plan) ClauseSQL() string { return p.LockSQL() + " " + p.conflict }
 // its ID, so whoever holds the table may read or move the sequence. LOCK would need a transaction block and
 // more rights. The NULLs keep the planner from folding unused defaults, which may fail.
 func (p *Plan) LockSQL() string {
-	if p.Verb == sqltext.Calls {
+	switch p.Verb { // each has its own, since planning runs the code of that verb's policies
+	case sqltext.Calls:
 		return "SELECT"
-	} else if p.Keyed() {
+	case sqltext.Deletes:
 		return "DELETE FROM ONLY " + p.target + " WHERE false"
+	case sqltext.Updates:
+		c := p.assigned[0]
+		if c.sql != "DEFAULT" {
+			c.sql = c.name
+		}
+		return fmt.Sprintf("UPDATE ONLY %s SET %s = %s WHERE false", p.target, c.name, c.sql)
+	case sqltext.Inserts:
 	}
 	var nulls []string
 	for range p.columns {

@@ -67,14 +67,15 @@ func (b *builder) triggerStages(before, forRow bool) (stages [][]uint32) {
 	return stages
 }
 
-// vetSelectedDraw refuses a SELECT that draws ahead of an earlier column's default, since a plan draws in the table's order.
+// vetSelectedDraw refuses draws that a plan could make in another order. VALUES draws in the table's, but a SELECT, which may be
+// the client's or the plan's, draws ahead of the defaults.
 func (b *builder) vetSelectedDraw() {
-	draws := false
+	var earlier []uint32
 	for _, c := range b.row {
-		if draws && b.Insert.Select && c.given != nil && len(c.draws) > 0 {
+		if len(earlier) > 0 && b.Insert.Select && c.given != nil && len(c.draws) > 0 || c.listed && overlap(c.draws, earlier) {
 			b.note(errDrawOrder)
 		}
-		draws = draws || len(c.draws) > 0
+		earlier = append(earlier, c.draws...)
 	}
 }
 

@@ -46,8 +46,6 @@ func (b *builder) uuidColumn() *column {
 func (b *builder) echo(c *column) (Known, bool) {
 	e := &Echo{Column: value.Column{Type: b.valueType(c.base.Type), Modifier: c.base.modifier}, Slot: -1}
 	switch {
-	case slices.ContainsFunc(b.Table.Expressions, func(e catalog.Expression) bool { return strings.HasSuffix(e.Place, "of a partition") }):
-		return Known{}, false // before 16, a partition can generate a column that its table does not
 	case c.direct:
 		e.Slot = c.slots[0]
 	case c.listed || c.Generated || c.Identity != "":
@@ -64,7 +62,9 @@ func (b *builder) echo(c *column) (Known, bool) {
 
 // noteKnown lists the client's columns if the proxy knows them all, and the role may read them.
 func (b *builder) noteKnown() {
-	if !b.Table.Readable || b.plan.Keyed() {
+	// Before 16, a partition can generate a column that its table does not.
+	generates := func(e catalog.Expression) bool { return strings.HasSuffix(e.Place, "of a partition") }
+	if !b.Table.Readable || b.plan.Keyed() || slices.ContainsFunc(b.Table.Expressions, generates) {
 		return
 	}
 	var all []Known

@@ -97,7 +97,7 @@ func (b *builder) vetRead(reader string, facts *catalog.Table, conditions []plai
 	case b.Table.OneSnapshot:
 		return errOneSnapshot(reader, facts.Name)
 	}
-	b.plan.Code.Read = append(b.plan.Code.Read, facts.OID)
+	b.plan.Code.Read, b.read = append(b.plan.Code.Read, facts.OID), append(b.read, facts)
 	return nil
 }
 
@@ -107,8 +107,8 @@ func (b *builder) vetReadsAgainstWrites() error {
 	for _, oid := range b.plan.Code.Written {
 		written = append(written, b.Names.Reached[oid].Members...)
 	}
-	for _, oid := range b.plan.Code.Read {
-		if t := b.Names.Reached[oid]; slices.ContainsFunc(t.Members, func(member uint32) bool { return slices.Contains(written, member) }) {
+	for _, t := range b.read {
+		if slices.ContainsFunc(t.Members, func(member uint32) bool { return slices.Contains(written, member) }) {
 			return refuse("Use a unique key and ON CONFLICT, or RETURNING.", "it reads %s, and also writes it", t.Name)
 		}
 	}
@@ -130,7 +130,7 @@ func (b *builder) buildSource() {
 	b.note(err)
 	for _, c := range b.row {
 		if c.direct && !b.holdsAny(c, c.base.OID) {
-			p.witnesses = append(p.witnesses, c.assigned(c.sql))
+			b.witnessAssignment(c, c.sql)
 		}
 	}
 	for _, s := range p.Sequences {

@@ -189,10 +189,11 @@ type builder struct {
 	mayDraw      []uint32 // the statement's own sequences, if it may store no row
 	draws        []uint32 // the sequences of the column that is being filled, and then those of what follows
 	works        []*plain.Work
-	sharesCode   bool     // it reads the transaction's time or ID
-	drawsEarly   bool     // it may draw before the statement's own columns do
-	actsInValues bool     // it does more than compute, and not only in triggers
-	exactKey     []string // see noteExactKey
+	read         []*catalog.Table // those of Code.Read
+	sharesCode   bool             // it reads the transaction's time or ID
+	drawsEarly   bool             // it may draw before the statement's own columns do
+	actsInValues bool             // it does more than compute, and not only in triggers
+	exactKey     []string         // see noteExactKey
 }
 
 // Build plans a statement. Its error is a *Refusal or catalog.ErrChanging.

@@ -45,7 +45,8 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 	if e.Default {
 		return b.defaultAssignment(c)
 	}
-	if own := c.given; e.Plain != nil && c.direct && own.Plain.Param == e.Plain.Param &&
+	// EXCLUDED is the row as its triggers have left it.
+	if own := c.given; e.Plain != nil && c.direct && len(b.triggers()) == 0 && own.Plain.Param == e.Plain.Param &&
 		slices.Equal(b.castTypes(own.Plain.Casts), b.castTypes(e.Plain.Casts)) {
 		return "EXCLUDED." + sqltext.QuoteIdent(c.Name), nil
 	}
@@ -57,7 +58,7 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 		c.twin, b.assignedSlots[c.Name] = slot, slot
 		b.binding.Sources[slot].Codec.NotNull = false // that is tested only if there is a conflict
 		if !b.holdsAny(c, c.base.OID) {
-			b.plan.witnesses = append(b.plan.witnesses, c.assigned(slotSQL(slot)))
+			b.witnessAssignment(c, slotSQL(slot))
 		}
 		return slotSQL(slot), nil
 	}

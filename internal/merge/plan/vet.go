@@ -90,6 +90,11 @@ func (b *builder) vetTable() {
 	if effect, name := b.effect(""); effect > catalog.Pure {
 		b.note(refuse(hintBuiltIn, "an operator or a cast may call function %s", name))
 	}
+	for _, f := range b.Names.Functions { // a plan finds these by their spelling, and puts its own in their place
+		if !f.BuiltIn && (sqltext.IsClockFunction(f.Name) || f.Name == "nextval") {
+			b.note(refuse("Give the function another name.", "the name %s may stand for a function that is not built in", f.Name))
+		}
+	}
 	if b.Names.Types[tsqueryOID] != nil {
 		b.note(errSearchQuery)
 	}

@@ -25,7 +25,7 @@ func (b *builder) addWitnesses(e sqltext.Expr, target *column, slot func(param i
 		bare := part.Plain != nil && !slices.ContainsFunc(b.castTypes(part.Plain.Casts), func(t uint32) bool { return t != b.Params[part.Plain.Param-1] })
 		switch {
 		case part.Result && target != nil && target.base.Usable && (!bare || !b.holdsAny(target, b.Params[part.Plain.Param-1])):
-			b.plan.witnesses = append(b.plan.witnesses, target.assigned(sql))
+			b.witnessAssignment(target, sql)
 		case !bare:
 			b.plan.witnesses = append(b.plan.witnesses, sql)
 		}
@@ -88,6 +88,16 @@ func (b *builder) holdsAny(c *column, oid uint32) bool { return c.Type == oid &&
 var lengthChecks = map[uint32]string{
 	pgtype.VarcharOID: `pg_catalog."varchar"`, pgtype.BPCharOID: "pg_catalog.bpchar",
 	pgtype.BitOID: `pg_catalog."bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
+}
+
+// witnessAssignment adds the witness for assigning sql to c. No function tests the lengths of an array's elements.
+func (b *builder) witnessAssignment(c *column, sql string) {
+	if c.base.Element != 0 {
+		if element := b.baseOf(c.base.Element, c.base.modifier); element.modifier >= 0 && lengthChecks[b.innermost(element.Type).OID] != "" {
+			b.note(refuse("Assign its EXCLUDED value, or give its elements no length.", "column %s is an array whose elements have a length, and a row may not be written", c.Name))
+		}
+	}
+	b.plan.witnesses = append(b.plan.witnesses, c.assigned(sql))
 }
 
 // assigned returns an expression that fails if assigning sql to c would.

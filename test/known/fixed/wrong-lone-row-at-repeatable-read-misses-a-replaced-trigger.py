@@ -14,7 +14,7 @@ FUNCTION = "CREATE OR REPLACE FUNCTION stamp_{}() RETURNS trigger LANGUAGE plpgs
 
 
 def stored(server, endpoint, table):
-    """Returns the application_name of the backend on which the row has waited, and what became of the row."""
+    """Returns what became of a row that has waited for the migration."""
     server.sql(
         f"CREATE TABLE {table} (id int, at timestamptz, author text)",
         FUNCTION.format(table, ""),
@@ -28,20 +28,15 @@ def stored(server, endpoint, table):
 
     migration.must(f"BEGIN; LOCK {table} IN SHARE MODE; " + FUNCTION.format(table, "NEW.author := current_setting('app.usr', true);"))
     client.send(Parse(insert), Bind(99, "now"), Execute(), SYNC)
-    waiting = until(lambda: watcher.must("SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"), step=0)
+    assert until(lambda: watcher.must("SELECT application_name FROM pg_stat_activity WHERE wait_event = 'relation'"), step=0)
     migration.must("COMMIT")
-    return waiting[0][0], (client.read().gist, server.sql(f"SELECT author FROM {table} WHERE id = 99"))
+    return client.read().gist, server.sql(f"SELECT author FROM {table} WHERE id = 99")
 
 
 def case(site):
     server = site.postgres()
-    node = site.proxy(server)
-    _, direct = stored(server, server, "direct")
-    attempts = [stored(server, node, f"note{n}") for n in range(5)]  # a busy machine may miss the 25 ms
-    if not any(backend == "pgcarpool flush" for backend, _ in attempts):
-        raise RuntimeError(f"no row has run alone on a flush's backend: {attempts}")
-    for _, proxied in attempts:
-        same(direct, proxied, "the reply and the stored author")
+    node = site.proxy(server, "--flush-lock-wait", "20s", "--flush-statement-timeout", "60s", "--study-wait", "20s")
+    same(stored(server, server, "direct"), stored(server, node, "proxied"), "the reply and the stored author")
 
 
 main(case)
