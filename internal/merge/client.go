@@ -209,7 +209,7 @@ func (c *Client) admit() (*template, *verdict) {
 // fill makes a row of the current statement, or else sets c.result.
 func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	r := c.request
-	row.Zone = c.scopes.zone
+	row.UTC = c.scopes.utc
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)

@@ -77,9 +77,6 @@ func limitsOf(code *plan.Code) (limits []string) {
 	if code.Turn != 0 {
 		limits = append(limits, "A function locks rows, so its batches take turns.")
 	}
-	if code.HoldsZone {
-		limits = append(limits, "A function may have a local time as a constant, so it is planned again whenever the next row has another TimeZone.")
-	}
 	if code.CustomPlans {
 		limits = append(limits, "It gives values to a function in SQL, so each row is planned anew. One in PL/pgSQL would not need that.")
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// scope is all of a session that can change what a statement means, but for its TimeZone, which each row carries.
+// scope is all of a session that can change what a statement means.
 type scope struct {
 	login    backend.Login
 	settings backend.Settings // those of its flushes
@@ -30,7 +30,8 @@ func (s scope) withoutPath() (scope, bool) {
 // Few inserts can read those, and each client may have its own.
 type scopes struct {
 	plain, habitual, custom unique.Handle[scope]
-	zone, planMode, path    string
+	planMode, path          string
+	utc                     bool     // that is its TimeZone
 	schemas                 []string // see parsePath
 	customBytes             int
 	compiles                bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
@@ -61,7 +62,6 @@ var inertSettings = []string{
 
 // flushSettings replace the client's own on a flush.
 var flushSettings = []backend.Param{
-	{Name: "TimeZone", Value: flush.BaseZone},
 	{Name: "plan_cache_mode", Value: "force_generic_plan"},
 	{Name: "jit", Value: "off"},
 	{Name: "enable_seqscan", Value: "off"}, // a plan made while a parent table is small must last
@@ -76,7 +76,8 @@ func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.D
 	var s scopes
 	s.path, _ = settings.Get("search_path")
 	s.schemas = parsePath(s.path)
-	s.zone, _ = settings.Get("TimeZone")
+	zone, _ := settings.Get("TimeZone")
+	s.utc = zone == "UTC" || zone == "Etc/UTC"
 	s.planMode, _ = settings.Get("plan_cache_mode")
 	for _, name := range inertSettings {
 		settings = settings.Without(name)

@@ -1,6 +1,7 @@
 package merging
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -23,4 +24,22 @@ func TestSettings(t *testing.T) {
 			s.check("abreast", r, true, func(i int) harness.Transcript { return s.alone(r.inserts[i]) })
 		})
 	})
+}
+
+// Each zone has forms and queues of its own, of which the node keeps only so many.
+func TestClientsInMoreZonesThanFormsAreKept(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (zone text, at timestamptz)"}, func(t *testing.T, s *stage) {
+		const zones = 300
+		var clients []*harness.Client
+		for n := range zones {
+			zone := fmt.Sprintf("ABC%d:%02d", n/60, n%60)
+			clients = append(clients, s.send(s.proxied().With("TimeZone", zone), harness.Extended("INSERT INTO t VALUES ($1, $2)", zone, "2030-01-10 09:00")))
+		}
+		for _, client := range clients {
+			expect(t, client, "")
+		}
+		if right := s.count("SELECT count(*) FROM t WHERE at AT TIME ZONE zone = '2030-01-10 09:00'"); right != zones {
+			t.Errorf("%d of %d rows have their client's time", right, zones)
+		}
+	}, "--max-insert-forms", "16")
 }

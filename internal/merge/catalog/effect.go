@@ -104,22 +104,3 @@ func (f Function) Timed() bool {
 	}
 	return f.Native && f.Stored && slices.ContainsFunc(f.Types, func(oid uint32) bool { return oid < FirstUserOID && !catalog.Timeless(oid) })
 }
-
-// Zoneless reports whether f is known to give the same in every TimeZone.
-func (f Function) Zoneless() bool {
-	if f.Work != nil {
-		return !f.Work.Has(plain.Times)
-	}
-	switch f.Effect() {
-	case Pure:
-		return f.Volatility == Immutable && !f.Timed() || f.Name == "current_setting"
-	case Clock:
-		return true
-	case Fresh:
-		return f.Name != "uuidv7" || f.Arguments == 0 // it adds an interval to the time, and a day's length depends on the zone
-	case Transaction:
-		return f.Name != "age"
-	default:
-		return false
-	}
-}

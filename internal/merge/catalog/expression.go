@@ -18,18 +18,16 @@ type Expression struct {
 	Column int    // if not zero, it runs only as this column's default
 	Text   string // empty for an index, a partition key, and what only a partition has
 
-	Unknown   string   // the first kind of node that is not in nodes; if there is one, the facts below may be incomplete
-	Calls     []uint32 // with repeats
-	Folded    []uint32 // those of Calls that take no column, and that the planner makes once if they are immutable
-	Casts     []uint32 // the types that it casts to without a call, and those of its constants that are not built in
-	Reads     []int    // the numbers of the columns that it reads, with 0 for a whole row or a system column
-	Constant  uint32   // the type of its first constant
-	Schema    bool     // has CURRENT_SCHEMA
-	Subquery  bool
-	Clock     bool // has CURRENT_TIMESTAMP or its like; now() is among Calls
-	ClockText bool // has a cast through text, to a type that could read the word "now"
-	// Zoned says that TimeZone may matter to what is not among Calls: a cast through text, a comparison of rows, or SQL/JSON.
-	Zoned       bool
+	Unknown     string   // the first kind of node that is not in nodes; if there is one, the facts below may be incomplete
+	Calls       []uint32 // with repeats
+	Folded      []uint32 // those of Calls that take no column, and that the planner makes once if they are immutable
+	Casts       []uint32 // the types that it casts to without a call, and those of its constants that are not built in
+	Reads       []int    // the numbers of the columns that it reads, with 0 for a whole row or a system column
+	Constant    uint32   // the type of its first constant
+	ShowsPath   bool     // has CURRENT_SCHEMA, or a regclass or its like that is not for nextval
+	Subquery    bool
+	Clock       bool // has CURRENT_TIMESTAMP or its like; now() is among Calls
+	ClockText   bool // has a cast through text, to a type that could read the word "now"
 	RowOperator bool // compares rows with a user's operator, which is not among Calls
 	SystemID    bool // names xmin or its like
 	Lazy        bool // may leave some of its calls out
@@ -81,17 +79,29 @@ func (e *Expression) readTree(tree string) {
 	tree = escaped.ReplaceAllString(tree, "_")
 	e.Folded = foldedCalls(tree)
 	var all traits
-	hasTimes := false
+	names := 0
 	for w := words(strings.Fields(tree)); len(w) > 0; w = w[1:] {
 		if brace := strings.LastIndexByte(w[0], '{'); brace >= 0 {
 			all |= e.readNode(w[0][brace+1:], w)
 			continue
 		}
 		e.readField(w)
-		hasTimes = hasTimes || slices.Contains(typeFields, w[0]) && !catalog.Timeless(w.number(1))
+		if slices.Contains(typeFields, w[0]) && slices.Contains(nameTypes, w.number(1)) {
+			names++
+		} else if w[0] == ":funcid" && w.number(1) == NextvalOID {
+			names--
+		}
 	}
-	e.Subquery, e.Lazy = all&subquery != 0, all&lazy != 0
-	e.Zoned = all&zoned != 0 || all&converts != 0 && (hasTimes || e.Clock)
+	e.Subquery, e.Lazy, e.ShowsPath = all&subquery != 0, all&lazy != 0, e.ShowsPath || names > 0
+}
+
+// NextvalOID is that of the built-in function.
+const NextvalOID = 1574
+
+// nameTypes are regclass and its like, and then their arrays. The text of their values depends on search_path.
+var nameTypes = []uint32{
+	24, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4191,
+	1008, 2207, 2208, 2209, 2210, 2211, 3735, 3770, 4192,
 }
 
 // foldedCalls returns the functions that a tree calls with no column or VALUE among their arguments.
@@ -120,7 +130,7 @@ func foldedCalls(tree string) (calls []uint32) {
 func (e *Expression) readNode(kind string, w words) traits {
 	its, known := nodes[kind]
 	if operation := w.number(2); kind == "SQLVALUEFUNCTION" {
-		e.Clock, e.Schema = e.Clock || operation <= lastClockOperation, e.Schema || operation == schemaOperation
+		e.Clock, e.ShowsPath = e.Clock || operation <= lastClockOperation, e.ShowsPath || operation == schemaOperation
 		known = operation <= schemaOperation
 	}
 	if !known {

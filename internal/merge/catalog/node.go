@@ -6,10 +6,6 @@ type traits uint8
 const (
 	// lazy nodes may leave some of their operands out.
 	lazy traits = 1 << iota
-	// converts says that it calls functions of its operands' types, which TimeZone may affect if those are times.
-	converts
-	// zoned says that TimeZone may affect it, whatever the types are.
-	zoned
 	// subquery says that it reads tables.
 	subquery
 )
@@ -24,10 +20,7 @@ var nodes = map[string]traits{
 
 	"BOOLEXPR": lazy, "CASEEXPR": lazy, "CASEWHEN": lazy, "COALESCEEXPR": lazy, "SUBSCRIPTINGREF": lazy,
 
-	"COERCEVIAIO": converts, "ROWCOMPAREEXPR": converts | lazy, "JSONCONSTRUCTOREXPR": converts,
-
-	// JSON_VALUE and its kin. Their paths can hold times, as in $.datetime().
-	"JSONEXPR":     zoned | lazy,
+	"COERCEVIAIO": 0, "ROWCOMPAREEXPR": lazy, "JSONCONSTRUCTOREXPR": 0, "JSONEXPR": lazy,
 	"JSONBEHAVIOR": 0, "JSONFORMAT": 0, "JSONISPREDICATE": 0, "JSONRETURNING": 0, "JSONVALUEEXPR": 0,
 
 	"SUBLINK": subquery,

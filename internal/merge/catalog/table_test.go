@@ -67,11 +67,11 @@ func TestFacts(t *testing.T) {
 		same(t, "referenced", []bool{table.Columns[0].Referenced, table.Columns[1].Referenced}, []bool{true, false})
 		var clocks []string
 		for _, e := range table.Expressions {
-			clocks = append(clocks, fmt.Sprint(e.Text, ": ", e.Clock, e.Zoned, e.ClockText, len(e.Calls)))
+			clocks = append(clocks, fmt.Sprint(e.Text, ": ", e.Clock, e.ShowsPath, e.ClockText, len(e.Calls)))
 		}
 		same(t, "expressions", clocks, []string{
 			"((b)::integer > 0): false false false 1", "CURRENT_USER: false false false 1", "CURRENT_DATE: true false false 0",
-			"('now'::text)::timestamp with time zone: false true true 0", "nextval('t_n_seq'::regclass): false false false 2",
+			"('now'::text)::timestamp with time zone: false false true 0", "nextval('t_n_seq'::regclass): false false false 2",
 		})
 
 		past := table.Column("e").Type

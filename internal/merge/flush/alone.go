@@ -21,15 +21,15 @@ type Verdict struct {
 
 // aloneSetUp gives a row's transaction what the client's own would have had, but for the wait for locks.
 var aloneSetUp = Statement{
-	SQL: `SELECT WHERE pg_catalog.set_config('lock_timeout', $1, true) IS NOT NULL AND pg_catalog.set_config('TimeZone', $2, true) IS NOT NULL
-  AND pg_catalog.set_config('plan_cache_mode', $3, true) IS NOT NULL`,
-	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
+	SQL: `SELECT WHERE pg_catalog.set_config('lock_timeout', $1, true) IS NOT NULL
+  AND pg_catalog.set_config('plan_cache_mode', $2, true) IS NOT NULL`,
+	Params: []uint32{pgtype.TextOID, pgtype.TextOID},
 }
 
 // aloneInTime also does what limitTime does.
 var aloneInTime = Statement{
-	SQL:    aloneSetUp.SQL + " AND pg_catalog.set_config('transaction_timeout', $4, true) IS NOT NULL",
-	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
+	SQL:    aloneSetUp.SQL + " AND pg_catalog.set_config('transaction_timeout', $3, true) IS NOT NULL",
+	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
 // RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do,
@@ -40,7 +40,7 @@ func (r *Row) RunsAlone() bool {
 		return false
 	}
 	code := p.Code
-	return code == nil || p.Verb != sqltext.Calls && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.HoldsZone && !code.CustomPlans
+	return code == nil || p.Verb != sqltext.Calls && (len(code.Sequences) == 0 || code.DrawsAfter) && !code.CustomPlans
 }
 
 // RunAlone runs a row as its client's own text, in a transaction of its own. It waits for each lock for at most lockWait.
@@ -76,7 +76,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 		planMode = customPlans
 	}
 	p.prepare(&shape.currvals, step{}) // now, since a failure would skip that
-	settings := [][]byte{milliseconds(lockWait), orLogins(r.Zone), orLogins(planMode)}
+	settings := [][]byte{milliseconds(lockWait), orLogins(planMode)}
 	if limit := p.backend.conn.TransactionLimit(); limit > 0 {
 		p.call(&aloneInTime, append(settings, milliseconds(limit))...)
 	} else {
@@ -172,4 +172,12 @@ func (b *Backend) verdict(r *Row, end, after ending) Verdict {
 		v.Refusal = e
 	}
 	return v
+}
+
+// orLogins returns a setting's value as set_config takes it, where NULL stands for the login's.
+func orLogins(value string) []byte {
+	if value == "" {
+		return nil
+	}
+	return []byte(value)
 }

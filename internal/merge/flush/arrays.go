@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"strconv"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -16,13 +14,9 @@ func (p *program) arrays(piece *piece) {
 	rows := p.rows[piece.first:piece.end]
 	s := p.shaped(rows[0].Form.Shape)
 	key := variantKey{guards: s.inline, ticks: p.job.Units, folds: rows[0].folded, onlyKey: s.probes && s.on&plan.GuardUnique == 0}
-	zone := ""
 	for _, r := range rows {
 		if r.Form.list >= 0 {
 			key.lists |= 1 << r.Form.list
-		}
-		if r.zoned {
-			key.zones, zone = key.zones || zone != "" && zone != r.zone(), r.zone()
 		}
 	}
 	v := s.variant(key)
@@ -38,9 +32,6 @@ func (p *program) arrays(piece *piece) {
 			r.Fate, r.Guard = fate, guard
 		}
 	}
-	if !key.zones && zone != "" {
-		p.enter(zone)
-	}
 	p.tryTexts(s.Shape, s.inline, piece.first, piece.end)
 	onRow, onTag := readTagged, readArraysTag
 	if key.folds {
@@ -50,20 +41,6 @@ func (p *program) arrays(piece *piece) {
 		role: forRows, first: piece.first, end: piece.end, encoding: Arrays, guards: s.inline, variant: v, onRow: onRow, onTag: onTag,
 	})
 	p.bindArrays(name, s.Shape, piece.first, piece.end, nil, key, v.formats)
-}
-
-// appendZones appends the array of a Variant's Zones.
-func (p *program) appendZones(dst []byte, rows []*Row) []byte {
-	dst, mark := value.BeginArray(dst, pgtype.TextOID)
-	for _, r := range rows {
-		if !r.zoned || r.zone() == p.clock.current {
-			dst = wire.AppendValue(dst, nil)
-			continue
-		}
-		p.clock.current = r.zone()
-		dst = append(appendInt32(dst, len(p.clock.current)), p.clock.current...)
-	}
-	return value.EndArray(dst, mark, len(rows))
 }
 
 func (s *Shape) returnedSequences() (n int) {
@@ -81,9 +58,6 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 	out = wire.AppendString(wire.AppendString(out, ""), name) // the portal has no name
 	out = appendInt16(appendInt16(out, 1), int(wire.Binary))
 	params := s.params
-	if key.zones {
-		params++
-	}
 	if key.ticks || key.folds {
 		params++
 	}
@@ -102,9 +76,6 @@ func (p *program) bindArrays(name []byte, s *Shape, first, end int, reads []bool
 	}
 	if s.Plan.Parents != nil {
 		out = p.appendKnownParents(out, s, p.rows[first:end])
-	}
-	if key.zones {
-		out = p.appendZones(out, p.rows[first:end])
 	}
 	if key.ticks {
 		out = appendTicks(out, p.rows[first:end])

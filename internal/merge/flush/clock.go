@@ -3,103 +3,42 @@ package flush
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
-
-// BaseZone is the TimeZone that a Backend must have been given.
-const BaseZone = "UTC"
-
-// zone returns the TimeZone under which the server must see the row.
-func (r *Row) zone() string {
-	if !r.zoned || isUTC(r.Zone) {
-		return BaseZone
-	}
-	return r.Zone
-}
-
-func isUTC(zone string) bool { return zone == BaseZone || zone == "Etc/UTC" }
 
 // clock is what a flush knows of the server's time. The proxy has no clock or zone data of its own for rows.
 type clock struct {
-	now     int64 // the transaction's start, in the server's microseconds
-	current string
-	zones   []zone
-}
-
-// zone holds a TimeZone's offset at the transaction's start, and from the next whole second on.
-type zone struct {
-	name          string
+	now int64 // the transaction's start, in the server's microseconds
+	// The seconds that TimeZone is east of UTC then, and from the next whole second on.
 	offset, later int64
 }
 
-// enter makes a TimeZone the transaction's.
-func (p *program) enter(zone string) {
-	if p.clock.current != zone {
-		p.clock.current = zone
-		p.set("TimeZone", orLogins(zone))
+var offsetsStatement = Statement{SQL: `SELECT pg_catalog.date_part('timezone'::pg_catalog.text, pg_catalog.now()),
+  pg_catalog.date_part('timezone'::pg_catalog.text, pg_catalog.now() OPERATOR(pg_catalog.+) '00:00:01'::pg_catalog.interval)`, light: true}
+
+// readOffsets queues a step for those, if the proxy must write a row's local time.
+func (p *program) readOffsets() {
+	local := func(r *Row) bool {
+		return !r.UTC && (r.Form.localTime && r.answeredHere() || r.encoding == Copy && r.Form.Shape.Plan.Copy.Local)
+	}
+	if p.clock.offset, p.clock.later = 0, 0; slices.ContainsFunc(p.rows, local) {
+		p.query(&offsetsStatement, step{onRow: takeOffsets})
 	}
 }
 
-// orLogins returns a setting's value as set_config takes it, where NULL stands for the login's.
-func orLogins(value string) []byte {
-	if value == "" {
-		return nil
-	}
-	return []byte(value)
-}
-
-// clockStatement enters each zone in turn, and returns the time with its offsets there.
-var clockStatement = Statement{
-	SQL: `SELECT pg_catalog.now(), CASE WHEN pg_catalog.set_config('TimeZone', zone, true) IS NOT NULL THEN pg_catalog.date_part('timezone', pg_catalog.now()) END,
-  pg_catalog.date_part('timezone', pg_catalog.now() OPERATOR(pg_catalog.+) '00:00:01'::pg_catalog.interval)
-FROM (SELECT pg_catalog.unnest($1) AS zone OFFSET 0) AS zones`,
-	Params: []uint32{pgtype.TextArrayOID},
-}
-
-// readClock queues a step for the zones in which the proxy must write a row's time, if there are any.
-func (p *program) readClock() {
-	c := &p.clock
-	c.zones = c.zones[:0]
-	for _, r := range p.rows {
-		local := r.Form.localTime && r.answeredHere() || r.encoding == Copy && r.Form.Shape.Plan.Copy.Local
-		if local && !isUTC(r.Zone) && c.find(r.Zone) == nil {
-			c.zones = append(c.zones, zone{name: r.Zone})
-		}
-	}
-	if len(c.zones) == 0 {
-		return
-	}
-	names, mark := value.BeginArray(nil, pgtype.TextOID)
-	for _, z := range c.zones {
-		names = wire.AppendValue(names, orLogins(z.name))
-	}
-	c.current = c.zones[len(c.zones)-1].name
-	p.query(&clockStatement, step{onRow: readZone}, value.EndArray(names, mark, len(c.zones))[4:])
-}
-
-func readZone(p *program, _ *step) error {
+func takeOffsets(p *program, _ *step) error {
 	v := p.values
-	if len(v) != 3 || len(v[1]) != 8 || len(v[2]) != 8 || p.returned > len(p.clock.zones) {
+	if len(v) != 2 || len(v[0]) != 8 || len(v[1]) != 8 {
 		return errMismatch
 	}
 	seconds := func(v []byte) int64 { return int64(math.Float64frombits(binary.BigEndian.Uint64(v))) }
-	z := &p.clock.zones[p.returned-1]
-	z.offset, z.later = seconds(v[1]), seconds(v[2])
-	return nil
-}
-
-func (c *clock) find(name string) *zone {
-	for i := range c.zones {
-		if c.zones[i].name == name {
-			return &c.zones[i]
-		}
-	}
+	p.clock.offset, p.clock.later = seconds(v[0]), seconds(v[1])
 	return nil
 }
 
@@ -118,23 +57,19 @@ const (
 	serverEpoch = 946684800 * second
 )
 
-// offsetAt returns a zone's seconds east of UTC at a time within a second of now.
-func (c *clock) offsetAt(name string, at int64) int64 {
-	switch z := c.find(name); {
-	case z == nil:
-		return 0
-	case at/second == c.now/second:
-		return z.offset
-	default:
-		return z.later
+// offsetAt returns the zone's offset at a time within a second of now.
+func (c *clock) offsetAt(at int64) int64 {
+	if at/second == c.now/second {
+		return c.offset
 	}
+	return c.later
 }
 
 // timeOf returns the value that a column has which takes a row's time.
 func (c *clock) timeOf(r *Row, column plan.Known) int64 {
 	at := c.now + int64(r.tick())
 	if column.Type == pgtype.TimestampOID {
-		at += c.offsetAt(r.Zone, at) * second
+		at += c.offsetAt(at) * second
 	}
 	if column.Precision >= 0 && column.Precision < 6 {
 		unit := int64(math.Pow10(6 - int(column.Precision)))
@@ -150,7 +85,7 @@ func (c *clock) appendText(dst []byte, r *Row, column plan.Known) []byte {
 	if column.Type == pgtype.TimestampOID {
 		return time.UnixMicro(serverEpoch+at).UTC().AppendFormat(dst, layout)
 	}
-	offset := c.offsetAt(r.Zone, at)
+	offset := c.offsetAt(at)
 	dst = time.UnixMicro(serverEpoch+at+offset*second).UTC().AppendFormat(dst, layout)
 	sign := byte('+')
 	if offset < 0 {

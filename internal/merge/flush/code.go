@@ -17,7 +17,6 @@ type ranCode struct {
 	doubted  bool             // the plans must go in any case
 	given    backend.Settings // when they last ran
 	settings backend.Settings // those of them that a plan may hold
-	zone     *string          // under which the plans that may hold one were made
 	// unchecked are the tables whose functions have run since their check last passed.
 	unchecked []*Table
 }
@@ -30,7 +29,7 @@ func (p *program) dropPlans() {
 	if ran.planned {
 		p.query(&discardPlans, step{dropsPlans: true})
 	}
-	ran.planned, ran.zone, ran.doubted = false, nil, false
+	ran.planned, ran.doubted = false, false
 }
 
 // fitPlans comes before anything that may run the functions of a transaction's tables.
@@ -57,20 +56,6 @@ func (p *program) fitPlans() {
 			ran.unchecked = append(ran.unchecked, t)
 		}
 	}
-}
-
-// fitZone comes before a row whose functions' plans may hold its TimeZone.
-func (p *program) fitZone(r *Row) {
-	if code := r.Form.Shape.Plan.Code; code == nil || !code.HoldsZone {
-		return
-	}
-	ran := &p.backend.ran
-	if p.enter(r.zone()); ran.zone != nil && *ran.zone == r.zone() {
-		return
-	} else if ran.zone != nil {
-		p.dropPlans()
-	}
-	ran.planned, ran.zone = true, new(r.zone())
 }
 
 // isScreened reports whether the guards can read a row from arrays, although it needs a statement of its own.

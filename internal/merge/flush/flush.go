@@ -146,7 +146,7 @@ func (p *program) setUp() {
 		}
 	}
 	p.testAhead()
-	p.readClock()
+	p.readOffsets()
 }
 
 // testAhead queues the tests that keep the flush from wasting IDs.

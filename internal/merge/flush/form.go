@@ -5,7 +5,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -22,8 +21,6 @@ type Form struct {
 	formats wire.Formats // one for each column that the client asks for
 	known   []plan.Known // all of them, or none. If there is a list too, they hold only for a row that is copied.
 	list    int          // of the shape's lists, if the server must give them; or noList, or tooManyLists
-	// zonedText says that one of them is a time that the client wants as text.
-	zonedText bool
 	// localTime says that the proxy needs the client's zone to write those that it knows.
 	localTime bool
 	// conditional says that its rows may be copied only under the Copy's Condition.
@@ -51,31 +48,19 @@ func NewForm(s *Shape, binding *plan.Binding, formats wire.Formats) *Form {
 	var list []column
 	for i, item := range binding.Returned {
 		c := column{sql: item.SQL, format: formats.At(i)}
-		switch f.formats = append(f.formats, c.format); {
-		case c.format == wire.Binary:
-		case value.HasText(item.Type):
+		if f.formats = append(f.formats, c.format); c.format != wire.Binary && value.HasText(item.Type) {
 			c.format, c.asText = wire.Binary, item.Type
-		case item.Zoned && mayShowZone(item.Type): // the server would write it only after the last row, in that one's zone
-			c.sql, c.format, f.zonedText = "("+item.SQL+")::pg_catalog.text", wire.Binary, true
 		}
 		list = append(list, c)
 	}
 	if f.known == nil && list != nil {
 		f.list, f.known = s.addList(list), binding.KnownIfCopied
 	}
-	f.localTime = f.zonedText || slices.ContainsFunc(f.known, func(k plan.Known) bool { return k.Type == pgtype.TimestampOID })
+	for i, k := range f.known {
+		f.localTime = f.localTime || k.Type == pgtype.TimestampOID || k.Type == pgtype.TimestamptzOID && f.formats[i] != wire.Binary
+	}
 	f.conditional = binding.KnownIfCopied != nil || s.Plan.UpdatesPartitions()
 	return f
-}
-
-// mayShowZone rules out most built-in types. The cast of one such as inet to text differs from its output.
-func mayShowZone(oid uint32) bool {
-	switch oid {
-	case pgtype.TimestamptzOID, pgtype.TimestamptzArrayOID, pgtype.TstzrangeOID, pgtype.TstzrangeArrayOID,
-		pgtype.TstzmultirangeOID, pgtype.TstzmultirangeArrayOID, pgtype.RecordOID, pgtype.RecordArrayOID:
-		return true
-	}
-	return oid >= catalog.FirstUserOID
 }
 
 func (s *Shape) addList(list []column) int {
@@ -95,7 +80,7 @@ func (s *Shape) addList(list []column) int {
 type variantKey struct {
 	guards         plan.Guards
 	lists          uint64 // a bit for each
-	zones, ticks   bool
+	ticks          bool
 	onlyKey, folds bool
 }
 
@@ -126,7 +111,7 @@ func (s *Shape) variant(key variantKey) *variant {
 	}
 	var (
 		v       = &variant{picks: make([][]pick, len(s.lists))}
-		of      = plan.Variant{Guards: key.guards, Zones: key.zones, Ticks: key.ticks, OnlyKey: key.onlyKey, Folds: key.folds}
+		of      = plan.Variant{Guards: key.guards, Ticks: key.ticks, OnlyKey: key.onlyKey, Folds: key.folds}
 		columns []column
 	)
 	for i, list := range s.lists {
@@ -144,9 +129,6 @@ func (s *Shape) variant(key variantKey) *variant {
 		}
 	}
 	v.Statement = Statement{SQL: s.Plan.SQL(of), Params: s.Plan.Params(), table: s.Table}
-	if key.zones {
-		v.Params = append(v.Params, pgtype.TextArrayOID)
-	}
 	if key.ticks {
 		v.Params = append(v.Params, pgtype.Int4ArrayOID)
 	}

@@ -38,8 +38,6 @@ func compareRows(a, b *Row) int {
 		return cmp.Compare(x.id, y.id)
 	case a.encoding != b.encoding:
 		return cmp.Compare(a.encoding, b.encoding)
-	case (x.Plan.ZonedLater || a.encoding == Own && x.Plan.Code != nil) && a.zone() != b.zone(): // each change would take a statement
-		return cmp.Compare(a.zone(), b.zone())
 	case a.spot != b.spot && (a.encoding == Copy || x.hasNoKeys()):
 		return a.spot.compare(b.spot)
 	}

@@ -33,13 +33,9 @@ func (p *program) own(piece *piece) {
 		r := p.rows[place]
 		form, shape := r.Form, r.Form.Shape
 		p.boundWaits(place)
-		if r.encoding, r.zoned = Own, r.zoned || form.zonedText; shape.Plan.MaySkip() {
+		if r.encoding = Own; shape.Plan.MaySkip() {
 			r.Fate = Skipped
 		}
-		if r.zoned {
-			p.enter(r.zone())
-		}
-		p.fitZone(r)
 		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
 		if s := p.shaped(shape); r.looksUp && !s.locked && shape.Plan.Verb != sqltext.Calls {
 			p.lock(s)

@@ -212,5 +212,5 @@ func joins(last, next *Row) bool {
 		return true
 	}
 	newRound := s.Plan.Conflict == plan.DoUpdate && next.Key() != 0 && compareKeys(next, last) <= 0
-	return !newRound && (!s.Plan.ZonedLater || last.zone() == next.zone())
+	return !newRound
 }

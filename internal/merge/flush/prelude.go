@@ -66,7 +66,6 @@ func (p *program) prelude() *failure {
 // lock queues a step that locks a shape's table.
 func (p *program) lock(s *shaped) {
 	first, end := p.rowsOf(s.Shape)
-	p.fitZone(p.rows[first]) // planning may run a function
 	p.query(&s.lock, step{role: forLock, first: first, end: end, bindOnly: true})
 	s.locked = true
 }

@@ -104,7 +104,7 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 
 func (p *program) begin() {
 	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
-	p.waits, p.worked, p.turnTook, p.guardsTook, p.clock.current = 0, 0, 0, 0, BaseZone
+	p.waits, p.worked, p.turnTook, p.guardsTook = 0, 0, 0, 0
 	p.databaseCheck = ""
 	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
 }

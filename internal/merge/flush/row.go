@@ -16,7 +16,7 @@ type Row struct {
 	Owner any // the caller's
 	Form  *Form
 	Cells []value.Cell // one for each of the plan's slots
-	Zone  string       // the client's TimeZone; empty for its login's
+	UTC   bool         // that is its client's TimeZone, and so its flush's
 	Own   Original
 	// Statement says which of its unit's it is from, if it has one.
 	Statement int
@@ -33,7 +33,7 @@ type Row struct {
 	CodeDraws []CodeDraw  // what its functions have drawn since, the last at the end
 
 	// What its cells allow; see Prepare.
-	zoned, copyable, ownOnly, looksUp bool
+	copyable, ownOnly, looksUp bool
 
 	unit   *Unit       // nil if it is by itself
 	apart  bool        // in that, it needs a statement of its own
@@ -88,7 +88,7 @@ const (
 func (r *Row) Prepare(ownOnly bool) {
 	p := r.Form.Shape.Plan
 	r.claimedInVain = false
-	r.zoned, r.copyable, r.ownOnly = p.Zoned || r.Form.zonedText && r.Form.list != noList, p.Copy != nil, ownOnly || p.OwnOnly
+	r.copyable, r.ownOnly = p.Copy != nil, ownOnly || p.OwnOnly
 	// A row that a statement over arrays skips does not tell what it has drawn.
 	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false
 	for i, cell := range r.Cells {
@@ -97,13 +97,12 @@ func (r *Row) Prepare(ownOnly bool) {
 		case t.Labels != nil:
 			r.looksUp = true
 		case cell.Format == wire.Text && t.Carrier() != value.AsText:
-			r.copyable, r.zoned = false, r.zoned || t.Temporal
-			r.looksUp = r.looksUp || !t.Temporal
+			r.copyable, r.looksUp = false, r.looksUp || !t.Temporal
 		case cell.Format == wire.Binary && t.Element != 0:
 			r.ownOnly = r.ownOnly || !value.Joins(cell.Bytes, t.Element)
 		}
 	}
-	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists || r.zoned && r.Zone == ""
+	r.ownOnly = r.ownOnly || r.Form.list == tooManyLists
 	r.ownOnly = r.ownOnly && !r.isScreened()
 	r.Keys, r.unit, r.apart, r.exempt = r.Keys[:0], nil, false, 0
 	for i, key := range p.Keys {

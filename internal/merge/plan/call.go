@@ -17,7 +17,7 @@ var ErrNoWrite = &Refusal{Reason: "the function writes no table", Hint: "None is
 // buildCall plans a statement that only calls a function. Its Table stands for those that the function writes.
 func (b *builder) buildCall() {
 	p, name := &b.plan, b.Insert.Table
-	p.Verb, p.OwnOnly, p.Zoned, p.Guards = sqltext.Calls, true, true, GuardValues
+	p.Verb, p.OwnOnly, p.Guards = sqltext.Calls, true, GuardValues
 	for _, f := range b.Fields {
 		b.binding.Returned = append(b.binding.Returned, Returned{SQL: sqltext.QuoteIdent(f.Name), Type: f.Type})
 	}

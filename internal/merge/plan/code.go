@@ -29,16 +29,12 @@ type Code struct {
 	Skips bool
 	// Notifies says that they send notifications. Those differ from row to row only within the shape.
 	Notifies bool
-	// HoldsZone says that the server's plans for them may hold what one TimeZone has made of a constant.
-	HoldsZone bool
 	// CustomPlans says that the server must plan each row with its values, to fail where it would alone.
 	CustomPlans bool
 	// Turn is a table whose rows they lock, or zero. Flushes take turns at it.
 	Turn uint32
 	// TurnSlots are equal for two rows that lock the same one, so rows that differ in them need not take turns. There may be none.
 	TurnSlots []int
-
-	zoneInValues bool // HoldsZone is true of a function that a guard may call
 }
 
 // Apart reports whether no other shape may share its flushes.
@@ -146,18 +142,16 @@ func (b *builder) showsClock(where string) error {
 }
 
 func (b *builder) vetSite(f *catalog.Function, at site, place string) error {
-	work, code := f.Work, b.plan.Code
+	work := f.Work
 	holdsZone := work.Has(plain.Times) && (work.Has(plain.LocalTimes|plain.Folds) || f.Volatility == catalog.Immutable && !f.Stored)
 	switch {
 	case f.Acts() && at < inValue:
 		return refuse(hintComputes, "%s calls function %s, which does more than compute", place, f.Name)
-	case holdsZone && (at == inRule || work.Has(plain.Cached)):
+	case holdsZone && (at == inRule || work.Has(plain.Cached)): // such a value would outlast a change of the backend's zone
 		return refuse("Give each time in it an offset, and write IMMUTABLE functions' expressions in their place.",
 			"%s calls function %s, in which the server may fix a local time once and for all", place, f.Name)
 	}
-	code.HoldsZone, code.zoneInValues = code.HoldsZone || holdsZone, code.zoneInValues || holdsZone && at != alone
-	b.plan.Zoned = b.plan.Zoned || work.Has(plain.Times)
-	b.plan.OwnOnly = b.plan.OwnOnly || holdsZone || at != alone && (f.Acts() || len(work.Tables) > 0) || work.Has(plain.OwnTypes)
+	b.plan.OwnOnly = b.plan.OwnOnly || at != alone && (f.Acts() || len(work.Tables) > 0) || work.Has(plain.OwnTypes)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -39,8 +41,7 @@ func (b *builder) buildCopy() {
 	if b.Table.Decodable && !b.SharesLSN {
 		return
 	}
-	if p.OwnOnly || len(b.triggers()) > 0 || b.Table.RowSecurity || b.rulesZoned ||
-		len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
+	if p.OwnOnly || len(b.triggers()) > 0 || b.Table.RowSecurity || len(p.columns) == 0 || slices.ContainsFunc(p.Sequences, Sequence.Returned) {
 		return
 	}
 	result := &Copy{Condition: value.EchoesSQL}
@@ -51,14 +52,14 @@ func (b *builder) buildCopy() {
 			return // COPY wants a binary input for every column, listed or not
 		case c == b.uuidColumn():
 			result.Columns, result.UUID = append(result.Columns, CopyColumn{Known: known}), "pg_catalog."+c.sql
-		case !c.listed && (c.zoned || c.sql == "NULL" && c.Type != c.base.OID):
+		case !c.listed && c.sql == "NULL" && c.Type != c.base.OID:
 			return // COPY does not test the NULL of an omitted column against its domain
 		case !c.listed:
 			continue
 		case c.direct && b.innermost(c.base.Type).Receives:
 			result.Columns = append(result.Columns, CopyColumn{Slot: c.slots[0]})
 		case ok:
-			result.Columns, result.Local = append(result.Columns, CopyColumn{Known: known}), result.Local || c.zoned
+			result.Columns, result.Local = append(result.Columns, CopyColumn{Known: known}), result.Local || known.Type == pgtype.TimestampOID
 		default:
 			return
 		}

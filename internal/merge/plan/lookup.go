@@ -39,7 +39,7 @@ func (b *builder) vetLookups() {
 }
 
 func (b *builder) vetLookup(l sqltext.Lookup) error {
-	if b.plan.OwnOnly, b.plan.Zoned = true, true; b.plan.Code == nil {
+	if b.plan.OwnOnly = true; b.plan.Code == nil {
 		b.plan.Code = new(Code)
 	}
 	source := b.Names.Sources[l.Table]
@@ -71,7 +71,6 @@ func (b *builder) vetLookup(l sqltext.Lookup) error {
 		return refuse("Look the value up in the application, and send it.", "a policy or column of %s does more than compute, or reads the time", source.Name)
 	}
 	b.plan.ReadsSettings = b.plan.ReadsSettings || readsSettings(*reader)
-	b.plan.Code.HoldsZone = b.plan.Code.HoldsZone || source.Work.Has(plain.LocalTimes|plain.Folds)
 	return b.vetWork(reader)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // ScreensFirst reports whether each row needs a statement of its own, although guards can read it from arrays.
 func (p *Plan) ScreensFirst() bool {
-	return p.OwnOnly && (p.Keyed() || p.Code != nil) && (p.Code == nil || !p.Code.zoneInValues) && p.Guards&Conditional != 0
+	return p.OwnOnly && (p.Keyed() || p.Code != nil) && p.Guards&Conditional != 0
 }
 
 // guardsOn returns a builder for the guards of a row of t, in which only some columns are known.
@@ -79,9 +79,8 @@ func (b *builder) buildCallGuards() {
 
 // mayAct reports whether an expression that a function reaches may do more than compute. A guard would do that again.
 func mayAct(e catalog.Expression, work *plain.Work) bool {
-	const nextvalOID = 1574
 	unproved := func(oid uint32) bool {
-		return oid >= catalog.FirstUserOID || oid == nextvalOID ||
+		return oid >= catalog.FirstUserOID || oid == catalog.NextvalOID ||
 			slices.ContainsFunc(work.Calls, func(c plain.Call) bool { return c.OID == oid && catalog.Called(c).Effect() != catalog.Pure })
 	}
 	return e.Unknown != "" || e.RowOperator || slices.ContainsFunc(e.Calls, unproved) ||

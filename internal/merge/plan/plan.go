@@ -73,12 +73,10 @@ type Plan struct {
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
 
-	// Zoned says that TimeZone can change what is stored, and ReadsSettings that a custom setting can.
-	Zoned, ReadsSettings bool
+	// ReadsSettings says that a custom setting can change what is stored.
+	ReadsSettings bool
 	// ReadsPath says that search_path can, other than by what the statement's names mean, or that ReadsSettings.
 	ReadsPath bool
-	// ZonedLater says that it can change a test that comes after a statement's last row.
-	ZonedLater bool
 	// OwnOnly says that each row needs a statement of its own.
 	OwnOnly bool
 
@@ -180,7 +178,6 @@ type builder struct {
 	columns       map[string]*column // the same, by name
 	used          map[int]bool       // parameters, counted from 1
 	ownSlots      map[int]int        // by parameter, the slots that have its own type
-	rulesZoned    bool               // a check, a policy or a domain depends on TimeZone
 	assignedSlots map[string]int     // by column, those that SET assigns as they are
 	refusals      []*Refusal
 	sharesTime    bool // all rows of a flush get its now()

@@ -123,22 +123,19 @@ func TestKnownColumns(t *testing.T) {
 	}
 }
 
-func TestZonedAndOncePerKey(t *testing.T) {
+func TestOncePerKey(t *testing.T) {
 	for name, test := range map[string]struct {
 		insert
-		zoned, once bool
+		once bool
 	}{
-		"plain":                                 {insert{}, false, false},
-		"a precise time in SET":                 {insert{tail: upsert + "at = now()"}, false, false},
-		"a coarse column":                       {insert{tail: upsert + "at = now()", alter: coarse}, false, true},
-		"through EXCLUDED":                      {insert{tail: upsert + "at = EXCLUDED.at", alter: coarse}, false, true},
-		"the date":                              {insert{tail: upsert + "at = CURRENT_DATE"}, true, true},
-		"a time as text":                        {insert{row: "(flow, seq) VALUES (to_char(now(), $1), $2)"}, true, false},
-		"text as a time":                        {insert{tail: "RETURNING note::timestamptz"}, true, false},
-		"a partition's check that casts a time": {insert{alter: withCheck(catalog.Expression{Zoned: true})}, true, false},
+		"plain":                 {insert{}, false},
+		"a precise time in SET": {insert{tail: upsert + "at = now()"}, false},
+		"a coarse column":       {insert{tail: upsert + "at = now()", alter: coarse}, true},
+		"through EXCLUDED":      {insert{tail: upsert + "at = EXCLUDED.at", alter: coarse}, true},
+		"the date":              {insert{tail: upsert + "at = CURRENT_DATE"}, true},
 	} {
-		if p := test.plan(t); p.Zoned != test.zoned || p.OncePerKey != test.once {
-			t.Errorf("%s: Zoned %t, OncePerKey %t", name, p.Zoned, p.OncePerKey)
+		if p := test.plan(t); p.OncePerKey != test.once {
+			t.Errorf("%s: OncePerKey %t", name, p.OncePerKey)
 		}
 	}
 }

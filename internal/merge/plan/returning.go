@@ -4,17 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
-	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Returned is a column that a client asks for.
 type Returned struct {
-	SQL   string
-	Type  uint32
-	Zoned bool // its text depends on TimeZone
+	SQL  string
+	Type uint32
 }
 
 // buildReturning lists the client's columns.
@@ -36,9 +32,7 @@ func (b *builder) buildReturning() {
 		return
 	}
 	for i, f := range b.Fields {
-		local := f.Type == pgtype.TimestampOID || f.Type == pgtype.DateOID || f.Type == pgtype.TimeOID
-		zoned := !value.HasText(f.Type) && !local && (b.Names.Types[f.Type] == nil || b.temporalOID(f.Type))
-		b.binding.Returned = append(b.binding.Returned, Returned{b.bounded(items[i], written[i], f), f.Type, zoned})
+		b.binding.Returned = append(b.binding.Returned, Returned{b.bounded(items[i], written[i], f), f.Type})
 	}
 	b.noteKnown()
 }

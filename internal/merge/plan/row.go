@@ -28,7 +28,6 @@ type column struct {
 	fresh  bool     // computing it again would give another value
 	timed  bool     // it depends on the row's time
 	coarse bool     // and may be the same for neighbouring rows
-	zoned  bool     // it depends on TimeZone
 
 	changed   bool // a trigger may change it
 	setToTime bool // SET gives it a value that depends on the row's time
@@ -50,7 +49,6 @@ func (b *builder) buildRow() {
 		c := b.addColumn(i)
 		b.note(b.fill(c, given[c.Name]))
 		c.draws, b.draws = b.draws, nil
-		b.plan.Zoned = b.plan.Zoned || c.zoned
 		if c.listed {
 			b.plan.columns = append(b.plan.columns, listed{
 				name: sqltext.QuoteIdent(c.Name), sql: c.sql, drawn: c.drawn && c.given == nil, always: c.Identity == catalog.IdentityAlways,
@@ -120,9 +118,6 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 	}
 	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || b.callsShared(askedBy(def))
 	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
-	if c.zoned = b.storedZoned(def); c.isRowTime(c.sql) {
-		c.zoned = c.Type != timestamptzOID
-	}
 	if c.listed && !c.Insertable {
 		c.sql, c.listed, c.coarse = def.Text, false, true
 		if err := b.shows("the role may not insert into column %s, which must be named to give each row its own time", c.Name); err != nil {
@@ -148,7 +143,7 @@ func (b *builder) fillGiven(c *column) (err error) {
 	if c.sql, c.timed, err = b.expression(e, c, &c.slots); err != nil {
 		return err
 	}
-	c.fresh, c.zoned = b.hasEffect(catalog.Fresh, funcNames(e)...), b.zoned(e, c)
+	c.fresh = b.hasEffect(catalog.Fresh, funcNames(e)...)
 	c.timed, c.fresh = c.timed || b.callsShared(funcNames(e)), c.fresh || e.LooksUp() || len(e.Sourced) > 0
 	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
 	var sequences []catalog.Sequence

@@ -183,7 +183,7 @@ func elementAt(array, place string) string {
 
 // source returns the subquery u. Set-returning functions in a select list advance together, and pad a short array with NULL.
 // If reads is not nil, u has only the slots that it marks, and draws no IDs.
-func (p *Plan) source(reads []bool, zones bool) string {
+func (p *Plan) source(reads []bool) string {
 	list := []string{places + " AS o"}
 	for i := range p.Slots {
 		for _, part := range p.Slots[i].Parts() {
@@ -194,9 +194,6 @@ func (p *Plan) source(reads []bool, zones bool) string {
 	}
 	if p.Parents != nil {
 		list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS known", len(p.Params())))
-	}
-	if zones {
-		list = append(list, fmt.Sprintf("pg_catalog.unnest($%d) AS zone", len(p.Params())+1))
 	}
 	if drawn := p.Drawn(); reads == nil && drawn >= 0 {
 		list = append(list, fmt.Sprintf(
@@ -240,7 +237,7 @@ func (p *Plan) ScreenSQL(guards Guards) (sql string, reads []bool) {
 	}
 	whens := p.objections(guards, func(guard Guards) string { return fmt.Sprint(int(guard)) })
 	return fmt.Sprintf("SELECT o, guard FROM (SELECT u.o, CASE%s END AS guard FROM %s OFFSET 0) AS screened WHERE CASE WHEN guard IS NOT NULL THEN %s IS NOT NULL END",
-		whens, p.source(listed, false), appendTo(ObjectedSetting, "o, ' '")), reads
+		whens, p.source(listed), appendTo(ObjectedSetting, "o, ' '")), reads
 }
 
 // markSlots marks the slots that sql reads.
@@ -257,13 +254,11 @@ func markSlots(sql string, reads []bool) {
 type Variant struct {
 	Guards    Guards
 	Returning []string // for all of its clients together
-	// Zones adds a last parameter, which has the TimeZone of each row, or NULL to keep that of the row before.
-	Zones bool
-	// Ticks adds one behind that, which stands for each row's place in its time.
+	// Ticks adds a last parameter, which stands for each row's place in its time.
 	Ticks bool
 	// OnlyKey lets GuardUnique leave out the keys that have a drawn value, which saves a search of each.
 	OnlyKey bool
-	// Folds is for the repeats of keys; see Fold. It excludes Guards, Zones and Ticks, and adds an array of bigint. That has
+	// Folds is for the repeats of keys; see Fold. It excludes Guards and Ticks, and adds an array of bigint. That has
 	// for each row a 1 if it is its key's last, and then each counter's sum of the key's earlier steps.
 	Folds bool
 }
@@ -277,11 +272,8 @@ func (p *Plan) Tagged(v Variant) bool {
 // SQL returns the statement for many rows.
 func (p *Plan) SQL(v Variant) string {
 	if v.Ticks {
-		n := len(p.Params()) + 1
-		if p = new(*p); v.Zones {
-			n++
-		}
-		p.ticks = fmt.Sprintf("($%d)", n)
+		p = new(*p)
+		p.ticks = fmt.Sprintf("($%d)", len(p.Params())+1)
 	}
 	var values []string
 	for i, c := range p.columns {
@@ -291,7 +283,7 @@ func (p *Plan) SQL(v Variant) string {
 			values = append(values, p.inRow(c.sql))
 		}
 	}
-	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(nil, v.Zones))
+	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(nil))
 
 	whens, witnesses := "", slices.Clone(p.witnesses)
 	for i := range p.Slots { // alone, each is read when it is bound
@@ -301,9 +293,6 @@ func (p *Plan) SQL(v Variant) string {
 	}
 	if p.Tagged(v) {
 		whens = fmt.Sprintf(" WHEN pg_catalog.set_config(%s, u.o::pg_catalog.text, true) IS NULL THEN false", tagSetting)
-	}
-	if v.Zones {
-		whens += "\n  WHEN CASE WHEN u.zone IS NOT NULL THEN pg_catalog.set_config('TimeZone', u.zone, true) IS NULL END THEN false"
 	}
 	if len(witnesses) > 0 {
 		whens += fmt.Sprintf("\n  WHEN NOT (%s) THEN false", p.inRow(witnessed(witnesses)))

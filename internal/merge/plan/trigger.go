@@ -47,7 +47,7 @@ const TriggerCause = "trigger "
 func (b *builder) vetTriggers() {
 	for _, t := range b.triggers() {
 		f, place, earlier := b.functionOf(t), TriggerCause+t.Name, len(b.refusals)
-		if b.plan.Zoned, b.plan.ZonedLater = true, b.plan.ZonedLater || !t.Before; b.plan.Code == nil {
+		if b.plan.Code == nil {
 			b.plan.Code = new(Code)
 		}
 		switch effect := f.Effect(); {

@@ -85,7 +85,6 @@ func (b *builder) defaultAssignment(c *column) (string, error) {
 		return "", err
 	}
 	sql, spelled, err := b.defaultSQL(def)
-	b.plan.Zoned = b.plan.Zoned || b.storedZoned(def)
 	b.plan.OncePerKey = b.plan.OncePerKey || b.readsClock(def) && b.coarseTime(c, sql, nil)
 	if !spelled {
 		sql = "DEFAULT"
@@ -100,7 +99,6 @@ func (b *builder) tailExpression(e sqltext.Expr, target *column) (sql string, ti
 	for _, slot := range slots {
 		b.readInTail(slot)
 	}
-	b.plan.Zoned = b.plan.Zoned || b.zoned(e, target)
 	return sql, timed, err
 }
 

@@ -100,16 +100,7 @@ func (b *builder) vetTable() {
 	}
 	for _, e := range b.rules() {
 		b.note(b.vetStored(e, 0))
-		b.rulesZoned = b.rulesZoned || b.storedZoned(e)
 	}
-	for _, t := range b.Names.Types {
-		b.rulesZoned = b.rulesZoned || len(t.Rules) > 0 && b.temporal(t)
-	}
-	for _, key := range b.Table.ForeignKeys { // it may compare a local time with an absolute one
-		b.plan.ZonedLater = b.plan.ZonedLater || slices.ContainsFunc(key.Columns, func(name string) bool { return b.temporalOID(b.Table.Column(name).Type) })
-	}
-	b.rulesZoned = b.rulesZoned || b.plan.ZonedLater
-	b.plan.Zoned = b.rulesZoned
 }
 
 // rules lists the stored expressions that any row may run. A default is vetted only if the row uses it.
@@ -194,6 +185,8 @@ func (b *builder) vetCalls(e sqltext.Expr, at site) error {
 	}
 	return nil
 }
+
+var comparisons = []string{"=", "<>", "<", ">", "<=", ">="}
 
 // otherColumns may be named beside the table's own.
 var otherColumns = []string{"*", "xmin", "xmax", "ctid", "tableoid"}
