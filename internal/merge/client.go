@@ -77,7 +77,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		c.result.reset(Pass)
 		return
 	}
-	c.row.arrived, c.row.pause = now, c.pace.Arrive(now)
+	c.row.Arrived, c.row.pause = now, c.pace.Arrive(now)
 	c.engine.metrics.parked.Add(1)
 	c.template = t
 	c.attempt()
@@ -198,7 +198,7 @@ func (c *Client) admit() (*template, *verdict) {
 		c.pass(reasonCompiles)
 	case v.plan.Code != nil && v.plan.Code.Notifies && c.request.Listens:
 		c.pass(reasonListens)
-	case v.shape.isResting(c.row.arrived):
+	case v.shape.isResting(c.row.Arrived):
 		c.pass(reasonResting)
 	default:
 		return under, v
@@ -211,13 +211,13 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	r := c.request
 	row.UTC = c.scopes.utc
 	row.fill(v, parameters{r.bind(), c.literals})
-	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
+	if row.bytes > maxRow || v.shape.table.nearEnd(row.Arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 		return false
 	}
 	if r.retyped(v.description) {
-		c.result = *cmp.Or(c.confirm(under, v, row.arrived), stopRetyped)
+		c.result = *cmp.Or(c.confirm(under, v, row.Arrived), stopRetyped)
 		return false
 	}
 	row.suspect = row.suspect || !row.passesScreen()
@@ -233,7 +233,7 @@ func (c *Client) park(v *verdict) {
 	c.parked, row.outcome = v, Gone
 	row.abandoned.Store(false)
 	row.returned.Store(false)
-	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key || c.queue.forgotten.Load() {
+	if key := row.route(row.Arrived); c.queue == nil || c.queue.key != key || c.queue.forgotten.Load() {
 		c.queue = c.engine.queueFor(key)
 	}
 	c.queue.park(row, !c.waiter.noBlock)

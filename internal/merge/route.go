@@ -100,7 +100,7 @@ func (r *row) route(now time.Duration) queueKey {
 	}
 	key, t := queueKey{scope: r.scope, table: r.shape.Plan.Table.OID}, &r.shape.table.traffic
 	code := r.shape.Plan.Code
-	if p := r.shape.Plan; code.Apart() || p.Keyed() && p.OncePerKey { // another shape could reach its row by another key
+	if code.Apart() || r.shape.Plan.OncePerKey { // another shape could reach its row by another key
 		key.shape = r.shape
 	}
 	switch loose, stripe := r.shape.looseKeys.Load(), t.stripes.Of(r.Key(), now); {

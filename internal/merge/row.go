@@ -24,7 +24,6 @@ type row struct {
 	shape     *shape
 	binding   *plan.Binding
 	bytes     int
-	arrived   time.Duration
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
 	setbacks  int           // see maxSetbacks
@@ -102,6 +101,7 @@ func (r *row) fill(v *verdict, params parameters) {
 	}
 	if !r.suspect && r.bytes <= maxRow {
 		r.Prepare(v.borrowed)
+		r.suspect = v.plan.OncePerKey && !r.HasPlainKey() // no flush could keep it from another of its key
 	}
 }
 
@@ -148,5 +148,5 @@ func (r *row) release() {
 }
 
 func (r *row) entry() batch.Entry[*row] {
-	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Pause: r.pause}
+	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.Arrived, Pause: r.pause}
 }

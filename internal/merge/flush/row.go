@@ -1,10 +1,13 @@
 package flush
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
@@ -18,6 +21,8 @@ type Row struct {
 	Cells []value.Cell // one for each of the plan's slots
 	UTC   bool         // that is its client's TimeZone, and so its flush's
 	Own   Original
+	// Arrived is when it reached the node, on the clock of Job.Now.
+	Arrived time.Duration
 	// Statement says which of its unit's it is from, if it has one.
 	Statement int
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.
@@ -134,6 +139,15 @@ func (r *Row) Key() uint64 {
 		return 0
 	}
 	return r.Keys[0]
+}
+
+// HasPlainKey reports whether that key has no NULL, no text that only the server can read, and no last space, which a length may cut.
+func (r *Row) HasPlainKey() bool {
+	p := r.Form.Shape.Plan
+	return r.Key() != 0 && !slices.ContainsFunc(p.Keys[0], func(slot int) bool {
+		cell, t := r.Cells[slot], &p.Slots[slot].Type
+		return cell.Format == wire.Text && t.Carrier() != value.AsText || t.OID == pgtype.VarcharOID && bytes.HasSuffix(cell.Bytes, []byte(" "))
+	})
 }
 
 // ParentKey returns a hash of the row's foreign keys. It is zero if it has none, or a value is NULL.

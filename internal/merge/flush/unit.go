@@ -11,7 +11,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A flush of units gives what they would give one after another. It uses no guard that acts inside a statement,
@@ -106,13 +105,7 @@ func (u *Unit) SharesKeys() bool {
 }
 
 // HasExactKey reports whether a row that updates the same one must have the same Key.
-func (r *Row) HasExactKey() bool {
-	p := r.Form.Shape.Plan
-	unread := func(slot int) bool {
-		return r.Cells[slot].Format == wire.Text && p.Slots[slot].Type.Carrier() != value.AsText
-	}
-	return p.InUnit.ExactKey && r.Key() != 0 && !slices.ContainsFunc(p.Keys[0], unread)
-}
+func (r *Row) HasExactKey() bool { return r.Form.Shape.Plan.InUnit.ExactKey && r.HasPlainKey() }
 
 // tick returns the microseconds from the flush's start to the row's now().
 func (r *Row) tick() int {

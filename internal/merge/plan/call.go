@@ -59,6 +59,7 @@ func (b *builder) arguments() string {
 		if b.note(err); len(e.Sequences) > 0 || len(b.plan.witnesses) > 0 {
 			b.note(refuse("Compute the value in the application, or in the function.", "an argument calls nextval, or has a branch with a parameter"))
 		}
+		c.timed = c.timed || b.callsClock(c, funcNames(e))
 		argument := c.sql
 		if name := b.Insert.Call.Names[i]; name != "" {
 			argument = sqltext.QuoteIdent(name) + " => " + c.sql

@@ -1,9 +1,6 @@
 package plan
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -61,18 +58,4 @@ func (b *builder) defaultSQL(def *catalog.Expression) (sql string, spelled bool,
 // isRowTime reports whether sql is nothing but the row's time, and c a timestamp that takes it.
 func (c *column) isRowTime(sql string) bool {
 	return sql == rowTime && (c.Type == pgtype.TimestamptzOID || c.Type == pgtype.TimestampOID)
-}
-
-// coarseTime reports whether a value that reads the row's time could come out the same for neighbouring rows.
-func (b *builder) coarseTime(c *column, sql string, e *sqltext.Expr) bool {
-	const microseconds = 6
-	precise := c.base.OID != pgtype.DateOID && (c.base.modifier < 0 || c.base.modifier >= microseconds)
-	if b.sharesTime || b.temporal(c.base.Type) && !precise || strings.Contains(sql, rowTime+"::") {
-		return true
-	}
-	if e == nil {
-		return sql != rowTime
-	}
-	rounds := func(f sqltext.Name) bool { return !b.hasEffect(catalog.Clock, f.Name) }
-	return slices.ContainsFunc(e.Funcs, rounds) || slices.ContainsFunc(e.Types, func(t sqltext.TypeName) bool { return t.Modified })
 }

@@ -44,6 +44,7 @@ func (b *builder) buildConflict() {
 		b.note(refuse("Send the time as a parameter.", "the conflict key depends on the row's time, which another client's row may have too"))
 	}
 	p.Conflict, p.conflict = DoUpdate, p.arbiter+" DO UPDATE SET "+b.updateAction()
+	b.markComputedTimes()
 	p.SkipIsAnswer = b.skipIsAnswer()
 }
 
@@ -71,14 +72,6 @@ func (b *builder) comparesTimes(where sqltext.Expr) bool {
 		}
 		c := b.columns[ref.Name] // nil for xmin and the like
 		return c == nil || c.Generated || c.timed || slices.ContainsFunc(b.Insert.Conflict.Set, assigned)
-	})
-}
-
-// timed reports whether any of the columns may depend on the row's time.
-func (b *builder) timed(names []string) bool {
-	return slices.ContainsFunc(b.row, func(c *column) bool {
-		// A generated column may depend on any other.
-		return c.timed && slices.ContainsFunc(names, func(name string) bool { return name == c.Name || b.columns[name].Generated })
 	})
 }
 

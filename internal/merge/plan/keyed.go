@@ -25,7 +25,7 @@ func (b *builder) buildKeyed() {
 	if p.conflict = strings.TrimSpace(b.updateAction()); verb == sqltext.Updates {
 		p.conflict = "SET " + p.conflict
 	}
-	b.markSharedTimes()
+	b.markComputedTimes()
 	p.SkipIsAnswer = b.skipIsAnswer()
 
 	key := b.uniqueKey()
@@ -41,9 +41,6 @@ func (b *builder) buildKeyed() {
 		slot, err := b.keySlot(b.columns[name])
 		b.note(err)
 		b.columns[name].slots, p.Keys[0] = []int{slot}, append(p.Keys[0], slot)
-	}
-	if p.OncePerKey && p.LooseKeys {
-		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
 	}
 	b.vetAssigned(key)
 	b.noteExactKey(key, b.assignedColumns())

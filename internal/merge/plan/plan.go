@@ -69,6 +69,8 @@ type Plan struct {
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
+	// Backdated says that a key has a rounded now(). That is then the time at which the row reached the node, as it would be alone.
+	Backdated bool
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
@@ -202,7 +204,8 @@ func Build(in Input) (*Plan, *Binding, error) {
 	}
 	steps := []func(){
 		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetLookups, b.vetExtensions, b.vetStatement, b.vetClock,
-		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markSharedTimes, b.buildConflict, b.buildReturning, b.buildGuards, b.finishCode,
+		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markComputedTimes, b.vetTimedKeys, b.buildConflict, b.buildReturning, b.buildGuards,
+		b.finishCode, b.vetOncePerKey,
 	}
 	if in.Insert.Call != nil {
 		if steps = []func(){b.noteSharedCode, b.vetTable, b.vetExtensions, b.vetClock, b.vetLookups, b.buildCall, b.buildCallGuards, b.finishCode}; !b.callWrites() {
@@ -211,7 +214,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	} else if in.Insert.Verb != sqltext.Inserts {
 		steps = []func(){
 			b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetExtensions, b.vetStatement, b.vetClock,
-			b.buildKeyed, b.buildReturning, b.buildKeyedGuards, b.finishCode,
+			b.buildKeyed, b.buildReturning, b.buildKeyedGuards, b.finishCode, b.vetOncePerKey,
 		}
 	}
 	for _, step := range steps {

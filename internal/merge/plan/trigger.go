@@ -145,26 +145,3 @@ func (b *builder) vetAssigned(key []string) {
 		}
 	}
 }
-
-// seesTime reports whether a function may be given the row's time. One that is no trigger's may be given any column's value.
-func (b *builder) seesTime(work *plain.Work) bool {
-	all := slices.Contains(work.Consulted, plain.AllColumns) ||
-		!slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool { return b.functionOf(t).Work == work })
-	generated := slices.ContainsFunc(b.row, func(c *column) bool { return c.Generated && slices.Contains(work.Consulted, c.Name) })
-	return slices.ContainsFunc(b.row, func(c *column) bool {
-		return (c.timed || c.setToTime) && (all || generated || slices.Contains(work.Consulted, c.Name))
-	})
-}
-
-// markSharedTimes notes the columns that a trigger may fill from the row's time, or from the transaction's time or ID.
-func (b *builder) markSharedTimes() {
-	timed := b.sharesCode || slices.ContainsFunc(b.works, func(work *plain.Work) bool {
-		return (len(work.Assigned) > 0 || work.Has(plain.Replaces)) && b.seesTime(work)
-	})
-	b.plan.OncePerKey = b.plan.OncePerKey || timed && Events(b.Insert)&catalog.OnUpdate != 0
-	for _, c := range b.row {
-		if c.changed = b.assigner(Events(b.Insert), c.Name) != nil; c.changed && timed {
-			c.timed, c.coarse = true, true
-		}
-	}
-}

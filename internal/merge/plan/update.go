@@ -63,13 +63,13 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 		return slotSQL(slot), nil
 	}
 	sql, timed, err := b.tailExpression(e, c)
-	coarse := timed && b.coarseTime(c, sql, &e)
+	timed, coarse := timed || b.callsClock(c, funcNames(e)), false
 	for _, ref := range e.Columns {
-		if from := b.columns[ref.Name]; from != nil && from.timed && ref.Table == "excluded" {
-			coarse = coarse || from.coarse || b.coarseTime(c, sql, &e)
+		if from := b.excluded(&ref); from != nil && from.timed {
+			timed, coarse = true, coarse || from.coarse
 		}
 	}
-	b.plan.OncePerKey, c.setToTime = b.plan.OncePerKey || coarse, timed || coarse
+	b.plan.OncePerKey, c.setToTime = b.plan.OncePerKey || coarse || timed && b.coarseTime(c, sql, &e), timed
 	return sql, err
 }
 
@@ -85,7 +85,8 @@ func (b *builder) defaultAssignment(c *column) (string, error) {
 		return "", err
 	}
 	sql, spelled, err := b.defaultSQL(def)
-	b.plan.OncePerKey = b.plan.OncePerKey || b.readsClock(def) && b.coarseTime(c, sql, nil)
+	c.setToTime = b.readsClock(def) || b.callsClock(c, askedBy(def))
+	b.plan.OncePerKey = b.plan.OncePerKey || c.setToTime && b.coarseTime(c, sql, nil)
 	if !spelled {
 		sql = "DEFAULT"
 	}

@@ -100,21 +100,6 @@ func findsOneRow(change plain.Change, facts *catalog.Table) bool {
 	return slices.ContainsFunc(facts.Keys, func(k catalog.Key) bool { return k.Plain && !slices.ContainsFunc(k.Columns, free) })
 }
 
-// vetTimedWrites refuses a function that may leave a row out, or overwrite one, because another has had the same time.
-// The rows of a flush are a microsecond apart, so that would happen far more often than alone once the time is rounded.
-func (b *builder) vetTimedWrites(work *plain.Work) error {
-	where := work.Where[plain.Conflicts]
-	for _, t := range work.Tables {
-		if slices.ContainsFunc(t.Changes, func(c plain.Change) bool { return c.Tests }) {
-			where = t.From
-		}
-	}
-	if where == "" || !b.sharesCode && !b.seesTime(work) {
-		return nil
-	}
-	return refuse("Use clock_timestamp(), or only the time's day or hour.", "%s writes under a key or condition that could be made of the row's time, or of the transaction's ID", where)
-}
-
 // addTurnSlots finds the columns that are part of every key by which a trigger updates. A wrong one costs only waits.
 func (b *builder) addTurnSlots() {
 	var changes []plain.Change

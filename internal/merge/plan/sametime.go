@@ -1,0 +1,161 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	types "github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+)
+
+// The rows of a flush are microseconds apart, by now() and by the running clock alike. Alone they would be as far apart as their
+// clients sent them, and two writes of one row a whole commit. So a time that may be rounded no longer tells them apart, as a
+// key or as a version. Any time counts as rounded unless it plainly keeps its microseconds.
+
+var runningClocks = []string{"clock_timestamp", "uuid_extract_timestamp"}
+
+func callsAny(work *plain.Work, names []string) bool {
+	return work != nil && slices.ContainsFunc(work.Calls, func(call plain.Call) bool { return slices.Contains(names, call.Name) })
+}
+
+// leadsTo reports whether asked led to a function of one of the names, or to one that calls such a function.
+func (b *builder) leadsTo(names, asked []string) bool {
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool {
+		return slices.Contains(asked, f.Asked) && (slices.Contains(names, f.Name) || callsAny(f.Work, names))
+	})
+}
+
+// callsClock reports whether asked led to a function that gives c another time than the row's own. An ID that also has a random
+// or drawn part does not rely on that.
+func (b *builder) callsClock(c *column, asked []string) bool {
+	isID := c.Type == pgtype.UUIDOID || c.Type != 0 && !b.temporalOID(c.Type) && b.leadsTo(timelessFunctions, asked)
+	return b.callsShared(asked) || !isID && b.leadsTo(runningClocks, asked)
+}
+
+// coarseTime reports whether a value that reads the time could come out the same for neighbouring rows. e is nil for a default.
+func (b *builder) coarseTime(c *column, sql string, e *sqltext.Expr) bool {
+	const microseconds = 6
+	exact := []uint32{pgtype.TimestamptzOID, pgtype.TimestampOID, pgtype.IntervalOID}
+	if b.sharesTime || !slices.Contains(exact, c.base.OID) || c.base.modifier >= 0 && c.base.modifier != microseconds || strings.Contains(sql, rowTime+"::") {
+		return true
+	}
+	if e == nil {
+		return sql != rowTime && sql != "clock_timestamp()"
+	}
+	rounds := func(f sqltext.Name) bool { return !b.hasEffect(catalog.Clock, f.Name) && f.Name != "clock_timestamp" }
+	narrows := func(t sqltext.TypeName) bool { return t.Modified || !slices.Contains(exact, b.Names.TypeNames[t.SQL]) }
+	return slices.ContainsFunc(e.Funcs, rounds) || slices.ContainsFunc(e.Types, narrows)
+}
+
+// timed reports whether any of the columns may depend on the time.
+func (b *builder) timed(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return b.columns[name].timed })
+}
+
+// seesTime reports whether a function may be given the time. One that is no trigger's may be given any column's value.
+func (b *builder) seesTime(work *plain.Work) bool {
+	all := slices.Contains(work.Consulted, plain.AllColumns) ||
+		!slices.ContainsFunc(b.triggers(), func(t *catalog.Trigger) bool { return b.functionOf(t).Work == work })
+	return slices.ContainsFunc(b.row, func(c *column) bool {
+		return (c.timed || c.setToTime) && (all || slices.Contains(work.Consulted, c.Name))
+	})
+}
+
+// markComputedTimes notes the columns that a trigger, or their own expression, may fill from a time or the transaction's ID.
+// It must run again once SET is known.
+func (b *builder) markComputedTimes() {
+	byTrigger := b.sharesCode || slices.ContainsFunc(b.works, func(work *plain.Work) bool {
+		return (len(work.Assigned) > 0 || work.Has(plain.Replaces)) && b.seesTime(work)
+	})
+	marked := byTrigger
+	for _, c := range b.row {
+		c.changed = b.assigner(Events(b.Insert), c.Name) != nil
+		if c.changed && (byTrigger || c.Type != pgtype.UUIDOID && slices.ContainsFunc(b.triggers(), b.stamps)) {
+			c.timed, c.coarse, c.otherClock, marked = true, true, true, true
+		}
+	}
+	for _, c := range b.row {
+		for _, from := range b.row {
+			if c.Generated && !from.Generated && (from.timed || from.setToTime) && b.generatedFrom(c, from) {
+				c.timed, c.coarse, c.otherClock, marked = true, true, c.otherClock || from.otherClock, true
+			}
+		}
+	}
+	b.plan.OncePerKey = b.plan.OncePerKey || marked && Events(b.Insert)&catalog.OnUpdate != 0
+}
+
+// stamps reports whether a trigger may give its row the running clock's time.
+func (b *builder) stamps(t *catalog.Trigger) bool {
+	return t.Before && callsAny(b.functionOf(t).Work, runningClocks)
+}
+
+func (b *builder) generatedFrom(c, from *column) bool {
+	return slices.ContainsFunc(b.Table.Expressions, func(e catalog.Expression) bool {
+		return e.Place == "generated column "+c.Name && e.MayRead(b.Table, from.Column)
+	})
+}
+
+// vetTimedKeys looks for a key in which only a rounded time tells new rows apart. A date is as often the same alone.
+func (b *builder) vetTimedKeys() {
+	for _, key := range b.Table.Keys {
+		for _, name := range key.Columns {
+			switch c := b.columns[name]; {
+			case !c.coarse, c.base.OID == pgtype.DateOID, b.isNew(key):
+			case c.otherClock, b.sharesTime, Events(b.Insert)&catalog.OnUpdate != 0:
+				b.note(refuse("Send the time as a parameter, or give the column the default now().", "column %s is part of a key, and may get a rounded or shared time", name))
+			default:
+				b.plan.Backdated, b.plan.OwnOnly = true, true
+			}
+		}
+	}
+}
+
+// vetOncePerKey refuses a statement whose rows must be kept apart by a key that the proxy cannot compare.
+func (b *builder) vetOncePerKey() {
+	p := &b.plan
+	if !p.OncePerKey || len(b.refusals) > 0 {
+		return
+	}
+	unseen := func(name string) bool {
+		c := b.columns[name]
+		changes := func(a sqltext.Assignment) bool { return a.Column == name && !b.leavesUnchanged(c, a.Value) }
+		return !c.direct || c.base.modifier >= 0 && c.base.OID != pgtype.VarcharOID || slices.ContainsFunc(b.Insert.Conflict.Set, changes)
+	}
+	if conflict := b.Insert.Conflict; p.LooseKeys || len(p.Keys) != 1 ||
+		!p.Keyed() && (conflict.Columns == nil && conflict.Constraint == "" || slices.ContainsFunc(b.conflictKey(), unseen)) {
+		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
+	}
+}
+
+// vetTimedWrites refuses a function that may leave a row out, refuse or overwrite one, or give one a version twice, because two
+// calls have the same time.
+func (b *builder) vetTimedWrites(work *plain.Work) error {
+	running := callsAny(work, runningClocks)
+	where := work.Where[plain.Conflicts]
+	for _, t := range work.Tables {
+		tests := slices.ContainsFunc(t.Changes, func(c plain.Change) bool { return c.Tests })
+		if tests || (running || !b.sharesCode) && (t.Updates || t.Inserts && isKeyedByTime(b.Names.Reached[t.OID])) {
+			where = t.From
+		}
+	}
+	if where == "" || !running && !b.sharesCode && !b.seesTime(work) {
+		return nil
+	}
+	return refuse("Use only the day or hour of the row's time, or send the time as a parameter.",
+		"%s writes a version, or under a key or condition, that could be made of the time or of the transaction's ID", where)
+}
+
+// isKeyedByTime reports whether a key of t has a time of day, and no column that draws from a sequence.
+func isKeyedByTime(t *catalog.Table) bool {
+	isTime := func(name string) bool {
+		return t.Column(name).Type != pgtype.DateOID && !types.Timeless(t.Column(name).Type)
+	}
+	draws := func(name string) bool { return len(t.Column(name).Sequences) > 0 }
+	return slices.ContainsFunc(t.Keys, func(k catalog.Key) bool {
+		return slices.ContainsFunc(k.Columns, isTime) && !slices.ContainsFunc(k.Columns, draws)
+	})
+}
