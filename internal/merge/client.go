@@ -35,8 +35,9 @@ type Client struct {
 	pace   batch.Pace
 	queue  *queue // where its last row parked
 
-	row    row
-	result Result
+	row       row
+	result    Result
+	firstUses map[uint64]time.Duration // by the ID of each shape that runs code
 
 	// The current statement.
 	request  *Request
@@ -209,7 +210,9 @@ func (c *Client) admit() (*template, *verdict) {
 // fill makes a row of the current statement, or else sets c.result.
 func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	r := c.request
-	row.UTC = c.scopes.utc
+	if row.UTC = c.scopes.utc; v.plan.Code != nil {
+		row.FirstUse = c.firstUse(v.shape, row.Arrived)
+	}
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.shape.table.nearEnd(row.Arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
@@ -227,6 +230,21 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	}
 	return true
 }
+
+// firstUse returns when the client first had a row of a shape. Forgetting that only costs new plans.
+func (c *Client) firstUse(s *shape, now time.Duration) time.Duration {
+	const most = 256
+	if c.firstUses[s.ID()] == 0 {
+		if c.firstUses == nil || len(c.firstUses) == most {
+			c.firstUses = map[uint64]time.Duration{}
+		}
+		c.firstUses[s.ID()] = now
+	}
+	return c.firstUses[s.ID()]
+}
+
+// DiscardPlans keeps all older plans of functions from serving the client.
+func (c *Client) DiscardPlans() { c.firstUses = nil }
 
 func (c *Client) park(v *verdict) {
 	row := &c.row

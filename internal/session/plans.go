@@ -68,6 +68,7 @@ func (c *calls) note(v *plain.Verdict) {
 // distrustPlans follows a client's DISCARD, after which no backend's older plans may serve it.
 func (s *session) distrustPlans() {
 	s.calls = calls{}
+	s.merger.DiscardPlans()
 	for _, st := range s.statements.Named {
 		st.Used = 0
 	}

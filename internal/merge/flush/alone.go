@@ -47,7 +47,7 @@ func (r *Row) RunsAlone() bool {
 func (b *Backend) RunAlone(r *Row, lockWait, now time.Duration) Verdict {
 	p := &b.program
 	p.tables = append(p.tables[:0], r.table())
-	if failure := b.stamp(p.tables, now); failure != nil {
+	if failure := b.ready(now, r); failure != nil {
 		return Verdict{End: batch.RolledBack, Err: failure.err}
 	}
 	p.begin()
@@ -82,7 +82,6 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	} else {
 		p.call(&aloneSetUp, settings...)
 	}
-	p.fitPlans()
 	if follows {
 		p.awaitClaims(r)
 	}

@@ -21,6 +21,7 @@ type Statement struct {
 	SQL    string
 	Params []uint32
 	light  bool
+	brief  bool   // it lasts for one program; see code.go
 	table  *Table // without which it is of no use, if there is one
 }
 
@@ -37,9 +38,10 @@ type prepared struct {
 	lastUse uint64
 
 	// Of a table's check:
-	stamp []byte // nil until the table is verified here
-	epoch uint64 // the table's, when it was
-	stood bool   // a flush has committed under that stamp
+	stamp    []byte // nil until the table is verified here
+	epoch    uint64 // the table's, when it was
+	discards uint64 // and the backend's, each of which outdates a stamp
+	stood    bool   // a flush has committed under that stamp
 }
 
 // Patience is how long the server may take to answer. Zero is no limit.
@@ -73,8 +75,10 @@ type Backend struct {
 	sweep    bool                  // a table may have been retired
 	clock    uint64                // counts uses of statements
 
-	ran     ranCode
-	program program
+	brief    []*Statement // those that the last program has prepared
+	discards uint64       // how often it has dropped its plans
+	ran      ranCode
+	program  program
 }
 
 // On returns the Backend for conn.
@@ -134,7 +138,9 @@ func (b *Backend) use(s *Statement) *prepared {
 func (b *Backend) add(s *Statement) *prepared {
 	p := &prepared{name: strconv.AppendUint([]byte("s"), b.clock, 10), lastUse: b.clock}
 	b.prepared[s] = p
-	b.weight += s.weight()
+	if b.weight += s.weight(); s.brief {
+		b.brief = append(b.brief, s)
+	}
 	return p
 }
 
@@ -149,9 +155,12 @@ func (b *Backend) forget(s *Statement) {
 	}
 }
 
-// appendEvictions closes the statements of retired tables, and the least recently used if there are too many.
+// appendEvictions closes the brief statements, those of retired tables, and the least recently used if there are too many.
 func (b *Backend) appendEvictions(dst []byte) []byte {
-	if b.sweep {
+	for _, s := range b.brief {
+		dst = b.appendClose(dst, s)
+	}
+	if b.brief = nil; b.sweep {
 		b.sweep = false
 		for s := range b.prepared {
 			if s.table != nil && s.table.retired.Load() && !slices.Contains(b.program.tables, s.table) {

@@ -2,60 +2,76 @@ package flush
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// A backend keeps the plans of the functions that it has run. They hold what the settings of that time made of their
-// constants, and what their names stood for. So they go when either may differ.
+// A backend keeps the plans of the functions that it has run. They hold what the settings, rights and names of that time made
+// of their texts, and the server does not drop them at each change of those. Alone, a client's first row would make them. So
+// they go if they are older than that, or were made under other settings. The statement itself is parsed for each flush.
 
 // ranCode is what a backend keeps of the functions that it has run.
 type ranCode struct {
-	planned  bool
-	doubted  bool             // the plans must go in any case
+	since    time.Duration    // no plan is older. It is zero if they must go in any case.
 	given    backend.Settings // when they last ran
 	settings backend.Settings // those of them that a plan may hold
 	// unchecked are the tables whose functions have run since their check last passed.
 	unchecked []*Table
 }
 
+// planLife bounds how long a client that takes a branch for the first time may meet another's plan of it.
+const planLife = time.Second
+
 var discardPlans = Statement{SQL: "DISCARD PLANS", light: true}
 
-// dropPlans queues that. If an error makes the server skip it, they are doubted.
-func (p *program) dropPlans() {
-	ran := &p.backend.ran
-	if ran.planned {
-		p.query(&discardPlans, step{dropsPlans: true})
-	}
-	ran.planned, ran.doubted = false, false
-}
-
-// fitPlans comes before anything that may run the functions of a transaction's tables.
-func (p *program) fitPlans() {
-	ran, given := &p.backend.ran, p.backend.conn.Settings()
+// ready comes before a transaction with some rows of the program's tables. It drops the plans that must not serve them, and stamps the tables.
+func (b *Backend) ready(now time.Duration, rows ...*Row) *failure {
+	p, ran := &b.program, &b.ran
 	if !slices.ContainsFunc(p.tables, func(t *Table) bool { return t.runsCode }) {
-		return
+		return b.stamp(p.tables, now)
 	}
-	settings := ran.settings
-	if given != ran.given {
-		settings = given
-		for name := range given.All() {
-			if backend.IsCustom(name) {
-				settings = settings.Without(name)
-			}
+	b.noteSettings()
+	isNew := func(r *Row) bool {
+		return r.table().runsCode && (r.FirstUse > ran.since || b.prepared[&r.table().check] == nil)
+	}
+	since := ran.since
+	if since == 0 || now > since+planLife || slices.ContainsFunc(rows, isNew) {
+		p.begin()
+		p.call(&discardPlans)
+		if failure := p.runHarmless(); failure != nil {
+			return failure
 		}
+		since, b.discards = now, b.discards+1
 	}
-	if settings != ran.settings || ran.doubted {
-		p.dropPlans()
-	}
-	ran.planned, ran.given, ran.settings = true, given, settings
+	failure := b.stamp(p.tables, now)
+	ran.since = since
 	for _, t := range p.tables {
-		if t.runsCode && !slices.Contains(ran.unchecked, t) {
+		if failure == nil && t.runsCode && !slices.Contains(ran.unchecked, t) {
 			ran.unchecked = append(ran.unchecked, t)
 		}
 	}
+	return failure
+}
+
+// noteSettings has the plans go if the backend has been given other settings that they may hold.
+func (b *Backend) noteSettings() {
+	ran, given := &b.ran, b.conn.Settings()
+	if given == ran.given {
+		return
+	}
+	settings := given
+	for name := range given.All() {
+		if backend.IsCustom(name) {
+			settings = settings.Without(name)
+		}
+	}
+	if settings != ran.settings {
+		ran.since = 0
+	}
+	ran.given, ran.settings = given, settings
 }
 
 // isScreened reports whether the guards can read a row from arrays, although it needs a statement of its own.

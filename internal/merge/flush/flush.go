@@ -82,7 +82,7 @@ func (b *Backend) Flush(job *Job) Result {
 func (b *Backend) flushRows(job *Job) Result {
 	p := &b.program
 	p.arrange(job)
-	if failure := b.stamp(p.tables, job.Now); failure != nil {
+	if failure := b.ready(job.Now, p.rows...); failure != nil {
 		result := p.rolledBack(failure)
 		result.Stale = failure.stale
 		return result
@@ -127,7 +127,6 @@ func (p *program) setUp() {
 		p.call(&readCommitted)
 	}
 	p.limitTime()
-	p.fitPlans()
 	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}

@@ -79,7 +79,6 @@ type step struct {
 
 	parses         *Statement
 	bindOnly       bool
-	dropsPlans     bool
 	testsSequences bool                            // it is forCheck, but of the values that are left
 	early          bool                            // its row gets the notices of its Parse and Bind too
 	onRow          func(p *program, s *step) error // reads p.values
@@ -216,9 +215,6 @@ func (p *program) skipToSync() {
 		if s := p.steps[p.next].parses; s != nil {
 			p.backend.forget(s)
 		}
-		if ran := &p.backend.ran; p.steps[p.next].dropsPlans {
-			ran.planned, ran.doubted = true, true
-		}
 	}
 	p.bound, p.returned = false, 0
 }
@@ -249,10 +245,10 @@ func (p *program) abort(cause error, sent bool) {
 	}
 }
 
-// parses counts the statements that the program prepares.
+// parses counts the statements that the program prepares to last.
 func (p *program) parses() (n int) {
 	for i := range p.steps {
-		if p.steps[i].parses != nil {
+		if s := p.steps[i].parses; s != nil && !s.brief {
 			n++
 		}
 	}

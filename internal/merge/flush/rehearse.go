@@ -22,7 +22,7 @@ func (r *Row) RehearsesWith(other *Row) bool {
 func (b *Backend) Rehearse(rows []*Row, lockWait, now time.Duration) []Verdict {
 	p, verdicts := &b.program, make([]Verdict, len(rows))
 	p.tables = append(p.tables[:0], rows[0].table())
-	if failure := b.stamp(p.tables, now); failure != nil {
+	if failure := b.ready(now, rows...); failure != nil {
 		for i := range verdicts {
 			verdicts[i] = Verdict{End: batch.RolledBack, Err: failure.err}
 		}

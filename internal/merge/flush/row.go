@@ -21,8 +21,8 @@ type Row struct {
 	Cells []value.Cell // one for each of the plan's slots
 	UTC   bool         // that is its client's TimeZone, and so its flush's
 	Own   Original
-	// Arrived is when it reached the node, on the clock of Job.Now.
-	Arrived time.Duration
+	// Arrived is when it reached the node, on the clock of Job.Now. FirstUse is when its client's first of that shape did, if it runs code.
+	Arrived, FirstUse time.Duration
 	// Statement says which of its unit's it is from, if it has one.
 	Statement int
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.

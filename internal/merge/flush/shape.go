@@ -92,6 +92,9 @@ func NewShape(t *Table, p *plan.Plan) *Shape {
 	return s
 }
 
+// ID differs from every other shape's.
+func (s *Shape) ID() uint64 { return s.id }
+
 func (s *Shape) refuse(e Encoding, now time.Duration) {
 	s.refusedTill[e].Store(int64(now + suspension))
 }

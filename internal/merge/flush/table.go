@@ -239,10 +239,12 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 	}
 	for _, t := range tables {
 		f := finding{table: t, epoch: t.epoch.Load()}
-		if there := b.use(&t.check); there != nil && there.stamp != nil && there.epoch == f.epoch {
+		if there := b.use(&t.check); there != nil && there.stamp != nil && there.epoch == f.epoch && there.discards == b.discards {
 			continue
 		}
-		b.ran.doubted = b.ran.doubted || t.runsCode && b.prepared[&t.check] == nil // a name may have come to mean something else
+		if t.runsCode && b.prepared[&t.check] == nil { // a name may have come to mean something else
+			b.ran.since = 0
+		}
 		if findings = append(findings, new(f)); len(findings) == 1 {
 			b.sweep = true // a new table is likely an old one's successor
 			p.begin()
@@ -271,7 +273,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 			continue
 		}
 		there := b.prepared[&f.table.check]
-		there.stamp, there.epoch, there.stood = f.stamp, f.epoch, false
+		there.stamp, there.epoch, there.discards, there.stood = f.stamp, f.epoch, b.discards, false
 		f.table.verified.Store(int64(now))
 	}
 	if stale != nil {

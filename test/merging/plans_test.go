@@ -1,0 +1,55 @@
+package merging
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+var groups atomic.Int64
+
+// The server drops no plan at these changes. A client that is connected before one must still get what its own session would plan after it.
+func TestFlushKeepsNoPlanThatItsClientWouldMakeAnew(t *testing.T) {
+	const schema = `CREATE ROLE {staff}; CREATE ROLE {app} LOGIN IN ROLE {staff}; CREATE SCHEMA hr; GRANT USAGE ON SCHEMA hr TO {staff};
+		CREATE TABLE hr.pay (k int PRIMARY KEY, v int); CREATE TABLE secret (LIKE hr.pay INCLUDING ALL);
+		INSERT INTO hr.pay VALUES (1, 9); INSERT INTO secret VALUES (1, 9);
+		ALTER TABLE secret ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secret TO {staff} USING (true);
+		CREATE TYPE state AS ENUM ('active'); CREATE TABLE t (v int); GRANT ALL ON t, secret, hr.pay TO PUBLIC;
+		CREATE FUNCTION paid() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT v FROM hr.pay WHERE k = 1); END';
+		CREATE FUNCTION raised() RETURNS int LANGUAGE sql AS 'SELECT 1'; REVOKE ALL ON FUNCTION raised FROM PUBLIC; GRANT ALL ON FUNCTION raised TO {staff};
+		CREATE FUNCTION labelled() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.s := 'active'; RETURN NEW; END$$;
+		CREATE TABLE u (s state); GRANT ALL ON u TO PUBLIC; CREATE TRIGGER f BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION labelled()`
+	const revoke, rename = "REVOKE {staff} FROM {app}", "ALTER TYPE state RENAME VALUE 'active' TO 'old'"
+	const paid, raised = "INSERT INTO t VALUES (paid()) RETURNING v", "INSERT INTO t VALUES (raised())"
+	const lookUp = "INSERT INTO t (v) SELECT v FROM secret WHERE k = 1 RETURNING v"
+	type change struct {
+		sql, change string
+		before      []string // what the client has run
+	}
+	eachNamed(t, map[string]change{
+		"a schema, at the first call":      {paid, revoke, []string{raised}},
+		"a schema, after DISCARD":          {paid, revoke, []string{paid, "DISCARD ALL"}},
+		"a label, at the first call":       {"INSERT INTO u DEFAULT VALUES RETURNING s", rename, nil},
+		"an inlined function, at any call": {raised, revoke, []string{raised}},
+		"a policy, at any look-up":         {lookUp, revoke, []string{lookUp}},
+	}, func(t *testing.T, c change) {
+		t.Parallel()
+		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+			suffix := fmt.Sprint(groups.Add(1))
+			named := strings.NewReplacer("{staff}", "plans_staff"+suffix, "{app}", "plans_app"+suffix).Replace
+			s := bareStage(t, pg.NewDatabase(t, named(schema)), fewBackends...)
+			role := named("{app}")
+			direct, proxied := s.dial(s.direct, role), s.dial(s.proxied(), role)
+			for _, sql := range c.before {
+				harness.Compare(t, direct, proxied, harness.Query(sql))
+			}
+			other := s.crowd(s.proxied().As(role, ""), 1)
+			other.warm(func(int) harness.Step { return harness.Query(c.sql) })
+			s.direct.Exec(t, named(c.change))
+			harness.Compare(t, direct, proxied, harness.Query(c.sql))
+		})
+	})
+}
