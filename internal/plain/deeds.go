@@ -133,6 +133,12 @@ func (d *deeds) noteNode(n *catalog.Node) {
 		d.traits |= ReadsClockText
 	case n.Word == "VAR" && strings.HasPrefix(n.Get("varattno").Word, "-"):
 		d.traits |= ReadsID
+	case n.Word == "ONCONFLICTEXPR":
+		if d.traits |= Conflicts; n.Get("action").Number() > 2 {
+			d.unusual("has DO SELECT")
+		}
+	case n.Word == "MERGEACTION", n.Word == "ROWMARKCLAUSE":
+		d.unusual("has MERGE, or FOR UPDATE or its like")
 	case n.Word == "JSONEXPR", n.Word == "XMLEXPR", n.Word == "TABLEFUNC":
 		d.unusual("has SQL/JSON or XML")
 	}

@@ -3,6 +3,7 @@ package flush
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
@@ -99,7 +100,9 @@ func (p *program) diagnose(f *failure) batch.Failure {
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}
-	case s.role == forAge, e.Code == wire.CodeCancelled && (s.role != forRows || s.encoding != Own):
+	case s.role == forAge && e.Code != codeCheckFailed && e.Code != wire.CodeCancelled: // as without the right to read the clock
+		return batch.Failure{Cause: batch.Unwritable}
+	case s.role == forAge, p.timedOut(e) && (s.role != forRows || s.encoding != Own):
 		return batch.Failure{Cause: batch.TooLong}
 	}
 
@@ -119,6 +122,11 @@ func (p *program) diagnose(f *failure) batch.Failure {
 		}
 	}
 	return failure
+}
+
+// timedOut reports whether an error may come from the flush's statement_timeout. A function can raise the same.
+func (p *program) timedOut(e *wire.Error) bool {
+	return e.Code == wire.CodeCancelled && time.Since(p.began) >= p.backend.patience.Statement.Truncate(time.Millisecond)
 }
 
 // blameTable returns a failure of all rows for a table, which are next to each other.

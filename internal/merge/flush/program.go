@@ -16,6 +16,7 @@ type program struct {
 	backend *Backend
 	out     []byte
 	steps   []step
+	began   time.Time
 	// databaseCheck has been queued since the last row, and in this transaction.
 	databaseCheck string
 
@@ -104,7 +105,7 @@ var errMismatch = errors.New("the server's replies do not match the batch")
 func (p *program) begin() {
 	p.steps, p.ended, p.next, p.bound, p.returned, p.misfit, p.current = p.steps[:0], p.ended[:0], 0, false, 0, false, ending{}
 	p.waits, p.worked, p.turnTook, p.guardsTook = 0, 0, 0, 0
-	p.databaseCheck = ""
+	p.databaseCheck, p.began = "", time.Now()
 	p.out = p.backend.appendEvictions(p.out[:0]) // first, where no error can make the server skip them
 }
 
