@@ -247,5 +247,15 @@ func (t *Table) SameDecoding() string {
 	return fmt.Sprintf("%s OPERATOR(pg_catalog.=) %t", decodableSQL, t.Decodable)
 }
 
+// SameDefaults returns a condition that holds until a reload changes OneSnapshot, or a setting that is an obstacle. That outdates no plan on the server.
+func (t *Table) SameDefaults() string {
+	levels := "{read committed,read uncommitted}"
+	if t.OneSnapshot {
+		levels = "{repeatable read}"
+	}
+	return `pg_catalog.current_setting('default_transaction_isolation') OPERATOR(pg_catalog.=) ANY ('` + levels + `'::pg_catalog.text[])
+  AND pg_catalog.current_setting('array_nulls')::pg_catalog.bool AND NOT pg_catalog.current_setting('transform_null_equals')::pg_catalog.bool`
+}
+
 // Relations lists every relation whose change could change the table's facts.
 func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }

@@ -25,7 +25,9 @@ func milliseconds(d time.Duration) []byte {
 func (p *program) beginLookUp() {
 	p.begin()
 	p.set("statement_timeout", []byte("0"))
-	p.set("extra_float_digits", []byte("3")) // a default's text must read back as the same value
+	// A default's text must read back as the same value.
+	p.set("extra_float_digits", []byte("3"))
+	p.set("DateStyle", []byte("ISO"))
 }
 
 // keepValue returns a step that stores the first column of its row.

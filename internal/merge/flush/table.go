@@ -80,7 +80,7 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
-	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding(), whyChecked), xxhash.Sum64String(facts.Context()))
+	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))
 	t.databaseCheck, t.checkedReport = "SELECT WHERE "+database, report.SQL+" AND "+database
 	var relations []string
 	for _, oid := range facts.Relations() {
