@@ -15,10 +15,10 @@ Builds took turns for 2 s each. The machine was overloaded and one build's rate 
 | Nothing | 4 | 70 | 65 | Wrong |
 | A `DO` block that [looks](new-names.md#the-look), and discards the plans if a relation has changed | 4 | 200 | 88 | Right |
 | `DISCARD PLANS` | 4 | 163 | 80 | Right |
-| A new Parse, with a round trip for its result | 4 | 138 | 89 | Right |
+| **A new Parse, with a round trip for its result** (chosen) | 4 | 138 | 89 | Right |
 | Nothing | 8 | 67 | 61 | Wrong |
 | The prepared look alone, which ends no plan | 8 | 78 | 62 | Not run |
-| **Nothing, but old copies are parsed again** (chosen) | 8 | 69 | 62 | Wrong for up to 0.4 s |
+| Nothing, but old copies are parsed again | 8 | 69 | 62 | Wrong for up to 0.4 s |
 
 The prepared look is the floor for a look at each change of client, and costs the server 16%. Plain SQL has no hidden way to end a plan: another search path shows in `current_schemas`,
 and `session_replication_role` needs a superuser.
@@ -29,15 +29,11 @@ So one look for all waiting clients was not built: it would be cheaper, and as w
 
 ## The choice
 
-A copy is parsed again if it is older than any of these. None needs a new query.
+The first choice was the last row, for its speed: a copy was parsed again after DDL through the node, after any change that the backend's mark had seen, and after a minute.
+That let a write go to the wrong table, which no speed is worth.
 
-| Moment | So a namesake is met |
-|---|---|
-| The end of the last DDL through this node | At once |
-| The last change of a relation that the backend's mark has seen | If it is a table, by any transaction that starts 0.4 s later |
-| A minute ago | Whatever it is, after a minute |
+Now a copy serves only the statement that it was parsed for, so it is planned only at that client's runs, as directly. It must also be that statement's latest copy.
+Otherwise a client could meet the new table on one backend, and then the old one on another. `BEGIN`, `COMMIT` and `ROLLBACK` name nothing, and stay shared.
 
-The price is one Parse for each copy after an `ANALYZE` or DDL. Where temporary tables come and go all the time, that is once in 0.4 s on each backend, which was not measured.
-
-What could close the rest is a proof that no name of a statement can be hidden, with a Parse for each transaction of any other. That is easy for tables in the path's first schema.
+What could win the speed back is a proof that no name of a statement can be hidden, with a Parse for each transaction of any other. That is easy for tables in the path's first schema.
 For calls and casts it [needs every expression's type](steady-plans.md#options).

@@ -89,6 +89,7 @@ func (s *session) acquire(n need) *wire.Error {
 		return errCancelled()
 	}
 	l, ahead := s.link, op{hidden: true, begins: true}
+	s.dropOthersPlans()
 	if len(l.leftovers) > 0 {
 		l.executeOwn(lease.Open, ahead)
 		for _, st := range l.leftovers {
@@ -277,9 +278,7 @@ func (s *session) leadUpToTransaction(n need) error {
 	if n.first != nil {
 		if v := s.resolve(n.first, n.params); (n.runs || v.Level == plain.Listed) && !s.miscompiled(v) {
 			s.noteNameReset(n.first.Summary, &v.State)
-			if err := s.fitText(n.first, v, true, false); err != nil {
-				return err
-			}
+			s.notePlans(n.first.Summary, v)
 		}
 	}
 	return s.mark()

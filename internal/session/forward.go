@@ -245,9 +245,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	}
 	s.account(summary, v)
 	s.noteVanishing(st, v)
-	if err := s.fitText(st, v, false, early || s.tx == wire.TxFailed && summary.Recovers()); err != nil {
-		return err
-	}
+	s.notePlans(summary, v)
 	if err := s.noteAdmitted(st); err != nil {
 		return err
 	}
@@ -257,11 +255,11 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.refreshParsing(st); err != nil {
 		return err
 	}
-	if s.tx == wire.TxOpen && summary.Has(classify.CreateSchema) {
+	if s.tx == wire.TxOpen && summary.StartsWith(classify.CreateSchema) { // rewrite sees to a later one
 		l.run(acceptDDL)
 	}
 	s.noteAdjusts(summary, v)
-	return s.lendStatements(st, v)
+	return s.lendStatements(st, v, early)
 }
 
 // mayRun takes the pin that a statement needs, while a refusal loses nothing. If it returns false, the request fails here.

@@ -21,8 +21,10 @@ type inFlight struct {
 	executed bool // run something since the last end of a transaction among them
 	aborted  bool // the server has ended the backend before it came to the request's end
 	recovers bool // end the failed state of one
+	halved   bool // and are the rest of a Query whose first statement was sent alone
 	resets   bool // reset settings
 
+	locks     bool // a Parse of the client's holds its tables until the Sync
 	asksTypes bool // they are the end of a login; see typesQuery
 
 	// What is added ahead of the Query's EXECUTE commands, by their places.

@@ -1,40 +1,29 @@
 package session
 
 import (
-	"slices"
 	"strconv"
 
-	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // Every Parse of a client's reaches the server, which fixes its types. In later transactions the client's Bind goes to a
-// copy that the backend keeps for all clients, under a name of the proxy's.
+// copy that the backend keeps, under a name of the proxy's. A copy has found its tables at its user's runs, so it serves
+// only the statement that it was parsed for, and only while it is the latest of that. See journal/kept-names.md.
 
 // keptCopy is such a statement.
 type keptCopy struct {
-	name []byte
-	profile
-	desc   *merge.Description
-	parsed plain.Moment
+	name   []byte
+	serial uint64 // zero if it cannot be used
 }
 
 // maxKept is the longest text that a backend keeps.
 const maxKept = 32 << 10
 
-// serves reports whether a copy means what a client's statement does. An older one may have found another table by the same name.
-func (k *keptCopy) serves(st *prepared.Statement, want profile) bool {
-	return k != nil && k.profile == want && k.parsed >= st.Used &&
-		(k.desc == st.Desc || slices.Equal(k.desc.Params, st.Desc.Params) && prepared.SameResult(k.desc.Fields, st.Desc.Fields))
-}
-
-// oldestCopy returns the moment before which a copy is not trusted to have met all namesakes. Another client may have had it planned
-// anew just ahead of one, where a session of the client's own would do so only now. See journal/kept-names.md.
-func (s *session) oldestCopy() plain.Moment {
-	return max(s.link.naming.quietSince, s.catalog.lastChange(), plain.Now()-planLife)
+// serves reports whether a copy means what a client's statement does. A BEGIN or the like names nothing, and serves all.
+func (k *keptCopy) serves(st *prepared.Statement) bool {
+	return k != nil && k.serial != 0 && (k.serial == st.Kept || !st.Summary.Plannable)
 }
 
 // mayKeep reports whether the current Bind, of a statement that has been admitted, may go to a kept copy.
@@ -58,12 +47,8 @@ func (s *session) provideForBind(name []byte, st *prepared.Statement) ([]byte, e
 	if !s.mayKeep(st) {
 		return name, s.provide(name, st)
 	}
-	if st.Used == 0 {
-		st.Used = plain.Now()
-	}
-	want := s.profile() // with no roles, since the client's own Parse has shown its right to the schemas
 	k := l.kept[string(st.SQL)]
-	if k.serves(st, want) && k.parsed >= s.oldestCopy() {
+	if k.serves(st) {
 		return k.name, nil
 	}
 	if len(l.send)+len(st.SQL) > maxAhead && l.awaitsRows() {
@@ -71,21 +56,21 @@ func (s *session) provideForBind(name []byte, st *prepared.Statement) ([]byte, e
 			return nil, err
 		}
 	}
-	k = s.placeCopy(st, want)
+	k = s.placeCopy(st)
 	if len(st.Desc.Fields) == 0 {
 		return k.name, nil
 	}
 	// DDL may have changed the result since the client's Parse, which must be known before the statement runs.
-	l.describe(wire.KindStatement, k.name, op{hidden: true, learns: true, undone: func() { k.parsed = 0 }})
+	l.describe(wire.KindStatement, k.name, op{hidden: true, learns: true, undone: func() { k.serial = 0 }})
 	if err := s.catchUp(); err != nil || s.skipping || prepared.SameResult(st.Desc.Fields, l.answer.fields) {
 		return k.name, err
 	}
-	k.parsed = 0
+	k.serial = 0
 	return name, s.provide(name, st)
 }
 
 // placeCopy parses a copy in place of any of the same text, or of some other if the backend has as many as it may.
-func (s *session) placeCopy(st *prepared.Statement, want profile) *keptCopy {
+func (s *session) placeCopy(st *prepared.Statement) *keptCopy {
 	l, text := s.link, string(st.SQL)
 	if l.kept == nil {
 		l.kept = map[string]*keptCopy{}
@@ -101,9 +86,10 @@ func (s *session) placeCopy(st *prepared.Statement, want profile) *keptCopy {
 	if k == nil {
 		k = &keptCopy{name: []byte(string(ownName) + "_" + strconv.Itoa(len(l.kept)))}
 	}
-	k.profile, k.desc, k.parsed, l.kept[text] = want, st.Desc, plain.Now(), k
+	st.Kept = s.m.copies.Add(1)
+	k.serial, l.kept[text] = st.Kept, k
 	l.close(wire.KindStatement, k.name, op{hidden: true})
 	l.send = wire.AppendParse(l.send, k.name, st.SQL, st.Desc.Params)
-	l.push(op{typ: wire.MsgParse, hidden: true, copies: st, shift: int32(st.Offset), undone: func() { k.parsed = 0 }})
+	l.push(op{typ: wire.MsgParse, hidden: true, copies: st, shift: int32(st.Offset), undone: func() { k.serial = 0 }})
 	return k
 }

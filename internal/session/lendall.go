@@ -15,7 +15,10 @@ import (
 
 // A statement that can see the client's prepared statements must find them all, though some may no longer parse.
 
-// lendAll gives the backend all of the client's statements.
+// impatientSQL lets the rest of a transaction wait for no lock.
+const impatientSQL = "SELECT WHERE pg_catalog.set_config('lock_timeout', '1ms', true) IS NULL"
+
+// lendAll gives the backend all of the client's statements. The caller must check s.skipping.
 func (s *session) lendAll() error {
 	l := s.link
 	if ok, err := s.maySync(); !ok {
@@ -26,12 +29,13 @@ func (s *session) lendAll() error {
 			continue
 		}
 		lend := func() error { return s.lendAsMade(name, st) }
+		atOnce := func() error { l.run(impatientSQL); return lend() }
 		var err error
-		switch { // leave out a statement whose tables are gone
-		case s.tx == wire.TxIdle && !l.bound:
-			err = s.apart(lend)
+		switch l.withdraw(); { // leave out a statement whose tables are gone or locked
+		case s.mayRunApart():
+			err = s.apart(atOnce)
 		case s.tx == wire.TxOpen && !l.block.closes():
-			err = s.underSavepoint(lend)
+			err = s.underSavepoint(atOnce)
 		default:
 			err = s.afterTrial(st, lend)
 		}
@@ -41,11 +45,15 @@ func (s *session) lendAll() error {
 		if s.statements.Copy(st) == prepared.Absent {
 			l.close(wire.KindStatement, ownName, op{hidden: true}) // or its failed PREPARE would be listed
 		}
+		if s.cancelled.Load() && !s.skipping {
+			l.fail(errCancelled())
+			return s.catchUp()
+		}
 	}
 	return nil
 }
 
-// underSavepoint is apart for an open transaction block.
+// underSavepoint is apart for an open transaction block. The rollback frees its locks, and leaves what it has prepared.
 func (s *session) underSavepoint(queue func() error) error {
 	l, name := s.link, `"`+string(ownName)+`"`
 	if err := s.catchUp(); err != nil || s.skipping {
@@ -57,16 +65,18 @@ func (s *session) underSavepoint(queue func() error) error {
 	}
 	if s.tx == wire.TxFailed {
 		l.close(wire.KindPortal, ownName, op{hidden: true}) // which a failed PREPARE has left
-		l.run("ROLLBACK TO " + name)
 		s.tx = wire.TxOpen
 	}
+	l.run("ROLLBACK TO " + name)
 	l.run("RELEASE " + name)
 	return s.catchUp()
 }
 
-// trialSQL takes a statement's types and its text, and gives a row if that parses. Its tables then stay locked.
-const trialSQL = `BEGIN EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
-FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed'; EXCEPTION WHEN OTHERS THEN NULL; END`
+// trialSQL takes a statement's types and its text, and gives a row if that parses. The closing error takes back its setting.
+const trialSQL = `BEGIN PERFORM pg_catalog.set_config('lock_timeout', '1ms', true);
+EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
+FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed';
+RAISE triggered_action_exception; EXCEPTION WHEN OTHERS THEN NULL; END`
 
 // afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
 func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {

@@ -27,7 +27,7 @@ import (
 type Config struct {
 	MaxMessageMB       int           `name:"max-message-mb" default:"64" help:"The largest message that a client may send, in MiB. Results of any size are streamed."`
 	MaxStatements      int           `name:"max-client-statements" default:"10000" help:"How many prepared statements one client may keep. Their text and types may add up to max-message-mb."`
-	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many prepared statements a backend keeps for its clients to share. With 0, each transaction parses its own again."`
+	BackendStatements  int           `name:"max-backend-statements" default:"512" help:"How many prepared statements a backend keeps between transactions. With 0, each transaction parses its own again."`
 	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
 	LabelledLogins     uint16        `name:"max-labelled-logins" default:"100" help:"How many pairs of database and role are named in the metrics. The rest count as (other). With 0, no metric names either."`
 	UnprovedCode       string        `name:"unproved-code" default:"pin" enum:"pin,share" reload:"" help:"After code that cannot be proved to leave nothing in the session, such as SQL from a table: pin its client until it leaves, or share the backend and lose what the server cannot list."`
@@ -68,6 +68,7 @@ type Manager struct {
 	causes    causes
 
 	sharesUnproved atomic.Bool
+	copies         atomic.Uint64 // how many keptCopy have been parsed
 
 	mu       sync.Mutex
 	sessions map[uint32]*session  // by process ID

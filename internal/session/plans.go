@@ -10,7 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
-	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -23,8 +22,7 @@ type sharing uint8
 
 const (
 	shared    sharing = iota // they may be other clients', and may serve the next
-	withdrawn                // the client has done something by which they would be wrong. The statements are gone
-	private                  // so are the plans, and what is there now goes with the scrub
+	withdrawn                // the client has done something by which they would be wrong for others. Those of others are gone, and its own go with the scrub
 )
 
 // profile is all of a session's settings that a plan may hold.
@@ -34,13 +32,13 @@ type profile struct{ settings, parsing backend.Settings }
 type plans struct {
 	profile
 	since plain.Moment // when the first was made; zero if there is none
-	maker uint32       // the client that has made them; zero if several have
+	maker uint32       // the client that has made them
 }
 
 // calls is what a client has run. A session of its own would have planned each function at its first call.
 type calls struct {
-	first, latestNew plain.Moment
-	functions        map[plain.FunctionName]bool
+	discarded, latestNew plain.Moment
+	functions            map[plain.FunctionName]bool
 }
 
 // areNew reports whether a statement may run a function that the client has not.
@@ -58,7 +56,7 @@ func (c *calls) note(v *plain.Verdict) {
 		return
 	}
 	if c.latestNew = plain.Now(); c.functions == nil {
-		c.first, c.functions = c.latestNew, map[plain.FunctionName]bool{}
+		c.functions = map[plain.FunctionName]bool{}
 	}
 	for name := range v.Functions() {
 		c.functions[name] = true
@@ -67,24 +65,19 @@ func (c *calls) note(v *plain.Verdict) {
 
 // distrustPlans follows a client's DISCARD, after which no backend's older plans may serve it.
 func (s *session) distrustPlans() {
-	s.calls = calls{}
 	s.merger.DiscardPlans()
+	s.calls = calls{discarded: plain.Now()}
 	for _, st := range s.statements.Named {
-		st.Used = 0
+		st.Kept = 0
 	}
 	if st := s.statements.Get(nil); st != nil {
-		st.Used = 0
+		st.Kept = 0
 	}
 }
 
 // switchesRole reports whether a statement may change the role. Only the server then knows under which one a plan is made.
 func switchesRole(v *plain.Verdict) bool {
 	return len(v.Roles) > 0 || slices.Contains(v.Locals, roleSetting) || slices.Contains(v.Locals, userSetting)
-}
-
-// fitText is fitPlans for a client's text.
-func (s *session) fitText(text *prepared.Statement, v *plain.Verdict, idle, early bool) error {
-	return s.fitPlans(text.Summary, v, idle, early && (!text.Summary.Runs || s.tx == wire.TxFailed)) // a failed SET TRANSACTION is better than a wrong plan
 }
 
 // planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
@@ -129,68 +122,27 @@ func (l *link) withdraw() {
 	l.kept, l.own = nil, 0
 }
 
-// plansSuit reports whether the backend's plans may serve the client.
-func (s *session) plansSuit() bool {
-	l, p := s.link, &s.link.plans
-	if p.since == 0 || l.sharing == private {
-		return true
+// dropOthersPlans comes ahead of a lease's first message. Any later, it would take the snapshot of the client's transaction, or end that.
+func (s *session) dropOthersPlans() {
+	l, p := s.link, s.link.plans
+	oldest := max(s.loggedIn, s.calls.discarded, s.catalog.lastChange(), plain.Now()-planLife)
+	if suit := p.maker == s.pid && p.profile == s.profile() && p.since >= oldest; p.since != 0 && !suit {
+		l.plans, l.leftovers = plans{}, append(l.leftovers, lease.ForgetPlans)
 	}
-	return l.sharing == shared && p.maker == s.pid && p.profile == s.profile() && p.since >= max(s.calls.first, s.catalog.lastChange(), plain.Now()-planLife)
 }
 
-// fitPlans comes ahead of a statement, and drops the plans that it must not meet. idle says that no message of the
-// client's has come yet, and early that nothing may take the transaction's snapshot. The caller must check s.skipping.
-func (s *session) fitPlans(summary *classify.Summary, v *plain.Verdict, idle, early bool) error {
+// notePlans takes a statement that is about to run.
+func (s *session) notePlans(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	if s.spoils(summary, v) {
 		l.withdraw()
 	}
-	// An earlier statement's code may still run, as that of a cursor or a deferred trigger does.
-	runsCode := kindsOf(v).Has(plain.RunsCode) || l.reach.ranCode && l.sharing == withdrawn
-	l.reach.ranCode = l.reach.ranCode || runsCode && !idle && !early
-	if !runsCode && (!idle || l.sharing != withdrawn) { // which is best settled now, before the client has parsed anything
-		return nil
+	if !kindsOf(v).Has(plain.RunsCode) {
+		return
 	}
-	if runsCode {
-		s.calls.note(v)
+	if s.calls.note(v); l.plans.since == 0 {
+		l.plans, s.planner = plans{profile: s.profile(), since: plain.Now(), maker: s.pid}, l.conn.PID
 	}
-	if !s.plansSuit() {
-		if early {
-			l.withdraw()
-			return nil
-		}
-		if err := s.dropPlans(idle); err != nil {
-			return err
-		}
-	}
-	if l.plans.since == 0 && l.sharing == withdrawn {
-		l.sharing = private
-	}
-	if l.plans.since == 0 && runsCode {
-		l.plans = plans{profile: s.profile(), since: plain.Now(), maker: s.pid}
-		s.planner = l.conn.PID
-	}
-	return nil
-}
-
-func (s *session) dropPlans(idle bool) error {
-	l := s.link
-	if l.adjusted { // or the server would read the literals of the client's statements anew
-		s.statements.Leave()
-	}
-	if idle && l.sharing == shared && s.lease.Phase() != lease.Pinned {
-		l.plans, l.leftovers = plans{}, append(l.leftovers, lease.ForgetPlans)
-		return nil
-	}
-	old := l.plans
-	queue := func() error {
-		l.runAs("DISCARD PLANS", op{hidden: true, undone: func() { l.plans, l.sharing = old, min(l.sharing, withdrawn) }})
-		return nil
-	}
-	if l.plans = (plans{}); idle || s.tx == wire.TxIdle && !l.bound { // the client's statement may need a transaction of its own
-		return s.apart(func() error { l.undefer(); return queue() })
-	}
-	return queue()
 }
 
 // ownNames are those of the lease's statements, by their numbers.

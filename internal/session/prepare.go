@@ -49,18 +49,15 @@ func (s *session) forwardParse(body []byte) error {
 	}
 	s.accountForParse(st)
 	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && hasContainer(st.SQL, s.dialect) {
-		if err := s.fitPlans(summary, s.resolve(st, nil), false, s.tx == wire.TxFailed); err != nil || s.skipping {
-			return err
-		}
+		s.notePlans(summary, s.resolve(st, nil))
 	}
 	st.Parsing = s.parsing
 	name := l.keep(p.Name)
+	l.locks = l.locks || st.Summary.Plannable
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})
 	if s.setCopy(name, st, prepared.Ready); len(name) > 0 {
 		l.named++
 		s.noteFrozen(st)
-	} else if s.nextIs(wire.MsgBind) { // mostly used once, so not worth describing
-		return nil
 	}
 	s.learn(name, st)
 	return nil
@@ -184,6 +181,7 @@ func (s *session) parseAgain(name []byte, st *prepared.Statement, sql []byte, as
 		l.close(wire.KindStatement, name, op{hidden: true})
 	}
 	shift := st.Offset
+	st.Kept = 0
 	if as != prepared.StandIn {
 		sql, shift = prepared.Indent(sql, shift), 0
 	}
@@ -225,8 +223,8 @@ func (s *session) provide(name []byte, st *prepared.Statement) error {
 		return nil
 	}
 	// The settings that a dated one needs must not begin the client's transaction.
-	if !s.has(name, st, prepared.Unchecked) && s.isDated(st) && s.tx == wire.TxIdle && !l.bound {
-		if err := s.apart(func() error { return s.place(name, st) }); err != nil || s.skipping {
+	if !s.has(name, st, prepared.Unchecked) && s.isDated(st) && s.mayRunApart() {
+		if err := s.passOnStop(s.apart(func() error { return s.place(name, st) })); err != nil || s.skipping {
 			return err
 		}
 	}
@@ -241,8 +239,26 @@ func (s *session) provide(name []byte, st *prepared.Statement) error {
 	return s.checkResult(name, st)
 }
 
-// apart runs the messages that queue adds as a transaction of their own, and hides its failure. Nothing of the client's
-// may have run. The caller must check s.skipping.
+// mayRunApart reports whether a Sync of the session's own would end nothing that the client has begun.
+func (s *session) mayRunApart() bool { return s.tx == wire.TxIdle && !s.link.bound && !s.link.locks }
+
+// passOnStop takes the result of parsing apart what the client is about to run. If that was stopped, so is the request.
+// The caller must check s.skipping.
+func (s *session) passOnStop(err error) error {
+	l := s.link
+	switch e := l.answer.err; {
+	case err != nil || s.skipping:
+		return err
+	case e != nil && slices.Contains([]string{wire.CodeCancelled, wire.CodeLockTimeout, wire.CodeDeadlock}, e.Code):
+		l.fail(wire.DecodeError(carry.EditPosition(e.Append(nil)[wire.HeaderLen:], func(int) int { return 0 })))
+	case s.cancelled.Load():
+		l.fail(errCancelled())
+	}
+	return s.catchUp()
+}
+
+// apart runs the messages that queue adds as a transaction of their own, and leaves its failure in link.answer.
+// The caller must check s.skipping.
 func (s *session) apart(queue func() error) error {
 	l := s.link
 	if err := s.catchUp(); err != nil || s.skipping {
@@ -251,6 +267,7 @@ func (s *session) apart(queue func() error) error {
 	if err := queue(); err != nil {
 		return err
 	}
+	l.answer = answer{}
 	ops := l.ops.Pending()
 	for i := range ops {
 		ops[i].asked = true

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -48,9 +49,7 @@ func (s *session) admitCall(function uint32) (runs bool, err error) {
 		return false, nil
 	}
 	s.account(summary, v)
-	if err := s.fitPlans(summary, v, false, s.tx == wire.TxFailed); err != nil {
-		return false, err
-	}
+	s.notePlans(summary, v)
 	if err := s.catchUp(); err != nil || s.skipping {
 		return false, err
 	}
@@ -99,7 +98,11 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.executeUnnamed(st)
 		return s.forwardSync()
 	}
-	l.query(sql, op{stmt: st, edited: edits, unedited: l.listed, splits: !inBlock && st.Summary.Count == 1})
+	o := op{stmt: st, edited: edits, unedited: l.listed, splits: !inBlock && st.Summary.Count == 1}
+	if edits != nil && slices.Contains(edits.Refreshes, 0) {
+		o.swallows = 1
+	}
+	l.query(sql, o)
 	l.bound = true
 	return s.conclude()
 }

@@ -113,7 +113,7 @@ func (s *session) adopt(name []byte, st *prepared.Statement) error {
 	l := s.link
 	l.answer = answer{}
 	l.undefer()
-	l.execute("SELECT WHERE pg_catalog.set_config('lock_timeout', '1ms', true) IS NULL", op{hidden: true, asked: true})
+	l.execute(impatientSQL, op{hidden: true, asked: true})
 	l.describe(wire.KindStatement, name, op{hidden: true, asked: true, learns: true})
 	l.sync(op{hidden: true, asked: true})
 	if err := s.exchange(); errors.Is(err, errBackendLost) {

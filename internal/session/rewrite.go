@@ -15,6 +15,9 @@ import (
 // after a wait for an advisory lock it misses a rival's schema. Only a connection's first DDL is spared that.
 const acceptDDL = "SELECT FROM pg_catalog.pg_get_object_address('schema', '{pg_catalog}', '{}')"
 
+// keepBlock takes no snapshot. Beside it, a statement is in the implicit block of its Query, where a procedure cannot commit.
+const keepBlock = "SHOW transaction_read_only"
+
 // rewrite returns the text to send for a classified statement. It is the client's own, and the second result
 // nil, unless it reads a sequence's last value, or has a RESET of application_name, a PREPARE that may
 // follow a change of settings, a CREATE SCHEMA that may follow a wait, or an EXECUTE that needs its PREPARE.
@@ -28,7 +31,8 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		inText, renewals = s.link.inText, s.link.renewals
 	}
 	refreshes := s.link.parsing == parsingStale && st.Summary.Strings && st.Summary.Has(classify.Prepare)
-	if len(calls) == 0 && !st.Summary.Has(classify.ResetName, classify.ResetAll) && !refreshes && len(inText)+len(renewals) == 0 && !st.Summary.Has(classify.CreateSchema) {
+	alone := st == &s.query && s.link.halved && st.Summary.Count == 1
+	if !alone && len(calls) == 0 && !st.Summary.Has(classify.ResetName, classify.ResetAll) && !refreshes && len(inText)+len(renewals) == 0 && !st.Summary.Has(classify.CreateSchema) {
 		return st.SQL, nil
 	}
 	e := carry.Edit(st.SQL, s.param("client_encoding") == "UTF8")
@@ -37,6 +41,9 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 		e.CopyTo(head)
 		e.Add(query + ";")
 		e.Refreshes = append(e.Refreshes, index)
+	}
+	if alone {
+		addAt(0, 0, keepBlock)
 	}
 	renewal, renewFrom := "", 0
 	if len(calls) > 0 {

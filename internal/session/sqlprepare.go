@@ -18,8 +18,9 @@ import (
 // PREPARE, EXECUTE and DEALLOCATE share their names with the protocol's statements. They reach the server
 // unchanged, after any statement that they name has been lent to the backend.
 
-// lendStatements lends the statements that a text names.
-func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) error {
+// lendStatements lends the statements that a text names. early says that the text must come ahead of the snapshot, which a
+// Parse takes, so nothing is lent just in case.
+func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict, early bool) error {
 	l, summary := s.link, text.Summary
 	if l.inText, l.renewals, l.listings, l.listed = nil, nil, nil, nil; s.refusesCreating(kindsOf(v)) {
 		return nil
@@ -30,7 +31,7 @@ func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict) err
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.needsAllLent(summary, v)
+	all := s.needsAllLent(summary, v) && (!early || v.Kinds.Has(plain.ReadsStatements))
 	if all {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -180,16 +181,15 @@ func (s *session) parsesAhead(name []byte, st *prepared.Statement, text *classif
 	try := func() error {
 		err := s.place(name, st)
 		l.describe(wire.KindStatement, name, op{hidden: true, learns: true, copies: st})
-		l.answer = answer{}
 		return err
 	}
 	switch {
 	case st.Desc == nil || len(st.Desc.Fields) == 0 && st.Source != nil:
 		return false, nil
-	case s.tx == wire.TxIdle && !l.bound:
-		err = s.apart(try)
+	case s.mayRunApart():
+		err = s.passOnStop(s.apart(try))
 	case s.tx == wire.TxOpen && !l.block.closes() && !text.Early:
-		err = s.underSavepoint(try)
+		err = s.passOnStop(s.underSavepoint(try))
 	default:
 		return st.Source == nil, nil
 	}
@@ -220,7 +220,8 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 		l.reach.Kinds |= plain.SkipsWithin // as under EXPLAIN, whose tag does not tell
 	}
 	s.noteAdjusts(summary, v)
-	return s.fitPlans(summary, v, false, false) // runLead has come before
+	s.notePlans(summary, v)
+	return nil
 }
 
 // errExecutesCommand refuses what only a Parse can have prepared, and the session could not follow inside an EXECUTE.
@@ -230,19 +231,14 @@ func errExecutesCommand() *wire.Error {
 	return e
 }
 
-// recoverFirst handles a Query that ends a failed transaction and goes on to use statements, sequences' values or plans.
+// recoverFirst handles a Query that ends a failed transaction and goes on to use statements or sequences' values.
 // None can be seen to until the first statement has run, so that is sent alone. It reports whether the rest may run.
 func (s *session) recoverFirst() (bool, error) {
 	l, summary := s.link, s.summaryOf(&s.query)
 	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() {
 		return true, nil
 	}
-	if kindsOf(s.resolve(&s.query, nil)).Has(plain.RunsCode) { // under a role that no verdict tells
-		l.withdraw()
-		if err := s.catchUp(); err != nil {
-			return false, err
-		}
-	} else if !summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
+	if !summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
@@ -260,7 +256,7 @@ func (s *session) recoverFirst() (bool, error) {
 	if err := s.exchange(); err != nil || s.tx == wire.TxFailed {
 		return false, err
 	}
-	s.query.SQL, s.query.Classified = rest, false
+	l.halved, s.query.SQL, s.query.Classified = true, rest, false
 	return true, nil
 }
 
@@ -268,10 +264,10 @@ func (s *session) recoverFirst() (bool, error) {
 // snapshot ahead of its LOCK or SET TRANSACTION, so those are run beforehand too. It reports whether the text still has to come first.
 func (s *session) runLead(text *prepared.Statement, v *plain.Verdict) (early bool) {
 	l, summary := s.link, text.Summary
-	if s.tx != wire.TxOpen || !summary.Early || l.runs && !l.ended {
+	if s.tx != wire.TxOpen || !summary.Early || summary.Plannable || l.runs && !l.ended {
 		return false
 	}
-	if text != &s.query || l.block.closes() || summary.Count == 1 && !summary.Runs || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) && !kindsOf(v).Has(plain.RunsCode) {
+	if text != &s.query || l.block.closes() || summary.Count == 1 && !summary.Runs || !summary.Has(classify.Execute) && !s.isRewritten(text) && !s.seesStatements(v) {
 		return true
 	}
 	lead := classify.Lead(text.SQL, s.dialect)
@@ -292,7 +288,9 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 		return err
 	}
 	if summary := s.summaryOf(st); summary.Has(classify.Execute) {
-		return s.lendStatements(st, s.resolve(st, nil))
+		return s.lendStatements(st, s.resolve(st, nil), false)
+	} else if summary.Plannable && s.mayRunApart() && s.seesStatements(s.resolve(st, nil)) { // behind the Parse, the locks would stay
+		return s.lendAll()
 	}
 	return nil
 }

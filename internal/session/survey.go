@@ -40,12 +40,12 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 	}
 	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
-	l.survey.Bound = s.boundOf(st, v, byItself)
 	d := l.whereDrawn()
 	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
 	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, byItself), byItself); rows != nil {
-		l.survey.Take(rows, d)
+		l.survey.Take(rows, d, byItself)
+		l.survey.Bound = s.boundOf(st, v, byItself)
 	}
 	return err
 }
@@ -53,10 +53,13 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 // repeats finds what may run a call many times. For a few calls, verifying a bound costs more than it saves.
 var repeats = regexp.MustCompile(`(?i)\b(from|using)\b`)
 
-// boundOf returns a Survey's Bound, by the definitions that the server has now. It is nil if no call of lastval would gain.
+// boundOf returns a Survey's Bound, by the definitions that the server has now. It is nil if no call of lastval would gain,
+// or if a function runs, which could be replaced with no sign.
 func (s *session) boundOf(st *prepared.Statement, v *plain.Verdict, idle bool) *plain.State {
 	const defines = plain.Temporary | plain.Definitions
-	names := func(v *plain.Verdict) bool { return !kindsOf(v).Has(plain.DrawsAny | plain.Statements | defines) }
+	names := func(v *plain.Verdict) bool {
+		return !kindsOf(v).Has(plain.DrawsAny | plain.RunsCode | plain.Statements | defines)
+	}
 	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
 	if !names(v) || !v.Kinds.Has(plain.Draws|plain.Writes) || s.link.reach.Kinds.Has(defines) || s.holds&carry.Temporary != 0 ||
 		!slices.ContainsFunc(st.Summary.SequenceCalls, lastval) || !repeats.Match(st.SQL) {
@@ -133,6 +136,6 @@ func (s *session) lasts(st *prepared.Statement) bool { return st != &s.query && 
 
 // siteOf returns what is known where a statement's calls will run.
 func (s *session) siteOf(st *prepared.Statement) carry.Site {
-	draws := kindsOf(s.resolve(st, nil)).Has(plain.Draws|plain.Writes) || s.holds&carry.Temporary != 0
+	draws := kindsOf(s.resolve(st, nil)).Has(plain.Draws|plain.Writes|plain.RunsCode) || s.holds&carry.Temporary != 0
 	return carry.Site{Survey: s.link.survey, Reach: &s.link.reach.State, Draws: draws, Lasting: s.lasts(st)}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -28,7 +29,10 @@ type Survey struct {
 	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
 	reads map[uint32]int64
 
-	// Bound, if not nil, is a proof that names all the sequences that the text may draw from.
+	// misses is the count of missesSQL, or empty if the role may not ask for that.
+	misses string
+
+	// Bound, if not nil, is a proof that names all the sequences that the text may draw from. It was verified after the survey.
 	Bound *plain.State
 }
 
@@ -60,10 +64,17 @@ RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN
 
 // A survey gives its result to the session, or leaves it in a setting for the rest of its Query.
 const (
-	tellSQL     = `FOR i IN 1..COALESCE(pg_catalog.array_length(lacks, 1), 0) LOOP RAISE INFO '% %', lacks[i][1], lacks[i][2]; END LOOP;`
+	tellSQL = `FOR i IN 1..COALESCE(pg_catalog.array_length(lacks, 1), 0) LOOP RAISE INFO '% %', lacks[i][1], lacks[i][2]; END LOOP;
+IF pg_catalog.has_function_privilege('pg_catalog.pg_filenode_relation(pg_catalog.oid, pg_catalog.oid)'::pg_catalog.text, 'EXECUTE'::pg_catalog.text)
+THEN RAISE INFO '` + missesTag + `%', ` + missesSQL + `; END IF;`
+	missesTag   = "misses "
 	keepSQL     = `PERFORM pg_catalog.set_config('` + keptSetting + `', pg_catalog.json_object(lacks::pg_catalog.text[])::pg_catalog.text, true);`
 	keptSetting = "pgcarpool.reads"
 )
+
+// missesSQL rises once the backend has heard of a change to any relation. It works as lease.Names does, with a file of its own.
+const missesSQL = "CASE WHEN pg_catalog.pg_filenode_relation(0::pg_catalog.oid, 2::pg_catalog.oid) IS NULL " +
+	"THEN pg_catalog.pg_stat_get_xact_numscans(3455::pg_catalog.oid) END"
 
 // survivesErrors lets a block catch its errors, which exit_on_error would make FATAL.
 const survivesErrors = "pg_catalog.set_config('exit_on_error', 'off', true)"
@@ -113,11 +124,15 @@ func (s *Survey) RenewalSQL() string {
 }
 
 // Take takes the answer to SurveySQL.
-func (s *Survey) Take(rows [][]string, d Draws) {
+func (s *Survey) Take(rows [][]string, d Draws, byItself bool) {
 	s.reads = map[uint32]int64{}
 	for _, text := range slices.Concat(rows...) {
 		if v, ok := parseValue(text); ok && (v.OID != 0 || !d.Drops) {
 			s.reads[v.OID] = v.Value
+		} else if count, ok := strings.CutPrefix(text, missesTag); ok && byItself {
+			s.misses = "0"
+		} else if ok {
+			s.misses = count
 		}
 	}
 }
@@ -162,12 +177,18 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 	switch {
 	case s.Lasting || call.NoSubquery:
+	case s.misses == "":
 	case s.Bound != nil:
-		return s.boundTest(test), ok
+		return s.untilDDL(s.boundTest(test), each), ok
 	case !s.Draws && !call.InBlock:
-		return test, ok
+		return s.untilDDL(test, each), ok
 	}
 	return each, ok
+}
+
+// untilDDL returns a test that rests on a proof only while no relation has changed since the survey.
+func (s *Site) untilDDL(proved, exact string) string {
+	return fmt.Sprintf("(CASE WHEN pg_catalog.int8eq(%s, %s::pg_catalog.int8) THEN %s ELSE %s END)", missesSQL, s.misses, proved, exact)
 }
 
 // boundTest runs the whole test at the first call, which is the one that begins before its subquery. It does so again at the

@@ -40,10 +40,13 @@ func (s *Summary) Has(verbs ...Verb) bool {
 	return slices.ContainsFunc(verbs, func(v Verb) bool { return s.verbs&(1<<v) != 0 })
 }
 
-// Recovers reports whether the first statement is one that a failed transaction accepts.
-func (s *Summary) Recovers() bool {
-	return len(s.Commands) > 0 && s.Commands[0].Index == 0 && slices.Contains([]Verb{Commit, Rollback, RollbackTo}, s.Commands[0].Verb)
+// StartsWith reports whether the first statement has one of the verbs.
+func (s *Summary) StartsWith(verbs ...Verb) bool {
+	return len(s.Commands) > 0 && s.Commands[0].Index == 0 && slices.Contains(verbs, s.Commands[0].Verb)
 }
+
+// Recovers reports whether the first statement is one that a failed transaction accepts.
+func (s *Summary) Recovers() bool { return s.StartsWith(Commit, Rollback, RollbackTo) }
 
 // Command is a statement that the session follows or answers itself.
 type Command struct {

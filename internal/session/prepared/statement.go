@@ -26,12 +26,12 @@ type Statement struct {
 	Summary    *classify.Summary // valid if Classified
 	Claim      plain.Statement   // so is this
 	Classified bool
-	Used       plain.Moment // when it was first bound to a kept copy, which is after its Parse
-	Signal     func()       // what it does when it has completed, if it stands in for pg_cancel_backend or the like
-	Bound      bool         // a backend has been given a Bind of it
-	OnlyRead   bool         // it was proved to store nothing when it last passed through, so it is not offered for merging
-	Frozen     bool         // the backend's copy has a time that was fixed at its Parse, which no other copy would have
-	Native     bool         // made by PREPARE in this transaction, so that only the backend knows its types
+	Kept       uint64 // the serial of its latest copy, if a backend keeps that
+	Signal     func() // what it does when it has completed, if it stands in for pg_cancel_backend or the like
+	Bound      bool   // a backend has been given a Bind of it
+	OnlyRead   bool   // it was proved to store nothing when it last passed through, so it is not offered for merging
+	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
+	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease

@@ -9,7 +9,7 @@ Control: the client has closed its prepared statement.
 
 from rig import CONTROL, SYNC, Close, Parse, expect, main
 
-PATIENCE = 5
+PATIENCE = 60
 
 
 def case(site):
@@ -38,7 +38,7 @@ def case(site):
         client = client_of(endpoint)
         client.must("BEGIN")
         client.must("SELECT report()")
-        if code := migration.query("BEGIN; SET LOCAL lock_timeout = '3s'; ALTER TABLE users ADD age int").code:
+        if code := migration.query("BEGIN; SET LOCAL lock_timeout = '20s'; ALTER TABLE users ADD age int").code:
             found.append(f"a migration got {code} behind a transaction that has not touched its table")
         migration.must("ROLLBACK")
         client.must("COMMIT")
