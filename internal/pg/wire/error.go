@@ -94,7 +94,7 @@ func HasCode(err error, code string) bool {
 // under any SQLSTATE, so only that code is left.
 func Redact(err error) error {
 	if e, ok := errors.AsType[*Error](err); ok && e.relayed {
-		return errors.New("SQLSTATE " + e.Code)
+		return errors.New(e.Code)
 	}
 	return err
 }
