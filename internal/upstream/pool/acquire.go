@@ -60,7 +60,7 @@ func (p *Pool) acquireAgain(ctx context.Context, plans Planning, u use, login ba
 	u.defaults, u.startup = login.Defaults, login.Startup
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
-	// After every dispatch no queued request can go on, so this overtakes none that could.
+	// After every dispatch no request in the window can go on, so this overtakes none that could.
 	if q.requests.Len() == 0 && p.admits(q, now) && !q.expectsKeeper(now) {
 		q.group.prefer(plans.Own)
 		if lease := p.takeIdle(q, want, now); lease != nil {
@@ -90,8 +90,9 @@ func (p *Pool) wait(ctx context.Context, r *request) (*Lease, error) {
 		r.done = make(chan struct{}, 1)
 	}
 	r.queue.group.active = r.arrived
-	p.enqueue(r)
-	p.dispatchAt(r.arrived)
+	if p.enqueue(r); r.queue.heeded {
+		p.dispatchAt(r.arrived)
+	}
 	p.unlock()
 
 	select {

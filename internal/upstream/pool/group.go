@@ -25,6 +25,7 @@ type group struct {
 	idle     []*slot           // the most recently used last
 	slots    []*slot
 	queues   map[use]*queue
+	heeded   [classes]int // of those, in the window
 	pinned   int
 	members  list.List                 // of *member
 	clients  map[*backend.Defaults]int // how many members have each

@@ -74,7 +74,7 @@ func (q *queue) supply(now time.Time) (own supply) {
 // share is a login's part of a class's limit, by its part of the requests that wait for that kind of backend.
 func (l *ledger) share(q *queue) int {
 	own, all := 0, 0
-	for _, other := range l.queues {
+	for _, other := range l.window.queues {
 		if other.kind == q.kind {
 			all += other.requests.Len()
 			if other.group == q.group {

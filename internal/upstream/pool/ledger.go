@@ -19,6 +19,7 @@ type ledger struct {
 	slots   []*slot
 	groups  map[groupKey]*group
 	queues  []*queue // those that are not empty
+	window  window
 
 	peers         map[string]node // at the last census
 	serverHasRoom bool            // then, beyond what is left for direct logins
@@ -34,7 +35,7 @@ type ledger struct {
 
 // next returns the request whose turn it is among those that can move, or nil.
 func (l *ledger) next(now time.Time) (next *request, step move) {
-	for _, q := range l.queues {
+	for _, q := range l.window.queues {
 		if r := q.head(); (next == nil || r.before(next)) && l.admits(q, now) {
 			if m := l.plan(r, now); m.action != stay {
 				next, step = r, m

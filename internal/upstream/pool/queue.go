@@ -59,6 +59,8 @@ func (r *request) before(other *request) bool {
 		return other.queue.isRare()
 	case r.queue.leases != other.queue.leases:
 		return r.queue.leases < other.queue.leases
+	case r.queue.group != other.queue.group && r.queue.unserved() != other.queue.unserved(): // a login gains nothing by many sets of options
+		return r.queue.unserved()
 	}
 	return r.arrived.Before(other.arrived)
 }
@@ -81,7 +83,8 @@ type queue struct {
 	requests line
 	shortage shortage
 	times    leaseTimes
-	leases   int // that it holds or is opening, but for pinned ones
+	leases   int  // that it holds or is opening, but for pinned ones
+	heeded   bool // it is in the window
 }
 
 func (g *group) queue(u use) *queue {
@@ -129,6 +132,7 @@ func (p *Pool) enqueue(r *request) {
 	}
 	if r.queue.requests.Len() == 0 {
 		p.queues = append(p.queues, r.queue)
+		p.window.offer(r.queue)
 		r.queue.shortage.begin(r.arrived)
 	}
 	r.queue.requests.insert(r)
@@ -142,6 +146,10 @@ func (p *Pool) dequeue(r *request) {
 	q.requests.remove(r)
 	if q.requests.Len() == 0 {
 		p.queues = without(p.queues, q)
+		if q.heeded {
+			p.window.remove(q)
+			p.window.refill(p.queues)
+		}
 		q.shortage.end(time.Now())
 	}
 }

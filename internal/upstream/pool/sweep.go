@@ -38,6 +38,7 @@ func (p *Pool) sweep(now time.Time) {
 	defer p.unlock()
 	p.noteStarvation(now)
 	p.expireRequests(now)
+	p.window.rotate(p.queues)
 	p.grantPins()
 	p.shedPinWaiters(now)
 	p.sweepPause()

@@ -51,7 +51,7 @@ func (l *ledger) owed(s *slot, now time.Time) *request {
 	if now.Sub(s.opened) >= backlogTurn {
 		return nil
 	}
-	for _, q := range l.queues {
+	for _, q := range l.window.queues {
 		r := q.head()
 		if q.group == s.group && r.arrived.Before(s.opened) && !r.fresh && l.suitable(q, r.want) == s && l.admits(q, now) {
 			return r
