@@ -217,17 +217,19 @@ func TestPreferredTLSIsLeftOutIfTheDatabaseRejectsIt(t *testing.T) {
 	expectLogin(t, "require", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "require").URL()).Addr), "28000")
 }
 
-func TestPreferredTLSIsLeftOutIfTheHandshakeFindsNoAgreement(t *testing.T) {
+func TestPreferredTLSIsKeptIfTheHandshakeFindsNoAgreement(t *testing.T) {
 	t.Parallel()
 	options := newIdentity(t, "database").serverOptions("hostnossl all postgres all trust", "hostnossl all app all scram-sha-256")
 	options.Settings["ssl_max_protocol_version"], options.Settings["ssl_ciphers"] = "TLSv1.2", "ECDHE-ECDSA-AES256-SHA384" // which Go lacks
 	s := newSite(t, options)
-	expectLogin(t, "prefer", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "prefer").URL()).Addr), "ok")
+	expectLogin(t, "disable", s.app.Via(harness.StartProxy(t, s.admin.With("sslmode", "disable").URL()).Addr), "ok")
 
-	requiring := harness.NewProxy(t, s.admin.With("sslmode", "require").URL())
-	requiring.Start(t)
-	harness.Eventually(t, "the failure to be reported", func() bool { return strings.Contains(requiring.Log(t), "TLS handshake") })
-	expect(t, "ready", requiring.Ready(), false)
+	for mode, report := range map[string]string{"prefer": "sslmode=disable", "require": "TLS handshake"} {
+		proxy := harness.NewProxy(t, s.admin.With("sslmode", mode).URL())
+		proxy.Start(t)
+		proxy.AwaitLog(t, report)
+		expect(t, "ready under "+mode, proxy.Ready(), false)
+	}
 }
 
 func TestPreferredTLSIsKeptIfTheHandshakeIsCutOff(t *testing.T) {

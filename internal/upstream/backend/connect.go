@@ -69,13 +69,16 @@ func (c *Conn) encrypt() error {
 	if err := encrypted.Handshake(); err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
+	if c.directTLS && encrypted.ConnectionState().NegotiatedProtocol == "" {
+		return fmt.Errorf("%w: the server does not say that it is PostgreSQL, as sslnegotiation=direct requires", errHandshake)
+	}
 	c.stream = encrypted
 	return nil
 }
 
 var errHandshake = errors.New("TLS handshake")
 
-// isMismatch reports whether a handshake failed because the two sides do not agree. One that was merely cut off is no reason to do without TLS.
+// isMismatch reports whether a handshake failed because the two sides do not agree, and was not merely cut off.
 func isMismatch(err error) bool {
 	_, broken := errors.AsType[syscall.Errno](err)
 	return errors.Is(err, errHandshake) && !broken && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF)
@@ -98,7 +101,12 @@ func (c *Conn) Cancel(ctx context.Context) error {
 		}
 	}
 	err := c.cancelAt(ctx, h)
-	if h.mayBePlain && isMismatch(err) { // as a new backend would
+	if err != nil && h.tls != nil {
+		if h.tls = c.target.Load().renewal(c.host); h.tls != nil {
+			err = c.cancelAt(ctx, h)
+		}
+	}
+	if h.mayBePlain && isMismatch(err) { // as libpq's PQcancel always does
 		h.tls = nil
 		return c.cancelAt(ctx, h)
 	}
@@ -116,7 +124,7 @@ func (c *Conn) cancelAt(ctx context.Context, h host) error {
 			return err
 		}
 		// The server's only answer is to close.
-		_, err := io.Copy(io.Discard, side.raw)
+		_, err := io.Copy(io.Discard, side.stream) // where the refusal of a client's certificate shows
 		return err
 	})
 }

@@ -41,9 +41,7 @@ func (u *Upstream) TakesLogins(ctx context.Context) bool {
 
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	dial := func(login Login) (*Conn, error) {
-		return h.tryRoutes(func(h host) (*Conn, error) {
-			return u.withNewCertificates(t, h, func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
-		})
+		return u.tryRoutes(t, h, func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
 	}
 	if kind == Own && login.User == t.own.User && login.Secret == t.own.Secret {
 		return h.password.logIn(login, dial)
@@ -51,10 +49,14 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 	return dial(login)
 }
 
-// tryRoutes logs in without TLS if the handshake finds no agreement or pg_hba.conf rejects a login with it, and sslmode allows, as libpq does.
-func (h host) tryRoutes(logIn func(host) (*Conn, error)) (*Conn, error) {
-	c, err := logIn(h)
-	if h.tls != nil && h.mayBePlain && (isRejected(err) || isMismatch(err)) {
+// tryRoutes logs in without TLS if pg_hba.conf rejects a login with it, and sslmode allows, as libpq does.
+// It does not after a failed handshake, since libpq's might have succeeded.
+func (u *Upstream) tryRoutes(t *target, h host, logIn func(host) (*Conn, error)) (*Conn, error) {
+	c, err := u.withNewCertificates(t, h, logIn)
+	if h.mayBePlain && isMismatch(err) {
+		return nil, fmt.Errorf("%w; change the server's certificate or ciphers, or give sslmode=disable to go without TLS", err)
+	}
+	if h.tls != nil && h.mayBePlain && isRejected(err) {
 		h.tls = nil
 		if plain, plainErr := logIn(h); !isRejected(plainErr) {
 			return plain, plainErr

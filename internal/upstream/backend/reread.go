@@ -62,15 +62,9 @@ func (u *Upstream) withNewCertificates(t *target, h host, logIn func(host) (*Con
 	if _, late := errors.AsType[*Unanswered](err); err == nil || h.tls == nil || late || isTimeout(err) || errors.Is(err, syscall.ECONNREFUSED) || isRefusal(err) && !wire.HasCode(err, "28000") {
 		return c, err
 	}
-	files, unread := t.source.resolve()
-	if unread != nil {
+	if h.tls = t.renewal(h); h.tls == nil {
 		return nil, err
 	}
-	now, _ := files.hostAt(h.address)
-	if !renews(now.tls, h.tls) {
-		return nil, err
-	}
-	h.tls = now.tls
 	if c, err = logIn(h); err == nil {
 		renewed := *t
 		renewed.hosts = slices.Clone(t.hosts)
@@ -78,6 +72,18 @@ func (u *Upstream) withNewCertificates(t *target, h host, logIn func(host) (*Con
 		u.target.CompareAndSwap(t, &renewed)
 	}
 	return c, err
+}
+
+// renewal returns what the files of h's certificates now amount to, or nil if that is nothing new.
+func (t *target) renewal(h host) *tls.Config {
+	files, err := t.source.resolve()
+	if err != nil {
+		return nil
+	}
+	if now, _ := files.hostAt(h.address); renews(now.tls, h.tls) {
+		return now.tls
+	}
+	return nil
 }
 
 // renews does not let a first client certificate in, since that changes whom the node may admit; see Vouches.

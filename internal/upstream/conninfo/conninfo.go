@@ -12,7 +12,9 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // options holds values by libpq's keywords.
@@ -96,12 +98,15 @@ func (o options) complete() error {
 		}
 	}
 	o.addEnvironment(slices.Collect(maps.Keys(keywords))...)
+	if strings.HasPrefix(os.Getenv("PGREQUIRESSL"), "1") {
+		o.add("sslmode", "require")
+	}
 	return nil
 }
 
 func (o options) addEnvironment(names ...string) {
 	for _, name := range names {
-		if value := os.Getenv(keywords[name]); value != "" {
+		if value, set := os.LookupEnv(keywords[name]); set {
 			o.add(name, value)
 		}
 	}
@@ -124,9 +129,12 @@ var choices = map[string][]string{
 	"sslcertmode":              {"disable", "allow"},
 	"channel_binding":          {"disable", "prefer", "require"},
 	"gssencmode":               {"disable", "prefer"},
-	"ssl_min_protocol_version": {"TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3"},
-	"ssl_max_protocol_version": {"TLSv1.2", "TLSv1.3"},
+	"ssl_min_protocol_version": {"TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3", ""},
+	"ssl_max_protocol_version": {"TLSv1.2", "TLSv1.3", ""},
 }
+
+// protective matches a name that is meant to protect the login. The server would refuse a misspelt one only when it has the password.
+var protective = regexp.MustCompile(`(?i)^(ssl|tls|gss|require|channel)[^.]*$`)
 
 func (o options) vet() error {
 	for _, name := range unsupported {
@@ -135,8 +143,13 @@ func (o options) vet() error {
 		}
 	}
 	for name, allowed := range choices {
-		if o[name] != "" && !slices.Contains(allowed, o[name]) {
-			return fmt.Errorf("%s must be one of %v", name, allowed)
+		if value, given := o[name]; given && !slices.Contains(allowed, value) {
+			return fmt.Errorf("%s, or %s, must be one of %q", name, keywords[name], allowed)
+		}
+	}
+	for name := range o {
+		if prefix := protective.FindStringSubmatch(name); prefix != nil && !isKeyword(name) {
+			return fmt.Errorf("a keyword that begins with %q is none of libpq's", prefix[1])
 		}
 	}
 	return nil
@@ -144,11 +157,13 @@ func (o options) vet() error {
 
 // inHome returns "" if there is no home directory.
 func inHome(name string) string {
-	home, err := os.UserHomeDir()
-	if err != nil {
-		return ""
+	if home, err := os.UserHomeDir(); err == nil {
+		return filepath.Join(home, name)
 	}
-	return filepath.Join(home, name)
+	if me, err := user.Current(); err == nil && me.HomeDir != "" {
+		return filepath.Join(me.HomeDir, name)
+	}
+	return ""
 }
 
 // ifPresent returns "" for a file that is not there.

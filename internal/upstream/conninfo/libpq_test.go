@@ -27,6 +27,7 @@ func TestLoginIsThatOfLibpq(t *testing.T) {
 	for _, variable := range keywords {
 		if variable != "" {
 			t.Setenv(variable, "")
+			harness.Must(t, os.Unsetenv(variable))
 		}
 	}
 	for _, install := range harness.Installs(t) {

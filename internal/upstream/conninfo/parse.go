@@ -34,8 +34,13 @@ func parse(text string) (options, error) {
 }
 
 func (o options) set(name, value string) {
-	if name == "database" {
+	switch {
+	case name == "database":
 		name = "dbname"
+	case name == "requiressl" && strings.HasPrefix(value, "1"):
+		name, value = "sslmode", "require"
+	case name == "requiressl":
+		name, value = "sslmode", "prefer"
 	}
 	o[name] = value
 }

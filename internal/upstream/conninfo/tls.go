@@ -2,6 +2,7 @@ package conninfo
 
 import (
 	"cmp"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,21 +10,27 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 )
 
 // tlsFor returns how to encrypt a connection to a host, and whether it may do without.
 func (o options) tlsFor(host string) (config *tls.Config, optional bool, err error) {
 	mode, rootFile := cmp.Or(o["sslmode"], "prefer"), cmp.Or(o["sslrootcert"], ifPresent(inHome(".postgresql/root.crt")))
+	direct := o["sslnegotiation"] == "direct"
 	switch {
 	case rootFile == "system":
 		mode = "verify-full"
+	case rootFile == "" && strings.HasPrefix(mode, "verify-"):
+		return nil, false, fmt.Errorf("sslmode=%s needs sslrootcert, or ~/.postgresql/root.crt; for the system's authorities, give sslrootcert=system", mode)
+	case mode == "disable" && direct:
+		return nil, false, errors.New("sslnegotiation=direct needs TLS, which sslmode=disable turns off")
 	case mode == "disable":
 		return nil, true, nil
 	}
 	// The standard check knows no Common Name, and cannot check a chain alone.
 	config = &tls.Config{InsecureSkipVerify: true}
 	optional = mode == "allow" || mode == "prefer"
-	if o["sslnegotiation"] == "direct" {
+	if direct {
 		config.NextProtos, optional = []string{"postgresql"}, false
 	}
 	if o["sslsni"] != "0" {
@@ -42,10 +49,13 @@ func (o options) tlsFor(host string) (config *tls.Config, optional bool, err err
 	if err != nil {
 		return nil, false, fmt.Errorf("sslrootcert: %w", err)
 	}
-	if mode == "verify-full" || mode == "verify-ca" || !optional && roots != nil {
+	if mode == "verify-full" || !optional && roots != nil {
 		config.RootCAs = roots // so that a change of them shows
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			chains, err := verifyChain(state.PeerCertificates, roots)
+			if err == nil && roots != nil {
+				err = checkRevocation(chains[0], inHome(".postgresql/root.crl"))
+			}
 			if err != nil || mode != "verify-full" {
 				return err
 			}
@@ -86,7 +96,21 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Cer
 	for _, c := range chain[1:] {
 		intermediates.AddCert(c)
 	}
-	return chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
+	chains, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
+	if chains = slices.DeleteFunc(chains, hasWeakKey); err == nil && len(chains) == 0 {
+		err = fmt.Errorf("a certificate has an RSA key of less than %d bits", leastRSA)
+	}
+	return chains, err
+}
+
+// leastRSA is what OpenSSL demands by default.
+const leastRSA = 2048
+
+func hasWeakKey(chain []*x509.Certificate) bool {
+	return slices.ContainsFunc(chain, func(c *x509.Certificate) bool {
+		key, ok := c.PublicKey.(*rsa.PublicKey)
+		return ok && key.Size()*8 < leastRSA
+	})
 }
 
 // verifyName follows libpq: the Common Name counts if the certificate has no other name of the host's kind,
