@@ -53,3 +53,6 @@ func newMetrics(reg prometheus.Registerer) metrics {
 	m.ended.stalled, m.ended.stateLost = ended("stalled"), ended("state_lost")
 	return m
 }
+
+// Uncertain counts the clients that were told that an outcome is unknown.
+func (m *Manager) Uncertain() prometheus.Counter { return m.metrics.ended.uncertain }

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"math/big"
 	mathrand "math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,17 +21,35 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// revocations returns a list by id, which names id itself if asked to.
-func (id identity) revocations(t *testing.T, revoked bool, until time.Duration) string {
+// authority has issued one certificate, for its own key.
+type authority struct {
+	identity
+	pair tls.Certificate
+}
+
+var issuedSerial = big.NewInt(7)
+
+func newAuthority(t *testing.T) (a authority, issued identity) {
+	id := newIdentity(t, "authority")
 	pair, err := tls.X509KeyPair([]byte(id.cert), []byte(id.key))
 	harness.Must(t, err)
-	since := time.Now().Add(-time.Hour)
-	list := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: since, NextUpdate: time.Now().Add(until)}
-	if revoked {
-		list.RevokedCertificateEntries = []x509.RevocationListEntry{{SerialNumber: pair.Leaf.SerialNumber, RevocationTime: since}}
+	own := pair.Leaf
+	leaf := &x509.Certificate{
+		SerialNumber: issuedSerial, Subject: pkix.Name{CommonName: "database"}, IPAddresses: own.IPAddresses, NotBefore: own.NotBefore, NotAfter: own.NotAfter,
 	}
-	pair.Leaf.KeyUsage = x509.KeyUsageCRLSign
-	der, err := x509.CreateRevocationList(rand.Reader, list, pair.Leaf, pair.PrivateKey.(crypto.Signer))
+	der, err := x509.CreateCertificate(rand.Reader, leaf, own, own.PublicKey, pair.PrivateKey)
+	harness.Must(t, err)
+	own.KeyUsage = x509.KeyUsageCRLSign
+	return authority{id, pair}, identity{cert: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})), key: id.key}
+}
+
+func (a authority) list(t *testing.T, revoked bool, lasts time.Duration) string {
+	since := time.Now().Add(-time.Hour)
+	list := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: since, NextUpdate: time.Now().Add(lasts)}
+	if revoked {
+		list.RevokedCertificateEntries = []x509.RevocationListEntry{{SerialNumber: issuedSerial, RevocationTime: since}}
+	}
+	der, err := x509.CreateRevocationList(rand.Reader, list, a.pair.Leaf, a.pair.PrivateKey.(crypto.Signer))
 	harness.Must(t, err)
 	return string(pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der}))
 }
@@ -37,16 +57,17 @@ func (id identity) revocations(t *testing.T, revoked bool, until time.Duration) 
 // Each draw is a server, a URL, an environment and a home. The server's log shows whether psql and the node got in, and how.
 func TestProtectionIsNoLessThanLibpqs(t *testing.T) {
 	t.Parallel()
-	id, stranger := newIdentity(t, "database"), newIdentity(t, "stranger")
+	id, issued := newAuthority(t)
+	stranger := newIdentity(t, "stranger")
 	var servers []*harness.Postgres
 	for _, ssl := range []string{"on", "off"} {
-		options := id.serverOptions("host all all all trust")
+		options := issued.serverOptions("host all all all trust")
 		options.Install, options.Settings["ssl"], options.Settings["log_connections"] = harness.Installs(t)[0], ssl, "on"
 		servers = append(servers, harness.StartPostgres(t, options))
 	}
 	random := mathrand.New(mathrand.NewPCG(1, 2))
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
-	lists := []string{"", id.revocations(t, false, time.Hour), id.revocations(t, true, time.Hour), id.revocations(t, false, -time.Minute)}
+	lists := []string{"", id.list(t, false, time.Hour), id.list(t, true, time.Hour), id.list(t, false, -time.Minute)}
 	agreed := map[string]int{}
 	for draw := range 150 {
 		pg, home := servers[random.IntN(3)/2], t.TempDir()
@@ -82,7 +103,8 @@ func TestProtectionIsNoLessThanLibpqs(t *testing.T) {
 		if direct == node {
 			agreed[node]++
 		} else if direct != "in the clear" || node != "encrypted" {
-			t.Errorf("draw %d, %q with %q: libpq is %s, and the node %s", draw, query, env, direct, node)
+			t.Errorf("%q with %q, the right root %t and list %d: libpq is %s, and the node %s",
+				query, env, files["root.crt"] == id.cert, slices.Index(lists, files["root.crl"]), direct, node)
 		}
 	}
 	if len(agreed) < 3 {

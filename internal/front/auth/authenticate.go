@@ -33,7 +33,7 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 	}
 	var judge authority = live
 	if kind := a.origin.replication; kind != backend.NoReplication {
-		judge = replicationAuthority{live, kind, a.realm.trials}
+		judge = replicationAuthority{live, kind}
 	} else if remembered != nil {
 		judge = orRemembered{live, remembered, a.realm.db}
 	}

@@ -44,7 +44,7 @@ type Database interface {
 	SetJudge(pool.Judge)
 	Prove(ctx context.Context, login backend.Login, asked backend.Method) error
 	Join(login backend.Login, evict func()) (leave func())
-	OpenReplication(context.Context, backend.Login, backend.Replication, map[string]string) (conn *backend.Conn, end func(), err error)
+	TryReplication(context.Context, backend.Login, backend.Replication) (backend.Method, error)
 }
 
 // Client is an authenticated connection that awaits Unsent, and then its ParameterStatus.

@@ -56,7 +56,6 @@ type realm struct {
 	db      Database
 	live    *liveAuthority
 	console consoleMemory
-	trials  chan struct{} // of replication logins
 }
 
 // destination is where a client's name for a database leads.
@@ -67,7 +66,7 @@ type destination struct {
 }
 
 func (g *Gate) add(index int, u Upstream) {
-	r := &realm{index: index, db: u.DB, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log), trials: make(chan struct{}, maxReplicationTrials)}
+	r := &realm{index: index, db: u.DB, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
 	u.DB.SetJudge(r.live.judge)
 	if index == 0 {
 		g.fallback, g.consoles[ConsoleDatabase] = r, r

@@ -62,6 +62,7 @@ func (l *logical) secure() error {
 }
 
 func (l *logical) tellUncertain() error {
+	l.countUncertain()
 	l.held = wire.Uncertain().Append(l.held[:0])
 	return errors.Join(errTold, l.release(wire.AppendReadyForQuery(nil, wire.TxIdle)))
 }

@@ -36,8 +36,10 @@ type logical struct {
 	sending  sync.Mutex   // held for each whole message to the server
 	copies   atomic.Int32 // how many more of the request's COPY FROM STDIN the server has begun than the client has ended
 
-	cancelled chan struct{}   // has room for one cancel request
-	staying   context.Context // ends when the client leaves
+	cancelled      chan struct{}   // has room for one cancel request
+	staying        context.Context // ends when the client leaves, or with dismiss
+	dismiss        func()
+	countUncertain func()
 
 	// The rest is serve's.
 	out   *bufio.Writer
@@ -60,7 +62,9 @@ const (
 var errTold = errors.New("the connection cannot go on")
 
 func newLogical(staying context.Context, r *Relay, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
+	staying, dismiss := context.WithCancel(staying)
 	return &logical{
+		dismiss: dismiss, countUncertain: r.countUncertain,
 		pool: r.pool, barrier: r.barrier, conn: conn, client: client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
 		in: wire.NewReader(client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(client.Conn, buffer),
 		requests: make(chan struct{}), taken: make(chan struct{}, 1),

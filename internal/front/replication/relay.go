@@ -30,13 +30,22 @@ type Relay struct {
 	open    prometheus.Gauge
 	place   *contain.Place
 	log     *slog.Logger
+
+	countUncertain func()
 }
 
 // New returns a Relay.
-func New(p *pool.Pool, b *barrier.Barrier, keys *cancel.Registry, reg prometheus.Registerer, log *slog.Logger) *Relay {
-	return &Relay{pool: p, barrier: b, keys: keys, log: log, place: contain.At("session", reg, log), open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
-		Name: "pgcarpool_replication_connections", Help: "Replication connections that pass through the node.",
-	})}
+func New(p *pool.Pool, b *barrier.Barrier, keys *cancel.Registry, uncertain prometheus.Counter, reg prometheus.Registerer, log *slog.Logger) *Relay {
+	return &Relay{
+		pool: p, barrier: b, keys: keys, log: log, place: contain.At("session", reg, log),
+		open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
+			Name: "pgcarpool_replication_connections", Help: "Replication connections that pass through the node.",
+		}),
+		countUncertain: func() {
+			uncertain.Inc()
+			log.Warn("the outcome of a write on a replication connection is unknown")
+		},
+	}
 }
 
 // Serve finishes the client's login and relays until either side or ctx ends.

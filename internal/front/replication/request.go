@@ -238,7 +238,7 @@ func (l *logical) enter(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	if l.leave, err = l.pool.Enter(ctx, l.client.Login, l.conn); err != nil && ctx.Err() != nil {
+	if l.leave, err = l.pool.Enter(ctx, l.client.Login, l.conn, l.dismiss); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

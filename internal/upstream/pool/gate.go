@@ -32,8 +32,8 @@ func (l *Lease) Rouse(ctx context.Context) error {
 	return err
 }
 
-// Enter is Rouse for a connection that has no lease. A pause waits until leave is called.
-func (p *Pool) Enter(ctx context.Context, login backend.Login, conn *backend.Conn) (leave func(), err error) {
+// Enter is Rouse for a connection that has no lease. A pause waits until leave is called, and calls ended if it has ended the process.
+func (p *Pool) Enter(ctx context.Context, login backend.Login, conn *backend.Conn, ended func()) (leave func(), err error) {
 	p.mu.Lock()
 	defer p.unlock()
 	if err := p.awaitGate(ctx); err != nil {
@@ -45,7 +45,7 @@ func (p *Pool) Enter(ctx context.Context, login backend.Login, conn *backend.Con
 	if p.barred(login.Database) {
 		return nil, errBarred
 	}
-	one := process{login, conn}
+	one := process{login, conn, &ended}
 	p.entered = append(p.entered, one)
 	return func() {
 		p.mu.Lock()

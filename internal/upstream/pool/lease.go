@@ -37,13 +37,14 @@ func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend
 		p.noteEnd(p.slots[i], false) // it is no sign of a purge
 	}
 	p.unlock()
-	return i >= 0 && p.terminate(ctx, process{login, conn})
+	return i >= 0 && p.terminate(ctx, process{login, conn, nil})
 }
 
 // process is a server process of the node's.
 type process struct {
 	login backend.Login
 	conn  *backend.Conn
+	ended *func() // see Enter
 }
 
 func (p *Pool) terminate(ctx context.Context, one process) bool {

@@ -84,7 +84,7 @@ func (p *Pool) Hold() {
 
 func (p *Pool) quiesce() (quiet bool) {
 	p.closeIdle(func(s *slot) bool { return s.kind.ServesClients() && !p.outlastsPause(s) })
-	quiet = len(p.entered) == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
+	quiet = len(p.entered)+p.senderLogins == 0 && !slices.ContainsFunc(p.slots, func(s *slot) bool {
 		return p.mayCommit(s) || s.state == dialing && p.triggers(s.group)
 	})
 	if p.settled = p.settled || quiet; quiet {
@@ -110,7 +110,7 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 		if p.paused && p.mayCommit(s) && s.conn != nil && s.state != converting && p.current(s) {
 			p.noteEnd(s, false) // it is no sign of a purge
 			s.spent = true
-			late = append(late, process{backend.Login{Database: s.group.key.database, User: s.group.key.user}, s.conn})
+			late = append(late, process{backend.Login{Database: s.group.key.database, User: s.group.key.user}, s.conn, nil})
 		}
 	}
 	if len(late) > 0 {
@@ -122,6 +122,9 @@ func (p *Pool) endStragglers(ctx context.Context) int {
 		enders.Go(func() {
 			if !p.terminate(ctx, one) {
 				one.conn.Dismiss(ctx)
+			}
+			if one.ended != nil {
+				(*one.ended)()
 			}
 		})
 	}

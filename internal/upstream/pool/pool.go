@@ -71,6 +71,9 @@ type Pool struct {
 	orphans    *orphans      // nil if there are none
 	draining   bool          // no pause will end
 	closed     bool
+
+	senderLogins int           // see enterLogin
+	senderTrial  chan struct{} // held during TryReplication
 }
 
 // New starts a pool. It does not wait for the primary; see Ready.
@@ -81,6 +84,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
 		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now()},
+		senderTrial: make(chan struct{}, 1),
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
 	p.ctx, p.stop = context.WithCancel(context.Background())

@@ -2,6 +2,8 @@ package pool
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -10,16 +12,66 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
-// OpenReplication opens a replication connection, which the pool does not keep, but closes once it meets another primary.
+// OpenReplication opens a replication connection, which the pool does not keep, but closes once it leaves that server.
 // Call end when it is closed.
-// The error is a *backend.Refusal if the server said no, and else a *wire.Error.
+// The error is a *backend.Refusal if the server said no, and else a *wire.Error or that of ctx.
 func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind backend.Replication, startup map[string]string,
 ) (conn *backend.Conn, end func(), err error) {
-	var generation uint64
+	loggedIn, err := p.enterLogin(ctx, login, kind)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer loggedIn()
+	return p.openSender(ctx, login, kind, startup)
+}
+
+// TryReplication is OpenReplication for a login alone. It tries one at a time, or strangers could take the server's few WAL senders.
+func (p *Pool) TryReplication(ctx context.Context, login backend.Login, kind backend.Replication) (backend.Method, error) {
+	loggedIn, err := p.enterLogin(ctx, login, kind)
+	if err != nil {
+		return backend.Unreached, err
+	}
+	defer loggedIn()
+	select {
+	case p.senderTrial <- struct{}{}:
+		defer func() { <-p.senderTrial }()
+	case <-ctx.Done():
+		return backend.Unreached, ctx.Err()
+	}
+	conn, end, err := p.openSender(ctx, login, kind, nil)
+	if err != nil {
+		return backend.Unreached, err
+	}
+	conn.Quit()
+	end()
+	return conn.Method, nil
+}
+
+// enterLogin is Enter for a WAL sender's login, if that fires a trigger.
+func (p *Pool) enterLogin(ctx context.Context, login backend.Login, kind backend.Replication) (leave func(), err error) {
+	if kind != backend.Logical || !p.stamps.Triggered(login.Database) {
+		return func() {}, nil
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	if err := p.awaitGate(ctx); err != nil {
+		return nil, err
+	}
+	p.senderLogins++
+	return func() {
+		p.mu.Lock()
+		defer p.unlock()
+		p.senderLogins--
+	}, nil
+}
+
+func (p *Pool) openSender(ctx context.Context, login backend.Login, kind backend.Replication, startup map[string]string,
+) (conn *backend.Conn, end func(), err error) {
 	if err = p.holdPlace(ctx); err == nil {
-		generation = p.upstream.Generation()
-		conn, err = p.upstream.DialReplication(ctx, login, kind, startup)
-		if err != nil && !isRefusal(err) {
+		if conn, err = p.upstream.DialReplication(ctx, login, kind, startup); err == nil {
+			err = p.findSender(ctx, conn)
+		}
+		if _, refused := errors.AsType[*backend.Refusal](err); err != nil && (!refused || conn != nil) {
 			p.log.Warn("cannot open a replication connection", "error", err)
 			err = unavailable()
 		}
@@ -28,10 +80,9 @@ func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind ba
 		p.countSenders(-1)
 		return nil, nil, err
 	}
-	conn.Generation = generation
 	ctx, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { p.closeWhenReplaced(ctx, conn, generation) })
+	watcher.Go(func() { p.closeWhenLeft(ctx, conn) })
 	return conn, func() {
 		stop()
 		watcher.Wait()
@@ -39,9 +90,28 @@ func (p *Pool) OpenReplication(ctx context.Context, login backend.Login, kind ba
 	}, nil
 }
 
-// closeWhenReplaced keeps a consumer from waiting for ever on a demoted server, which keeps its sockets open.
-func (p *Pool) closeWhenReplaced(ctx context.Context, conn *backend.Conn, generation uint64) {
-	for tick := time.Tick(primary.CheckInterval); p.upstream.Generation() == generation; {
+// findSender gives a WAL sender its generation, or closes it if the primary has no such process. One address may lead to several servers.
+func (p *Pool) findSender(ctx context.Context, sender *backend.Conn) error {
+	err := p.WithOwn(ctx, uncancelled(func(ctx context.Context, own *backend.Conn) error {
+		rows, err := own.Query(ctx, "SELECT FROM pg_catalog.pg_stat_get_wal_senders() WHERE pid = $1", fmt.Sprint(sender.PID))
+		if withheld := wire.HasCode(err, "42501"); len(rows) > 0 || withheld {
+			sender.Generation = own.Generation
+			return nil
+		}
+		return err
+	}))
+	if err == nil && sender.Generation == 0 {
+		err = errors.New("another server than the primary has answered at its address")
+	}
+	if err != nil {
+		sender.Quit()
+	}
+	return err
+}
+
+// closeWhenLeft keeps a consumer from waiting for ever on a demoted server, which keeps its sockets open.
+func (p *Pool) closeWhenLeft(ctx context.Context, conn *backend.Conn) {
+	for tick := time.Tick(primary.CheckInterval); p.upstream.Generation() == conn.Generation && !p.standbyIsPromoted(); {
 		select {
 		case <-ctx.Done():
 			return
@@ -49,6 +119,12 @@ func (p *Pool) closeWhenReplaced(ctx context.Context, conn *backend.Conn, genera
 		}
 	}
 	conn.Close()
+}
+
+func (p *Pool) standbyIsPromoted() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.outage.Fenced && p.upstream.Config().Standby
 }
 
 func (p *Pool) countSenders(change int) {
