@@ -31,4 +31,4 @@ FROM hooks LEFT JOIN LATERAL (
 UNION ALL
 SELECT 'event', concat(oid, ' ', xmin), {{jsonb_build_object('OID', evtfoid::int8, 'Tags', evttags)}} FROM pg_event_trigger WHERE evtevent <> 'login' AND evtenabled <> 'D'
 UNION ALL
-SELECT 'server', '', {{jsonb_build_object('Name', left(current_setting('server_version_num'), -4))}}
+SELECT 'server', '', {{jsonb_build_object('Name', left(current_setting('server_version_num'), -4), 'Sort', getdatabaseencoding())}}

@@ -12,7 +12,7 @@ type Kind string
 // The kinds.
 const (
 	Many     Kind = "many"     // the name is in so many schemas that none has been read
-	Relation Kind = "relation" // OID, Name, its row Type, and pg_class.relkind as Sort
+	Relation Kind = "relation" // OID, Name, Owner, its row Type, and pg_class.relkind as Sort
 	Column   Kind = "column"   // its Type, unless that is built in
 	Child    Kind = "child"    // the row Type of a partition or child that has a trigger
 	Policy   Kind = "policy"   // Tree
@@ -25,14 +25,14 @@ const (
 	Identity Kind = "identity" // the OID of its sequence
 	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
 	Disabled Kind = "disabled" // as for a Trigger
-	Referrer Kind = "referrer" // the OID of a table at the other end of a foreign key, and the name of the action's function as Sort
+	Referrer Kind = "referrer" // the OID and Owner of a table at the other end of a foreign key, Child, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
 	Routine  Kind = "function" // Function
 	Type     Kind = "type"     // a Type with the Types inside it and its Calls, or the Tree of a default or check
 	Operator Kind = "operator" // its function's OID
 	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, an operator's name as Sort, and as Name if that alone reaches it
 	Event    Kind = "event"    // an event trigger's Tags, and its function's OID
-	Server   Kind = "server"   // its major version as Name
+	Server   Kind = "server"   // its major version as Name, and the database's encoding as Sort
 )
 
 // Part is one piece of a Definition. A relation's include those of its partitions and children.
@@ -40,6 +40,7 @@ type Part struct {
 	Kind         Kind
 	OID, Type    uint32
 	Schema, Name string
+	Owner        string
 	Sort         string
 	Tree         string // in the form of pg_node_tree
 	Types, Calls []uint32

@@ -4,7 +4,7 @@
 -- Nothing is cast through text, for which a database may have casts of its own.
 WITH RECURSIVE
 relations AS (
-  SELECT oid, relname, relnamespace, relkind, reltype, relhassubclass, relispartition FROM (
+  SELECT oid, relname, relnamespace, relowner, relkind, reltype, relhassubclass, relispartition FROM (
     SELECT * FROM pg_class WHERE k.by_name AND relname = k.name AND relnamespace BETWEEN k.first AND k.last
     UNION ALL SELECT * FROM pg_class WHERE k.oid <> 0 AND oid IN (k.oid, (SELECT typrelid FROM pg_type WHERE oid = k.oid))
     UNION ALL SELECT * FROM pg_class WHERE k.form = 'like' AND oid >= 16384 AND relnamespace BETWEEN k.first AND k.last
@@ -35,8 +35,8 @@ SELECT 'many', '', {{jsonb_build_object()}} WHERE k.many
 
 UNION ALL
 SELECT p.* FROM relations c, LATERAL (
-  SELECT 'relation', concat(c.oid, c.relkind, c.relhassubclass),
-    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname)}}
+  SELECT 'relation', concat(c.oid, c.relkind, c.relhassubclass, pg_get_userbyid(c.relowner)),
+    {{jsonb_build_object('OID', c.oid::int8, 'Type', c.reltype::int8, 'Sort', c.relkind, 'Name', c.relname, 'Owner', pg_get_userbyid(c.relowner))}}
   UNION ALL
   SELECT 'column', concat(c.oid, ' ', attnum, ' ', xmin), {{jsonb_build_object('Type', CASE WHEN atttypid >= 16384 THEN atttypid::int8 END)}}
   FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND c.oid >= 16384 AND (k.form <> 'like' OR atttypid >= 16384)
@@ -76,8 +76,9 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal
   UNION ALL
-  SELECT 'referrer', concat(oid, ' ', xmin), {{jsonb_build_object('OID', tgconstrrelid::int8, 'Sort', tgfoid::regproc)}}
-  FROM pg_trigger WHERE c.relhastriggers AND tgrelid = c.oid AND tgisinternal AND tgconstrrelid <> 0 AND (f.root OR tgparentid = 0)
+  SELECT 'referrer', concat(oid, ' ', xmin, ' ', owner), {{jsonb_build_object('OID', tgconstrrelid::int8, 'Sort', tgfoid::regproc, 'Child', NOT f.root, 'Owner', owner)}}
+  FROM pg_trigger, LATERAL (SELECT pg_get_userbyid(relowner) FROM pg_class r WHERE r.oid = tgconstrrelid OFFSET 0) o (owner)
+  WHERE c.relhastriggers AND tgrelid = c.oid AND tgisinternal AND tgconstrrelid <> 0 AND (f.root OR tgparentid = 0)
   UNION ALL
   SELECT 'foreign', concat(c.oid, ' ', w.xmin), {{jsonb_build_object('Name', c.relname, 'Sort', (SELECT prosrc FROM pg_proc WHERE oid = fdwhandler))}}
   FROM pg_foreign_data_wrapper w WHERE c.relkind = 'f' AND w.oid = (

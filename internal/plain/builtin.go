@@ -2,7 +2,6 @@ package plain
 
 import (
 	_ "embed"
-	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -24,6 +23,7 @@ var (
 	leavesState = conduct{Unlistable, "leaves state that can be neither read nor reset"}
 	runsUnseen  = conduct{Unseen, "runs code that its arguments name"}
 	notKnown    = conduct{0, "is not known to leave nothing"}
+	foreignName = conduct{Unseen, "has a name beyond ASCII, in an encoding other than UTF8"}
 )
 
 var builtins = func() map[string]conduct {
@@ -97,10 +97,10 @@ func (w *walk) drawFrom(args []argument) {
 		return
 	}
 	for _, name := range w.valueOf(args[0]).scalar().alts {
-		c := newCursor([]byte(name), standard)
-		if oid, err := strconv.ParseUint(name, 10, 32); err == nil {
+		parts, isName := splitNames(name, ".")
+		if oid, err := strconv.ParseUint(name, 10, 32); err == nil && name[0] != '0' {
 			w.visit(catalog.ByOID(uint32(oid)), draw)
-		} else if parts := c.takeName(); parts != nil && c.done() && !hasHole(name) {
+		} else if err != nil && parts != nil && isName && (w.claim.dialect.UTF8 || !beyondASCII(name)) {
 			w.visit(keyOf(parts), draw)
 		} else {
 			w.Kinds |= DrawsAny
@@ -108,10 +108,13 @@ func (w *walk) drawFrom(args []argument) {
 	}
 }
 
+// usualTypeName matches what is read alike in every dialect and encoding.
+var usualTypeName = regexp.MustCompile(`^[\w .,"()[\]]+$`)
+
 // tryInput follows a function that makes a value of the type which its second argument names.
 func (w *walk) tryInput(function string, args []argument) {
 	if len(args) == 2 && args[0].name+args[1].name == "" {
-		if name, known := w.valueOf(args[1]).constant(); known {
+		if name, known := w.valueOf(args[1]).constant(); known && usualTypeName.MatchString(name) {
 			s := newScanner(standard, fromBody)
 			s.names(newCursor([]byte(name), standard), typed)
 			w.add(s.facts)
@@ -119,42 +122,4 @@ func (w *walk) tryInput(function string, args []argument) {
 		}
 	}
 	w.behave("function "+function, runsUnseen)
-}
-
-// statelessLibraries are those whose volatile functions keep nothing that a later client could see, but for libraryExceptions.
-const statelessLibraries = `pgcrypto|uuid-ossp|pg_uuidv7|pgx_ulid|postgis.*|rtpostgis.*|vector|timescaledb.*|citus.*|` +
-	`pg_stat_statements|pgstattuple|pg_buffercache|pg_prewarm|pageinspect|pg_visibility|pg_freespacemap|pgrowlocks|pg_walinspect|` +
-	`hstore|ltree|citext|cube|_int|pg_trgm|unaccent|tablefunc|moddatetime|insert_username|tcn|lo|temporal_tables`
-
-var (
-	statelessLibrary = regexp.MustCompile(`^(` + statelessLibraries + `)(\.so)?$`)
-	knownExtension   = regexp.MustCompile(`^(` + statelessLibraries + `|plpgsql|intarray|btree_gin|btree_gist|bloom|fuzzystrmatch|earthdistance|seg|tsm_system_\w+)$`)
-
-	// libraryExceptions go by a function's symbol, and hold whatever it declares.
-	libraryExceptions = []struct {
-		symbol *regexp.Regexp
-		conduct
-	}{
-		{regexp.MustCompile(`^(dblink_connect|accept_weak_input|set_system_time)$`), leavesState},
-		{regexp.MustCompile(`^(crosstab|connectby|xpath_table|dblink_)`), runsUnseen},
-		{regexp.MustCompile(`^set_limit$`), notKnown},
-	}
-)
-
-func isKnownExtension(name string) bool { return knownExtension.MatchString(name) }
-
-// conductOfC takes a function in C at its word, unless more is known.
-func conductOfC(f *catalog.Function) conduct {
-	for _, exception := range libraryExceptions {
-		if exception.symbol.MatchString(f.Source) {
-			return exception.conduct
-		}
-	}
-	switch {
-	case f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
-		return conduct{}
-	case f.Volatility != catalog.Volatile || statelessLibrary.MatchString(path.Base(f.Library)):
-		return conduct{kinds: varies}
-	}
-	return conduct{Unseen, "is a volatile function in C"}
 }

@@ -24,6 +24,9 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
 	}
+	if w.under&cached != 0 && u.has(invoke) && key.Schema == "" && (o.many || o.spreadsFunctions()) {
+		w.Kinds |= KeepsPath
+	}
 	if w.work != nil {
 		w.noteCall(o, u, args)
 	}
@@ -58,11 +61,13 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		caller, k.within = k.within, f
 		defer func() { k.within = caller }()
 	}
-	include(&w.searched, f.schemas...)
+	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c") {
+		w.Kinds |= KeepsTypes
+	}
 	w.once(&f.outline)
 	switch {
 	case f.Language == "c":
-		w.behave(w.where, conductOfC(f.Function))
+		w.callC(f, t)
 	case f.Language == "internal" && f.Sort != "a" && len(f.Calls) == 0 && !f.Internal && !isConstructor(f.Source):
 		w.behave(w.where, notKnown)
 	case f.body == nil:

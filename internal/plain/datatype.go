@@ -142,3 +142,11 @@ func isTrue(text string) bool {
 func isFalse(text string) bool {
 	return slices.Contains([]string{"f", "false", "off", "0", "\x00"}, strings.ToLower(text))
 }
+
+var builtinCollation = regexp.MustCompile(`^(C|POSIX|default|ucs_basic|unicode|pg_\w+|[\w-]+-x-icu|(C|[a-z]+_[A-Z]+)(\.\w+)?)$`)
+
+// isBuiltinCollation reports whether c is at the name of one that the server brings.
+func isBuiltinCollation(c cursor) bool {
+	name := c.takeName()
+	return len(name) == 1 && builtinCollation.MatchString(name[0]) || len(name) == 2 && name[0] == "pg_catalog"
+}

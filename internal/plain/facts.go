@@ -48,6 +48,10 @@ type facts struct {
 	executes  bool       // it has an EXECUTE, so those must be what they seem
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
+	searched  []string   // schemas that are searched only while it runs
+	foreign   bool       // it is a body with a name beyond ASCII
+	styled    bool       // it has a string that may be a time
+	collates  bool       // it names a collation that may not be built in
 	gives     frame      // to what it reaches
 	attaches  bool       // it is stored, and not as a function, so it runs without being named
 	inputs    []input    // the client's literals that all this depends on

@@ -12,11 +12,10 @@ import (
 // function is one overload of a name.
 type function struct {
 	*catalog.Function
-	outline  facts    // of its types, defaults, settings and parsed body
-	gives    frame    // to the code that it runs
-	schemas  []string // that it searches while it runs
-	body     *facts   // of its source, whatever its arguments; nil if it has none
-	defaults []value  // of its last inputs
+	outline  facts   // of its types, defaults, settings and parsed body
+	gives    frame   // to the code that it runs
+	body     *facts  // of its source, whatever its arguments; nil if it has none
+	defaults []value // of its last inputs
 }
 
 func newFunction(d *catalog.Function) *function {
@@ -70,7 +69,7 @@ func (f *function) addSettings() {
 	if len(own.Roles) > 0 {
 		f.gives |= borrowing
 	}
-	f.schemas = own.Schemas
+	f.outline.searched = own.Schemas
 	if f.outline.Kinds |= own.Kinds & (Relaxes | escapes | Unseen | Unlistable); own.why != "" {
 		f.outline.refuse(own.why, 0)
 	}
@@ -88,7 +87,7 @@ func (f *function) inside(under frame, args []argument) frame {
 			gives |= frozen
 		}
 	}
-	if f.Language != "sql" { // it is not inlined
+	if f.Language != "sql" || f.Definer != "" || len(f.Settings) > 0 { // it is not inlined
 		under &^= caching
 	}
 	return under | gives

@@ -131,10 +131,16 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	}
 }
 
+// spreadsFunctions reports whether the search path chooses among its functions, of which one is the database's own.
+func (o *object) spreadsFunctions() bool {
+	return o.own && slices.ContainsFunc(o.functions, func(f *function) bool { return f.Schema != o.functions[0].Schema })
+}
+
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 	o.namesakes, o.relations = o.namesakes+1, append(o.relations, relation{p.OID, p.Name, p.Sort != "S" && p.Sort != "c"})
 	on(named).Kinds |= varies
 	on(write).Kinds |= Writes
+	include(&on(maintain).searched, p.Owner) // as whom the server computes it
 	if isOwn(p.OID) {
 		o.types, o.own = append(o.types, p.Type), true
 		on(declare).Kinds |= KeepsTypes
@@ -203,17 +209,21 @@ func addReferrer(p catalog.Part, on func(use) *facts) {
 	when, does := update, update
 	if event == "del" {
 		on(truncateTree).referOID(p.OID, truncate|truncateTree|maintain)
-		if when = remove; action == "cascade" {
+		if when = remove; p.Child { // a row that moves to another partition is deleted
+			when |= update
+		}
+		if action == "cascade" {
 			does = remove
 		}
 	}
 	switch action {
 	case "check", "noaction", "restrict":
+		return
 	case "cascade", "setnull":
-		on(when).referOID(p.OID, does)
-		on(when).gives = borrowing // the action runs as the table's owner
 	default:
-		on(when).referOID(p.OID, does|fill)
-		on(when).gives = borrowing
+		does |= fill
 	}
+	on(when).referOID(p.OID, does)
+	on(when).gives = borrowing // the action runs as the table's owner
+	include(&on(when).searched, p.Owner)
 }

@@ -26,6 +26,7 @@ func (s *scanner) plpgsql(source []byte) {
 		return
 	}
 	p := program{scanner: s, c: newCursor(source, s.dialect), source: source}
+	p.noteForeign(p.c)
 	p.nextStage()
 	p.vars.declare(truthType, number, "found")
 	for s.untagged = true; p.c.take("#"); { // an option and its value
@@ -128,7 +129,9 @@ func (p *program) declaration(c cursor) {
 	}
 	c.take("constant")
 	spelt := c.takeUntil(":=", "=", "default", "not", "collate")
-	p.declaredType(spelt)
+	if p.declaredType(spelt); c.is("collate") && !isBuiltinCollation(*c.next()) {
+		p.Kinds |= KeepsTypes | KeepsPath
+	}
 	copies := spelt.has("%", "type") && (spelt.tok.Kind == sqltext.Param || p.vars.isRecord(variableAt(&spelt)))
 	timeless, intact := isTimelessName(spelt), keepsIntact(spelt)
 	t, held := p.takeType(&spelt), null
@@ -284,6 +287,7 @@ func (p *program) skip() {
 	if p.facts, p.vars.watches = outer, watches; p.failed || *p.steps < 0 {
 		p.unreadable()
 	}
+	p.Kinds |= skipped.Kinds & (KeepsTypes | KeepsPath)
 	for _, key := range skipped.keys {
 		if skipped.refs[key].has(declare) {
 			p.refer(key, declare)

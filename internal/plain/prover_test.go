@@ -102,7 +102,7 @@ func TestParameterTypesAndFunctionCallsAreReached(t *testing.T) {
 		want Level
 	}{
 		{Parse([]byte("SELECT $1"), standard, []uint32{23}), Plain}, {Parse([]byte("SELECT $1"), standard, []uint32{domain}), Owner},
-		{FunctionCall(loOpen), Plain}, {FunctionCall(setseed), Owner},
+		{FunctionCall(loOpen, standard), Plain}, {FunctionCall(setseed, standard), Owner},
 	} {
 		verdicts := []*Verdict{r.Prove(&c.st, nil, nil)}
 		if _, err := r.Refresh(r.ask, 0, verdicts); err != nil || verdicts[0].Level != c.want {

@@ -100,6 +100,8 @@ func (r *reader) other() {
 		if r.kept && freezesTime(c) {
 			r.Kinds |= Plans
 		}
+		const patternSigns = `^%*\|?`
+		r.styled = r.styled || r.origin == fromBody && !bytes.ContainsAny(c.text(), patternSigns) && (mayBeLocalTime(c) || freezesTime(c))
 	case sqltext.Number:
 		if r.origin != fromTemplate && hasHole(string(c.text())) {
 			r.unreadable()
@@ -118,6 +120,8 @@ func (r *reader) other() {
 	}
 	if text != "(" || r.previous != "only" {
 		r.writing = 0
+	} else {
+		at = r.at
 	}
 	r.at, r.previous, r.row = at, text, row
 	c.advance()
@@ -186,6 +190,8 @@ func (r *reader) reserved(word string) {
 		if at = afterAs; level.cast {
 			at = afterCast
 		}
+	case "collate":
+		r.collates = r.collates || !isBuiltinCollation(r.c)
 	case "default":
 		r.alsoDone |= fill
 	case "do":
@@ -292,6 +298,7 @@ func (r *reader) keyword(word, previous string, writing use) {
 }
 
 func (r *reader) target(parts []string, u use) {
+	r.Kinds |= Writes // even if no proof sees the table
 	r.use(parts, read|u)
 	key := keyOf(parts)
 	if len(r.targets) < maxRefs {

@@ -71,7 +71,7 @@ func (s *scanner) statements(sql []byte) {
 		return
 	}
 	c := newCursor(sql, s.dialect)
-	for !c.done() {
+	for s.noteForeign(c); !c.done(); {
 		s.nextStage()
 		s.untagged = s.origin != fromClient
 		s.command(c.takeStatement())
@@ -125,9 +125,19 @@ func (s *scanner) use(parts []string, u use) {
 		s.unreadable()
 		return
 	}
-	if !s.dialect.UTF8 && s.origin == fromClient && !sqltext.IsASCII([]byte(key.Schema+key.Name)) {
-		s.refuse("has a name beyond ASCII, in an encoding other than UTF8", Unseen)
+	if !s.dialect.UTF8 && s.origin == fromClient && beyondASCII(key.Schema+key.Name) {
+		s.refuse(foreignName.why, foreignName.kinds)
 		return
 	}
 	s.refer(key, u)
+}
+
+func beyondASCII(text string) bool { return !sqltext.IsASCII([]byte(text)) }
+
+// noteForeign looks for a name beyond ASCII in a body or a template. That of a variable counts too.
+func (s *scanner) noteForeign(c cursor) {
+	for ; s.origin != fromClient && !s.foreign && !c.done(); c.advance() {
+		name, _ := c.lexer.AppendIdent(nil, c.tok)
+		s.foreign = !sqltext.IsASCII(name) && strings.ContainsFunc(string(name), func(r rune) bool { return r >= 0x80 && !hasHole(string(r)) })
+	}
 }

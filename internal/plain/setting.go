@@ -111,16 +111,8 @@ func (f *facts) resetAll() {
 // searches notes the schemas in a value of search_path.
 func (f *facts) searches(path value) {
 	for _, text := range path.alts {
-		for c := newCursor([]byte(text), standard); !c.done(); c.advance() {
-			name, ok := c.lexer.Ident(c.tok)
-			if !ok || hasHole(name) || !c.next().done() && !c.next().is(",") {
-				name = Unknown
-			}
-			if len(f.Schemas) >= maxNames {
-				name = Unknown
-			}
-			include(&f.Schemas, name)
-			c.advance()
+		if include(&f.Schemas, SchemasIn(text)...); len(f.Schemas) > maxNames {
+			f.Schemas = []string{Unknown}
 		}
 	}
 }
@@ -165,14 +157,14 @@ func takeSetting(c *cursor) string {
 
 func (s *scanner) setCommand(c cursor) {
 	local := false
-	if c.is("local", "session") && !c.next().is(".", "=", "to", "authorization", "characteristics") {
+	if c.is("local", "session") && !c.next().is(".", "=", "to", "authorization") && !c.next().take("characteristics", "as") {
 		local = c.is("local")
 		c.advance()
 	}
 	if c.is("transaction", "constraints") && !c.next().is(".") {
 		return
 	}
-	if c.take("session", "characteristics") {
+	if c.take("session", "characteristics", "as") {
 		for i, word := range []string{"isolation", "read", "deferrable"} {
 			if c.has(word) && (word != "read" || c.has("read", "only") || c.has("read", "write")) || s.origin == fromTemplate {
 				s.touch("default_"+perTransaction[i], local)
@@ -192,7 +184,7 @@ func (s *scanner) setCommand(c cursor) {
 func (s *scanner) settingValue(name string, c cursor) value {
 	var items []string
 	for ; !c.done(); c.advance() {
-		if c.is("from") {
+		if c.is("from") || name == pathSetting && c.tok.Kind == sqltext.Number { // which the server prints anew
 			return unknown
 		} else if c.is(",", "+", "-") {
 			continue

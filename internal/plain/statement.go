@@ -30,7 +30,9 @@ func Parse(sql []byte, d sqltext.Dialect, types []uint32) Statement {
 }
 
 // FunctionCall returns the Statement of the message of that name.
-func FunctionCall(oid uint32) Statement { return shaped(Statement{dialect: standard, function: oid}) }
+func FunctionCall(oid uint32, d sqltext.Dialect) Statement {
+	return shaped(Statement{dialect: d, function: oid})
+}
 
 func shaped(st Statement) Statement {
 	var h hasher

@@ -47,7 +47,7 @@ const (
 	DrawsAny                                     // from sequences that it does not name
 	ReadsDraws                                   // calls currval or lastval
 	ReadsStatements                              // reads pg_prepared_statements
-	KeepsTypes                                   // runs PL/pgSQL that remembers what a type's name stood for, until the backend closes
+	KeepsTypes                                   // runs code of which the backend keeps something until it closes: a variable's type, or a body inside a domain's check or an index
 	Latent                                       // defines code that is not proved. What other code that it defines may do counts as done
 	Writes                                       // may store something
 	Relaxes                                      // names synchronous_commit or client_min_messages
@@ -57,13 +57,15 @@ const (
 	SkipsAfterWrite                              // may do so in a row's trigger, which fires only once the transaction has changed or locked that row
 	RunsCode                                     // runs a function or block in SQL or PL/pgSQL
 	DefinesWithin                                // has Temporary or Definitions in such code, and not only in its own text
-	KeepsPath                                    // has KeepsTypes, and such a name stands for another type under another search path
+	KeepsPath                                    // and a name in that stands for something else under another search path
 	Keeps                                        // is meant to leave a lock, a held cursor or a temporary object
 	Lingers                                      // defines code that is not Plain, or whose commit may need the barrier. On a temporary object no later proof sees it
 	Unlistable                                   // on an Owner: it is known to leave what can be neither read nor reset
 	Unseen                                       // on an Owner: it runs code that could not be read
 	Notifies                                     // may send a notification
 	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
+	KeepsStyle                                   // has KeepsTypes, and a literal that is kept means something else under another TimeZone or DateStyle
+	NamesTypes                                   // declares a variable whose type could be a temporary table's
 
 	escapes // turns standard_conforming_strings off
 	queries // has an expression
@@ -155,6 +157,7 @@ type Verdict struct {
 
 	claim      claim     // what was to be proved
 	objects    []*object // all that it rests on
+	path       []string  // the only schemas in which it has sought some name, or nil
 	missing    []catalog.Key
 	generation uint64
 }

@@ -26,6 +26,7 @@ type walk struct {
 	operators map[string]frame // in which each is named. The empty name has all that run queries
 	events    [][]string
 	searched  []string  // schemas that functions search
+	path      []string  // all in which the ambiguous names were sought; nil if they were everywhere
 	ambiguous []pending // names that the search path must decide
 	depth     int       // of definitions inside each other
 	storing   int       // likewise, of code that defines code
@@ -54,6 +55,8 @@ const (
 	written                     // one is a trigger that follows its row's write, which matters only for skips
 	caching                     // it is a domain's check or an index's expression, which the backend simplifies once and for all
 	frozen                      // and there an IMMUTABLE function has constant arguments
+
+	cached = caching | frozen
 )
 
 type visit struct {
@@ -130,6 +133,9 @@ func (w *walk) all(f *facts) {
 			w.ambient()
 		}
 	}
+	if !w.claim.dialect.UTF8 && slices.ContainsFunc(slices.Concat(w.Settings, w.Locals), beyondASCII) {
+		w.behave("", foreignName)
+	}
 	if w.Kinds.Has(escapes) && w.Kinds.Has(RunsCode) {
 		w.behave("", conduct{Unseen, "runs code while it changes how strings are read"})
 	}
@@ -144,6 +150,15 @@ func (w *walk) size() int {
 func (w *walk) add(f *facts) {
 	if w.Add(&f.State); f.Kinds.Has(RunsCode) && f.Kinds.Has(Temporary|Definitions) {
 		w.Kinds |= DefinesWithin
+	}
+	if include(&w.searched, f.searched...); f.foreign && !w.inUTF8() {
+		w.behave(w.where, foreignName)
+	}
+	if w.under&cached != 0 && f.collates {
+		w.Kinds |= KeepsPath
+	}
+	if w.under&cached != 0 && f.styled || w.under&frozen != 0 && f.Kinds.Has(RunsCode) {
+		w.Kinds |= KeepsStyle
 	}
 	if w.behave(w.where, conduct{f.Kinds, f.why}); w.work != nil {
 		w.noteDeeds(f)
@@ -222,8 +237,13 @@ func (w *walk) visit(key catalog.Key, u use) {
 	switch {
 	case o == nil:
 		return
-	case u.has(declare) && key.Schema == "" && (o.many || o.namesakes > 1):
+	case key.Schema != "" || key.Form == catalog.Numbered:
+	case (u.has(declare) || w.under&frozen != 0 && u.has(read) || w.under&cached != 0 && u.has(typed|coerce)) && (o.many || o.namesakes > 1),
+		w.under&cached != 0 && u.has(typed|coerce) && aliasType.MatchString(key.Name):
 		w.Kinds |= KeepsTypes | KeepsPath
+	}
+	if u.has(declare) && (key.Schema == "" || key.Schema == "pg_temp") && !builtinType.MatchString(key.Name) {
+		w.Kinds |= NamesTypes
 	}
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.visit(key, u) })
@@ -298,7 +318,8 @@ func (w *walk) decide() {
 	for _, p := range w.ambiguous {
 		include(&w.asked, input{kind: pathInput})
 		schemas := slices.Concat(w.claim.path(), w.Schemas, w.searched, []string{"pg_catalog"})
-		if slices.Contains(schemas, Unknown) {
+		if w.path = schemas; slices.Contains(schemas, Unknown) || !w.claim.dialect.UTF8 && slices.ContainsFunc(schemas, beyondASCII) {
+			w.path = nil
 			p.follow(catalog.Key{Form: catalog.Everywhere, Name: p.name})
 			continue
 		}
@@ -308,6 +329,12 @@ func (w *walk) decide() {
 			}
 		}
 	}
+}
+
+// inUTF8 reports whether the database may be in that encoding. In any other, the server folds and cuts names otherwise than the scanner.
+func (w *walk) inUTF8() bool {
+	o := w.find(ambient)
+	return o == nil || slices.ContainsFunc(o.global, func(p catalog.Part) bool { return p.Kind == catalog.Server && p.Sort == "UTF8" })
 }
 
 // ambient follows the casts, operators and event triggers that the walk so far may set off.
@@ -346,6 +373,9 @@ func (w *walk) hook(p catalog.Part) {
 		}
 		w.under = w.operators[p.Sort]
 		w.visit(catalog.ByOID(p.OID), invoke)
+		if o := w.find(catalog.ByOID(p.OID)); w.under&cached != 0 && p.Sort != "" && o != nil && o.own { // it may have a namesake
+			w.Kinds |= KeepsPath
+		}
 		w.under = 0
 	}
 	for _, oid := range p.Leads {

@@ -6,17 +6,21 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A backend compiles a PL/pgSQL function when it first runs it, and no reset makes it do so again. What it has then
-// looked up must hold for each later client: two settings, and the types of the variables.
+// looked up must hold for each later client: two settings, and the types of the variables. The same goes for the bodies
+// that it has put into a domain's check or an index's expression.
 
 // compiled is what the functions that a backend has run may have assumed.
 type compiled struct {
 	settings  [2]string
 	functions map[plain.FunctionName]bool
-	outdated  bool             // its client has changed those settings
-	types     []*plain.Verdict // whose definitions must not have changed
+	outdated  bool              // its client has changed those settings
+	types     []*plain.Verdict  // whose definitions must not have changed
+	parsing   *backend.Settings // under which it has read the literals that it keeps, if any
+	namer     uint32            // the last client to run code whose types could be those of its temporary tables
 }
 
 const (
@@ -36,6 +40,7 @@ func (s *session) compileSettings() [2]string {
 func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
+	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && (l.adjusted || adjusts(v) || v.Kinds.Has(plain.Plans))
 	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles) {
 		return
 	}
@@ -48,6 +53,12 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 		for name := range v.Functions() {
 			kept.functions[name] = true
 		}
+	}
+	if v.Kinds.Has(plain.KeepsStyle) {
+		kept.parsing = new(s.parsing)
+	}
+	if v.Kinds.Has(plain.NamesTypes) {
+		kept.namer = s.pid
 	}
 	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
 		kept.types = append(kept.types, v)
@@ -86,9 +97,11 @@ func (s *session) compilesAlike(n need) bool {
 	if n.first != nil {
 		first = s.resolve(n.first, n.params)
 	}
-	if first.Kinds.Has(plain.Compiles) || kept.settings != s.compileSettings() {
+	switch temporary := s.link.hadTemporary || first.Kinds.Has(plain.Temporary) && !first.Kinds.Has(plain.Definitions); {
+	case first.Kinds.Has(plain.Compiles), kept.settings != s.compileSettings(), kept.parsing != nil && *kept.parsing != s.parsing,
+		temporary && kept.namer != 0 && kept.namer != s.pid:
 		return false
-	} else if len(kept.types) == 0 {
+	case len(kept.types) == 0:
 		return true
 	}
 	since := max(s.loggedIn, s.calls.latestNew, s.catalog.lastChange(), plain.Now()-typesLife)

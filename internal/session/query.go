@@ -43,7 +43,7 @@ func (s *session) forwardSimple(typ byte, body []byte) error {
 
 // admitCall is admit for a FunctionCall, and reports whether that may run.
 func (s *session) admitCall(function uint32) (runs bool, err error) {
-	claim, summary := plain.FunctionCall(function), &classify.Summary{Runs: true}
+	claim, summary := plain.FunctionCall(function, s.dialect), &classify.Summary{Runs: true}
 	v := s.proveAhead(&claim, nil)
 	if !s.mayRun(v) {
 		return false, nil

@@ -77,6 +77,19 @@ func (r *reach) add(v *plain.Verdict) {
 	r.unproved, r.unread = r.unproved || v.Level == plain.Owner, r.unread || v.Unread
 }
 
+// outgrowsPath reports whether a statement has changed the search path while an earlier one's code may still run, as a deferred trigger's or a cursor's does.
+func (r *reach) outgrowsPath() bool {
+	return slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Misses(r.Schemas) })
+}
+
+// toRefresh returns a copy of the verdicts, in which those are to be proved under the whole path.
+func (r *reach) toRefresh() (verdicts []*plain.Verdict) {
+	for _, v := range r.verdicts {
+		verdicts = append(verdicts, v.Under(r.Schemas))
+	}
+	return verdicts
+}
+
 // restsOnDefinitions reports whether DDL could make a verdict wrong.
 func restsOnDefinitions(v *plain.Verdict) bool { return v.Unread || v.Proved() != 0 }
 
@@ -147,7 +160,7 @@ func (s *session) accountForParse(st *prepared.Statement) {
 	if r.parses = true; v.Level == plain.Owner || v.Kinds.Has(plain.Relaxes) {
 		r.Kinds |= plain.Relaxes
 	}
-	if kindsOf(v).Has(lasting) {
+	if s.noteCompiled(v); kindsOf(v).Has(lasting) {
 		r.Add(&plain.State{Kinds: plain.Plans, Locals: slices.Concat(v.Settings, v.Locals)})
 		r.doubted = true
 	}
@@ -304,13 +317,13 @@ func (s *session) review() error {
 		return nil
 	}
 	l.plans.expire()
-	ask, verdicts := s.askCatalog, slices.Clone(r.verdicts)
+	ask, verdicts := s.askCatalog, r.toRefresh()
 	if l.broken != nil {
 		ask = s.aside()
 	}
 	changed, err := s.refresh(ask, s.doubtedSince(), verdicts)
 	if err != nil && l.broken != nil {
-		changed, err = s.refresh(s.aside(), s.doubtedSince(), append(verdicts[:0], r.verdicts...))
+		changed, err = s.refresh(s.aside(), s.doubtedSince(), append(verdicts[:0], r.toRefresh()...))
 	}
 	if l.broken == nil || changed && !defines || err != nil {
 		r.Kinds |= s.sweptKinds()

@@ -91,14 +91,14 @@ func (s *session) expectsCheck(st *prepared.Statement) bool {
 
 // stillCannotSkip is for statements that no check has confirmed. It judges them by the definitions that the server has now.
 func (s *session) stillCannotSkip() bool {
-	verdicts := slices.Clone(s.link.reach.verdicts)
+	verdicts := s.link.reach.toRefresh()
 	_, err := s.refresh(s.aside(), plain.Now(), verdicts)
 	return err == nil && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return skipsUnwritten(v.Kinds) })
 }
 
 // stillHolds is for such statements too. It reports whether the server has the definitions by which they were proved.
 func (s *session) stillHolds() bool {
-	if s.owns() { // its level is not known
+	if s.owns() || s.link.reach.outgrowsPath() {
 		return false
 	}
 	changed, err := s.refresh(s.aside(), plain.Now(), slices.Clone(s.link.reach.verdicts))

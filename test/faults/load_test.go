@@ -155,7 +155,7 @@ func TestRowBehindStalledProbesIsRefusedInTime(t *testing.T) {
 	client := r.dial()
 	r.insertMerged(client)
 	rule, hit := faultlink.Once(func(m faultlink.Message) bool {
-		return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD SEQUENCES\x00" && !m.Link.IsFlush()
+		return m.Is(faultlink.ToClient, 'C') && string(m.Body) == "DISCARD TEMP\x00"
 	}, faultlink.Action{Send: faultlink.Nothing, Then: faultlink.Freeze})
 	r.setRule(rule)
 	client.MustQuery(t, "CLOSE ALL; SHOW work_mem") // the answer to a query would wait for its check

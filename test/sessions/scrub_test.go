@@ -108,7 +108,7 @@ func TestUnconfirmedBackendServesNobody(t *testing.T) {
 		c := s.proxied.Dial(t)
 		acquaint(t, s, "SELECT pg_backend_pid()")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
-			return m.Is(faultlink.ToClient, 'C') && bytes.HasPrefix(m.Body, []byte("DISCARD SEQUENCES"))
+			return m.Is(faultlink.ToClient, 'C') && bytes.HasPrefix(m.Body, []byte("DISCARD TEMP"))
 		})
 		defer release()
 		harness.Must(t, c.Send(harness.Query("SET work_mem = 5000; SELECT pg_backend_pid()")))

@@ -1,0 +1,69 @@
+package plain
+
+import (
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+)
+
+// computingLibraries are those whose volatile functions run no SQL that stores anything, and keep nothing that a later client
+// could see, but for libraryExceptions.
+const computingLibraries = `pgcrypto|uuid-ossp|pg_uuidv7|pgx_ulid|(postgis(_raster|_sfcgal)?|rtpostgis)-[\d.]+|vector|` +
+	`pg_stat_statements|pgstattuple|pg_buffercache|pg_prewarm|pageinspect|pg_visibility|pg_freespacemap|pgrowlocks|pg_walinspect|` +
+	`hstore|ltree|citext|cube|_int|pg_trgm|unaccent|tablefunc|moddatetime|insert_username`
+
+var (
+	computingLibrary = regexp.MustCompile(`^(` + computingLibraries + `)$`)
+
+	// bookkeepingLibrary matches those whose triggers only keep books of their own. Their other functions run DDL, jobs and clients' SQL.
+	bookkeepingLibrary = regexp.MustCompile(`^(timescaledb.*|citus.*|lo)$`)
+
+	knownExtension = regexp.MustCompile(`^(` + computingLibraries + `|postgis.*|timescaledb.*|citus.*|tcn|lo|temporal_tables|` +
+		`plpgsql|intarray|btree_gin|btree_gist|bloom|fuzzystrmatch|earthdistance|seg|tsm_system_\w+)$`)
+
+	// libraryExceptions go by a function's symbol, and hold whatever it declares.
+	libraryExceptions = []struct {
+		symbol *regexp.Regexp
+		conduct
+	}{
+		{regexp.MustCompile(`^(dblink_connect|accept_weak_input|set_system_time)$`), leavesState},
+		{regexp.MustCompile(`^(crosstab|connectby|xpath_table|dblink_)`), runsUnseen},
+		{regexp.MustCompile(`^set_limit$`), notKnown},
+		{regexp.MustCompile(`^triggered_change_notification$`), conduct{kinds: varies | Writes | Notifies}},
+	}
+)
+
+func isKnownExtension(name string) bool { return knownExtension.MatchString(name) }
+
+// callC takes a function in C at its word, unless more is known. t is nil unless a trigger calls it.
+func (w *walk) callC(f *function, t *trigger) {
+	for _, exception := range libraryExceptions {
+		if exception.symbol.MatchString(f.Source) {
+			w.behave(w.where, exception.conduct)
+			return
+		}
+	}
+	switch library := strings.TrimSuffix(path.Base(f.Library), ".so"); {
+	case f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
+	case f.Volatility != catalog.Volatile || computingLibrary.MatchString(library):
+		w.behave(w.where, conduct{kinds: varies})
+	case f.Result == triggerOID && (bookkeepingLibrary.MatchString(library) || library == "temporal_tables" && w.keepHistory(t)):
+		w.behave(w.where, conduct{kinds: varies | Writes})
+	default:
+		w.behave(w.where, conduct{Unseen, "is a volatile function in C"})
+	}
+}
+
+// keepHistory follows the insert into the table that a trigger's second argument names, if that is known.
+func (w *walk) keepHistory(t *trigger) (known bool) {
+	if t == nil || len(t.arguments) < 2 || t.arguments[1] == "" {
+		return false
+	}
+	table, known := splitNames(t.arguments[1], ".")
+	if known {
+		w.visit(keyOf(table), read|insert|fill)
+	}
+	return known
+}
