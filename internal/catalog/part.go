@@ -23,7 +23,7 @@ const (
 	Check    Kind = "check"    // a Tree that is run for each row that is stored
 	Planned  Kind = "planned"  // a Tree that the planner or a read may run too, such as an index's or a partition key's
 	Identity Kind = "identity" // the OID of its sequence
-	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema and Name if there is but one
+	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema, Name and Integers if there is but one
 	Disabled Kind = "disabled" // as for a Trigger
 	Referrer Kind = "referrer" // the OID and Owner of a table at the other end of a foreign key, Child, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
@@ -50,6 +50,7 @@ type Part struct {
 	Arguments    string   // in hexadecimal, each ending in a zero
 	Child        bool     // it is a partition's or a child's
 	Words        bool     // the names of the table and its schema have only letters, digits and underscores
+	Integers     []string // the names of the columns of those types
 	Tags         []string
 	Function     *Function
 }

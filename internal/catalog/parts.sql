@@ -72,6 +72,7 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   SELECT CASE tgenabled WHEN 'D' THEN 'disabled' ELSE 'trigger' END, concat(oid, ' ', xmin, ' ', schema, '.', c.relname),
     {{jsonb_build_object('OID', tgfoid::int8, 'Events', tgtype, 'Arguments', encode(tgargs, 'hex'), 'Tree', tgqual::text,
       'Schema', CASE WHEN f.root AND k.form <> 'like' THEN schema END, 'Name', CASE WHEN f.root AND k.form <> 'like' THEN c.relname END,
+      'Integers', ARRAY(SELECT attname FROM pg_attribute WHERE f.root AND k.form <> 'like' AND attrelid = c.oid AND atttypid IN (20, 21, 23)),
       'Child', NOT f.root, 'Words', concat(schema, c.relname) COLLATE "C" ~ '^[A-Za-z0-9_]+$')}}
   FROM pg_trigger, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace OFFSET 0) n (schema)
   WHERE c.relhastriggers AND tgrelid = c.oid AND NOT tgisinternal

@@ -71,9 +71,22 @@ type cache struct {
 	weight  atomic.Int64 // of all that it has been given, in bytes
 }
 
+// shared is the one cache of all Provers, so that its limits hold for any number of databases.
+var shared atomic.Pointer[cache]
+
+func sharedCache() *cache {
+	if c := shared.Load(); c == nil || c.weight.Load() > maxWeight {
+		shared.CompareAndSwap(c, new(cache))
+	}
+	return shared.Load()
+}
+
+// generations numbers those of all Provers.
+var generations atomic.Uint64
+
 // Limits of a cache. Past the second it is replaced, and a verdict that depends on more inputs than the third is not kept.
 const (
-	cacheSlots = 1 << 13
+	cacheSlots = 1 << 14
 	maxWeight  = 64 << 20
 	maxInputs  = 256
 )
@@ -113,9 +126,9 @@ type request struct {
 	path   Path
 }
 
-// first returns the key of the request's first entry. An older generation's entries are never found again.
+// first returns the key of the request's first entry. Another generation's entries, and so another database's, are never found.
 func (r request) first(generation uint64) digest {
-	return digest{r.shape[0], r.shape[1] + generation}
+	return digest{r.shape[0] + 2*generation, r.shape[1]}
 }
 
 // next returns the key that follows from the values of some inputs.
@@ -162,7 +175,7 @@ func (c *cache) find(r request, generation uint64) *Verdict {
 // keep stores a verdict behind all the inputs that it has asked for.
 func (c *cache) keep(r request, v *Verdict, asked []input) {
 	slices.SortFunc(asked, func(a, b input) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.n, b.n)) })
-	c.weight.Add(int64(v.weight()))
+	c.weight.Add(int64(v.Weight()))
 	key := r.first(v.generation)
 	for asked = slices.Compact(asked); ; {
 		e := c.get(key)
@@ -179,8 +192,8 @@ func (c *cache) keep(r request, v *Verdict, asked []input) {
 	}
 }
 
-// weight estimates the bytes that only v keeps alive.
-func (v *Verdict) weight() int {
+// Weight estimates the bytes that only v keeps alive.
+func (v *Verdict) Weight() int {
 	weight := 1024 + 8*len(v.objects) + 64*(len(v.claim.schemas)+len(v.Settings)+len(v.Locals)+len(v.Schemas))
 	for f := v.claim.facts; f != nil; f = f.defines {
 		weight += 256 * len(f.keys)

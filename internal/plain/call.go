@@ -10,6 +10,8 @@ import (
 // maxScans bounds how often one proof scans a body again with its arguments.
 const maxScans = 512
 
+func (w *walk) mayScan() bool { return w.scans < maxScans && w.spend(0) }
+
 // call follows each function that a key stands for. Its arguments are nil if they are not known.
 func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	mayBeBuiltIn := key.Form != catalog.Fields && (key.Schema == "" || key.Schema == "pg_catalog")
@@ -18,7 +20,7 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 		w.Kinds |= unseenWork
 	}
 	o := w.find(key)
-	if o == nil {
+	if o == nil || !w.spend(len(o.functions)) {
 		return
 	}
 	if o.many {
@@ -75,7 +77,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		w.behave(w.where, conduct{Unseen, "has a backslash, while standard_conforming_strings is off"})
 	case w.work != nil && caller == nil:
 		w.follow(f, t, true)
-	case w.needs(f) && w.scans < maxScans && (t != nil || f.bind(args) != nil):
+	case w.needs(f) && w.mayScan() && (t != nil || f.bind(args) != nil):
 		w.add(w.specialize(f, f.bind(args), t))
 	case w.work != nil:
 		w.follow(f, t, false)
@@ -118,7 +120,7 @@ func (w *walk) specialize(f *function, args []argument, t *trigger) *facts {
 	}
 	scan := func() *facts {
 		w.scans++
-		return f.scan(given, t, w.work != nil)
+		return w.scan(f, given, t)
 	}
 	body := scan()
 	for i, arg := range args {
@@ -126,7 +128,7 @@ func (w *walk) specialize(f *function, args []argument, t *trigger) *facts {
 			continue
 		}
 		whole := given[i]
-		if given[i] = unknown; w.scans < maxScans && !w.unsettled(body) {
+		if given[i] = unknown; w.mayScan() && !w.unsettled(body) {
 			if less := scan(); !w.unsettled(less) {
 				body = less
 				continue

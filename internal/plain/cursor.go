@@ -98,6 +98,9 @@ func (c *cursor) word() string {
 	return word
 }
 
+// maxItems bounds the parts of a name or a list. It is above the server's limits on columns and arguments.
+const maxItems = 2048
+
 // takeName passes a name and returns its parts. A part whose escapes cannot be read is not known.
 func (c *cursor) takeName() (parts []string) {
 	for c.atName() {
@@ -106,7 +109,7 @@ func (c *cursor) takeName() (parts []string) {
 			part = anyText
 		}
 		parts = append(parts, part)
-		if c.advance(); !c.is(".") || !c.next().atName() {
+		if c.advance(); !c.is(".") || !c.next().atName() || len(parts) == maxItems {
 			break
 		}
 		c.advance()
@@ -198,9 +201,9 @@ func (c *cursor) takeBrackets(open, closing string) (inside cursor, ok bool) {
 	return inside, c.take(closing)
 }
 
-// split cuts c at a separator. It reports false if c's brackets do not match.
+// split cuts c at a separator. It reports false if c's brackets do not match, or it has too many parts.
 func (c cursor) split(separator string) (parts []cursor, ok bool) {
-	for more := !c.done(); more; more = c.take(separator) {
+	for more := !c.done(); more && len(parts) < maxItems; more = c.take(separator) {
 		parts = append(parts, c.takeOperand(separator))
 	}
 	return parts, c.done()

@@ -45,7 +45,7 @@ func newFunction(d *catalog.Function) *function {
 	case d.Tree != "":
 		f.outline.Kinds |= RunsCode
 	case d.Language != "c" && d.Language != "internal":
-		f.body = f.scan(nil, nil, false)
+		f.body, _ = f.scan(nil, nil, false)
 	}
 	return f
 }
@@ -143,7 +143,7 @@ func (f *function) bind(args []argument) []argument {
 }
 
 // scan returns the facts of f's source, given the values of its parameters or its trigger, if those are known.
-func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
+func (f *function) scan(given []value, t *trigger, detailed bool) (body *facts, steps int) {
 	vars := new(scope)
 	vars.enter(f.Name)
 	var inputs []Argument
@@ -171,7 +171,7 @@ func (f *function) scan(given []value, t *trigger, detailed bool) *facts {
 		}
 	}
 	s.code(f.Language, f.Source, vars)
-	return s.facts
+	return s.facts, maxSteps - *s.steps
 }
 
 const triggerOID = 2279
@@ -188,7 +188,7 @@ func declareTrigger(vars *scope, t *trigger) {
 		arguments = arrayOf(texts(t.arguments...))
 		arguments.items = t.arguments
 	}
-	vars.declare(rowType, rowFrom(0), "new", "old") // the server compiles a function anew for each trigger
+	vars.declare(rowType, rowFrom(0), "new", "old").integers = t.integers // the server compiles a function anew for each trigger
 	vars.declare(textType, operations, "tg_op")
 	vars.declare(textType, texts("BEFORE", "AFTER", "INSTEAD OF"), "tg_when")
 	vars.declare(textType, texts("ROW", "STATEMENT"), "tg_level")

@@ -46,6 +46,7 @@ type trigger struct {
 	schema, table value
 	arguments     []string // nil if they are not known
 	operations    []string // likewise
+	integers      []string // some columns of those types
 	followsWrite  bool
 }
 
@@ -179,7 +180,7 @@ func (o *object) addTrigger(p catalog.Part) {
 			when |= u
 		}
 	}
-	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}}
+	t := &trigger{function: p.OID, schema: constant(p.Schema, standard), table: constant(p.Name, standard), arguments: []string{}, integers: p.Integers}
 	const forRow, before, instead = 1, 2, 64
 	t.followsWrite = p.Events&(forRow|instead) == forRow && (p.Events&before == 0 || !when.has(insert))
 	if p.Name == "" {

@@ -15,9 +15,10 @@ import (
 type Prover struct {
 	Blind bool // no statement is proved; tests set this to show that a failed proof costs only sharing
 
-	verdicts   atomic.Pointer[cache]
-	generation atomic.Uint64 // rises when verdicts must be made again
+	generation atomic.Uint64 // changes when verdicts must be made again
 	changes    atomic.Uint64
+
+	wide sync.Mutex // held while keys are read that may stand for all tables
 
 	mu      sync.RWMutex
 	objects map[catalog.Key]*object
@@ -34,23 +35,24 @@ func (p *Prover) Prove(st *Statement, params [][]byte, path Path) *Verdict {
 	if p.Blind {
 		return blind
 	}
-	verdicts, r := p.verdicts.Load(), request{st, params, path}
-	if verdicts == nil || verdicts.weight.Load() > maxWeight {
-		p.verdicts.CompareAndSwap(verdicts, new(cache))
-		verdicts = p.verdicts.Load()
-	}
-	if v := verdicts.find(r, p.generation.Load()); v != nil {
+	if v := p.Recall(st, params, path); v != nil {
 		return v
 	}
+	p.generation.CompareAndSwap(0, generations.Add(1))
 	v, asked := p.judge(st.claim(params, path))
 	if !v.Unread && len(asked)+len(v.claim.facts.inputs) <= maxInputs { // other statements will share it
 		maps.DeleteFunc(v.claim.values, func(in input, _ value) bool { return !slices.Contains(asked, in) })
 		if !slices.Contains(asked, input{kind: pathInput}) {
 			v.claim.schemas = nil
 		}
-		verdicts.keep(r, v, append(asked, v.claim.facts.inputs...))
+		sharedCache().keep(request{st, params, path}, v, append(asked, v.claim.facts.inputs...))
 	}
 	return v
+}
+
+// Recall is Prove for a caller that must not wait. It returns nil unless the verdict has been kept.
+func (p *Prover) Recall(st *Statement, params [][]byte, path Path) *Verdict {
+	return sharedCache().find(request{st, params, path}, p.generation.Load())
 }
 
 // judge returns the verdict on a claim, and the inputs that it depends on.
@@ -84,7 +86,7 @@ func (p *Prover) Vouch(functions []string) {
 	defer p.mu.Unlock()
 	if !slices.Equal(p.vouched, functions) {
 		p.vouched = slices.Clone(functions)
-		p.generation.Add(1)
+		p.generation.Store(generations.Add(1))
 	}
 }
 
@@ -163,6 +165,11 @@ func (p *Prover) learn(ask catalog.Ask, missing []catalog.Key, doubted []*object
 		}
 		p.mu.Unlock()
 	}
+	if slices.ContainsFunc(missing, func(key catalog.Key) bool { return key.Form == catalog.Like }) {
+		p.wide.Lock()
+		defer p.wide.Unlock()
+		missing = slices.DeleteFunc(missing, p.knows)
+	}
 	if len(missing) == 0 {
 		return nil
 	}
@@ -177,6 +184,12 @@ func (p *Prover) learn(ask catalog.Ask, missing []catalog.Key, doubted []*object
 	}
 	p.store(objects, began)
 	return nil
+}
+
+func (p *Prover) knows(key catalog.Key) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.objects[key] != nil
 }
 
 // verify is called with the Prover locked. An object that has been forgotten stays so.
@@ -199,7 +212,7 @@ func (p *Prover) forget(o *object) bool {
 func (p *Prover) drop(o *object) {
 	o.verified.Store(0)
 	delete(p.objects, o.key)
-	p.generation.Add(1)
+	p.generation.Store(generations.Add(1))
 }
 
 func (p *Prover) store(objects []*object, began Moment) {

@@ -132,6 +132,7 @@ func (r *reader) punctuation(text string) position {
 	case "(", "[":
 		if len(r.brackets) == maxBrackets {
 			r.tooLarge()
+			r.Kinds, r.c.limit = r.Kinds|Unlistable, r.c.tok.End // the rest is not read
 			return anywhere
 		}
 		cast := r.previous == "cast" || r.previous == "treat" || r.previous == "xmlserialize"
@@ -391,7 +392,7 @@ func (r *reader) allowsHole(at position, parts int) bool {
 
 // arguments reads those of the call whose bracket is at the cursor.
 func (r *reader) arguments(function string) []argument {
-	if len(r.brackets) > maxArgumentBrackets || len(r.calls) == maxCalls {
+	if len(r.brackets) > maxArgumentBrackets || len(r.calls) == maxCalls || !r.mayReread() {
 		return nil
 	}
 	c := r.c
@@ -424,9 +425,25 @@ func (r *reader) arguments(function string) []argument {
 	return args
 }
 
+// mayReread reports whether there is time to read the brackets at the cursor again.
+func (r *reader) mayReread() bool {
+	for c, depth := r.c, 0; !c.done() && r.reread < maxReread; c.advance() {
+		if r.reread++; c.is("(") {
+			depth++
+		} else if c.is(")") {
+			depth--
+		}
+		if depth == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 const (
-	maxArguments    = 100 // as the server allows
-	maxComputedName = 256 // bytes of an expression in a client's text that is evaluated
+	maxReread       = 200_000 // tokens of one text
+	maxArguments    = 100     // as the server allows
+	maxComputedName = 256     // bytes of an expression in a client's text that is evaluated
 )
 
 // freezesTime reports whether the string at c may be a time such as 'now', whose value a plan would keep.

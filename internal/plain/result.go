@@ -173,7 +173,9 @@ var specifier = regexp.MustCompile(`^%(?:([1-9][0-9]?)\$)?([sIL%])`)
 func format(formats value, args []value) value {
 	result := value{null: formats.null}
 	for _, text := range formats.alts {
-		result = result.or(formatOne(text, args))
+		if result = result.or(formatOne(text, args)); result.isUnknown() {
+			break
+		}
 	}
 	return result
 }
@@ -183,7 +185,7 @@ func formatOne(text string, args []value) value {
 		return unknown
 	}
 	var parts []value
-	for next := 0; ; {
+	for next, size := 0, 0; len(parts) <= maxParts && size <= maxValueSize; {
 		at := strings.IndexByte(text, '%')
 		if at < 0 {
 			return concat(append(parts, texts(text))...)
@@ -210,6 +212,7 @@ func formatOne(text string, args []value) value {
 		default:
 			parts = append(parts, quoteNullable(arg))
 		}
-		next++
+		next, size = next+1, size+parts[len(parts)-1].size()
 	}
+	return unknown
 }

@@ -22,6 +22,7 @@ type scanner struct {
 	columns  bool // a word may be a column, and so is no variable for certain
 	untagged bool // the client does not see the statement's command tag
 	nesting  int  // of the expression that is being evaluated
+	reread   int  // tokens that have been passed again, as arguments
 }
 
 // origin is where a text comes from.
@@ -98,7 +99,7 @@ func (s *scanner) code(language, source string, vars *scope) {
 
 // literal returns the value of the string or number at c, and notes that the facts depend on it.
 func (s *scanner) literal(c *cursor) value {
-	if s.origin == fromClient {
+	if s.origin == fromClient && len(s.inputs) <= maxInputs { // past which no verdict is kept
 		s.inputs = append(s.inputs, input{literalInput, c.literals})
 	}
 	return literalValue(c, s.dialect, s.origin == fromTemplate)

@@ -1,12 +1,16 @@
 package plain
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // variable is one of a body's variables or parameters.
 type variable struct {
 	datatype datatype
-	timeless bool // its type is known to hold no time
-	intact   bool // see keepsIntact
+	timeless bool     // its type is known to hold no time
+	intact   bool     // see keepsIntact
+	integers []string // those fields of a trigger's row
 }
 
 // state is what variables hold at some point of a body. One that is missing is not known.
@@ -83,6 +87,9 @@ func (s *scope) valueOf(parts ...string) value {
 	case 1:
 		v = s.find(parts[0])
 	case 2:
+		if row := s.find(parts[0]); row != nil && slices.Contains(row.integers, parts[1]) && !slices.Contains(s.labels, parts[0]) {
+			return number
+		}
 		v = s.labelled(parts[0], parts[1])
 	}
 	if v != nil {

@@ -184,7 +184,7 @@ func (s *scanner) setCommand(c cursor) {
 func (s *scanner) settingValue(name string, c cursor) value {
 	var items []string
 	for ; !c.done(); c.advance() {
-		if c.is("from") || name == pathSetting && c.tok.Kind == sqltext.Number { // which the server prints anew
+		if c.is("from") || len(items) == maxItems || name == pathSetting && c.tok.Kind == sqltext.Number { // which the server prints anew
 			return unknown
 		} else if c.is(",", "+", "-") {
 			continue

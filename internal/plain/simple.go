@@ -136,11 +136,11 @@ func (p *program) dynamic(c cursor) {
 		case c.take("into"):
 			targets = append(targets, c.takeUntil("using"))
 		case c.take("using"):
-			list, _ := c.takeUntil("into").split(",")
+			list, whole := c.takeUntil("into").split(",")
 			for _, item := range list {
 				rows = append(rows, p.value(item).row)
 			}
-			if len(list) == 0 {
+			if len(list) == 0 || !whole {
 				p.fail()
 			}
 		default:

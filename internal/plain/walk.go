@@ -29,7 +29,8 @@ type walk struct {
 	path      []string  // all in which the ambiguous names were sought; nil if they were everywhere
 	ambiguous []pending // names that the search path must decide
 	depth     int       // of definitions inside each other
-	storing   int       // likewise, of code that defines code
+	storing   bool      // it follows code that is defined and not run
+	apart     *walk     // the one that does so for this
 }
 
 // survey is what the walks of one proof share.
@@ -43,6 +44,7 @@ type survey struct {
 	asked   []input
 	needy   map[*function]bool
 	scans   int // of bodies with their arguments
+	steps   int // of all walks and scans
 }
 
 // frame is what enclosing functions mean for plans, which other callers may meet.
@@ -78,7 +80,8 @@ type pending struct {
 // Limits past which a statement is not proved.
 const (
 	maxReached = 8192
-	maxWalk    = 2048 // definitions inside each other
+	maxWalk    = 2048      // definitions inside each other
+	maxProof   = 1_000_000 // steps
 )
 
 func (s *survey) newWalk() *walk {
@@ -110,6 +113,21 @@ func (w *walk) behave(object string, c conduct) {
 	}
 }
 
+// spend reports whether the proof may take so many more steps.
+func (w *walk) spend(steps int) bool {
+	if w.steps += 1 + steps; w.steps > maxProof {
+		w.behave("", reachesTooMuch)
+	}
+	return w.steps <= maxProof
+}
+
+// scan is function.scan at the proof's expense.
+func (w *walk) scan(f *function, given []value, t *trigger) *facts {
+	body, steps := f.scan(given, t, w.work != nil)
+	w.spend(steps)
+	return body
+}
+
 // find returns an object, or nil if it has not been read.
 func (s *survey) find(key catalog.Key) *object {
 	o := s.objects[key]
@@ -126,7 +144,7 @@ func (s *survey) find(key catalog.Key) *object {
 // all follows a statement's facts, and then what only the whole of its reach can tell.
 func (w *walk) all(f *facts) {
 	w.add(f)
-	for reached := -1; reached != w.size(); {
+	for reached := -1; w.spend(0) && reached != w.size(); {
 		reached = w.size()
 		w.decide()
 		if f.Kinds.Has(queries) || reached > 0 || len(w.events) > 0 {
@@ -148,6 +166,9 @@ func (w *walk) size() int {
 
 // add follows some facts.
 func (w *walk) add(f *facts) {
+	if !w.spend(len(f.calls) + len(f.keys) + len(f.Settings) + len(f.Locals) + len(f.Schemas) + len(f.operators) + len(f.events)) {
+		return
+	}
 	if w.Add(&f.State); f.Kinds.Has(RunsCode) && f.Kinds.Has(Temporary|Definitions) {
 		w.Kinds |= DefinesWithin
 	}
@@ -164,7 +185,7 @@ func (w *walk) add(f *facts) {
 		w.noteDeeds(f)
 	}
 	if w.depth++; w.depth > maxWalk || len(w.met) > maxReached || len(w.Settings)+len(w.Locals) > 2*maxNames {
-		w.behave("", conduct{Unseen, "reaches too much to be proved"})
+		w.behave("", reachesTooMuch)
 	} else {
 		scans := w.scans
 		for _, c := range f.calls {
@@ -202,12 +223,17 @@ func (w *walk) once(f *facts) {
 
 // stored follows code that is defined and not run. The backend still compiles it, and checks the domains in its literals.
 func (w *walk) stored(f *facts) {
-	apart := w.newWalk()
-	if apart.depth, apart.storing = w.depth, w.storing+1; apart.storing > maxDepth {
-		apart.behave("", conduct{KeepsTypes | KeepsPath, "defines too much to be proved"})
-	} else {
-		apart.all(f)
+	if w.storing {
+		w.once(f)
+		return
 	}
+	if w.apart == nil {
+		w.apart = w.newWalk()
+	}
+	apart := w.apart
+	apart.depth, apart.storing = w.depth, true
+	apart.all(f)
+	w.spend(len(apart.types))
 	if w.latent = cmp.Or(w.latent, apart.cause, apart.latent); w.latent.Why != "" {
 		w.Kinds |= Latent
 	}
@@ -235,7 +261,7 @@ func (w *walk) visit(key catalog.Key, u use) {
 	}
 	o := w.find(key)
 	switch {
-	case o == nil:
+	case o == nil, !w.spend(len(o.effects) + len(o.types)/16):
 		return
 	case key.Schema != "" || key.Form == catalog.Numbered:
 	case (u.has(declare) || w.under&frozen != 0 && u.has(read) || w.under&cached != 0 && u.has(typed|coerce)) && (o.many || o.namesakes > 1),
@@ -324,7 +350,7 @@ func (w *walk) decide() {
 			continue
 		}
 		for _, schema := range schemas {
-			if schema != "" {
+			if schema != "" && w.spend(0) {
 				p.follow(catalog.ByName(schema, p.name))
 			}
 		}
@@ -340,7 +366,7 @@ func (w *walk) inUTF8() bool {
 // ambient follows the casts, operators and event triggers that the walk so far may set off.
 func (w *walk) ambient() {
 	o := w.find(ambient)
-	if o == nil {
+	if o == nil || !w.spend(len(o.global)/16) {
 		return
 	}
 	for _, p := range o.global {
@@ -362,7 +388,7 @@ func (w *walk) ambient() {
 }
 
 func (w *walk) hook(p catalog.Part) {
-	always := p.Always && w.storing == 0 // whatever runs stored code meets these itself
+	always := p.Always && !w.storing // whatever runs stored code meets these itself
 	_, isNamed := w.operators[p.Name]
 	if !always && (p.Name == "" || !isNamed) && !slices.ContainsFunc(p.Types, func(oid uint32) bool { return w.types[oid] }) {
 		return

@@ -185,7 +185,7 @@ func (w *walk) follow(f *function, t *trigger, isRoot bool) {
 	k := w.work
 	body := k.bodies[f]
 	if body == nil || t != nil {
-		body = f.scan(nil, t, true)
+		body = w.scan(f, nil, t)
 	}
 	if isRoot {
 		k.outline, k.stages, k.Stores = &f.outline, body.stages, body.stores

@@ -198,7 +198,7 @@ func (s *session) judge(row []string) bool {
 		s.explainReads()
 	}
 	since := s.doubtedSince()
-	if s.owns() || row != nil && l.isLowered(row[lease.LevelColumn]) || l.reach.outgrowsPath() || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
+	if s.owns() || row != nil && l.isLowered(row[lease.LevelColumn]) || l.reach.fallsShort() || !l.verifiedSince(max(l.movedAt, s.catalog.lastChange())) {
 		return false
 	}
 	return l.verifiedSince(since) || s.verifyLate()

@@ -55,8 +55,13 @@ type offering struct {
 
 // MayWrite reports whether the statement is already proved to write through a function. So a node's first call of one passes through.
 func (o *offering) MayWrite() bool {
-	v := o.s.resolve(o.st, nil)
-	return (v.Level == plain.Plain || v.Unread) && v.Kinds.Has(plain.RunsCode) && v.Kinds.Has(plain.Writes)
+	s := o.s
+	s.summaryOf(o.st)
+	v := s.catalog.Recall(&o.st.Claim, nil, s.path)
+	if !s.docked { // or a proof would hold up other clients
+		v = s.resolve(o.st, nil)
+	}
+	return v != nil && (v.Level == plain.Plain || v.Unread) && v.Kinds.Has(plain.RunsCode) && v.Kinds.Has(plain.Writes)
 }
 
 // answerInsert waits for the merge engine, and answers the request unless it must pass through.

@@ -42,6 +42,8 @@ type reach struct {
 	plain.State
 	verdicts []*plain.Verdict
 	met      map[*plain.Verdict]bool // once there are many
+	gists    map[gist]bool           // likewise
+	weight   int                     // of those in met
 
 	unproved bool // one is Owner, if only for want of definitions
 	unread   bool // one is so
@@ -66,20 +68,41 @@ func (r *reach) add(v *plain.Verdict) {
 	if slices.Contains(r.verdicts[:min(len(r.verdicts), few)], v) || r.met[v] {
 		return
 	}
-	if r.verdicts = append(r.verdicts, v); len(r.verdicts) > few {
-		if r.met == nil {
-			r.met = map[*plain.Verdict]bool{}
-		}
-		r.met[v] = true
-	}
 	r.Add(&v.State)
 	r.Kinds |= kindsOf(v)
 	r.unproved, r.unread = r.unproved || v.Level == plain.Owner, r.unread || v.Unread
+	if len(r.verdicts) < few {
+		r.verdicts = append(r.verdicts, v)
+		return
+	}
+	if r.met == nil {
+		r.met, r.gists = map[*plain.Verdict]bool{}, map[gist]bool{}
+	}
+	if restsOnDefinitions(v) && !r.isFull() {
+		r.verdicts, r.met[v], r.weight = append(r.verdicts, v), true, r.weight+v.Weight()
+	} else if g := (gist{v.Kinds, v.Level}); !r.gists[g] {
+		r.verdicts, r.gists[g] = append(r.verdicts, &plain.Verdict{State: plain.State{Kinds: v.Kinds}, Level: v.Level, Cause: v.Cause}), true
+	}
 }
 
-// outgrowsPath reports whether a statement has changed the search path while an earlier one's code may still run, as a deferred trigger's or a cursor's does.
-func (r *reach) outgrowsPath() bool {
-	return slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Misses(r.Schemas) })
+// gist is what is kept of a verdict that will not be verified.
+type gist struct {
+	kinds plain.Kinds
+	level plain.Level
+}
+
+// isFull reports whether some verdicts may be missing, so that no check can confirm them all.
+func (r *reach) isFull() bool { return r.weight > 4<<20 }
+
+// unkept stands in for an Unread verdict that a full reach could not prove afterwards.
+var unkept = &plain.Verdict{
+	State: plain.State{Kinds: plain.Unseen}, Level: plain.Owner, Cause: plain.Cause{Object: "the transaction", Why: "has too many different statements to be proved"},
+}
+
+// fallsShort reports whether the verdicts may not cover what has run, even if no definition has changed. A statement may have
+// changed the search path while an earlier one's code was still to run, as a deferred trigger's or a cursor's is.
+func (r *reach) fallsShort() bool {
+	return r.isFull() || slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool { return v.Misses(r.Schemas) })
 }
 
 // toRefresh returns a copy of the verdicts, in which those are to be proved under the whole path.
@@ -134,7 +157,9 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 // account adds a statement to the lease.
 func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
-	l.reach.add(v)
+	if l.reach.add(v); v.Unread && l.reach.isFull() {
+		s.noteOwner(unkept)
+	}
 	l.reach.Kinds |= s.lurkingSkips(v)
 	if switchesRole(v) {
 		l.withdraw()
@@ -337,7 +362,7 @@ func (s *session) review() error {
 		s.noteCompiled(v)
 	}
 	// It may have run a third version, which no sweep is sure to clear.
-	l.unfit = l.unfit || changed && !defines
+	l.unfit = l.unfit || changed && !defines || r.isFull()
 	if path := l.defaultPath; l.broken == nil && s.readDefaults() == nil && l.defaultPath != path { // names were proved in the wrong schemas
 		l.unfit = true
 	}

@@ -93,12 +93,12 @@ func (s *session) expectsCheck(st *prepared.Statement) bool {
 func (s *session) stillCannotSkip() bool {
 	verdicts := s.link.reach.toRefresh()
 	_, err := s.refresh(s.aside(), plain.Now(), verdicts)
-	return err == nil && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return skipsUnwritten(v.Kinds) })
+	return err == nil && !s.link.reach.isFull() && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return skipsUnwritten(v.Kinds) })
 }
 
 // stillHolds is for such statements too. It reports whether the server has the definitions by which they were proved.
 func (s *session) stillHolds() bool {
-	if s.owns() || s.link.reach.outgrowsPath() {
+	if s.owns() || s.link.reach.fallsShort() {
 		return false
 	}
 	changed, err := s.refresh(s.aside(), plain.Now(), slices.Clone(s.link.reach.verdicts))

@@ -71,6 +71,14 @@ CREATE TRIGGER log AFTER INSERT ON readings FOR EACH ROW EXECUTE FUNCTION log_ro
 CREATE TABLE "readings; LISTEN x" PARTITION OF readings FOR VALUES IN (2);
 ? owner | INSERT INTO readings VALUES (1)
 
+-- Partitions by a trigger
+CREATE TABLE meters (site int, place text);
+CREATE FUNCTION by_site() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE 'INSERT INTO meters_' || NEW.site || ' VALUES ($1.*)' USING NEW; RETURN NULL; END$$;
+CREATE TRIGGER route BEFORE INSERT ON meters FOR EACH ROW EXECUTE FUNCTION by_site();
+? plain | INSERT INTO meters VALUES (1)
+ALTER TABLE meters ALTER site TYPE text;
+? owner | INSERT INTO meters VALUES (1)
+
 -- Tenants by a setting
 CREATE FUNCTION put_setting(name text, value text) RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.' || name, value, true); END$$;
 CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE sql AS $$SELECT nullif(current_setting('app.tenant', true), '')::int$$;
