@@ -54,6 +54,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upst
 	u.engine = merge.New(cfg.Merge, u.pool, u.metrics, u.log)
 	u.hub = notify.New(u.pool, u.metrics, u.log)
 	u.barrier = barrier.New(u.pool, u.hosts, u.metrics)
+	u.engine.Barrier = u.barrier
 	room := memory.New(cfg.Memory.Part(among), u.metrics, u.log)
 	u.sessions = session.New(cfg.Session, u.pool, u.barrier, u.engine, u.hub, n.cancels, room, u.metrics, u.log)
 	u.relay = replication.New(u.pool, u.barrier, n.cancels, u.sessions.Uncertain(), u.metrics, u.log)

@@ -19,12 +19,13 @@ type Form string
 
 // The forms.
 const (
-	Named      Form = "name"       // by Schema and Name. Without a schema it yields only Many if too many have the name
-	Everywhere Form = "everywhere" // by Name, however many schemas have it
-	Like       Form = "like"       // the relations and types, not built in, of Schema whose name may fit the LIKE pattern in Name
-	Fields     Form = "fields"     // the functions, not built in, that can be written as a field of a row
-	Numbered   Form = "oid"        // by OID. That of a row type stands for its relation
-	Ambient    Form = "ambient"    // what no name leads to: casts, operators, their classes and event triggers
+	Named       Form = "name"        // by Schema and Name. Without a schema it yields only Many if too many have the name
+	Everywhere  Form = "everywhere"  // by Name, however many schemas have it
+	Like        Form = "like"        // the relations and types, not built in, of Schema whose name may fit the LIKE pattern in Name
+	Fields      Form = "fields"      // the functions, not built in, that can be written as a field of a row
+	Numbered    Form = "oid"         // by OID. That of a row type stands for its relation
+	Projections Form = "projections" // the rows of PostGIS's spatial_ref_sys
+	Ambient     Form = "ambient"     // what no name leads to: casts, operators, their classes and event triggers
 )
 
 // ByName returns the Key of a name. The schema is empty if the search path decides.

@@ -32,6 +32,7 @@ const (
 	Operator Kind = "operator" // its function's OID
 	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, an operator's name as Sort, and as Name if that alone reaches it
 	Event    Kind = "event"    // an event trigger's Tags, and its function's OID
+	Rows     Kind = "rows"     // nothing; only its version matters
 	Server   Kind = "server"   // its major version as Name, and the database's encoding as Sort
 )
 

@@ -1,7 +1,7 @@
 // Package catalog reads the definitions of a database's objects, and tells whether they have changed.
 //
 // One query lists the parts of an object, and both its description and its version are made from that list, so a version
-// covers all that was read. No query locks a table of the user's. The package keeps nothing and judges nothing.
+// covers all that was read. No query locks a table of the user's, but for PostGIS's projections. The package keeps nothing and judges nothing.
 package catalog
 
 import (

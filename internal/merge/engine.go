@@ -40,11 +40,15 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // Engine merges the inserts of one node. It is safe for concurrent use.
 type Engine struct {
+	// Barrier may be set before the first use. It serves flushes whose role has no right to a barrier.
+	Barrier *barrier.Barrier
+
 	config  Config
 	pool    *pool.Pool
 	server  server

@@ -71,7 +71,9 @@ func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
 		pooled.Discard()
 		return pooledLease{}, err
 	}
-	return pooledLease{flush.On(pooled.Conn, e.patience), pooled}, nil
+	b := flush.On(pooled.Conn, e.patience)
+	b.Barrier = e.Barrier
+	return pooledLease{b, pooled}, nil
 }
 
 // withBackend runs work that stores nothing on a flush backend. After a panic its error is contain.ErrPanic.

@@ -23,6 +23,9 @@ var (
 	knownExtension = regexp.MustCompile(`^(` + computingLibraries + `|postgis.*|timescaledb.*|citus.*|tcn|lo|temporal_tables|` +
 		`plpgsql|intarray|btree_gin|btree_gist|bloom|fuzzystrmatch|earthdistance|seg|tsm_system_\w+)$`)
 
+	// projecting matches the symbols of PostGIS that look up a projection, which the backend then keeps.
+	projecting = regexp.MustCompile(`^(transform|LWGEOM_asKML|geom_from_[gk]ml|geography_\w+)$`)
+
 	// libraryExceptions go by a function's symbol, and hold whatever it declares.
 	libraryExceptions = []struct {
 		symbol *regexp.Regexp
@@ -39,6 +42,10 @@ func isKnownExtension(name string) bool { return knownExtension.MatchString(name
 
 // callC takes a function in C at its word, unless more is known. t is nil unless a trigger calls it.
 func (w *walk) callC(f *function, t *trigger) {
+	if f.Extension == "postgis" && projecting.MatchString(f.Source) {
+		w.Kinds |= KeepsTypes
+		w.find(catalog.Key{Form: catalog.Projections})
+	}
 	for _, exception := range libraryExceptions {
 		if exception.symbol.MatchString(f.Source) {
 			w.behave(w.where, exception.conduct)

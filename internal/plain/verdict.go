@@ -47,7 +47,7 @@ const (
 	DrawsAny                                     // from sequences that it does not name
 	ReadsDraws                                   // calls currval or lastval
 	ReadsStatements                              // reads pg_prepared_statements
-	KeepsTypes                                   // runs code of which the backend keeps something until it closes: a variable's type, or a body inside a domain's check or an index
+	KeepsTypes                                   // runs code of which the backend keeps something until it closes: a variable's type, a projection, or a body inside a domain's check or an index
 	Latent                                       // defines code that is not proved. What other code that it defines may do counts as done
 	Writes                                       // may store something
 	Relaxes                                      // names synchronous_commit or client_min_messages

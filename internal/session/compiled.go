@@ -41,7 +41,7 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
 	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && (l.adjusted || adjusts(v) || v.Kinds.Has(plain.Plans))
-	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles) {
+	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles | plain.KeepsTypes) {
 		return
 	}
 	kept, ok := l.conn.Compiled.(*compiled)

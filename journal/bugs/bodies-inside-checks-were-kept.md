@@ -8,6 +8,7 @@ Cases: `wrong-new-clients-get-a-domains-check-from-before-a-migration`, `leak-do
 
 **Fix.** Such code now counts as a variable's type does: a backend that has it is closed once a definition behind it changes. If the search path decides a name in it, the backend serves no other lease.
 If it has a literal that may be a time, the backend serves only clients that read literals alike.
+A flush's backend was closed if it met the change itself, but not if another did. So a table with such a domain no longer merges, nor a trigger that reaches one, or such an index.
 
 **Cost.** Each new client has those definitions verified, and a backend is closed after 256 different statements of this sort. A name that the path decides costs a connection for each transaction.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
 const (
@@ -63,6 +64,9 @@ func (p Patience) age() time.Duration { return p.Statement / 2 }
 // Its methods return a *wire.Error if the server refused something and the
 // connection is ready for more. After any other error, Lost reports true.
 type Backend struct {
+	// Barrier serves where the backend's role has no right to one of its own. It may be nil.
+	Barrier *barrier.Barrier
+
 	conn     *backend.Conn
 	patience Patience
 	limited  bool // the connection has a deadline

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
 func (e ending) committed() bool { return e.failure == nil && e.uncertain == nil }
@@ -21,6 +23,7 @@ func (b *Backend) vouch(rows ...*Row) error {
 	if slices.ContainsFunc(rows, logged) || !slices.ContainsFunc(rows, skipped) {
 		return nil
 	}
+	ticket := barrier.TicketFor(b.conn) // the backend answers after this, so its commit was in the same run of the server
 	err := backend.Barrier(func(sql string) error {
 		for {
 			_, err := b.conn.Script(context.Background(), sql) // under the commit's deadline
@@ -30,6 +33,9 @@ func (b *Backend) vouch(rows ...*Row) error {
 			}
 		}
 	})
+	if e, refused := wire.Refusal(err); refused && e.Class() == "42" && b.Barrier != nil {
+		err = b.Barrier.Secure(context.Background(), b.conn, barrier.Doubt{Ticket: ticket, Applies: b.conn.Applies(b.conn.Settings()), Spared: func() bool { return false }})
+	}
 	if err != nil {
 		return b.lose(fmt.Errorf("a skipped row's rival may not be durable: %w", err))
 	}

@@ -90,7 +90,8 @@ func (b *builder) vetWork(f *catalog.Function) error {
 		return refuse("Take times such as 'now' out of its strings, and call it IMMUTABLE only if it is.",
 			"function %s may keep a plan that is wrong for another client", f.Name)
 	case work.Kinds.Has(plain.KeepsTypes):
-		return refuse("Declare it as record, or with a built-in type.", "function %s has a variable whose type is not built in", f.Name)
+		return refuse("Declare such a variable as record, or with a built-in type.",
+			"function %s has a variable whose type is not built in, or reaches a projection of PostGIS, or a SQL function in a domain or an index", f.Name)
 	case work.Kinds.Has(plain.DrawsAny):
 		return refuse("Name the sequence by a constant.", "function %s draws from a sequence that is not known", f.Name)
 	case work.Has(plain.Executes) && !b.SharesCall:

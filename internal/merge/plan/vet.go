@@ -101,6 +101,7 @@ func (b *builder) vetTable() {
 	for _, e := range b.rules() {
 		b.note(b.vetStored(e, 0))
 	}
+	b.vetKept()
 }
 
 // rules lists the stored expressions that any row may run. A default is vetted only if the row uses it.

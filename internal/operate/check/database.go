@@ -24,6 +24,7 @@ SELECT pg_catalog.json_build_object(
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
 	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
+	'Candidates', ` + backend.CandidatesSQL + `,
 	` + pool.ConnectionsSQL + `)`
 
 // database is what the checks need to know of the primary.
@@ -41,6 +42,7 @@ type database struct {
 	SynchronousCommit   string
 	SynchronousStandbys string
 	Replicas            int
+	Candidates          int // those of them that may be synchronous
 	LacksBarrier        bool
 	pool.Connections
 }
@@ -115,8 +117,8 @@ func (db database) failover() Finding {
 	switch {
 	case synchronous && db.SynchronousCommit == "local":
 		return s.is(Warning, "synchronous_commit is local, but every commit through pgcarpool waits for the standbys %s", db.SynchronousStandbys)
-	case synchronous && db.Replicas == 0:
-		return s.is(Warning, "synchronous_standby_names is set and no standby is connected, so commits will wait for one")
+	case synchronous && db.Candidates < backend.Quorum(db.SynchronousStandbys):
+		return s.is(Warning, "too few of the standbys %s are connected, so commits will wait for them", db.SynchronousStandbys)
 	case synchronous:
 		return s.is(OK, "commits wait for the standbys %s", db.SynchronousStandbys)
 	case db.Replicas > 0:

@@ -2,6 +2,8 @@ package backend
 
 import (
 	"context"
+	"regexp"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -42,7 +44,7 @@ type Mark struct {
 	At       time.Time // just before that
 
 	Standby bool // commits wait for one
-	Absent  bool // no replication connection may be that one
+	Absent  bool // too few replication connections may be such
 	Several bool // there are several such connections
 }
 
@@ -72,10 +74,25 @@ func (n *commitNews) noteSettings(c *Conn, now commitSettings) {
 // StandbySQL is true if commits wait for a standby.
 const StandbySQL = `(pg_catalog.textne(pg_catalog.current_setting('synchronous_standby_names'), '') AND NOT pg_catalog.pg_is_in_recovery())`
 
-// markSQL counts a sender whose priority the login may not see.
+// CandidatesSQL counts the replication connections that may be synchronous standbys, and those whose priority the login may not see.
+const CandidatesSQL = `(SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()
+WHERE (pg_catalog.int4ne(sync_priority, 0) AND pg_catalog.texteq(state, 'streaming')) IS NOT FALSE)`
+
+var quorum = regexp.MustCompile(`(?i)^\s*(?:(?:any|first)\s+)?(\d+)\s*\(`)
+
+// Quorum returns for how many standbys a commit waits, given a synchronous_standby_names that is not empty.
+func Quorum(names string) int {
+	match := quorum.FindStringSubmatch(names)
+	if match == nil {
+		return 1
+	}
+	n, _ := strconv.Atoi(match[1])
+	return n
+}
+
 const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `,
-NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() WHERE pg_catalog.int4eq(sync_priority, 0) IS NOT TRUE),
-EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() OFFSET 1)`
+` + CandidatesSQL + `,
+EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() OFFSET 1), pg_catalog.current_setting('synchronous_standby_names')`
 
 // TakeMark renews the LastMark of all backends. c must be an Own one.
 func (c *Conn) TakeMark(ctx context.Context) error {
@@ -84,7 +101,8 @@ func (c *Conn) TakeMark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: rows[0][2] == "t", Several: rows[0][3] == "t"}
+	candidates, _ := strconv.Atoi(rows[0][2])
+	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: candidates < Quorum(rows[0][4]), Several: rows[0][3] == "t"}
 	for old := c.LastMark(); (old == nil || old.At.Before(at)) && !c.commits.mark.CompareAndSwap(old, mark); {
 		old = c.LastMark()
 	}

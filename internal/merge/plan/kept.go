@@ -1,0 +1,25 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+)
+
+// vetKept refuses what a backend keeps until it closes, however it has changed. Only sessions follow that.
+func (b *builder) vetKept() {
+	for _, f := range b.Names.Functions {
+		if f.Extension == "postgis" && f.Name == "st_transform" {
+			b.note(refuse("Transform the value beforehand.", "it calls ST_Transform, whose projections a backend keeps"))
+		}
+		keeps := func(e catalog.Expression) bool {
+			return f.Inlined && slices.Contains(decimal(e.Calls), f.Asked) || f.Volatility == catalog.Immutable && slices.Contains(decimal(e.Folded), f.Asked)
+		}
+		for _, t := range b.Names.Types {
+			if f.Coded && slices.ContainsFunc(t.Rules, keeps) {
+				b.note(refuse("Write the function's expression in its place.", "a domain's check calls function %s, whose body a backend keeps", f.Name))
+				break
+			}
+		}
+	}
+}
