@@ -1,9 +1,13 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5/pgtype"
 
+	types "github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -59,3 +63,29 @@ func (b *builder) defaultSQL(def *catalog.Expression) (sql string, spelled bool,
 func (c *column) isRowTime(sql string) bool {
 	return sql == rowTime && (c.Type == pgtype.TimestamptzOID || c.Type == pgtype.TimestampOID)
 }
+
+// computesText reports whether a cast of e to a time may get another text than a parameter, which is searched for the word "now".
+func (b *builder) computesText(e sqltext.Expr) bool {
+	mayBeText := func(oid uint32) bool {
+		return !types.IsTime(oid) && !value.IsInteger(oid) && !value.IsFloat(oid) && !slices.Contains([]uint32{pgtype.IntervalOID, pgtype.NumericOID, pgtype.BoolOID}, oid)
+	}
+	function := func(f catalog.Function) bool { return slices.Contains(funcNames(e), f.Asked) && mayBeText(f.Types[0]) }
+	operator := func(name string) bool {
+		return !slices.Contains(comparisons, name) && !slices.Contains([]string{"+", "-", "*", "/"}, name)
+	}
+	column := func(ref sqltext.ColumnRef) bool {
+		return b.columns[ref.Name] == nil || mayBeText(b.columns[ref.Name].base.OID)
+	}
+	array := func(n int) bool {
+		return b.baseOf(b.Params[n-1], -1).Element != 0 && mayBeText(b.Params[n-1]) && !b.temporalOID(b.Params[n-1])
+	}
+	sourced := func(ref sqltext.ColumnRef) bool {
+		return len(b.Insert.Source.Lookups) != 1 || b.Insert.With.LooksUp() || !slices.ContainsFunc(b.Names.Sources[b.Insert.Source.Lookups[0].Table].Columns,
+			func(c catalog.Column) bool { return c.Name == ref.Name && !mayBeText(c.Type) })
+	}
+	converts := slices.ContainsFunc(catalog.TypeNames(sqltext.Expr{Funcs: e.Funcs, Types: e.Converts}), b.namesTime)
+	return slices.ContainsFunc(e.Params, array) || converts && (e.LooksUp() || slices.ContainsFunc(e.Sourced, sourced) ||
+		slices.ContainsFunc(b.Names.Functions, function) || slices.ContainsFunc(e.Operators, operator) || slices.ContainsFunc(e.Columns, column))
+}
+
+func (b *builder) namesTime(name string) bool { return b.temporalOID(b.Names.TypeNames[name]) }

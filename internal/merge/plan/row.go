@@ -162,7 +162,10 @@ func (b *builder) fillGiven(c *column) (err error) {
 // expression writes a client's expression over slots, which it adds to the given list, and reports
 // whether it reads the row's time. It goes into target, if that is not nil.
 func (b *builder) expression(e sqltext.Expr, target *column, slots *[]int) (sql string, timed bool, err error) {
-	castsToTime := slices.ContainsFunc(catalog.TypeNames(e), func(name string) bool { return b.temporalOID(b.Names.TypeNames[name]) })
+	castsToTime := slices.ContainsFunc(catalog.TypeNames(e), b.namesTime)
+	if castsToTime && b.computesText(e) {
+		b.note(refuse("Send the time as a parameter, or use to_timestamp.", "it may make a time of a computed text, which could be the word now"))
+	}
 	slot := func(param int) string {
 		i, slotErr := b.ownTypeSlot(param)
 		if slotErr != nil {

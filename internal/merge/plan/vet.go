@@ -171,7 +171,12 @@ func (b *builder) vetCalls(e sqltext.Expr, at site) error {
 	if slices.Contains(e.Operators, "@@") {
 		return errSearchQuery
 	}
-	for _, f := range e.Funcs {
+	for i, f := range e.Funcs {
+		// The planner drops a call that is combined with a NULL.
+		acts := func(meant catalog.Function) bool { return meant.Asked == f.Name && meant.Acts() }
+		if at == inValue && (i > 0 || !e.IsCall) && slices.ContainsFunc(b.Names.Functions, acts) {
+			return refuse("Call it as a column's whole value.", "function %s does more than compute, and is called where it may be left out", f.Name)
+		}
 		// A type's name before a literal is a cast, but before a parameter it may be a function.
 		isType := b.Names.TypeNames[f.String()] != 0 && len(e.Params) > 0 && slices.Max(e.Params) > b.ClientParams
 		if _, name := b.effect(f.Name); name == "" || isType {

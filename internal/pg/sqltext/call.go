@@ -84,7 +84,7 @@ func (p *parser) call() *term {
 		arguments = p.expressions()
 	}
 	t := p.enclosed(start, p.term(computed, start, arguments...))
-	if name.Schema == "" || name.Schema == "pg_catalog" {
+	if t.isCall = true; name.Schema == "" || name.Schema == "pg_catalog" {
 		t.nextval = sequence
 	}
 	return t

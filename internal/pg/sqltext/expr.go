@@ -191,8 +191,10 @@ func (p *parser) cast(operand *term) *term {
 	name := TypeName{string(p.lex.sql[start:p.prevEnd]), syntax.modified}
 	p.expr.Types = append(p.expr.Types, name)
 	t := p.term(computed, operand.start, operand)
-	if t.plain = operand.plain; t.plain != nil {
+	if t.plain, t.isCall = operand.plain, operand.isCall; t.plain != nil {
 		t.plain.Casts = append(t.plain.Casts, name)
+	} else {
+		p.expr.Converts = append(p.expr.Converts, name)
 	}
 	// The cast of an ARRAY[..] applies to each element by itself.
 	for _, element := range operand.operands {

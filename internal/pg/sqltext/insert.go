@@ -58,12 +58,14 @@ type Expr struct {
 	Params    []int    // every $n, in order of appearance, with repeats
 	Plain     *Plain   // set if the expression is only a parameter under any casts
 	Nextval   string   // the sequence, if the expression is only nextval('x') or nextval('x'::regclass)
+	IsCall    bool     // it is only a call of the first of Funcs, under any casts
 	Sequences []string // the argument of every nextval
 	// Funcs lists calls, nextval included. SQL's own forms appear in pg_catalog as now (CURRENT_TIMESTAMP and
 	// the like), current_user, session_user, current_schema, current_database, timezone and extract.
 	Funcs     []Name
 	Operators []string   // with the = that IN, NULLIF, IS DISTINCT FROM and CASE x WHEN imply
 	Types     []TypeName // of casts and typed literals, but for the regclass of a nextval
+	Converts  []TypeName // those of them that are cast to from anything but a parameter
 	Columns   []ColumnRef
 	Sourced   []ColumnRef // the columns of the Source, which are not among those
 	Lookups   []Lookup    // of its subqueries; their columns are in neither list
@@ -306,7 +308,7 @@ func (p *parser) read(parse func() *term) (Expr, *term) {
 	var e Expr
 	p.expr, p.written = &e, p.tok.Start
 	t := parse()
-	e.Plain, e.Nextval, e.Column = t.plain, t.nextval, t.column
+	e.Plain, e.Nextval, e.Column, e.IsCall = t.plain, t.nextval, t.column, t.isCall
 	e.Branches = t.kind == coalesce || t.kind == choice
 	e.pieces = append(e.pieces, string(p.lex.sql[p.written:max(p.written, p.prevEnd)]))
 	return e, t

@@ -33,11 +33,11 @@ func TestParseInsert(t *testing.T) {
 	want := &Insert{
 		Table: Name{"app", "History"}, Alias: "h", Columns: []string{"id", "Seq", "tag", "at", "n"}, Overriding: "SYSTEM",
 		Values: []Expr{
-			{Nextval: "s", Sequences: []string{"s"}, Funcs: []Name{{"", "nextval"}}},
+			{Nextval: "s", IsCall: true, Sequences: []string{"s"}, Funcs: []Name{{"", "nextval"}}},
 			{Default: true},
 			{Params: []int{2}, Plain: &Plain{2, casts}, Types: casts},
 			{Params: []int{1}, Funcs: []Name{{"pg_catalog", "now"}}, Operators: []string{"-"}, Types: []TypeName{{"interval", false}}},
-			{Sequences: []string{"t"}, Funcs: []Name{{"s", "f"}, {"", "nextval"}}},
+			{IsCall: true, Sequences: []string{"t"}, Funcs: []Name{{"s", "f"}, {"", "nextval"}}},
 		},
 		Conflict: &Conflict{
 			Target: Expr{Columns: []ColumnRef{{Name: "id"}, {Name: "Seq"}}}, Columns: []string{"id", "Seq"}, Update: true,

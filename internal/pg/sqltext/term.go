@@ -17,7 +17,7 @@ type term struct {
 	nextval string
 	column  *ColumnRef
 
-	isArray, isAnd, isEquality bool
+	isArray, isCall, isAnd, isEquality bool
 }
 
 type termKind uint8
