@@ -53,3 +53,25 @@ func TestFlushKeepsNoPlanThatItsClientWouldMakeAnew(t *testing.T) {
 		})
 	})
 }
+
+// Alone, a search by the whole key locks one partition. With all of thousands, the server's lock table would fill.
+func TestSearchOfAPartitionedTableLocksOnePartition(t *testing.T) {
+	eachNamed(t, map[string]string{
+		"a look-up":            "INSERT INTO t SELECT v FROM item WHERE k = $1",
+		"a function's look-up": "INSERT INTO t VALUES (looked_up($1))",
+		"a function's update":  "INSERT INTO t VALUES (counted($1))",
+	}, func(t *testing.T, sql string) {
+		schema := []string{`CREATE TABLE t (v int); CREATE TABLE item (k int PRIMARY KEY, v int) PARTITION BY LIST (k);
+			CREATE TABLE item1 PARTITION OF item FOR VALUES IN (1); CREATE TABLE item2 PARTITION OF item FOR VALUES IN (2); INSERT INTO item VALUES (1, 1);
+			CREATE FUNCTION looked_up(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT v FROM item WHERE k = n); END';
+			CREATE FUNCTION counted(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE item SET v = v + 1 WHERE k = n; RETURN n; END'`}
+		eachStage(t, schema, func(t *testing.T, s *stage) {
+			c, row := s.crowd(s.proxied(), 1), func(int) harness.Step { return harness.Extended(sql, 1) }
+			c.warm(row)
+			s.admin("BEGIN; LOCK item2")
+			if !s.proxy.Merges(t, func() { c.exchange(0, row) }) {
+				t.Error("the row has met another partition's lock")
+			}
+		})
+	})
+}

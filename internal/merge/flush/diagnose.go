@@ -22,6 +22,7 @@ const (
 	codeTransactionTimeout = "25P04"
 	codeSyntax             = "42601"
 	codeInternal           = "XX000"
+	codeLimit              = "54000" // as of the queue of notifications
 	codeOutOfMemory        = "53200" // a smaller batch may fit
 )
 
@@ -44,7 +45,7 @@ func abortsCommit(e *wire.Error) bool {
 	if e.Fatal() {
 		return e.Code == codeTransactionTimeout
 	}
-	return e.Code == wire.CodeLockTimeout || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
+	return e.Code == wire.CodeLockTimeout || e.Code == codeLimit || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
 }
 
 func isLockWait(e *wire.Error) bool {

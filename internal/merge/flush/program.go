@@ -182,14 +182,14 @@ func (p *program) handle(typ byte, body []byte) (err error) {
 	return nil
 }
 
-// notice gives a row the notices of its own execution. One that comes earlier may be about the statement before.
+// notice gives a row the notices of its own execution, and of planning with its values. A LOG that comes earlier may be about the statement before.
 func (p *program) notice(s *step, body []byte) {
 	switch {
 	case s.role == forCommit:
 		if notice := wire.DecodeError(body); backend.UndurableNotice(notice) {
 			p.current.uncertain = fmt.Errorf("the commit is not replicated: %w", notice)
 		}
-	case s.row != nil && (p.bound || s.early):
+	case s.row != nil && (p.bound || s.early || s.parses == nil && wire.DecodeError(body).Severity == "NOTICE"):
 		s.row.Notices = wire.Append(s.row.Notices, wire.MsgNoticeResponse, body)
 	}
 }

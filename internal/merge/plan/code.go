@@ -29,7 +29,7 @@ type Code struct {
 	Skips bool
 	// Notifies says that they send notifications. Those differ from row to row only within the shape.
 	Notifies bool
-	// CustomPlans says that the server must plan each row with its values, to fail where it would alone.
+	// CustomPlans says that the server must plan each row with its values, to fail where it would alone, or to lock one partition.
 	CustomPlans bool
 	// Turn is a table whose rows they lock, or zero. Flushes take turns at it.
 	Turn uint32
@@ -195,6 +195,7 @@ func (b *builder) finishCode() {
 	b.note(b.vetNotifications())
 	b.note(b.vetReadsAgainstWrites())
 	b.addTurnSlots()
+	b.notePartitions()
 	p.OwnOnly = p.OwnOnly || slices.ContainsFunc(b.triggers(), b.needsOwnStatement)
 	for _, work := range b.works {
 		b.note(b.vetTimedWrites(work))

@@ -117,3 +117,13 @@ func (b *builder) addTurnSlots() {
 		}
 	}
 }
+
+// notePartitions sets CustomPlans if a function or look-up may search a partitioned table. A generic plan would lock every partition.
+func (b *builder) notePartitions() {
+	for _, t := range b.Names.Reached {
+		searched := t.Partitioned && (b.SharesCall || slices.Contains(b.plan.Code.Read, t.OID) || b.isUpdatedByCode(t))
+		if searched || slices.ContainsFunc(t.ForeignKeys, func(k catalog.ForeignKey) bool { return k.ParentPartitions > 0 }) {
+			b.plan.Code.CustomPlans = true
+		}
+	}
+}
