@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -61,7 +64,11 @@ func (b *builder) describedByValues(e sqltext.Expr) bool {
 	modifiedColumn := func(ref sqltext.ColumnRef) bool {
 		return b.columns[ref.Name] != nil && b.columns[ref.Name].base.modifier >= 0
 	}
-	return e.Branches && len(e.Params) > 0 && (slices.ContainsFunc(e.Types, modifiedCast) || slices.ContainsFunc(e.Columns, modifiedColumn))
+	plain := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float8OID, pgtype.TextOID, pgtype.BoolOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID}
+	inlined := func(f catalog.Function) bool {
+		return f.Work != nil && f.Inlined && slices.Contains(funcNames(e), f.Asked) && !slices.Contains(plain, f.Types[0])
+	}
+	return slices.ContainsFunc(b.Names.Functions, inlined) || e.Branches && len(e.Params) > 0 && (slices.ContainsFunc(e.Types, modifiedCast) || slices.ContainsFunc(e.Columns, modifiedColumn))
 }
 
 // Currvals returns, for each of the plan's sequences, the value last drawn, or NULL if the role may not read that.

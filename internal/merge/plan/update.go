@@ -62,6 +62,9 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 		}
 		return slotSQL(slot), nil
 	}
+	if e.Junction && c.base.modifier >= 0 { // the word false may not fit
+		return "", errCollapses
+	}
 	sql, timed, err := b.tailExpression(e, c)
 	timed, coarse := timed || b.callsClock(c, funcNames(e)), false
 	for _, ref := range e.Columns {

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -215,6 +217,9 @@ func (b *builder) vetStatement() {
 		}
 		if e.Collapses {
 			b.note(errCollapses)
+		}
+		if e.HasRow && len(e.Operators) == 0 && slices.ContainsFunc(e.Params, func(n int) bool { return n > b.ClientParams && b.Params[n-1] == pgtype.TextOID }) {
+			b.note(refuse("Send the value as a parameter.", "a row has a string or NULL, which as a literal has no type there"))
 		}
 		for _, ref := range e.Columns {
 			// Any other name could be a function of the whole row.

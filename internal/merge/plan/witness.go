@@ -40,7 +40,7 @@ func (b *builder) addConversions(e sqltext.Expr, part sqltext.Constant, sql stri
 		return // the whole has no neighbours
 	}
 	own, around := b.typesIn(part.Expr), b.typesIn(e)
-	if len(e.Funcs) > 0 || slices.Contains(e.Operators, "^") {
+	if len(e.Funcs) > 0 || slices.Contains(e.Operators, "^") || slices.Contains(around, pgtype.IntervalOID) || slices.Contains(around, moneyOID) {
 		around = append(around, pgtype.Float8OID, timestamptzOID) // which many functions take or give
 	}
 	for _, cast := range narrowing {
@@ -53,6 +53,8 @@ func (b *builder) addConversions(e sqltext.Expr, part sqltext.Constant, sql stri
 	}
 }
 
+const moneyOID = 790
+
 // narrowing lists the implicit casts that can fail.
 var narrowing = []struct {
 	from, to uint32
@@ -60,7 +62,8 @@ var narrowing = []struct {
 }{
 	{pgtype.NumericOID, pgtype.Float4OID, "float4"}, {pgtype.NumericOID, pgtype.Float8OID, "float8"},
 	{pgtype.DateOID, pgtype.TimestampOID, "timestamp"}, {pgtype.DateOID, timestamptzOID, "timestamptz"},
-	{pgtype.TimestampOID, timestamptzOID, "timestamptz"},
+	{pgtype.TimestampOID, timestamptzOID, "timestamptz"}, {pgtype.Int8OID, pgtype.OIDOID, "int8::pg_catalog.oid"},
+	{pgtype.Macaddr8OID, pgtype.MacaddrOID, "macaddr8::pg_catalog.macaddr"},
 }
 
 // typesIn lists the types, under any domains, of e's parameters, casts and columns.

@@ -32,6 +32,7 @@ var (
 	errLongName     = &Unsupported{"an identifier is longer than 63 bytes", "Write the name as the server has shortened it."}
 	errClockWord    = &Unsupported{"a literal holds now, today, tomorrow or yesterday, which the server may fix when it prepares the statement", "Call now(), or send the value as a parameter."}
 	errInterval     = &Unsupported{"an interval is restricted to some fields, so a literal and a parameter are read differently", "Put the unit inside the string, as in interval '5 days'."}
+	errDistinctNull = &Unsupported{"a parameter may be compared with NULL by IS DISTINCT FROM, which gives it no type", "Write IS NULL or IS NOT NULL."}
 	errNegation     = &Unsupported{"a minus sign applies to a number through parentheses or another sign", "Put the sign straight before the number."}
 	errParams       = &Unsupported{"a parameter number is out of range", "Number the parameters from $1 to at most $65535."}
 	errSeveral      = &Unsupported{"one Parse has several statements", "Give each a Parse of its own."}

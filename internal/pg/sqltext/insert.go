@@ -78,8 +78,10 @@ type Expr struct {
 	Constants []Constant
 	// Lazy says that execution may leave a part out: there is a COALESCE, CASE, AND, OR, IN, or a row such as (a, b).
 	Lazy bool
-	// Branches says that the expression as a whole is a COALESCE or CASE.
-	Branches bool
+	// Branches says that the expression may give the value of a COALESCE or CASE, and Junction that of an AND, OR or IN.
+	Branches, Junction bool
+	// HasRow says that it has a row such as (a, b).
+	HasRow bool
 	// Collapses says that the planner may compute more than Constants. For some parameters it can drop
 	// a part's columns, and then compute with what is left, as in COALESCE($1, t.n) * 2.
 	Collapses bool
@@ -309,7 +311,7 @@ func (p *parser) read(parse func() *term) (Expr, *term) {
 	p.expr, p.written = &e, p.tok.Start
 	t := parse()
 	e.Plain, e.Nextval, e.Column, e.IsCall = t.plain, t.nextval, t.column, t.isCall
-	e.Branches = t.kind == coalesce || t.kind == choice
+	e.Branches, e.Junction = t.gives(coalesce) || t.gives(choice), t.gives(junction)
 	e.pieces = append(e.pieces, string(p.lex.sql[p.written:max(p.written, p.prevEnd)]))
 	return e, t
 }

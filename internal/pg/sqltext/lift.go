@@ -2,6 +2,7 @@ package sqltext
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 )
@@ -249,11 +250,15 @@ func (w *lifter) value() {
 
 // expression lifts an expression or the rest of one, with any label. afterOperand says that a minus sign now would subtract.
 func (w *lifter) expression(afterOperand bool) {
+	first, distinct, param := len(w.out.Literals), false, false
+	if afterOperand {
+		first = max(0, first-1)
+	}
 	for depth := 0; w.tok.Kind != EOF && (depth > 0 || !w.atValueEnd()); {
 		switch {
 		case w.tok.Kind == Param, w.tok.Kind == QuotedIdent:
+			afterOperand, param = true, param || w.tok.Kind == Param
 			w.copy()
-			afterOperand = true
 		case w.isByte('.'), w.is("as") && depth == 0:
 			w.copy()
 			w.copy() // a name, even if it is a keyword
@@ -263,6 +268,7 @@ func (w *lifter) expression(afterOperand bool) {
 			afterOperand = true
 		case w.is("is"):
 			afterOperand = w.test()
+			distinct = distinct || !afterOperand
 		case w.copyAll("at", "time", "zone"):
 			afterOperand = false
 		case (!afterOperand || !w.isByte('-')) && w.literal(), w.fixedCall():
@@ -277,6 +283,9 @@ func (w *lifter) expression(afterOperand bool) {
 				w.fail(errSyntax)
 			}
 		}
+	}
+	if distinct && param && slices.ContainsFunc(w.out.Literals[first:], func(lit Literal) bool { return lit.Value == nil }) {
+		w.fail(errDistinctNull)
 	}
 }
 

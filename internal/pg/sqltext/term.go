@@ -45,7 +45,7 @@ func (p *parser) term(kind termKind, start int, operands ...*term) *term {
 		t.hasParam, t.hasColumn = t.hasParam || o.hasParam, t.hasColumn || o.hasColumn
 	}
 	t.toValue, t.toNull = t.reductions()
-	p.expr.Lazy = p.expr.Lazy || kind.isLazy()
+	p.expr.Lazy, p.expr.HasRow = p.expr.Lazy || kind.isLazy(), p.expr.HasRow || kind == rowValue
 	p.expr.Collapses = p.expr.Collapses || kind == computed && t.hasColumn && t.hasParam && t.toValue
 	return t
 }
@@ -106,6 +106,16 @@ func (t *term) yields(i int) bool {
 		return i%2 == 1 || i == len(t.operands)-1
 	}
 	return false
+}
+
+// gives reports whether t is of a kind, or can take the value of an operand that is.
+func (t *term) gives(kind termKind) bool {
+	for i, o := range t.operands {
+		if (t.yields(i) || t.kind == tested && kind == junction) && o.gives(kind) {
+			return true
+		}
+	}
+	return t.kind == kind
 }
 
 // findConstants adds t's parts to found. skippable says that execution might not reach t although it reaches every part found so far.
