@@ -12,6 +12,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -123,7 +124,30 @@ func (e *Engine) explainForm(b *flush.Backend, in scope, sql []byte) (*planned, 
 	if e.switches.off(p.plan.Table) {
 		return nil, errOff
 	}
-	return p, nil
+	return p, vetWritable(b, p)
+}
+
+// vetWritable looks for what fails each row, but only when it runs.
+func vetWritable(b *flush.Backend, p *planned) error {
+	const codeNoRight, hint = "42501", "Check the URL's role."
+	switch readOnly, err := b.Evaluate("pg_catalog.current_setting('transaction_read_only')"); {
+	case err != nil:
+		return err
+	case readOnly == "on":
+		return &plan.Refusal{Reason: "transactions are read-only", Hint: hint}
+	}
+	for _, s := range p.plan.Sequences {
+		isIdentity := func(c catalog.Column) bool {
+			return c.Identity != "" && len(c.Sequences) == 1 && c.Sequences[0].OID == s.OID
+		}
+		if !s.Drawable && !slices.ContainsFunc(p.plan.Table.Columns, isIdentity) {
+			return &plan.Refusal{Reason: "the role may not draw from a sequence that the row needs", Hint: hint}
+		}
+	}
+	if err := b.TryRights(p.binding.Own, p.plan.OwnParams()); b.Lost() || wire.HasCode(err, codeNoRight) { // any other may come from the NULLs
+		return err
+	}
+	return nil
 }
 
 func (x *Explanation) describe(p *planned) {

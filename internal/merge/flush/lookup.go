@@ -104,6 +104,20 @@ func (b *Backend) Evaluate(expression string) (string, error) {
 	return string(result), nil
 }
 
+// TryRights has the server plan a statement, with NULL for each parameter, and test the rights on its tables. Nothing is written.
+func (b *Backend) TryRights(sql string, params []uint32) error {
+	p := &b.program
+	p.beginLookUp()
+	p.set("transaction_read_only", []byte("on"))
+	p.parseUnnamed([]byte("EXPLAIN "+sql), params, step{})
+	bind := wire.Bind{Params: make([][]byte, len(params))}
+	p.out = wire.AppendExecute(bind.Append(p.out), "", 0)
+	if failure := p.runHarmless(); failure != nil {
+		return failure.err
+	}
+	return nil
+}
+
 // Description is what the server says about a statement that it has parsed.
 type Description struct {
 	Params []uint32
