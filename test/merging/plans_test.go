@@ -11,6 +11,12 @@ import (
 
 var groups atomic.Int64
 
+// newRoleNames returns what puts the names of two new roles in place of {staff} and {app}. Roles belong to the server, which tests share.
+func newRoleNames() func(string) string {
+	suffix := fmt.Sprint(groups.Add(1))
+	return strings.NewReplacer("{staff}", "group"+suffix, "{app}", "member"+suffix).Replace
+}
+
 // The server drops no plan at these changes. A client that is connected before one must still get what its own session would plan after it.
 func TestFlushKeepsNoPlanThatItsClientWouldMakeAnew(t *testing.T) {
 	const schema = `CREATE ROLE {staff}; CREATE ROLE {app} LOGIN IN ROLE {staff}; CREATE SCHEMA hr; GRANT USAGE ON SCHEMA hr TO {staff};
@@ -38,8 +44,7 @@ func TestFlushKeepsNoPlanThatItsClientWouldMakeAnew(t *testing.T) {
 	}, func(t *testing.T, c change) {
 		t.Parallel()
 		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-			suffix := fmt.Sprint(groups.Add(1))
-			named := strings.NewReplacer("{staff}", "plans_staff"+suffix, "{app}", "plans_app"+suffix).Replace
+			named := newRoleNames()
 			s := bareStage(t, pg.NewDatabase(t, named(schema)), fewBackends...)
 			role := named("{app}")
 			direct, proxied := s.dial(s.direct, role), s.dial(s.proxied(), role)

@@ -71,10 +71,13 @@ type unitMaker struct {
 
 func (m *unitMaker) oneOf(options ...string) string { return options[m.IntN(len(options))] }
 
-// valueMark stands for any key, one that is mostly new, one that is mostly present, or a text.
-var valueMark = regexp.MustCompile(`<[kvnp]>`)
+// valueMark stands for any key, one that is mostly new, one that is mostly present, a text, or the last parameter again.
+var valueMark = regexp.MustCompile(`<([kvnp]|again)>`)
 
 func (m *unitMaker) value(mark string) string {
+	if mark == "<again>" && m.params > 0 {
+		return fmt.Sprint("$", m.params)
+	}
 	v, bad := m.oneOf(m.keys...), m.oneOf("NULL", "'x'")
 	switch usual := m.IntN(6) > 0; {
 	case mark == "<n>" && usual:
