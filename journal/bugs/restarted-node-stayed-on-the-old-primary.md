@@ -1,0 +1,14 @@
+# A restarted node stayed on an old primary
+
+Case: `loss-restarted-node-confirms-rows-on-the-old-primary`. Found by a model following leads.
+
+**How it showed.** It started while only the old primary answered, and stayed when the true one was back.
+
+**Cause.** No other host was asked while the chosen one answered.
+
+**Fix.** Hosts that did not answer at the choice are tried every 2 s until they do, and a higher timeline wins. Until then the node still uses the old primary, as
+libpq would: nothing that it can reach knows better.
+
+**Cost.** A copy that is promoted at such an address before the node has seen it as a standby draws the node away too.
+
+**Test.** The case, in test/known/fixed.

@@ -1,0 +1,13 @@
+# A reader outlived its standby's crash
+
+Case: `wrong-reader-sees-time-run-backwards-after-its-standby-crashes`. Found by a model testing the operator's tools.
+
+**How it showed.** One connection counted a row, and then none.
+
+**Cause.** A server keeps its start time when one process crashes.
+
+**Fix.** A standby's run also goes by the time at which its statistics were reset.
+
+**Cost.** One round trip for each new backend there. Resetting the background writer's statistics on a standby ends its clients too.
+
+**Test.** The case, in test/known/fixed.
