@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // errNotMerged ends explain with a status of its own, for scripts.
@@ -81,7 +82,7 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	}
 	defer p.close()
 	own := p.hosts.Own()
-	leave := p.pool.Join(own, func() {})
+	leave := p.pool.Join(own, new(pool.Told), func() {})
 	defer leave()
 	return p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
 }

@@ -28,7 +28,7 @@ func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
 		var log bytes.Buffer
 		e, in := New(DefaultConfig(), p, reg, slog.New(slog.NewTextHandler(&log, nil))), scope{login: backend.Login{Database: db.Database, User: db.User}}
 		t.Cleanup(e.Close)
-		t.Cleanup(p.Join(in.login, func() {}))
+		t.Cleanup(p.Join(in.login, new(pool.Told), func() {}))
 
 		for range studiesAtOnce + 1 {
 			err = e.studies.run(e, &template{key: templateKey{scope: unique.Make(in)}}, new(study), func(*flush.Backend) error { panic("a bug") })

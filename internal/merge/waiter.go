@@ -21,6 +21,7 @@ type waiter struct {
 	alarm     time.Duration // when it will, if stayAlert set it
 	noBlock   bool          // the client must not block
 	cancelled atomic.Bool
+	stopped   atomic.Bool
 
 	began, deadline time.Duration
 }
@@ -50,10 +51,16 @@ func (w *waiter) init(e *Engine, s Session) {
 // Close follows the client's last statement. Its timer would keep the whole session in memory until it rang.
 func (c *Client) Close() { c.waiter.timer.Stop() }
 
+// Stop is Cancel for all statements to come.
+func (c *Client) Stop() { c.waiter.stopped.Store(true) }
+
 // begin starts a statement that may wait for limit.
 func (w *waiter) begin(now, limit time.Duration) {
 	w.restart(now, limit)
 	w.cancelled.Store(false) // one that came between statements means nothing
+	if w.stopped.Load() {
+		w.cancel()
+	}
 }
 
 // restart gives the statement a new time to wait.

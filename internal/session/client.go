@@ -198,6 +198,7 @@ func (s *session) sendReplies() error {
 // not a backend.
 func (s *session) Write(p []byte) (int, error) {
 	s.boundWrite()
+	s.m.pool.Tell(&s.client.Told)
 	n, err := s.memory.Write(p)
 	s.noteWritten(n)
 	if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -43,6 +43,7 @@ const terminateWait = 2 * time.Second
 // may yet commit. If it does not stop soon, the client gets a reset.
 func (s *session) kill() {
 	s.killed.Store(true)
+	s.merger.Stop()
 	time.AfterFunc(choreTimeout, s.abort)
 	s.wake()
 	s.interrupt(func(running *backend.Conn) (unfit bool) {

@@ -43,5 +43,8 @@ func (s *session) login(key cancel.Key) (err error) {
 	if s.out, err = (&pgproto3.BackendKeyData{ProcessID: key.PID, SecretKey: key.Secret}).Encode(s.out); err != nil {
 		return err
 	}
+	if !s.client.Triggered {
+		defer s.client.Told.Clear()
+	}
 	return s.ready()
 }

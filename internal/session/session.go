@@ -216,6 +216,9 @@ func (s *session) beginRequest() {
 	s.offered, s.idleSince = false, time.Time{}
 	if s.cancelled.Load() {
 		s.cancelled.Store(s.unread.cancelled.Swap(false))
+		if s.killed.Load() {
+			s.cancelled.Store(true)
+		}
 	}
 	s.unread.buffered.Store(false)
 }

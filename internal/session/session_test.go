@@ -61,7 +61,7 @@ func newRigOn(t *testing.T, pg *harness.Postgres, setup ...string) *rig {
 	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, ClientStallTimeout: 200 * time.Millisecond}
 	r := &rig{t: t, ctx: t.Context(), login: backend.Login{Database: db.Database, User: db.User}}
 	r.Manager = New(cfg, p, barrier.New(p, upstream, reg), engine, hub, cancel.New(cancel.Config{}, reg, log), memory.New(memory.Config{}, reg, log), reg, log)
-	t.Cleanup(p.Join(r.login, func() {}))
+	t.Cleanup(p.Join(r.login, new(pool.Told), func() {}))
 	r.listener, err = net.Listen("tcp", "127.0.0.1:0")
 	harness.Must(t, err)
 	r.dock, err = dock.New()

@@ -71,6 +71,8 @@ func TestReloadAddsAHostAndKeepsTheOneInUse(t *testing.T) {
 	expect(t, "a new client", value(s.app.Via(proxy.Addr).Dial(t), where), s.Addr)
 	c.MustQuery(t, "COMMIT")
 
+	awaitCheck(t, s.admin)
+	awaitStandby(t, s)
 	harness.Must(t, s.Shutdown())
 	harness.Must(t, standby.Promote(t.Context()))
 	proxy.AwaitLog(t, "timeline=2")

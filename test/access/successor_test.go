@@ -16,6 +16,8 @@ func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 		harness.Must(t, stranger.Restart(t.Context()))
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
+		awaitCheck(t, s.admin)
+		awaitStandby(t, s)
 
 		harness.Must(t, s.WriteFile("pg_hba.conf", []byte("local all all trust\nlocal replication all trust\nhost all all all reject\n")))
 		s.exec(t, "SELECT pg_reload_conf()")
@@ -49,6 +51,7 @@ func followsSwitchover(t *testing.T, setup, params string) {
 
 		s.exec(t, "ALTER SYSTEM SET default_transaction_read_only = on")
 		s.exec(t, "SELECT pg_reload_conf()")
+		awaitCheck(t, s.admin)
 		awaitStandby(t, s)
 		harness.Must(t, standby.Promote(t.Context()))
 		harness.Eventually(t, "the node to use the new primary", func() bool {

@@ -54,6 +54,7 @@ func TestFailover(t *testing.T) {
 		expect(t, "the host in use", value(clients[0], where), s.Addr)
 		expect(t, "insert", value(clients[0], insert), "app")
 
+		awaitCheck(t, s.admin)
 		awaitStandby(t, s)
 		harness.Must(t, s.Crash())
 		awaitUnready(t, proxy)
@@ -263,6 +264,8 @@ func TestHungPrimaryHoldsNoClientOnceAnotherIsPromoted(t *testing.T) {
 	idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
 	expect(t, "a statement that outlasts the silence", value(busy, "SELECT 1 FROM pg_sleep(5)"), "1")
 	busy.MustQuery(t, "BEGIN; "+insert)
+	awaitCheck(t, s.admin)
+	awaitStandby(t, s)
 
 	defer freeze(link)()
 	harness.Must(t, busy.Send(harness.Query("SELECT count(*) FROM t")))

@@ -43,7 +43,7 @@ type Database interface {
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
 	SetJudge(pool.Judge)
 	Prove(ctx context.Context, login backend.Login, asked backend.Method) error
-	Join(login backend.Login, evict func()) (leave func())
+	Join(login backend.Login, told *pool.Told, evict func()) (leave func())
 	TryReplication(context.Context, backend.Login, backend.Replication) (backend.Method, error)
 }
 
@@ -64,6 +64,8 @@ type Client struct {
 	PostgresJS bool // it has logged in as that driver does
 	Asyncpg    bool // likewise
 	Balanced   bool // a balancer may stand between it and the node
+
+	Told pool.Told
 
 	okAt    int // in Unsent
 	leave   func()
@@ -263,7 +265,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
 			a.pending = append(a.pending, found.warnings...)
 		}
-		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, client.evict)
+		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, &client.Told, client.evict)
 		return client, nil, nil
 	} else {
 		client.revoked = func(ctx context.Context) bool { return to.revoked(ctx, s.user, &found) }

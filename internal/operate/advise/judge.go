@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/check"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 func (a Adviser) judgeIn(ctx context.Context, database string, statements []*statement) {
@@ -23,7 +24,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 		return
 	}
 	defer conn.Quit()
-	leave := a.Pool.Join(login, func() {})
+	leave := a.Pool.Join(login, new(pool.Told), func() {})
 	defer leave()
 	var prover plain.Prover
 	prover.Vouch(a.Vouched)

@@ -35,7 +35,7 @@ func TestProfileBorrowsASessionsBackendWithoutItsSettings(t *testing.T) {
 	admission, err := p.Verify(t.Context(), login, stamp)
 	harness.Must(t, err)
 	login.Defaults = admission.Defaults
-	defer p.Join(login, func() {})()
+	defer p.Join(login, new(pool.Told), func() {})()
 	acquire(t, p, pool.Session, login, none.With("TimeZone", "UTC").With("lock_timeout", "5s")).Release()
 
 	dials := p.Dials(login)

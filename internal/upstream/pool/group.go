@@ -72,6 +72,7 @@ type group struct {
 type member struct {
 	logins.Client
 	defaults *backend.Defaults
+	told     *Told
 	evict    func()
 	evicted  bool
 }
@@ -112,11 +113,11 @@ func (g *group) limited() bool { return g.refusal != nil && g.refusal.Err.Code =
 // is called. While a login has clients, the pool keeps its secret and at least
 // one backend. evict is called, and must not block, if the role or the database is
 // replaced by another of the same name, or if the client's secret may no longer be used; see login.Standing.
-func (p *Pool) Join(login backend.Login, evict func()) (leave func()) {
+func (p *Pool) Join(login backend.Login, told *Told, evict func()) (leave func()) {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.group(login)
-	m := &member{defaults: login.Defaults, evict: evict}
+	m := &member{defaults: login.Defaults, told: told, evict: evict}
 	m.Secret, m.ReadOnly = login.Secret, login.Defaults != nil && login.Defaults.ReadOnly()
 	place := g.members.PushBack(m)
 	g.clients[login.Defaults]++

@@ -26,7 +26,7 @@ func TestLookUpOvertakesThoseWithRareOptions(t *testing.T) {
 	ask := func(options string) backend.Startup {
 		login := login
 		login.Startup, _ = backend.ReadStartup(map[string]string{"options": options})
-		t.Cleanup(p.Join(login, func() {}))
+		t.Cleanup(p.Join(login, new(pool.Told), func() {}))
 		askers.Go(func() {
 			if lease, err := p.Acquire(ctx, pool.Lookup, login, none); err == nil {
 				served <- login.Startup

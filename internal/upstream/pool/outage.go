@@ -124,7 +124,7 @@ func (p *Pool) endOutage() {
 		}
 	}
 	p.outage = primary.Outage{}
-	if !p.paused {
+	if p.evictMisled(); !p.paused {
 		p.stillSince.Store(0)
 	}
 }

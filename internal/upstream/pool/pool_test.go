@@ -48,7 +48,7 @@ func startOn(t testing.TB, pg *harness.Postgres, size int) (*pool.Pool, backend.
 	harness.Must(t, err)
 	t.Cleanup(p.Close)
 	login := backend.Login{Database: db.Database, User: db.User}
-	t.Cleanup(p.Join(login, func() {}))
+	t.Cleanup(p.Join(login, new(pool.Told), func() {}))
 	return p, login, db
 }
 

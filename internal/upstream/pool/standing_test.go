@@ -24,7 +24,7 @@ func TestEachLossIsJudged(t *testing.T) {
 		return func(backend.Secret) bool { return valid }, nil
 	})
 	login.Secret = password.FromText("unchecked")
-	t.Cleanup(p.Join(login, func() { evicted.Store(true) }))
+	t.Cleanup(p.Join(login, new(pool.Told), func() { evicted.Store(true) }))
 	for _, change := range []bool{false, false, true} {
 		lease := acquire(t, p, pool.Session, login, none)
 		pid, before := lease.Conn.PID, calls.Load()
@@ -44,9 +44,9 @@ func TestLastBackendOfClientsWithAnOlderSecretIsEvictedLast(t *testing.T) {
 	rotated.Database, other.Database = harness.Newest(t).NewDatabase(t).Database, harness.Newest(t).NewDatabase(t).Database
 	for _, text := range []string{"first", "second"} {
 		rotated.Secret = password.FromText(text)
-		t.Cleanup(p.Join(rotated, func() {}))
+		t.Cleanup(p.Join(rotated, new(pool.Told), func() {}))
 	}
-	t.Cleanup(p.Join(other, func() {}))
+	t.Cleanup(p.Join(other, new(pool.Told), func() {}))
 	acquire(t, p, pool.Session, rotated, none).Release()
 	acquire(t, p, pool.Session, other, none).Release()
 	for range 2 {
@@ -64,7 +64,7 @@ func TestGuardsMakeWayForAQueueWithoutALease(t *testing.T) {
 		rotated.Database = harness.Newest(t).NewDatabase(t).Database
 		for _, text := range []string{"first", "second"} {
 			rotated.Secret = password.FromText(text)
-			t.Cleanup(p.Join(rotated, func() {}))
+			t.Cleanup(p.Join(rotated, new(pool.Told), func() {}))
 		}
 		acquire(t, p, pool.Session, rotated, none).Release()
 	}
@@ -86,7 +86,7 @@ func TestReplacingTheOnlyBackendIsATimeWithoutOne(t *testing.T) {
 		return func(backend.Secret) bool { return !changed.Load() }, nil
 	})
 	login.Secret = password.FromText("first")
-	t.Cleanup(p.Join(login, func() { evicted.Store(true) }))
+	t.Cleanup(p.Join(login, new(pool.Told), func() { evicted.Store(true) }))
 	acquire(t, p, pool.Session, login, none.With("app.tenant", "7")).Release()
 	changed.Store(true)
 	acquire(t, p, pool.Session, login, none).Release()

@@ -1,0 +1,33 @@
+package pool
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// Told is the last backend.Moment at which a client may have learnt of a commit. The zero value is never.
+type Told struct{ moment atomic.Uint64 }
+
+// Tell must come before each reply to a client. Once a pause has taken hold, replies bring nothing new from the server.
+func (p *Pool) Tell(client *Told) {
+	client.moment.Store(cmp.Or(p.stillSince.Load(), uint64(p.upstream.Now())))
+}
+
+// Clear says that the replies so far have told of none.
+func (t *Told) Clear() { t.moment.Store(0) }
+
+// evictMisled ends the clients that may have seen a commit which a new primary lacks.
+func (p *Pool) evictMisled() {
+	since, evicted := p.upstream.TakeDoubt(), 0
+	for _, g := range p.groups {
+		evicted -= g.leaving
+		p.evict(g, func(m *member) bool { return since != 0 && backend.Moment(m.told.moment.Load()) >= since })
+		evicted += g.leaving
+	}
+	if evicted > 0 {
+		p.note(slog.LevelWarn, "ending the clients that were answered just before the failover, since the new primary may lack what they saw", "clients", evicted)
+	}
+}
