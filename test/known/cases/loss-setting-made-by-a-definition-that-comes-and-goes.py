@@ -3,7 +3,7 @@
 Control: the code stays.
 """
 
-from rig import CONTROL, main, same
+from rig import CONTROL, Query, main, same, until
 
 DEFINE = "CREATE OR REPLACE FUNCTION sign_in(who text) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN {}; END$$"
 SET = "set_config('app.tenant', 'acme', false)"
@@ -25,8 +25,13 @@ def case(site):
         client = endpoint.wire()
         for sql in query, query, "BEGIN; SELECT 2":
             client.must(sql)
+        holder = server.wire()
+        holder.must("SELECT pg_advisory_lock(1)")
+        client.send(Query(f"SELECT pg_advisory_xact_lock(1); {query}"))
+        until(lambda: server.sql("SELECT FROM pg_locks WHERE NOT granted"))
         server.sql(comes)
-        client.must(query)
+        holder.close()
+        client.read()
         if not CONTROL:
             (client.must if own else server.sql)(goes)
         client.must("COMMIT")
