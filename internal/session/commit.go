@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
@@ -179,7 +180,7 @@ func (l *link) needsBarrier(checked bool) bool {
 }
 
 // secure returns once all that the replies so far have committed is durable. checked says that the check behind those
-// transactions has passed. It leaves the client's backend alone, which may be busy.
+// transactions has passed. The client's backend may be busy.
 func (s *session) secure(checked bool) error {
 	l := s.link
 	if l.needsBarrier(checked) {
@@ -211,10 +212,24 @@ func (s *session) awaitBarrier(checked bool) error {
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
 			return context.Canceled
 		}
-		if err := s.m.barrier.Secure(ctx, l.conn, doubt); err == nil || ctx.Err() == nil {
+		switch err := s.m.barrier.Secure(ctx, l.conn, doubt); {
+		case err != nil && ctx.Err() != nil:
+		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxIdle && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+			return doubt.SecureBy(s.runBarrier)
+		default:
 			return err
 		}
 	}
+}
+
+// runBarrier is for a server that takes no new connection, as in a smart shutdown. The backend is idle.
+func (s *session) runBarrier(sql string) error {
+	l := s.link
+	l.reads = "" // its own reads are counted too
+	if _, err := s.ask(sql); err != nil || !l.interrupted {
+		return err
+	}
+	return errUnreplicated
 }
 
 // beforeCommit comes behind a transaction's last statement. If that may have skipped a row, its commit would wait for a

@@ -63,6 +63,9 @@ func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket
 	return TicketFor(conn)
 }
 
+// ErrNoBackend says that the node has no connection of its own, and can open none.
+var ErrNoBackend = errors.New("no backend for a barrier")
+
 var (
 	errCrashed = errors.New("the server may have crashed since the commit")
 	errStalled = errors.New("the server has not answered the barrier's login")
@@ -123,6 +126,18 @@ func (b *Barrier) await(ctx context.Context, conn *backend.Conn, d Doubt) error 
 	return err
 }
 
+const applySQL = "; SET LOCAL synchronous_commit = remote_apply"
+
+// SecureBy stands in for Secure after ErrNoBackend. run is as for backend.Barrier, on the very backend that has committed.
+func (d Doubt) SecureBy(run func(sql string) error) error {
+	return backend.Barrier(func(sql string) error {
+		if d.Applies {
+			sql += applySQL
+		}
+		return run(sql)
+	})
+}
+
 // attempts bounds the tries of a commit that loses its backend, or is cancelled before it waits.
 const attempts = 3
 
@@ -133,7 +148,7 @@ func (b *Barrier) commit(ctx context.Context, r *round) error {
 }
 
 func (b *Barrier) apply(ctx context.Context, r *round) error {
-	return b.commitAfter(ctx, r, "; SET LOCAL synchronous_commit = remote_apply")
+	return b.commitAfter(ctx, r, applySQL)
 }
 
 // commitAfter ends its transaction with the given statements.
@@ -141,7 +156,7 @@ func (b *Barrier) commitAfter(ctx context.Context, r *round, last string) (err e
 	for range attempts {
 		var release func()
 		if r.conn, release, err = b.connection(ctx, r.client); err != nil {
-			return err
+			return errors.Join(ErrNoBackend, err)
 		}
 		b.count.Inc()
 		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql+last); return err })
