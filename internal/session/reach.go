@@ -49,7 +49,6 @@ type reach struct {
 	unread   bool // one is so
 	fills    bool // one may insert into a table that it, or another, makes or drops
 	vanishes bool // what one defines may be out of sight by the end
-	ranCode  bool // one has begun to run a function
 	parses   bool // a Parse, which has no verdict among them, may have run a domain's check
 	doubted  bool // the check has not confirmed them
 
