@@ -20,7 +20,7 @@ func TestOnlyLostCommitsAreARewind(t *testing.T) {
 		"commits that wait for a standby":  {[]check{{position{100, 10}, false}, {position{200, 15}, false}, {position{300, 15}, false}}, position{150, 5}, false},
 		"a standby that lags busy writers": {[]check{{position{100, 10}, false}, {position{200, 15}, false}, {position{300, 20}, false}}, position{150, 5}, true},
 	} {
-		var h history
+		h := history{of: Appointment{Started: "earlier"}}
 		for _, one := range c.checks {
 			h.advance(one.position, one.quiet)
 		}
