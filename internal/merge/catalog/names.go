@@ -82,10 +82,11 @@ type Type struct {
 	Length       int
 	Array        uint32 // the type of arrays of this type
 	Element      uint32
-	Usable       bool // the role may name it
-	Receives     bool // it has a binary input
-	CastFromText bool // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
-	CastFromChar bool // there is a cast from char
+	Usable       bool   // the role may name it
+	Receives     bool   // it has a binary input
+	CastFromText bool   // a cast from text or varchar runs a function or keeps the bytes, and is not the type's input
+	CastFromChar bool   // there is a cast from char
+	ComparedIn   string // of an extension's type, the quoted schema of the =, <= and >= that its indexes use, if any
 	Labels       []string
 	Extension    string // of its input function; see Function.Extension
 
@@ -122,6 +123,7 @@ type Function struct {
 	Arguments  int
 	Scalar     bool
 	BuiltIn    bool
+	Loose      bool     // it is a user's, and another in its schema could fit the same arguments better
 	Native     bool     // built in, or written in C with only constants as its default arguments
 	Extension  string   // that has it, if it is written in C; or else its library
 	Types      []uint32 // of its result and arguments

@@ -5,7 +5,7 @@ WITH RECURSIVE ask AS (
   SELECT * FROM pg_catalog.json_to_record($1::json)
     AS r(types oid[], calls oid[], "typeNames" text[], functions json[], operators text[], sequences text[])
 ), named AS (
-  SELECT name, pg_catalog.to_regtype(name)::oid AS oid FROM ask, pg_catalog.unnest("typeNames") name
+  SELECT name, {{type of name}} AS oid FROM ask, pg_catalog.unnest("typeNames") name
 ), types(oid) AS (
   SELECT pg_catalog.unnest(types) FROM ask UNION SELECT oid FROM named WHERE oid IS NOT NULL
   UNION
@@ -27,7 +27,7 @@ WITH RECURSIVE ask AS (
   UNION ALL
   SELECT f->>'Name', p.oid FROM ask, pg_catalog.unnest(functions) f, pg_catalog.pg_proc p
   WHERE p.proname = (f->>'Name')::name AND (
-    SELECT nspname = ANY (CASE WHEN f->>'Schema' = '' THEN pg_catalog.current_schemas(true) ELSE ARRAY[(f->>'Schema')::name] END)
+    SELECT nspname = ANY (CASE WHEN f->>'Schema' = '' THEN (SELECT {{schemas}}) ELSE ARRAY[(f->>'Schema')::name] END)
     FROM pg_catalog.pg_namespace WHERE oid = p.pronamespace)
   UNION ALL
   SELECT '', o.oprcode FROM ask, pg_catalog.pg_operator o WHERE o.oprname = ANY (operators::name[]) AND o.oid >= 16384
@@ -53,6 +53,11 @@ SELECT pg_catalog.json_build_object(
       'element', CASE WHEN typcategory = 'A' THEN typelem::int8 END,
       'base', typbasetype::int8, 'modifier', typtypmod, 'notNull', typnotnull,
       'extension', CASE WHEN t.oid >= 16384 THEN (SELECT {{extension of p}} FROM pg_catalog.pg_proc p WHERE p.oid = typinput) END,
+      'comparedIn', CASE WHEN t.oid >= 16384 AND typtype = 'b' AND typcategory <> 'A' THEN (
+        SELECT min(oprnamespace::regnamespace::text) FROM pg_catalog.pg_operator
+        WHERE oid = ANY (ARRAY(SELECT amopopr FROM pg_catalog.pg_amop WHERE amoplefttype = t.oid AND amoprighttype = t.oid AND amopmethod = 403))
+          AND oprname IN ('=', '<=', '>=') AND pg_catalog.has_schema_privilege(oprnamespace, 'USAGE')
+        HAVING count(*) = 3 AND count(DISTINCT oprnamespace) = 1) END,
       'receives', typreceive <> 0::oid,
       'usable', pg_catalog.has_schema_privilege(typnamespace, 'USAGE'),
       'castFromText', EXISTS (
@@ -71,6 +76,7 @@ SELECT pg_catalog.json_build_object(
     SELECT pg_catalog.json_build_object(
       'asked', asked, 'stored', asked = p.oid::text, 'name', proname, 'volatility', provolatile, 'arguments', pronargs, 'scalar', prokind = 'f' AND NOT proretset,
       'extension', {{extension of p}},
+      'loose', p.oid >= 16384 AND EXISTS (SELECT FROM pg_catalog.pg_type WHERE oid = ANY (proargtypes) AND typtype IN ('p', 'd')),
       'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
       'oid', p.oid::int8, 'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = pronamespace),
       'inlined', prolang = 14 AND prosrc !~* '^[[:space:]]*(insert|update)[[:space:]]',
@@ -81,4 +87,4 @@ SELECT pg_catalog.json_build_object(
     FROM calls, LATERAL (SELECT * FROM pg_catalog.pg_proc WHERE oid = calls.oid OFFSET 0) p),
   'sequences', (
     SELECT pg_catalog.json_object_agg(name, {{sequence}})
-    FROM ask, pg_catalog.unnest(sequences) name, pg_catalog.pg_sequence WHERE seqrelid = pg_catalog.to_regclass(name)))
+    FROM ask, pg_catalog.unnest(sequences) name, pg_catalog.pg_sequence WHERE seqrelid = (SELECT {{relation of name}})))

@@ -18,11 +18,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
-// Query runs a statement that takes one text parameter and returns one value.
-// The value is nil if no row came back. The statement's own names stand for what is built in. Those that it
-// looks up or prints as it runs follow the client's search_path.
-type Query func(sql, param string) ([]byte, error)
-
 // Reasons why there are no facts to give.
 var (
 	ErrNoTable  = errors.New("the table does not exist")
@@ -37,8 +32,10 @@ var tableSQL = expand(tableTemplate)
 
 // expand fills in the parts that several queries share.
 var expand = strings.NewReplacer(
-	"{{version of r}}", VersionOfR, "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
+	"{{version of r}}", asClient(VersionOfR), "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
 	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL, "{{extension of p}}", extensionSQL,
+	"{{relation of name}}", asClient("to_regclass(name)::oid")+"::oid", "{{type of name}}", asClient("to_regtype(name)::oid")+"::oid",
+	"{{schemas}}", asClient("current_schemas(true)")+"::name[]",
 ).Replace
 
 // decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:
@@ -152,6 +149,7 @@ type ForeignKey struct {
 	ParentSQL        string // for a FROM clause
 	ParentColumns    []string
 	ParentPartitions int  // at all levels
+	Alike            bool // the columns on both sides have the same operators
 	Self             bool // the parent is this table, or in its partition tree
 	Nameable         bool // the role may name the parent, and no policy applies to it there
 	Readable         bool // and it sees all of the parent's rows
@@ -182,6 +180,9 @@ func readTable(query Query, name string) (*Table, error) {
 		return nil, err
 	}
 	t := &read.Table
+	for i := range t.Columns {
+		t.Columns[i].TypeSQL = sqltext.QualifyType(t.Columns[i].TypeSQL)
+	}
 	text = text[:bytes.LastIndex(text, []byte(`"indexed"`))] // which comes last
 	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
 	rows := t.Version[len(t.Context()):]

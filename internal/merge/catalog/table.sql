@@ -7,14 +7,14 @@
 -- so there are no joins to misplan: only look-ups by a key, or by an array of keys.
 -- No partition is locked.
 WITH RECURSIVE named AS (
-  SELECT CASE WHEN $1 ~ '^[0-9]' THEN $1::oid ELSE pg_catalog.to_regclass($1)::oid END AS oid
+  SELECT CASE WHEN name ~ '^[0-9]' THEN name::oid ELSE {{relation of name}} END AS oid FROM (SELECT $1 OFFSET 0) asked(name)
 ), target AS (
   SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition, relhassubclass,
          coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) AS root, pg_catalog.row_security_active(oid) AS secured
   FROM pg_catalog.pg_class WHERE oid = (SELECT oid FROM named)
 ), own_constraints AS (
   -- Without the copies that a foreign key has for its parent's partitions. Older servers lack the two flags.
-  SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
+  SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, conppeqop = conffeqop AS alike, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
   FROM pg_catalog.pg_constraint k
   WHERE conrelid = (SELECT oid FROM target) AND contype IN ('c', 'f')
     AND CASE WHEN conrelid = (SELECT conrelid FROM pg_catalog.pg_constraint WHERE oid = k.conparentid) THEN false
@@ -98,7 +98,7 @@ WITH RECURSIVE named AS (
   UNION ALL
   SELECT 'constraint ' || conname, NULL, conbin::text, '' FROM constraints WHERE conbin IS NOT NULL AND NOT own AND coninhcount = 0
   UNION ALL
-  SELECT 'index ' || indexrelid::regclass::text, NULL, pg_catalog.concat(indexprs::text, indpred::text), ''
+  SELECT 'index ' || (SELECT relname FROM pg_catalog.pg_class WHERE oid = indexrelid), NULL, pg_catalog.concat(indexprs::text, indpred::text), ''
   FROM indexes WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
   UNION ALL
   SELECT DISTINCT 'the partition key', NULL::int2, partexprs::text, '' FROM partition_keys WHERE partexprs IS NOT NULL
@@ -222,7 +222,7 @@ SELECT pg_catalog.json_build_object(
   'foreignKeys', ARRAY(
     SELECT (
       SELECT pg_catalog.json_build_object(
-        'name', conname, 'parent', p.oid::int8,
+        'name', conname, 'parent', p.oid::int8, 'alike', alike,
         'columns', ARRAY(
           SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = conrelid AND attnum = n) FROM pg_catalog.unnest(conkey) n),
         'parentSQL', pg_catalog.format('%s%s.%I', CASE WHEN p.relkind = 'r' THEN 'ONLY ' END, p.relnamespace::regnamespace, p.relname),

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -19,11 +20,14 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 func queryOn(t *testing.T, conn *pgx.Conn) catalog.Query {
 	return func(sql, param string) ([]byte, error) {
-		result := conn.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte(param)}, nil, nil, nil).Read()
-		if len(result.Rows) == 0 {
-			return nil, result.Err
+		var batch pgconn.Batch
+		batch.ExecParams(catalog.LeavePathSQL, nil, nil, nil, nil)
+		batch.ExecParams(sql, [][]byte{[]byte(param)}, nil, nil, nil)
+		results, err := conn.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
+		if err != nil || len(results[1].Rows) == 0 {
+			return nil, err
 		}
-		return result.Rows[0][0], result.Err
+		return results[1].Rows[0][0], nil
 	}
 }
 
@@ -71,7 +75,7 @@ func TestFacts(t *testing.T) {
 		}
 		same(t, "expressions", clocks, []string{
 			"((b)::integer > 0): false false false 1", "CURRENT_USER: false false false 1", "CURRENT_DATE: true false false 0",
-			"('now'::text)::timestamp with time zone: false false true 0", "nextval('t_n_seq'::regclass): false false false 2",
+			"('now'::text)::timestamp with time zone: false false true 0", "nextval('public.t_n_seq'::regclass): false false false 2",
 		})
 
 		past := table.Column("e").Type

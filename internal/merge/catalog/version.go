@@ -43,7 +43,7 @@ FROM (SELECT $1::pg_catalog.oid[] AS r OFFSET 0) AS relations`
 // ReadVersion returns a text that changes whenever DDL changes t's facts. It
 // costs a new backend a fraction of what ReadTable does, and takes no lock.
 func ReadVersion(query Query, t *Table) (string, error) {
-	text, err := query(VersionSQL, t.RelationList())
+	text, err := query("SELECT "+asClient(VersionSQL), t.RelationList())
 	if err != nil {
 		return "", fmt.Errorf("reading the version of table %s: %w", t.QualifiedName(), err)
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	facts "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 var setLocal = Statement{SQL: "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
@@ -41,16 +41,11 @@ func keepValue(s step, into *[]byte) step {
 	return s
 }
 
-// leavePath sets the client's search_path aside, so that the next statement is parsed and planned without it.
-var leavePath = Statement{SQL: `SELECT WHERE pg_catalog.concat(pg_catalog.set_config('pgcarpool.path', pg_catalog.current_setting('search_path'), true),
-pg_catalog.set_config('search_path', '` + backend.OwnPath + `', true)) IS NULL`}
-
 // Query is a catalog.Query. It keeps sql prepared, so pass only constants.
 func (b *Backend) Query(sql, param string) (result []byte, err error) {
 	p := &b.program
 	p.beginLookUp()
-	p.call(&leavePath)
-	sql = "SELECT CASE WHEN pg_catalog.set_config('search_path', current_setting('pgcarpool.path'), true) IS NOT NULL THEN (\n" + sql + ") END"
+	p.call(b.constant(facts.LeavePathSQL))
 	p.query(b.constant(sql, pgtype.TextOID), keepValue(step{}, &result), []byte(param))
 	if failure := p.runHarmless(); failure != nil {
 		return nil, failure.err

@@ -52,11 +52,19 @@ func (b *builder) withRowTime(sql string) (string, bool) {
 
 // defaultSQL returns a column's default with the row's time, and whether a statement must spell it out for that.
 func (b *builder) defaultSQL(def *catalog.Expression) (sql string, spelled bool, err error) {
+	text, spellable := b.spelling(def.Text)
 	if def.ClockText {
-		return def.Text, false, b.shows("%s may read the transaction's time from text", def.Place)
+		return "", false, b.shows("%s may read the transaction's time from text", def.Place)
 	}
-	sql, timed := b.withRowTime(def.Text)
-	return sql, timed && !b.sharesTime, nil
+	sql, timed := b.withRowTime(text)
+	switch spelled = timed && !b.sharesTime; {
+	case spellable:
+		return sql, spelled, nil
+	case spelled:
+		return "", false, refuse("Write it without NULLIF, IS DISTINCT FROM, CASE x WHEN and polymorphic functions of your own.",
+			"%s reads the time, and has a name that could stand for something else in a merged statement", def.Place)
+	}
+	return "", false, nil
 }
 
 // isRowTime reports whether sql is nothing but the row's time, and c a timestamp that takes it.

@@ -51,7 +51,7 @@ func (b *builder) buildCopy() {
 		case !c.base.Receives:
 			return // COPY wants a binary input for every column, listed or not
 		case c == b.uuidColumn():
-			result.Columns, result.UUID = append(result.Columns, CopyColumn{Known: known}), "pg_catalog."+c.sql
+			result.Columns, result.UUID = append(result.Columns, CopyColumn{Known: known}), c.sql
 		case !c.listed && c.sql == "NULL" && c.Type != c.base.OID:
 			return // COPY does not test the NULL of an omitted column against its domain
 		case !c.listed:

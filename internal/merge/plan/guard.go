@@ -133,22 +133,27 @@ func (b *builder) keyProbes() (probes []probe) {
 // compare returns a test of each of p's columns against the row's own.
 func (b *builder) compare(own, theirs []string, operator string) (tests []string, ok bool) {
 	for i, name := range own {
-		sql, ok := b.columns[name].repeatable()
-		if !ok {
+		c, schema, stored := b.columns[name], "pg_catalog", "p."+sqltext.QuoteIdent(theirs[i])
+		sql, ok := c.repeatable()
+		if !ok || c.hasOwnOperators() && c.base.ComparedIn == "" {
 			return nil, false
 		}
-		qualified := operator
-		if b.columns[name].base.OID < catalog.FirstUserOID {
-			qualified = "OPERATOR(pg_catalog." + operator + ")" // a user's own could be a better match
+		if c.hasOwnOperators() {
+			schema, stored = c.base.ComparedIn, stored+"::"+c.base.SQL // or anyone's operator for a domain would be the better match
 		}
-		tests = append(tests, fmt.Sprintf("p.%s %s %s", sqltext.QuoteIdent(theirs[i]), qualified, sql))
+		tests = append(tests, fmt.Sprintf("%s OPERATOR(%s.%s) %s", stored, schema, operator, sql))
 	}
 	return tests, true
 }
 
+func (c *column) hasOwnOperators() bool {
+	return c.base.OID >= catalog.FirstUserOID && c.base.Kind == catalog.KindBase && c.base.Element == 0
+}
+
 func (b *builder) checkConditions(checks ...string) (conditions []string) {
 	for _, check := range checks {
-		if row, ok := b.rowFor(check); ok {
+		row, known := b.rowFor(check)
+		if check, ok := b.spelling(check); ok && known {
 			// The flush's time is near enough, and a test of nothing else then runs once for all rows.
 			row = strings.ReplaceAll(row, rowTime, "pg_catalog.now()")
 			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s) AS r)", check, row))
@@ -159,8 +164,8 @@ func (b *builder) checkConditions(checks ...string) (conditions []string) {
 
 func (b *builder) domainConditions() (conditions []string) {
 	for _, c := range b.row {
-		if sql, ok := c.repeatable(); ok && c.listed && len(c.base.checks) > 0 {
-			check := strings.Join(c.base.checks, " AND ")
+		check, spellable := b.spelling(strings.Join(c.base.checks, " AND "))
+		if sql, ok := c.repeatable(); ok && c.listed && check != "" && spellable {
 			conditions = append(conditions, fmt.Sprintf("(SELECT (%s) IS NOT FALSE FROM (SELECT %s AS value) AS r)", check, sql))
 		}
 	}
@@ -174,8 +179,8 @@ func (b *builder) rowFor(condition string) (string, bool) {
 	lexer := sqltext.NewLexer([]byte(condition), sqltext.Dialect{StandardStrings: true})
 	for token := lexer.Next(); token.Kind != sqltext.EOF; token = lexer.Next() {
 		name, _ := lexer.Ident(token)
-		if lexer.Is(token, ".") || name == "tableoid" {
-			return "", false // perhaps the whole row
+		if strings.HasPrefix(condition[token.Start:], ".*") || name == "tableoid" {
+			return "", false // the whole row
 		}
 		if c := b.columns[name]; c != nil {
 			sql, ok := c.repeatable()
@@ -196,6 +201,8 @@ func (b *builder) parentCondition(key catalog.ForeignKey) (string, bool) {
 	for _, name := range key.Columns {
 		if b.columns[name].sql == "NULL" {
 			return "true", true
+		} else if b.columns[name].hasOwnOperators() && !key.Alike {
+			return "", false
 		}
 		sql, _ := b.columns[name].repeatable()
 		nulls = append(nulls, sql+" IS NULL")

@@ -35,7 +35,7 @@ func (b *builder) uuidColumn() *column {
 	for _, c := range b.row {
 		def := b.Table.Default(c.Column)
 		if c.given == nil && c.Type == pgtype.UUIDOID && c.Insertable && def != nil && len(def.Calls) == 1 && def.Calls[0] < catalog.FirstUserOID &&
-			slices.Contains([]string{"gen_random_uuid()", "uuidv4()", "uuidv7()"}, c.sql) {
+			slices.Contains([]string{"gen_random_uuid()", "uuidv4()", "uuidv7()"}, def.Text) {
 			return c
 		}
 	}

@@ -121,7 +121,7 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || c.otherClock
 	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
 	if c.listed && !c.Insertable {
-		c.sql, c.listed, c.coarse, c.otherClock = def.Text, false, true, true
+		c.sql, c.listed, c.coarse, c.otherClock = "", false, true, true
 		if err := b.shows("the role may not insert into column %s, which must be named to give each row its own time", c.Name); err != nil {
 			return err
 		}
