@@ -226,7 +226,7 @@ func TestDocumentedLookup(t *testing.T) {
 	_, example, _ := strings.Cut(string(page), "```sql")
 	example, _, _ = strings.Cut(example, "```")
 	s.exec(t, example)
-	proxy := harness.StartProxy(t, s.admin.As("pgcarpool", "...").URL(), "--auth-query", "SELECT public.stored_password($1)",
+	proxy := harness.StartProxy(t, s.admin.As("pgcarpool", "...").URL(), "--auth-query", "SELECT pgcarpool.stored_password($1)",
 		"--hba-file", writeFile(t, "hba", "host all all all scram-sha-256"))
 	expectLogin(t, "an application", s.app.Via(proxy.Addr), "ok")
 	expectLogin(t, "a superuser", s.admin.As("postgres", "pw").Via(proxy.Addr), "28P01")

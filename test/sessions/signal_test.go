@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
@@ -103,5 +105,18 @@ func TestProcessIDIsRefusedWhereItsOwnerIsInDoubt(t *testing.T) {
 			expectEnding(t, caller.Query(fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID)), "0A000", "I")
 			target.MustQuery(t, "SELECT 2")
 		}
+	})
+}
+
+func TestAnotherCursorUnderTheCallsPortalSignalsNobody(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
+		pg.Admin().Exec(t, "CREATE ROLE stranger LOGIN")
+		target, caller := s.proxied.Dial(t), s.proxied.As("stranger", "").Dial(t)
+		target.MustQuery(t, "BEGIN; SELECT 2")
+		caller.MustQuery(t, "BEGIN")
+		caller.Do(harness.Step{harness.Parse("", fmt.Sprintf("SELECT pg_terminate_backend(%d)", target.PID)), &pgproto3.Bind{DestinationPortal: "p"}, harness.Sync()},
+			harness.Query("DO $$BEGIN EXECUTE lower('CLOSE P'); EXECUTE lower('DECLARE P CURSOR FOR SELECT TRUE'); END$$"),
+			harness.Step{&pgproto3.Execute{Portal: "p"}, harness.Sync()})
+		target.MustQuery(t, "COMMIT")
 	})
 }

@@ -167,11 +167,11 @@ func (l *liveAuthority) loadMayRead(struct{}) (bool, error) {
 }
 
 func (l *liveAuthority) loadStored(user stamped[string]) (entry, error) {
-	query := l.query
-	if query == "" {
-		query = storedSQL
+	query, err := l.safeQuery()
+	if err != nil {
+		return entry{}, l.lookUpFailed(err)
 	}
-	stored, err := l.lastColumn(query, user.key)
+	stored, err := l.lastColumn(cmp.Or(query, storedSQL), user.key)
 	if stored == unsaid && user.stamp.Validity == logins.Unexpired {
 		stored = noPassword
 	}
@@ -191,8 +191,7 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 		return "", nil // no role has a name that is not valid text
 	}
 	if err != nil {
-		l.log.Error("the password look-up failed", "error", err)
-		return "", wire.Fatalf("57P03", "the proxy could not look up the password; its log gives the cause")
+		return "", l.lookUpFailed(err)
 	}
 	if len(rows) == 0 || len(rows[0]) == 0 {
 		return "", nil
@@ -202,6 +201,11 @@ func (l *liveAuthority) lastColumn(sql string, args ...string) (string, error) {
 		return cmp.Or(row[len(row)-1], unsaid), nil
 	}
 	return row[len(row)-1], nil
+}
+
+func (l *liveAuthority) lookUpFailed(cause error) error {
+	l.log.Error("the password look-up failed", "error", cause)
+	return wire.Fatalf("57P03", "the proxy could not look up the password; its log gives the cause")
 }
 
 // judge is a pool.Judge.
