@@ -68,6 +68,7 @@ type Process struct {
 	recoveries *atomic.Uint64
 
 	own           bool      // its kind is Own
+	inRefuge      bool      // see vacate.go
 	opened        time.Time // see mark.go
 	lastReplayed  string    // as any backend had shown it by then
 	commits       *commitNews

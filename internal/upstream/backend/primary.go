@@ -40,8 +40,17 @@ func (u *Upstream) TakesLogins(ctx context.Context) bool {
 }
 
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
-	dial := func(login Login) (*Conn, error) {
+	dialIn := func(t *target, login Login) (*Conn, error) {
 		return u.tryRoutes(t, h, func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+	}
+	dial := func(login Login) (*Conn, error) {
+		if kind != Own || login.Database != t.own.Database {
+			return dialIn(t, login)
+		}
+		return u.dialOwn(t, h, func(t *target) (*Conn, error) {
+			login.Database = t.own.Database
+			return dialIn(t, login)
+		})
 	}
 	if kind == Own && login.User == t.own.User && login.Secret == t.own.Secret {
 		return h.password.logIn(login, dial)

@@ -56,6 +56,7 @@ type Upstream struct {
 	recoveries atomic.Uint64        // the same
 	blind      atomic.Bool          // a default of the proxy's own login hides whether the server is read-only
 	silent     atomic.Bool          // the primary has not answered that login in time, nor any since
+	away       atomic.Bool          // see vacate.go
 	checked    atomic.Pointer[Conn] // on which the latest check ran
 	commits    commitNews
 

@@ -62,11 +62,25 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if err := p.watchOrphans(conn); err != nil {
 		return due, err
 	}
+	if vacates, err := p.upstream.Vacates(p.ctx, conn); err != nil {
+		return due, err
+	} else if vacates {
+		defer p.closeOwn()
+	}
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
 		return due, nil
 	}
 	next, err := p.takeCensus(conn)
 	return time.Now().Add(next), err
+}
+
+func (p *Pool) closeOwn() {
+	p.mu.Lock()
+	defer p.unlock()
+	for _, s := range p.slots {
+		s.spent = s.spent || s.kind == backend.Own
+	}
+	p.closeIdle(func(s *slot) bool { return s.kind == backend.Own })
 }
 
 // unchecked judges a check that got no backend. A node whose backends are all busy is still serving.

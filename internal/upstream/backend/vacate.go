@@ -1,0 +1,71 @@
+package backend
+
+import (
+	"context"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// The node's own backends must not keep the URL's database from being dropped or renamed: a restore would go on into the old one.
+// The server locks the database, and then gives its sessions five seconds to leave. So each health check tries that lock.
+// Until the database can be had again, the node's own logins go to another.
+
+// refuges are the databases that the server's own tools fall back on.
+var refuges = []string{"postgres", "template1"}
+
+const (
+	tryDatabaseSQL = `SELECT WHERE CASE WHEN set_config('lock_timeout', '1', true) IS NOT NULL
+THEN pg_catalog.pg_get_object_address('database', ARRAY[$1], '{}') IS NULL END`
+	// claimedSQL tells that lock from one on a catalog.
+	claimedSQL = `SELECT FROM pg_catalog.pg_lock_status() WHERE classid = 'pg_database'::regclass AND objid = $1 AND mode = 'AccessExclusiveLock'`
+
+	codeNoDatabase = "3D000"
+)
+
+// Vacates takes an Own backend, and reports whether all such must be closed, so as to hold up nobody who wants their database.
+func (u *Upstream) Vacates(ctx context.Context, c *Conn) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
+	_, err := c.QueryPrepared(ctx, tryDatabaseSQL, u.Own().Database)
+	if err == nil {
+		u.away.Store(false)
+	} else if wire.HasCode(err, wire.CodeLockTimeout) {
+		var claims [][]string
+		if claims, err = c.Query(ctx, claimedSQL, c.Defaults.database); len(claims) > 0 {
+			u.leaveDatabase()
+		}
+	}
+	if _, answered := wire.Refusal(err); answered {
+		err = nil
+	}
+	return u.away.Load() || c.inRefuge, err
+}
+
+func (u *Upstream) leaveDatabase() {
+	if !u.away.Swap(true) {
+		u.log.Warn("the upstream URL's database is being dropped or renamed; the node's own queries use another until it is back", "database", u.Own().Database)
+	}
+}
+
+// dialOwn logs in to the URL's database, or to a refuge. A node that has never been in that database takes none.
+func (u *Upstream) dialOwn(t *target, h host, dial func(*target) (*Conn, error)) (c *Conn, err error) {
+	if !u.away.Load() {
+		if c, err = dial(t); !wire.HasCode(err, codeNoDatabase) || u.Generation() == 0 || h.address != u.Primary() {
+			return c, err
+		}
+		u.leaveDatabase()
+	}
+	for _, database := range refuges {
+		elsewhere := *t
+		if elsewhere.own.Database = database; database == t.own.Database {
+			continue
+		}
+		if c, err = dial(&elsewhere); err == nil {
+			c.inRefuge = true
+		}
+		if !isRefusal(err) {
+			return c, err
+		}
+	}
+	return dial(t)
+}
