@@ -57,7 +57,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upst
 	u.engine.Barrier = u.barrier
 	room := memory.New(cfg.Memory.Part(among), u.metrics, u.log)
 	u.sessions = session.New(cfg.Session, u.pool, u.barrier, u.engine, u.hub, n.cancels, room, u.metrics, u.log)
-	u.relay = replication.New(u.pool, u.barrier, n.cancels, u.sessions.Uncertain(), u.metrics, u.log)
+	u.relay = replication.New(u.pool, u.barrier, n.cancels, cfg.Session.ClientStallTimeout, u.sessions.Uncertain(), u.metrics, u.log)
 	return u, nil
 }
 

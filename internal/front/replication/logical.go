@@ -61,12 +61,16 @@ const (
 // errTold ends a connection whose client has been given the reason.
 var errTold = errors.New("the connection cannot go on")
 
-func newLogical(staying context.Context, r *Relay, conn *backend.Conn, client *auth.Client, cancelled chan struct{}) *logical {
-	staying, dismiss := context.WithCancel(staying)
+func newLogical(staying context.Context, r *Relay, conn *backend.Conn, out *outlet, cancelled chan struct{}) *logical {
+	staying, leave := context.WithCancel(staying)
+	dismiss := func() {
+		out.closeSoon()
+		leave()
+	}
 	return &logical{
 		dismiss: dismiss, countUncertain: r.countUncertain,
-		pool: r.pool, barrier: r.barrier, conn: conn, client: client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
-		in: wire.NewReader(client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(client.Conn, buffer),
+		pool: r.pool, barrier: r.barrier, conn: conn, client: out.client, cancelled: cancelled, staying: staying, tx: wire.TxIdle,
+		in: wire.NewReader(out.client.Conn, buffer, maxQuery), out: bufio.NewWriterSize(out, buffer),
 		requests: make(chan struct{}), taken: make(chan struct{}, 1),
 	}
 }

@@ -31,13 +31,15 @@ type Relay struct {
 	place   *contain.Place
 	log     *slog.Logger
 
+	stall          time.Duration
 	countUncertain func()
 }
 
-// New returns a Relay.
-func New(p *pool.Pool, b *barrier.Barrier, keys *cancel.Registry, uncertain prometheus.Counter, reg prometheus.Registerer, log *slog.Logger) *Relay {
+// New returns a Relay, which disconnects a client that reads nothing for as long as stall.
+func New(p *pool.Pool, b *barrier.Barrier, keys *cancel.Registry, stall time.Duration, uncertain prometheus.Counter, reg prometheus.Registerer, log *slog.Logger,
+) *Relay {
 	return &Relay{
-		pool: p, barrier: b, keys: keys, log: log, place: contain.At("session", reg, log),
+		pool: p, barrier: b, keys: keys, stall: stall, log: log, place: contain.At("session", reg, log),
 		open: promauto.With(reg).NewGauge(prometheus.GaugeOpts{
 			Name: "pgcarpool_replication_connections", Help: "Replication connections that pass through the node.",
 		}),
@@ -86,9 +88,10 @@ func (r *Relay) Serve(ctx context.Context, client *auth.Client) (complete bool) 
 	serving, stop := context.WithCancel(ctx)
 	staying, left := context.WithCancel(serving)
 	listen := func(context.Context) { _, _ = io.Copy(sender{conn}, client.Conn) }
-	serve := func(context.Context) error { _, err := conn.R.WriteTo(client.Conn); return err }
+	out := &outlet{client: client, stall: r.stall}
+	serve := func(context.Context) error { _, err := conn.R.WriteTo(out); return err }
 	if client.Replication == backend.Logical {
-		l := newLogical(staying, r, conn, client, cancelled)
+		l := newLogical(staying, r, conn, out, cancelled)
 		listen, serve = l.listen, l.serve
 	}
 	var up sync.WaitGroup
