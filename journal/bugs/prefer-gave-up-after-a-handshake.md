@@ -10,4 +10,4 @@ Case: `wrong-prefer-does-not-fall-back-from-a-failed-handshake`. Found by a mode
 
 **Cost.** Each login to such a server makes a handshake first; this was not timed. Its traffic is not encrypted, which `prefer` allows.
 
-**Tests.** `TestPreferredTLSIsLeftOutIfTheHandshakeFindsNoAgreement`, which failed without the fix. `TestPreferredTLSIsKeptIfTheHandshakeIsCutOff` guards the exception.
+**Undone** by [tls-was-weaker-than-libpqs.md](tls-was-weaker-than-libpqs.md): libpq's handshake succeeds where Go's fails.
