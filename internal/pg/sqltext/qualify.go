@@ -17,8 +17,8 @@ func Qualify(printed string) (sql string, ok bool) {
 		switch {
 		case c.tok.Kind == Invalid, text == "NULLIF", text == "DISTINCT", text == "SELECT", text == "XMLSERIALIZE", text == "CASE" && !ahead.is("when"):
 			ok = false
-		case c.tok.Kind == String: // which may be a name
-			ok = ok && !(ahead.accept("::") && bytes.HasPrefix(ahead.text(), []byte("reg")) && !strings.Contains(text, "."))
+		case c.tok.Kind == String && ahead.accept("::") && bytes.HasPrefix(ahead.text(), []byte("reg")): // it is a name
+			ok = ok && strings.Contains(text, ".")
 		case text == "OPERATOR":
 			c.skipPast(")")
 		case c.tok.Kind == Operator && text != "=>":
