@@ -125,7 +125,8 @@ SELECT 'operator', concat(oid, ' ', xmin), {{jsonb_build_object('OID', oprcode::
 -- ts_stat runs a query whose table is not known in advance, and needs no language. That table's owner could make it run code.
 UNION ALL
 SELECT 'rows', word, {{jsonb_build_object()}} FROM (
-  SELECT c.oid FROM pg_extension, pg_class c WHERE k.form = 'projections' AND extname = 'postgis' AND relname = 'spatial_ref_sys' AND relnamespace = extnamespace
+  SELECT DISTINCT c.oid FROM pg_proc, pg_class c
+  WHERE k.form = 'projections' AND proname = 'st_transform' AND prolang = 13 AND relname = 'spatial_ref_sys' AND relnamespace = pronamespace
     AND relkind = 'r' AND NOT relrowsecurity AND has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
-    AND (relowner = extowner OR pg_has_role(relowner, current_user, 'MEMBER')) OFFSET 0) c,
+    AND (relowner = proowner OR pg_has_role(relowner, current_user, 'MEMBER')) OFFSET 0) c,
   ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass))

@@ -7,7 +7,7 @@ Case: `wrong-new-client-gets-an-old-st-transform`. Found by a model testing merg
 **Cause.** PostGIS keeps each projection until its backend closes, and an update of that table is no DDL.
 
 **Fix.** A proof that reaches such a function rests on a version of the table's rows, as on a variable's type. A backend that has run it is closed once that differs, which is verified for each new client.
-A statement or trigger that calls `ST_Transform` does not merge.
+A statement or trigger that calls `ST_Transform` does not merge. We first found the table by `pg_extension`, whose lock then stopped every verification.
 
 **Cost.** A scan of the table for each new client of such a backend, and every ten seconds.
 

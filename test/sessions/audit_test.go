@@ -24,7 +24,7 @@ var (
 		{"", "DO 'DECLARE n int := @(); BEGIN END'"},
 		{"CREATE VIEW @_v AS SELECT @()", "TABLE ONLY (@_v)"},
 		{"CREATE VIEW @_v AS SELECT @()", "SELECT 1 FROM (VALUES (1)) a CROSS JOIN LATERAL (TABLE @_v) b"},
-		{"CREATE DOMAIN @_d AS int CHECK (@() > 0)", "SELECT '{1}'::@_d[]"},
+		{"CREATE DOMAIN @_d AS int CHECK (@() > 0)", "SELECT '{1}'::text::@_d[]"},
 		{"CREATE TABLE @_a (n int DEFAULT @())", "MERGE INTO @_a USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES"},
 		{"CREATE TABLE @_a (); CREATE RULE r AS ON DELETE TO @_a DO INSTEAD SELECT @()", "DELETE FROM @_a"},
 		{"CREATE TABLE @_a (); CREATE TRIGGER t BEFORE UPDATE OR DELETE ON @_a EXECUTE FUNCTION @_t()", "WITH w AS (DELETE FROM ONLY (@_a)) SELECT 1"},
