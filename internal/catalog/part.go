@@ -15,6 +15,7 @@ const (
 	Relation Kind = "relation" // OID, Name, Owner, its row Type, and pg_class.relkind as Sort
 	Column   Kind = "column"   // its Type, unless that is built in
 	Child    Kind = "child"    // the row Type of a partition or child that has a trigger
+	Unlogged Kind = "unlogged" // a partition or child whose rows are not logged
 	Policy   Kind = "policy"   // Tree
 	View     Kind = "view"     // Tree
 	Refresh  Kind = "refresh"  // the Tree of a materialized view

@@ -47,7 +47,7 @@ SELECT p.* FROM relations c, LATERAL (
     {{jsonb_build_object('Sort', ev_type, 'Tree', concat(ev_qual, ' ', ev_action))}} FROM pg_rewrite WHERE ev_class = c.oid) p
 
 UNION ALL
-SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, reltype, relchecks, relhastriggers, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
+SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, relpersistence, reltype, relchecks, relhastriggers, relhassubclass, relispartition FROM pg_class WHERE oid = f.oid OFFSET 0) c, LATERAL (
   SELECT CASE generated WHEN '' THEN 'default' WHEN 's' THEN 'check' ELSE 'planned' END, concat(oid, ' ', xmin), {{jsonb_build_object('Tree', adbin::text)}}
   FROM pg_attrdef, LATERAL (SELECT attgenerated FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum OFFSET 0) a (generated)
   WHERE adrelid = c.oid AND (f.root OR generated <> '')
@@ -60,6 +60,8 @@ SELECT p.* FROM family f, LATERAL (SELECT oid, relname, relnamespace, relkind, r
   UNION ALL
   SELECT 'child', concat(c.oid), {{jsonb_build_object('Type', c.reltype::int8)}}
   WHERE NOT f.root AND c.relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal OFFSET 0)
+  UNION ALL
+  SELECT 'unlogged', concat(c.oid), {{jsonb_build_object()}} WHERE NOT f.root AND (c.relpersistence <> 'p' OR c.relkind = 'f')
   UNION ALL
   SELECT 'planned', concat(indexrelid), {{jsonb_build_object('Tree', concat(indexprs, ' ', indpred))}}
   FROM pg_index WHERE indrelid = c.oid AND num_nonnulls(indexprs, indpred) > 0

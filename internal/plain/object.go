@@ -81,6 +81,8 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		o.addRelation(p, on)
 	case catalog.Child:
 		o.types = append(o.types, p.Type)
+	case catalog.Unlogged:
+		on(insert).Kinds |= miscounts
 	case catalog.Column:
 		on(named|typed).referOID(p.Type, typed)
 	case catalog.Policy:
@@ -200,7 +202,9 @@ func (o *object) addTrigger(p catalog.Part) {
 		t.arguments = append(t.arguments, argument)
 	}
 	condition := new(facts)
-	condition.addTree(p.Tree)
+	if condition.addTree(p.Tree); p.Events&instead != 0 {
+		condition.Kinds |= miscounts
+	}
 	o.effects = append(o.effects, effect{when: when, facts: condition, trigger: t})
 }
 

@@ -67,9 +67,10 @@ const (
 	KeepsStyle                                   // has KeepsTypes, and a literal that is kept means something else under another TimeZone or DateStyle
 	NamesTypes                                   // declares a variable whose type could be a temporary table's
 
-	escapes // turns standard_conforming_strings off
-	queries // has an expression
-	varies  // gives a result that can differ between clients of one profile, or over time
+	escapes   // turns standard_conforming_strings off
+	miscounts // may count a row for which nothing is logged
+	queries   // has an expression
+	varies    // gives a result that can differ between clients of one profile, or over time
 )
 
 // Has reports whether any of the given kinds is in k.

@@ -98,3 +98,21 @@ func TestUncheckedReadDoesNotWaitForTheStandby(t *testing.T) {
 		}
 	})
 }
+
+// Each of these counts a row and logs nothing, so its commit does not wait for the row that it has skipped.
+func TestSkipBesideAnUnloggedRowWaitsForTheStandby(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		s.behind.Exec(t, `CREATE TABLE mixed (k int UNIQUE) PARTITION BY LIST (k); CREATE TABLE kept PARTITION OF mixed FOR VALUES IN (1);
+			CREATE UNLOGGED TABLE passing PARTITION OF mixed DEFAULT; INSERT INTO mixed VALUES (1)`)
+		for _, sql := range []string{
+			"INSERT INTO mixed VALUES (1), (NULL) LIMIT ALL ON CONFLICT DO NOTHING",
+			"MERGE INTO mixed USING (VALUES (1), (NULL)) new (k) ON mixed.k = new.k WHEN NOT MATCHED THEN INSERT VALUES (new.k)",
+		} {
+			c := s.proxied.Dial(t)
+			s.untilChecked(t, func() { c.MustQuery(t, "BEGIN; "+sql+"; ROLLBACK") })
+			expectWait(t, s, c, harness.Query(sql), sql)
+		}
+	})
+}
