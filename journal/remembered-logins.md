@@ -11,7 +11,7 @@ that it lacked. Three other cases showed clients that outlasted a purge, because
 | Add the four to the stamp | Leaves a changed password, which a node without `pg_authid` cannot see, and a token that the server checks elsewhere |
 | **Remember a trial only while the node can read all that the server tests** | Chosen |
 
-The stamp asks for the right to each catalog in the same query, so a hardened database logs no errors, and a stamp with a gap remembers nothing. With a superuser's URL a login still costs one query.
+The stamp asks for the right to each catalog in the same query, so a hardened database logs no errors, and a stamp with a gap remembers nothing. With a superuser's URL a login costs one query, and a second if it has a password.
 
 ## Clients from before a purge
 
@@ -23,7 +23,7 @@ The stamp asks for the right to each catalog in the same query, so a hardened da
 | **Put the clients in doubt, and confirm them by a later look** | Chosen |
 
 The look comes before a new backend serves, and then at doubling intervals. For a minute after a termination it credits only backends that are a minute old, since the change may yet follow.
-If it meets an uncommitted change of any role, backends of unvouched clients are closed after each lease, so the server judges each statement by a login.
+If it meets an uncommitted change that may be this role's, backends of unvouched clients are closed after each lease, so the server judges each statement by a login.
 
 The first try marked a backend as spent when it was leased. The test still failed: one that had been opened and never leased waited in the pool across the commit. Now none is parked.
 

@@ -6,7 +6,7 @@ Case: `leak-ident-of-the-node-admits-any-local-client`. Found by a model checkin
 
 **Cause.** On the wire `ident` is `trust`.
 
-**Fix.** From 16 on a trial reads `SYSTEM_USER`, which is NULL only for `trust`. On 15, and for replication, any `ident` line in `pg_hba_file_rules()` counts.
+**Fix.** From 16 on a trial reads `SYSTEM_USER`, which is NULL only for `trust`. On 15, and for replication, an `ident` line in `pg_hba_file_rules()` counts.
 
 **Test.** The case.
 

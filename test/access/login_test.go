@@ -154,19 +154,19 @@ func startRelay(t testing.TB, s site) (*faultlink.Relay, string) {
 	return r, s.admin.Via(r.Addr()).URL()
 }
 
-func TestSteadyLoginsCostTheDatabaseOneCheapQueryEach(t *testing.T) {
+func TestSteadyLoginsCostTheDatabaseOnlyCheapQueries(t *testing.T) {
 	t.Parallel()
 	// Where the server checks passwords, a new tenant may get a backend at once.
 	t.Run("with a password", func(t *testing.T) {
-		steadyLogins(t, oneSite(t), func(int) string { return "" })
+		steadyLogins(t, oneSite(t), 2, func(int) string { return "" })
 	})
 	t.Run("tenants that are trusted", func(t *testing.T) {
 		t.Parallel()
-		steadyLogins(t, newSite(t, localpg.Options{}, "ALTER ROLE app PASSWORD NULL"), func(i int) string { return fmt.Sprint("-c app.tenant=", i) })
+		steadyLogins(t, newSite(t, localpg.Options{}, "ALTER ROLE app PASSWORD NULL"), 1, func(i int) string { return fmt.Sprint("-c app.tenant=", i) })
 	})
 }
 
-func steadyLogins(t *testing.T, s site, options func(int) string) {
+func steadyLogins(t *testing.T, s site, stampsEach float64, options func(int) string) {
 	t.Helper()
 	link, upstream := startRelay(t, s)
 	proxy := harness.StartProxy(t, upstream, "--login-cache", "1h")
@@ -192,8 +192,8 @@ func steadyLogins(t *testing.T, s site, options func(int) string) {
 	expect(t, "messages to the role's backend", messages.Load(), 0)
 	expect(t, "the role's backends", s.admin.Value(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"), fmt.Sprint(profiled))
 	checks := proxy.Metrics(t).Since(before)
-	expect(t, "checks", checks.Sum("pgcarpool_login_checks_total"), 100)
-	expect(t, "of which stamps", checks.Sum("pgcarpool_login_checks_total", `kind="stamp"`), 100)
+	expect(t, "checks", checks.Sum("pgcarpool_login_checks_total"), 100*stampsEach)
+	expect(t, "of which stamps", checks.Sum("pgcarpool_login_checks_total", `kind="stamp"`), 100*stampsEach)
 }
 
 func TestConsoleLoginIsCheckedAndOutlastsTheDatabase(t *testing.T) {

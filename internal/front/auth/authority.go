@@ -118,6 +118,12 @@ func (l *liveAuthority) loadStamp(login backend.Login) (logins.Stamp, error) {
 
 // try takes an earlier trial for this one only if the stamp and the look-up show all that the server would test.
 func (l stampedAuthority) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
+	if !login.Secret.IsZero() { // the server tests a role after its password, for which a client may take its time
+		var err error
+		if l, err = l.since(ctx, backend.Login{Database: login.Database, User: login.User}, time.Now()); err != nil {
+			return logins.Admission{}, err
+		}
+	}
 	key := stamped[backend.Login]{login, l.stamp}
 	admission, err := l.logins.Get(ctx, key)
 	admits := err == nil && (admission.Method == backend.Trust || !login.Secret.IsZero())

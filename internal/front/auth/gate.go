@@ -34,7 +34,7 @@ import (
 type Database interface {
 	Own() backend.Login
 	Vouches() bool
-	HasIdentRule(context.Context) (bool, error)
+	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)
 	Down() bool
 	LoginCache() time.Duration
 	System() string
@@ -268,7 +268,10 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, &client.Told, client.evict)
 		return client, nil, nil
 	} else {
-		client.revoked = func(ctx context.Context) bool { return to.revoked(ctx, s.user, &found) }
+		client.revoked = func(ctx context.Context) bool {
+			allowed := a.gate.policy.Load().rulesFor(to.db, a.balanced).match(a.origin)
+			return allowed == reject || found.secret.IsZero() && allowed < byTrust || to.revoked(ctx, s.user, &found)
+		}
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})
 }

@@ -38,7 +38,7 @@ func (r replicationAuthority) try(ctx context.Context, login backend.Login) (log
 	}
 	admission := logins.Admission{Method: method}
 	if method == backend.Trust {
-		admission.Identified, err = r.db.HasIdentRule(ctx)
+		admission.Identified, err = r.db.HasIdentRule(ctx, login, r.kind)
 	}
 	return admission, err
 }

@@ -60,6 +60,12 @@ func (s Startup) Settings() (all Settings) {
 	return all
 }
 
+// HasSwitches reports whether its options have others than -c, so that Settings lacks theirs.
+func (s Startup) HasSwitches() bool {
+	_, whole := readOptions(maps.Collect(s.params.All())[paramOptions])
+	return !whole
+}
+
 // Split takes the chosen settings out of s. Options with other switches than -c stay whole, for the server to read.
 func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, taken Settings) {
 	for name, value := range s.Settings().All() {

@@ -25,6 +25,7 @@ type Admission struct {
 type Stamp struct {
 	Rights     Rights
 	Password   string    // the version of the role's row in pg_authid, or "" if that is unknown
+	Settled    bool      // no transaction can be changing that row
 	Validity   Validity  // of its password
 	Role       string    // backend.RoleHashSQL
 	Lost       time.Time // when the server last terminated one of the login's backends
@@ -41,6 +42,11 @@ type Rights struct {
 
 // Known reports whether the proxy has read all of it.
 func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
+
+// Regrouped reports whether later is known to have other memberships, or other names for them.
+func (r Rights) Regrouped(later Rights) bool {
+	return r.memberships != "" && later.memberships != "" && r.memberships != later.memberships
+}
 
 // Validity is what VALID UNTIL says. It is empty if that is unknown.
 type Validity string
@@ -62,8 +68,9 @@ var guarded = [...]struct{ catalog, query string }{
 	{"pg_roles", `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
 FROM pg_catalog.pg_roles WHERE oid = r.objid`},
 	{"pg_auth_members", `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)
-SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(role, pg_catalog.pg_has_role(r.objid, role, 'USAGE'))::pg_catalog.text, 0)) FROM above`},
+SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(role, role::pg_catalog.regrole, pg_catalog.pg_has_role(r.objid, role, 'USAGE'))::pg_catalog.text, 0)) FROM above`},
 	{"pg_authid", `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
+	{"pg_authid", `SELECT xmax = 0 FROM pg_catalog.pg_authid WHERE oid = r.objid`},
 }
 
 // readable says which of guarded the proxy's own user may read.
@@ -121,7 +128,7 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 	s.Reloads.NoteText(row[2])
 	stamp := Stamp{
 		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load()},
-		Role:   row[0], Triggered: values[1] == "true", Validity: Validity(values[3]), Password: values[5],
+		Role:   row[0], Triggered: values[1] == "true", Validity: Validity(values[3]), Password: values[5], Settled: values[6] == "t",
 	}
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16
 	if stamp.Triggered {

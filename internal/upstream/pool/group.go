@@ -62,7 +62,7 @@ type group struct {
 	rights     logins.Rights // at the latest trial login that succeeded
 	doubted    time.Time     // when its clients were last put in doubt
 	rechecked  time.Time     // when the latest recheck began
-	changing   bool          // each since the doubt has met a change of some role that was not yet committed
+	changing   time.Time     // since when its role may have had a change that is not committed, or zero
 	rechecking sync.Mutex    // taken before the pool's
 
 	replacing bool // see replacePinned
@@ -186,8 +186,13 @@ func (p *Pool) learnDefaults(g *group, read *backend.Defaults, renamed bool) {
 // dropPromoted closes the backends that started as a superuser for clients who had not. Such a backend may keep the
 // right to become any role, and would now suit new clients too.
 func (p *Pool) dropPromoted(g *group) {
+	p.spend(g, func(s *slot) bool { return s.conn == nil || s.conn.Defaults.Superuser() && !s.defaults.Superuser() })
+}
+
+// spend lets those of g's backends that match serve no further lease.
+func (p *Pool) spend(g *group, match func(*slot) bool) {
 	for _, s := range g.slots {
-		s.spent = s.spent || s.conn == nil || s.conn.Defaults.Superuser() && !s.defaults.Superuser()
+		s.spent = s.spent || match(s)
 	}
 	p.closeIdle(func(s *slot) bool { return s.group == g && s.spent })
 }

@@ -27,6 +27,7 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, 
 // Verify opens a new backend with exactly this login, whose role had the stamp before.
 // The error is a *backend.Refusal if the server said no.
 func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.Stamp) (logins.Admission, error) {
+	began := time.Now()
 	lease, err := p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role, gentle: true})
 	if wire.HasCode(err, codeTooMany) && p.mayMakeRoom(ctx, login) {
 		lease, err = p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role})
@@ -42,21 +43,21 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	}
 	lease.Release()
 	p.mu.Lock()
-	p.group(login).rights = before.Rights
+	p.learnRights(p.group(login), before.Rights, began)
 	p.unlock()
 	if asksRules {
-		admission.Identified, err = p.HasIdentRule(ctx)
+		admission.Identified, err = p.HasIdentRule(ctx, login, backend.NoReplication)
 	}
 	return admission, err
 }
 
-// HasIdentRule reports whether pg_hba.conf is known to use the method ident, for any login.
-func (p *Pool) HasIdentRule(ctx context.Context) (bool, error) {
-	rows, err := p.QueryOwn(ctx, `SELECT 1 WHERE pg_catalog.has_function_privilege('pg_catalog.pg_hba_file_rules()', 'EXECUTE')`)
-	if len(rows) > 0 {
-		rows, err = p.QueryOwn(ctx, `SELECT 1 FROM pg_catalog.pg_hba_file_rules() WHERE auth_method = 'ident' LIMIT 1`)
+// learnRights takes those under which a trial has succeeded. If the memberships have changed, a backend from
+// before may be in a role whose name is now another's.
+func (p *Pool) learnRights(g *group, rights logins.Rights, read time.Time) {
+	if g.rights.Regrouped(rights) {
+		p.spend(g, func(s *slot) bool { return s.dialled.Before(read) })
 	}
-	return len(rows) > 0, err
+	g.rights = rights
 }
 
 func (p *Pool) unused(login backend.Login) bool {
@@ -97,7 +98,7 @@ func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backen
 
 // needsRight reports whether the server may refuse a login's startup options to some roles.
 func needsRight(login backend.Login) bool {
-	return login.Defaults != nil && !login.Defaults.AnyoneMaySet(logins.WithoutCustoms(login).Settings())
+	return login.Defaults != nil && (login.Startup.HasSwitches() || !login.Defaults.AnyoneMaySet(logins.WithoutCustoms(login).Settings()))
 }
 
 func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings, since time.Time) (*logins.Profile, error) {

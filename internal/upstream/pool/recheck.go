@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // This file asks whether the server still admits a login whose clients may have sat out a purge. That a backend
@@ -14,9 +15,14 @@ import (
 // recheckWait bounds each step. Without an answer the clients stay in doubt, and the sweep asks again.
 const recheckWait = 2 * time.Second
 
-// changingSQL finds a transaction that has changed a role, and has yet to end.
+// changingSQL finds a transaction that has changed some role, and has yet to end.
 const changingSQL = `SELECT 1 FROM pg_catalog.pg_lock_status() WHERE mode = 'RowExclusiveLock'
-AND relation IN ('pg_catalog.pg_authid'::pg_catalog.regclass, 'pg_catalog.pg_auth_members'::pg_catalog.regclass) LIMIT 1`
+AND relation = 'pg_catalog.pg_authid'::pg_catalog.regclass LIMIT 1`
+
+// guardedFor is how long a change that may be another role's costs a login for each lease. After that the sweep looks.
+const guardedFor = 10 * time.Second
+
+func (g *group) guarded(now time.Time) bool { return now.Sub(g.changing) < guardedFor }
 
 // doubt takes a time at which g's clients may have been purged.
 func (g *group) doubt(now time.Time) {
@@ -34,12 +40,16 @@ func (p *Pool) noteGap(g *group, opened *slot) {
 // recheckDue reports whether it is time to ask: at once, and then at ever longer intervals.
 func (p *Pool) recheckDue(g *group, now time.Time) bool {
 	waited := g.rechecked.Sub(g.doubted)
-	return p.judge != nil && !p.paused && g.standing.AnyDoubted(now) && (g.changing || waited < 0 || now.Sub(g.rechecked) > max(rollInterval, waited))
+	if !g.changing.IsZero() {
+		waited = min(waited, rollInterval)
+	}
+	return p.judge != nil && !p.paused && g.standing.AnyDoubted(now) && (g.guarded(now) || waited < 0 || now.Sub(g.rechecked) > max(rollInterval, waited)) &&
+		g.has(func(s *slot) bool { return s.state == dialing || p.lives(s) })
 }
 
 // awaitsChange reports whether s may not wait for a statement, since a change of its role may be committed at any moment.
 func (p *Pool) awaitsChange(s *slot) bool {
-	return s.group.changing && s.kind.ServesClients() && s.group.standing.AnyDoubted(p.oldest(s.group, anySlot))
+	return !s.group.changing.IsZero() && s.group.guarded(time.Now()) && s.kind.ServesClients() && s.group.standing.AnyDoubted(p.oldest(s.group, anySlot))
 }
 
 // recheck asks if that is due. Callers that wait for one another share the next answer.
@@ -56,17 +66,24 @@ func (p *Pool) recheck(g *group) {
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
 	changes, _ := p.QueryOwn(ctx, changingSQL) // the proxy's own login may be the one that fails
-	admitted, known := p.stillAdmits(ctx, g, secret)
+	stamp, _ := p.stamps.Read(ctx, g.key.database, g.key.user)
+	admitted, known := p.stillAdmits(ctx, g, secret, stamp)
+	changing := len(changes) > 0 && !stamp.Settled
 
 	p.mu.Lock()
 	defer p.unlock()
-	g.changing = len(changes) > 0 && (g.changing || g.rechecked.Before(g.doubted))
+	if !changing {
+		g.changing = time.Time{}
+	} else if stamp.Password != "" || g.changing.IsZero() && g.rechecked.Before(g.doubted) {
+		g.changing = asked
+	}
 	g.rechecked = asked
 	switch {
 	case !known || g.checked && g.secret != secret:
 	case !admitted:
 		g.standing.Outdate()
-	case len(changes) > 0:
+		p.evictFallen(g)
+	case changing:
 	case asked.Sub(g.lost) < longestPurge: // the change may yet follow
 		g.standing.Credit(asked.Add(-longestPurge))
 	default:
@@ -77,10 +94,10 @@ func (p *Pool) recheck(g *group) {
 }
 
 // stillAdmits lets the look-up spare the server a login, if that shows everything that a login would test.
-func (p *Pool) stillAdmits(ctx context.Context, g *group, secret backend.Secret) (admitted, known bool) {
-	stamp, err := p.stamps.Read(ctx, g.key.database, g.key.user)
+func (p *Pool) stillAdmits(ctx context.Context, g *group, secret backend.Secret, stamp logins.Stamp) (admitted, known bool) {
+	began := time.Now()
 	var valid func(backend.Secret) bool
-	if err == nil && !secret.IsText() {
+	if stamp != (logins.Stamp{}) && !secret.IsText() {
 		valid, _ = p.askJudge(ctx, g) // without it, a login tells
 	}
 	p.mu.Lock()
@@ -94,12 +111,15 @@ func (p *Pool) stillAdmits(ctx context.Context, g *group, secret backend.Secret)
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
-	if err := p.logInOnce(ctx, g, use{}); err != nil {
+	trial, err := p.logInOnce(ctx, g, use{})
+	if err != nil {
 		refusal, refused := errors.AsType[*backend.Refusal](err)
 		return false, refused && refusal.Bars()
 	}
+	trial.Conn.Quit() // nobody has asked for it, and its database may be about to be dropped
+	trial.Release()
 	p.mu.Lock()
 	defer p.unlock()
-	g.rights = stamp.Rights
+	p.learnRights(g, stamp.Rights, began)
 	return true, checked || valid != nil
 }

@@ -58,21 +58,18 @@ func (p *Pool) replacePinned(g *group) {
 }
 
 func (p *Pool) openSpare(ctx context.Context, g *group, u use) {
-	if p.logInOnce(ctx, g, u) == nil {
+	if lease, err := p.logInOnce(ctx, g, u); err == nil {
+		lease.Release()
 		_ = p.vet(g) // now, while the password is still its clients'; after an error, its first use asks again
 	}
 }
 
-// logInOnce opens a backend with g's newest secret, and leaves it idle.
-func (p *Pool) logInOnce(ctx context.Context, g *group, u use) error {
+// logInOnce leases a new backend with g's newest secret.
+func (p *Pool) logInOnce(ctx context.Context, g *group, u use) (*Lease, error) {
 	u.class, u.kind = Lookup, backend.Internal
 	p.mu.Lock()
 	if u.defaults == nil { // or its secret would count as the newest
 		u.defaults = g.defaults
 	}
-	lease, err := p.wait(ctx, &request{queue: g.queue(u), fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
-	if err == nil {
-		lease.Release()
-	}
-	return err
+	return p.wait(ctx, &request{queue: g.queue(u), fresh: true, gentle: true, secret: g.secret, arrived: time.Now()})
 }
