@@ -7,7 +7,7 @@ import (
 )
 
 // Text returns the token as it was written.
-func (l *Lexer) Text(t Token) []byte { return l.sql[t.Start:t.End] }
+func (l *Lexer) Text(t Token) []byte { return l.written(t.Start, t.End) }
 
 // Is reports whether t is the given keyword (in lower case), operator or punctuation.
 func (l *Lexer) Is(t Token, text string) bool {
@@ -58,11 +58,11 @@ func (l *Lexer) Ident(t Token) (string, bool) {
 func (l *Lexer) AppendIdent(dst []byte, t Token) ([]byte, bool) {
 	switch {
 	case t.Kind == Word:
-		return appendLower(dst, l.Text(t)), true
+		return l.appendWord(dst, t), true
 	case t.Kind != QuotedIdent:
 		return dst, false
 	case l.sql[t.Start] == '"':
-		return appendUndoubled(dst, l.sql[t.Start+1:t.End-1], '"'), true
+		return appendUndoubled(dst, l.written(t.Start+1, t.End-1), '"'), true
 	}
 	return l.appendUnicode(dst, t)
 }
@@ -75,7 +75,7 @@ func (l *Lexer) StringValue(t Token) (string, bool) {
 
 // AppendString appends the value of a String, or the digits of a BitString. It reports false for any other
 // token, for an escape that the server would refuse, and, unless the dialect is UTF8, for an escape beyond
-// ASCII, whose meaning depends on the server's encoding.
+// ASCII, whose meaning depends on the server's encoding, and for a character that hides the escape's byte.
 func (l *Lexer) AppendString(dst []byte, t Token) ([]byte, bool) {
 	if t.Kind != String && t.Kind != BitString {
 		return dst, false
@@ -83,7 +83,7 @@ func (l *Lexer) AppendString(dst []byte, t Token) ([]byte, bool) {
 	switch lower(l.sql[t.Start]) {
 	case '$':
 		tag := len(l.dollarTag(t.Start))
-		return append(dst, l.sql[t.Start+tag:t.End-tag]...), true
+		return append(dst, l.written(t.Start+tag, t.End-tag)...), true
 	case 'u':
 		return l.appendUnicode(dst, t)
 	case 'e':
@@ -102,15 +102,27 @@ func (l *Lexer) appendParts(dst []byte, open int, style quoteStyle) ([]byte, boo
 	for open >= 0 {
 		var ok bool
 		closing := l.closingQuote(open, style)
-		part := l.sql[open+1 : closing]
+		part := l.written(open+1, closing)
 		if style != escapedStyle {
 			dst = appendUndoubled(dst, part, '\'')
+		} else if l.hides(open, closing, '\\') {
+			return dst, false
 		} else if dst, ok = l.appendUnescaped(dst, part); !ok {
 			return dst, false
 		}
 		open = l.continuation(closing + 1)
 	}
 	return dst, style != escapedStyle || !l.dialect.UTF8 || utf8.Valid(dst[start:])
+}
+
+func (l *Lexer) appendWord(dst []byte, t Token) []byte {
+	dst = appendLower(dst, l.Text(t))
+	for i := t.Start; l.unmasked != nil && i < t.End; i++ {
+		if l.sql[i] >= utf8.RuneSelf {
+			dst[len(dst)-t.End+i] = l.unmasked[i]
+		}
+	}
+	return dst
 }
 
 func appendLower(dst, text []byte) []byte {
@@ -237,8 +249,11 @@ func (l *Lexer) appendUnicode(dst []byte, t Token) ([]byte, bool) {
 		}
 		syntax.escape = escape[start]
 	}
+	if l.hides(open, quotedEnd, syntax.escape) {
+		return dst, false
+	}
 	if t.Kind == QuotedIdent {
-		dst = appendUndoubled(dst, l.sql[open+1:quotedEnd-1], '"')
+		dst = appendUndoubled(dst, l.written(open+1, quotedEnd-1), '"')
 	} else {
 		dst, _ = l.appendParts(dst, open, standardStyle)
 	}

@@ -5,15 +5,13 @@
 // can overflow its stack on client input. It is the oracle of this package's fuzz tests instead.
 package sqltext
 
-import (
-	"bytes"
-	"errors"
-)
+import "bytes"
 
 // Dialect holds the session settings that change how text is read.
 type Dialect struct {
-	StandardStrings bool // standard_conforming_strings
-	UTF8            bool // client_encoding and server_encoding are both UTF8
+	StandardStrings bool  // standard_conforming_strings
+	UTF8            bool  // client_encoding and server_encoding are both UTF8
+	Pairs           Pairs // of client_encoding
 }
 
 // DialectOf returns the dialect of a session, given the parameters that its server reports.
@@ -21,19 +19,8 @@ func DialectOf(param func(name string) string) Dialect {
 	return Dialect{
 		StandardStrings: param("standard_conforming_strings") == "on",
 		UTF8:            param("client_encoding") == "UTF8" && param("server_encoding") == "UTF8",
+		Pairs:           pairsOf(param("client_encoding")),
 	}
-}
-
-// ErrHiddenASCII is why statements in an encoding that HidesASCII are not merged.
-var ErrHiddenASCII = errors.New("the client's encoding can hide ASCII bytes in other characters")
-
-// HidesASCII reports whether a byte of a multibyte character can look like ASCII in a client encoding.
-func HidesASCII(encoding string) bool {
-	switch encoding {
-	case "SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB":
-		return true
-	}
-	return false
 }
 
 // Kind classifies a token.
@@ -63,18 +50,22 @@ type Token struct {
 const maxName = 63
 
 // Lexer splits SQL into tokens without allocating. Copy it to look ahead.
-//
-// The input's encoding must keep ASCII bytes out of multibyte characters, as all server encodings do.
 type Lexer struct {
-	sql     []byte
-	pos     int
-	dialect Dialect
-	recent  bool  // met a vertical tab, which servers read differently
-	needs   Needs // of the numbers that it has met
+	sql      []byte // in which no part of a character looks like ASCII
+	unmasked []byte // the input, if that differs
+	pos      int
+	dialect  Dialect
+	recent   bool  // met a vertical tab, which servers read differently
+	needs    Needs // of the numbers that it has met
 }
 
 // NewLexer returns a lexer that borrows sql.
-func NewLexer(sql []byte, d Dialect) Lexer { return Lexer{sql: sql, dialect: d} }
+func NewLexer(sql []byte, d Dialect) Lexer {
+	if masked := d.Pairs.mask(sql); masked != nil {
+		return Lexer{sql: masked, unmasked: sql, dialect: d}
+	}
+	return Lexer{sql: sql, dialect: d}
+}
 
 // Character classes.
 const (

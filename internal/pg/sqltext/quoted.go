@@ -98,7 +98,7 @@ func (l *Lexer) scanDollar(i int) (Kind, int) {
 	if tag == nil {
 		return Invalid, i
 	}
-	n := bytes.Index(l.sql[i+len(tag):], tag)
+	n := bytes.Index(l.written(i+len(tag), len(l.sql)), tag)
 	if n < 0 {
 		return Invalid, i
 	}
@@ -111,7 +111,7 @@ func (l *Lexer) dollarTag(i int) []byte {
 	if l.at(end) != '$' {
 		return nil
 	}
-	return l.sql[i : end+1]
+	return l.written(i, end+1)
 }
 
 // scanUnicode scans the U& token whose first quote is at open. The quoted part ends at quotedEnd; after it
