@@ -6,8 +6,8 @@ Case: `leak-login-runs-as-the-renamed-role-that-it-has-left`. Found by a model t
 
 **Cause.** Backends are matched by the text of their settings.
 
-**Fix.** The stamp has the names of a role's groups. When a trial shows other groups or names, the login's older backends serve no further lease.
+**Fix.** The stamp has the names of a role's groups. When a trial shows that a name stands for another role, the login's older backends serve no further lease.
 
-**Cost.** A change of memberships reopens that role's backends at its next login.
+**Tried.** Closing them at any change of memberships took their backends from connected clients whose role had been revoked. Directly those go on.
 
 **Test.** The case.

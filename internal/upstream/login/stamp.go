@@ -2,6 +2,7 @@ package login
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"strconv"
 	"strings"
@@ -43,9 +44,18 @@ type Rights struct {
 // Known reports whether the proxy has read all of it.
 func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
 
-// Regrouped reports whether later is known to have other memberships, or other names for them.
-func (r Rights) Regrouped(later Rights) bool {
-	return r.memberships != "" && later.memberships != "" && r.memberships != later.memberships
+// Groups has the OID that each name of a role's groups last stood for.
+type Groups map[string]string
+
+// Learn takes a role's present groups, and reports whether a name has come to stand for another role.
+func (g Groups) Learn(r Rights) (reassigned bool) {
+	var present map[string][2]string
+	_ = json.Unmarshal([]byte(r.memberships), &present) // it is empty if they are unknown
+	for name, group := range present {
+		reassigned = reassigned || g[name] != "" && g[name] != group[0]
+		g[name] = group[0]
+	}
+	return reassigned
 }
 
 // Validity is what VALID UNTIL says. It is empty if that is unknown.
@@ -68,7 +78,8 @@ var guarded = [...]struct{ catalog, query string }{
 	{"pg_roles", `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
 FROM pg_catalog.pg_roles WHERE oid = r.objid`},
 	{"pg_auth_members", `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)
-SELECT pg_catalog.bit_xor(pg_catalog.hashtextextended(ROW(role, role::pg_catalog.regrole, pg_catalog.pg_has_role(r.objid, role, 'USAGE'))::pg_catalog.text, 0)) FROM above`},
+SELECT coalesce(pg_catalog.jsonb_object_agg(role::pg_catalog.regrole::pg_catalog.text,
+  ARRAY[role::pg_catalog.text, pg_catalog.pg_has_role(r.objid, role, 'USAGE')::pg_catalog.text]), '{}') FROM above WHERE role <> r.objid`},
 	{"pg_authid", `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
 	{"pg_authid", `SELECT xmax = 0 FROM pg_catalog.pg_authid WHERE oid = r.objid`},
 }

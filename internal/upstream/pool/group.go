@@ -60,10 +60,11 @@ type group struct {
 	vetted   time.Time
 
 	rights     logins.Rights // at the latest trial login that succeeded
-	doubted    time.Time     // when its clients were last put in doubt
-	rechecked  time.Time     // when the latest recheck began
-	changing   time.Time     // since when its role may have had a change that is not committed, or zero
-	rechecking sync.Mutex    // taken before the pool's
+	above      logins.Groups
+	doubted    time.Time  // when its clients were last put in doubt
+	rechecked  time.Time  // when the latest recheck began
+	changing   time.Time  // since when its role may have had a change that is not committed, or zero
+	rechecking sync.Mutex // taken before the pool's
 
 	replacing bool // see replacePinned
 }
@@ -89,7 +90,7 @@ func (p *Pool) groupFor(login backend.Login, kind backend.Kind) *group {
 	g := p.groups[key]
 	if g == nil {
 		g = &group{
-			key: key, active: time.Now(), queues: map[use]*queue{},
+			key: key, active: time.Now(), queues: map[use]*queue{}, above: logins.Groups{},
 			clients: map[*backend.Defaults]int{}, startups: map[backend.Startup]int{},
 		}
 		p.groups[key] = g

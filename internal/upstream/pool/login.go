@@ -51,10 +51,9 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	return admission, err
 }
 
-// learnRights takes those under which a trial has succeeded. If the memberships have changed, a backend from
-// before may be in a role whose name is now another's.
+// learnRights takes those under which a trial has succeeded. A backend from before may be in a role whose name is now another's.
 func (p *Pool) learnRights(g *group, rights logins.Rights, read time.Time) {
-	if g.rights.Regrouped(rights) {
+	if rights != g.rights && g.above.Learn(rights) {
 		p.spend(g, func(s *slot) bool { return s.dialled.Before(read) })
 	}
 	g.rights = rights

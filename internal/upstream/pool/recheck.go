@@ -44,7 +44,7 @@ func (p *Pool) recheckDue(g *group, now time.Time) bool {
 		waited = min(waited, rollInterval)
 	}
 	return p.judge != nil && !p.paused && g.standing.AnyDoubted(now) && (g.guarded(now) || waited < 0 || now.Sub(g.rechecked) > max(rollInterval, waited)) &&
-		g.has(func(s *slot) bool { return s.state == dialing || p.lives(s) })
+		g.has(func(s *slot) bool { return s.state == dialing && !s.spent || p.lives(s) })
 }
 
 // awaitsChange reports whether s may not wait for a statement, since a change of its role may be committed at any moment.
