@@ -10,4 +10,4 @@ Case: `wrong-two-spellings-of-a-startup-setting-change-places`. Found by a model
 
 **Test.** The case, and `wrong-second-datestyle-of-a-login-undoes-the-first`.
 
-**Not taken.** Keeping only the last is wrong for `DateStyle`, whose values add up, and hides a bad first value. The second test guards against that.
+**Not taken.** Keeping only the last is wrong for `DateStyle`, whose values add up, and hides a bad first value. The second test guards against that. Appending to `options` as text failed if that ended in `--` or a backslash, as a model testing this fix saw.

@@ -161,7 +161,7 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 // The server applies a setting as often as it is given, in order and after the options. So each but the last joins those.
 func parseParams(text string) (map[string]string, error) {
 	params, spellings := map[string]string{}, map[string]string{}
-	var repeated strings.Builder
+	var repeated []backend.Param
 	for text != "\x00" {
 		name, rest, _ := strings.Cut(text, "\x00")
 		value, rest, ok := strings.Cut(rest, "\x00")
@@ -170,15 +170,15 @@ func parseParams(text string) (map[string]string, error) {
 		}
 		if folded := backend.FoldName(name); isSetting(name) {
 			if earlier, given := spellings[folded]; given {
-				repeated.WriteString(" " + backend.Option(earlier, params[earlier]))
+				repeated = append(repeated, backend.Param{Name: earlier, Value: params[earlier]})
 				delete(params, earlier)
 			}
 			spellings[folded] = name
 		}
 		params[name], text = value, rest
 	}
-	if repeated.Len() > 0 {
-		params["options"] += repeated.String()
+	if repeated != nil {
+		params["options"] = backend.WithOptions(params["options"], repeated)
 	}
 	return params, nil
 }

@@ -83,13 +83,7 @@ func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, take
 	params := maps.Collect(s.params.All())
 	maps.DeleteFunc(params, func(name, _ string) bool { return name != paramOptions && isTaken(name) })
 	if options, whole := readOptions(params[paramOptions]); whole {
-		var kept []string
-		for _, o := range options {
-			if !isTaken(o.Name) {
-				kept = append(kept, Option(o.Name, o.Value))
-			}
-		}
-		params[paramOptions] = strings.Join(kept, " ")
+		params[paramOptions] = WithOptions("", slices.DeleteFunc(options, func(o Param) bool { return isTaken(o.Name) }))
 	}
 	return startupOf(params), taken
 }
@@ -145,8 +139,20 @@ func readOptions(options string) (settings []Param, whole bool) {
 	return settings, true
 }
 
-// Option spells a setting for the parameter "options".
-func Option(name, value string) string { return "-c " + optionEscaper.Replace(name+"="+value) }
+// WithOptions returns the parameter "options" with further settings at its end.
+func WithOptions(options string, further []Param) string {
+	args := splitOptions(options)
+	if n := len(args); n > 0 && args[n-1] == "--" {
+		args = args[:n-1]
+	}
+	for _, p := range further {
+		args = append(args, "-c", p.Name+"="+p.Value)
+	}
+	for i := range args {
+		args[i] = optionEscaper.Replace(args[i])
+	}
+	return strings.Join(args, " ")
+}
 
 var optionEscaper = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", "\n", "\\\n", "\v", "\\\v", "\f", "\\\f", "\r", "\\\r")
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -23,6 +24,9 @@ func (p *Pool) HasIdentRule(ctx context.Context, login backend.Login, kind backe
 	rows, err := p.QueryOwn(ctx, `SELECT 1 WHERE has_function_privilege('pg_hba_file_rules()', 'EXECUTE')`)
 	if len(rows) > 0 {
 		rows, err = p.QueryOwn(ctx, identSQL, login.Database, login.User, strconv.FormatBool(kind == backend.Physical))
+	}
+	if e, refused := wire.Refusal(err); refused && (e.Class() == "42" || e.Class() == "58") { // the server cannot read the file itself
+		return false, nil
 	}
 	return len(rows) > 0, err
 }

@@ -37,10 +37,10 @@ func (p *Pool) noteGap(g *group, opened *slot) {
 	}
 }
 
-// recheckDue reports whether it is time to ask: at once, and then at ever longer intervals.
+// recheckDue reports whether it is time to ask: at once, and then at ever longer intervals, and when a purge must be over.
 func (p *Pool) recheckDue(g *group, now time.Time) bool {
 	waited := g.rechecked.Sub(g.doubted)
-	if !g.changing.IsZero() {
+	if over := g.lost.Add(longestPurge); !g.changing.IsZero() || g.rechecked.Before(over) && !now.Before(over) {
 		waited = min(waited, rollInterval)
 	}
 	return p.judge != nil && !p.paused && g.standing.AnyDoubted(now) && (g.guarded(now) || waited < 0 || now.Sub(g.rechecked) > max(rollInterval, waited)) &&

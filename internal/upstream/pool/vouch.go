@@ -123,7 +123,7 @@ func (p *Pool) evictFallen(g *group) {
 // tend is the sweep's part. A backend vouches for those that it has outlived by longer than a purge takes.
 func (p *Pool) tend(g *group, now time.Time) {
 	g.standing.Forget(now.Add(-longestPurge))
-	if !g.vetting && p.recheckDue(g, now) {
+	if !g.vetting && p.recheckDue(g, now) && g.has(p.lives) { // a dial asks by itself
 		p.vetSoon(g)
 	}
 	if !g.standing.AtRisk() {

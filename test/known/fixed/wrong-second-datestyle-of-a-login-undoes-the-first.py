@@ -2,7 +2,12 @@
 
 from rig import main, same
 
-LOGINS = ({"options": "-c DateStyle=DMY", "DateStyle": "ISO"}, {"datestyle": "DMY", "DateStyle": "ISO"}, {"options": "-c datestyle=DMY -c datestyle=ISO"})
+LOGINS = (
+    {"options": "-c DateStyle=DMY", "DateStyle": "ISO"},
+    {"datestyle": "DMY", "DateStyle": "ISO"},
+    {"options": "--", "datestyle": "DMY", "DateStyle": "ISO"},
+    {"options": "-c datestyle=DMY -c datestyle=ISO"},
+)
 
 
 def case(site):
