@@ -17,6 +17,31 @@ type clock struct {
 	now int64 // the transaction's start, in the server's microseconds
 	// The seconds that TimeZone is east of UTC then, and from the next whole second on.
 	offset, later int64
+	reached       time.Time // by then the server's clock has reached the last row's time
+}
+
+// A row may take less than the microsecond by which its time follows that of the one before. So rows wait for the clock behind
+// a prelude, unless they are so few that its round trip takes longer.
+const minRowsAhead = 32
+
+// mayOutrunClock reports whether the rows need a prelude for that. Over arrays one takes half a microsecond, and with an index about a whole.
+func (p *program) mayOutrunClock() bool {
+	unindexed := func(t *Table) bool { return len(t.facts.Indexed) == 0 && !t.runsCode }
+	return len(p.rows) >= 16*minRowsAhead || len(p.rows) >= minRowsAhead && slices.ContainsFunc(p.tables, unindexed)
+}
+
+var ageStatement = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp()", light: true}
+
+// readAge queues the step that sets reached.
+func (p *program) readAge() {
+	if len(p.rows) < minRowsAhead {
+		return
+	}
+	p.query(&ageStatement, step{onRow: func(p *program, _ *step) error {
+		age := readDraw(p.values[len(p.values)-1]).Value - readDraw(p.values[0]).Value
+		p.clock.reached = time.Now().Add(time.Duration(int64(len(p.rows))-max(0, age)) * time.Microsecond)
+		return nil
+	}})
 }
 
 var offsetsStatement = Statement{SQL: `SELECT pg_catalog.date_part('timezone'::pg_catalog.text, pg_catalog.now()),

@@ -49,6 +49,7 @@ func (p *program) prelude() *failure {
 				appendInt32(nil, piece.first), appendInt32(nil, piece.end-1))
 		}
 	}
+	p.readAge()
 	began := time.Now()
 	if failure := p.pause(); failure != nil {
 		return failure
@@ -60,6 +61,7 @@ func (p *program) prelude() *failure {
 	p.leaveOut()
 	p.order()
 	p.judgeProbes()
+	time.Sleep(time.Until(p.clock.reached))
 	return nil
 }
 

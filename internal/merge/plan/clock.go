@@ -12,7 +12,7 @@ import (
 )
 
 // rowTime stands for now() in all of a row. It counts forward from the start of the storing transaction, a
-// microsecond a row. No row takes less, so each time lies between its client's send and the commit.
+// microsecond a row. A large flush waits for that, so each time lies between its client's send and the commit.
 const rowTime = "(pg_catalog.now() OPERATOR(pg_catalog.+) ($1 OPERATOR(pg_catalog.*) '00:00:00.000001'::pg_catalog.interval))"
 
 // hintShare ends the hint of each refusal that Input.Shares lifts.

@@ -3,7 +3,6 @@ microseconds, and at times than their commit. Directly neither can be, so a dura
 
 Who meets it: contrived. It takes thousands of clients, a table with no index, and a quick server. A slow machine may not show it.
 Control: 100 clients.
-Shows by chance.
 """
 
 import resource
@@ -12,7 +11,7 @@ import time
 
 from rig import CONTROL, SYNC, Bind, Execute, Parse, expect, main
 
-CLIENTS, SECONDS = (100, 10) if CONTROL else (4000, 70)
+CLIENTS, SECONDS = (100, 10) if CONTROL else (4000, 15)
 
 
 def case(site):
