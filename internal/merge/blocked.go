@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,15 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 	r.ranAlone = false
 	if patience <= 0 {
 		c.stop(stopTimedOut)
+		return false
+	}
+	// A row's lock may have changed hands between two tries, and in the server's queue the row would have had its turn then.
+	if timeout := c.request.LockTimeout; timeout == 0 || !r.tableLocked {
+		r.lockedAt = 0
+	} else if r.lockedAt = cmp.Or(r.lockedAt, now); now < r.lockedAt+timeout {
+		patience = min(patience, r.lockedAt+timeout-now)
+	} else {
+		c.stop(stopLockedOut)
 		return false
 	}
 	if await(c.lane(), patience) {

@@ -165,7 +165,7 @@ func (f *flight) dropsOut(r *row) bool {
 		f.answer([]*row{r}, Gone)
 	case r.anyRow(func(r *row) bool { return r.shape.table.stale.Load() }):
 		f.answer([]*row{r}, replan)
-	case r.anyRow(func(r *row) bool { return r.shape.table.nearEnd(f.began) }):
+	case r.anyRow(func(r *row) bool { return r.impatient || r.shape.table.nearEnd(f.began) }):
 		f.answer([]*row{r}, Replay)
 	case r.suspect, r.anyRow(func(r *row) bool { return !r.passesScreen() }):
 		f.suspects = append(f.suspects, r)
@@ -237,6 +237,9 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		r.Guard = 0
 	}
 	f.suspects = append(f.suspects, next.Alone...)
+	for _, r := range next.Blocked {
+		r.tableLocked = result.Cause == batch.TableLocked
+	}
 	f.block(next.Blocked)
 	f.answer(next.Passed, Replay)
 	for _, r := range next.Later {

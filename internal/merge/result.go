@@ -27,6 +27,8 @@ type Request struct {
 	// StatementTimeout is the client's own, or zero. It bounds a blocked row's wait for a backend. Time spent parked counts
 	// towards no timeout of the client's, as time on the network does not.
 	StatementTimeout time.Duration
+	// LockTimeout bounds that wait too, while the row's table is locked.
+	LockTimeout time.Duration
 	// Waited is how much of the park timeout has passed before the request could be read.
 	Waited time.Duration
 	// Listens says that the client has used LISTEN, and so must get its own notifications as such.
@@ -147,6 +149,7 @@ var ErrRetyped = wire.Errorf("0A000", "a returned column has another type or col
 var (
 	stopCancelled = refused(wire.Errorf("57014", "canceling statement due to user request"))
 	stopTimedOut  = refused(wire.Errorf("57014", "canceling statement due to statement timeout"))
+	stopLockedOut = refused(wire.Errorf(wire.CodeLockTimeout, "canceling statement due to lock timeout"))
 	stopClosing   = refused(wire.Errorf("57P03", "the insert was not run because pgcarpool is shutting down"))
 	stopOverdue   = refused(ErrOverdue)
 	stopGone      = &Result{Outcome: Gone}

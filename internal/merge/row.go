@@ -26,6 +26,7 @@ type row struct {
 	bytes     int
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
+	lockedAt  time.Duration // since when each try has found its table locked; zero if the last has not
 	setbacks  int           // see maxSetbacks
 
 	attempt
@@ -40,7 +41,9 @@ type row struct {
 type attempt struct {
 	suspect       bool // it goes in no flush, and its cells mean nothing
 	screened      bool
+	impatient     bool        // its functions could outlast its client's timeout, and not a flush's. It parks only to wait out a pause.
 	stalled       bool        // its client's time ran out in a flush that a stalled server has then rolled back
+	tableLocked   bool        // that has blocked it
 	likelyBlocked bool        // it resembles a blocked row
 	accuser       plan.Guards // that has turned it away
 	contests      int
@@ -134,7 +137,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
-	r.blockedAt = 0
+	r.blockedAt, r.lockedAt = 0, 0
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

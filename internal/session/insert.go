@@ -43,7 +43,7 @@ func (s *session) requestFor(o *offering, bind *wire.Bind) merge.Request {
 	st := o.st
 	return merge.Request{
 		SQL: st.SQL, Params: st.Params(), Bind: bind, Described: st.Desc, JustParsed: s.statements.IsNew(st),
-		StatementTimeout: s.statementTimeout, Listens: s.listener != nil, Proof: o,
+		StatementTimeout: s.statementTimeout, LockTimeout: s.lockTimeout, Listens: s.listener != nil, Proof: o,
 	}
 }
 

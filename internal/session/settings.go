@@ -47,6 +47,7 @@ type environment struct {
 	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
 	statementTimeout time.Duration
+	lockTimeout      time.Duration
 	idleTimeout      time.Duration
 }
 
@@ -116,7 +117,7 @@ func (s *session) reportReload(behindRow bool) {
 
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *login.Profile) {
-	e.watched, e.statementTimeout, e.idleTimeout = p, p.StatementTimeout, p.IdleSessionTimeout
+	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
 }
 
 // readDefaults learns what RESET gives on the backend for the role, the search path and application_name.
@@ -445,6 +446,8 @@ func (s *session) applySetting(settings backend.Settings, row []string, f *plain
 		isDefault = value == s.client.Login.User
 	case statementTimeout:
 		s.statementTimeout, _ = backend.ParseDuration(value)
+	case lockTimeout:
+		s.lockTimeout, _ = backend.ParseDuration(value)
 	case idleTimeout:
 		s.idleTimeout, _ = backend.ParseDuration(value)
 	}

@@ -140,3 +140,35 @@ func TestLockTimeoutOfAPreparedStatementHasNoPosition(t *testing.T) {
 		}
 	})
 }
+
+// No backend is left for the row, so only the node can end its wait.
+func TestLockTimeoutEndsAWaitForABackendAtALockedTable(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
+		const patient = 12
+		row := numbered("INSERT INTO t VALUES ($1)")
+		c := s.crowd(s.proxied(), 1)
+		c.clients[0].MustQuery(t, "SET lock_timeout = 200")
+		c.warm(row)
+		s.hold("LOCK t")
+		for n := range patient {
+			s.send(s.proxied(), row(n))
+		}
+		s.awaitBlocked(patient)
+		harness.Must(t, c.clients[0].Send(row(0)))
+		expect(t, c.clients[0], "55P03")
+	}, fewBackends...)
+}
+
+func TestStatementTimeoutEndsASlowTrigger(t *testing.T) {
+	schema := []string{`CREATE TABLE t (rounds int, digest text); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS
+		'BEGIN FOR i IN 1..NEW.rounds LOOP NEW.digest := md5(NEW.digest); END LOOP; RETURN NEW; END';
+		CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		const sql = "INSERT INTO t VALUES ($1, 'x')"
+		c := s.crowd(s.proxied(), 1)
+		c.warm(func(int) harness.Step { return harness.Extended(sql, 1) })
+		c.clients[0].MustQuery(t, "SET statement_timeout = 300")
+		harness.Must(t, c.clients[0].Send(harness.Extended(sql, 5_000_000)))
+		expect(t, c.clients[0], "57014")
+	})
+}

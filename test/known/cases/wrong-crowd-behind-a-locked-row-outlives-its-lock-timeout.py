@@ -1,4 +1,4 @@
-"""A table is locked for 6 s. Of 150 inserts with a `lock_timeout` of 1 s, many wait out the lock and are stored. Directly each gets 55P03 after a second.
+"""A parent row is locked for 6 s. Of 150 inserts of its children with a `lock_timeout` of 1 s, many wait out the lock and are stored. Directly each gets 55P03 after a second.
 
 Control: 5 clients.
 """
@@ -13,7 +13,7 @@ CLIENTS = 5 if CONTROL else 150
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE TABLE t (id bigserial, v int)")
+    server.sql("CREATE TABLE parent (v int PRIMARY KEY)", "INSERT INTO parent VALUES (0), (1)", "CREATE TABLE t (id bigserial, v int REFERENCES parent)")
 
     def outcomes(endpoint):
         clients = [endpoint.wire() for _ in range(CLIENTS)]
@@ -21,7 +21,7 @@ def case(site):
             client.must("SET lock_timeout = '1s'")
             client.must("INSERT INTO t (v) VALUES (0)")
         holder = server.wire()
-        holder.must("BEGIN; LOCK t")
+        holder.must("BEGIN; SELECT FROM parent FOR UPDATE")
         with concurrent.futures.ThreadPoolExecutor(CLIENTS) as pool:
             replies = [pool.submit(client.query, "INSERT INTO t (v) VALUES (1)", 60) for client in clients]
             time.sleep(6)
