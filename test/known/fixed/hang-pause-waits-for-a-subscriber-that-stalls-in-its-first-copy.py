@@ -20,7 +20,7 @@ def case(site):
     old.sql("INSERT INTO history SELECT g, repeat('x', 1000) FROM generate_series(1, 100000) g", "CREATE PUBLICATION move FOR ALL TABLES")
     node = site.proxy(old)
     if CONTROL:
-        reader = node.wire().send(Query("COPY history TO STDOUT"))
+        node.wire().send(Query("COPY history TO STDOUT"))
     else:
         blocker = new.wire()
         blocker.must("BEGIN; INSERT INTO history VALUES (1)")

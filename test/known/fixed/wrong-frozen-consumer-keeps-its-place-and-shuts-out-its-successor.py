@@ -17,7 +17,7 @@ def case(site):
     server = site.postgres(fsync="off", wal_level="logical", wal_sender_timeout="10s")
     server.sql("CREATE TABLE history (payload text)", "SELECT pg_create_logical_replication_slot('cdc', 'test_decoding')")
     node = site.proxy(server, "--max-backends", 8, "--client-stall-timeout", "5s")
-    other = node.wire(replication="database")
+    node.wire(replication="database")
     active = lambda: server.sql("SELECT FROM pg_replication_slots WHERE active")
     consumer = site.spawn([f"{PGBIN}/pg_recvlogical", "-d", node.url(), "-S", "cdc", "--start", "-n", "-f", "-"], stdout=subprocess.DEVNULL)
     assert until(active)
