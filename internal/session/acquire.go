@@ -158,6 +158,8 @@ func (s *session) attach(n need) *wire.Error {
 		}
 		s.discard()
 		switch e := asServerError(err); {
+		case e == s.lostChannels():
+			return e
 		case used && e.Code == codeReservedName: // by a library that another client has loaded
 		case errors.Is(err, errUnheard) && ctx.Err() == nil:
 		case e.Class() == "22" || e.Class() == "42":

@@ -33,8 +33,8 @@ func (s *session) answerAftermath(typ byte, body []byte) bool {
 	return true
 }
 
-// opensBlock reports whether a message that will not run would have begun a transaction. Its refusal then reports a failed one:
-// psycopg has counted that transaction, and after the status "idle" it would never again use the socket, or see it closed.
+// opensBlock reports whether a message that will not run would have begun a transaction. It then gets FATAL and the close, as from
+// a server, which never refuses a BEGIN and goes on. Some drivers have counted that transaction and some not, so no status suits all.
 func (s *session) opensBlock(typ byte, body []byte) bool {
 	s.queryNoted = false
 	first := s.needOf(typ, body).first

@@ -17,9 +17,9 @@ import (
 // maxBegin is the longest BEGIN that is deferred. The session keeps its text meanwhile.
 const maxBegin = 96
 
-func (s *session) deferBegin(st *prepared.Statement) {
+func (s *session) deferBegin(sql string) {
 	s.lease.Begin()
-	s.begin, s.tx = string(st.SQL), wire.TxOpen
+	s.begin, s.tx = sql, wire.TxOpen
 	s.opening = s.begin
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -74,6 +75,9 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 	if summary.Opens && r.binds && (!r.parses || len(s.bind.Portal) > 0) {
 		return false, nil
 	}
+	if summary.Early && s.param("in_hot_standby") == "on" { // which refuses some modes of a BEGIN
+		return false, nil
+	}
 	for i := range summary.Commands {
 		if !s.canAnswer(&summary.Commands[i], summary.Count == 1) {
 			return false, nil
@@ -111,7 +115,7 @@ func (s *session) builtin(r *request, st *prepared.Statement) (done bool, err er
 		s.runBuiltin(r, &summary.Commands[i])
 	}
 	if summary.Opens {
-		s.deferBegin(st)
+		s.deferBegin(string(st.SQL))
 	}
 	return true, s.finish(r)
 }
@@ -125,7 +129,7 @@ func (s *session) bindFits(r *request, desc *merge.Description) bool {
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
 	case classify.Listen, classify.Unlisten:
-		return isPlainChannel(&c.Name)
+		return isPlainChannel(&c.Name) && !sqltext.IsNoName(c.Name.String())
 	case classify.Ping, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
 		return true
 	case classify.Begin, classify.Start:
@@ -133,7 +137,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	case classify.UnlockAll: // every login may call it, but not every role
 		return !s.knows(roleSetting) && !s.knows(userSetting) && (!only || !s.lostRightToUnlock())
 	case classify.Deallocate:
-		return only && s.statements.Get(c.Name.Bytes()) != nil
+		return only && s.statements.Get(c.Name.Bytes()) != nil && !sqltext.IsNoName(c.Name.String())
 	case classify.DefaultMode:
 		_, set := s.settings.Get(c.Name.String())
 		return !set

@@ -54,9 +54,6 @@ func (s *session) endLease(synced bool) error {
 	l := s.link
 	l.inFlight = inFlight{}
 	s.setRunning(nil)
-	if s.owed = owesReplies; synced {
-		s.owed = owesReady
-	}
 	var err error
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()
@@ -67,38 +64,20 @@ func (s *session) endLease(synced bool) error {
 		s.release(proof)
 	}
 	if err != nil { // the request's outcome is known, so it is delivered before the session ends
-		if s.owed == owesReady {
+		if synced {
 			s.out = wire.AppendReadyForQuery(s.out, s.tx)
 		}
-		s.owed = owesNothing
 		return err
 	}
-	if err := s.answerOwed(); err != nil || s.link == nil {
+	answer := s.sendReplies
+	if synced {
+		answer = s.ready
+	}
+	if err := answer(); err != nil || s.link == nil {
 		return err
 	}
 	defer s.readDelay.endNow(time.Now())
 	return s.giveBack()
-}
-
-// owed is what the client has yet to get of a request whose lease is ending.
-type owed uint8
-
-const (
-	owesNothing owed = iota
-	owesReplies
-	owesReady // and its replies
-)
-
-func (s *session) answerOwed() error {
-	was := s.owed
-	switch s.owed = owesNothing; was {
-	case owesReady:
-		return s.ready()
-	case owesReplies:
-		return s.sendReplies()
-	default:
-		return nil
-	}
 }
 
 // readDelay is the latest stretch for which a client was not read, because its backend was being scrubbed or memory was short.

@@ -49,7 +49,7 @@ func (s *session) seeOff() error {
 		return err
 	}
 	s.setState(Idle)
-	readBy, status := s.readBy, byte(wire.TxIdle)
+	readBy := s.readBy
 	var refused int
 	var told, silent bool
 	var begun, failed bool // of the present request
@@ -61,13 +61,11 @@ func (s *session) seeOff() error {
 	}
 	for until := readBy.Add(parting); !told || time.Now().Before(until); {
 		typ, body, err := s.nextBy(until)
-		if err == nil && !begun && s.opensBlock(typ, body) {
-			status = wire.TxFailed
-		}
+		opens := err == nil && !begun && s.opensBlock(typ, body)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) && told:
 			return over()
-		case errors.Is(err, os.ErrDeadlineExceeded):
+		case errors.Is(err, os.ErrDeadlineExceeded), opens && !told:
 			if !s.mayLinger() {
 				return errShutdown()
 			}
@@ -76,12 +74,12 @@ func (s *session) seeOff() error {
 				return err
 			}
 			s.letGo()
-			told, failed = true, true // that answers its next request
+			told, failed, silent = true, true, opens // that answers its next request
 		case err != nil, typ == wire.MsgTerminate:
 			return errClientLeft
 		case !told && !begun && s.answerAftermath(typ, body):
 			until = later(until, time.Now().Add(parting))
-		case silent, typ == wire.MsgSync && !begun: // an error for that Sync wedges psycopg, and a plain answer misleads postgres.js 3
+		case silent, opens, typ == wire.MsgSync && !begun: // an error for that Sync wedges psycopg, and a plain answer misleads postgres.js 3
 			silent = true
 		case typ == wire.MsgFlush && !begun:
 		case typ == wire.MsgQuery, typ == wire.MsgSync, typ == wire.MsgFunctionCall, typ == wire.MsgFlush:
@@ -92,7 +90,7 @@ func (s *session) seeOff() error {
 			if told, failed = true, typ == wire.MsgFlush; failed {
 				until = later(until, time.Now().Add(parting))
 			} else {
-				s.out, until, begun = wire.AppendReadyForQuery(s.out, status), readBy, false
+				s.out, until, begun = wire.AppendReadyForQuery(s.out, wire.TxIdle), readBy, false
 				refused++
 				silent = refused == mostRefusals
 			}

@@ -4,20 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
-)
-
-// How long a probe of sequences waits for each lock. It holds those of the sequences that it has read, so it lets go
-// before the default deadlock_timeout could make a migration the victim.
-const (
-	firstLockWait = time.Millisecond
-	laterLockWait = 500 * time.Millisecond
 )
 
 // drawsState is how far the values are read that a transaction may have drawn.
@@ -96,27 +87,17 @@ func (s *session) takeDraws(row []string) {
 	}
 }
 
-// preparedLockSQL has a row if a prepared transaction keeps a sequence from being read.
-const preparedLockSQL = `SET LOCAL search_path = pg_catalog, pg_temp; SELECT FROM pg_lock_status() JOIN pg_sequence ON seqrelid = relation
-WHERE pid IS NULL AND mode NOT IN ('AccessShareLock', 'RowExclusiveLock') LIMIT 1`
-
-// probeSequences waits for a locked sequence as long as a statement may wait for a backend.
+// probeSequences waits for no lock. If DDL has one on a sequence, the backend keeps the values while pins are plenty.
 func (s *session) probeSequences() error {
 	const untimed = "SET LOCAL statement_timeout = 0; "
 	s.m.metrics.probes.sequences.Inc()
-	d, deadline := s.link.whereDrawn(), time.Now().Add(s.m.pool.Patience(pool.Session))
-	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, firstLockWait))
+	d := s.link.whereDrawn()
+	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, false))
 	if wire.HasCode(err, wire.CodeLockTimeout) {
-		if held, _ := s.ask(preparedLockSQL); len(held) > 0 { // it may be for this client to end it, so the backend keeps the values
+		if s.takeSparePin() {
 			return err
 		}
-		s.reportParams()
-		if err := s.answerOwed(); err != nil { // only its next request needs the values
-			return err
-		}
-	}
-	for wire.HasCode(err, wire.CodeLockTimeout) && time.Now().Before(deadline) && !s.aborted.Load() {
-		rows, err = s.ask(untimed + s.sequences.ProbeSQL(d, laterLockWait))
+		rows, err = s.ask(untimed + s.sequences.ProbeSQL(d, true))
 	}
 	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
 		s.sequences = carry.Sequences{}

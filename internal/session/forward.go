@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -49,8 +51,12 @@ func (s *session) forward(typ byte, body []byte) error {
 		if e := s.passGate(typ, body); e != nil {
 			return s.turnAwayMessage(e, typ, body)
 		}
-		if err := s.hearBackend(); err != nil {
-			return err
+		if lost := s.hearBackend(); lost != nil {
+			if outlived, err := s.outliveEmptyBlock(); !outlived {
+				return cmp.Or(err, lost)
+			} else if s.settleDoubt(); s.doom != nil {
+				return s.doom
+			}
 		}
 	}
 	if e := s.reachBackend(typ, body); e != nil {
@@ -378,7 +384,9 @@ func (s *session) noteRun(summary *classify.Summary) {
 	if summary != nil && summary.Has(classify.Commit) {
 		l.commit = commitsEarly
 	}
-	l.block = l.block.after(summary)
+	if l.block = l.block.after(summary); l.ungated && l.block.opens() {
+		l.block = blockChained
+	}
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

@@ -1,15 +1,17 @@
 package session
 
 import (
+	"context"
+	"regexp"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
-	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // A pause stops each client before its next transaction, and a drain ends it there. Most have no backend at that point.
 // A pinned one has, and so has one whose transaction block holds no work: it has just been chained to the last,
-// or its BEGIN was refused. Such a backend rests, and the client's next message waits at the pool's gate.
+// or begun or refused in a pause. Such a backend rests, and the client's next message waits at the pool's gate.
 
 // rests reports whether the client has a backend on which nothing may run before rouse.
 func (s *session) rests() bool { return s.emptyBlock || s.lease.Phase() == lease.Pinned }
@@ -18,6 +20,7 @@ func (s *session) rests() bool { return s.emptyBlock || s.lease.Phase() == lease
 func (s *session) restInBlock() {
 	s.emptyBlock = true
 	s.setRunning(nil)
+	s.link.reopening = s.reopening()
 	s.lease.Rest()
 }
 
@@ -30,15 +33,17 @@ func chains(summary *classify.Summary) bool {
 	return (last.Verb == classify.Commit || last.Verb == classify.Rollback) && (last.Index == summary.Count-1 || last.Bare && last.Index == summary.Count-2)
 }
 
-// passGate lets a message reach a backend that rests. The end of an empty block commits nothing, so it need not wait.
+// passGate lets a message reach a backend that rests. The start or the end of an empty block commits nothing, so it need not wait.
 func (s *session) passGate(typ byte, body []byte) *wire.Error {
-	if !s.emptyBlock {
-		return s.rouse()
+	if s.onlyDelimits(typ, body) {
+		atOnce, stop := context.WithCancel(s.ctx)
+		stop()
+		s.link.ungated = s.lease.Rouse(atOnce) != nil
+	} else if e := s.rouse(); e != nil {
+		return e
 	}
-	if typ != wire.MsgQuery || !s.endsBlock(s.needOf(typ, body).first) {
-		if e := s.rouse(); e != nil {
-			return e
-		}
+	if !s.emptyBlock {
+		return nil
 	}
 	if s.setRunning(s.link.conn); s.cancelled.Load() {
 		s.restInBlock()
@@ -48,12 +53,59 @@ func (s *session) passGate(typ byte, body []byte) *wire.Error {
 	return nil
 }
 
-func (s *session) endsBlock(st *prepared.Statement) bool {
-	if st == nil {
+// oneStatement matches the types of the messages that run one statement and nothing else.
+var oneStatement = regexp.MustCompile(`^(Q|(PD?)?BD?ES)`)
+
+// onlyDelimits reports whether the request that a message starts does nothing but begin a block, or end an empty one.
+func (s *session) onlyDelimits(typ byte, body []byte) bool {
+	n := s.needOf(typ, body)
+	if n.first == nil || n.overtaken {
 		return false
 	}
-	verb := s.summaryOf(st).Only()
-	return (verb == classify.Commit || verb == classify.Rollback) && st.Summary.Commands[0].Bare
+	types := []byte{typ}
+	for next, _, rest, whole := wire.Cut(s.in.Buffered()); whole && len(types) < len("PDBDES"); next, _, rest, whole = wire.Cut(rest) {
+		types = append(types, next)
+	}
+	switch s.summaryOf(n.first).Only() {
+	case classify.Begin, classify.Start:
+		return !s.emptyBlock && oneStatement.Match(types)
+	case classify.Commit, classify.Rollback:
+		return s.emptyBlock && n.first.Summary.Commands[0].Bare && oneStatement.Match(types)
+	default:
+		return false
+	}
+}
+
+// outliveEmptyBlock takes the loss of a backend, and reports whether that had only a chained block, which the next one is then owed.
+func (s *session) outliveEmptyBlock() (bool, error) {
+	l := s.link
+	if !s.emptyBlock || s.tx != wire.TxOpen || l.reopening == "" || s.skipping || s.killed.Load() {
+		return false, nil
+	}
+	s.m.log.Warn("lost a backend whose transaction was empty", "client", s.client.Raw.RemoteAddr(), "cause", wire.Redact(l.broken))
+	s.tx = wire.TxIdle
+	s.checked()
+	if err := s.save(); err != nil {
+		return false, err
+	}
+	s.deferBegin(l.reopening)
+	return true, nil
+}
+
+// modesSQL takes no snapshot.
+const modesSQL = "SHOW transaction_isolation; SHOW transaction_read_only; SHOW transaction_deferrable"
+
+// reopening returns a BEGIN for a block like the one that has just been chained, or "" if the session cannot do without its backend.
+func (s *session) reopening() string {
+	if s.tx != wire.TxOpen || s.holds != 0 || s.listener != nil || s.leftState() {
+		return ""
+	}
+	modes, err := s.ask(modesSQL)
+	if err != nil { // a loss shows again at the next read
+		return ""
+	}
+	words := [...]map[string]string{{"on": " READ ONLY", "off": " READ WRITE"}, {"on": " DEFERRABLE", "off": " NOT DEFERRABLE"}}
+	return "BEGIN ISOLATION LEVEL " + modes[0][0] + words[0][modes[1][0]] + words[1][modes[2][0]]
 }
 
 // failAtRest fails the transaction of a request that was refused at the gate. The client keeps its backend, and so its locks.

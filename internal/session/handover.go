@@ -27,6 +27,9 @@ func (s *session) lendChannels() error {
 		return nil
 	}
 	l.channel.Lent = s.listener.Channels()
+	if lost := s.lostChannels(); lost != nil {
+		return lost
+	}
 	s.listener.Claim(l.conn.PID, s.pid)
 	for some := range slices.Chunk(l.channel.Lent, lentAtOnce) {
 		l.reach.Kinds |= plain.Channels

@@ -53,6 +53,8 @@ type transaction struct {
 	ownership ownership
 	presumed  presumed
 	survey    carry.Survey // for the text last admitted
+	reopening string       // the BEGIN of an empty block, if another backend could take its place
+
 	inFlight
 	durability
 

@@ -48,6 +48,14 @@ func (s *session) unlisten(c *classify.Command) {
 	}
 }
 
+// lostChannels returns the error with which the client's subscription has ended, or nil.
+func (s *session) lostChannels() *wire.Error {
+	if s.listener == nil {
+		return nil
+	}
+	return s.listener.Lost()
+}
+
 // catchUpNotifications precedes a request. An idle backend would have sent all that has been committed, so that no
 // UNLISTEN could drop it. A refusal is for the request, which must not run, and an error ends the session.
 // The server's statement_timeout does not count that time either.

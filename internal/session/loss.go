@@ -89,6 +89,9 @@ func (s *session) lastWords(err error) error {
 // it does.
 func (s *session) reportLoss() error {
 	l := s.link
+	if outlived, err := s.outliveEmptyBlock(); outlived || err != nil {
+		return err
+	}
 	if l.asksTypes {
 		s.m.metrics.ended.backendLost.Inc()
 		s.out = beforeSuccess(s.out)
@@ -292,7 +295,10 @@ func (s *session) tellDoom() error {
 	s.midPipeline = typ != wire.MsgQuery && typ != wire.MsgFunctionCall
 	e := asServerError(s.doom).WithSeverity("ERROR")
 	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
-	return s.tellLoss(e, s.tx != wire.TxIdle || s.opensBlock(typ, body))
+	if s.tx == wire.TxIdle && s.opensBlock(typ, body) {
+		return e
+	}
+	return s.tellLoss(e, s.tx != wire.TxIdle)
 }
 
 // skipToSync reads the rest of a failed pipeline. A client that does not end it gets a reset.

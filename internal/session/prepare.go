@@ -53,7 +53,7 @@ func (s *session) forwardParse(body []byte) error {
 	}
 	st.Parsing = s.parsing
 	name := l.keep(p.Name)
-	l.locks = l.locks || st.Summary.Plannable
+	l.locks = l.locks || st.Summary.Plannable && (st.Summary.Reads || st.Summary.Writes)
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})
 	if s.setCopy(name, st, prepared.Ready); len(name) > 0 {
 		l.named++

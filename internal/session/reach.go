@@ -260,8 +260,10 @@ func (s *session) lookUp(n need) error {
 const asideTimeout = 2 * time.Second
 
 // aside returns a catalog.Ask for when the client has no backend, or one that is in a transaction, or lost.
-func (s *session) aside() catalog.Ask {
-	deadline := time.Now().Add(asideTimeout)
+func (s *session) aside() catalog.Ask { return s.asideFor(asideTimeout) }
+
+func (s *session) asideFor(limit time.Duration) catalog.Ask {
+	deadline := time.Now().Add(limit)
 	return func(sql string, args ...string) (rows [][]string, err error) {
 		ctx, cancel := context.WithDeadline(s.waitContext(), deadline)
 		defer cancel()

@@ -63,7 +63,7 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 		return nothingAtStake
 	case s.tx != wire.TxIdle && bytes.HasPrefix(st.SQL, []byte(psycopgSavepoint)):
 		return counted
-	case !summary.Runs:
+	case !summary.Runs && verb != classify.Copy:
 		return awaited
 	}
 	if kindsOf(v).Has(lasting | plain.Statements) {
@@ -74,7 +74,7 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 
 // atStake returns the stake of the request that gets e. A server can cancel anything, and whoever asks for that reads the answer.
 func (s *session) atStake(e *wire.Error) stake {
-	if e.Code == wire.CodeCancelled && s.cancelled.Load() {
+	if e.Code == wire.CodeCancelled && s.cancelled.Load() && s.refusal.stake != counted {
 		return min(s.refusal.stake, awaited)
 	}
 	return s.refusal.stake
@@ -240,12 +240,21 @@ func (e refusedEarlier) Error() string { return e.cause.Error() }
 // isReliedOn judges a refused request at its end.
 func (s *session) isReliedOn() bool {
 	stake := s.atStake(s.refusal.cause)
-	if stake == awaited {
-		if followed, err := s.awaitMore(0, false); followed || err != nil {
+	return stake == awaited && s.isFollowed() || stake >= assumed || s.refusal.opens && s.link != nil && !s.rests()
+}
+
+// isFollowed reports whether the client sends a request behind the refused one, without waiting for its answer.
+func (s *session) isFollowed() bool {
+	for {
+		if more, err := s.awaitMore(0, false); !more {
+			return err != nil
+		}
+		typ, body, err := s.peekAt(0)
+		if err != nil || !slices.Contains([]byte{wire.MsgFlush, wire.MsgCopyData, wire.MsgCopyDone, wire.MsgCopyFail}, typ) {
 			return true
 		}
+		s.in.Discard(wire.HeaderLen + len(body))
 	}
-	return stake >= assumed || s.refusal.opens && s.link != nil && !s.rests()
 }
 
 // failsBlockAlone reports whether the refusal leaves a failed transaction that has no backend.

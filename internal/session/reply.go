@@ -36,6 +36,8 @@ func (s *session) exchangeBut(few int) error {
 			if err := s.sendReplies(); err != nil {
 				return err
 			}
+		} else if err := s.sendNotices(); err != nil {
+			return err
 		}
 		if err := s.receive(); err != nil {
 			return err
@@ -67,6 +69,24 @@ func (s *session) shouldSend() bool {
 	return full || !l.completed && len(l.conn.R.Buffered()) == 0 && !l.inDoubt()
 }
 
+// sendNotices passes on those of a lone insert that is still running.
+func (s *session) sendNotices() error {
+	l := s.link
+	if !l.isLone() || l.noticed == 0 || l.ops.Head().typ != wire.MsgExecute || len(l.conn.R.Buffered()) > 0 || len(beforeSuccess(s.out)) < len(s.out) {
+		return nil
+	}
+	return s.sendFirst(l.noticed)
+}
+
+// sendFirst sends so many bytes of the pending replies.
+func (s *session) sendFirst(n int) error {
+	rest := slices.Clone(s.out[n:])
+	s.out = s.out[:n]
+	err := s.sendReplies()
+	s.out = append(s.out, rest...)
+	return err
+}
+
 // sendAskedFor is sendReplies for when the client may yet send its Sync. The server would keep a success back until a Flush,
 // an error or the commit, and some drivers take it for the commit.
 func (s *session) sendAskedFor() error {
@@ -75,11 +95,8 @@ func (s *session) sendAskedFor() error {
 	} else if len(s.out) < chunk {
 		return nil
 	}
-	rest := trimReplies(s.out, successes...)
-	last := slices.Clone(s.out[len(rest):])
-	if len(last) < chunk {
-		s.out = rest
-		defer func() { s.out = append(s.out, last...) }()
+	if n := len(trimReplies(s.out, successes...)); len(s.out)-n < chunk {
+		return s.sendFirst(n)
 	}
 	return s.sendReplies()
 }

@@ -38,7 +38,7 @@ func (s *session) save() error {
 		s.discard()
 		return nil
 	case l.broken != nil && s.holds == 0 && !expected && s.listener == nil: // the loss is only a doubt, which can wait
-		s.doom, s.habit = s.loseState(l.broken), outOfHabit
+		s.doom, s.habit = s.doubtState(), outOfHabit
 		return nil
 	case l.broken != nil:
 		return s.loseState(l.broken)

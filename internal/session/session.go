@@ -48,7 +48,6 @@ type session struct {
 	wroteAt      time.Time // of its last reply
 	readBy       time.Time // when even a slow client has read its replies
 	readDelay    readDelay
-	owed         owed
 	series       *series // nil until a request has passed through
 
 	// Where the client is in the protocol.
@@ -196,7 +195,7 @@ func (s *session) serveNext() error {
 	if err := s.await(); err != nil {
 		return err
 	}
-	if s.doom != nil {
+	if s.settleDoubt(); s.doom != nil {
 		return s.tellDoom()
 	}
 	if s.midPipeline || s.skipping {

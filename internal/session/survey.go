@@ -30,7 +30,7 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 		return nil
 	}
 
-	byItself := s.tx == wire.TxIdle && (!l.bound || !s.midPipeline && !l.mixed)
+	byItself := s.mayRunApart() || s.tx == wire.TxIdle && !s.midPipeline && !l.mixed
 	rows, err := s.askAhead(carry.SurveyableSQL, byItself)
 	if len(rows) == 0 {
 		return err

@@ -27,11 +27,13 @@ func TestBeginThatIsCancelledInAPauseCostsNoLock(t *testing.T) {
 		for name, request := range protocols {
 			c.MustQuery(t, "SELECT pg_advisory_lock(1)")
 			console.MustQuery(t, "PAUSE")
-			s.cancelHeld(t, proxy, c, request("BEGIN"))
+			c.Do(request("BEGIN"))
+			console.MustQuery(t, "PAUSE") // which does not wait for the empty transaction
+			s.cancelHeld(t, proxy, c, request(insert))
 			console.MustQuery(t, "PAUSE") // which does not wait for the failed transaction
 			s.cancelHeld(t, proxy, c, harness.Query("ROLLBACK; "+insert))
 			c.MustQuery(t, "ROLLBACK")
-			s.cancelHeld(t, proxy, c, request("BEGIN"))
+			s.cancelHeld(t, proxy, c, harness.Query("BEGIN; "+insert))
 			console.MustQuery(t, "RESUME")
 			expect(t, name+": an insert behind the BEGIN", c.Query(insert).Code(), "25P02")
 			c.MustQuery(t, "ROLLBACK")

@@ -143,9 +143,9 @@ func TestBadLoginsAreRefusedClearly(t *testing.T) {
 		startup, response []byte
 		want              string
 	}{
-		"huge startup":     {startup: []byte{0x7f, 0xff, 0xff, 0xff}, want: "08P01"},
-		"short startup":    {startup: []byte{0, 0, 0, 3}, want: "08P01"},
-		"HTTP":             {startup: []byte("GET "), want: "08P01"},
+		"huge startup":     {startup: []byte{0x7f, 0xff, 0xff, 0xff}, want: "closed"},
+		"short startup":    {startup: []byte{0, 0, 0, 3}, want: "closed"},
+		"HTTP":             {startup: []byte("GET "), want: "closed"},
 		"no terminator":    {startup: packet(version30, "user\x00app"), want: "08P01"},
 		"no user":          {startup: startupPacket(version30, "database", "postgres"), want: "28000"},
 		"replication":      {startup: startupPacket(version30, "user", "postgres", "replication", "maybe"), want: "22023"},

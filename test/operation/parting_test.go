@@ -20,10 +20,10 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 	t.Parallel()
 	for name, next := range map[string]struct {
 		step   harness.Step
-		status string
+		ending string
 	}{
-		"simple": {harness.Query(insertEvent), "I"}, "extended": {harness.Extended(insertEvent), "I"},
-		"simple begin": {harness.Query("BEGIN"), "E"}, "extended begin": {harness.Extended("BEGIN"), "E"},
+		"simple": {harness.Query(insertEvent), "ReadyForQuery I"}, "extended": {harness.Extended(insertEvent), "ReadyForQuery I"},
+		"simple begin": {harness.Query("BEGIN"), "ConnectionBroken unexpected EOF"}, "extended begin": {harness.Extended("BEGIN"), "ConnectionBroken unexpected EOF"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, balanced, harness.TrustAll(t), "--drain-timeout", "1h")
@@ -45,8 +45,8 @@ func TestDrainAnswersTheNextRequestInsteadOfClosing(t *testing.T) {
 				wantRows(t, client.Do(step), direct.Do(step)...)
 			}
 			replies := client.Do(next.step)
-			if len(replies) != 2 || replies.Code() != "57P01" || replies[1] != "ReadyForQuery "+next.status {
-				t.Errorf("want 57P01 and ReadyForQuery, got:\n%v", replies)
+			if len(replies) != 2 || replies.Code() != "57P01" || replies[1] != next.ending {
+				t.Errorf("want 57P01 and %s, got:\n%v", next.ending, replies)
 			}
 			client.Close()
 			s.wantExit(t, 0)

@@ -152,7 +152,7 @@ func TestLossIsToldAsPsycopgCanTakeIt(t *testing.T) {
 			c := s.proxied.Dial(t)
 			cutReplies(r, "doomed", 'Z', faultlink.Nothing)
 			expectEnding(t, c.Query("SELECT 'doomed', 1/0"), "22012", "I")
-			expectEnding(t, c.Do(begin), "08006", "E")
+			expectFatal(t, c.Do(begin), "08006")
 		}
 		for _, reply := range []byte("1Z") {
 			c := s.proxied.Dial(t)

@@ -54,8 +54,9 @@ func TestHiddenStatementsFreeNoLock(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		s.behind.Exec(t, createReport)
 		other, migration := s.proxied.Dial(t), s.behind.Dial(t)
-		for _, call := range []string{"stateless(1)", "run((TABLE report))"} {
+		for _, call := range []string{"stateless(1)", "run((TABLE report))", "lastval()"} {
 			c := s.proxied.Dial(t)
+			c.MustQuery(t, "SELECT nextval('spare')")
 			c.Do(parseMessages(t, "P unused TABLE child | S"))
 			other.MustQuery(t, "SELECT stateless(1)")
 			c.Do(parseMessages(t, "P - SELECT *, "+call+" FROM keyless | Ds | H"))

@@ -153,3 +153,43 @@ func TestLogQuotesNoValue(t *testing.T) {
 		}
 	})
 }
+
+// A server never refuses a BEGIN, nor the ROLLBACK of what has failed.
+func TestRequestThatIsCancelledInAPauseLeavesItsSessionUsable(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		console := s.console(t)
+		for _, before := range []string{"", "SELECT pg_advisory_lock_shared(1)"} {
+			for _, begin := range []string{"", "Q BEGIN", "P - BEGIN | B | Dp | E | S"} {
+				for _, messages := range []string{"Q " + storeRow, "P - " + storeRow + " | B | E | P - SELECT run('') | B | E | S | H", `Q COPY keyless FROM STDIN | d a\n | f bad`} {
+					c := s.proxied.Dial(t)
+					c.MustQuery(t, before)
+					console.MustQuery(t, "PAUSE")
+					status := "I"
+					if begin != "" {
+						status = "E"
+						expectEnding(t, c.Do(parseMessages(t, begin)), "", "T")
+					}
+					harness.Must(t, c.Send(parseMessages(t, messages)))
+					if expectEnding(t, cancelUntilAnswered(t, c, s.proxy.Addr), canceled, status); begin != "" {
+						expectEnding(t, c.Do(harness.Extended("ROLLBACK")), "", "I")
+					}
+					console.MustQuery(t, "RESUME")
+					expectValues(t, c, "TABLE keyless")
+					c.Close()
+				}
+			}
+		}
+	})
+}
+
+func TestChainedBlockKeepsItsModesWithoutItsBackend(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, _ *faultlink.Relay) {
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+		c.MustQuery(t, "TABLE keyless")
+		c.MustQuery(t, "COMMIT AND CHAIN")
+		s.behind.Exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'")
+		s.proxy.AwaitLog(t, "lost a backend")
+		expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only", "repeatable read", "on")
+	})
+}

@@ -62,3 +62,21 @@ func TestLockOnAnotherSequenceHoldsNobodyUp(t *testing.T) {
 		})
 	})
 }
+
+func TestLockedSequenceIsForgottenWhenPinsAreScarce(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		c, migration := s.proxied.Dial(t), s.behind.Dial(t)
+		c.MustQuery(t, "SELECT nextval('spare')")
+		takeAllPins(t, s)
+		c.MustQuery(t, "BEGIN; SELECT nextval('child_id_seq'), nextval('spare')")
+		harness.Must(t, migration.Send(harness.Query("BEGIN; ALTER SEQUENCE spare CACHE 1")))
+		awaitLockWait(t, s.behind, "spare")
+		c.MustQuery(t, "COMMIT")
+		c.MustQuery(t, "TABLE keyless")
+		migration.Receive()
+		migration.MustQuery(t, "COMMIT")
+		expectEnding(t, c.Query("SELECT currval('spare')"), undrawn, "I")
+		expectEnding(t, c.Query(readLastval), undrawn, "I")
+		expectValues(t, c, "SELECT currval('child_id_seq')", "1")
+	})
+}

@@ -110,11 +110,12 @@ func TestQuotesMakeNoKeyword(t *testing.T) {
 
 func TestPostgresJSIsKnownByItsLogin(t *testing.T) {
 	for params, want := range map[string]bool{
-		"user u database d client_encoding UTF8 application_name shop":               true,
-		"user u database d client_encoding UTF8 application_name shop datestyle ISO": false, // lib/pq
-		"user u database d application_name postgres.js client_encoding UTF8":        false,
+		"user u database d client_encoding UTF8 application_name shop":                    true,
+		"user u database d client_encoding UTF8 application_name shop datestyle ISO":      true,
+		"user u database d client_encoding UTF8 application_name shop datestyle ISO,+MDY": false, // lib/pq
+		"user u database d application_name postgres.js client_encoding UTF8":             false,
 	} {
-		s, err := parseStartup(protocolMajor<<16, []byte(strings.ReplaceAll(params, " ", "\x00")+"\x00\x00"))
+		s, err := parseStartup(protocolMajor<<16, []byte(strings.NewReplacer(" ", "\x00", "+", " ").Replace(params)+"\x00\x00"))
 		if err != nil || s.postgresJS != want {
 			t.Errorf("%s gave %+v, %v", params, s, err)
 		}

@@ -55,7 +55,7 @@ func readPacket(r io.Reader) (code uint32, body []byte, err error) {
 		return 0, nil, err
 	}
 	if length < 8 || length-4 > backend.MaxStartup {
-		return 0, nil, violation("invalid length of startup packet")
+		return 0, nil, errors.New("invalid length of startup packet") // which a server does not answer
 	}
 	body = make([]byte, length-4)
 	if _, err := io.ReadFull(r, body); err != nil {
@@ -112,7 +112,7 @@ type startup struct {
 }
 
 // postgresJS matches how that driver begins its parameters, whatever the application's name. lib/pq could
-// come in the same order, but always sets datestyle.
+// come in the same order, but always sets datestyle, and to one value.
 var postgresJS = regexp.MustCompile(`^user\0[^\0]*\0(database\0[^\0]*\0)?client_encoding\0UTF8\0application_name\0`)
 
 func parseStartup(version uint32, body []byte) (*startup, error) {
@@ -129,7 +129,7 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 	cut := func(name string) string { return name[:min(len(name), maxName)] }
 	s := &startup{
 		database: cut(cmp.Or(params["database"], params["user"])), user: cut(params["user"]),
-		params: params, minor: min(minor, newestMinor), postgresJS: postgresJS.Match(body) && params["datestyle"] == "",
+		params: params, minor: min(minor, newestMinor), postgresJS: postgresJS.Match(body) && params["datestyle"] != "ISO, MDY",
 	}
 	if s.user == "" {
 		return nil, wire.Fatalf("28000", "no PostgreSQL user name specified in startup packet")

@@ -5,3 +5,6 @@ func IsReserved(word string) bool { return wordClasses[word] == reservedUse && w
 
 // IsKeyword reports whether a word in lower case needs quotes to name a table.
 func IsKeyword(word string) bool { return wordClasses[word] >= typeOrFunc }
+
+// IsNoName reports whether some version refuses a lower-case word, without quotes, as the name of a table, channel or statement.
+func IsNoName(word string) bool { return wordClasses[word] > columnOnly }

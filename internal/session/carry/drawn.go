@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -15,12 +14,12 @@ import (
 // without the value if it cannot be read.
 
 // cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
-// its lock timeout in milliseconds, and its loops. The condition for that error, 55000, also catches the rest of its
+// what to do if lastval's sequence is locked, and its loops. The condition for that error, 55000, also catches the rest of its
 // class, which includes a lock timeout.
-const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_catalog.set_config('lock_timeout', '%d', true)); BEGIN
+const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_catalog.set_config('lock_timeout', '1', true)); BEGIN
 PERFORM ` + survivesErrors + `;
 BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
-EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN RAISE;
+EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN %s;
 WHEN object_not_in_prerequisite_state THEN s := NULL; END;
 %s END$$`
 
@@ -50,17 +49,22 @@ type Draws struct {
 	Drops   bool // and the sequence may be gone, which leaves no sign of the draw
 }
 
-// ProbeSQL returns the probe that works whatever was drawn. It waits so long for each lock.
-func (q *Sequences) ProbeSQL(d Draws, lockWait time.Duration) string {
+// ProbeSQL returns the probe that works whatever was drawn. It waits for no lock. If a named sequence has one, it fails or else forgets that value.
+func (q *Sequences) ProbeSQL(d Draws, forgets bool) string {
+	const forget = "RAISE INFO '%', s"
+	lastLocked, namedLocked := "RAISE", "RAISE lock_not_available"
+	if forgets {
+		lastLocked, namedLocked = "RAISE INFO '0'", forget
+	}
 	named := OIDArray(d.Named)
 	if d.Unnamed || len(d.Named) > 1 {
 		named = "pg_catalog.array_cat(" + lastSQL + ", " + named + ")"
 	}
-	loops := fmt.Sprintf(currvalLoop, named, "RAISE lock_not_available")
+	loops := fmt.Sprintf(currvalLoop, named, namedLocked)
 	if d.Unnamed {
-		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, OIDArray(oidsOf(q.recent()))), "RAISE INFO '%', s")
+		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, OIDArray(oidsOf(q.recent()))), forget)
 	}
-	return fmt.Sprintf(cautiousProbe, lockWait.Milliseconds(), loops)
+	return fmt.Sprintf(cautiousProbe, lastLocked, loops)
 }
 
 func oidsOf(values []merge.SequenceValue) (oids []uint32) {

@@ -217,7 +217,7 @@ func (sc *scanner) word() (opensBlock bool) {
 	case next == '(':
 		sc.call(name)
 	case sc.afterFrom, field:
-		sc.out.reaches = true
+		sc.out.reaches, sc.out.Reads = true, sc.out.Reads || sc.afterFrom
 	}
 	sc.afterFrom = sc.afterFrom && (sc.punct() == '.' || keyword && string(name) == "only")
 	return keyword && sc.keyword(name)

@@ -18,6 +18,7 @@ type Summary struct {
 	Early         bool // it has a statement that belongs ahead of its transaction's snapshot
 	ShowsPID      bool // it selects pg_backend_pid()
 	Overflows     bool // it has more commands than can be followed
+	Reads         bool // it names a relation in a FROM clause
 	Writes        bool // it names a relation to change
 	Fills         bool // it may fill in a default, or it calls nextval or setval
 	Signal        Signal

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -15,23 +16,39 @@ import (
 // pidLen is the size of the process ID with which a notification starts.
 const pidLen = 4
 
-// run owns the feed's backend until that fails or ctx ends.
-func (f *feed) run(ctx context.Context, login backend.Login) error {
+// connect returns a backend that has answered. An idle one may have gone unnoticed.
+func (f *feed) connect(ctx context.Context, login backend.Login) (*pool.Lease, error) {
 	// The role's own settings must not end or hold up a backend that others share.
 	settings := backend.Settings{}.With("application_name", "pgcarpool listen").With("client_encoding", Unconverted).
 		With("idle_session_timeout", "0").With("statement_timeout", "0").With("exit_on_error", "off").
 		With("default_transaction_deferrable", "off")
-	lease, err := f.hub.pool.Acquire(ctx, pool.Listen, login, settings)
+	for began := time.Now(); ; {
+		lease, err := f.hub.pool.Acquire(ctx, pool.Listen, login, settings)
+		if err != nil {
+			return nil, err
+		}
+		want := settings
+		if lease.Conn.TransactionLimit() > 0 {
+			want = want.With("transaction_timeout", "0")
+		}
+		if err = lease.Conn.Configure(ctx, want); err == nil {
+			return lease, nil
+		}
+		lease.Discard()
+		if _, refused := wire.Refusal(err); refused || ctx.Err() != nil || time.Since(began) >= f.hub.pool.Patience(pool.Listen) {
+			return nil, fmt.Errorf("configure the backend: %w", err)
+		}
+	}
+}
+
+// run owns the feed's backend until that fails or ctx ends.
+func (f *feed) run(ctx context.Context, login backend.Login) error {
+	lease, err := f.connect(ctx, login)
 	if err != nil {
 		return err
 	}
 	defer lease.Discard()
-	if lease.Conn.TransactionLimit() > 0 {
-		settings = settings.With("transaction_timeout", "0")
-	}
-	if err := lease.Conn.Configure(ctx, settings); err != nil {
-		return fmt.Errorf("configure the backend: %w", err)
-	}
+
 	// Writing has a goroutine of its own because the server may be blocked on sending notifications.
 	var writer sync.WaitGroup
 	defer writer.Wait()

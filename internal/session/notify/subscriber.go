@@ -133,6 +133,13 @@ func (s *Subscriber) Channels() []string {
 	return slices.SortedFunc(maps.Keys(s.channels), func(a, b string) int { return s.channels[a] - s.channels[b] })
 }
 
+// Lost returns the FATAL error that has ended the subscription, or nil.
+func (s *Subscriber) Lost() *wire.Error {
+	s.hub.mu.Lock()
+	defer s.hub.unlock()
+	return s.lost
+}
+
 // Sync returns once every notification that was committed before the call is due, or Take has their loss to report.
 // Its error is ctx's.
 func (s *Subscriber) Sync(ctx context.Context) error {

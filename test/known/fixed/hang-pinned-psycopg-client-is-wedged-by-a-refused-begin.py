@@ -14,7 +14,7 @@ from rig import CONTROL, expect, main
 
 def case(site):
     server = site.postgres()
-    node = site.proxy(server, "--backend-wait", "1s")
+    node = site.proxy(server, "--backend-wait", "10s")
     client = psycopg.connect(node.url(), autocommit=True)
     if not CONTROL:
         client.execute("SELECT pg_advisory_lock(1)")

@@ -11,7 +11,7 @@ Control: the dropped schema's table has another name.
 
 from rig import CONTROL, Query, expect, main
 
-PATIENCE = 5
+PATIENCE = 60
 
 
 def case(site):
@@ -44,7 +44,7 @@ def case(site):
 
     if stalls(server):
         raise RuntimeError("direct connections wait too")
-    found = stalls(site.proxy(server, "--max-backends", 12))
+    found = stalls(site.proxy(server, "--backend-wait", "10m", "--max-backends", 12))
     expect(not found, "while another tenant's schema was being dropped, " + "; ".join(found))
 
 

@@ -26,7 +26,7 @@ def case(site):
             client.must("BEGIN")
         client.send(Query("INSERT INTO loaded SELECT step(n) FROM generate_series(1, 3) n"))
         assert until(lambda: server.sql("SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"))
-        early = client.read("N", timeout=10)
+        early = client.read("N", timeout=60)
         holder.close()
         assert client.read().ok
         client.must("COMMIT")

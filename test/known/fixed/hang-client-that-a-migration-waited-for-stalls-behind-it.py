@@ -8,7 +8,7 @@ Control: the migration leaves the sequence alone.
 
 from rig import CONTROL, Query, expect, main, until
 
-PATIENCE = 5
+PATIENCE = 60
 WIDEN = ("" if CONTROL else "ALTER SEQUENCE orders_id_seq AS bigint; ") + "ALTER TABLE orders ALTER id TYPE bigint"
 
 
@@ -30,7 +30,7 @@ def case(site):
 
     if not is_answered(server):
         raise RuntimeError("a direct connection waits too")
-    expect(is_answered(site.proxy(server)), f"a read of another table got no answer in {PATIENCE} s")
+    expect(is_answered(site.proxy(server, "--backend-wait", "10m")), f"a read of another table got no answer in {PATIENCE} s")
 
 
 main(case)

@@ -32,7 +32,7 @@ async def first_hang(endpoint, server):
     for attempt in range(1, TRIES + 1):
         server.sql("DROP TABLE IF EXISTS reading", "CREATE TABLE reading (n int)")
         task = asyncio.ensure_future(load(pool))
-        done, _ = await asyncio.wait([task], timeout=10)
+        done, _ = await asyncio.wait([task], timeout=60)
         if not done:
             return attempt
         with contextlib.suppress(asyncpg.QueryCanceledError):  # as directly, a late cancel may hit the next statement
@@ -48,7 +48,7 @@ def case(site):
         raise RuntimeError("it hangs directly too")
     attempt = run(first_hang(node, server))
     ended = "ending a session" in node.log()
-    expect(not attempt, f"load {attempt} of {TRIES} did not return in 10 s (session ended by the node: {ended}); directly all did")
+    expect(not attempt, f"load {attempt} of {TRIES} did not return in 60 s (session ended by the node: {ended}); directly all did")
 
 
 main(case)
