@@ -56,8 +56,8 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 	if await(c.lane(), patience) {
 		return false
 	}
-	r.Arrived = e.now()
-	c.waiter.restart(r.Arrived, e.config.ParkTimeout)
+	r.arrived = e.now()
+	c.waiter.restart(r.arrived, e.config.ParkTimeout)
 	stop := c.waiter.interrupted()
 	if stop != nil {
 		c.stop(stop)

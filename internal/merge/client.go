@@ -78,7 +78,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		c.result.reset(Pass)
 		return
 	}
-	c.row.Arrived, c.row.pause = now, c.pace.Arrive(now)
+	c.row.Received, c.row.arrived, c.row.pause = now, now, c.pace.Arrive(now)
 	c.engine.metrics.parked.Add(1)
 	c.template = t
 	c.attempt()
@@ -199,7 +199,7 @@ func (c *Client) admit() (*template, *verdict) {
 		c.pass(reasonCompiles)
 	case v.plan.Code != nil && v.plan.Code.Notifies && c.request.Listens:
 		c.pass(reasonListens)
-	case v.shape.isResting(c.row.Arrived):
+	case v.shape.isResting(c.row.arrived):
 		c.pass(reasonResting)
 	default:
 		return under, v
@@ -211,16 +211,16 @@ func (c *Client) admit() (*template, *verdict) {
 func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	r := c.request
 	if row.UTC = c.scopes.utc; v.plan.Code != nil {
-		row.FirstUse = c.firstUse(v.shape, row.Arrived)
+		row.FirstUse = c.firstUse(v.shape, row.arrived)
 	}
 	row.fill(v, parameters{r.bind(), c.literals})
-	if row.bytes > maxRow || v.shape.table.nearEnd(row.Arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
+	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 		return false
 	}
 	if r.retyped(v.description) {
-		c.result = *cmp.Or(c.confirm(under, v, row.Arrived), stopRetyped)
+		c.result = *cmp.Or(c.confirm(under, v, row.arrived), stopRetyped)
 		return false
 	}
 	row.suspect = row.suspect || !row.passesScreen()
@@ -252,7 +252,7 @@ func (c *Client) park(v *verdict) {
 	c.parked, row.outcome = v, Gone
 	row.abandoned.Store(false)
 	row.returned.Store(false)
-	if key := row.route(row.Arrived); c.queue == nil || c.queue.key != key || c.queue.forgotten.Load() {
+	if key := row.route(row.arrived); c.queue == nil || c.queue.key != key || c.queue.forgotten.Load() {
 		c.queue = c.engine.queueFor(key)
 	}
 	c.queue.park(row, !c.waiter.noBlock)

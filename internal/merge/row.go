@@ -24,6 +24,7 @@ type row struct {
 	shape     *shape
 	binding   *plan.Binding
 	bytes     int
+	arrived   time.Duration // or came back from a wait for a backend
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
 	lockedAt  time.Duration // since when each try has found its table locked; zero if the last has not
@@ -151,5 +152,5 @@ func (r *row) release() {
 }
 
 func (r *row) entry() batch.Entry[*row] {
-	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.Arrived, Pause: r.pause}
+	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Pause: r.pause}
 }

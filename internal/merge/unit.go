@@ -58,7 +58,7 @@ func (c *Client) attemptUnit() {
 // addMember fills the row of the current statement, or else sets c.result.
 func (c *Client) addMember(m *member) bool {
 	first, u := &c.row, c.row.unit
-	m.row.Arrived, m.row.Statement = first.Arrived, m.statement
+	m.row.arrived, m.row.Statement = first.arrived, m.statement
 	under, v := c.admit()
 	if m.verdict = v; v == nil {
 		return false

@@ -8,10 +8,10 @@ Cases: `loss-rows-keyed-by-a-rounded-clock-timestamp-are-dropped`, `loss-rows-ke
 
 **Considered.** Passing all such inserts through, or replaying them. Rows that wait for backends during a stall then still start together.
 
-**Fix.** If such a key is made of `now()`, a row's time is the flush's start less the time that the row has waited in the node. The server's clock still gives it. If it is made of the running clock, the insert passes through.
+**Fix.** If such a key is made of `now()`, rows that are equal in the rest of it get the flush's start less the time that each has waited in the node. The server's clock still gives it. If it is made of the running clock, the insert passes through.
 
-**Cost.** The first kind loses `COPY` and arrays, and the second does not merge.
+**Cost.** Those rows lose `COPY` and arrays, and the second kind does not merge.
 
-**Left open.** Inserts that pass through start together if they have waited for backends: `loss-passed-rows-keyed-by-a-rounded-time-meet-after-a-stall`.
+**Left open.** Inserts that pass through, or have been blocked by a lock, start together if they have waited for backends: `loss-passed-rows-keyed-by-a-rounded-time-meet-after-a-stall`.
 
 **Test.** `TestRoundedTimeInAKeyIsThatOfTheRowsArrival`. The cases count rows that are paced by sleeps, so they are not kept.

@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,6 +65,7 @@ func TestRoundedVersionsOfARowShareNoCommit(t *testing.T) {
 }
 
 // Rows that have waited for each other must not get the same rounded time, as their key, if they were sent at different ones.
+// Any other row keeps its transaction's.
 func TestRoundedTimeInAKeyIsThatOfTheRowsArrival(t *testing.T) {
 	eachNamed(t, map[string]string{
 		"now":                   "timestamptz(3) DEFAULT now()",
@@ -72,7 +74,7 @@ func TestRoundedTimeInAKeyIsThatOfTheRowsArrival(t *testing.T) {
 		"the running clock cut": "timestamptz DEFAULT date_trunc('milliseconds', clock_timestamp())",
 	}, func(t *testing.T, column string) {
 		eachStage(t, []string{"CREATE TABLE t (k int, at " + column + ", PRIMARY KEY (k, at))"}, func(t *testing.T, s *stage) {
-			row, c := numbered("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING"), s.crowd(s.proxied(), 1)
+			row, c := numbered("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING"), s.crowd(s.proxied(), 3)
 			if c.decide(row); strings.Contains(column, "clock_timestamp") { // whose time the node cannot choose
 				if s.proxy.Merges(t, func() { c.exchange(0, row) }) {
 					t.Error("the row has merged")
@@ -81,18 +83,22 @@ func TestRoundedTimeInAKeyIsThatOfTheRowsArrival(t *testing.T) {
 			}
 			resume := s.paused()
 			sent := s.admin("SELECT now() - interval '1 ms'")[0]
-			harness.Must(t, c.clients[0].Send(row(-1)))
-			harness.Eventually(t, "the row to be parked", func() bool { return s.metrics().Parked() == 1 })
-			s.admin("SELECT pg_sleep(0.05)")
+			for i, key := range []int{-1, -1, -2} {
+				harness.Must(t, c.clients[i].Send(row(key)))
+				harness.Eventually(t, "the row to be parked", func() bool { return s.metrics().Parked() > i })
+				s.admin("SELECT pg_sleep(0.05)")
+			}
 			s.admin("BEGIN; LOCK t IN SHARE MODE") // which holds the flush, so that its start can be read
 			resume()
 			harness.Eventually(t, "the flush to wait", func() bool { return s.flushWaiters() == 1 })
 			began := s.watcher.MustQuery(t, "SELECT extract(epoch FROM xact_start) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'")[0]
 			s.admin("COMMIT")
-			expect(t, c.clients[0], "")
-			if s.count("SELECT count(*) FROM t WHERE k = -1 AND at >= '"+sent+"' AND extract(epoch FROM at) < "+began+" - 0.045") != 1 {
-				t.Errorf("the row was sent at %s, its flush began at %s, and the table has %v", sent, began, s.tables.dump(t))
+			for _, client := range c.clients {
+				expect(t, client, "")
 			}
-		}, harness.OutwaitLocks...)
+			if s.count("SELECT count(*) FROM t WHERE k < 0 AND at >= '"+sent+"' AND (k = -1) = (extract(epoch FROM at) < "+began+" - 0.045)") != len(c.clients) {
+				t.Errorf("the rows were sent from %s, their flush began at %s, and the table has %v", sent, began, s.tables.dump(t))
+			}
+		}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 	})
 }

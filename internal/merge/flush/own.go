@@ -51,8 +51,8 @@ func (p *program) own(piece *piece) {
 		bind := &p.bind
 		bind.Statement = p.add(&form.own, s)
 		tick := int64(r.tick())
-		if shape.Plan.Backdated {
-			tick += (r.Arrived - p.job.Now).Microseconds()
+		if r.backdated {
+			tick += (r.Received - p.job.Now).Microseconds()
 		}
 		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(tick)))
 		bind.Params, bind.ParamFormats = append(bind.Params[:0], p.scratch), append(bind.ParamFormats[:0], wire.Binary)

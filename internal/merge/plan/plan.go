@@ -69,8 +69,8 @@ type Plan struct {
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
-	// Backdated says that a key has a rounded now(). That is then the time at which the row reached the node, as it would be alone.
-	Backdated bool
+	// TimedKeys has the other slots of each key with a rounded now(). Rows that are equal in those would meet in one flush.
+	TimedKeys [][]int
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool

@@ -108,10 +108,20 @@ func (b *builder) vetTimedKeys() {
 			case c.otherClock, b.sharesTime, Events(b.Insert)&catalog.OnUpdate != 0:
 				b.note(refuse("Send the time as a parameter, or give the column the default now().", "column %s is part of a key, and may get a rounded or shared time", name))
 			default:
-				b.plan.Backdated, b.plan.OwnOnly = true, true
+				b.plan.TimedKeys = append(b.plan.TimedKeys, b.comparedSlots(key))
 			}
 		}
 	}
+}
+
+// comparedSlots returns those of a key's slots whose values are equal only if their cells are.
+func (b *builder) comparedSlots(key catalog.Key) (slots []int) {
+	for _, name := range key.Columns {
+		if c := b.columns[name]; c.direct && !c.changed && b.equalIsSame(c) {
+			slots = append(slots, c.slots...)
+		}
+	}
+	return slots
 }
 
 // vetOncePerKey refuses a statement whose rows must be kept apart by a key that the proxy cannot compare.
