@@ -30,8 +30,11 @@ func TestRoundedVersionsOfARowShareNoCommit(t *testing.T) {
 		return sql
 	}
 	eachNamed(t, map[string][]string{
-		"the running clock":     {coarse, upsert + "at = clock_timestamp()"},
-		"in an update":          {coarse + stored, "UPDATE t SET at = clock_timestamp() WHERE k = 1"},
+		"the running clock":   {coarse, upsert + "at = clock_timestamp()"},
+		"in an update":        {coarse + stored, "UPDATE t SET at = clock_timestamp() WHERE k = 1"},
+		"rounded by a reader": {precise + stored, "UPDATE t SET at = clock_timestamp() WHERE k = 1"},
+		"a partial key": {"CREATE TABLE t (k int, v int, at timestamptz(3)); CREATE UNIQUE INDEX ON t (k) WHERE v > 0",
+			"INSERT INTO t VALUES (1, 1) ON CONFLICT (k) WHERE v > 0" + stamp, "INSERT INTO t VALUES (1, 2) ON CONFLICT (k) WHERE v > 0" + stamp},
 		"as the default":        {coarse, upsert + "at = DEFAULT"},
 		"through EXCLUDED":      {coarse, upsert + "at = EXCLUDED.at"},
 		"in a function":         {coarse + "CREATE FUNCTION f() RETURNS timestamptz RETURN clock_timestamp()", upsert + "at = f()"},
@@ -71,6 +74,7 @@ func TestRoundedTimeInAKeyIsThatOfTheRowsArrival(t *testing.T) {
 		"now":                   "timestamptz(3) DEFAULT now()",
 		"now, cut":              "timestamptz DEFAULT date_trunc('milliseconds', now())",
 		"the running clock":     "timestamptz(3) DEFAULT clock_timestamp()",
+		"with a random digit":   "text DEFAULT to_char(clock_timestamp(), 'SSSSMS') || floor(random() * 10)",
 		"the running clock cut": "timestamptz DEFAULT date_trunc('milliseconds', clock_timestamp())",
 	}, func(t *testing.T, column string) {
 		eachStage(t, []string{"CREATE TABLE t (k int, at " + column + ", PRIMARY KEY (k, at))"}, func(t *testing.T, s *stage) {

@@ -142,11 +142,11 @@ WITH RECURSIVE named AS (
          (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END),
          (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END)
 ), keys AS (
-  SELECT pg_catalog.min(indexrelid) AS oid, name, plain, columns FROM (
+  SELECT pg_catalog.min(indexrelid) AS oid, name, exact, whole, columns FROM (
     SELECT indexrelid,
       CASE WHEN own THEN (
         SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')) END AS name,
-      own AND NOT indisexclusion AND indisvalid AND indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
+      own AND NOT indisexclusion AND indisvalid AND indexprs IS NULL AND NOT EXISTS (
         SELECT FROM pg_catalog.generate_series(0, indnkeyatts - 1) i
         WHERE NOT ( -- another type's default class may serve the column too, as that of char does for text
           SELECT opcdefault AND ((SELECT typtype = 'p' FROM pg_catalog.pg_type WHERE oid = opcintype) OR opcintype = (
@@ -154,13 +154,14 @@ WITH RECURSIVE named AS (
               SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE oid END FROM pg_catalog.pg_type
               WHERE oid = (SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) own(base)))
           FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
-           OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) AS plain,
+           OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) AS exact,
+      indpred IS NULL AS whole,
       ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped
           AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
         ORDER BY pg_catalog.array_position(indkey::int2[], attnum), attnum) AS columns
     FROM indexes WHERE indisunique OR indisexclusion) k
-  GROUP BY name, plain, columns
+  GROUP BY name, exact, whole, columns
 )
 SELECT pg_catalog.json_build_object(
   'oid', t.oid::int8,
@@ -218,7 +219,7 @@ SELECT pg_catalog.json_build_object(
     SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
     FROM expressions ORDER BY place, attnum, tree),
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c' ORDER BY oid),
-  'keys', ARRAY(SELECT pg_catalog.json_build_object('constraint', name, 'plain', plain, 'columns', columns) FROM keys ORDER BY oid),
+  'keys', ARRAY(SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns) FROM keys ORDER BY oid),
   'foreignKeys', ARRAY(
     SELECT (
       SELECT pg_catalog.json_build_object(

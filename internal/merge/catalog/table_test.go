@@ -61,7 +61,7 @@ func TestFacts(t *testing.T) {
 			CREATE TABLE child (id smallint REFERENCES t)`)
 		query := queryOn(t, db.Pgx(t))
 		table := read(t, query, "t")
-		same(t, "keys", table.Keys, []catalog.Key{{Constraint: "t_pkey", Columns: []string{"id"}, Plain: true}, {Constraint: "backwards", Columns: []string{"b", "a"}, Plain: true}})
+		same(t, "keys", table.Keys, []catalog.Key{{Constraint: "t_pkey", Columns: []string{"id"}, Plain: true, Exact: true}, {Constraint: "backwards", Columns: []string{"b", "a"}, Plain: true, Exact: true}})
 		if s := table.Columns[0].Sequences[0]; s.Min != -9 || s.Max != -1 || s.Increment != -2 || !s.Cycles || len(table.Column("n").Sequences) != 1 {
 			t.Errorf("the sequence is %+v", s)
 		}
@@ -125,7 +125,7 @@ func TestPartitionsAddNoFacts(t *testing.T) {
 			END LOOP; END $$`)
 		harness.Must(t, db.Pgx(t).PgConn().Exec(t.Context(), "BEGIN; LOCK t7").Close())
 		table := read(t, queryOn(t, db.Pgx(t)), "t")
-		same(t, "keys", table.Keys, []catalog.Key{{Constraint: "t_pkey", Columns: []string{"k"}, Plain: true}, {Columns: []string{"a"}}})
+		same(t, "keys", table.Keys, []catalog.Key{{Constraint: "t_pkey", Columns: []string{"k"}, Plain: true, Exact: true}, {Columns: []string{"a"}}})
 		same(t, "triggers", len(table.Fired(catalog.OnUpdate)), 1)
 		same(t, "members and expressions", []int{len(table.Members), len(table.Expressions)}, []int{31, 5})
 	})

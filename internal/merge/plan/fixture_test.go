@@ -38,7 +38,7 @@ func events() *catalog.Table {
 		},
 		Expressions: []catalog.Expression{{Place: "the default of column at", Column: 5, Text: "now()", Calls: []uint32{nowOID}}},
 		Checks:      []string{"(seq >= 0)"},
-		Keys:        []catalog.Key{{Columns: []string{"id"}, Plain: true}, {Constraint: "natural", Columns: []string{"flow", "seq"}, Plain: true}},
+		Keys:        []catalog.Key{{Columns: []string{"id"}, Plain: true, Exact: true}, {Constraint: "natural", Columns: []string{"flow", "seq"}, Plain: true, Exact: true}},
 	}
 	t.Columns[0].Identity = catalog.IdentityAlways
 	t.Columns[0].Sequences = []catalog.Sequence{{OID: 101, Drawable: true, Readable: true, Cache: 1, Min: 1, Max: math.MaxInt64, Increment: 1}}

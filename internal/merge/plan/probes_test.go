@@ -9,7 +9,7 @@ import (
 
 func TestOnlyTheKeysThatAnErrorMayMeanAreProbed(t *testing.T) {
 	p := insert{row: "(flow, seq, note) VALUES ($1, $2, $3)", params: []uint32{text, integer, text}, alter: func(t *catalog.Table) {
-		t.Keys = append(t.Keys, catalog.Key{Constraint: "noted", Columns: []string{"note"}, Plain: true})
+		t.Keys = append(t.Keys, catalog.Key{Constraint: "noted", Columns: []string{"note"}, Plain: true, Exact: true})
 	}}.plan(t)
 	for name, want := range map[string][2]bool{"natural": {true, false}, "noted": {false, true}, "a partition's": {true, true}, "": {true, true}} {
 		keys := p.KeysNamed(name)

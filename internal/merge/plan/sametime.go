@@ -16,7 +16,10 @@ import (
 // clients sent them, and two writes of one row a whole commit. So a time that may be rounded no longer tells them apart, as a
 // key or as a version. Any time counts as rounded unless it plainly keeps its microseconds.
 
-var runningClocks = []string{"clock_timestamp", "uuid_extract_timestamp"}
+var (
+	runningClocks = []string{"clock_timestamp", "uuid_extract_timestamp"}
+	idMakers      = []string{"nextval", "gen_random_uuid", "uuidv4", "uuid_generate_v4"}
+)
 
 func callsAny(work *plain.Work, names []string) bool {
 	return work != nil && slices.ContainsFunc(work.Calls, func(call plain.Call) bool { return slices.Contains(names, call.Name) })
@@ -29,10 +32,10 @@ func (b *builder) leadsTo(names, asked []string) bool {
 	})
 }
 
-// callsClock reports whether asked led to a function that gives c another time than the row's own. An ID that also has a random
-// or drawn part does not rely on that.
+// callsClock reports whether asked led to a function that gives c another time than the row's own. An ID that also has a drawn
+// part, or many random bits, does not rely on that.
 func (b *builder) callsClock(c *column, asked []string) bool {
-	isID := c.Type == pgtype.UUIDOID || c.Type != 0 && !b.temporalOID(c.Type) && b.leadsTo(timelessFunctions, asked)
+	isID := c.Type == pgtype.UUIDOID || c.Type != 0 && !b.temporalOID(c.Type) && b.leadsTo(idMakers, asked)
 	return b.callsShared(asked) || !isID && b.leadsTo(runningClocks, asked)
 }
 
@@ -127,18 +130,32 @@ func (b *builder) comparedSlots(key catalog.Key) (slots []int) {
 // vetOncePerKey refuses a statement whose rows must be kept apart by a key that the proxy cannot compare.
 func (b *builder) vetOncePerKey() {
 	p := &b.plan
-	if !p.OncePerKey || len(b.refusals) > 0 {
-		return
-	}
-	unseen := func(name string) bool {
-		c := b.columns[name]
-		changes := func(a sqltext.Assignment) bool { return a.Column == name && !b.leavesUnchanged(c, a.Value) }
-		return !c.direct || c.base.modifier >= 0 && c.base.OID != pgtype.VarcharOID || slices.ContainsFunc(b.Insert.Conflict.Set, changes)
-	}
-	if conflict := b.Insert.Conflict; p.LooseKeys || len(p.Keys) != 1 ||
-		!p.Keyed() && (conflict.Columns == nil && conflict.Constraint == "" || slices.ContainsFunc(b.conflictKey(), unseen)) {
+	if p.OncePerKey && len(b.refusals) == 0 && (p.Keyed() && p.LooseKeys || !p.Keyed() && !b.seesConflictKey()) {
 		b.note(refuse("Find the row by a key of integers, UUIDs or plain text.", "it writes a rounded or shared time, and two spellings of its key may be equal"))
 	}
+}
+
+// seesConflictKey reports whether two upserts meet the same row only if their cells for its key are equal. See flush.Row.HasPlainKey too.
+func (b *builder) seesConflictKey() bool {
+	conflict, key := b.Insert.Conflict, b.conflictKey()
+	var sent []string
+	for _, name := range key {
+		c := b.columns[name]
+		changes := func(a sqltext.Assignment) bool { return a.Column == name && !b.leavesUnchanged(c, a.Value) }
+		exact := c.direct && c.hasOneSpelling() && (c.base.modifier < 0 || c.base.OID == pgtype.VarcharOID)
+		if slices.ContainsFunc(conflict.Set, changes) || len(c.slots) > 0 && !exact {
+			return false
+		} else if len(c.slots) > 0 {
+			sent = append(sent, name)
+		}
+	}
+	within := func(some, all []string) bool {
+		return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
+	}
+	conditional := conflict.Columns == nil && conflict.Constraint == "" // key then has the condition's columns too
+	return len(key) > 0 && len(b.plan.Keys) == 1 && !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool {
+		return within(k.Columns, key) && (!k.Exact || conditional && !within(sent, k.Columns))
+	})
 }
 
 // vetTimedWrites refuses a function that may leave a row out, refuse or overwrite one, or give one a version twice, because two

@@ -28,7 +28,7 @@ type InUnit struct {
 
 const hintByItself = "Send each row by itself, in autocommit."
 
-var timelessFunctions = []string{"nextval", "random", "gen_random_uuid", "uuidv4", "uuid_generate_v4"}
+var timelessFunctions = append([]string{"random"}, idMakers...)
 
 func (b *builder) buildInUnit() {
 	p := &b.plan

@@ -66,7 +66,8 @@ func (b *builder) assignment(c *column, e sqltext.Expr) (string, error) {
 		return "", errCollapses
 	}
 	sql, timed, err := b.tailExpression(e, c)
-	timed, coarse := timed || b.callsClock(c, funcNames(e)), false
+	coarse := b.callsClock(c, funcNames(e)) // alone it is read under the row's lock, so a reader may round it
+	timed = timed || coarse
 	for _, ref := range e.Columns {
 		if from := b.excluded(&ref); from != nil && from.timed {
 			timed, coarse = true, coarse || from.coarse
@@ -89,7 +90,7 @@ func (b *builder) defaultAssignment(c *column) (string, error) {
 	}
 	sql, spelled, err := b.defaultSQL(def)
 	c.setToTime = b.readsClock(def) || b.callsClock(c, askedBy(def))
-	b.plan.OncePerKey = b.plan.OncePerKey || c.setToTime && b.coarseTime(c, sql, nil)
+	b.plan.OncePerKey = b.plan.OncePerKey || b.callsClock(c, askedBy(def)) || c.setToTime && b.coarseTime(c, sql, nil)
 	if !spelled {
 		sql = "DEFAULT"
 	}
@@ -120,6 +121,9 @@ var sameIfEqual = []uint32{pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID, pg
 // equalIsSame reports whether a key finds two of c's values equal only if a foreign key's action sees no change between them.
 func (b *builder) equalIsSame(c *column) bool {
 	ownEquality := func(k catalog.Key) bool { return !k.Plain && slices.Contains(k.Columns, c.Name) }
-	return (value.IsInteger(c.base.OID) || slices.Contains(sameIfEqual, c.base.OID)) &&
-		(c.Collation == 0 || c.Collation == defaultCollation) && !slices.ContainsFunc(b.Table.Keys, ownEquality)
+	return c.hasOneSpelling() && !slices.ContainsFunc(b.Table.Keys, ownEquality)
+}
+
+func (c *column) hasOneSpelling() bool {
+	return (value.IsInteger(c.base.OID) || slices.Contains(sameIfEqual, c.base.OID)) && (c.Collation == 0 || c.Collation == defaultCollation)
 }
