@@ -26,8 +26,8 @@ const minRowsAhead = 32
 
 // mayOutrunClock reports whether the rows need a prelude for that. Over arrays one takes half a microsecond, and with an index about a whole.
 func (p *program) mayOutrunClock() bool {
-	unindexed := func(t *Table) bool { return len(t.facts.Indexed) == 0 && !t.runsCode }
-	return len(p.rows) >= 16*minRowsAhead || len(p.rows) >= minRowsAhead && slices.ContainsFunc(p.tables, unindexed)
+	unindexed := func(s shaped) bool { return len(s.Plan.Table.Indexed) == 0 && s.Plan.Code == nil }
+	return len(p.rows) >= 16*minRowsAhead || len(p.rows) >= minRowsAhead && slices.ContainsFunc(p.shapes, unindexed)
 }
 
 var ageStatement = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp()", light: true}
