@@ -107,9 +107,14 @@ func (s *session) redate(st *prepared.Statement) {
 	st.Reading = now
 }
 
-// isDated reports whether a statement's literals would be read differently now than when it was parsed.
+// isDated reports whether a statement's literals or names would be read differently now than when it was parsed.
 func (s *session) isDated(st *prepared.Statement) bool {
-	return st.Parsing != s.parsing && s.summaryOf(st).Strings && st.Summary.Plannable
+	if st.Parsing == s.parsing || !s.summaryOf(st).Plannable {
+		return false
+	}
+	then, _ := st.Parsing.Get("client_encoding")
+	now, _ := s.parsing.Get("client_encoding")
+	return st.Summary.Strings || then != now && !sqltext.IsASCII(st.SQL)
 }
 
 // asBefore queues the settings of a statement's own Parse, and returns what queues the present ones again.

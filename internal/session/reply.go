@@ -162,7 +162,7 @@ func (s *session) receive() error {
 		return l.lose(err)
 	}
 	o := l.ops.Head()
-	if length > chunk && (typ == wire.MsgDataRow || typ == wire.MsgCopyData) && o != nil && !o.hidden {
+	if length > chunk && slices.Contains(streamed, typ) && o != nil && !o.hidden {
 		return s.stream(length)
 	}
 	typ, body, err := l.conn.Next()

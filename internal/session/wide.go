@@ -16,7 +16,10 @@ import (
 // maxWhole is the widest row that is read whole. A backend keeps a buffer of this size anyway.
 const maxWhole = 1 << 20
 
-// stream relays a large DataRow or CopyData without holding it.
+// streamed are the replies that carry results.
+var streamed = []byte{wire.MsgDataRow, wire.MsgCopyData, wire.MsgFunctionCallResponse}
+
+// stream relays a large one of those without holding it.
 func (s *session) stream(length int) error {
 	l := s.link
 	if err := s.sendReplies(); err != nil {
@@ -75,11 +78,11 @@ func (w *wideRow) pass(p []byte) int {
 	case w.started && len(p) >= 4:
 		w.value, w.columns = max(0, int(int32(binary.BigEndian.Uint32(p)))), w.columns-1
 		return 4
-	case w.started || len(p) < wire.HeaderLen+2:
+	case w.started || len(p) < wire.HeaderLen+4: // with a function's result, its length
 		return 0
 	}
 	w.started, w.left = true, 1+int(binary.BigEndian.Uint32(p[1:]))
-	if p[0] == wire.MsgCopyData {
+	if p[0] != wire.MsgDataRow {
 		w.value = w.left - wire.HeaderLen
 		return wire.HeaderLen
 	}
