@@ -78,7 +78,7 @@ func (w *wideRow) pass(p []byte) int {
 	case w.started && len(p) >= 4:
 		w.value, w.columns = max(0, int(int32(binary.BigEndian.Uint32(p)))), w.columns-1
 		return 4
-	case w.started || len(p) < wire.HeaderLen+4: // with a function's result, its length
+	case w.started || len(p) < wire.HeaderLen+2, p[0] == wire.MsgFunctionCallResponse && len(p) < wire.HeaderLen+4:
 		return 0
 	}
 	w.started, w.left = true, 1+int(binary.BigEndian.Uint32(p[1:]))
