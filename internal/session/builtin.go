@@ -2,7 +2,9 @@ package session
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -32,6 +34,7 @@ var builtins = map[classify.Verb]struct {
 	tag    string
 }{
 	classify.Ping:          {oneColumn("?column?", pgtype.Int4OID, 4), "SELECT 1"},
+	classify.OwnPID:        {oneColumn("pg_backend_pid", pgtype.Int4OID, 4), "SELECT 1"},
 	classify.UnlockAll:     {oneColumn("pg_advisory_unlock_all", voidOID, 4), "SELECT 1"},
 	classify.CloseAll:      {noResult, "CLOSE CURSOR ALL"},
 	classify.ResetAll:      {noResult, "RESET"},
@@ -130,7 +133,7 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
 	case classify.Listen, classify.Unlisten:
 		return isPlainChannel(&c.Name) && !sqltext.IsNoName(c.Name.String())
-	case classify.Ping, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
+	case classify.Ping, classify.OwnPID, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
 		return true
 	case classify.Begin, classify.Start:
 		return only
@@ -160,16 +163,24 @@ func (s *session) lostRightToUnlock() bool {
 	return len(rows) > 0
 }
 
+// appendInteger appends a row of one int4.
+func (s *session) appendInteger(dst []byte, r *request, n uint32) []byte {
+	var buf [10]byte
+	value := strconv.AppendUint(buf[:0], uint64(n), 10)
+	if r.binds && s.bind.ResultFormats.At(0) == wire.Binary {
+		value = binary.BigEndian.AppendUint32(buf[:0], n)
+	}
+	return wire.AppendDataRow(dst, [][]byte{value})
+}
+
 func (s *session) runBuiltin(r *request, c *classify.Command) {
 	var buf [48]byte
 	var row []byte
 	switch c.Verb {
 	case classify.Ping:
-		one := []byte("1")
-		if r.binds && s.bind.ResultFormats.At(0) == wire.Binary {
-			one = []byte{0, 0, 0, 1}
-		}
-		row = wire.AppendDataRow(buf[:0], [][]byte{one})
+		row = s.appendInteger(buf[:0], r, 1)
+	case classify.OwnPID: // a backend's would soon name another client's work
+		row, s.shownPID = s.appendInteger(buf[:0], r, s.pid), 0
 	case classify.UnlockAll:
 		row = wire.AppendDataRow(buf[:0], [][]byte{{}})
 	case classify.Deallocate:

@@ -120,3 +120,19 @@ func TestAnotherCursorUnderTheCallsPortalSignalsNobody(t *testing.T) {
 		target.MustQuery(t, "COMMIT")
 	})
 }
+
+func TestCancelByALearnedProcessIDHitsNoOtherClient(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
+		watched, other, watchdog := s.proxied.Dial(t), s.proxied.Dial(t), s.behind.Dial(t)
+		expectValues(t, watched, "SELECT pg_backend_pid()", fmt.Sprint(watched.PID))
+		for _, ask := range []harness.Step{
+			harness.Extended("SELECT pg_catalog.pg_backend_pid()"), harness.Query("SELECT pg_backend_pid() AS pid"), harness.Query("BEGIN; SELECT pg_backend_pid(); COMMIT"),
+		} {
+			pid := watched.Do(ask).Rows()[0]
+			watched.MustQuery(t, ";") // answered once the backend is back
+			other.MustQuery(t, "BEGIN; SELECT 2")
+			watchdog.MustQuery(t, "SELECT pg_terminate_backend("+pid+", 60000)")
+			other.MustQuery(t, "COMMIT")
+		}
+	})
+}

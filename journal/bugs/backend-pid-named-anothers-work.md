@@ -1,0 +1,15 @@
+# `pg_backend_pid()` came to name another client's work
+
+Case: `wrong-cancel-by-backend-pid-hits-another-client`. Found by a model checking the manual's limits against the promises.
+
+**How it showed.** A watchdog cancelled by an ID that its client had read once. Another client's insert got 57014.
+
+**Cause.** The call gave the ID of a shared backend.
+
+**Fix.** The node answers a lone call with the login's ID, by which a cancel finds the right client. After any other plain item of a select list, the backend serves nobody else.
+
+**Tried.** Closing after every mention would cost a backend for each `WHERE pid <> pg_backend_pid()` of a monitor. Pins would run out.
+
+**Cost.** A new backend for each transaction with a call of the second kind. The lone call's ID means nothing to a direct connection or to another node. An ID from inside an expression, a function, `RETURNING` or `pg_stat_activity` is still not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
+
+**Tests.** The case, and `TestCancelByALearnedProcessIDHitsNoOtherClient`.
