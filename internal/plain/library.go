@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"iter"
 	"path"
 	"regexp"
 	"strings"
@@ -52,7 +53,7 @@ func (w *walk) callC(f *function, t *trigger) {
 			return
 		}
 	}
-	switch library := strings.TrimSuffix(path.Base(f.Library), ".so"); {
+	switch library := libraryOf(f.Library); {
 	case f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
 	case f.Volatility != catalog.Volatile || computingLibrary.MatchString(library):
 		w.behave(w.where, conduct{kinds: varies})
@@ -73,4 +74,31 @@ func (w *walk) keepHistory(t *trigger) (known bool) {
 		w.visit(keyOf(table), read|insert|fill)
 	}
 	return known
+}
+
+// configurable matches the libraries that have settings, and whose loading is known to change nothing else.
+var configurable = regexp.MustCompile(`^(plpgsql|pg_trgm|vector|isn|postgis(_raster)?-[\d.]+)$`)
+
+func libraryOf(file string) string { return strings.TrimSuffix(path.Base(file), ".so") }
+
+func (o *object) addLibrary(file string, function uint32) {
+	if library := libraryOf(file); configurable.MatchString(library) {
+		if o.libraries == nil {
+			o.libraries = map[string]uint32{}
+		}
+		o.libraries[library] = function
+	}
+}
+
+// Libraries yields those with settings that the statement may load, each with a function that needs it. There may be repeats.
+func (v *Verdict) Libraries() iter.Seq2[string, uint32] {
+	return func(yield func(string, uint32) bool) {
+		for _, o := range v.objects {
+			for library, function := range o.libraries {
+				if !yield(library, function) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ type object struct {
 	own       bool // it has something that is neither built in nor a known extension's
 	effects   []effect
 	functions []*function
+	libraries map[string]uint32 // see Verdict.Libraries
 	relations []relation
 	wraps     bool           // it has a type that is made of another, which may be a time
 	types     []uint32       // that its values have
@@ -121,7 +123,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		}
 	case catalog.Routine:
 		o.functions, o.own = append(o.functions, newFunction(p.Function)), o.own || !p.Function.BuiltIn && !isKnownExtension(p.Function.Extension)
+		o.addLibrary(cmp.Or(p.Function.Library, p.Function.Language), p.Function.OID)
 	case catalog.Type:
+		o.addLibrary(p.Name, p.OID)
 		o.addType(p, on(typed|coerce), on(declare))
 	case catalog.Operator:
 		on(invoke).refer(catalog.ByOID(p.OID), invoke)

@@ -268,6 +268,7 @@ func (s *session) setUp(ctx context.Context, held *pool.Lease, n need) error {
 
 // leadUpToTransaction does what is best done while the backend is idle, and no message of the client's has come.
 func (s *session) leadUpToTransaction(n need) error {
+	s.loadLibraries()
 	if err := s.lookUp(n); err != nil {
 		return err
 	}

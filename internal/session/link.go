@@ -29,8 +29,9 @@ type link struct {
 
 	leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
 
-	hadTemporary bool // it has a temporary schema, which also fixes its temp_buffers
-	unmarked     bool // it may have sent a notification since its last mark
+	libraries    libraries // that it has been made to load
+	hadTemporary bool      // it has a temporary schema, which also fixes its temp_buffers
+	unmarked     bool      // it may have sent a notification since its last mark
 
 	// The messages under way.
 	send   []byte

@@ -164,6 +164,7 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 		l.withdraw()
 	}
 	s.noteOwner(v)
+	s.noteLibraries(v)
 	s.noteAssigned(summary, &v.State)
 	s.noteNameReset(summary, &v.State)
 	s.noteCompiled(v)

@@ -69,10 +69,11 @@ type session struct {
 	catalog    *database
 	forbidden  time.Time // when the server last refused to show it to this session
 
-	loggedIn plain.Moment
-	calls    calls
-	planner  uint32       // the process ID of the backend on which it has last made plans
-	leasedAt plain.Moment // when it asked for a backend for its present transaction
+	loggedIn  plain.Moment
+	calls     calls
+	libraries libraries    // that its statements may have loaded
+	planner   uint32       // the process ID of the backend on which it has last made plans
+	leasedAt  plain.Moment // when it asked for a backend for its present transaction
 
 	hadTemporary bool // a connection of its own would have a temporary schema
 	lurking      lurking
