@@ -72,7 +72,9 @@ func TestCountOfNoneBehindALockWaitsForTheStandby(t *testing.T) {
 		s.behind.Exec(t, "CREATE TABLE grants (k int PRIMARY KEY, n int)")
 		for _, sql := range []string{"DELETE FROM grants WHERE k = 1", "UPDATE grants SET n = 2 WHERE k = 1"} {
 			c, rival := s.proxied.Dial(t), s.behind.Dial(t)
-			rival.MustQuery(t, "INSERT INTO grants VALUES (1); COMMIT; BEGIN; DELETE FROM grants")
+			rival.MustQuery(t, "INSERT INTO grants VALUES (1)")
+			s.untilChecked(t, func() { c.MustQuery(t, "BEGIN; "+sql+"; ROLLBACK") })
+			rival.MustQuery(t, "BEGIN; DELETE FROM grants")
 			harness.Must(t, c.Send(harness.Query(sql)))
 			harness.Eventually(t, "a wait on a backend of its own", func() bool {
 				return s.watcher.MustQuery(t, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid' AND application_name <> 'pgcarpool flush'") != nil
