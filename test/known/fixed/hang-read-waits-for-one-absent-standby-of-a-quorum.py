@@ -14,7 +14,7 @@ READ = "SELECT report('total')"
 
 
 def case(site):
-    primary = site.postgres(autovacuum="off")
+    primary = site.postgres(autovacuum="off", log_statement="all")
     primary.sql(
         "CREATE TABLE reports (name text PRIMARY KEY, query text)",
         "INSERT INTO reports VALUES ('total', 'SELECT count(*) FROM reports')",
@@ -38,13 +38,8 @@ def case(site):
 
     standbys["west"].stop()
     streaming(1)
-    checks = set()  # each health check looks at the standbys
-
-    def checked():
-        checks.update(primary.sql("SELECT query_start FROM pg_stat_activity WHERE query LIKE '%FROM pg_catalog.pg_stat_get_wal_' || 'senders()%'"))
-        return len(checks) > 4
-
-    assert until(checked, 30), "the node made no health checks"
+    before = primary.log().count("sync_priority")  # each health check looks at the standbys
+    assert until(lambda: primary.log().count("sync_priority") > before + 4, 60), "the node made no health checks"
     assert primary.sql(READ) == [("1",)]
     reply = reader.query(READ, timeout=15)
     expect(reply.rows == [("1",)] and reply.ok, f"a read that is answered directly had no answer for 15 s: {reply}")
