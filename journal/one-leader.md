@@ -18,8 +18,8 @@ A stopped process holds up the node's next change of primary. Killing it after a
 
 ## A process that takes no directives
 
-The release before this has none. It does take console commands. So the newest sends it `RELOAD`, and if that fails or leaves other routes, or if its primary
-differs at any change, `FINISH UPGRADE` and `PAUSE`. It uses the new server only once that process has gone. Those commands reach all older processes.
+The release before this has none. It does take console commands. So the newest sends it `RELOAD`, and if that fails or a database has moved, or if its primary
+still differs 3 s after a change, `FINISH UPGRADE` and `PAUSE`. It uses the new server only once that process has gone. Those commands reach all older processes.
 Nothing keeps such a process from choosing another server first, or from taking over with its old settings.
 
 ## Backends of a process that has ended

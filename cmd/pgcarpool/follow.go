@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -24,8 +25,13 @@ func (n *node) follow(_ context.Context, d directive) (obeyed bool, _ error) {
 	n.newest = d.Term
 	n.process.Meet(d.Kin...)
 	if d.Upstream == "" {
-		n.followRoutes(d.Routes)
+		n.followRoutes(config.RoutesOf(d.Settings))
 		n.followSettings()
+		n.behind = false
+		for name, value := range n.cfg.Load().Values() {
+			theirs, known := d.Settings[name]
+			n.behind = n.behind || known && theirs != value
+		}
 	}
 	for _, u := range n.upstreams {
 		if u.name == d.Upstream {
@@ -37,26 +43,49 @@ func (n *node) follow(_ context.Context, d directive) (obeyed bool, _ error) {
 
 func anyDatabase(string) bool { return true }
 
-// followRoutes ends the clients whose names may lead elsewhere now.
+// followRoutes ends the clients whose names lead elsewhere now. Those of an alias share their backends with others, who stay.
 func (n *node) followRoutes(next config.Routes) {
-	own := n.cfg.Load().Routes()
-	diverted := own.Diverted(next)
+	own, moved := n.cfg.Load().Routes(), map[config.Destination]bool{}
+	for _, name := range own.Diverted(next) {
+		if n.partial = true; n.aliases[name] != nil {
+			n.aliases[name].divert()
+			defer n.aliases[name].await()
+		} else {
+			moved[own.Of(name)] = true
+		}
+	}
 	for _, u := range n.upstreams {
 		if !own.Keeps(next, u.name) {
-			n.behind = true
-			n.admin.Outdate(u.name)
+			n.disown(u)
 			u.pool.Bar(anyDatabase)
-		} else if len(diverted) > 0 {
-			n.behind = true
-			u.pool.Bar(func(database string) bool { return diverted[config.Destination{Upstream: u.name, Database: database}] })
+		} else if len(moved) > 0 {
+			u.pool.Bar(func(database string) bool { return moved[config.Destination{Upstream: u.name, Database: database}] })
 		}
 	}
 }
 
+// followSettings drains each upstream whose settings it cannot take, or else the whole process.
 func (n *node) followSettings() {
-	needRestart, err := n.reloadAlone()
-	if n.behind = n.behind || len(needRestart) > 0; err != nil {
-		n.resign()
+	_, err := n.reloadAlone(func(u *upstream, err error) bool {
+		if _, ofLimits := errors.AsType[tooLow](err); ofLimits { // the node's limits are the leader's anyway
+			return true
+		}
+		u.log.Warn("an older process ends an upstream's clients, since it cannot take the newest one's settings", "error", err)
+		n.disown(u)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), n.cfg.Load().Server.DrainTimeout)
+			defer cancel()
+			_ = u.sessions.Drain(ctx) // the rest are cut off
+			u.pool.Bar(anyDatabase)
+		}()
+		return true
+	})
+	if err != nil {
+		n.log.Warn("an older process ends its clients, since it cannot read the newest one's settings")
+		for _, u := range n.upstreams {
+			n.disown(u)
+		}
+		go n.process.Dismiss() // which may have to wait for a takeLead
 	}
 }
 
@@ -65,18 +94,14 @@ func (n *node) followPrimary(u *upstream, a backend.Appointment) {
 		return
 	}
 	if n.followSettings(); !u.hosts.Lists(a.Address) { // the leader may be in the middle of a reload
+		n.disown(u)
 		u.pool.Bar(anyDatabase)
-		n.resign()
 	}
 }
 
-// resign drains this process. What a pause holds back is refused, even if RESUME comes first.
-func (n *node) resign() {
-	n.log.Warn("an older process ends its clients, since it cannot take the newest one's settings")
-	n.behind = true
-	n.admin.Outdate("")
-	for _, u := range n.upstreams {
-		u.pool.Drain()
-	}
-	go n.process.Dismiss() // which may have to wait for a takeLead
+// disown goes before the end of an upstream's clients. What a pause holds back is refused, even if RESUME comes first.
+func (n *node) disown(u *upstream) {
+	n.partial = true
+	n.admin.Outdate(u.name)
+	u.pool.Drain()
 }

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -27,7 +24,7 @@ type directive struct {
 	Upstream    string
 	Appointment backend.Appointment
 
-	Routes config.Routes
+	Settings map[string]string
 }
 
 // leadership is this process's place in that.
@@ -37,30 +34,37 @@ type leadership struct {
 	directing sync.Mutex
 	led       chan struct{} // closed once the others have first followed; no client is admitted before
 	closeLed  sync.Once
+	retired   sync.Once
 
 	following sync.Mutex // guards the rest
 	newest    int64      // the highest term seen
-	behind    bool       // it could not take all of the leader's settings
+	behind    bool       // its settings differ from the leader's
+	partial   bool       // it has stopped serving some clients for good
 }
 
 // takeLead fails if this process would serve new clients by outdated settings.
 func (n *node) takeLead() error {
 	n.following.Lock()
 	defer n.following.Unlock()
-	if n.behind {
+	if n.behind || n.partial {
 		n.log.Error("an older process cannot take new clients, since the settings have changed in a way that needs a restart")
 		return errors.New("its settings are out of date")
 	}
 	n.newest = max(time.Now().UnixNano(), n.newest+1)
-	n.term.Store(n.newest)
-	for _, u := range n.upstreams {
-		u.hosts.Lead()
-	}
+	n.chooseAlone()
 	go func() { // no question is passed on until the handover has ended
 		n.lead()
 		n.closeLed.Do(func() { close(n.led) })
 	}()
 	return nil
+}
+
+// chooseAlone needs n.following.
+func (n *node) chooseAlone() {
+	n.term.Store(n.newest)
+	for _, u := range n.upstreams {
+		u.hosts.Lead()
+	}
 }
 
 func (n *node) awaitLed(ctx context.Context) {
@@ -75,7 +79,7 @@ func (n *node) lead() {
 	n.directing.Lock()
 	defer n.directing.Unlock()
 	ctx := context.Background()
-	deaf, err := n.direct(ctx, directive{Routes: n.cfg.Load().Routes()})
+	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values()})
 	if err == nil && len(deaf) > 0 {
 		err = n.reloadDeaf(ctx, deaf)
 	}
@@ -93,6 +97,9 @@ var errOvertaken = errors.New("a newer process of the node has taken over")
 
 // direct returns the processes that are of a version which takes no directives.
 func (n *node) direct(ctx context.Context, d directive) (deaf []int, _ error) {
+	if n.leaderIsDeaf(ctx) {
+		return nil, nil
+	}
 	d.Term, d.Kin = n.term.Load(), n.process.Known()
 	defer time.AfterFunc(cancelLimit, func() { n.log.Warn("waiting for an older process, which may be stopped; see SHOW VERSION") }).Stop()
 	answers, err := upgrade.Ask[bool](ctx, n.process, upgrade.Question{Topic: followTopic, Others: true}, d)
@@ -122,41 +129,6 @@ func (n *node) herald(upstream string) backend.Herald {
 		if err != nil || len(deaf) == 0 || a.Address == "" {
 			return err
 		}
-		answers, err := upgrade.Ask[map[string]legacy](ctx, n.process, upgrade.Question{Topic: legacyTopic, Others: true}, nil)
-		for _, other := range answers {
-			at := other.Reply[upstream].Memory.Place
-			if slices.Contains(deaf, other.PID) && at.Address != "" && (at.Address != a.Address || at.System != "" && at != a.Place) {
-				return n.expel(ctx)
-			}
-		}
-		return err
-	}
-}
-
-// namesRoutes matches the warning of a reload that has left old routes in force.
-var namesRoutes = regexp.MustCompile(`[ .](upstreams|databases|standby)[,\x00]`)
-
-func (n *node) reloadDeaf(ctx context.Context, deaf []int) error {
-	notices, failed, err := n.admin.Order(ctx, "RELOAD")
-	if namesRoutes.Match(notices) || slices.ContainsFunc(deaf, func(pid int) bool { return failed[pid] }) {
-		return n.expel(ctx)
-	}
-	return err
-}
-
-// expel returns once all other processes have ended.
-func (n *node) expel(ctx context.Context) error {
-	n.log.Warn("ending the older processes, since one is of a version that cannot follow this one's primary or settings")
-	for _, command := range []string{"FINISH UPGRADE", "PAUSE"} {
-		if _, _, err := n.admin.Order(ctx, command); err != nil {
-			return err
-		}
-	}
-	for ; ; time.Sleep(20 * time.Millisecond) {
-		if n.follows() {
-			return errOvertaken
-		} else if _, left, err := n.admin.Order(ctx, "SHOW VERSION"); len(left) == 0 {
-			return err
-		}
+		return n.expelStrays(ctx, deaf, upstream, a.Place)
 	}
 }

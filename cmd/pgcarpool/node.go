@@ -35,6 +35,7 @@ type node struct {
 	server    *listener.Server
 	process   *upgrade.Process
 	leadership
+	aliases   map[string]*alias
 	inherited map[string]legacy
 
 	log        *slog.Logger
@@ -88,7 +89,7 @@ func (n *node) start(cfg *config.Config) error {
 	if err := n.assemble(cfg, inherited); err != nil {
 		return err
 	}
-	n.inherited = inherited
+	n.inherited, n.aliases = inherited, aliasesOf(cfg.Routes())
 	n.Limit(shares)
 	n.answerKin()
 	if err := n.catchUp(inherited); err != nil {
@@ -105,12 +106,12 @@ func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err er
 	var shown []admin.Upstream
 	n.allMetrics = prometheus.Gatherers{n.metrics}
 	for _, one := range cfg.Upstreams() {
-		u, err := n.newUpstream(one, len(cfg.Upstreams()), inherited[one.Name])
+		u, err := n.newUpstream(one, len(cfg.Upstreams()), inherited)
 		if err != nil {
 			return one.Blame(err)
 		}
 		n.upstreams = append(n.upstreams, u)
-		gated = append(gated, auth.Upstream{Name: one.Name, Config: one.Auth, DB: u.pool, Metrics: u.metrics, Log: u.log})
+		gated = append(gated, auth.Upstream{Name: one.Name, Config: one.Auth, DB: u.pool, Candidate: u.pool.Candidate, Metrics: u.metrics, Log: u.log})
 		shown = append(shown, admin.Upstream{Name: one.Name, Standby: one.Backend.Standby, Backends: u.pool, Merging: u.engine, Sessions: u.sessions})
 	}
 	if n.gate, err = auth.NewGate(cfg.Auth, gated, n.metrics, n.log); err != nil {
@@ -145,8 +146,8 @@ func (n *node) newServer(cfg *config.Config) (err error) {
 		},
 		Cancel:      n.cancels.Cancel,
 		Console:     n.admin.Console,
-		Session:     func(ctx context.Context, c *auth.Client) { n.upstreams[c.Upstream].sessions.Serve(ctx, c) },
-		Replication: func(ctx context.Context, c *auth.Client) bool { return n.upstreams[c.Upstream].relay.Serve(ctx, c) },
+		Session:     n.serveSession,
+		Replication: n.serveReplication,
 		Drain:       n.drainUpstreams,
 	}, n.metrics, n.log)
 	return err

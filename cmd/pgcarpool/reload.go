@@ -11,19 +11,24 @@ func (n *node) reload() ([]string, error) {
 	if n.follows() {
 		return nil, nil
 	}
-	needRestart, err := n.reloadAlone()
+	needRestart, err := n.reloadAlone(insist)
 	if err == nil {
 		n.lead()
 	}
 	return needRestart, err
 }
 
+// objection takes an upstream's reason against a reload, and reports whether to go on with what can be applied.
+type objection func(*upstream, error) (goOn bool)
+
+func insist(*upstream, error) bool { return false }
+
 // reloadAlone reads the settings and the files that they name again. It returns the
 // names of the changed settings that need a restart.
-func (n *node) reloadAlone() ([]string, error) {
+func (n *node) reloadAlone(hear objection) ([]string, error) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	needRestart, err := n.applyChanges()
+	needRestart, err := n.applyChanges(hear)
 	if err != nil {
 		n.reloadOK.Set(0)
 		n.log.Error("reload failed; the settings are unchanged", "error", err)
@@ -38,7 +43,7 @@ func (n *node) reloadAlone() ([]string, error) {
 	return needRestart, nil
 }
 
-func (n *node) applyChanges() (needRestart []string, err error) {
+func (n *node) applyChanges(hear objection) (needRestart []string, err error) {
 	next, err := n.reread()
 	if err != nil {
 		return nil, err
@@ -48,7 +53,7 @@ func (n *node) applyChanges() (needRestart []string, err error) {
 	var changes []func()
 	for i, one := range cfg.Upstreams() {
 		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next))
-		if err != nil {
+		if err != nil && !hear(n.upstreams[i], err) {
 			return nil, one.Blame(err)
 		}
 		changes = append(changes, apply)

@@ -109,9 +109,11 @@ func (n *node) answerKin() {
 	})
 	upgrade.Handle(n.process, cancelTopic, func(_ context.Context, key cancel.Key) (bool, error) { return n.cancels.Deliver(key), nil })
 	n.cancels.SetKin(cancel.Kin{Seat: n.process.Seat, Seats: upgrade.Seats, Deliver: func(ctx context.Context, key cancel.Key) bool {
-		answers, _ := upgrade.Ask[bool](ctx, n.process, upgrade.Question{Topic: cancelTopic, Others: true, Within: cancelLimit}, key) // then none has it
-		return slices.ContainsFunc(answers, func(a upgrade.Answer[bool]) bool { return a.Reply })
+		return slices.Contains(askKin[bool](ctx, n.process, cancelTopic, key), true)
 	}})
+	for _, u := range n.upstreams {
+		u.joinKin(n.process)
+	}
 }
 
 // settle waits until the other processes have followed the newest. That in turn may be waiting for this one's end.
@@ -128,12 +130,13 @@ func (n *node) settle(ctx context.Context) {
 	_, _ = upgrade.Ask[any](ctx, n.process, upgrade.Question{Topic: ledTopic, Others: true}, nil) // it fails only as the node ends
 }
 
-// catchUp waits until a new process reaches each primary that its predecessor does.
+// catchUp waits until a new process reaches each primary that its predecessor does, and those of new upstreams.
 func (n *node) catchUp(inherited map[string]legacy) error {
 	for _, u := range n.upstreams {
+		was, known := inherited[u.name]
 		limit := time.After(2 * u.hosts.Config().ConnectTimeout)
-		for err := u.pool.Ready(); err != nil && inherited[u.name].Ready; err = u.pool.Ready() {
-			if inherited[u.name].Paused && u.pool.Down() {
+		for err := u.pool.Ready(); err != nil && (was.Ready || !known && len(inherited) > 0); err = u.pool.Ready() {
+			if was.Paused && u.pool.Down() {
 				if c, err := u.hosts.DialWith(context.Background(), u.hosts.Own(), backend.Own, backend.DialOptions{MayMove: true}); err == nil {
 					c.Quit()
 				}
@@ -173,6 +176,13 @@ func (n *node) succeed(set handover) error {
 	if set.Announced.After(started) {
 		return errors.New("the primary changed during the upgrade; try again")
 	}
+	routes := n.cfg.Load().Routes()
+	for _, name := range set.Routes.Diverted(routes) {
+		from, to := set.Routes.Of(name).Upstream, routes.Of(name).Upstream
+		if switches, known := set.Switches[to]; known && !switches.Paused && set.Switches[from].Paused && set.Routes.Listed != nil {
+			return fmt.Errorf("%q would leave the paused upstream %s; PAUSE %s too, or RESUME first", name, from, to)
+		}
+	}
 	for i, one := range n.cfg.Load().Upstreams() {
 		switches, known := set.Switches[one.Name]
 		if was := n.inherited[one.Name]; was.Paused && !switches.Paused && was.Memory.System != n.upstreams[i].hosts.System() {
@@ -186,7 +196,7 @@ func (n *node) succeed(set handover) error {
 		n.admin.SetSwitches(one.Name, switches)
 	}
 	if set.Reloaded.After(started) { // this process may have read the files before that
-		_, err := n.reloadAlone()
+		_, err := n.reloadAlone(insist)
 		return err
 	}
 	return nil
@@ -195,6 +205,7 @@ func (n *node) succeed(set handover) error {
 func (n *node) Retire() any {
 	n.server.StopAccepting()
 	n.admin.StopWeb()
+	n.retired.Do(func() { go n.watchLeader() })
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
 	return handover{n.admin.Switches(), n.reloaded, time.Unix(0, n.announced.Load()), n.cfg.Load().Routes()}

@@ -34,7 +34,7 @@ type upstream struct {
 }
 
 // newUpstream starts one of the given number.
-func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upstream, err error) {
+func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]legacy) (u *upstream, err error) {
 	u = &upstream{name: cfg.Name, metrics: n.metrics, log: n.log}
 	if among > 1 {
 		own := prometheus.NewRegistry() // the node's takes no metric both with and without a label
@@ -44,7 +44,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upst
 	if u.hosts, err = backend.NewUpstream(cfg.Backend, u.log); err != nil {
 		return nil, err
 	}
-	u.hosts.Recall(known.Memory, known.Ready)
+	u.recall(inherited)
 	u.hosts.SetHerald(n.herald(u.name))
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
@@ -61,21 +61,40 @@ func (n *node) newUpstream(cfg *config.Config, among int, known legacy) (u *upst
 	return u, nil
 }
 
-// prepareReload changes nothing until apply is called.
+// tooLow is the refusal of a limit.
+type tooLow struct{ error }
+
+// prepareReload changes nothing until apply is called. After an error other than tooLow, that does nothing.
 func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply func(), err error) {
-	if err := u.pool.Vet(cfg.Pool); err != nil {
-		return nil, err
-	}
 	hosts, err := u.hosts.Reread(cfg.Backend)
-	if err != nil {
-		return nil, err
+	if err == nil && hosts.DropsPrimary() && !sameRoutes { // clients would reach the old names on the new host
+		err = errors.New("upstream: it cannot change together with databases or standby; restart the node")
+	} else if err == nil {
+		err = u.pool.VetHosts(hosts)
 	}
-	if hosts.DropsPrimary() && !sameRoutes { // clients would reach the old names on the new host
-		return nil, errors.New("upstream: it cannot change together with databases or standby; restart the node")
+	if err != nil {
+		return func() {}, err
+	}
+	if err = u.pool.Vet(cfg.Pool); err != nil {
+		err = tooLow{err}
 	}
 	return func() {
 		u.pool.ChangeHosts(hosts)
 		u.pool.Reload(cfg.Pool)
 		u.sessions.Reload(cfg.Session)
-	}, u.pool.VetHosts(hosts)
+	}, err
+}
+
+// recall takes what a predecessor knows of the upstream's hosts, under whatever name, or else of its name.
+func (u *upstream) recall(inherited map[string]legacy) {
+	known, standby := inherited[u.name], u.hosts.Config().Standby
+	fits := func(l legacy) bool { return u.hosts.Lists(l.Memory.Address) && standby == (l.Memory.Timeline == 0) }
+	for _, other := range inherited {
+		if !fits(known) && fits(other) {
+			known = other
+		}
+	}
+	if !standby || known.Memory.Timeline == 0 {
+		u.hosts.Recall(known.Memory, known.Ready)
+	}
 }

@@ -53,6 +53,9 @@ func (c Config) maxMessage() int { return c.MaxMessageMB << 20 }
 
 // Manager runs a node's sessions.
 type Manager struct {
+	// Kin finds a client among the node's other processes, and returns their pools' instances. Set it before the first client.
+	Kin func(ctx context.Context, pid uint32) (*Target, []string)
+
 	cfg       Config
 	pool      *pool.Pool
 	barrier   *barrier.Barrier

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -47,12 +48,12 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if e != nil {
 		return nil, e
 	}
-	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.cancelRequest
+	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.Cancel
 	if signal.Function == "pg_terminate_backend" {
-		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.kill
+		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.Kill
 	}
 	permit := func(condition string) string {
-		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.client.Login.User), signature, signal.Function, condition)
+		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.Role), signature, signal.Function, condition)
 	}
 	one := &classify.Summary{Count: 1}
 	if b != nil && len(b.Portal) > 0 { // SQL can put another cursor under that name before its Execute
@@ -87,21 +88,39 @@ func errMayNotSignal() *wire.Error {
 
 // clientOf finds the client that a process ID stands for. The call carries no secret, so the node must be sure that
 // no other can have issued the same ID.
-func (m *Manager) clientOf(ctx context.Context, pid uint32) (*session, *wire.Error) {
+func (m *Manager) clientOf(ctx context.Context, pid uint32) (*Target, *wire.Error) {
 	e := wire.Errorf("0A000", "process ID %d is not that of a client of this pgcarpool node", pid)
 	e.Hint = "Its client has left, or is on another node. A cancel request, which drivers send with the client's secret, works through any node."
-	target := m.find(pid)
-	if target == nil {
-		return nil, e
-	}
 	ctx, stop := context.WithTimeout(ctx, choreTimeout)
 	defer stop()
-	if others, err := m.pool.Namesakes(ctx); err != nil || others > 0 {
+	var target *Target
+	var kin []string
+	if m.Kin != nil {
+		target, kin = m.Kin(ctx, pid)
+	}
+	if target = cmp.Or(m.Target(pid), target); target == nil {
+		return nil, e
+	}
+	if others, err := m.pool.Namesakes(ctx, cancel.NodeOf(pid), kin); err != nil || others > 0 {
 		e = wire.Errorf("0A000", "pgcarpool cannot tell whose process ID %d is, since another node may have the same node-id", pid)
 		e.Hint = "Restart one of them, with no node-id or with one of its own."
 		return nil, e
 	}
 	return target, nil
+}
+
+// Target is a client that can be signalled.
+type Target struct {
+	Role         string
+	Cancel, Kill func()
+}
+
+// Target returns this process's client with a process ID, or nil.
+func (m *Manager) Target(pid uint32) *Target {
+	if s := m.find(pid); s != nil {
+		return &Target{s.client.Login.User, s.cancelRequest, s.kill}
+	}
+	return nil
 }
 
 func (m *Manager) find(pid uint32) *session {

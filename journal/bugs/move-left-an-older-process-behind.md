@@ -6,7 +6,7 @@ Case: `loss-move-leaves-an-older-process-on-the-old-cluster`. Found by a model t
 
 **Cause.** That process refused the file, which was only a warning.
 
-**Fix.** An older process that cannot reload drains, and `RESUME` does not open its gate. See [one-leader](../one-leader.md).
+**Fix.** An older process that cannot reload an upstream drains that, and `RESUME` does not open its gate. See [one-leader](../one-leader.md).
 
 **Cost.** Its clients get 57P01, also if the file merely has a setting that its version lacks.
 

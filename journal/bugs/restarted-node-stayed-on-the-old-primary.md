@@ -6,9 +6,9 @@ Case: `loss-restarted-node-confirms-rows-on-the-old-primary`. Found by a model f
 
 **Cause.** No other host was asked while the chosen one answered.
 
-**Fix.** Hosts that did not answer at the choice are tried every 2 s until they do, and a higher timeline wins. Until then the node still uses the old primary, as
-libpq would: nothing that it can reach knows better.
+**Fix.** Hosts that did not answer at the choice are tried every 2 s until they do, and a higher timeline wins unless it is [news](scout-took-a-stale-copy.md). Until
+then the node still uses the old primary, as libpq would: nothing that it can reach knows better, and waiting for all hosts would let any dead one stop it.
 
-**Cost.** A copy that is promoted at such an address before the node has seen it as a standby draws the node away too.
+**Cost.** None that was noticed.
 
 **Test.** The case, in test/known/fixed.

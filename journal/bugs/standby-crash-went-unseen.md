@@ -6,8 +6,8 @@ Case: `wrong-reader-sees-time-run-backwards-after-its-standby-crashes`. Found by
 
 **Cause.** A server keeps its start time when one process crashes.
 
-**Fix.** A standby's run also goes by the time at which its statistics were reset.
+**Fix.** A standby's run also goes by the ID of the process that replays.
 
-**Cost.** One round trip for each new backend there. Resetting the background writer's statistics on a standby ends its clients too.
+**Cost.** One look at the lock table for each new backend there.
 
 **Test.** The case, in test/known/fixed.

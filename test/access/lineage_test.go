@@ -263,3 +263,12 @@ func TestReaderOfALostCommitIsEnded(t *testing.T) {
 	expect(t, "the next insert failed", c.Query(insert).Failed(), true)
 	expect(t, "its row", s.admin.Via(standby.Addr).Value(t, "SELECT count(*) FROM t WHERE author = 'app'"), "0")
 }
+
+func TestNodeIsUnreadyOnceNoLoginReachesTheDatabase(t *testing.T) {
+	s := oneSite(t)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream)
+	link.SetTarget(harness.FreeAddr(t))
+	expectLogin(t, "a client", s.app.Via(proxy.Addr), "57P03")
+	awaitUnready(t, proxy)
+}

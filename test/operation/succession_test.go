@@ -254,3 +254,22 @@ func TestIdleClientOfAnOlderProcessFollowsASwitchover(t *testing.T) {
 	console.MustQuery(t, "RESUME")
 	e.collect(true)
 }
+
+func TestProcessesShareARolesConnectionLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 6
+	s := siteOn(t, harness.StartPostgres(t, quietServer))
+	s.direct.Exec(t, fmt.Sprint("CREATE ROLE app LOGIN CONNECTION LIMIT ", limit))
+	app := s.proxied.As("app", "")
+	var clients []*harness.Client
+	for range limit {
+		clients = append(clients, app.Dial(t))
+	}
+	for _, sql := range []string{"BEGIN; SELECT now()", "COMMIT"} {
+		for _, c := range clients {
+			c.MustQuery(t, sql)
+		}
+	}
+	s.upgrade(t)
+	app.Exec(t, "SELECT now()")
+}

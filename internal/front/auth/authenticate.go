@@ -25,6 +25,11 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 	if remembered != nil && a.realm.db.Down() {
 		return a.examine(ctx, remembered, login, allowed)
 	}
+	if console && a.realm.candidate != nil && login.User == a.realm.db.Own().User {
+		if db, waits := a.realm.candidate(); waits { // that server has accepted the node's own login, and no other role of it is trusted yet
+			return a.examine(ctx, stampedAuthority{liveAuthority: newLiveAuthority(db, a.realm.live.query, nil, a.gate.log)}, login, allowed)
+		}
+	}
 	live, err := a.realm.live.since(ctx, login, a.arrived)
 	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
 		return a.examine(ctx, secondOpinion{remembered, a.realm, err}, login, allowed)

@@ -56,8 +56,9 @@ type Client struct {
 	Minor   int               // of the protocol's version
 	Unsent  []byte            // only of a session: up to AuthenticationOk and its warnings, which share a packet with what follows
 
-	Upstream    int  // its place among those of NewGate
-	Console     bool // it has asked for that upstream's console
+	Name        string // of the database, as it has asked for that
+	Upstream    int    // its place among those of NewGate
+	Console     bool   // it has asked for that upstream's console
 	Replication backend.Replication
 	Triggered   bool // its database may have a login trigger, which has yet to see this client
 
@@ -76,7 +77,8 @@ type Client struct {
 // OnEviction has stop called, in a goroutine of its own, once the client's login no longer counts. Until then that closes the connection.
 func (c *Client) OnEviction(stop func()) { c.evicted.Store(&stop) }
 
-func (c *Client) evict() {
+// Evict ends the client, and does not block.
+func (c *Client) Evict() {
 	if stop := c.evicted.Load(); stop != nil {
 		go (*stop)()
 	} else {
@@ -251,7 +253,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
 	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
 	client.Asyncpg = s.params["client_encoding"] == "'utf-8'"
-	client.Upstream, client.Console = to.index, to.console
+	client.Name, client.Upstream, client.Console = s.database, to.index, to.console
 	login.Secret = found.secret
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login
@@ -265,7 +267,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
 			a.pending = append(a.pending, found.warnings...)
 		}
-		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, &client.Told, client.evict)
+		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, &client.Told, client.Evict)
 		return client, nil, nil
 	} else {
 		client.revoked = func(ctx context.Context) bool {

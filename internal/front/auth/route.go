@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // ConsoleDatabase is the name under which clients reach the console. With a dot and an upstream's name behind it, that
@@ -43,19 +44,21 @@ func (r Route) String() string {
 
 // Upstream is one place to which a gate leads.
 type Upstream struct {
-	Name    string
-	Config  Config // of which Query and Databases count
-	DB      Database
-	Metrics prometheus.Registerer
-	Log     *slog.Logger
+	Name      string
+	Config    Config // of which Query and Databases count
+	DB        Database
+	Candidate func() (pool.Candidate, bool) // may be nil
+	Metrics   prometheus.Registerer
+	Log       *slog.Logger
 }
 
 // realm is what a gate knows of one upstream's roles. Realms share nothing, since a name may be another's role in each.
 type realm struct {
-	index   int
-	db      Database
-	live    *liveAuthority
-	console consoleMemory
+	index     int
+	db        Database
+	candidate func() (pool.Candidate, bool)
+	live      *liveAuthority
+	console   consoleMemory
 }
 
 // destination is where a client's name for a database leads.
@@ -66,7 +69,7 @@ type destination struct {
 }
 
 func (g *Gate) add(index int, u Upstream) {
-	r := &realm{index: index, db: u.DB, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
+	r := &realm{index: index, db: u.DB, candidate: u.Candidate, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
 	u.DB.SetJudge(r.live.judge)
 	if index == 0 {
 		g.fallback, g.consoles[ConsoleDatabase] = r, r

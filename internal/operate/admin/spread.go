@@ -110,14 +110,28 @@ func (a *Admin) suspectOrphans(context.Context, any) (any, error) {
 	return nil, nil
 }
 
-// Order runs a command in the node's other processes. It returns their notices, and their errors by process ID.
-func (a *Admin) Order(ctx context.Context, command string) (notices []byte, failed map[int]bool, _ error) {
+// Result is what an Order came to in one process.
+type Result struct {
+	Failed bool
+	Rows   []map[string]string
+}
+
+// Order runs a command in the node's other processes, and returns their results by process ID.
+func (a *Admin) Order(ctx context.Context, command string) (map[int]Result, error) {
 	answers, err := upgrade.Ask[outcome](ctx, a.node.Process, upgrade.Question{Topic: consoleTopic, Others: true}, order{Text: []byte(command)})
-	failed = map[int]bool{}
+	results := map[int]Result{}
 	for _, one := range answers {
-		notices, failed[one.PID] = append(notices, one.Reply.Notices...), one.Failure != "" || one.Reply.Error != nil
+		result := Result{Failed: one.Failure != "" || one.Reply.Error != nil}
+		for _, values := range one.Reply.Rows {
+			row := map[string]string{}
+			for i, field := range one.Reply.Fields {
+				row[field.Name] = string(values[i])
+			}
+			result.Rows = append(result.Rows, row)
+		}
+		results[one.PID] = result
 	}
-	return notices, failed, err
+	return results, err
 }
 
 func (c *console) ask(ctx context.Context, cmd invocation) (outcome, error) {

@@ -1,5 +1,12 @@
 package config
 
+import (
+	"cmp"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
+)
+
 // Routes say where each name that a client may ask for leads. A node's processes compare them, whatever their versions.
 type Routes struct {
 	Listed  map[string]Destination
@@ -10,15 +17,15 @@ type Routes struct {
 type Destination struct{ Upstream, Database string }
 
 // Routes returns those of a node's settings.
-func (c *Config) Routes() Routes {
-	r := Routes{map[string]Destination{}, map[string]bool{}}
-	for _, u := range c.Upstreams() {
-		r.Standby[u.Name] = u.Backend.Standby
-		for _, route := range u.Auth.Databases {
-			r.Listed[route.Name] = Destination{u.Name, route.Database}
-		}
+func (c *Config) Routes() Routes { return RoutesOf(c.Values()) }
+
+// Values returns those of Settings, by their names.
+func (c *Config) Values() map[string]string {
+	values := map[string]string{}
+	for _, setting := range c.Settings() {
+		values[setting.Name] = setting.Value
 	}
-	return r
+	return values
 }
 
 // Of returns where a name leads.
@@ -35,15 +42,33 @@ func (r Routes) Keeps(next Routes, upstream string) bool {
 	return kept && standby == r.Standby[upstream]
 }
 
-// Diverted returns the destinations of the names that next leads elsewhere.
-func (r Routes) Diverted(next Routes) map[Destination]bool {
-	diverted := map[Destination]bool{}
+// Diverted returns the names that next leads elsewhere.
+func (r Routes) Diverted(next Routes) (names []string) {
 	for _, listed := range []map[string]Destination{r.Listed, next.Listed} {
 		for name := range listed {
 			if r.Of(name) != next.Of(name) {
-				diverted[r.Of(name)] = true
+				names = append(names, name)
 			}
 		}
 	}
-	return diverted
+	return names
+}
+
+// RoutesOf reads Values.
+func RoutesOf(values map[string]string) Routes {
+	r := Routes{map[string]Destination{}, map[string]bool{}}
+	for key, list := range values {
+		prefix, found := strings.CutSuffix(key, "databases")
+		if !found {
+			continue
+		}
+		name := cmp.Or(strings.Trim(strings.TrimPrefix(prefix, sectionsKey), "."), defaultName)
+		r.Standby[name] = values[prefix+"standby"] == "true"
+		for text := range strings.SplitSeq(list, ",") {
+			if route := new(auth.Route); route.UnmarshalText([]byte(text)) == nil {
+				r.Listed[route.Name] = Destination{name, route.Database}
+			}
+		}
+	}
+	return r
 }

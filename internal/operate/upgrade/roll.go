@@ -7,7 +7,8 @@ import (
 	"sync/atomic"
 )
 
-const rollTopic = "roll"
+// RollTopic only asks a process to answer.
+const RollTopic = "roll"
 
 // roll is the processes that this one has known, and has not found to have ended.
 type roll struct {
@@ -40,9 +41,9 @@ func (p *Process) CallRoll(ctx context.Context, topic string) error {
 	p.roll.calling.Lock()
 	defer p.roll.calling.Unlock()
 	missing := p.Known()
-	answers, err := Ask[none](ctx, p, Question{Topic: rollTopic}, nil)
+	answers, err := Ask[any](ctx, p, Question{Topic: RollTopic}, nil)
 	missing = slices.DeleteFunc(missing, func(pid int) bool {
-		return slices.ContainsFunc(answers, func(a Answer[none]) bool { return a.PID == pid })
+		return slices.ContainsFunc(answers, func(a Answer[any]) bool { return a.PID == pid })
 	})
 	if err != nil || len(missing) == 0 {
 		return err

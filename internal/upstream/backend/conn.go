@@ -122,7 +122,10 @@ func (c *Conn) Write(p []byte) error {
 func (c *Conn) Next() (typ byte, body []byte, err error) {
 	typ, body, err = c.R.Next()
 	if typ == wire.MsgParameterStatus && err == nil {
-		c.record(body)
+		if c.record(body); c.target.Load().standby && c.Version != 0 && c.Param("in_hot_standby") == "off" {
+			c.Close()
+			return typ, nil, notStandby{}
+		}
 	} else if typ == wire.MsgErrorResponse && bytes.Contains(body, []byte("\x00C57P01\x00")) {
 		c.terminated.Store(true)
 	}

@@ -43,6 +43,7 @@ type milestone struct {
 // history follows the primary's commits from one health check to the next.
 type history struct {
 	of      Appointment // the server
+	began   time.Time   // when it was chosen
 	alive   time.Time   // when it was last known to run
 	kept    position    // a synchronous standby has this much too
 	flushed uint64      // at the latest check
@@ -119,7 +120,7 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 		}
 		h.doubt = min(cmp.Or(h.doubt, since), since)
 	}
-	h.of, h.alive, h.flushed, h.snapshot = next, time.Now(), 0, ""
+	h.of, h.began, h.alive, h.flushed, h.snapshot = next, time.Now(), time.Now(), 0, ""
 	h.preceding, h.latest = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}
 	return rewound
 }
@@ -166,7 +167,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 	defer u.mu.Unlock()
 	if h := &u.history; err == nil && c.Generation == u.Generation() && moment > h.latest.before {
 		h.alive = began
-		h.advance(now, rows[0][2] == "t")
+		h.advance(now, rows[0][2] == "t" && rows[0][3] != h.snapshot)
 		h.pass(milestone{now.lsn, moment}, rows[0][3])
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync"
 )
 
@@ -50,11 +51,11 @@ func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPr
 // or any if Check cannot see that the primary has been made read-only.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	u.mu.Lock()
-	unseen, generation, blind := u.unseen, u.Generation(), u.blind.Load()
+	unseen, chosen, generation, blind := u.unseen, u.history.began, u.Generation(), u.blind.Load()
 	u.mu.Unlock()
 	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
 	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
-		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) {
+		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || a.conn.born.Before(chosen) || promotedEarlier(ctx, a.conn)) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
@@ -67,6 +68,17 @@ func (u *Upstream) Scout(ctx context.Context, moved func()) {
 			}
 		}
 	})
+}
+
+// promotedEarlierSQL finds the checkpoint with which a server starts, unless that has begun a timeline.
+const promotedEarlierSQL = alike + "SELECT timeline_id FROM pg_control_checkpoint() WHERE checkpoint_lsn = redo_lsn AND timeline_id = prev_timeline_id"
+
+// promotedEarlier reports whether a server that has just started was a primary before that. Any other is news, such as a restored copy.
+func promotedEarlier(ctx context.Context, c *Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.silence)
+	defer cancel()
+	rows, _ := c.Script(ctx, promotedEarlierSQL) // in doubt the node stays
+	return len(rows) == 1 && rows[0][0] == strconv.FormatUint(c.lineage.timeline, 10)
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

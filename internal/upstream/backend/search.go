@@ -14,15 +14,13 @@ import (
 type DialOptions struct {
 	Params  Settings // further startup parameters
 	MayMove bool     // the operator allows the node to leave its cluster for another
+	visits  bool
 }
 
 // Dial logs in to the primary, with the login's present defaults.
 func (u *Upstream) Dial(ctx context.Context, login Login, kind Kind) (*Conn, error) {
 	c, err := u.DialWith(ctx, login, kind, DialOptions{})
-	if late, ok := errors.AsType[*Unanswered](err); ok {
-		late.conn.Close()
-	}
-	return c, err
+	return c, abandoned(err)
 }
 
 // DialWith tries each host once, and again if another dial meanwhile finds the primary at another host. The primary
@@ -43,6 +41,19 @@ func (u *Upstream) DialWith(ctx context.Context, login Login, kind Kind, options
 			return c, err
 		}
 	}
+}
+
+// DialCandidate logs in to the server that a pause would allow, and leaves the node where it is.
+func (u *Upstream) DialCandidate(ctx context.Context, login Login, kind Kind) (*Conn, error) {
+	c, err := u.dialOnce(ctx, login, kind, DialOptions{MayMove: true, visits: true})
+	return c, abandoned(err)
+}
+
+func abandoned(err error) error {
+	if late, ok := errors.AsType[*Unanswered](err); ok {
+		late.conn.Close()
+	}
+	return err
 }
 
 func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options DialOptions) (*Conn, error) {
@@ -69,8 +80,8 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		u.split = err
 		u.mu.Unlock()
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || s.visits {
+		return best.conn, err
 	}
 	if !s.settledBy(best) && !u.config.Standby {
 		u.noteSearch(ctx, &s, answers)
@@ -188,11 +199,14 @@ func isRefusal(err error) bool {
 
 var (
 	errSplit  = errors.New("upstream lists writable servers of different clusters")
-	errAlien  = errors.New("it is not known to be of this node's cluster; to move there on purpose, PAUSE the node or restart it")
+	errAlien  = fmt.Errorf("it is not known to be of this node's cluster; to move there on purpose, %w", ErrNeedsPause)
 	errRival  = errors.New("it is of another cluster, and may have taken writes beside the primary" + toReplace)
 	errCopy   = errors.New("it has not been promoted, and has run beside the primary or lacks commits of it" + toReplace)
-	errFormer = errors.New("this node has left it, and it has not been promoted since; if it is the primary after all, PAUSE the node or restart it")
+	errFormer = fmt.Errorf("this node has left it, and it has not been promoted since; if it is the primary after all, %w", ErrNeedsPause)
 )
+
+// ErrNeedsPause matches a dial's error if a paused node would have taken one of the hosts.
+var ErrNeedsPause = errors.New("PAUSE the node or restart it")
 
 const toReplace = "; if it is to take over, take the primary's host out of upstream, or restart the node"
 
@@ -284,7 +298,7 @@ func (s *search) failure(answers []answer) error {
 			failures = fmt.Errorf("%w; %s: %w", failures, a.address, a.err)
 		}
 	}
-	if refused != nil && (s.primary == identity{} || failures == nil) {
+	if refused != nil && (s.visits || s.primary == identity{} || failures == nil) {
 		return refused
 	}
 	return failures

@@ -13,8 +13,9 @@ func (notStandby) Error() string { return "it is not a standby" }
 func (notStandby) Unwrap() error { return ErrNotPrimary }
 
 // A standby that recovers from the crash of one process keeps its start time, and replays from its last restartpoint.
-// It resets its statistics then.
-const crashesSQL = alike + "SELECT pg_catalog.date_part('epoch', pg_catalog.pg_stat_get_bgwriter_stat_reset_time())::pg_catalog.numeric"
+// The process that replays is then a new one. It alone has a transaction and no role.
+const crashesSQL = alike + `SELECT min(pid) FROM pg_lock_status() l JOIN pg_stat_get_activity(NULL) a USING (pid)
+WHERE l.virtualxid IS NOT NULL AND a.usesysid IS NULL`
 
 // readCrashes makes each such recovery a run of its own. For a login that may not ask, the run is the last one seen.
 func (u *Upstream) readCrashes(c *Conn) error {

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // limitMemory is how long a login is treated as limited, though its dials succeed.
 const limitMemory = time.Minute
+
+var errOvertaken = wire.Fatalf(codeUnavailable, "the database has been replaced or restored since this login began; connect again")
 
 var errBlind = errors.New("the primary has been fenced, and the login cannot see whether it is still read-only")
 
@@ -39,6 +42,10 @@ type dial struct {
 // open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
 func (p *Pool) open(r *request, m move, now time.Time) {
 	q, g, victim := r.queue, r.queue.group, m.victim
+	if q.defaults != nil && q.class == Lookup && !q.defaults.SameCluster(g.defaults) {
+		p.reply(r, nil, errOvertaken)
+		return
+	}
 	if q.defaults != nil && !q.defaults.SameLogin(g.defaults) {
 		p.reply(r, nil, loginReplaced(g.key))
 		return
@@ -74,7 +81,11 @@ func (p *Pool) run(d *dial) {
 	if d.victim != nil {
 		d.victim.conn.Quit()
 	}
-	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, backend.DialOptions{Params: d.params, MayMove: d.paused})
+	options := backend.DialOptions{Params: d.params, MayMove: d.paused}
+	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
+	if p.kinMakeRoom(d.slot.group.key, err) {
+		conn, err = p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
+	}
 	opened := time.Now()
 	if err == nil && d.assumed != nil && d.assumed.SameDatabase(conn.Defaults) && !d.assumed.SameLogin(conn.Defaults) {
 		ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)

@@ -21,9 +21,15 @@ SELECT 1 FROM rule r WHERE auth_method = 'ident' AND fits IS NOT FALSE AND NOT E
 
 // HasIdentRule reports whether pg_hba.conf is known to have a line that may admit a login by ident.
 func (p *Pool) HasIdentRule(ctx context.Context, login backend.Login, kind backend.Replication) (bool, error) {
-	rows, err := p.QueryOwn(ctx, `SELECT 1 WHERE has_function_privilege('pg_hba_file_rules()', 'EXECUTE')`)
+	return hasIdentRule(ctx, p.QueryOwn, login, kind)
+}
+
+type ownQuery func(ctx context.Context, sql string, args ...string) ([][]string, error)
+
+func hasIdentRule(ctx context.Context, query ownQuery, login backend.Login, kind backend.Replication) (bool, error) {
+	rows, err := query(ctx, `SELECT 1 WHERE has_function_privilege('pg_hba_file_rules()', 'EXECUTE')`)
 	if len(rows) > 0 {
-		rows, err = p.QueryOwn(ctx, identSQL, login.Database, login.User, strconv.FormatBool(kind == backend.Physical))
+		rows, err = query(ctx, identSQL, login.Database, login.User, strconv.FormatBool(kind == backend.Physical))
 	}
 	if e, refused := wire.Refusal(err); refused && (e.Class() == "42" || e.Class() == "58") { // the server cannot read the file itself
 		return false, nil

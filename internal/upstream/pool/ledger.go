@@ -24,13 +24,15 @@ type ledger struct {
 	peers         map[string]node // at the last census
 	serverHasRoom bool            // then, beyond what is left for direct logins
 
-	outage     primary.Outage
-	full       fullness
-	rebalanced time.Time // see planMove
-	paused     bool
-	settled    bool                         // a call of Pause has returned since the pause began
-	bars       []func(database string) bool // see Bar
-	triggers   func(*group) bool            // a dial may write, and so must wait for a pause
+	outage       primary.Outage
+	full         fullness
+	yielded      Plea
+	yieldedUntil time.Time
+	rebalanced   time.Time // see planMove
+	paused       bool
+	settled      bool                         // a call of Pause has returned since the pause began
+	bars         []func(database string) bool // see Bar
+	triggers     func(*group) bool            // a dial may write, and so must wait for a pause
 }
 
 // next returns the request whose turn it is among those that can move, or nil.

@@ -16,6 +16,9 @@ func (p *Pool) Vet(config Config) error {
 			return fmt.Errorf("max-backends: must be at least %d while pinned clients and listeners hold %d backends; see SHOW PINS", least, held)
 		}
 	}
+	if lowers(p.configured, config.MaxBackends) && config.MaxBackends < 4*p.senders {
+		return fmt.Errorf("max-backends: must be at least %d while the node has %d replication connections", 4*p.senders, p.senders)
+	}
 	inDatabase, ofRole := map[string]int{}, map[string]int{}
 	for key, g := range p.groups {
 		inDatabase[key.database] += g.pinned

@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -17,18 +19,20 @@ import (
 // orphanLife is how long the others take to notice, by client_connection_check_interval.
 const orphanLife = 1500 * time.Millisecond
 
-// transactionsSQL lists other sessions' transactions with their processes, and whether each may be waiting for a standby.
-// The login may not see what other roles wait for.
-const transactionsSQL = `SELECT l.virtualxid, l.pid, a.backend_xid IS NOT NULL AND ` + backend.StandbySQL + `
-	AND (a.state IS NULL OR pg_catalog.texteq(a.wait_event, 'SyncRep'))
-FROM pg_catalog.pg_lock_status() l JOIN pg_catalog.pg_stat_get_activity(NULL) a ON pg_catalog.int4eq(a.pid, l.pid)
-WHERE pg_catalog.texteq(l.virtualxid, l.virtualtransaction) AND a.usesysid IS NOT NULL AND pg_catalog.int4ne(l.pid, pg_catalog.pg_backend_pid())`
+// transactionsSQL lists the other sessions with their transactions, and whether each may be waiting for a standby.
+// The login may not see what other roles wait for; its parameter says whether those count.
+const transactionsSQL = `SELECT a.pid, l.virtualxid, a.backend_xid IS NOT NULL AND ` + backend.StandbySQL + `
+	AND (a.state IS NULL AND $1::pg_catalog.bool OR a.wait_event = 'SyncRep')
+FROM pg_catalog.pg_stat_get_activity(NULL) a LEFT JOIN pg_catalog.pg_lock_status() l ON a.pid = l.pid AND l.virtualxid = l.virtualtransaction
+WHERE a.usesysid IS NOT NULL AND a.pid <> pg_catalog.pg_backend_pid()`
 
-// orphans are the transactions that may have outlived their process.
+// orphans are the sessions that may have outlived their process.
 type orphans struct {
 	since time.Time
-	open  map[string]string // their process IDs, by virtual ID; nil until the server has listed them
+	open  map[string]string // their virtual transaction IDs, by process ID; nil until the server has listed them
 	stuck bool              // all of those may be waiting for a standby
+
+	released atomic.Bool // a standby has since acknowledged a later commit
 }
 
 // SuspectOrphans says that a process of the node has ended. A new pool assumes that by itself, as the node may have been restarted.
@@ -49,7 +53,7 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
 	defer cancel()
-	rows, err := conn.Query(ctx, transactionsSQL)
+	rows, err := conn.Query(ctx, transactionsSQL, strconv.FormatBool(!o.released.Load()))
 	young := asked.Sub(o.since) < orphanLife
 	if _, withheld := wire.Refusal(err); err != nil && !withheld {
 		return err
@@ -60,8 +64,10 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	defer p.unlock()
 	open := map[string]string{}
 	for _, row := range rows {
-		if (o.open == nil || o.open[row[0]] != "") && (young || row[2] == "t") {
-			open[row[0]] = row[1]
+		pid, transaction, waits := row[0], row[1], row[2] == "t"
+		earlier, suspected := o.open[pid]
+		if (suspected || o.open == nil && transaction != "") && (young || waits && (!o.stuck || transaction == earlier)) {
+			open[pid] = transaction
 		}
 	}
 	if o.open, o.stuck = open, !young; len(open) == 0 && p.orphans == o {
@@ -75,14 +81,40 @@ func (p *Pool) orphansMayCommit() bool {
 	return p.orphans != nil && (time.Since(p.orphans.since) < orphanLife || p.outage.Cause == nil && p.monitor.Health() == nil)
 }
 
+// outlastOrphans is a pause's part.
+func (p *Pool) outlastOrphans(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var asked *orphans
+	return p.await(ctx, func() bool {
+		if o := p.orphans; o != nil && o.stuck && o != asked {
+			asked = o
+			go func() { o.released.CompareAndSwap(false, p.standbyAnswers(ctx)); p.monitor.Hurry() }()
+		}
+		return !p.orphansMayCommit()
+	}, p.stuckOrphans)
+}
+
+func (p *Pool) standbyAnswers(ctx context.Context) bool {
+	lease, err := p.AcquireBarrier(ctx)
+	if err != nil {
+		return false
+	}
+	defer lease.Release()
+	if err = backend.Barrier(func(sql string) error { _, err := lease.Conn.Script(ctx, sql); return err }); err != nil && ctx.Err() != nil {
+		p.stopAbandoned(lease.Conn)
+	}
+	return err == nil
+}
+
 // stuckOrphans returns an error if some are left that will not notice.
 func (p *Pool) stuckOrphans() error {
 	p.mu.Lock()
 	defer p.unlock()
-	if o := p.orphans; !p.orphansMayCommit() || !o.stuck {
+	if o := p.orphans; !p.orphansMayCommit() || !o.stuck || o.released.Load() || time.Since(o.since) < 2*orphanLife {
 		return nil
 	}
 	e := wire.Errorf("55000", "commits from before a process of this node ended may be waiting for a standby; the node stays paused until RESUME")
-	e.Hint = "Bring the standby back, or end these server processes, and PAUSE again: " + strings.Join(slices.Sorted(maps.Values(p.orphans.open)), ", ")
+	e.Hint = "Bring the standby back, or end these server processes, and PAUSE again: " + strings.Join(slices.Sorted(maps.Keys(p.orphans.open)), ", ")
 	return e
 }

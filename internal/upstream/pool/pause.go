@@ -20,7 +20,7 @@ func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
 		return nil
 	})
 	if err = p.await(ctx, p.quiesce, stragglers); err == nil {
-		err = p.await(ctx, func() bool { return !p.orphansMayCommit() }, p.stuckOrphans)
+		err = p.outlastOrphans(ctx)
 	}
 	if err == nil {
 		p.survey()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 )
@@ -127,13 +128,14 @@ func (l *ledger) nodes() int {
 	return n
 }
 
-// Namesakes returns how many other nodes with this one's ID are connected to the primary now.
-func (p *Pool) Namesakes(ctx context.Context) (n int, err error) {
+// Instance tells this process from all others in the census.
+func (p *Pool) Instance() string { return p.instance }
+
+// Namesakes returns how many other nodes with an ID are connected to the primary now. kin are the instances of this one.
+func (p *Pool) Namesakes(ctx context.Context, id int, kin []string) (n int, err error) {
 	others, err := p.readPeers(ctx)
-	p.mu.Lock()
-	defer p.unlock()
-	for _, other := range others {
-		if p.self != nil && other.id == p.self.NodeID() {
+	for name, other := range others {
+		if instance, _, _ := strings.Cut(name, "@"); other.id == id && !slices.Contains(kin, instance) {
 			n++
 		}
 	}

@@ -50,7 +50,7 @@ func (l *ledger) plan(r *request, now time.Time) move {
 		return move{action: stay}
 	case !r.fresh && l.suitable(r.queue, r.want) != nil:
 		return move{action: reuse}
-	case !l.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), l.holdsDials(g), r.fresh && g.holdsBack(now):
+	case !l.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), l.holdsDials(g), l.yields(g, now), r.fresh && g.holdsBack(now):
 		return move{action: stay}
 	case g.holdsBack(now):
 		m, _ := l.planRefused(r, now)

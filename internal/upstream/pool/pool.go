@@ -55,6 +55,7 @@ type Pool struct {
 	answered   *request // whom unlock wakes
 	self       Self     // nil until Introduce
 	listen     netip.AddrPort
+	kin        func(context.Context, Plea) bool // see SetKin
 	judge      Judge
 	claim      claim
 	configured int          // the max-backends of all the node's processes together
@@ -144,7 +145,7 @@ func (p *Pool) Reload(config Config) {
 // ceiling returns the budget's size while the server has room.
 func (p *Pool) ceiling() int {
 	if limit := p.config.MaxBackends; limit > 0 {
-		return limit - min(p.senders, limit/4)
+		return max(limit-min(p.senders, max(limit, p.configured)/4), min(limit, leastAutomatic))
 	}
 	return p.claim.granted
 }

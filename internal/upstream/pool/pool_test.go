@@ -381,7 +381,7 @@ func TestNamesakesAreCounted(t *testing.T) {
 	}
 	for i, want := range []int{1, 1, 0} {
 		harness.Eventually(t, fmt.Sprint(want, " namesakes"), func() bool {
-			n, err := nodes[i].Namesakes(t.Context())
+			n, err := nodes[i].Namesakes(t.Context(), 201+i/2, nil)
 			return err == nil && n == want
 		})
 	}

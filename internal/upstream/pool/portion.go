@@ -36,14 +36,19 @@ func (p *Pool) Uses() map[string]Use {
 	for smallest.forClients() <= whole.Least && (p.configured == 0 || smallest.size+p.senders < p.config.MaxBackends) {
 		smallest.size++
 	}
+	for pins := p.pinsWanted(func(*group) bool { return true }); smallest.maxHeld(false) < pins && smallest.size+p.senders < p.configured-leastGiven; {
+		smallest.size++
+	}
 	uses := map[string]Use{ofNode: {
 		Limit: p.configured, Holds: max(len(p.slots)+p.senders, p.config.MaxBackends),
-		Least: max(smallest.size+p.senders, 4*p.senders), Demand: whole.Demand,
+		Least: smallest.size + p.senders, Demand: whole.Demand,
 	}}
 	note := func(name string, limit int, counts func(*group) bool) {
 		if _, noted := uses[name]; limit > 0 && !noted {
 			u, granted := p.useBy(counts), cmp.Or(p.granted[name], limit)
-			uses[name] = Use{Limit: limit, Holds: max(u.Holds, granted), Least: min(u.Least+1, granted), Demand: u.Demand}
+			pins := p.pinsWanted(counts)
+			forPins := min(pins+max(one(pins > 1), pins/3), limit-1)
+			uses[name] = Use{Limit: limit, Holds: max(u.Holds, granted), Least: max(min(u.Least+1, granted), forPins), Demand: u.Demand}
 		}
 	}
 	for key := range p.groups {
@@ -70,6 +75,19 @@ func (p *Pool) useBy(counts func(*group) bool) (u Use) {
 		}
 	}
 	return u
+}
+
+// pinsWanted counts the pins and listeners that there are or that wait. Beside any, it leaves room for one that cannot wait.
+func (p *Pool) pinsWanted(counts func(*group) bool) int {
+	held := p.count(func(s *slot) bool { return counts(s.group) && (s.pinned || s.charged && s.queue.class == Listen) })
+	var waiting int
+	for _, w := range p.pinning {
+		waiting += one(counts(w.group))
+	}
+	for _, q := range p.queues {
+		waiting += q.requests.Len() * one(counts(q.group) && (q.pins || q.class == Listen))
+	}
+	return held + max(waiting, one(held > 0))
 }
 
 // Grant gives the pool its part of each limit, by the names of Uses. It has the whole of any other.

@@ -82,7 +82,7 @@ func (p *Pool) openSender(ctx context.Context, login backend.Login, kind backend
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { p.closeWhenLeft(ctx, conn) })
+	watcher.Go(func() { p.closeWhenLeft(ctx, conn, login.Database) })
 	return conn, func() {
 		stop()
 		watcher.Wait()
@@ -110,8 +110,8 @@ func (p *Pool) findSender(ctx context.Context, sender *backend.Conn) error {
 }
 
 // closeWhenLeft keeps a consumer from waiting for ever on a demoted server, which keeps its sockets open.
-func (p *Pool) closeWhenLeft(ctx context.Context, conn *backend.Conn) {
-	for tick := time.Tick(primary.CheckInterval); p.upstream.Generation() == conn.Generation && !p.standbyIsPromoted(); {
+func (p *Pool) closeWhenLeft(ctx context.Context, conn *backend.Conn, database string) {
+	for tick := time.Tick(primary.CheckInterval); p.upstream.Generation() == conn.Generation && p.serves(database); {
 		select {
 		case <-ctx.Done():
 			return
@@ -121,10 +121,11 @@ func (p *Pool) closeWhenLeft(ctx context.Context, conn *backend.Conn) {
 	conn.Close()
 }
 
-func (p *Pool) standbyIsPromoted() bool {
+// serves is false once a standby has been promoted, or the database has moved.
+func (p *Pool) serves(database string) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	return p.outage.Fenced && p.upstream.Config().Standby
+	return (!p.outage.Fenced || !p.upstream.Config().Standby) && !p.barred(database)
 }
 
 func (p *Pool) countSenders(change int) {

@@ -37,6 +37,7 @@ func (p *Pool) gotNoAnswer(d *dial, err error, now time.Time) {
 		// A stranger's name, password or options may be the cause.
 		p.note(slog.LevelWarn, "a trial login broke off", "database", g.key.database, "user", g.key.user, "error", err)
 		p.reply(r, nil, unavailable())
+		p.monitor.Doubt()
 		return
 	}
 	if p.retry(r); p.outage.Cause != nil || p.closed {

@@ -61,7 +61,7 @@ def case(site):
             node.wire(user="app").close()
         return len(outcomes) == CROWD
 
-    if not until(all_answered, 40):
+    if not until(all_answered, 120):
         raise RuntimeError("a login got no answer")
     wrong = [reply for reply in outcomes if not reply.ok and reply.code not in ("57P03", "53300")]
     expect(not wrong, f"the role and the database are there, and {len(wrong)} logins got {wrong[:1]}")

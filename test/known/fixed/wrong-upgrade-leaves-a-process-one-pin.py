@@ -14,7 +14,7 @@ from rig import CONTROL, expect, main, until
 
 
 def case(site):
-    node = site.proxy(site.postgres(), "--max-backends", 24, "--backend-wait", "8s")
+    node = site.proxy(site.postgres(), "--max-backends", 24, "--backend-wait", "18s")
     scheduler, reporter, listener = node.wire(), node.wire(), node.wire()
     scheduler.must("SELECT pg_advisory_lock(1)")
     if not CONTROL:

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
+	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// What an upstream asks of its namesakes in the node's other processes. Its name follows the topic.
+const (
+	signalTopic = "signal-"
+	yieldTopic  = "yield-"
+)
+
+// signalRequest only finds its client, if it neither cancels nor kills.
+type signalRequest struct {
+	PID          uint32
+	Cancel, Kill bool
+	Role         string // that the client had when it was found
+}
+
+type signalReply struct{ Instance, Role string }
+
+// askKin returns the replies that come in time.
+func askKin[Reply any](ctx context.Context, p *upgrade.Process, topic string, request any) (replies []Reply) {
+	answers, _ := upgrade.Ask[Reply](ctx, p, upgrade.Question{Topic: topic, Others: true, Within: cancelLimit}, request) // then there are none
+	for _, a := range answers {
+		replies = append(replies, a.Reply)
+	}
+	return replies
+}
+
+func (u *upstream) joinKin(p *upgrade.Process) {
+	upgrade.Handle(p, yieldTopic+u.name, func(_ context.Context, plea pool.Plea) (bool, error) { return u.pool.Yield(plea), nil })
+	u.pool.SetKin(func(ctx context.Context, plea pool.Plea) bool {
+		return slices.Contains(askKin[bool](ctx, p, yieldTopic+u.name, plea), true)
+	})
+	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
+	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
+		for _, reply := range askKin[signalReply](ctx, p, signalTopic+u.name, signalRequest{PID: pid}) {
+			send := func(kill bool) func() {
+				return func() {
+					askKin[signalReply](context.Background(), p, signalTopic+u.name, signalRequest{pid, !kill, kill, reply.Role})
+				}
+			}
+			if instances = append(instances, reply.Instance); reply.Role != "" {
+				target = &session.Target{Role: reply.Role, Cancel: send(false), Kill: send(true)}
+			}
+		}
+		return target, instances
+	}
+}
+
+func (u *upstream) takeSignal(_ context.Context, r signalRequest) (signalReply, error) {
+	reply := signalReply{Instance: u.pool.Instance()}
+	if target := u.sessions.Target(r.PID); target != nil {
+		if reply.Role = target.Role; r.Role == target.Role && r.Kill {
+			target.Kill()
+		} else if r.Role == target.Role && r.Cancel {
+			target.Cancel()
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,28 @@
+"""A server on a shared or mirrored disk moves to the second host, and later back. The node refuses it for good.
+
+It was stopped cleanly each time, started after the other had stopped, and has every commit. /readyz asks for a PAUSE, but the console
+refuses the login (tool-node-that-asks-for-a-pause-refuses-the-console), so only a restart helps. backends.md now states the limit.
+
+Who meets it: each second failover of DRBD or a SAN with both hosts listed.
+Control: it moves on to a third host.
+"""
+
+from rig import CONTROL, HOST, expect, main, until
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE t (v int)")
+    ports = [server.port, site.port(), site.port()]
+    node = site.proxy("postgres://postgres@" + ",".join(f"{HOST}:{port}" for port in ports) + "/postgres?sslmode=disable")
+    for found, port in (2, ports[1]), (3, ports[2 if CONTROL else 0]):
+        node.sql("INSERT INTO t VALUES (1)")
+        server.stop()
+        server.port = port
+        server.configure()
+        server.start()
+        followed = until(lambda found=found: node.log().count("found the primary") == found and node.ready())
+        expect(followed, f"after 15 s /readyz is {node.get('/readyz')}")
+
+
+main(case)
