@@ -1,4 +1,4 @@
-"""A client keeps its session and its advisory lock when its BEGIN times out at a paused node."""
+"""A client keeps its session and its advisory lock when its query with a BEGIN times out at a paused node."""
 
 from rig import CONTROL, expect, main
 
@@ -9,7 +9,7 @@ def case(site):
     client.must("SET statement_timeout = '2s'")
     client.must("SELECT pg_advisory_lock(1)")
     node.console("PAUSE")
-    reply = client.query("SELECT 2" if CONTROL else "BEGIN")
+    reply = client.query("SELECT 2" if CONTROL else "BEGIN; SELECT 2")
     node.console("RESUME")
     assert reply.code == "57014", reply
     client.query("ROLLBACK")
