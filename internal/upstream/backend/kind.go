@@ -51,15 +51,25 @@ func (u *Upstream) equip(c *Conn, kind Kind) error {
 		return err
 	}
 	var sql strings.Builder
+	sql.WriteString(Undeferred + ";")
 	for name, value := range c.fixed.All() {
 		if name != settingPath { // which is a list
 			value = sqltext.QuoteLiteral(value)
 		}
 		fmt.Fprintf(&sql, "SET %s = %s;", name, value)
 	}
+	if kind == Own {
+		_, inURL := startupOf(u.target.Load().params).Settings().Get("role")
+		fmt.Fprintf(&sql, ownRoleSQL, inURL, c.Defaults.role, c.Defaults.database)
+	}
 	_, err := c.insist(wire.AppendQuery(nil, sql.String()))
 	return err
 }
+
+// ownRoleSQL keeps the role with which a login has started only if that adds rights, and the operator has chosen it: in the URL, or for the URL's user.
+const ownRoleSQL = `RESET ROLE; SELECT pg_catalog.set_config('role', 'none', false)
+WHERE pg_has_role(SESSION_USER, CURRENT_USER, 'USAGE') AND NOT current_setting('is_superuser')::bool OR NOT (%t OR EXISTS (
+SELECT FROM pg_db_role_setting WHERE setrole = '%s' AND setdatabase IN (0, '%s') AND 'role=' || CURRENT_USER = ANY (setconfig)))`
 
 // OwnPath is the search_path under which a bare name stands for what is built in, and for nothing else.
 const OwnPath = "pg_catalog, pg_temp"
