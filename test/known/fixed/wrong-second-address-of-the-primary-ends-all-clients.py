@@ -21,7 +21,7 @@ def case(site):
     for event in "balancer stops", "reload":
         first, second = site.relay(server), site.relay(server)
 
-        def configure(*hosts):
+        def configure(*hosts, first=first):
             listed = ",".join(f"{HOST}:{host.port}" for host in hosts)
             return site.write(f"{first.port}.toml", f'upstream = "postgres://postgres@{listed}/postgres?sslmode=disable"\n')
 
@@ -35,7 +35,7 @@ def case(site):
             node.console("PAUSE")
             configure(first if CONTROL else second)
             node.console("RELOAD")
-            until(lambda: "paused" in node.get("/readyz")[1] or node.ready())
+            until(lambda node=node: "paused" in node.get("/readyz")[1] or node.ready())
             time.sleep(1)
             node.console("RESUME")
         else:
