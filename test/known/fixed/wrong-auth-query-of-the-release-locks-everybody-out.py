@@ -1,9 +1,8 @@
 """An auth-query that names its function without a schema, as many of PgBouncer's do, now fails every login. /readyz stays 200.
 
 So does one whose right comes from the default role of the URL's user (ALTER ROLE .. SET role, with NOINHERIT).
-Neither the changelog nor security.md says that the query has lost its search path and its role.
 
-Who meets it: plain use, at the upgrade. A regression: f9b920d admits the client.
+Who meets it: plain use, at the upgrade.
 Control: the query names the schema, and the user has the right itself.
 """
 

@@ -1,7 +1,7 @@
 """~/.postgresql/root.crl revokes nothing, and libpq connects. A node never does, if the list has an issuing distribution point, which
 RFC 5280 makes critical, or if the file is in DER or empty, which libpq ignores.
 
-Who meets it: an operator with such a list, at the upgrade. A regression: f9b920d connects.
+Who meets it: an operator with such a list, at the upgrade.
 Control: the list is in PEM, and has no such extension.
 """
 
