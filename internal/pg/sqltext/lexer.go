@@ -29,7 +29,7 @@ type Kind uint8
 // The kinds of token. White space and comments are skipped.
 const (
 	EOF         Kind = iota
-	Invalid          // the server would refuse the text here; the token runs to the end of the input
+	Invalid          // the server would refuse the text here, or may read it otherwise; the token runs to the end of the input
 	Word             // keyword or unquoted identifier
 	QuotedIdent      // "a", U&"a"
 	String           // 'a', E'a', N'a', U&'a', $x$a$x$, with any continuation lines and UESCAPE clause

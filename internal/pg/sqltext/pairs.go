@@ -1,6 +1,7 @@
 package sqltext
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"unicode/utf8"
@@ -10,14 +11,17 @@ import (
 type Pairs uint8
 
 const (
-	noPairs  Pairs = iota
-	allPairs       // every byte beyond ASCII
-	jisPairs       // likewise, but for the half-width katakana
+	noPairs      Pairs = iota
+	allPairs           // every byte beyond ASCII
+	jisPairs           // likewise, but for the half-width katakana
+	jis2004Pairs       // likewise, and the server may convert one to a backslash
 )
 
 func pairsOf(encoding string) Pairs {
 	switch encoding {
-	case "SJIS", "SHIFT_JIS_2004":
+	case "SHIFT_JIS_2004":
+		return jis2004Pairs
+	case "SJIS":
 		return jisPairs
 	case "BIG5", "GBK", "UHC", "GB18030", "JOHAB":
 		return allPairs
@@ -34,7 +38,7 @@ func HidesASCII(encoding string) bool { return pairsOf(encoding) != noPairs }
 // mask returns a copy of sql in which no part of a character looks like ASCII, or nil if none does.
 func (p Pairs) mask(sql []byte) (masked []byte) {
 	for i := 0; p != noPairs && i+1 < len(sql); i++ {
-		if c := sql[i]; c < utf8.RuneSelf || p == jisPairs && 0xa1 <= c && c <= 0xdf {
+		if c := sql[i]; c < utf8.RuneSelf || p >= jisPairs && 0xa1 <= c && c <= 0xdf {
 			continue
 		}
 		if i++; sql[i] < utf8.RuneSelf {
@@ -45,6 +49,11 @@ func (p Pairs) mask(sql []byte) (masked []byte) {
 		}
 	}
 	return masked
+}
+
+// mayGainBackslash reports whether the server's conversion may put one into a text. No other conversion makes one.
+func (p Pairs) mayGainBackslash(text []byte) bool {
+	return p == jis2004Pairs && bytes.Contains(text, []byte{0x81, 0x5f})
 }
 
 // written returns a part of the input without its mask.

@@ -23,7 +23,7 @@ func (l *Lexer) plainStyle() quoteStyle {
 func (l *Lexer) scanString(open int, style quoteStyle) (Kind, int) {
 	for {
 		closing := l.closingQuote(open, style)
-		if closing < 0 {
+		if closing < 0 || style == escapedStyle && l.dialect.Pairs.mayGainBackslash(l.written(open, closing)) {
 			return Invalid, open
 		}
 		open = l.continuation(closing + 1)
@@ -95,7 +95,7 @@ func (l *Lexer) scanDollar(i int) (Kind, int) {
 		return l.endNumber(Param, l.skip(i+1, classDigit))
 	}
 	tag := l.dollarTag(i)
-	if tag == nil {
+	if tag == nil || !l.dialect.UTF8 && !IsASCII(tag) { // a conversion may make two tags one
 		return Invalid, i
 	}
 	n := bytes.Index(l.written(i+len(tag), len(l.sql)), tag)

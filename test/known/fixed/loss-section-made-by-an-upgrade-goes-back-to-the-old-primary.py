@@ -43,7 +43,9 @@ def case(site):
 
     acknowledged = until(write, 3)
     new.start()
-    expect(not acknowledged or new.sql("TABLE t", database="shop"), f"the primary lacks an acknowledged row; the old one has {old.sql('TABLE t', database='shop')}")
+    expect(
+        not acknowledged or new.sql("TABLE t", database="shop"), f"the primary lacks an acknowledged row; the old one has {old.sql('TABLE t', database='shop')}"
+    )
 
 
 main(case)

@@ -7,6 +7,7 @@ Control: the query names the schema, and the user has the right itself.
 """
 
 import psycopg
+
 from rig import CONTROL, expect, main, until
 
 

@@ -20,8 +20,10 @@ ROWS = 50
 def case(site):
     server, time = site.postgres(), f"timestamp({6 if CONTROL else 3})"
     server.sql(
-        f"CREATE TABLE account (email text, updated_at {time}, deleted_at {time})", "CREATE UNIQUE INDEX ON account (email) WHERE deleted_at IS NULL",
-        f"CREATE TABLE setting (tenant int DEFAULT 0, name text, updated_at {time}, PRIMARY KEY (tenant, name))")
+        f"CREATE TABLE account (email text, updated_at {time}, deleted_at {time})",
+        "CREATE UNIQUE INDEX ON account (email) WHERE deleted_at IS NULL",
+        f"CREATE TABLE setting (tenant int DEFAULT 0, name text, updated_at {time}, PRIMARY KEY (tenant, name))",
+    )
     node = site.proxy(server)
     client, merged = node.wire(), {}
 
