@@ -14,6 +14,6 @@
 | **`DISCARD SEQUENCES` behind every lease that ran anything** | Chosen. It rides ahead of the next lease, with no round trip |
 | **The check reads `synchronous_commit`** | Chosen. A level that is low without the proof's knowledge refutes it, so the backend is swept. Otherwise one gap, or one entry of `plain-functions`, cost all later clients of the backend their rows |
 
-**Cost.** A read at a low level needs a look at the server, and on a busy one a shared commit. It waits for an absent standby if anything has committed meanwhile.
+**Cost.** A read at a low level needs a look at the server, and on a busy one a shared commit. In a Query of several statements it [waits for an absent standby](bugs/backstop-made-reads-wait.md) if anything has committed meanwhile.
 
 **What a gap can still do.** Its client can get an older `lastval()`, and another setting can reach the next client. Code in a gap that lowers the level for its own transaction, and writes, is as durable as it would be directly.

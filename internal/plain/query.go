@@ -306,7 +306,7 @@ func (r *reader) target(parts []string, u use) {
 		include(&r.targets, key)
 	}
 	if key.Form == catalog.Like && u.has(update) && fitsSettings(key) && r.maySetSettings() {
-		r.Kinds |= AnySetting | Relaxes | Applies
+		r.Kinds |= AnySetting | Relaxes | Lowers | Applies
 	}
 }
 

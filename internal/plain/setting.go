@@ -47,6 +47,9 @@ func (f *facts) set(name string, local bool, given func() value) {
 		if slices.ContainsFunc(given().alts, func(level string) bool { return hasHole(level) || strings.EqualFold(level, backend.RemoteApply) }) {
 			f.Kinds |= Applies
 		}
+		if level, _ := given().constant(); given().null || !backend.IsDurable(level) {
+			f.Kinds |= Lowers
+		}
 	case name == "standard_conforming_strings":
 		if text, _ := given().constant(); text != "on" && text != "true" {
 			f.Kinds |= escapes
@@ -83,7 +86,7 @@ func (f *facts) mention(name string) { f.list(&f.Locals, name) }
 func (f *facts) list(names *[]string, name string) {
 	switch {
 	case name == "" || hasHole(name):
-		f.refuse("sets a setting whose name is not known", Relaxes|Applies)
+		f.refuse("sets a setting whose name is not known", Relaxes|Lowers|Applies)
 	case len(*names) >= maxNames:
 		f.tooLarge()
 	default:
@@ -97,6 +100,9 @@ func (f *facts) reset(name string, local bool) {
 	}
 	if f.touch(name, local); f.why == "" {
 		include(&f.Defaults, Default{name, local})
+	}
+	if name == "synchronous_commit" { // the login's may be low
+		f.Kinds |= Lowers
 	}
 	if name == userSetting {
 		f.reset(roleSetting, local)

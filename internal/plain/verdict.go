@@ -66,6 +66,7 @@ const (
 	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
 	KeepsStyle                                   // has KeepsTypes, and a literal that is kept means something else under another TimeZone or DateStyle
 	NamesTypes                                   // declares a variable whose type could be a temporary table's
+	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged

@@ -236,7 +236,7 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) {
+	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) && !l.readsLazily(l.reach.Kinds) {
 		return nil
 	}
 	if err := s.catchUp(); err != nil || s.skipping {
@@ -253,5 +253,5 @@ func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 		return false
 	}
 	v := s.resolve(query, nil)
-	return (v.Kinds | s.lurkingSkips(v)).Has(hiddenSkips)
+	return (v.Kinds | s.lurkingSkips(v)).Has(hiddenSkips) || s.link.readsLazily(v.Kinds)
 }

@@ -183,7 +183,7 @@ func (s *session) accountForParse(st *prepared.Statement) {
 	}
 	v, r := s.resolve(st, nil), &s.link.reach
 	if r.parses = true; v.Level == plain.Owner || v.Kinds.Has(plain.Relaxes) {
-		r.Kinds |= plain.Relaxes
+		r.Kinds |= plain.Relaxes | plain.Lowers
 	}
 	if s.noteCompiled(v); kindsOf(v).Has(lasting) {
 		r.Add(&plain.State{Kinds: plain.Plans, Locals: slices.Concat(v.Settings, v.Locals)})

@@ -27,17 +27,24 @@ func (l *link) proved(checked bool) bool {
 	return l.onDisk(checked) && l.conn.Warns() || l.holds(checked) && l.seemsToRead() || l.ranNoQuery()
 }
 
-// seemsToRead reports whether by the verdicts nothing was stored. That is believed only at a durable level, where a
-// mistake of theirs costs no row.
+// stores is what may need the log.
+const stores = plain.Writes | plain.Draws | plain.Definitions | plain.Temporary | plain.Remote
+
+// seemsToRead reports whether by the verdicts nothing was stored. That is believed only where a mistake of theirs costs
+// no row: at a durable level, or if the server's locks agree.
 func (l *link) seemsToRead() bool {
-	const stores = plain.Writes | plain.Draws | plain.Definitions | plain.Temporary | plain.Remote
-	return !l.reach.Kinds.Has(stores|plain.Relaxes) && l.committed&twoPhase == 0 && l.conn.CommitsDurably()
+	return !l.reach.Kinds.Has(stores) && l.committed&twoPhase == 0 && (!l.readsLazily(l.reach.Kinds) || l.onlyRead)
+}
+
+// readsLazily reports whether such statements are proved to read, at a level that may not be durable.
+func (l *link) readsLazily(kinds plain.Kinds) bool {
+	return !kinds.Has(stores) && (kinds.Has(plain.Lowers) || !l.conn.CommitsDurably())
 }
 
 // ranNoQuery reports whether the statements were all such as SET, BEGIN and NOTIFY, which have no expression and name no object.
 func (l *link) ranNoQuery() bool {
 	r := &l.reach
-	return !l.runs && !r.parses && !r.unproved && !r.Kinds.Has(plain.Definitions|plain.Statements) && l.committed&twoPhase == 0 &&
+	return !l.runs && !r.parses && !r.unproved && !r.Kinds.Has(plain.Definitions) && l.committed&twoPhase == 0 &&
 		!slices.ContainsFunc(r.verdicts, restsOnDefinitions)
 }
 

@@ -85,18 +85,28 @@ func TestCountOfNoneBehindALockWaitsForTheStandby(t *testing.T) {
 	})
 }
 
-// No check passes behind these reads, and something commits during each.
+// No check passes behind these reads, or their level is in doubt, and something commits during each.
 func TestUncheckedReadDoesNotWaitForTheStandby(t *testing.T) {
 	t.Parallel()
+	const read = "SELECT pg_advisory_xact_lock(5) FROM keyless"
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := stageWithoutStandby(t, install)
-		for _, sql := range []string{"SELECT pg_advisory_xact_lock(5) FROM keyless", "SELECT pg_advisory_xact_lock(5), pg_sleep(1.1) FROM keyless"} {
-			c, other := s.proxied.Dial(t), s.behind.Dial(t)
+		for _, play := range []struct{ level, messages string }{
+			{"on", "Q " + read},
+			{"on", "Q " + read + ", pg_sleep(1.1)"},
+			{"on", "Q SET client_min_messages = warning; SET LOCAL synchronous_commit = on; " + read},
+			{"off", "Q " + read + " | Q DISCARD ALL"},
+			{"off", "P - " + read + " | B | E | S"},
+			{"off", "Q BEGIN; " + read + " | Q COMMIT"},
+		} {
+			c, other := s.proxied.With("synchronous_commit", play.level).Dial(t), s.behind.Dial(t)
 			other.MustQuery(t, "SELECT pg_advisory_lock(5)")
-			harness.Must(t, c.Send(harness.Query(sql)))
+			harness.Must(t, c.Send(parseMessages(t, play.messages)))
 			awaitRunning(t, s.behind, "pg_advisory_xact_lock", 1)
 			other.MustQuery(t, "NOTIFY news; COMMIT; SELECT pg_advisory_unlock(5)")
-			expectEnding(t, c.Receive(), "", "I")
+			if replies := c.Receive(); replies.Failed() {
+				t.Fatalf("%s:\n%v", play, replies)
+			}
 		}
 	})
 }
