@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
 	"time"
 
@@ -39,13 +40,32 @@ func (n *node) watchLeader() {
 	}
 }
 
+// watchDeaf ends the older processes if a deaf one has taken another server, or would if the primary were restarted.
+func (n *node) watchDeaf(deaf []int) {
+	defer n.mixed.Store(false)
+	ctx := context.Background()
+	for ; !n.follows() && !n.process.Stopping(); time.Sleep(time.Second) {
+		answers, _ := upgrade.Ask[any](ctx, n.process, upgrade.Question{Topic: upgrade.RollTopic}, nil) // then none is left
+		if !slices.ContainsFunc(answers, upgrade.Answer[any].Unknown) || answers[0].PID != os.Getpid() {
+			return
+		}
+		for _, u := range n.upstreams { // after a failure the next round tries again
+			if u.hosts.FindRivals(ctx).Unpromoted {
+				_ = n.expel(ctx)
+			} else if u.pool.Down() && !u.hosts.Config().Standby {
+				_ = n.expelStrays(ctx, deaf, u.name, func() backend.Place { return u.hosts.Memory().Place })
+			}
+		}
+	}
+}
+
 // strayLimit is how long a deaf process gets to find a new primary by itself.
 const strayLimit = 3 * time.Second
 
 // expelStrays ends the older processes if a deaf one stays elsewhere.
-func (n *node) expelStrays(ctx context.Context, deaf []int, upstream string, place backend.Place) error {
+func (n *node) expelStrays(ctx context.Context, deaf []int, upstream string, own func() backend.Place) error {
 	strays := func(other upgrade.Answer[map[string]legacy]) bool {
-		at := other.Reply[upstream].Memory.Place
+		at, place := other.Reply[upstream].Memory.Place, own()
 		return slices.Contains(deaf, other.PID) && at.Address != "" && (at.Address != place.Address || at.System != "" && at != place)
 	}
 	for began := time.Now(); time.Since(began) < strayLimit; time.Sleep(20 * time.Millisecond) {
@@ -100,6 +120,9 @@ func (n *node) mayHave(ctx context.Context, at config.Destination) bool {
 
 // expel returns once all other processes have ended.
 func (n *node) expel(ctx context.Context) error {
+	if roll, _ := upgrade.Ask[any](ctx, n.process, upgrade.Question{Topic: upgrade.RollTopic}, nil); len(roll) == 0 || roll[0].PID != os.Getpid() {
+		return errOvertaken // the commands would reach a newer process too
+	}
 	n.log.Warn("ending the older processes, since one is of a version that cannot follow this one's primary or settings")
 	for _, command := range []string{"FINISH UPGRADE", "PAUSE"} {
 		if _, err := n.admin.Order(ctx, command); err != nil {

@@ -34,6 +34,7 @@ type leadership struct {
 	directing sync.Mutex
 	led       chan struct{} // closed once the others have first followed; no client is admitted before
 	closeLed  sync.Once
+	mixed     atomic.Bool // while watchDeaf runs
 	retired   sync.Once
 
 	following sync.Mutex // guards the rest
@@ -81,7 +82,9 @@ func (n *node) lead() {
 	ctx := context.Background()
 	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values()})
 	if err == nil && len(deaf) > 0 {
-		err = n.reloadDeaf(ctx, deaf)
+		if err = n.reloadDeaf(ctx, deaf); !n.mixed.Swap(true) {
+			go n.watchDeaf(deaf)
+		}
 	}
 	for _, u := range n.upstreams {
 		if !errors.Is(err, errOvertaken) {
@@ -129,6 +132,6 @@ func (n *node) herald(upstream string) backend.Herald {
 		if err != nil || len(deaf) == 0 || a.Address == "" {
 			return err
 		}
-		return n.expelStrays(ctx, deaf, upstream, a.Place)
+		return n.expelStrays(ctx, deaf, upstream, func() backend.Place { return a.Place })
 	}
 }

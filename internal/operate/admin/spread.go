@@ -83,8 +83,10 @@ func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
 	switch cmd.name {
 	case "PAUSE":
 		return c.spreadPause(ctx, cmd)
-	case "RESUME": // if the primary has changed, the older processes hear of it while they are still paused
-		sideBySide(named(c.upstreams, cmd.upstream), Backends.Confirm)
+	case "RESUME":
+		if c.admin.node.Mixed() { // such a process makes no check of its own
+			sideBySide(named(c.upstreams, cmd.upstream), Backends.Confirm)
+		}
 	}
 	return c.ask(ctx, cmd)
 }

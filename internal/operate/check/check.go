@@ -60,7 +60,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	if err != nil {
 		return append(findings, subject("settings").is(Failed, "%v", err))
 	}
-	writable, _ := upstream.Writable(ctx)
+	writable := upstream.FindRivals(ctx).Writable
 	db, err := inspect(ctx, upstream)
 	if err != nil {
 		return append(findings, subject("login").is(Failed, "%v", err))

@@ -5,11 +5,12 @@ import "time"
 // Memory is what a node has learnt about primaries, as a new process inherits it. Without it, an upgrade could lead back to an old one.
 type Memory struct {
 	Place
-	Left           []string
-	Former         []Place
-	Rivals, Unseen []string
-	LSN, XID       uint64
-	Alive          time.Time
+	Left     []string
+	Former   []Place
+	Rivals   Rivals
+	Unseen   []string
+	LSN, XID uint64
+	Alive    time.Time
 }
 
 // Memory returns what is known now.

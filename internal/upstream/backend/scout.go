@@ -93,25 +93,33 @@ func (u *Upstream) lookBack(ctx context.Context) {
 	}
 }
 
-// Writable returns an address for each server that takes writes, and those that have not answered in time. It leaves the primary out.
-func (u *Upstream) Writable(ctx context.Context) (writable, late []string) {
+// Rivals are the addresses of servers other than the primary that take writes, or may.
+type Rivals struct {
+	Writable   []string // one for each server
+	Late       []string // they have not answered in time
+	Unpromoted bool     // one of the writable is no successor
+}
+
+// FindRivals logs in at the other hosts.
+func (u *Upstream) FindRivals(ctx context.Context) (r Rivals) {
 	u.mu.Lock()
 	runs := []string{u.primary.started}
 	u.mu.Unlock()
 	u.visit(ctx, func(string) bool { return !u.config.Standby }, func(a answer) {
 		if a.conn != nil && !slices.Contains(runs, a.conn.server.started) {
-			writable, runs = append(writable, a.address), append(runs, a.conn.server.started)
+			r.Writable, runs = append(r.Writable, a.address), append(runs, a.conn.server.started)
+			r.Unpromoted = r.Unpromoted || !u.succeeds(a.conn)
 		} else if isTimeout(a.err) {
-			late = append(late, a.address)
+			r.Late = append(r.Late, a.address)
 		}
 	})
-	slices.Sort(writable)
-	return writable, late
+	slices.Sort(r.Writable)
+	return r
 }
 
-// NoteRivals takes the hosts that may be writable beside a working primary. That they are writable later is no sign of a move.
-func (u *Upstream) NoteRivals(addresses []string) {
+// NoteRivals takes those of a working primary. That they are writable later is no sign of a move.
+func (u *Upstream) NoteRivals(r Rivals) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.rivals = addresses
+	u.rivals = r
 }

@@ -117,7 +117,7 @@ type search struct {
 
 	inherited, follows bool
 	former             []Place
-	rivals             []string
+	rivals             Rivals
 	kept               position
 	alive              time.Time
 }
@@ -248,7 +248,7 @@ func (s *search) objection(a answer) error {
 	case !s.atHome(a) && !s.MayMove:
 		return errAlien
 	case s.atPrimary(a), c.server.started == s.primary.started:
-	case !s.atHome(a) && s.listed && slices.Contains(s.rivals, a.address):
+	case !s.atHome(a) && s.listed && (slices.Contains(s.rivals.Writable, a.address) || slices.Contains(s.rivals.Late, a.address) && c.born.Before(s.alive)):
 		return errRival
 	case !s.atHome(a), c.lineage.timeline == 0, c.lineage.timeline > s.home.timeline:
 	case !s.MayMove && slices.Contains(s.former, c.place()):

@@ -132,8 +132,8 @@ func (m *Monitor) Survey(ctx context.Context) {
 	}
 	brief, cancel := context.WithTimeout(ctx, surveyLimit)
 	defer cancel()
-	if writable, late := m.upstream.Writable(brief); m.look(ctx, false) == nil {
-		m.upstream.NoteRivals(append(writable, late...))
+	if rivals := m.upstream.FindRivals(brief); m.look(ctx, false) == nil {
+		m.upstream.NoteRivals(rivals)
 	}
 }
 
