@@ -7,7 +7,7 @@ import (
 )
 
 func TestNoSecondByteOfACharacterIsReadAsASCII(t *testing.T) {
-	tokens := []string{"a@", "E'@'", ";", `"@"`, "$@$@$@$", "'@'", "U&'@'", "e'\\@'", "1"}
+	tokens := []string{"a@", "E'@'", ";", `"@"`, "$$@$$", "'@'", "U&'@'", "e'\\@'", "1"}
 	for _, encoding := range []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030"} {
 		for second := byte('0'); second <= '~'; second++ {
 			char := string([]byte{0x95, second})
