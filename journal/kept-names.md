@@ -35,5 +35,7 @@ That let a write go to the wrong table, which no speed is worth.
 Now a copy serves only the statement that it was parsed for, so it is planned only at that client's runs, as directly. It must also be that statement's latest copy.
 Otherwise a client could meet the new table on one backend, and then the old one on another. `BEGIN`, `COMMIT` and `ROLLBACK` name nothing, and stay shared.
 
+A copy for each client on each backend was considered, since a join of eight tables now runs at a tenth of its rate. It would let a client go back from the new table to the old, and was not built.
+
 What could win the speed back is a proof that no name of a statement can be hidden, with a Parse for each transaction of any other. That is easy for tables in the path's first schema.
 For calls and casts it [needs every expression's type](steady-plans.md#options).

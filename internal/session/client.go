@@ -121,14 +121,20 @@ func (s *session) disarm() {
 
 // watchBackend waits on both sockets, since the server may end a session that idles in a transaction.
 func (s *session) watchBackend() error {
+	if s.awaitsDraws() {
+		s.client.Raw.SetReadDeadline(time.Now().Add(drawsRetry))
+		defer s.disarm()
+	}
 	stop := s.link.watch(s.wake)
 	if !s.woken.Load() {
 		_, _, _ = s.in.Peek() // a failure repeats at the next read
 	}
-	if spoke := stop(); !spoke {
-		return nil
+	if spoke := stop(); spoke {
+		return s.receive()
+	} else if s.awaitsDraws() && len(s.in.Buffered()) == 0 {
+		return s.retryDraws()
 	}
-	return s.receive()
+	return nil
 }
 
 // watch calls wake if the idle backend speaks or goes. Nothing else may use it until stop has returned.

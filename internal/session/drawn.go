@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -87,24 +88,48 @@ func (s *session) takeDraws(row []string) {
 	}
 }
 
-// probeSequences waits for no lock. If DDL has one on a sequence, the backend keeps the values while pins are plenty.
+// probeSequences waits for no lock. If DDL has one on a sequence, the backend keeps the values under a pin. That takes
+// a spare one, unless the client has surely drawn from that sequence.
 func (s *session) probeSequences() error {
-	const untimed = "SET LOCAL statement_timeout = 0; "
+	l := s.link
 	s.m.metrics.probes.sequences.Inc()
-	d := s.link.whereDrawn()
-	rows, err := s.ask(untimed + s.sequences.ProbeSQL(d, false))
-	if wire.HasCode(err, wire.CodeLockTimeout) {
-		if s.takeSparePin() {
-			return err
+	rows, err := s.askDraws(carry.OnNamed)
+	if l.drawsLocked && !s.takeSparePin() {
+		if rows, err = s.askDraws(carry.OnDrawn); l.drawsLocked && s.lease.Count(atOnce()) != nil {
+			rows, err = s.askDraws(carry.OnNone)
 		}
-		rows, err = s.ask(untimed + s.sequences.ProbeSQL(d, true))
 	}
-	if isRefusal(err) { // as where PL/pgSQL is not allowed; better no value than an old one
+	switch {
+	case l.drawsLocked:
+	case isRefusal(err): // as where PL/pgSQL is not allowed; better no value than an old one
 		s.sequences = carry.Sequences{}
 		return nil
+	default:
+		s.sequences.Absorb(rows, l.whereDrawn())
 	}
-	s.sequences.Absorb(rows, d)
 	return err
+}
+
+func (s *session) askDraws(insists carry.Insistence) ([][]string, error) {
+	rows, err := s.ask("SET LOCAL statement_timeout = 0; " + s.sequences.ProbeSQL(s.link.whereDrawn(), insists))
+	s.link.drawsLocked = wire.HasCode(err, wire.CodeLockTimeout)
+	return rows, err
+}
+
+// drawsRetry is how often an idle client that is pinned by a locked sequence tries that again.
+const drawsRetry = time.Second
+
+func (s *session) awaitsDraws() bool {
+	return s.lease.Phase() == lease.Pinned && s.link.drawsLocked && s.between()
+}
+
+// retryDraws gives up such a pin if the lock has gone.
+func (s *session) retryDraws() error {
+	if _, _ = s.askDraws(carry.OnNamed); s.link.drawsLocked { // any other failure shows again
+		return nil
+	}
+	s.lease.Run()
+	return s.giveBack()
 }
 
 // forgetDraws is for a backend that is lost before its values are read. No value is better than an old one.

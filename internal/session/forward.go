@@ -47,11 +47,12 @@ func (s *session) forward(typ byte, body []byte) error {
 	} else if e != nil {
 		return s.turnAwayMessage(e, typ, body)
 	}
-	if s.rests() {
+	if empty := s.emptyBlock; s.rests() {
 		if e := s.passGate(typ, body); e != nil {
 			return s.turnAwayMessage(e, typ, body)
 		}
 		if lost := s.hearBackend(); lost != nil {
+			s.emptyBlock = empty
 			if outlived, err := s.outliveEmptyBlock(); !outlived {
 				return cmp.Or(err, lost)
 			} else if s.settleDoubt(); s.doom != nil {
@@ -130,7 +131,7 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 		return s.failOnBackend(s.needOf(typ, body))
 	case lease.Pinned:
 		s.leasedAt = plain.Now()
-		if err := s.leadUpToTransaction(s.needOf(typ, body)); err != nil { // it shows again at the next exchange
+		if err := s.beginAtRest(s.needOf(typ, body)); err != nil { // it shows again at the next exchange
 			_ = s.link.lose(err)
 		}
 		if s.setRunning(s.link.conn); s.cancelled.Load() {
@@ -384,9 +385,7 @@ func (s *session) noteRun(summary *classify.Summary) {
 	if summary != nil && summary.Has(classify.Commit) {
 		l.commit = commitsEarly
 	}
-	if l.block = l.block.after(summary); l.ungated && l.block.opens() {
-		l.block = blockChained
-	}
+	l.block = l.block.after(summary)
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

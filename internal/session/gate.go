@@ -1,7 +1,7 @@
 package session
 
 import (
-	"context"
+	"cmp"
 	"regexp"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -11,7 +11,7 @@ import (
 
 // A pause stops each client before its next transaction, and a drain ends it there. Most have no backend at that point.
 // A pinned one has, and so has one whose transaction block holds no work: it has just been chained to the last,
-// or begun or refused in a pause. Such a backend rests, and the client's next message waits at the pool's gate.
+// or its first statement was refused. Such a backend rests, and the client's next message waits at the pool's gate.
 
 // rests reports whether the client has a backend on which nothing may run before rouse.
 func (s *session) rests() bool { return s.emptyBlock || s.lease.Phase() == lease.Pinned }
@@ -33,17 +33,15 @@ func chains(summary *classify.Summary) bool {
 	return (last.Verb == classify.Commit || last.Verb == classify.Rollback) && (last.Index == summary.Count-1 || last.Bare && last.Index == summary.Count-2)
 }
 
-// passGate lets a message reach a backend that rests. The start or the end of an empty block commits nothing, so it need not wait.
+// passGate lets a message reach a backend that rests. The end of an empty block commits nothing, so it need not wait.
 func (s *session) passGate(typ byte, body []byte) *wire.Error {
-	if s.onlyDelimits(typ, body) {
-		atOnce, stop := context.WithCancel(s.ctx)
-		stop()
-		s.link.ungated = s.lease.Rouse(atOnce) != nil
-	} else if e := s.rouse(); e != nil {
-		return e
-	}
 	if !s.emptyBlock {
-		return nil
+		return s.rouse()
+	}
+	if !s.onlyEnds(typ, body) {
+		if e := s.rouse(); e != nil {
+			return e
+		}
 	}
 	if s.setRunning(s.link.conn); s.cancelled.Load() {
 		s.restInBlock()
@@ -56,8 +54,8 @@ func (s *session) passGate(typ byte, body []byte) *wire.Error {
 // oneStatement matches the types of the messages that run one statement and nothing else.
 var oneStatement = regexp.MustCompile(`^(Q|(PD?)?BD?ES)`)
 
-// onlyDelimits reports whether the request that a message starts does nothing but begin a block, or end an empty one.
-func (s *session) onlyDelimits(typ byte, body []byte) bool {
+// onlyEnds reports whether the request that a message starts does nothing but end a block.
+func (s *session) onlyEnds(typ byte, body []byte) bool {
 	n := s.needOf(typ, body)
 	if n.first == nil || n.overtaken {
 		return false
@@ -66,14 +64,37 @@ func (s *session) onlyDelimits(typ byte, body []byte) bool {
 	for next, _, rest, whole := wire.Cut(s.in.Buffered()); whole && len(types) < len("PDBDES"); next, _, rest, whole = wire.Cut(rest) {
 		types = append(types, next)
 	}
-	switch s.summaryOf(n.first).Only() {
-	case classify.Begin, classify.Start:
-		return !s.emptyBlock && oneStatement.Match(types)
-	case classify.Commit, classify.Rollback:
-		return s.emptyBlock && n.first.Summary.Commands[0].Bare && oneStatement.Match(types)
-	default:
-		return false
+	return endsTransaction(s.summaryOf(n.first)) && n.first.Summary.Commands[0].Bare && oneStatement.Match(types)
+}
+
+// serveAtGate answers the BEGIN of a pinned client in a pause, and the end of a block that has got no further.
+func (s *session) serveAtGate() (done bool, err error) {
+	if s.begin == "" && s.lease.Rouse(atOnce()) == nil {
+		s.lease.Rest()
+		return false, nil
 	}
+	st, err := s.recognise()
+	switch {
+	case st == nil:
+		return false, err
+	case s.begin != "":
+		return s.endLocally(st)
+	case s.current.runs() && s.summaryOf(st).Opens:
+		return s.builtin(&s.current, st)
+	}
+	return false, nil
+}
+
+// beginAtRest readies a pinned backend for a transaction, and sends it any BEGIN that it is owed.
+func (s *session) beginAtRest(n need) error {
+	tx := s.tx
+	s.tx = wire.TxIdle
+	err := s.leadUpToTransaction(n)
+	if s.tx = tx; err == nil && s.begin != "" {
+		_, err = s.ask(s.begin)
+	}
+	s.begin = ""
+	return err
 }
 
 // outliveEmptyBlock takes the loss of a backend, and reports whether that had only a chained block, which the next one is then owed.
@@ -113,8 +134,8 @@ func (s *session) failAtRest() error {
 	s.lease.Run()
 	s.skipping = false
 	sql := failedSQL
-	if s.tx == wire.TxIdle {
-		sql = "BEGIN" + sql
+	if s.tx == wire.TxIdle || s.begin != "" {
+		sql, s.begin = cmp.Or(s.begin, "BEGIN")+sql, ""
 	}
 	if _, err := s.ask(sql); !isRefusal(err) || s.tx != wire.TxFailed {
 		return s.endRefused(s.refusal.cause)

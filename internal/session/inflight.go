@@ -25,7 +25,6 @@ type inFlight struct {
 	resets   bool // reset settings
 
 	locks     bool // a Parse of the client's holds its tables until the Sync
-	ungated   bool // they have passed the gate in a pause
 	asksTypes bool // they are the end of a login; see typesQuery
 
 	// What is added ahead of the Query's EXECUTE commands, by their places.

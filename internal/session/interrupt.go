@@ -110,3 +110,10 @@ func (s *session) patience(timeout time.Duration) (context.Context, context.Canc
 	}
 	return ctx, func() {}
 }
+
+// atOnce returns the context of a call that must not wait.
+func atOnce() context.Context {
+	ctx, stop := context.WithCancel(context.Background())
+	stop()
+	return ctx
+}

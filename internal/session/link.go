@@ -31,6 +31,7 @@ type link struct {
 
 	libraries    libraries // that it has been made to load
 	hadTemporary bool      // it has a temporary schema, which also fixes its temp_buffers
+	drawsLocked  bool      // the last probe of its sequences has met a lock
 	unmarked     bool      // it may have sent a notification since its last mark
 
 	// The messages under way.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
@@ -92,10 +91,8 @@ func (s *session) keepFrozen() {
 	}
 	had := s.holds&carry.Frozen != 0
 	s.holds &^= carry.Frozen
-	atOnce, stop := context.WithCancel(s.ctx)
-	stop()
 	for _, st := range s.statements.Named {
-		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce) == nil &&
+		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce()) == nil &&
 			(had || s.freezeOf(st) == classify.Moment || s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{}))
 		if st.Frozen {
 			s.holds |= carry.Frozen

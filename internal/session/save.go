@@ -142,10 +142,8 @@ func (s *session) collect() error {
 
 // takeSparePin is for a client that only may need one. It reports whether pins are plenty, and the backend now counts as one.
 func (s *session) takeSparePin() bool {
-	atOnce, stop := context.WithCancel(s.ctx)
-	stop()
 	few := func(server pool.ConnectionLimits) bool { return s.m.pool.FewPins(s.client.Login, server) }
-	return s.lease.Count(atOnce) == nil && few(pool.ConnectionLimits{}) && few(s.connectionLimits())
+	return s.lease.Count(atOnce()) == nil && few(pool.ConnectionLimits{}) && few(s.connectionLimits())
 }
 
 // connectionLimits returns none if the role may not read them.

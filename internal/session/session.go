@@ -208,6 +208,10 @@ func (s *session) serveNext() error {
 			return err
 		}
 		s.habit.interrupt()
+	} else if s.lease.Phase() == lease.Pinned {
+		if done, err := s.serveAtGate(); done || err != nil {
+			return err
+		}
 	}
 	return s.passMessage()
 }

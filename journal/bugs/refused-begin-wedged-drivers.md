@@ -6,7 +6,7 @@ Cases: `hang-laravel-worker-never-begins-again-after-a-drain`, `hang-pinned-psyc
 
 **Cause.** A server never refuses these and goes on. psycopg has then counted the block and PDO has not, so either status wedges one of them.
 
-**Fix.** A session that is ending answers a `BEGIN` with FATAL and the close. A pinned client's `BEGIN` passes a pause as an empty block, and so does its `ROLLBACK` in either protocol. A cancelled `SAVEPOINT` of psycopg's ends the session, as any other refusal of it does.
+**Fix.** A session that is ending answers a `BEGIN` with FATAL and the close. In a pause the node answers a pinned client's `BEGIN`, and lets its `ROLLBACK` through in either protocol. A cancelled `SAVEPOINT` of psycopg's ends the session, as any other refusal of it does.
 
 **Cost.** Behind a balancer, such a `BEGIN` waits about two seconds for the close.
 

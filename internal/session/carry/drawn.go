@@ -49,13 +49,22 @@ type Draws struct {
 	Drops   bool // and the sequence may be gone, which leaves no sign of the draw
 }
 
-// ProbeSQL returns the probe that works whatever was drawn. It waits for no lock. If a named sequence has one, it fails or else forgets that value.
-func (q *Sequences) ProbeSQL(d Draws, forgets bool) string {
-	const forget = "RAISE INFO '%', s"
-	lastLocked, namedLocked := "RAISE", "RAISE lock_not_available"
-	if forgets {
-		lastLocked, namedLocked = "RAISE INFO '0'", forget
-	}
+// Insistence says for which locked sequences a probe fails. It forgets the values of all others that are locked.
+type Insistence uint8
+
+// The degrees of Insistence.
+const (
+	OnNamed Insistence = iota
+	OnDrawn            // those of which the backend still shows a draw
+	OnNone
+)
+
+// ProbeSQL returns the probe that works whatever was drawn. It waits for no lock.
+func (q *Sequences) ProbeSQL(d Draws, insists Insistence) string {
+	const fail, forget = "RAISE lock_not_available", "RAISE INFO '%', s"
+	const failIfRead = "IF pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0) THEN " + fail + "; END IF; "
+	lastLocked := [...]string{OnNamed: fail, OnDrawn: fail, OnNone: "RAISE INFO '0'"}[insists]
+	namedLocked := [...]string{OnNamed: fail, OnDrawn: failIfRead + forget, OnNone: forget}[insists]
 	named := OIDArray(d.Named)
 	if d.Unnamed || len(d.Named) > 1 {
 		named = "pg_catalog.array_cat(" + lastSQL + ", " + named + ")"

@@ -52,7 +52,7 @@ var exits = [...][drop + 1]exit{
 	Running:   {run: to(Running), pass: to(Running), save: to(Saving), scrub: to(Scrubbing), release: to(None), drop: to(None)},
 	Saving:    {save: to(Saving), scrub: to(Scrubbing), keep: to(Pinned), drop: to(None)},
 	Scrubbing: {save: to(Saving), release: to(None), drop: to(None)},
-	Pinned:    {run: to(Running), drop: to(None)},
+	Pinned:    {begin: to(Pinned), end: to(Pinned), run: to(Running), drop: to(None)},
 }
 
 func (p *Phase) fire(e event) {
