@@ -25,7 +25,7 @@ func TestManifestStartsANode(t *testing.T) {
 	harness.Must(t, os.WriteFile(filepath.Join(dir, "password"), []byte("secret"), 0o600))
 
 	node := harness.NewProxy(t, db.URL())
-	node.Args = strings.Split(find(`args: \[(.*)\]`), ", ")
+	node.Args = append(strings.Split(find(`args: \[(.*)\]`), ", "), harness.TrustAll(t))
 	node.Addr, node.HTTP = "127.0.0.1:"+find(`postgres, containerPort: (\d+)`), "127.0.0.1:"+find(`http, containerPort: (\d+)`)
 	node.Start(t)
 	node.AwaitReady(t)

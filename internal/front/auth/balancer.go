@@ -46,7 +46,7 @@ func (a *attempt) readOpening() (code uint32, body []byte, err error) {
 		return 0, nil, err
 	}
 	balancer := !a.origin.unix && slices.ContainsFunc(a.policy.balancers, func(n netip.Prefix) bool { return n.Contains(a.origin.address) })
-	named := bytes.HasPrefix(proxyproto.SIGV1, head) || bytes.HasPrefix(proxyproto.SIGV2, head)
+	named := startsHeader(head)
 	switch {
 	case named && !balancer:
 		return 0, nil, wire.Fatalf("08P01", "a PROXY header came from %s, which proxy-protocol-from does not list", a.origin.host())
@@ -58,6 +58,9 @@ func (a *attempt) readOpening() (code uint32, body []byte, err error) {
 		if _, err := io.ReadFull(a.conn, head); err != nil {
 			return 0, nil, err
 		}
+		if startsHeader(head) {
+			return 0, nil, violation("a second PROXY header came")
+		}
 	}
 	code, body, err = a.readFirst(head)
 	// Other nodes forward cancel requests directly, perhaps from the balancers' network.
@@ -65,6 +68,10 @@ func (a *attempt) readOpening() (code uint32, body []byte, err error) {
 		err = wire.Fatalf("08P01", "no PROXY header came from %s, which proxy-protocol-from lists", a.origin.host())
 	}
 	return code, body, err
+}
+
+func startsHeader(head []byte) bool {
+	return bytes.HasPrefix(proxyproto.SIGV1, head) || bytes.HasPrefix(proxyproto.SIGV2, head)
 }
 
 // readHeader takes the client's address from the PROXY header that starts with head.
