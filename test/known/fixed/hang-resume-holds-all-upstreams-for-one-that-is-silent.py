@@ -11,7 +11,9 @@ from rig import CONTROL, Query, expect, main, until
 
 def case(site):
     link = site.relay(site.postgres())
-    node = site.proxy(site.postgres(), "--connect-timeout", "10m", "--config", site.write("node.toml", f'[upstreams.shop]\nupstream = "{link.url()}"\ndatabases = ["shop"]\n'))
+    node = site.proxy(
+        site.postgres(), "--connect-timeout", "10m", "--config", site.write("node.toml", f'[upstreams.shop]\nupstream = "{link.url()}"\ndatabases = ["shop"]\n')
+    )
     until(lambda: node.get("/readyz/shop")[0] == node.get("/readyz/default")[0] == 200)
     console, client = node.wire(database="pgcarpool"), node.wire()
     console.must("PAUSE")

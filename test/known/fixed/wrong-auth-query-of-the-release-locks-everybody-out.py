@@ -23,7 +23,7 @@ def case(site):
     refused = []
     for user, schema in [("pool", "public.")] if CONTROL else [("pool", ""), ("rotated", "public.")]:
         node = site.proxy(server.url(user, password="p"), "--auth-query", f"SELECT * FROM {schema}user_search($1)", wait=False)
-        until(lambda: node.ready() or not node.alive(), 10)
+        until(lambda node=node: node.ready() or not node.alive(), 10)
         try:
             psycopg.connect(node.url("app", password="a")).close()
         except psycopg.OperationalError as error:

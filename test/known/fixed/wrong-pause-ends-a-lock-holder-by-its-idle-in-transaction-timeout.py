@@ -11,6 +11,7 @@ Control: the client has no such timeout.
 import threading
 
 import psycopg
+
 from rig import CONTROL, Bug, main
 
 

@@ -48,7 +48,7 @@ def case(site):
         if subprocess.run([f"{PGBIN}/psql", "-X", url, "-c", "SELECT"], env=home, capture_output=True, check=False).returncode:
             continue  # this libpq refuses it too
         node = site.proxy(url, env=home, wait=False)
-        until(lambda: node.ready() or not node.alive() or "root.crl" in node.log(), 10)
+        until(lambda node=node: node.ready() or not node.alive() or "root.crl" in node.log(), 10)
         refused += [] if node.ready() else [name]
     expect(not refused, f"libpq connects, and the node does not: {refused}")
 
