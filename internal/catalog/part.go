@@ -73,6 +73,7 @@ type Function struct {
 	Defaults     string   // a list of trees, for the last of its inputs
 	Settings     []string // as name=value
 	Definer      string   // the role as which it runs, if that is not the caller
+	Restricted   bool     // not every role may call it
 	Result       uint32
 	Required     int      // inputs without a default
 	Types        []uint32 // of all arguments

@@ -105,7 +105,7 @@ SELECT 'function', concat(oid, ' ', xmin), {{jsonb_build_object('Function', CASE
     'Definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END, 'Result', prorettype::int8,
     'Extension', (SELECT extname FROM pg_extension WHERE oid = (
       SELECT min(refobjid) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = f.oid AND deptype = 'e')),
-    'Required', pronargs - pronargdefaults, 'Names', proargnames, 'Modes', proargmodes,
+    'Restricted', NOT has_function_privilege('public', oid, 'EXECUTE'), 'Required', pronargs - pronargdefaults, 'Names', proargnames, 'Modes', proargmodes,
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::int8),
     'Calls', ARRAY(SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn, aggsortop]::oid[])::int8
       FROM pg_aggregate WHERE prokind = 'a' AND aggfnoid = f.oid
@@ -126,10 +126,11 @@ UNION ALL
 SELECT 'operator', concat(oid, ' ', xmin), {{jsonb_build_object('OID', oprcode::oid::int8)}} FROM pg_operator WHERE k.oid <> 0 AND oid = k.oid
 
 -- ts_stat runs a query whose table is not known in advance, and needs no language. That table's owner could make it run code.
+-- A version must be the same for all roles.
 UNION ALL
 SELECT 'rows', word, {{jsonb_build_object()}} FROM (
   SELECT DISTINCT c.oid FROM pg_proc, pg_class c
   WHERE k.form = 'projections' AND proname = 'st_transform' AND prolang = 13 AND relname = 'spatial_ref_sys' AND relnamespace = pronamespace
-    AND relkind = 'r' AND NOT relrowsecurity AND has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
-    AND (relowner = proowner OR pg_has_role(relowner, current_user, 'MEMBER')) OFFSET 0) c,
+    AND relkind = 'r' AND NOT relrowsecurity AND has_table_privilege('public', c.oid, 'SELECT') AND has_schema_privilege('public', relnamespace, 'USAGE')
+    AND relowner = proowner OFFSET 0) c,
   ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass))

@@ -58,6 +58,8 @@ func (w *walk) builtin(name string, args []argument) (known bool) {
 	switch name {
 	case "set_config":
 		w.setConfig(args)
+	case "cursor_to_xml":
+		w.Kinds |= resumes
 	case "nextval", "setval":
 		w.drawFrom(args)
 	case "pg_input_is_valid", "pg_input_error_info":

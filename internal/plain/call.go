@@ -26,8 +26,8 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
 	}
-	if w.under&cached != 0 && u.has(invoke) && key.Schema == "" && (o.many || o.spreadsFunctions()) {
-		w.Kinds |= KeepsPath
+	if w.inDomain() && u.has(invoke) && key.Schema == "" && (o.many || o.spreadsFunctions()) {
+		w.Kinds |= KeepsStyle
 	}
 	if w.work != nil {
 		w.noteCall(o, u, args)
@@ -65,6 +65,12 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	}
 	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c") {
 		w.Kinds |= KeepsTypes
+	}
+	if w.inDomain() && (f.Restricted && f.Language != "c" || f.body != nil && slices.ContainsFunc(f.Types, isOwn)) { // the path decides on such a type's operators
+		w.Kinds |= KeepsStyle
+	}
+	if f.gives&^under&rastering != 0 && strings.Contains(f.Name, "mapalgebra") { // the extension's own calls name its own code
+		w.behave(w.where, runsUnseen)
 	}
 	w.once(&f.outline)
 	switch {

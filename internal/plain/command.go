@@ -35,7 +35,7 @@ func (s *scanner) command(c cursor) {
 			s.Kinds |= Definitions | Writes
 		}
 	case "show", "fetch", "move":
-		s.Kinds |= varies
+		s.Kinds |= varies | resumes
 	case "notify":
 		s.Kinds |= Writes | Notifies
 	case "call":

@@ -143,7 +143,7 @@ func isFalse(text string) bool {
 	return slices.Contains([]string{"f", "false", "off", "0", "\x00"}, strings.ToLower(text))
 }
 
-var builtinCollation = regexp.MustCompile(`^(C|POSIX|default|ucs_basic|unicode|pg_\w+|[\w-]+-x-icu|(C|[a-z]+_[A-Z]+)(\.\w+)?)$`)
+var builtinCollation = regexp.MustCompile(`^(C|POSIX|default|ucs_basic|unicode|pg_(c_utf8|unicode_fast)|[\w-]+-x-icu|(C|[a-z]{2,3}_[A-Z]{2})(\.\w+)?)$`)
 
 // isBuiltinCollation reports whether c is at the name of one that the server brings.
 func isBuiltinCollation(c cursor) bool {

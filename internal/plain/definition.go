@@ -68,7 +68,7 @@ func (s *scanner) create(c cursor) {
 	}
 	if !temporary {
 		s.Kinds |= Definitions
-	} else if !c.has("on", "commit", "drop") {
+	} else if s.makes(*c.next()); !c.has("on", "commit", "drop") {
 		s.Kinds |= Keeps
 	}
 	later := anyUse
@@ -82,6 +82,14 @@ func (s *scanner) create(c cursor) {
 	}
 	if s.object(c, later); temporary { // no later proof sees it, so it counts as run
 		s.stored(c, later, s.facts)
+	}
+}
+
+// makes notes the name of a temporary object.
+func (s *scanner) makes(c cursor) {
+	c.take("if", "not", "exists")
+	if name := c.takeName(); name != nil && len(s.Makes) < maxNames {
+		include(&s.Makes, name[len(name)-1])
 	}
 }
 

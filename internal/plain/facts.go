@@ -49,7 +49,7 @@ type facts struct {
 	events    [][]string // the first words of each of its DDL statements
 	defines   *facts     // of the code that it stores, which does not run now
 	searched  []string   // schemas that are searched only while it runs
-	foreign   bool       // it is a body with a name beyond ASCII
+	foreign   spelling   // of the names in a body
 	styled    bool       // it has a string that may be a time
 	collates  bool       // it names a collation that may not be built in
 	gives     frame      // to what it reaches

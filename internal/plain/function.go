@@ -40,6 +40,9 @@ func newFunction(d *catalog.Function) *function {
 	if f.addSettings(); d.Volatility == catalog.Immutable && d.Sort != "a" && !isKnownExtension(d.Extension) {
 		f.gives |= folding
 	}
+	if d.Extension == "postgis_raster" {
+		f.gives |= rastering
+	}
 	switch {
 	case d.Sort == "a":
 	case d.Tree != "":
@@ -89,6 +92,9 @@ func (f *function) inside(under frame, args []argument) frame {
 	}
 	if f.Language != "sql" || f.Definer != "" || len(f.Settings) > 0 { // it is not inlined
 		under &^= caching
+	}
+	if (under|gives)&cached == 0 {
+		under &^= typing
 	}
 	return under | gives
 }

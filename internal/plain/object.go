@@ -138,9 +138,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	}
 }
 
-// spreadsFunctions reports whether the search path chooses among its functions, of which one is the database's own.
+// spreadsFunctions reports whether the search path chooses among its functions.
 func (o *object) spreadsFunctions() bool {
-	return o.own && slices.ContainsFunc(o.functions, func(f *function) bool { return f.Schema != o.functions[0].Schema })
+	return slices.ContainsFunc(o.functions, func(f *function) bool { return f.Schema != o.functions[0].Schema })
 }
 
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
@@ -167,7 +167,7 @@ func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
 		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
 	}
-	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching
+	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching|typing
 	made.addTree(p.Tree)
 	for _, oid := range p.Types {
 		made.referOID(oid, typed)

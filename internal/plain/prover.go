@@ -69,11 +69,14 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(Skips) && w.Kinds.Has(miscounts) {
 		w.Kinds |= SkipsWithin
 	}
+	if w.Kinds.Has(resumes) { // under a function's own path
+		include(&w.Schemas, w.searched...)
+	}
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
 	v := &Verdict{State: w.State, Work: work, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, missing: w.missing, generation: p.generation.Load()}
-	if v.Kinds &^= escapes | miscounts | queries | varies; len(w.missing) > 0 {
+	if v.Kinds &^= escapes | miscounts | resumes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
 	}

@@ -226,6 +226,10 @@ func (r *reader) into() use {
 	r.Kinds |= Temporary | Writes
 	if r.c.is("temp", "temporary", "local", "global", "pg_temp") {
 		r.Kinds |= Keeps
+		name := r.c
+		for name.takeAny("temp", "temporary", "local", "global", "table") {
+		}
+		r.makes(name)
 	} else {
 		r.Kinds |= Definitions
 	}

@@ -69,7 +69,7 @@ func (r *rig) prove(sql string, params ...[]byte) *Verdict {
 }
 
 var kindNames = strings.Fields(`Settings AnySetting Locks Channels Cursors Statements Temporary Definitions Releases Remote Plans Compiles
-Draws DrawsAny ReadsDraws ReadsStatements KeepsTypes Latent Writes Relaxes Applies Skips SkipsWithin SkipsAfterWrite RunsCode DefinesWithin KeepsPath Keeps Lingers Unlistable Unseen Notifies Attaches KeepsStyle NamesTypes Lowers`)
+Draws DrawsAny ReadsDraws ReadsStatements KeepsTypes Latent Writes Relaxes Applies Skips SkipsWithin SkipsAfterWrite RunsCode DefinesWithin KeepsPath Keeps Lingers Unlistable Unseen Notifies Attaches KeepsStyle Lowers`)
 
 // traits lists a verdict as words: its level, its kinds and the items of its lists.
 func traits(v *Verdict) []string {
@@ -79,7 +79,7 @@ func traits(v *Verdict) []string {
 			words = append(words, name)
 		}
 	}
-	for prefix, names := range map[string][]string{"set": v.Settings, "local": v.Locals, "role": v.Roles, "schema": v.Schemas} {
+	for prefix, names := range map[string][]string{"set": v.Settings, "local": v.Locals, "role": v.Roles, "schema": v.Schemas, "declares": v.Declares, "makes": v.Makes} {
 		for _, name := range names {
 			words = append(words, prefix+":"+strings.ReplaceAll(name, Unknown, "?"))
 		}

@@ -135,10 +135,25 @@ func (s *scanner) use(parts []string, u use) {
 
 func beyondASCII(text string) bool { return !sqltext.IsASCII([]byte(text)) }
 
-// noteForeign looks for a name beyond ASCII in a body or a template. That of a variable counts too.
+// spelling is how far some names are from ASCII.
+type spelling uint8
+
+const (
+	ascii         spelling = iota
+	smallAndShort          // there is nothing to fold or cut
+	anySpelling
+)
+
+// noteForeign looks for names beyond ASCII in a body or a template. Those of variables count too.
 func (s *scanner) noteForeign(c cursor) {
-	for ; s.origin != fromClient && !s.foreign && !c.done(); c.advance() {
-		name, _ := c.lexer.AppendIdent(nil, c.tok)
-		s.foreign = !sqltext.IsASCII(name) && strings.ContainsFunc(string(name), func(r rune) bool { return r >= 0x80 && !hasHole(string(r)) })
+	for ; s.origin != fromClient && s.foreign < anySpelling && !c.done(); c.advance() {
+		spelt, _ := c.lexer.AppendIdent(nil, c.tok)
+		switch name := string(spelt); {
+		case !strings.ContainsFunc(name, func(r rune) bool { return r >= 0x80 && !hasHole(string(r)) }):
+		case mayBeCut(name) || c.tok.Kind == sqltext.Word && name != strings.ToLower(name):
+			s.foreign = anySpelling
+		default:
+			s.foreign = smallAndShort
+		}
 	}
 }

@@ -87,7 +87,8 @@ func (s *scope) valueOf(parts ...string) value {
 	case 1:
 		v = s.find(parts[0])
 	case 2:
-		if row := s.find(parts[0]); row != nil && slices.Contains(row.integers, parts[1]) && !slices.Contains(s.labels, parts[0]) {
+		if row := s.find(parts[0]); row != nil && slices.Contains(row.integers, parts[1]) && !slices.Contains(s.labels, parts[0]) &&
+			s.state[row].equal(rowFrom(0)) { // or it may have been given a row of another type
 			return number
 		}
 		v = s.labelled(parts[0], parts[1])

@@ -168,6 +168,7 @@ func (s *scanner) setCommand(c cursor) {
 		c.advance()
 	}
 	if c.is("transaction", "constraints") && !c.next().is(".") {
+		s.Kinds |= resumes
 		return
 	}
 	if c.take("session", "characteristics", "as") {

@@ -92,7 +92,7 @@ func (p *program) simple(c cursor) {
 	case "get":
 		p.forget(rest)
 	case "fetch", "move":
-		p.Kinds |= varies
+		p.Kinds |= varies | resumes
 		p.scan(rest.takeUntil("into"))
 		p.forget(rest)
 	case "call":

@@ -21,9 +21,8 @@ var (
 	timelessName = regexp.MustCompile(`^(text|varchar|character|char|name|int[248]?|integer|(small|big)int|oid|numeric|decimal|real|double|float[48]?|` +
 		`bool(ean)?|uuid|jsonb?|bytea|bit|varbit|inet|cidr|interval|tsvector)$`)
 
-	// aliasType matches the types whose literals are names, and builtinType most words of the built-in types' names.
-	aliasType   = regexp.MustCompile(`^reg(class|collation|config|dictionary|oper(ator)?|proc(edure)?|type)$`)
-	builtinType = regexp.MustCompile(timeName.String() + "|" + timelessName.String() + "|" + aliasType.String() + `|^(record|refcursor|precision|varying|with(out)?|zone)$`)
+	// takesNames matches the types and functions to which a string may be a name that the search path decides.
+	takesNames = regexp.MustCompile(`^(reg(class|collation|config|dictionary|oper(ator)?|proc(edure)?|type)|\w*to_ts(vector|query)|ts_\w+|unaccent|(next|curr|set)val|pg_\w+)$`)
 
 	// zonelessString matches a string with no digits but those of a format, a plain interval, a time with its offset, an SQLSTATE and a few names.
 	zonelessString = regexp.MustCompile(`(?i)^((\D|HH12|HH24)*|\d+ (second|minute|hour|day|week|month|year)s?|` +

@@ -64,12 +64,12 @@ const (
 	Unseen                                       // on an Owner: it runs code that could not be read
 	Notifies                                     // may send a notification
 	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
-	KeepsStyle                                   // has KeepsTypes, and a literal that is kept means something else under another TimeZone or DateStyle
-	NamesTypes                                   // declares a variable whose type could be a temporary table's
+	KeepsStyle                                   // has KeepsTypes, and a body in a domain's check may mean something else under other settings or another role
 	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged
+	resumes   // may run the code of an earlier statement's cursor or deferred trigger
 	queries   // has an expression
 	varies    // gives a result that can differ between clients of one profile, or over time
 )
@@ -88,6 +88,8 @@ type State struct {
 	Defaults  []Default // those of both that are spelt as resets
 	Roles     []string  // taken, for the transaction or the session
 	Schemas   []string  // put on the search path, for either
+	Declares  []string  // the types of variables, which a temporary object of that name would hide
+	Makes     []string  // the temporary objects whose names it spells
 	Sequences []uint32
 }
 
@@ -105,12 +107,14 @@ func (s *State) Add(other *State) {
 	include(&s.Defaults, other.Defaults...)
 	include(&s.Roles, other.Roles...)
 	include(&s.Schemas, other.Schemas...)
+	include(&s.Declares, other.Declares...)
+	include(&s.Makes, other.Makes...)
 	s.draw(other.Sequences...)
 }
 
 // Reset empties s and keeps its memory.
 func (s *State) Reset() {
-	*s = State{0, s.Settings[:0], s.Locals[:0], s.Defaults[:0], s.Roles[:0], s.Schemas[:0], s.Sequences[:0]}
+	*s = State{0, s.Settings[:0], s.Locals[:0], s.Defaults[:0], s.Roles[:0], s.Schemas[:0], s.Declares[:0], s.Makes[:0], s.Sequences[:0]}
 }
 
 func (s *State) draw(sequences ...uint32) {

@@ -57,9 +57,14 @@ const (
 	written                     // one is a trigger that follows its row's write, which matters only for skips
 	caching                     // it is a domain's check or an index's expression, which the backend simplifies once and for all
 	frozen                      // and there an IMMUTABLE function has constant arguments
+	typing                      // it is a type's
+	rastering                   // one is of PostGIS's raster extension
 
 	cached = caching | frozen
 )
+
+// inDomain reports whether the walk is in code that a backend keeps in a domain's check. That of an index must mean the same to all clients anyway.
+func (w *walk) inDomain() bool { return w.under&cached != 0 && w.under&typing != 0 }
 
 type visit struct {
 	key   catalog.Key
@@ -172,13 +177,12 @@ func (w *walk) add(f *facts) {
 	if w.Add(&f.State); f.Kinds.Has(RunsCode) && f.Kinds.Has(Temporary|Definitions) {
 		w.Kinds |= DefinesWithin
 	}
-	if include(&w.searched, f.searched...); f.foreign && !w.inUTF8() {
+	if include(&w.searched, f.searched...); f.foreign > ascii && !w.readsAlike(f.foreign) {
 		w.behave(w.where, foreignName)
 	}
-	if w.under&cached != 0 && f.collates {
+	if w.inDomain() && f.Kinds.Has(Plans) { // as for 'today'
 		w.Kinds |= KeepsPath
-	}
-	if w.under&cached != 0 && f.styled || w.under&frozen != 0 && f.Kinds.Has(RunsCode) {
+	} else if w.inDomain() && (f.styled || f.collates || w.under&frozen != 0 && f.Kinds.Has(RunsCode)) {
 		w.Kinds |= KeepsStyle
 	}
 	if w.behave(w.where, conduct{f.Kinds, f.why}); w.work != nil {
@@ -264,12 +268,13 @@ func (w *walk) visit(key catalog.Key, u use) {
 	case o == nil, !w.spend(len(o.effects) + len(o.types)/16):
 		return
 	case key.Schema != "" || key.Form == catalog.Numbered:
-	case (u.has(declare) || w.under&frozen != 0 && u.has(read) || w.under&cached != 0 && u.has(typed|coerce)) && (o.many || o.namesakes > 1),
-		w.under&cached != 0 && u.has(typed|coerce) && aliasType.MatchString(key.Name):
+	case u.has(declare) && (o.many || o.namesakes > 1):
 		w.Kinds |= KeepsTypes | KeepsPath
+	case w.inDomain() && u.has(typed|coerce) && (o.many || o.namesakes > 0 || takesNames.MatchString(key.Name)):
+		w.Kinds |= KeepsStyle
 	}
-	if u.has(declare) && (key.Schema == "" || key.Schema == "pg_temp") && !builtinType.MatchString(key.Name) {
-		w.Kinds |= NamesTypes
+	if u.has(declare) && (key.Schema == "" || key.Schema == "pg_temp") {
+		include(&w.Declares, key.Name)
 	}
 	if o.many {
 		w.postpone(key, func(key catalog.Key) { w.visit(key, u) })
@@ -357,10 +362,12 @@ func (w *walk) decide() {
 	}
 }
 
-// inUTF8 reports whether the database may be in that encoding. In any other, the server folds and cuts names otherwise than the scanner.
-func (w *walk) inUTF8() bool {
+// readsAlike reports whether the server may fold and cut such names as the scanner does, which goes by UTF-8.
+func (w *walk) readsAlike(names spelling) bool {
 	o := w.find(ambient)
-	return o == nil || slices.ContainsFunc(o.global, func(p catalog.Part) bool { return p.Kind == catalog.Server && p.Sort == "UTF8" })
+	return o == nil || slices.ContainsFunc(o.global, func(p catalog.Part) bool {
+		return p.Kind == catalog.Server && (p.Sort == "UTF8" || names == smallAndShort && p.Sort != "SQL_ASCII")
+	})
 }
 
 // ambient follows the casts, operators and event triggers that the walk so far may set off.
@@ -399,8 +406,8 @@ func (w *walk) hook(p catalog.Part) {
 		}
 		w.under = w.operators[p.Sort]
 		w.visit(catalog.ByOID(p.OID), invoke)
-		if o := w.find(catalog.ByOID(p.OID)); w.under&cached != 0 && p.Sort != "" && o != nil && o.own { // it may have a namesake
-			w.Kinds |= KeepsPath
+		if o := w.find(catalog.ByOID(p.OID)); w.inDomain() && p.Sort != "" && o != nil && o.own { // it may have a namesake
+			w.Kinds |= KeepsStyle
 		}
 		w.under = 0
 	}

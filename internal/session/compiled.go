@@ -1,12 +1,14 @@
 package session
 
 import (
+	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A backend compiles a PL/pgSQL function when it first runs it, and no reset makes it do so again. What it has then
@@ -19,12 +21,14 @@ type compiled struct {
 	functions map[plain.FunctionName]bool
 	outdated  bool              // its client has changed those settings
 	types     []*plain.Verdict  // whose definitions must not have changed
-	parsing   *backend.Settings // under which it has read the literals that it keeps, if any
-	namer     uint32            // the last client to run code whose types could be those of its temporary tables
+	profile   *profile          // under which it has read the bodies in domains' checks, if that matters
+	declared  map[string]uint32 // the types of variables, each with the client that first met it
+	made      map[string]bool   // the names of the temporary objects that it has had
 }
 
 const (
-	maxTypes = 256
+	maxTypes     = 256
+	maxTypeNames = 4096
 	// typesLife bounds how long a client that has run code before meets a type that has been changed elsewhere.
 	// Its own backend would have kept that for good.
 	typesLife = plain.Moment(10 * time.Second)
@@ -40,13 +44,13 @@ func (s *session) compileSettings() [2]string {
 func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
-	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && (l.adjusted || adjusts(v) || v.Kinds.Has(plain.Plans))
-	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles | plain.KeepsTypes) {
+	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && (l.adjusted || adjusts(v) || len(l.reach.Schemas) > 0)
+	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles | plain.KeepsTypes | plain.Temporary) {
 		return
 	}
 	kept, ok := l.conn.Compiled.(*compiled)
 	if !ok {
-		kept = &compiled{settings: s.compileSettings(), functions: map[plain.FunctionName]bool{}}
+		kept = &compiled{settings: s.compileSettings(), functions: map[plain.FunctionName]bool{}, declared: map[string]uint32{}, made: map[string]bool{}}
 		l.conn.Compiled = kept
 	}
 	if kept.outdated = kept.outdated || v.Kinds.Has(plain.Compiles); !kept.outdated {
@@ -55,11 +59,15 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 		}
 	}
 	if v.Kinds.Has(plain.KeepsStyle) {
-		kept.parsing = new(s.parsing)
+		kept.profile = new(s.profile())
 	}
-	if v.Kinds.Has(plain.NamesTypes) {
-		kept.namer = s.pid
+	for _, name := range v.Declares {
+		kept.declared[name] = cmp.Or(kept.declared[name], s.pid)
 	}
+	for _, name := range v.Makes {
+		kept.made[name] = true
+	}
+	l.unfit = l.unfit || len(kept.declared)+len(kept.made) > maxTypeNames
 	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
 		kept.types = append(kept.types, v)
 		l.unfit = len(kept.types) > maxTypes
@@ -81,6 +89,25 @@ func (s *session) miscompiled(v *plain.Verdict) bool {
 	return false
 }
 
+// hidesType reports whether the backend has had a temporary object, or gets one by v, that is named as one of these types,
+// which it has looked up for another client.
+func (s *session) hidesType(v *plain.Verdict, types iter.Seq[string]) bool {
+	if kept, ok := s.link.conn.Compiled.(*compiled); ok {
+		for name := range types {
+			if client := kept.declared[name]; client != 0 && client != s.pid && (kept.made[name] || slices.Contains(v.Makes, name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func errHiddenType() *wire.Error {
+	e := wire.Errorf("0A000", "pgcarpool cannot give a temporary object's type to a function that this backend has compiled for another client")
+	e.Hint = "Create it in the transaction's first statement, or give it another name."
+	return e
+}
+
 func errMiscompiled() *wire.Error {
 	e := wire.Errorf("0A000", "pgcarpool cannot apply a new plpgsql setting to a function that this backend has compiled for another client")
 	e.Hint = "Make the setting in the transaction's first statement, or as a default of the role or the database."
@@ -97,9 +124,9 @@ func (s *session) compilesAlike(n need) bool {
 	if n.first != nil {
 		first = s.resolve(n.first, n.params)
 	}
-	switch temporary := s.link.hadTemporary || first.Kinds.Has(plain.Temporary) && !first.Kinds.Has(plain.Definitions); {
-	case first.Kinds.Has(plain.Compiles), kept.settings != s.compileSettings(), kept.parsing != nil && *kept.parsing != s.parsing,
-		temporary && kept.namer != 0 && kept.namer != s.pid:
+	switch {
+	case first.Kinds.Has(plain.Compiles), kept.settings != s.compileSettings(), kept.profile != nil && *kept.profile != s.profile(),
+		s.hidesType(first, maps.Keys(kept.declared)):
 		return false
 	case len(kept.types) == 0:
 		return true

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"cmp"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
@@ -278,6 +280,10 @@ func (s *session) mayRun(v *plain.Verdict) bool {
 	}
 	if s.miscompiled(v) {
 		l.fail(errMiscompiled())
+		return false
+	}
+	if s.hidesType(v, slices.Values(v.Declares)) {
+		l.fail(errHiddenType())
 		return false
 	}
 	return !s.pinsAhead(v) || s.takePin(s.causeOf(v))

@@ -2,6 +2,7 @@ package session
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
@@ -28,7 +29,7 @@ func (s *session) noteLibraries(v *plain.Verdict) {
 // A loss shows at the next exchange.
 func (s *session) loadLibraries() {
 	for library, oid := range s.libraries {
-		if s.link.libraries[library] != 0 {
+		if s.link.libraries[library] != 0 || s.hasSettingOf(library) {
 			continue
 		}
 		function := strconv.FormatUint(uint64(oid), 10)
@@ -41,4 +42,15 @@ func (s *session) loadLibraries() {
 			delete(s.libraries, library)
 		}
 	}
+}
+
+// hasSettingOf reports whether the client has a setting with a library's prefix. Loading would drop an unknown one, and the
+// client may have met only a namesake.
+func (s *session) hasSettingOf(library string) bool {
+	for name := range s.settings.All() {
+		if prefix, _, custom := strings.Cut(name, "."); custom && strings.HasPrefix(library, prefix) {
+			return true
+		}
+	}
+	return false
 }

@@ -13,3 +13,5 @@ A flush's backend was closed if it met the change itself, but not if another did
 **Cost.** Each new client has those definitions verified, and a backend is closed after 256 different statements of this sort. A name that the path decides costs a connection for each transaction.
 
 **Test.** The cases, and `spellings.sql` of `TestVerdicts`.
+
+These rules were then [narrowed](rules-for-kept-code-closed-backends.md) and [completed](domain-kept-a-right-an-operator-or-words.md).

@@ -12,3 +12,5 @@ Closing at every type that is not found would have hit each `parameter%TYPE`.
 **Cost.** A connection for each such transaction, or for each change of client.
 
 **Test.** The cases, and `spellings.sql` of `TestVerdicts`.
+
+These rules were then [narrowed](rules-for-kept-code-closed-backends.md) and [completed](domain-kept-a-right-an-operator-or-words.md).

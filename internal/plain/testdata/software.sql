@@ -134,3 +134,6 @@ CREATE TABLE places (shape geometry);
 CREATE INDEX ON places USING gist (shape);
 ? plain -RunsCode | SELECT 1 WHERE 1 = 1
 ? plain | SELECT ST_AsGeoJSON(ST_Transform(shape, 3857)) FROM places WHERE ST_DWithin(shape, ST_Buffer(ST_MakePoint(1, 2), 1), 3) ORDER BY shape <-> shape
+CREATE EXTENSION postgis_raster;
+? plain | SELECT ST_Union(shape) FROM places
+? owner | SELECT ST_MapAlgebra(NULL::raster, '8BUI', 'setseed(0)')

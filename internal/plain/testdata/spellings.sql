@@ -63,10 +63,11 @@ CREATE INDEX ON indexed (is_mail(a));
 ? plain KeepsTypes | SELECT 'a'::folded
 ? plain KeepsStyle | SELECT now()::recent
 CREATE FUNCTION s1.allowed(int) RETURNS bool RETURN false;
-? plain KeepsPath | SELECT 1::seats
-? plain KeepsPath | DO 'DECLARE t text COLLATE native; BEGIN END'
-? plain -KeepsTypes -NamesTypes | DO 'DECLARE t character varying COLLATE "C"; u timestamp with time zone; r record; BEGIN END'
-? plain NamesTypes | DO 'DECLARE t staged.amount%TYPE; BEGIN END'
+? plain KeepsStyle | SELECT 1::seats
+? plain KeepsPath | DO 'DECLARE t text COLLATE "house_RULES"; BEGIN END'
+? plain -KeepsTypes | DO 'DECLARE t character varying COLLATE "C"; u timestamp with time zone; r record; BEGIN END'
+? plain declares:staged | DO 'DECLARE t staged.amount%TYPE; BEGIN END'
+? makes:a makes:b makes:c -makes:d | CREATE TEMP TABLE IF NOT EXISTS a (); CREATE TYPE pg_temp.b AS (); SELECT INTO TEMP TABLE c; CREATE TABLE d ()
 
 -- Libraries that run SQL of their own. None of them need be installed.
 CREATE FUNCTION area() RETURNS int RETURN 1;

@@ -1,0 +1,14 @@
+# A domain's check kept its first client's right, operator or words
+
+Cases: `leak-domain-check-keeps-the-first-clients-right-operator-or-words`, `wrong-function-keeps-a-type-or-collation-that-the-fix-misses`. Found by a model testing the fixes of the proof.
+
+**How it showed.** A second client's row passed a check that directly refuses it. A variable kept another client's type or collation.
+
+**Cause.** The first fix missed the right to call a function, a configuration named by a bare string, and an extension's operator. It looked for temporary tables only in a first statement, and its pattern for built-in collations was loose.
+
+**Fix.** Each of the three, like a namesake or a time, binds the backend to its client's settings and role. A transaction that changes those closes it.
+A call whose type a later statement's temporary table hides is refused with 0A000, since the transaction cannot move: `wrong-late-temporary-table-that-hides-a-type-is-refused`.
+
+**Cost.** A connection for each transaction that sets a path or a role and uses such a domain.
+
+**Test.** The first case, and `spellings.sql` of `TestVerdicts`.
