@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -49,7 +50,7 @@ func (b *Backend) ready(now time.Duration, rows ...*Row) *failure {
 	failure := b.stamp(p.tables, now)
 	ran.since = since
 	for _, t := range p.tables {
-		if failure == nil && t.runsCode && !slices.Contains(ran.unchecked, t) {
+		if (failure == nil || errors.Is(failure.err, ErrStale)) && t.runsCode && !slices.Contains(ran.unchecked, t) {
 			ran.unchecked = append(ran.unchecked, t)
 		}
 	}

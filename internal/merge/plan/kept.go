@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 )
@@ -14,6 +15,11 @@ func (b *builder) vetKept() {
 		}
 		keeps := func(e catalog.Expression) bool {
 			return f.Inlined && slices.Contains(decimal(e.Calls), f.Asked) || f.Volatility == catalog.Immutable && slices.Contains(decimal(e.Folded), f.Asked)
+		}
+		for _, e := range b.Table.Expressions {
+			if f.Coded && keeps(e) && (strings.HasPrefix(e.Place, "index ") || e.Place == "the partition key") {
+				b.note(refuse("Write the function in PL/pgSQL, or its expression in its place.", "%s calls function %s, whose body a backend keeps", e.Place, f.Name))
+			}
 		}
 		for _, t := range b.Names.Types {
 			if f.Coded && slices.ContainsFunc(t.Rules, keeps) {
