@@ -39,6 +39,8 @@ type Client struct {
 	result    Result
 	firstUses map[uint64]time.Duration // by the ID of each shape that runs code
 
+	spacer *spacer // if its last statement has yet to wait for that
+
 	// The current statement.
 	request  *Request
 	template *template // nil if it is no insert that could merge
@@ -78,7 +80,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 		c.result.reset(Pass)
 		return
 	}
-	c.row.Received, c.row.arrived, c.row.pause = now, now, c.pace.Arrive(now)
+	c.row.arrived, c.row.pause = now, c.pace.Arrive(now)
 	c.engine.metrics.parked.Add(1)
 	c.template = t
 	c.attempt()
@@ -191,6 +193,9 @@ func (c *Client) admit() (*template, *verdict) {
 		return c.admit()
 	case v.shape == nil:
 		c.pass(v.refusal.Reason)
+		if v.refusal.Paced {
+			c.spacer = &e.spacers[uint64(t.lane(e.spellings.seed, false))%uint64(len(e.spacers))]
+		}
 	case e.switches.off(v.plan.Table):
 		c.pass(reasonOff)
 	case v.plan.ReadsSettings && c.scopes.customBytes > maxCustomBytes:

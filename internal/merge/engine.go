@@ -75,6 +75,7 @@ type Engine struct {
 	stats     statsLog
 	passed    passedLog
 	switches  switches
+	spacers   [256]spacer // by a hash of the table
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant
 }

@@ -2,8 +2,6 @@ package merging
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -67,42 +65,36 @@ func TestRoundedVersionsOfARowShareNoCommit(t *testing.T) {
 	})
 }
 
-// Rows that have waited for each other must not get the same rounded time, as their key, if they were sent at different ones.
-// Any other row keeps its transaction's.
-func TestRoundedTimeInAKeyIsThatOfTheRowsArrival(t *testing.T) {
+// Rows that were sent apart must not start together after a wait, or they would get the same rounded time as their key.
+func TestRowsKeyedByARoundedTimeKeepTheirDistance(t *testing.T) {
+	const key = ", PRIMARY KEY (k, at))"
 	eachNamed(t, map[string]string{
-		"now":                   "timestamptz(3) DEFAULT now()",
-		"now, cut":              "timestamptz DEFAULT date_trunc('milliseconds', now())",
-		"the running clock":     "timestamptz(3) DEFAULT clock_timestamp()",
-		"with a random digit":   "text DEFAULT to_char(clock_timestamp(), 'SSSSMS') || floor(random() * 10)",
-		"the running clock cut": "timestamptz DEFAULT date_trunc('milliseconds', clock_timestamp())",
+		"now":                 "timestamptz(3) DEFAULT now()" + key,
+		"now, cut":            "timestamptz DEFAULT date_trunc('milliseconds', now())" + key,
+		"the running clock":   "timestamptz(3) DEFAULT clock_timestamp()" + key,
+		"with a random digit": "text DEFAULT to_char(clock_timestamp(), 'SSSSMS') || floor(random() * 10)" + key,
+		"cut by the index":    "timestamp DEFAULT now()); CREATE UNIQUE INDEX ON t (k, date_trunc('milliseconds', at))",
 	}, func(t *testing.T, column string) {
-		eachStage(t, []string{"CREATE TABLE t (k int, at " + column + ", PRIMARY KEY (k, at))"}, func(t *testing.T, s *stage) {
-			row, c := numbered("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING"), s.crowd(s.proxied(), 3)
-			if c.decide(row); strings.Contains(column, "clock_timestamp") { // whose time the node cannot choose
-				if s.proxy.Merges(t, func() { c.exchange(0, row) }) {
-					t.Error("the row has merged")
-				}
-				return
-			}
+		eachStage(t, []string{"CREATE TABLE t (k int, began timestamptz DEFAULT now(), at " + column}, func(t *testing.T, s *stage) {
+			row, c := numbered("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING"), s.crowd(s.proxied(), 51)
+			c.decide(row)
 			resume := s.paused()
-			sent := s.admin("SELECT now() - interval '1 ms'")[0]
-			for i, key := range []int{-1, -1, -2} {
-				harness.Must(t, c.clients[i].Send(row(key)))
-				harness.Eventually(t, "the row to be parked", func() bool { return s.metrics().Parked() > i })
-				s.admin("SELECT pg_sleep(0.05)")
+			for i, client := range c.clients {
+				harness.Must(t, client.Send(row(-1-i)))
+				harness.Eventually(t, "the row to wait", func() bool {
+					m := s.metrics()
+					return m.Parked()+int(m.Sum("pgcarpool_backend_waiters", `class="session"`)) > i
+				})
+				s.admin("SELECT pg_sleep(0.006)")
 			}
-			s.admin("BEGIN; LOCK t IN SHARE MODE") // which holds the flush, so that its start can be read
+			resumed := s.admin("SELECT now()")[0]
 			resume()
-			harness.Eventually(t, "the flush to wait", func() bool { return s.flushWaiters() == 1 })
-			began := s.watcher.MustQuery(t, "SELECT extract(epoch FROM xact_start) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'")[0]
-			s.admin("COMMIT")
 			for _, client := range c.clients {
 				expect(t, client, "")
 			}
-			if s.count("SELECT count(*) FROM t WHERE k < 0 AND at >= '"+sent+"' AND (k = -1) = (extract(epoch FROM at) < "+began+" - 0.045)") != len(c.clients) {
-				t.Errorf("the rows were sent from %s, their flush began at %s, and the table has %v", sent, began, s.tables.dump(t))
+			if s.count("SELECT count(*) FROM t WHERE began >= timestamptz '"+resumed+"' + 50 * interval '4 ms'") == 0 {
+				t.Errorf("the rows have started together, from %s: %v", resumed, s.admin("SELECT max(began) FROM t"))
 			}
-		}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+		})
 	})
 }

@@ -126,25 +126,3 @@ func (c *clock) appendText(dst []byte, r *Row, column plan.Known) []byte {
 	}
 	return dst
 }
-
-// backdate finds the rows that only a rounded now() tells apart in a key. The flush's would make them duplicates, so theirs is
-// the time at which they reached the node. No other row gets one from before its transaction, which a reader cannot wait for.
-func (p *program) backdate() {
-	var first map[uint64]*Row
-	for _, r := range p.rows {
-		of := r.Form.Shape.Plan
-		for i, slots := range of.TimedKeys {
-			if first == nil {
-				first = map[uint64]*Row{}
-			}
-			key := r.hash(of.Table.OID+uint32(i)<<24, slots)
-			if first[key] == nil || key == 0 {
-				first[key] = r
-				continue
-			}
-			for _, alike := range []*Row{first[key], r} {
-				alike.backdated, alike.ownOnly, alike.copyable = true, true, false
-			}
-		}
-	}
-}

@@ -38,8 +38,6 @@ func compareRows(a, b *Row) int {
 		return cmp.Compare(x.id, y.id)
 	case a.encoding != b.encoding:
 		return cmp.Compare(a.encoding, b.encoding)
-	case x.Plan.TimedKeys != nil && a.encoding == Own && a.Received != b.Received: // so that no two have one time
-		return cmp.Compare(a.Received, b.Received)
 	case a.spot != b.spot && (a.encoding == Copy || x.hasNoKeys()):
 		return a.spot.compare(b.spot)
 	}

@@ -50,11 +50,7 @@ func (p *program) own(piece *piece) {
 		}
 		bind := &p.bind
 		bind.Statement = p.add(&form.own, s)
-		tick := int64(r.tick())
-		if r.backdated {
-			tick += (r.Received - p.job.Now).Microseconds()
-		}
-		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(tick)))
+		p.scratch = binary.BigEndian.AppendUint64(p.scratch[:0], math.Float64bits(float64(r.tick())))
 		bind.Params, bind.ParamFormats = append(bind.Params[:0], p.scratch), append(bind.ParamFormats[:0], wire.Binary)
 		for _, cell := range r.Cells {
 			bind.Params, bind.ParamFormats = append(bind.Params, cell.Bytes), append(bind.ParamFormats, cell.Format)

@@ -21,8 +21,8 @@ type Row struct {
 	Cells []value.Cell // one for each of the plan's slots
 	UTC   bool         // that is its client's TimeZone, and so its flush's
 	Own   Original
-	// Received is when it reached the node, on the clock of Job.Now. FirstUse is when its client's first of that shape did, if it runs code.
-	Received, FirstUse time.Duration
+	// FirstUse is when its client first had a row of that shape, if it runs code. It is on the clock of Job.Now.
+	FirstUse time.Duration
 	// Statement says which of its unit's it is from, if it has one.
 	Statement int
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.
@@ -47,12 +47,11 @@ type Row struct {
 	rank          uint64 // its key's prefix
 	claimedInVain bool   // see giveUpClaims
 
-	uuid      [16]byte // drawn for a COPY
-	spot      spot     // see locality.go
-	place     int      // in its flush
-	encoding  Encoding
-	backdated bool // see backdate
-	folded    bool // see repeats.go
+	uuid     [16]byte // drawn for a COPY
+	spot     spot     // see locality.go
+	place    int      // in its flush
+	encoding Encoding
+	folded   bool // see repeats.go
 }
 
 // Original is a statement as its client sent it.
@@ -93,7 +92,7 @@ const (
 // Prepare must follow a change of Form or Cells. ownOnly asks for a statement of the row's own.
 func (r *Row) Prepare(ownOnly bool) {
 	p := r.Form.Shape.Plan
-	r.claimedInVain, r.backdated = false, false
+	r.claimedInVain = false
 	r.copyable, r.ownOnly = p.Copy != nil, ownOnly || p.OwnOnly
 	// A row that a statement over arrays skips does not tell what it has drawn.
 	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false

@@ -10,6 +10,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -69,8 +71,6 @@ type Plan struct {
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
-	// TimedKeys has the other slots of each key with a rounded now(). Rows that are equal in those would meet in one flush.
-	TimedKeys [][]int
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
@@ -221,7 +221,8 @@ func Build(in Input) (*Plan, *Binding, error) {
 		step()
 	}
 	if len(b.refusals) > 0 {
-		return nil, nil, &Refusal{Reason: b.refusals[0].Reason, Hint: b.refusals[0].Hint, More: b.refusals[1:]}
+		paced := slices.ContainsFunc(b.refusals, func(r *Refusal) bool { return r.Paced })
+		return nil, nil, &Refusal{Reason: b.refusals[0].Reason, Hint: b.refusals[0].Hint, More: b.refusals[1:], Paced: paced}
 	}
 	if len(b.used) != len(in.Params) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")

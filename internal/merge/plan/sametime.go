@@ -102,29 +102,18 @@ func (b *builder) generatedFrom(c, from *column) bool {
 	})
 }
 
-// vetTimedKeys looks for a key in which only a rounded time tells new rows apart. A date is as often the same alone.
+// vetTimedKeys refuses a key in which only a rounded time tells new rows apart. A date is as often the same alone.
 func (b *builder) vetTimedKeys() {
 	for _, key := range b.Table.Keys {
 		for _, name := range key.Columns {
-			switch c := b.columns[name]; {
-			case !c.coarse, c.base.OID == pgtype.DateOID, b.isNew(key):
-			case c.otherClock, b.sharesTime, Events(b.Insert)&catalog.OnUpdate != 0:
-				b.note(refuse("Send the time as a parameter, or give the column the default now().", "column %s is part of a key, and may get a rounded or shared time", name))
-			default:
-				b.plan.TimedKeys = append(b.plan.TimedKeys, b.comparedSlots(key))
+			if c := b.columns[name]; (c.coarse || c.timed && !key.Exact) && c.base.OID != pgtype.DateOID && !b.isNew(key) {
+				b.note(&Refusal{
+					Reason: "column " + name + " is part of a key, and may get a rounded or shared time", Paced: true,
+					Hint: "Send the time as a parameter, or keep its microseconds.",
+				})
 			}
 		}
 	}
-}
-
-// comparedSlots returns those of a key's slots whose values are equal only if their cells are.
-func (b *builder) comparedSlots(key catalog.Key) (slots []int) {
-	for _, name := range key.Columns {
-		if c := b.columns[name]; c.direct && !c.changed && b.equalIsSame(c) {
-			slots = append(slots, c.slots...)
-		}
-	}
-	return slots
 }
 
 // vetOncePerKey refuses a statement whose rows must be kept apart by a key that the proxy cannot compare.

@@ -48,7 +48,7 @@ func (b *builder) buildInUnit() {
 	u.Waits = p.Conflict != NoClause || p.Code != nil || len(b.Table.ForeignKeys) > 0 || b.Table.UnlistedKeys ||
 		slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool { return !b.isNew(k) })
 	switch {
-	case p.OncePerKey, p.TimedKeys != nil, p.MaySkip() && !p.SkipIsAnswer:
+	case p.OncePerKey, p.MaySkip() && !p.SkipIsAnswer:
 		u.Refusal = refuse(hintByItself, "it is one of several rows, and may have to run apart from others with its key or time")
 	case p.Conflict != NoClause && b.Table.OneSnapshot:
 		u.Refusal = refuse(hintByItself, "it is one of several rows and has a conflict clause, and transactions are REPEATABLE READ")

@@ -1,6 +1,6 @@
-"""Readings are keyed by their device and clock_timestamp() in milliseconds, and are inserted with DO NOTHING, so they pass through. They are sent
+"""Readings are keyed by their device and clock_timestamp() in milliseconds, and are inserted with DO NOTHING, each in a transaction. They are sent
 5 ms apart while the synchronous standby stalls. Directly none is dropped. Through a node most wait for a backend, then start together, and get INSERT 0 0.
-Who meets it: any insert with such a key that passes through, while more clients write than there are backends.
+Who meets it: transactions that insert under such a key, while more clients write than there are backends.
 Control: the standby does not stall, and each reading is answered before the next is sent.
 """
 
@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from rig import CONTROL, SYNC, Bind, Execute, Parse, expect, main, until
+from rig import CONTROL, Query, expect, main, until
 
 INSERT = "INSERT INTO reading (device, value) VALUES ($1, $2) ON CONFLICT DO NOTHING"
 ROWS, APART = 200, 0.005
@@ -21,7 +21,7 @@ def dropped(server, endpoint, receiver, device):
         os.kill(receiver, signal.SIGSTOP)
     try:
         for value, client in enumerate(clients):
-            client.send(Parse(INSERT), Bind(device, value), Execute(), SYNC)
+            client.send(Query(f"BEGIN; {INSERT}; COMMIT".replace("$1, $2", f"{device}, {value}")))
             if CONTROL:
                 replies.append(client.read())
             time.sleep(APART)  # the device's own pace
