@@ -6,7 +6,7 @@ Cases: `loss-rows-keyed-by-the-clock-and-a-random-suffix-are-dropped`, `loss-wri
 
 **Cause.** [Those rules](writes-of-one-row-shared-a-version.md) took any call of `random()` for a unique part, looked only at how a time is stored, and wanted a parameter for each column of a key.
 
-**Fix.** Only a sequence or a UUID makes a value unique. Any `SET` of the running clock gets a commit for each write of a key. A key's columns may be constant, and its index may have a condition on such columns.
+**Fix.** Only a sequence or a UUID makes a value unique. Any `SET` of the running clock gets a commit for each write of a key. A key's columns may be enums, booleans, `char(n)` or rounded timestamps, whose values are tested row by row. They may be constant, and its index may have a condition on such columns.
 
 **Cost.** Hot keys that are stamped with `clock_timestamp()` gain nothing from merging.
 

@@ -141,12 +141,22 @@ func (r *Row) Key() uint64 {
 	return r.Keys[0]
 }
 
-// HasPlainKey reports whether that key has no NULL, no text that only the server can read, and no last space, which a length may cut.
+// HasPlainKey reports whether that key has no NULL, and no value that the server may read, cut or round to another's.
 func (r *Row) HasPlainKey() bool {
 	p := r.Form.Shape.Plan
 	return r.Key() != 0 && !slices.ContainsFunc(p.Keys[0], func(slot int) bool {
-		cell, t := r.Cells[slot], &p.Slots[slot].Type
-		return cell.Format == wire.Text && t.Carrier() != value.AsText || t.OID == pgtype.VarcharOID && bytes.HasSuffix(cell.Bytes, []byte(" "))
+		switch cell, t := r.Cells[slot], &p.Slots[slot].Type; {
+		case t.Labels != nil:
+			return false
+		case cell.Format == wire.Text && t.Carrier() != value.AsText:
+			return true
+		case t.OID == pgtype.BoolOID:
+			return cell.Bytes[0] > 1
+		case t.OID == pgtype.TimestampOID, t.OID == pgtype.TimestamptzOID:
+			return p.KeyGrain > 0 && value.ReadInteger(cell.Bytes)%p.KeyGrain != 0
+		default:
+			return (t.OID == pgtype.VarcharOID || t.OID == pgtype.BPCharOID) && bytes.HasSuffix(cell.Bytes, []byte(" "))
+		}
 	})
 }
 

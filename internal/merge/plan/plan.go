@@ -71,6 +71,8 @@ type Plan struct {
 	LooseKeys bool
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
+	// KeyGrain is the microseconds to which that key rounds a timestamp, or zero.
+	KeyGrain int64
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ var (
 	runningClocks = []string{"clock_timestamp", "uuid_extract_timestamp"}
 	idMakers      = []string{"nextval", "gen_random_uuid", "uuidv4", "uuid_generate_v4"}
 )
+
+const microseconds = 6 // decimals
 
 func callsAny(work *plain.Work, names []string) bool {
 	return work != nil && slices.ContainsFunc(work.Calls, func(call plain.Call) bool { return slices.Contains(names, call.Name) })
@@ -41,7 +44,6 @@ func (b *builder) callsClock(c *column, asked []string) bool {
 
 // coarseTime reports whether a value that reads the time could come out the same for neighbouring rows. e is nil for a default.
 func (b *builder) coarseTime(c *column, sql string, e *sqltext.Expr) bool {
-	const microseconds = 6
 	exact := []uint32{pgtype.TimestamptzOID, pgtype.TimestampOID, pgtype.IntervalOID}
 	if b.sharesTime || !slices.Contains(exact, c.base.OID) || c.base.modifier >= 0 && c.base.modifier != microseconds || strings.Contains(sql, rowTime+"::") {
 		return true
@@ -131,7 +133,11 @@ func (b *builder) seesConflictKey() bool {
 	for _, name := range key {
 		c := b.columns[name]
 		changes := func(a sqltext.Assignment) bool { return a.Column == name && !b.leavesUnchanged(c, a.Value) }
-		exact := c.direct && c.hasOneSpelling() && (c.base.modifier < 0 || c.base.OID == pgtype.VarcharOID)
+		padded := c.base.OID == pgtype.BPCharOID && c.Collation == defaultCollation
+		exact := c.direct && (c.hasOneSpelling() || padded || c.base.OID == pgtype.BoolOID || c.base.Labels != nil)
+		if c.base.modifier >= 0 && b.temporal(c.base.Type) {
+			b.plan.KeyGrain = max(b.plan.KeyGrain, int64(math.Pow10(microseconds-int(c.base.modifier))))
+		}
 		if slices.ContainsFunc(conflict.Set, changes) || len(c.slots) > 0 && !exact {
 			return false
 		} else if len(c.slots) > 0 {
