@@ -14,6 +14,6 @@ user's function whose local time the server would cache for an index or a domain
 The other settings that a flush leaves out were read for the same guess. Custom settings and the two drivers' habits go by whitelists of built-in functions. `search_path` had used the zone's list to find a
 `regclass` that becomes text, and so missed `concat('a.x'::regclass)`. Any such value now counts, unless it is for `nextval`.
 
-**Cost.** Clients in different zones share no commit, and each zone's forms are studied.
+**Cost.** Clients in different zones share no commit, and each zone's forms are studied. See [the figures](../flushes-in-their-clients-zone.md).
 
 **Test.** The cases; `TestClientsInMoreZonesThanFormsAreKept`; `namesakes.txt` in `TestCases`.

@@ -3,6 +3,7 @@ package merging
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -42,4 +43,20 @@ func TestClientsInMoreZonesThanFormsAreKept(t *testing.T) {
 			t.Errorf("%d of %d rows have their client's time", right, zones)
 		}
 	}, "--max-insert-forms", "16")
+}
+
+// Each of these rows would have a flush to itself, and change its backend's settings first. Passing through is quicker.
+func TestLoneRowsOfManyZonesPassThrough(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
+		var clients []*harness.Client
+		for n := range 10 {
+			clients = append(clients, s.proxied().With("TimeZone", fmt.Sprint("ABC", n)).Dial(t))
+		}
+		harness.Eventually(t, "their shapes to rest", func() bool {
+			for _, client := range slices.Repeat(clients, 10) {
+				client.MustQuery(t, "INSERT INTO t VALUES (1)")
+			}
+			return strings.Contains(fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")), "been slow in their batches")
+		})
+	}, fewBackends...)
 }

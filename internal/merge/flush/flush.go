@@ -62,6 +62,8 @@ type Result struct {
 	Rows [Encodings]int
 	// Folded counts those that have shared an update; see plan.Fold.
 	Folded int
+	// Switched says that its backend had other settings for the flush before.
+	Switched bool
 	// NoTurn says that it has failed for want of its turn.
 	NoTurn bool
 }
@@ -72,11 +74,14 @@ func (r *Result) TimedOut() bool {
 }
 
 // Flush runs job.
-func (b *Backend) Flush(job *Job) Result {
+func (b *Backend) Flush(job *Job) (result Result) {
 	if job.Units {
-		return b.flushUnits(job)
+		result = b.flushUnits(job)
+	} else {
+		result = b.flushRows(job)
 	}
-	return b.flushRows(job)
+	result.Switched, b.flushedWith = b.flushedWith != b.conn.Settings(), b.conn.Settings()
+	return result
 }
 
 func (b *Backend) flushRows(job *Job) Result {
