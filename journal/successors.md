@@ -23,4 +23,7 @@ beside its primary, and refuses only those. A host that becomes writable while t
 While no transaction ends, the position that a successor needs stays, so an idle server's log ends nobody. A pause checks once all is quiet, and a fenced primary that still answers is
 asked once more, so a switchover keeps its clients. A synchronous standby is trusted only if it was the only one: the new primary does not show which it was.
 
+The log also grows by hint bits. With checks half a second apart, that ended a client in 4 of 6 switchovers that had lost nothing (`wrong-read-only-role-hides-demotion`, on a busy machine).
+So a node also checks as soon as its work pauses.
+
 What cannot be told: a server at the same address and timeline is taken for a restart, unless it lacks what a check has seen. A restored one that has since run more transactions than it lost passes that test.

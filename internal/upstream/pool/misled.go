@@ -3,9 +3,12 @@ package pool
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Told is the last backend.Moment at which a client may have learnt of a commit. The zero value is never.
@@ -18,6 +21,17 @@ func (p *Pool) Tell(client *Told) {
 
 // Clear says that the replies so far have told of none.
 func (t *Told) Clear() { t.moment.Store(0) }
+
+// glanceAfterWork has the primary checked as soon as work pauses. Its log also grows without commits, and a successor
+// must have all that the check sees. On average this no more than doubles the checks.
+func (p *Pool) glanceAfterWork(now time.Time) {
+	const burst = 4
+	worked := func(s *slot) bool { return s.kind.ServesClients() && s.state == idle && s.since.After(p.glanced) }
+	if p.glanceDebt.Sub(now) < burst*primary.CheckInterval && p.budget.clients()+p.budget.leased[Flush] == p.budget.held() && slices.ContainsFunc(p.slots, worked) {
+		p.glanced, p.glanceDebt = now, now.Add(max(0, p.glanceDebt.Sub(now))+primary.CheckInterval)
+		p.monitor.Glance()
+	}
+}
 
 // evictMisled ends the clients that may have seen a commit which a new primary lacks.
 func (p *Pool) evictMisled() {

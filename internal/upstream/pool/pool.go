@@ -63,15 +63,17 @@ type Pool struct {
 	entered    []process    // those of them that a pause waits for
 	pinning    []*pinWaiter // oldest first
 
-	generation uint64          // slots of older ones have been closed
-	calm       context.Context // ends with that generation, and when an outage begins
-	endCalm    context.CancelFunc
-	starved    span          // for which statements have waited and none has got a backend
-	resumed    chan struct{} // closed when the latest pause ends
-	redirected bool          // upstream has changed in a pause, and no host has answered since
-	orphans    *orphans      // nil if there are none
-	draining   bool          // no pause will end
-	closed     bool
+	generation          uint64          // slots of older ones have been closed
+	calm                context.Context // ends with that generation, and when an outage begins
+	endCalm             context.CancelFunc
+	starved             span          // for which statements have waited and none has got a backend
+	resumed             chan struct{} // closed when the latest pause ends
+	redirected          bool          // upstream has changed in a pause, and no host has answered since
+	glanced, glanceDebt time.Time     // see glanceAfterWork
+
+	orphans  *orphans // nil if there are none
+	draining bool     // no pause will end
+	closed   bool
 
 	senderLogins int           // see enterLogin
 	senderTrial  chan struct{} // held during TryReplication

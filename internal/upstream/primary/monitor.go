@@ -42,13 +42,14 @@ type Monitor struct {
 	node     Node
 	log      *slog.Logger
 	hurry    chan struct{}
+	glance   chan struct{}
 	doubted  atomic.Bool
 	health   atomic.Pointer[error]
 }
 
 // NewMonitor returns a monitor that has yet to Run.
 func NewMonitor(upstream *backend.Upstream, node Node, log *slog.Logger) *Monitor {
-	m := &Monitor{upstream: upstream, node: node, log: log, hurry: make(chan struct{}, 1)}
+	m := &Monitor{upstream: upstream, node: node, log: log, hurry: make(chan struct{}, 1), glance: make(chan struct{}, 1)}
 	m.health.Store(new(errors.New("the primary has not answered yet")))
 	return m
 }
@@ -60,6 +61,14 @@ func (m *Monitor) Health() error { return *m.health.Load() }
 func (m *Monitor) Hurry() {
 	select {
 	case m.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// Glance asks for a check now, without them.
+func (m *Monitor) Glance() {
+	select {
+	case m.glance <- struct{}{}:
 	default:
 	}
 }
@@ -97,6 +106,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(interval):
+		case <-m.glance:
 		case <-m.hurry:
 			due = time.Time{}
 			time.Sleep(leastInterval)
