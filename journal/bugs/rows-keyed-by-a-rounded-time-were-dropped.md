@@ -12,6 +12,6 @@ Cases: `loss-rows-keyed-by-a-rounded-clock-timestamp-are-dropped`, `loss-rows-ke
 
 **Cost.** Such inserts do not merge, and a backlog of them takes up to three times as long to clear as it took to form.
 
-**Left open.** The server can still start two in one millisecond that came under 2 ms apart, or if it is short of processors; and coarser keys are not kept apart. Nor are explicit transactions: `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
+**Left open.** The server can still start two in one millisecond that came under 2 ms apart, or if the machine is short of processors: with over seven runnable threads for each, six runs lost 1 to 14 rows of 200, and direct ones 0 or 1 (`loss-rows-keyed-by-a-rounded-time-meet-on-a-busy-machine`). Coarser keys are not kept apart. Nor are explicit transactions: `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
 
 **Test.** `TestRowsKeyedByARoundedTimeKeepTheirDistance` and `TestSpacedInsertsStartApartAndCatchUp`. The cases count collisions, which a busy machine causes too, so they are not kept.

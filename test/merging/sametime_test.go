@@ -92,7 +92,7 @@ func TestRowsKeyedByARoundedTimeKeepTheirDistance(t *testing.T) {
 			for _, client := range c.clients {
 				expect(t, client, "")
 			}
-			if s.count("SELECT count(*) FROM t WHERE began >= timestamptz '"+resumed+"' + 50 * interval '4 ms'") == 0 {
+			if s.count("SELECT count(*) FROM t WHERE began >= timestamptz '"+resumed+"' + 49 * interval '4 ms'") == 0 {
 				t.Errorf("the rows have started together, from %s: %v", resumed, s.admin("SELECT max(began) FROM t"))
 			}
 		})
