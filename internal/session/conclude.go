@@ -58,9 +58,7 @@ func (s *session) endLease(synced bool) error {
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()
 	} else if s.reportParams(); l.draws != drawsUnread && len(l.placed) == 0 {
-		if l.bound || l.reach.parses { // whatever the proofs say
-			l.leftovers = append(l.leftovers, lease.ForgetDraws)
-		}
+		l.leftovers = append(l.leftovers, lease.ForgetDraws) // whatever the proofs say
 		s.release(proof)
 	}
 	if err != nil { // the request's outcome is known, so it is delivered before the session ends

@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
 // Each statement is proved before it is sent. The verdicts of a transaction decide what happens at its end.
@@ -49,7 +50,7 @@ type reach struct {
 	unread   bool // one is so
 	fills    bool // one may insert into a table that it, or another, makes or drops
 	vanishes bool // what one defines may be out of sight by the end
-	parses   bool // a Parse, which has no verdict among them, may have run a domain's check
+	parses   bool // a Parse, which has no verdict among them, may have run a domain's check that stores
 	doubted  bool // the check has not confirmed them
 
 	sinceLatent int  // how many there are, from the first that may define unproved code
@@ -182,7 +183,12 @@ func (s *session) accountForParse(st *prepared.Statement) {
 		return
 	}
 	v, r := s.resolve(st, nil), &s.link.reach
-	if r.parses = true; v.Level == plain.Owner || v.Kinds.Has(plain.Relaxes) {
+	if kinds := kindsOf(v); kinds.Has(plain.RunsCode) && kinds.Has(stores) {
+		if r.parses = true; s.link.nothingCommits() {
+			s.link.ticket = barrier.TicketFor(s.link.conn)
+		}
+	}
+	if v.Level == plain.Owner || v.Kinds.Has(plain.Relaxes) {
 		r.Kinds |= plain.Relaxes | plain.Lowers
 	}
 	if s.noteCompiled(v); kindsOf(v).Has(lasting) {

@@ -163,6 +163,7 @@ func (s *session) receive() error {
 	}
 	o := l.ops.Head()
 	if length > chunk && slices.Contains(streamed, typ) && o != nil && !o.hidden {
+		l.noteReply(o, typ, nil)
 		return s.stream(length)
 	}
 	typ, body, err := l.conn.Next()

@@ -36,7 +36,9 @@ def case(site):
             writer.close()
         return value
 
-    same(*({name: seen(connect(), *way) for name, way in WAYS.items()} for connect in (lambda: server, lambda: site.proxy(server))), "another client's work_mem")
+    same(
+        *({name: seen(connect(), *way) for name, way in WAYS.items()} for connect in (lambda: server, lambda: site.proxy(server))), "another client's work_mem"
+    )
 
 
 main(case)

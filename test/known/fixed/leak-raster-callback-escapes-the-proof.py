@@ -7,7 +7,9 @@ Control: the client calls the callback itself.
 from rig import CONTROL, Skip, main, same
 
 RASTER = "ST_AddBand(ST_MakeEmptyRaster(1, 1, 0, 0, 1), '8BUI'::text)"
-CALL = "pixel(NULL, NULL, '{}')" if CONTROL else f"ST_MapAlgebra({RASTER}, 1, 'pixel(float8[], int[], text[])'::regprocedure, NULL, 'FIRST', NULL, 0, 0, '{{}}')"
+CALL = (
+    "pixel(NULL, NULL, '{}')" if CONTROL else f"ST_MapAlgebra({RASTER}, 1, 'pixel(float8[], int[], text[])'::regprocedure, NULL, 'FIRST', NULL, 0, 0, '{{}}')"
+)
 
 
 def case(site):
