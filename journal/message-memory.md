@@ -50,5 +50,5 @@ A third of each load took 0.1.0 to 1.0 to 1.3 GiB. A large message now costs an 
 
 ## What remains
 
-Large rows that wait for one locked table can fill their login's part, and its large rows for other tables then wait too. Transactions with large messages
+Large rows for other tables [pass those that wait for a locked one](bugs/locked-table-held-all-message-memory.md). Transactions with large messages
 that are stuck behind a lock are bounded only by the number of backends. Each client may also hold 32 KiB outside the budget.

@@ -130,7 +130,7 @@ func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), balanced: client.Balanced,
 		loggedIn: plain.Now(), tx: wire.TxIdle,
 	}
-	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, func() { go s.abort() })
+	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, s.target, func() { go s.abort() })
 	s.in = *wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())
 	s.in.Meter(s.hold)
 	s.merger = m.engine.NewClient(s.socket)

@@ -30,6 +30,7 @@ type Account struct {
 	key    Tenant
 	conn   net.Conn
 	mode   func() Mode
+	target func() string
 	abort  func()
 
 	holding   atomic.Bool
@@ -41,14 +42,16 @@ type Account struct {
 	tenant      *tenant // in share
 	held, wants int
 	turn        chan struct{} // closed to end a wait
+	table       table
 	strikes     int
+	checks      int // that have found it holding
 	closed      bool
 }
 
-// Open returns the account of a client. Hold calls mode, on its own goroutine
-// and only for a large message. abort must end the client, and not block.
-func (b *Budget) Open(tenant Tenant, conn net.Conn, mode func() Mode, abort func()) *Account {
-	return &Account{budget: b, key: tenant, conn: conn, mode: mode, abort: abort}
+// Open returns the account of a client. Hold calls mode and target, on its own goroutine and only for a large message.
+// target names the table that this writes. abort must end the client, and not block.
+func (b *Budget) Open(tenant Tenant, conn net.Conn, mode func() Mode, target func() string, abort func()) *Account {
+	return &Account{budget: b, key: tenant, conn: conn, mode: mode, target: target, abort: abort}
 }
 
 // Hold raises the bytes that the client holds to n, or frees them all if n is 0.
@@ -62,7 +65,7 @@ func (a *Account) Hold(n int) error {
 	if mode == Refuse {
 		return ErrRefused
 	}
-	if turn := a.ask(n, mode); turn != nil {
+	if turn := a.ask(n, mode, a.target()); turn != nil {
 		<-turn
 	}
 	a.budget.mu.Lock()
@@ -74,7 +77,7 @@ func (a *Account) Hold(n int) error {
 }
 
 // ask returns what to wait for, if anything.
-func (a *Account) ask(n int, mode Mode) <-chan struct{} {
+func (a *Account) ask(n int, mode Mode, target string) <-chan struct{} {
 	b := a.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -82,6 +85,7 @@ func (a *Account) ask(n int, mode Mode) <-chan struct{} {
 		return nil
 	}
 	if a.share == nil {
+		a.table = table{a.key.Database, target}
 		b.shareFor(n, mode).join(a)
 	}
 	if a.wants = n; mode == Overdraw && a.held > 0 {

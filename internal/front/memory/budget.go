@@ -39,15 +39,16 @@ const (
 //   - A holder that needs more goes first, and one such at a time may overdraw.
 //   - A client on whom holders may be waiting waits only briefly; see Overdraw.
 //   - A holder whose client has stalled is disconnected.
+//   - Holders that wait for a locked table are passed; see bypass.go.
 type Budget struct {
 	stalls prometheus.Counter
 	place  *contain.Place
 	log    *slog.Logger
 
 	mu            sync.Mutex // guards the rest, and the accounts' places in it
-	medium, large share
-	leased        share       // large messages in the mode Overdraw
-	overdrafts    share       // has no limit, but is bounded by the number of backends
+	medium, large *share
+	leased        *share      // large messages in the mode Overdraw
+	overdrafts    *share      // has no limit, but is bounded by the number of backends
 	check         *time.Timer // runs while anyone waits
 }
 
@@ -59,7 +60,7 @@ func New(cfg Config, reg prometheus.Registerer, log *slog.Logger) *Budget {
 	size := cfg.bytes()
 	b := &Budget{
 		log: log, place: contain.At("session", reg, log),
-		medium: newShare(size / 8), large: newShare(size / 8 * 5), leased: newShare(size / 4), overdrafts: newShare(math.MaxInt),
+		medium: withBypass(size / 8), large: withBypass(size / 8 * 5), leased: newShare(size / 4), overdrafts: newShare(math.MaxInt),
 	}
 	auto := promauto.With(reg)
 	b.stalls = auto.NewCounter(prometheus.CounterOpts{
@@ -85,20 +86,24 @@ func (b *Budget) Held() int {
 	return b.used()
 }
 
-func (b *Budget) used() int { return b.medium.used + b.large.used + b.leased.used + b.overdrafts.used }
+func (b *Budget) used() int {
+	return b.medium.used + b.medium.bypass.used + b.large.used + b.large.bypass.used + b.leased.used + b.overdrafts.used
+}
 
-func (b *Budget) waiting() int { return b.medium.waiting + b.large.waiting + b.leased.waiting }
+func (b *Budget) waiting() int {
+	return b.medium.waiting + b.medium.bypass.waiting + b.large.waiting + b.large.bypass.waiting + b.leased.waiting
+}
 
 func (b *Budget) shareFor(n int, mode Mode) *share {
 	switch {
 	case mode == Overdraw && n <= mediumBytes:
-		return &b.overdrafts
+		return b.overdrafts
 	case mode == Overdraw:
-		return &b.leased
+		return b.leased
 	case n <= mediumBytes:
-		return &b.medium
+		return b.medium
 	}
-	return &b.large
+	return b.large
 }
 
 // watchStalls needs b.mu.
@@ -111,6 +116,8 @@ func (b *Budget) watchStalls() {
 func (b *Budget) checkHolders() {
 	b.mu.Lock()
 	b.writeOffLeased()
+	b.medium.noteStuck()
+	b.large.noteStuck()
 	stalled := append(b.medium.stalled(), b.large.stalled()...)
 	b.check = nil
 	b.watchStalls()
@@ -139,10 +146,10 @@ func (b *Budget) writeOffLeased() {
 }
 
 func (s *share) stalled() (stalled []*Account) {
-	if s.waiting == 0 {
+	if s.waiting+s.bypass.waiting == 0 {
 		return nil
 	}
-	for a := range s.holders {
+	for _, a := range slices.AppendSeq(slices.Collect(maps.Keys(s.holders)), maps.Keys(s.bypass.holders)) {
 		if a.moved.Load() >= minProgress {
 			a.moved.Store(0)
 			a.strikes = 0

@@ -26,6 +26,7 @@ func newBudget() *Budget { return New(Config{MessageMB: 10}, nil, slog.New(slog.
 type client struct {
 	*Account
 	far     net.Conn
+	table   string
 	aborted bool
 }
 
@@ -37,7 +38,7 @@ func open(t *testing.T, b *Budget, mode Mode) *client {
 func openAs(t *testing.T, b *Budget, mode Mode, user string) *client {
 	near, far := net.Pipe()
 	c := &client{far: far}
-	c.Account = b.Open(Tenant{User: user}, near, func() Mode { return mode }, func() {
+	c.Account = b.Open(Tenant{User: user}, near, func() Mode { return mode }, func() string { return c.table }, func() {
 		c.aborted = true
 		near.Close()
 		c.Close()

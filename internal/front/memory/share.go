@@ -11,6 +11,10 @@ type share struct {
 	turns      []*tenant          // those with a queue, the next first
 	growing    []*Account         // holders that wait for more
 	overdrawn  *Account           // the holder that may grow past size
+
+	// See bypass.go.
+	bypass, main *share
+	stuck        map[table]bool
 }
 
 // tenant is one Tenant's part in a share.
@@ -19,8 +23,8 @@ type tenant struct {
 	queue []*Account // that hold nothing, in order of arrival
 }
 
-func newShare(size int) share {
-	return share{size: size, holders: map[*Account]struct{}{}, tenants: map[Tenant]*tenant{}}
+func newShare(size int) *share {
+	return &share{size: size, holders: map[*Account]struct{}{}, tenants: map[Tenant]*tenant{}}
 }
 
 func (s *share) join(a *Account) {
@@ -86,6 +90,7 @@ func (s *share) next() *Account {
 
 // serve grants what it can.
 func (s *share) serve() {
+	defer s.serveBypass()
 	for a := s.next(); a != nil; a = s.next() {
 		switch {
 		case s.used == a.held || s.used-a.held+a.wants <= s.size:
@@ -110,8 +115,16 @@ func (s *share) resize(a *Account, held int) {
 	}
 }
 
-// remove ends a's wait and frees what it holds.
+// remove is leave, and then gives that room to others.
 func (s *share) remove(a *Account) {
+	s.leave(a)
+	if s.serve(); s.main != nil {
+		s.main.serve()
+	}
+}
+
+// leave ends a's wait and frees what it holds.
+func (s *share) leave(a *Account) {
 	if a.turn != nil {
 		s.dequeue(a)
 	}
@@ -121,6 +134,5 @@ func (s *share) remove(a *Account) {
 	if s.resize(a, 0); a.tenant.used == 0 && len(a.tenant.queue) == 0 {
 		delete(s.tenants, a.key)
 	}
-	a.share, a.tenant, a.strikes = nil, nil, 0
-	s.serve()
+	a.share, a.tenant, a.strikes, a.checks = nil, nil, 0, 0
 }
