@@ -61,7 +61,7 @@ and each failure planned the look-up of versions anew. Two changes:
 1. **Look-ups stay prepared on a backend that no client uses.** The client's own cannot keep them, since a failed check ends in a scrub. In 3 s of one run each, 76 look-ups took the server 491 ms before, and 80 took 28 ms after.
    The client's backend still does it where no other is at hand, so that a small budget or a connection limit costs no wait.
 2. **A failed check asks why.** If the backend has read only `pg_class` and tables' constraints, and [has heard of no change to any relation](new-names.md#the-look) since before the proofs were verified, what it read is what was proved.
-   Unlike the old signs of DDL this is a whitelist: any read of a function, type, cast, operator, schema or domain's check is still a sweep. So is any read after an `ANALYZE`.
+   Unlike the old signs of DDL this is a whitelist: any read of a function, type, cast, operator, schema or domain's check is still a sweep. So is any read after an `ANALYZE`. [Schemas, functions and types followed later](first-uses.md).
    On a drawn workload with eight partitions, 7 to 10 s after the start, sweeps fell from 461 to 26, and the last two seconds' rate rose from 24,000 to 42,000 rows/s. That is one run each, on a busy machine.
 
 With a hundred tables and a full pool, look-ups were still planned 98 times in 3 s, for 4.4 s of the server's time: their backend was the first to be evicted, and sessions that had queued for 100 ms all

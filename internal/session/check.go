@@ -34,6 +34,7 @@ type counts struct {
 	rereadAt plain.Moment // but for relations, which are no newer than this
 	deniedAt time.Time    // when the server last refused its role the mark
 	naming   naming
+	stamps   lease.Stamps // none is newer than movedAt
 }
 
 // markLife is how long a mark serves for new transactions. A second after it, the server zeroes the counts by itself.

@@ -73,11 +73,11 @@ func (s *session) takeLook(rows [][]string, err error, sent plain.Moment) (other
 	return lease.Reads(rows[0][1])
 }
 
-// explainReads is for an idle backend that has read definitions since its mark. Mostly it has only met a table or a partition
-// for the first time, or again after an ANALYZE, and no relation has changed since before the transaction.
+// explainReads is for an idle backend that has read definitions since its mark. Mostly it has only met an object
+// for the first time, or again after an ANALYZE, and none has changed since before the transaction.
 func (s *session) explainReads() {
 	l := s.link
-	if others := s.lookAtNames(); others != "" && others == l.others && l.naming.quietSince < l.began {
+	if others := s.lookAtNames(); others != "" && l.naming.quietSince < l.began && (others == l.others || s.stampsHold(others)) {
 		l.rereadAt = l.naming.quietSince
 	} else {
 		l.movedAt = plain.Now()
@@ -85,6 +85,22 @@ func (s *session) explainReads() {
 	if l.naming.quietSince > l.began {
 		s.catalog.surprised.Store(int64(l.naming.quietSince))
 	}
+}
+
+// stampsHold reports whether the backend's other reads are of schemas, functions and types, and none of those has changed since movedAt.
+// If not, the caller must advance that.
+func (s *session) stampsHold(others lease.Reads) bool {
+	l, own := s.link, op{hidden: true, asked: true}
+	args := lease.StampArgs(l.others, others)
+	if args == nil {
+		return false
+	}
+	l.undefer()
+	l.executeOwn(lease.Unhindered, own)
+	l.executeOwn(lease.Stamp, own, args...)
+	l.sync(own)
+	rows, _ := s.takeAnswer()
+	return len(rows) > 0 && l.stamps.Take(args, rows[0])
 }
 
 // verifyLate verifies a transaction's proofs after its end, where only relations are in doubt. That counts if none has

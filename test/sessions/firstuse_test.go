@@ -42,3 +42,79 @@ func TestFirstUseOfAPartitionIsToldFromDDL(t *testing.T) {
 		expectValues(t, s.proxied.Dial(t), "SHOW work_mem", "4MB")
 	})
 }
+
+const manyTenants = `CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := now(); RETURN NEW; END';
+CREATE TABLE touched (n int, at timestamptz) PARTITION BY LIST (n); CREATE TRIGGER touch BEFORE INSERT ON touched FOR EACH ROW EXECUTE FUNCTION touch();
+DO $$BEGIN FOR n IN 0..59 LOOP EXECUTE format($f$CREATE TABLE touched%s PARTITION OF touched FOR VALUES IN (%1$s);
+CREATE SCHEMA tenant%1$s; CREATE TABLE tenant%1$s.users (n int, at timestamptz);
+CREATE FUNCTION tenant%1$s.one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+CREATE TRIGGER touch BEFORE INSERT ON tenant%1$s.users FOR EACH ROW EXECUTE FUNCTION touch()$f$, n); END LOOP; END$$`
+
+func tenantStage(t *testing.T, pg *harness.Postgres) *stage {
+	s := bareStage(t, pg)
+	pg.Admin().Exec(t, "GRANT CREATE ON DATABASE "+s.behind.Database+" TO PUBLIC")
+	s.behind.Exec(t, manyTenants)
+	return s
+}
+
+func TestFirstUsesOfSchemasFunctionsAndTypesRefuteNoCheck(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		for _, sql := range []string{
+			"TABLE tenant%d.users",
+			"SET LOCAL search_path = tenant%d; TABLE users",
+			"INSERT INTO tenant%d.users VALUES (1)",
+			"SELECT tenant%d.one()",
+			"INSERT INTO touched VALUES (%d)",
+		} {
+			s := tenantStage(t, pg)
+			c := s.proxied.Dial(t)
+			for n := range 60 {
+				c.MustQuery(t, "BEGIN;"+fmt.Sprintf(sql, n)+";COMMIT")
+			}
+			if refuted := s.probes(t, "tripped"); refuted > 30 { // on a slow machine the server may zero its counts in the middle of some
+				t.Errorf("%s: %d of 60 checks were refuted", sql, refuted)
+			}
+		}
+	})
+}
+
+// Each change is undone before the transaction ends, and makes the backend read only what a first use would.
+func TestPassingChangeIsNotTakenForAFirstUse(t *testing.T) {
+	t.Parallel()
+	const (
+		leaks = "RETURNS int LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('work_mem', '4321', false); RETURN 1; END$$"
+		plain = "RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
+		setUp = "CREATE SCHEMA good; CREATE SCHEMA bad; CREATE FUNCTION good.f(int8) " + plain + "; CREATE FUNCTION bad.f(int8) " + leaks +
+			"; CREATE DOMAIN good AS int; CREATE DOMAIN bad AS int CHECK (bad.f(1) = 1)"
+		swap = "ALTER %[1]s good RENAME TO aside; ALTER %[1]s bad RENAME TO good; ALTER %[1]s aside RENAME TO bad"
+	)
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		for name, c := range map[string]struct{ sql, do, undo string }{
+			"body":     {"SELECT good.f(1)", "CREATE OR REPLACE FUNCTION good.f(int8) " + leaks, "CREATE OR REPLACE FUNCTION good.f(int8) " + plain},
+			"overload": {"SELECT good.f(1)", "CREATE FUNCTION good.f(int) " + leaks, "DROP FUNCTION good.f(int)"},
+			"schema":   {"SELECT good.f(1)", fmt.Sprintf(swap, "SCHEMA"), fmt.Sprintf(swap, "SCHEMA")},
+			"domain":   {"SELECT '1'::good", fmt.Sprintf(swap, "DOMAIN"), fmt.Sprintf(swap, "DOMAIN")},
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := tenantStage(t, pg)
+				s.behind.Exec(t, setUp)
+				a := s.proxied.Dial(t)
+				for n := range 6 {
+					a.MustQuery(t, "SELECT bad.f(1), '1'::bad; RESET work_mem")
+					a.MustQuery(t, c.sql)
+					a.MustQuery(t, fmt.Sprintf("BEGIN; INSERT INTO tenant%d.users VALUES (tenant%[1]d.one()); COMMIT", n))
+				}
+				a.MustQuery(t, "BEGIN;"+c.sql)
+				s.behind.Exec(t, c.do)
+				a.MustQuery(t, "LOCK tenant0.users;"+c.sql)
+				s.behind.Exec(t, c.undo)
+				a.MustQuery(t, "COMMIT")
+				expectValues(t, s.proxied.Dial(t), "SHOW work_mem", "4MB")
+				expectValues(t, a, "SHOW work_mem", "4321kB")
+			})
+		}
+	})
+}

@@ -54,6 +54,9 @@ var (
 	// othersSQL leaves out the reads of relations and their constraints. A domain's are found by an index of their own.
 	othersSQL = countsSQL(scans(domainChecksIndex) + ", " + blocks(catalogs[ofRelations:]...))
 
+	// othersBlocksAt is where its counts of blocks begin.
+	othersBlocksAt = len(catalogs) + 1
+
 	// rolesSQL is not zero if the backend has read of roles since its counts were zeroed. Asking for any membership makes it
 	// read what has changed. A plan outlasts the revoking of a role that let it into a schema.
 	rolesSQL = "CASE WHEN pg_catalog.pg_has_role(pg_catalog.oid '3373', 'USAGE') IS NOT NULL THEN GREATEST(" + blocks(pgAuthid) + ", " + scans(membersIndex) + ") END"
@@ -87,7 +90,7 @@ type Statement struct {
 }
 
 // Statements is how many there are.
-const Statements = 14
+const Statements = 15
 
 // These make a backend forget what its last client has left. Between Open and Commit they need no Sync behind them,
 // so that a failure stops what follows.

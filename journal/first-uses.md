@@ -1,0 +1,48 @@
+# Telling a first use from DDL
+
+## The problem
+
+[The check](the-check.md) sees that a backend has read a definition, but not why. With a schema for each tenant, or a trigger on each partition, 60 of 60 transactions
+were refuted. A pass must still rule out a definition that came and went within the transaction.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Have a new backend read all schemas ahead | It does nothing for triggers, which are compiled for each table |
+| Verify only the transaction's functions and types afterwards | It misses an overload that has come and gone |
+| Stamp a prepared statement, which any change of a schema outdates | So does each change of the search path |
+| **Show that no schema, function or type has changed since the backend last looked** | Chosen |
+
+## Why that is enough
+
+A hash of each row's OID and `xmin` shows any change of a row that is there before or after, even one that was undone. That leaves rows which were made and dropped in between.
+
+| Such a row | Shows because |
+|---|---|
+| A function | A backend forgets all its lists of namesakes when any function changes (`CatCacheInvalidate`), and then scans again for a name that only the node asks for |
+| A range or base type | It comes with functions |
+| A composite type | It is a relation |
+| A domain | Its use scans for its checks, which still refutes |
+| An enum | It runs code only by a cast or an operator, whose reads still refute |
+| A schema | What was in it has been made or moved |
+
+The lists alone would not do: a commit is visible just before other backends hear of it, and no lock covers a function. In that instant a function that is both made and dropped could still go unseen, if both commits stall there for the rest of the transaction and its check.
+
+With the comparison switched off, the test's changed body, overload and swapped schema each leaked a setting. Its swapped domain was refuted anyway.
+
+## Numbers
+
+One run each, on PostgreSQL 18 and four cores of a busy machine. The figures before are the finders'.
+
+| Load | Directly | Before | Now |
+|---|---|---|---|
+| Reads over 2,000 schemas, after 15 s | 13,409 a second | 200 to 600 | 5,000 |
+| A first insert into each of 4,000 partitions with a trigger | 0.6 ms | about 100 times that | 3.3 ms |
+
+## What it costs, and what remains
+
+Each such first use takes a round trip that scans `pg_namespace`, and `pg_proc` or `pg_type` if those were read. A catalog of over 16 MiB is not scanned, and the check is refuted as before.
+So it is after a first use of an enum or a domain: `hang-enum-for-each-tenant-refutes-each-first-check`. No sign was found of a cast that has come and gone.
