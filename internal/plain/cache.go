@@ -194,7 +194,7 @@ func (c *cache) keep(r request, v *Verdict, asked []input) {
 
 // Weight estimates the bytes that only v keeps alive.
 func (v *Verdict) Weight() int {
-	weight := 1024 + 8*len(v.objects) + 64*(len(v.claim.schemas)+len(v.Settings)+len(v.Locals)+len(v.Schemas))
+	weight := 1024 + 8*(len(v.objects)+len(v.Sequences)) + 64*(len(v.claim.schemas)+len(v.Settings)+len(v.Locals)+len(v.Schemas))
 	for f := v.claim.facts; f != nil; f = f.defines {
 		weight += 256 * len(f.keys)
 		for _, c := range f.calls {

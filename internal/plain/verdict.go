@@ -95,7 +95,7 @@ type State struct {
 
 // Limits on the lists. Past the first, DrawsAny stands in; past the second, the statement is an Owner.
 const (
-	MaxSequences = 64
+	maxSequences = 4096
 	maxNames     = 1024
 )
 
@@ -118,8 +118,8 @@ func (s *State) Reset() {
 }
 
 func (s *State) draw(sequences ...uint32) {
-	if include(&s.Sequences, sequences...); len(s.Sequences) > MaxSequences {
-		s.Sequences, s.Kinds = s.Sequences[:MaxSequences], s.Kinds|DrawsAny
+	if include(&s.Sequences, sequences...); len(s.Sequences) > maxSequences {
+		s.Sequences, s.Kinds = s.Sequences[:maxSequences], s.Kinds|DrawsAny
 	}
 }
 

@@ -110,10 +110,14 @@ func (s *session) probeSequences() error {
 	return err
 }
 
-func (s *session) askDraws(insists carry.Insistence) ([][]string, error) {
-	rows, err := s.ask("SET LOCAL statement_timeout = 0; " + s.sequences.ProbeSQL(s.link.whereDrawn(), insists))
-	s.link.drawsLocked = wire.HasCode(err, wire.CodeLockTimeout)
-	return rows, err
+func (s *session) askDraws(insists carry.Insistence) (all [][]string, err error) {
+	for _, part := range s.sequences.ProbeSQL(s.link.whereDrawn(), insists) {
+		rows, err := s.ask("SET LOCAL statement_timeout = 0; " + part)
+		if all, s.link.drawsLocked = append(all, rows...), wire.HasCode(err, wire.CodeLockTimeout); err != nil {
+			return all, err
+		}
+	}
+	return all, nil
 }
 
 // drawsRetry is how often an idle client that is pinned by a locked sequence tries that again.

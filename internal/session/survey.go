@@ -43,7 +43,14 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 	d := l.whereDrawn()
 	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
-	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, byItself), byItself); rows != nil {
+	if sql := s.sequences.NamesSQL(st.SQL, summary); sql != "" {
+		if rows, err = s.askAhead(sql, byItself); rows == nil {
+			return err
+		}
+		l.survey.TakeNames(rows, len(summary.SequenceCalls))
+	}
+	meant := s.sequences.MeantBy(st.SQL, summary, &l.survey)
+	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, meant, byItself), byItself); rows != nil {
 		l.survey.Take(rows, d, byItself)
 		l.survey.Bound = s.boundOf(st, v, byItself)
 	}
@@ -57,8 +64,9 @@ var repeats = regexp.MustCompile(`(?i)\b(from|using)\b`)
 // or if a function runs, which could be replaced with no sign.
 func (s *session) boundOf(st *prepared.Statement, v *plain.Verdict, idle bool) *plain.State {
 	const defines = plain.Temporary | plain.Definitions
+	const maxBound = 64 // each call has a term for each
 	names := func(v *plain.Verdict) bool {
-		return !kindsOf(v).Has(plain.DrawsAny | plain.RunsCode | plain.Statements | defines)
+		return !kindsOf(v).Has(plain.DrawsAny|plain.RunsCode|plain.Statements|defines) && len(v.Sequences) <= maxBound
 	}
 	lastval := func(call classify.SequenceCall) bool { return call.ArgEnd == call.ArgStart }
 	if !names(v) || !v.Kinds.Has(plain.Draws|plain.Writes) || s.link.reach.Kinds.Has(defines) || s.holds&carry.Temporary != 0 ||

@@ -92,7 +92,7 @@ func (b *builder) vetWork(f *catalog.Function) error {
 	case work.Kinds.Has(plain.KeepsTypes):
 		return refuse("Declare such a variable as record, or with a built-in type.",
 			"function %s has a variable whose type is not built in, or reaches a projection of PostGIS, or a SQL function in a domain or an index", f.Name)
-	case work.Kinds.Has(plain.DrawsAny):
+	case work.Kinds.Has(plain.DrawsAny), len(work.Sequences) > maxCodeSequences:
 		return refuse("Name the sequence by a constant.", "function %s draws from a sequence that is not known", f.Name)
 	case work.Has(plain.Executes) && !b.SharesCall:
 		return refuse("Write the statement out.", "%s runs EXECUTE", work.Where[plain.Executes])

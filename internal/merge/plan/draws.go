@@ -157,3 +157,6 @@ func (c *Code) DrawsSQL() string {
 func drawCount(s catalog.Sequence) string {
 	return fmt.Sprintf("pg_catalog.pg_stat_get_xact_blocks_fetched('%d'::pg_catalog.oid)", s.OID)
 }
+
+// maxCodeSequences bounds those of a function that merges, since a flush reads each of them for each row.
+const maxCodeSequences = 64

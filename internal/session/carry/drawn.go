@@ -7,21 +7,25 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A probe of the values that a backend has drawn gives "0 value" for lastval, then "OID value" for each currval, each
 // without the value if it cannot be read.
 
-// cautiousProbe catches the error for a value that was not drawn, which would go to the server's log. It takes
-// what to do if lastval's sequence is locked, and its loops. The condition for that error, 55000, also catches the rest of its
-// class, which includes a lock timeout.
+// cautiousProbe takes statements that catch the error for a value that was not drawn, which would go to the server's log.
+// The condition for that error, 55000, also catches the rest of its class, which includes a lock timeout.
 const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_catalog.set_config('lock_timeout', '1', true)); BEGIN
 PERFORM ` + survivesErrors + `;
-BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
+%s END$$`
+
+// lastvalBlock takes what to do if lastval's sequence is locked.
+const lastvalBlock = `BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
 EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN %s;
 WHEN object_not_in_prerequisite_state THEN s := NULL; END;
-%s END$$`
+`
+
+// fewSequences is how many are locked at a time in case they were drawn from. The server's table of locks is small, and all share it.
+const fewSequences = 64
 
 // currvalLoop takes an array of sequences, and what to do about one that DDL has locked.
 const currvalLoop = `FOREACH s IN ARRAY %s LOOP
@@ -40,7 +44,7 @@ AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mo
 var unnamedSQL = fmt.Sprintf(`ARRAY((SELECT seqrelid FROM pg_catalog.pg_sequence LIMIT %d) UNION
 (SELECT seqrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_sequence ON seqrelid OPERATOR(pg_catalog.=) objid
 WHERE refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
-AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d) UNION SELECT pg_catalog.unnest(%%s))`, plain.MaxSequences)
+AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d))`, fewSequences)
 
 // Draws is where a transaction may have drawn.
 type Draws struct {
@@ -59,21 +63,34 @@ const (
 	OnNone
 )
 
-// ProbeSQL returns the probe that works whatever was drawn. It waits for no lock.
-func (q *Sequences) ProbeSQL(d Draws, insists Insistence) string {
+// ProbeSQL returns the probe that works whatever was drawn, in parts that each need a transaction. It waits for no lock.
+func (q *Sequences) ProbeSQL(d Draws, insists Insistence) (parts []string) {
 	const fail, forget = "RAISE lock_not_available", "RAISE INFO '%', s"
 	const failIfRead = "IF pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0) THEN " + fail + "; END IF; "
 	lastLocked := [...]string{OnNamed: fail, OnDrawn: fail, OnNone: "RAISE INFO '0'"}[insists]
 	namedLocked := [...]string{OnNamed: fail, OnDrawn: failIfRead + forget, OnNone: forget}[insists]
-	named := OIDArray(d.Named)
-	if d.Unnamed || len(d.Named) > 1 {
-		named = "pg_catalog.array_cat(" + lastSQL + ", " + named + ")"
+	body, named := fmt.Sprintf(lastvalBlock, lastLocked), d.Named
+	if d.Unnamed || len(named) > 1 {
+		body += fmt.Sprintf(currvalLoop, lastSQL, namedLocked)
 	}
-	loops := fmt.Sprintf(currvalLoop, named, namedLocked)
+	var known []uint32
 	if d.Unnamed {
-		loops += fmt.Sprintf(currvalLoop, fmt.Sprintf(unnamedSQL, OIDArray(oidsOf(q.recent()))), forget)
+		known = oidsOf(q.current)
 	}
-	return fmt.Sprintf(cautiousProbe, lastLocked, loops)
+	addFew := func(oids []uint32, locked string) (rest []uint32) {
+		n := min(len(oids), fewSequences)
+		if n > 0 {
+			body += fmt.Sprintf(currvalLoop, OIDArray(oids[:n]), locked)
+		}
+		return oids[n:]
+	}
+	for ; parts == nil || len(named)+len(known) > 0; body = "" {
+		if named, known = addFew(named, namedLocked), addFew(known, forget); d.Unnamed && parts == nil {
+			body += fmt.Sprintf(currvalLoop, unnamedSQL, forget)
+		}
+		parts = append(parts, fmt.Sprintf(cautiousProbe, body))
+	}
+	return parts
 }
 
 func oidsOf(values []merge.SequenceValue) (oids []uint32) {
@@ -88,18 +105,8 @@ func OIDArray(oids []uint32) string {
 	return "'{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(oids), "[]"), " ", ",") + "}'::pg_catalog.oid[]"
 }
 
-// recent returns the values that a probe for unnamed draws checks.
-func (q *Sequences) recent() []merge.SequenceValue {
-	return q.current[max(0, len(q.current)-plain.MaxSequences):]
-}
-
 // Absorb takes a probe's answer, and forgets each value that it leaves in doubt. It passes over other texts.
 func (q *Sequences) Absorb(rows [][]string, d Draws) {
-	if d.Unnamed { // any that was not checked may be out of date
-		for _, oid := range oidsOf(q.current[:len(q.current)-len(q.recent())]) {
-			q.forget(oid)
-		}
-	}
 	drewLast := false
 	for _, text := range slices.Concat(rows...) {
 		v, ok := parseValue(text)

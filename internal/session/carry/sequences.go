@@ -3,7 +3,7 @@ package carry
 import (
 	"fmt"
 	"slices"
-	"strings"
+	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -43,15 +43,21 @@ func (q *Sequences) set(v merge.SequenceValue) {
 	q.current = append(q.current, v)
 }
 
+// maxAdded bounds what is added to a text. Later calls stay as they are, and fail unless the backend has the value.
+const maxAdded = 16 << 20
+
 // EditCall puts a call of lastval or currval inside a CASE. That gives the session's value unless the backend has its
 // own or the role may not read it, and keeps the column's name. A CAST may stand just where a call may, as in FROM.
 func (q *Sequences) EditCall(e *Edited, call classify.SequenceCall, site Site) {
+	if len(e.text)-e.copied > maxAdded {
+		return
+	}
 	site.Lasting = site.Lasting || call.InCursor
 	name, whens := "lastval", ""
 	if call.ArgEnd == call.ArgStart {
 		whens = q.lastvalWhen(call, &site)
 	} else if name = "currval"; call.Qualified || !site.Shadowed {
-		whens = q.currvalWhens(&site)
+		whens = currvalWhen(q.meant(nameIn(e.original, call), &site.Survey), &site)
 	}
 	if whens == "" || site.Discarded && !site.Renewed {
 		return
@@ -75,41 +81,52 @@ func oidSQL(oid uint32) string { return fmt.Sprintf("%d::pg_catalog.oid", oid) }
 func valueSQL(v merge.SequenceValue) string { return fmt.Sprintf("(%d)::pg_catalog.int8", v.Value) }
 
 // mayRead is NULL for a sequence that has been dropped.
-func mayRead(oid uint32) string {
-	return "pg_catalog.has_sequence_privilege(" + oidSQL(oid) + ", " + literal("USAGE, SELECT") + ")"
+func mayRead(oid string) string {
+	return "pg_catalog.has_sequence_privilege(" + oid + ", " + literal("USAGE, SELECT") + ")"
 }
 
-// currvalSQL returns currval of a sequence, and whether that may be the session's value.
-func currvalSQL(v merge.SequenceValue, site *Site) (sql string, ours bool) {
-	sql = "pg_catalog.currval(" + oidSQL(v.OID) + ")"
-	test, ok := site.lacks(v.OID)
-	if !ok || !v.Readable {
-		return sql, false
-	}
-	return fmt.Sprintf("CASE WHEN %s AND %s THEN %s ELSE %s END", test, mayRead(v.OID), valueSQL(v), sql), true
+// currvalSQL returns currval of a sequence that the backend lacked at the surveyed count.
+func currvalSQL(oid, surveyed, value string, site *Site) string {
+	return fmt.Sprintf("CASE WHEN %s AND %s THEN %s ELSE pg_catalog.currval(%s) END", site.stillLacksSQL(oid, surveyed), mayRead(oid), value, oid)
 }
 
-func (q *Sequences) currvalWhens(site *Site) string {
-	var whens strings.Builder
-	for _, v := range q.current {
-		if sql, ours := currvalSQL(v, site); ours {
-			fmt.Fprintf(&whens, " WHEN pg_catalog.texteq(pg_catalog.current_setting(%s, true), %d::pg_catalog.text) THEN %s", literal(askedSetting), v.OID, sql)
+// currvalWhen looks the asked sequence up in arrays, so that each value takes only its digits.
+func currvalWhen(meant []merge.SequenceValue, site *Site) string {
+	var oids, counts, values []byte
+	for _, v := range meant {
+		if v.Readable && site.lacked(v.OID) {
+			oids = strconv.AppendInt(append(oids, ','), int64(v.OID), 10)
+			counts = strconv.AppendInt(append(counts, ','), site.reads[v.OID], 10)
+			values = strconv.AppendInt(append(values, ','), v.Value, 10)
 		}
 	}
-	return whens.String()
+	if oids == nil {
+		return ""
+	}
+	array := func(list []byte, of string) string {
+		return "(" + literal("{"+string(list[1:])+"}") + "::pg_catalog." + of + "[])"
+	}
+	asked := "pg_catalog.concat(0, pg_catalog.current_setting(" + literal(askedSetting) + ", true))::pg_catalog.int8::pg_catalog.oid" // the planner may read it while it is empty
+	place := "pg_catalog.array_position(" + array(oids, "oid") + ", " + asked + ")"
+	item := func(list []byte) string { return array(list, "int8") + "[" + place + "]" }
+	return " WHEN " + place + " IS NOT NULL THEN " + currvalSQL(asked, item(counts), item(values), site)
 }
 
 // lastvalWhen gives currval of the sequence last drawn from, which follows a setval and fails without the right.
 func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
 	site.Renewed = site.Renewed && q.last.OID != 0 // or a setval may have changed it unseen
 	test, ok := site.lacksLast(call)
-	held := func(v merge.SequenceValue) bool { _, lacks := site.lacks(v.OID); return !lacks }
+	held := func(v merge.SequenceValue) bool { return !site.lacked(v.OID) }
 	switch {
 	case !ok, site.Dropped, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
 		return ""
 	case q.last.OID == 0:
 		return " WHEN " + test + " THEN " + valueSQL(q.last)
 	}
-	sql, _ := currvalSQL(q.last, site)
-	return " WHEN " + mayRead(q.last.OID) + " IS NOT NULL AND " + test + " THEN " + sql
+	oid := oidSQL(q.last.OID)
+	sql := "pg_catalog.currval(" + oid + ")"
+	if q.last.Readable && site.lacked(q.last.OID) {
+		sql = currvalSQL(oid, strconv.FormatInt(site.reads[q.last.OID], 10), valueSQL(q.last), site)
+	}
+	return " WHEN " + mayRead(oid) + " IS NOT NULL AND " + test + " THEN " + sql
 }

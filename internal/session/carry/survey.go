@@ -32,6 +32,10 @@ type Survey struct {
 	// misses is the count of missesSQL, or empty if the role may not ask for that.
 	misses string
 
+	// named, if not nil, has the session's sequences for each name in the text's calls. Each call also gets so many of the latest.
+	named  map[string][]uint32
+	latest int
+
 	// Bound, if not nil, is a proof that names all the sequences that the text may draw from. It was verified after the survey.
 	Bound *plain.State
 }
@@ -96,10 +100,10 @@ WHERE pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(
 
 // SurveySQL returns a survey of a backend that may have drawn as d says. If it is a transaction by itself, the counts
 // may start again behind it, so it sees that they do.
-func (q *Sequences) SurveySQL(s *Survey, d Draws, byItself bool) string {
+func (q *Sequences) SurveySQL(s *Survey, d Draws, meant []uint32, byItself bool) string {
 	all, tried := oidsOf(q.current), d.Named
 	if d.Unnamed {
-		tried = oidsOf(q.recent())
+		tried = meant
 	}
 	if byItself {
 		return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
@@ -145,34 +149,41 @@ type Site struct {
 	Lasting bool         // other statements may run between them
 }
 
-// countSQL returns the count at which the backend had no value, and whether there is one.
-func (s *Site) countSQL(oid uint32) (sql string, ok bool) {
-	n, ok := s.reads[oid]
+// countSQL returns the count at which the backend had no value of a sequence, given that of the survey.
+func (s *Site) countSQL(oid, surveyed string) string {
 	if !s.Renewed {
-		return strconv.FormatInt(n, 10), ok
+		return surveyed
 	}
 	kept := "pg_catalog.current_setting(" + literal(keptSetting) + ", true)"
 	return fmt.Sprintf("CASE WHEN pg_catalog.int4gt(pg_catalog.length(%[1]s), 0) THEN COALESCE(pg_catalog.json_object_field_text("+
-		"%[1]s::pg_catalog.json, (%[2]d)::pg_catalog.text)::pg_catalog.int8, -1) ELSE %[3]d END", kept, oid, n), ok
+		"%[1]s::pg_catalog.json, (%[2]s)::pg_catalog.text)::pg_catalog.int8, -1) ELSE %[3]s END", kept, oid, surveyed)
 }
 
-// lacks returns a test that the backend has no currval, or false if it may have one already.
-func (s *Site) lacks(oid uint32) (test string, ok bool) {
+// lacked reports whether the backend is known to have had no currval ahead of the statement.
+func (s *Site) lacked(oid uint32) bool {
 	if s.reads == nil {
-		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.DrawsAny) && !slices.Contains(s.Reach.Sequences, oid)
+		return !s.Lasting && !s.Reach.Kinds.Has(plain.DrawsAny) && !slices.Contains(s.Reach.Sequences, oid)
 	}
-	n, ok := s.countSQL(oid)
-	return fmt.Sprintf("pg_catalog.int8eq(%s, %s)", readsSQL(oidSQL(oid)), n), ok
+	_, ok := s.reads[oid]
+	return ok
 }
 
-// lacksLast is lacks for lastval. The server runs a subquery once. To see later draws, each call has a function
+// stillLacksSQL returns a test that this is still so.
+func (s *Site) stillLacksSQL(oid, surveyed string) string {
+	if s.reads == nil {
+		return "true"
+	}
+	return fmt.Sprintf("pg_catalog.int8eq(%s, %s)", readsSQL(oid), s.countSQL(oid, surveyed))
+}
+
+// lacksLast is both of those for lastval. The server runs a subquery once. To see later draws, each call has a function
 // run the whole test, which is slow, or else looks at the sequences that the text is bound to.
 func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
 		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.Draws)
 	}
-	n, ok := s.countSQL(0)
-	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), n)
+	n, ok := s.reads[0]
+	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), s.countSQL("0", strconv.FormatInt(n, 10)))
 	each := fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
 		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 	switch {

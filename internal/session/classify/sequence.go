@@ -69,7 +69,7 @@ func (sc *scanner) readSequence(args []argument, end int) {
 	sc.addSequenceCall(call)
 }
 
-// maxSequenceCalls bounds the calls that are rewritten, each to some hundred bytes.
+// maxSequenceCalls bounds the calls that are rewritten.
 const maxSequenceCalls = 4096
 
 func (sc *scanner) addSequenceCall(call SequenceCall) {

@@ -1,0 +1,25 @@
+package carry
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+)
+
+func TestEditedTextIsBounded(t *testing.T) {
+	const call, calls = "currval(x),", 4000
+	var q Sequences
+	for oid := range uint32(2000) {
+		q.Drew([]merge.SequenceValue{{OID: 20_000 + oid, Value: 1, Readable: true}})
+	}
+	e := Edit([]byte(strings.Repeat(call, calls)), true)
+	for at := 0; at < calls*len(call); at += len(call) {
+		q.EditCall(e, classify.SequenceCall{Start: at, ArgStart: at + 8, ArgEnd: at + 9, End: at + 10}, Site{Reach: new(plain.State)})
+	}
+	if text, edited := e.Finish(); edited == nil || len(text) > 17<<20 {
+		t.Errorf("the text has %d bytes", len(text))
+	}
+}

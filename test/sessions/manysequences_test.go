@@ -1,0 +1,61 @@
+package sessions
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+const manySequences = 200
+
+// forSequences fills in a format for the number of each table.
+func forSequences(format string) (texts []string) {
+	for n := range manySequences {
+		texts = append(texts, fmt.Sprintf(format, n))
+	}
+	return texts
+}
+
+// drawnFromMany returns a client that has drawn 1 from each table's sequence, in a transaction each.
+func drawnFromMany(t *testing.T, pg *harness.Postgres) *harness.Client {
+	s := bareStage(t, pg)
+	s.behind.Exec(t, forSequences("CREATE TABLE many%d (id serial, n int)")...)
+	c := s.proxied.Dial(t)
+	for _, sql := range forSequences("BEGIN; INSERT INTO many%d (n) VALUES (1); COMMIT") {
+		c.MustQuery(t, sql)
+	}
+	return c
+}
+
+func TestCurrvalOfManySequences(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		c := drawnFromMany(t, pg)
+		expectSum := func(sum int) {
+			t.Helper()
+			for _, call := range []string{"currval('many%d_id_seq')", "currval(pg_get_serial_sequence('public.MANY%d', 'id'))", "currval('many' || %d || '_id_seq')"} {
+				expectValues(t, c, "SELECT "+strings.Join(forSequences(call), " + "), strconv.Itoa(sum))
+			}
+		}
+		expectSum(manySequences)
+		c.MustQuery(t, "SELECT nextval(oid) FROM pg_class WHERE relname IN ('many100_id_seq', 'many101_id_seq')")
+		expectSum(manySequences + 2)
+		c.MustQuery(t, strings.Join(forSequences("INSERT INTO many%d (n) SELECT 2"), ";"))
+		expectSum(2*manySequences + 2)
+	})
+}
+
+func TestCallsOfCurrvalDoNotGrowWithTheSequences(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		const calls = 3 * manySequences
+		c := drawnFromMany(t, pg)
+		for _, call := range []string{`currval('"many%d_id_seq"'::regclass)`, "currval(pg_get_serial_sequence('many%d', 'id'))"} {
+			list := strings.Repeat(", "+strings.Join(forSequences(call), ", "), calls/manySequences)
+			expectValues(t, c, fmt.Sprintf("SELECT length(current_query()) / %d < 3000, least(2%s)", calls, list), "t|1")
+		}
+	})
+}
