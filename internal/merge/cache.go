@@ -25,11 +25,13 @@ type shapeKey struct {
 	text  string
 }
 
-// cache holds a bounded number of templates, and the families, shapes and tables
+// cache holds templates up to a number and a weight, and the families, shapes and tables
 // that they use. What it drops keeps working for those who still hold it.
 type cache struct {
 	mu        sync.RWMutex
 	limit     int
+	room      int // for weight
+	weight    int // it may count some that is gone, until dropUnneeded
 	sweptAt   time.Duration
 	templates map[templateKey]*template
 	families  map[templateKey]*family
@@ -42,11 +44,12 @@ func (c *cache) init(limit int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.limit, c.templates, c.families = limit, map[templateKey]*template{}, map[templateKey]*family{}
+	c.room, c.weight = cacheRoom(), 0
 	c.outlines, c.shapes, c.tables = map[templateKey]*outline{}, map[shapeKey]*shape{}, map[tableKey]*table{}
 }
 
 // template returns the template under a key, which may have no verdict yet.
-func (c *cache) template(s unique.Handle[scope], text []byte, makeForm func() form) *template {
+func (c *cache) template(s unique.Handle[scope], text []byte, spellings *spellings, makeForm func() form) *template {
 	c.mu.RLock()
 	t := c.templates[templateKey{s, string(text)}]
 	c.mu.RUnlock()
@@ -55,7 +58,7 @@ func (c *cache) template(s unique.Handle[scope], text []byte, makeForm func() fo
 	}
 	t = &template{key: templateKey{s, string(text)}, form: makeForm()}
 	if pathless, ok := s.Value().withoutPath(); ok {
-		t.pathless = c.template(unique.Make(pathless), text, func() form { return t.form })
+		t.pathless = c.template(unique.Make(pathless), text, spellings, func() form { return t.form })
 	}
 	anyRole := s.Value()
 	anyRole.login = backend.Login{Database: anyRole.login.Database}
@@ -66,9 +69,10 @@ func (c *cache) template(s unique.Handle[scope], text []byte, makeForm func() fo
 	if there := c.templates[t.key]; there != nil {
 		return there
 	}
-	if len(c.templates) >= c.limit {
-		c.evict()
+	if len(c.templates) >= c.limit || c.weight > c.room {
+		c.evict(spellings)
 	}
+	c.weight += t.weight()
 	if t.family = c.families[common]; t.family == nil {
 		t.family = new(family)
 		c.families[common] = t.family
@@ -79,8 +83,8 @@ func (c *cache) template(s unique.Handle[scope], text []byte, makeForm func() fo
 	return t
 }
 
-// evict keeps half the limit of templates, and what they need: first those that merge, and of those the most recently used.
-func (c *cache) evict() {
+// evict keeps half of what the cache may hold: templates, and what they need: first those that merge, and of those the most recently used.
+func (c *cache) evict(spellings *spellings) {
 	type ranked struct {
 		*template
 		rank int64
@@ -94,9 +98,17 @@ func (c *cache) evict() {
 		all = append(all, ranked{t, rank})
 	}
 	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(b.rank, a.rank) })
-	for _, t := range all[c.limit/2:] {
-		delete(c.templates, t.key)
+	weight, tables := 0, map[*table]bool{}
+	for i, t := range all {
+		weight += t.weight() + t.planWeight
+		if v := t.verdict.Load(); v != nil && v.shape != nil && !tables[v.shape.table] {
+			weight, tables[v.shape.table] = weight+v.shape.table.weight, true
+		}
+		if i >= c.limit/2 || weight > c.room/2 {
+			delete(c.templates, t.key)
+		}
 	}
+	spellings.forget(func(t *template) bool { return c.templates[t.key] != t })
 	c.dropUnneeded()
 }
 
@@ -121,13 +133,21 @@ func (c *cache) forgetUnused(now time.Duration, spellings *spellings) {
 // dropUnneeded drops what no template needs.
 func (c *cache) dropUnneeded() {
 	scopes, families, shapes, tables := map[unique.Handle[scope]]bool{}, map[*family]bool{}, map[*shape]bool{}, map[*table]bool{}
+	c.weight = 0
 	for key, t := range c.templates {
+		c.weight += t.weight() + t.planWeight
 		scopes[key.scope], families[t.family] = true, true
 		if v := t.verdict.Load(); v != nil && v.shape != nil {
 			shapes[v.shape], tables[v.shape.table] = true, true
 		}
 	}
-	maps.DeleteFunc(c.outlines, func(key templateKey, _ *outline) bool { return !scopes[key.scope] })
+	for t := range tables {
+		c.weight += t.weight
+	}
+	maps.DeleteFunc(c.outlines, func(key templateKey, o *outline) bool {
+		t := o.merged.Load()
+		return !scopes[key.scope] || t != nil && c.templates[t.key] != t
+	})
 	maps.DeleteFunc(c.families, func(_ templateKey, f *family) bool { return !families[f] })
 	maps.DeleteFunc(c.shapes, func(_ shapeKey, s *shape) bool { return !shapes[s] })
 	maps.DeleteFunc(c.tables, func(_ tableKey, t *table) bool { return !tables[t] })
@@ -136,13 +156,18 @@ func (c *cache) dropUnneeded() {
 // complete gives a verdict that has just been planned its shape and form.
 func (c *cache) complete(e *Engine, t *template, v *verdict) {
 	c.forgetUnused(e.now(), &e.spellings)
-	p := v.plan
-	v.shape = c.shape(e, t, tableKey{scope: t.key.scope, identity: v.identity, fingerprint: p.Table.Fingerprint}, flush.ShapeKey(p),
+	p, text := v.plan, flush.ShapeKey(v.plan)
+	v.shape = c.shape(e, t, tableKey{scope: t.key.scope, identity: v.identity, fingerprint: p.Table.Fingerprint}, text,
 		func() *flush.Table { return flush.NewTable(v.identity, p.Table, v.born) },
 		func(table *flush.Table) *flush.Shape { return flush.NewShape(table, p) })
-	v.form = flush.NewForm(v.shape.Shape, v.binding, t.form.formats)
+	v.form, v.reply = flush.NewForm(v.shape.Shape, v.binding, t.form.formats), &t.family.reply
 	if old := t.verdict.Load(); old != nil && old.shape == v.shape && old.binding.Own == v.binding.Own {
 		v.form = old.form // which backends have prepared
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.weight, t.planWeight = c.weight+v.weight(text)-t.planWeight, v.weight(text); c.weight > c.room {
+		c.evict(&e.spellings)
 	}
 }
 
@@ -166,7 +191,10 @@ func (c *cache) shape(e *Engine, t *template, key tableKey, text string, newTabl
 			maps.DeleteFunc(c.tables, func(_ tableKey, t *table) bool { return t.stale.Load() })
 		}
 		there = &table{Table: newTable(), lent: key.lent != nil}
-		c.tables[key] = there
+		if c.tables[key] = there; key.lent == nil {
+			there.weight = there.Weight()
+			c.weight += there.weight
+		}
 	}
 	s := c.shapes[shapeKey{there, text}]
 	if s == nil {

@@ -18,7 +18,7 @@ func TestPlansOfAJobThatKeepsReturningDoNotPileUp(t *testing.T) {
 		return &statement{scope: unique.Make(scope{login: backend.Login{Defaults: new(backend.Defaults)}})}
 	}
 	use := func(st *statement, now time.Duration) *template {
-		found := c.template(st.scope, nil, func() form { return form{} })
+		found := c.template(st.scope, nil, new(spellings), func() form { return form{} })
 		if found.touch(now); found.verdict.Load() == nil {
 			s := &shape{table: &table{Table: new(flush.Table)}}
 			c.tables[tableKey{scope: st.scope}], c.shapes[shapeKey{table: s.table}], c.outlines[found.key] = s.table, s, new(outline)
@@ -42,5 +42,21 @@ func TestPlansOfAJobThatKeepsReturningDoNotPileUp(t *testing.T) {
 	}
 	if e.spellings.find(firstJob) != nil {
 		t.Error("the first job's spelling is kept")
+	}
+}
+
+func TestLongFormsAreKeptOnlyUpToTheirWeight(t *testing.T) {
+	e := newEngine(DefaultConfig(), prometheus.NewRegistry(), nil)
+	const size, room = 50_000, 1 << 20
+	e.cache.room = room
+	first := &statement{scope: unique.Make(scope{})}
+	for i := range 200 {
+		found := e.cache.template(first.scope, make([]byte, size+i), &e.spellings, func() form { return form{} })
+		if found.touch(time.Duration(i) * time.Second); i == 0 {
+			e.spellings.add(first, found, nil)
+		}
+	}
+	if n := len(e.cache.templates); n == 0 || n*size > room || e.spellings.find(first) != nil {
+		t.Errorf("%d forms are kept, or the first one's spelling", n)
 	}
 }

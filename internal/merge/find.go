@@ -9,7 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// The cache counts forms, not bytes. So a form's text is bounded, with room for a wide table's column names.
+// A form's text is bounded, with room for a wide table's column names.
 const (
 	maxFormBytes      = 4 << 10
 	formBytesPerValue = 80
@@ -91,7 +91,7 @@ func (c *Client) findTemplate(r *Request) (*template, error) {
 		l.FillBlanks(c.outline.Outline)
 	}
 	l.key = appendFormKey(l.key[:0], &l.Lifted, st.declared, st.formats)
-	t := e.cache.template(st.scope, l.key, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
+	t := e.cache.template(st.scope, l.key, &e.spellings, func() form { return newForm(&l.Lifted, st.declared, st.formats) })
 	if c.literals = l.Literals; st.prepared && (l.Params > 0 || len(l.Literals) == 0) && c.outline.isSettled(t, l.Literals) {
 		e.spellings.add(st, t, l.Literals)
 	}

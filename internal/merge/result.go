@@ -103,6 +103,7 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 	if row.refusal == nil && row.Fate == flush.Stored {
 		if r.Count = 1; len(row.Reply) > 0 {
 			r.Row = row.Reply
+			v.reply.note(row.Reply)
 		}
 	}
 	r.addOwnDraws(v, row)

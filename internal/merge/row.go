@@ -24,6 +24,7 @@ type row struct {
 	shape     *shape
 	binding   *plan.Binding
 	bytes     int
+	expected  int           // bytes of results
 	arrived   time.Duration // or came back from a wait for a backend
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
@@ -87,7 +88,7 @@ func (r *row) fill(v *verdict, params parameters) {
 	n := len(v.binding.Sources)
 	r.Form, r.shape, r.binding = v.form, v.shape, v.binding
 	r.Cells, r.arena, r.bytes, r.attempt = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}
-	r.Fate, r.Guard = flush.Stored, 0
+	r.Fate, r.Guard, r.expected = flush.Stored, 0, v.reply.bytes()
 	for i := range v.binding.Sources {
 		source := &v.binding.Sources[i]
 		if params.isDefault(source.Param) { // outline.learn has seen that there is one
@@ -152,5 +153,5 @@ func (r *row) release() {
 }
 
 func (r *row) entry() batch.Entry[*row] {
-	return batch.Entry[*row]{Row: r, Bytes: r.bytes, Arrived: r.arrived, Pause: r.pause}
+	return batch.Entry[*row]{Row: r, Bytes: max(r.bytes, r.expected), Arrived: r.arrived, Pause: r.pause}
 }

@@ -130,6 +130,7 @@ func (s *studies) run(e *Engine, t *template, study *study, attempt func(*flush.
 type family struct {
 	uses   atomic.Int32 // without any verdict
 	lender atomic.Pointer[verdict]
+	reply  replySize
 }
 
 // verdict returns the verdict under which a row of t's form goes, or nil if it should run

@@ -117,6 +117,7 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 	if p.plan, p.binding, err = plan.Build(in); err != nil {
 		return nil, err
 	}
+	p.plan, p.binding = new(*p.plan), new(*p.binding) // or they keep their builder alive, with all of the table's columns
 	if code := p.plan.Code; code != nil {
 		p.identity.RunsCode, p.identity.Notifies = true, code.Notifies
 		if conditions = append(conditions, cmp.Or(proved, "true")); len(code.Sequences) > 0 {

@@ -13,6 +13,7 @@ type table struct {
 	*flush.Table
 	traffic
 	lent        bool        // its facts were read for another role
+	weight      int         // see weight.go; a lent one has none
 	stale       atomic.Bool // there is a newer version; this is final
 	staleAt     instant
 	nearEndTill instant

@@ -52,6 +52,8 @@ type template struct {
 	uses      atomic.Int32 // without a verdict of its own
 	spellings atomic.Int32 // how often it has been added to engine.spellings
 
+	planWeight int // of its last plan; guarded by cache.mu
+
 	mu         sync.Mutex
 	study      *study // under way
 	failedTill time.Duration
@@ -65,6 +67,7 @@ type verdict struct {
 	*planned
 	form     *flush.Form
 	shape    *shape
+	reply    *replySize
 	borrowed bool // from another role; see family
 }
 

@@ -112,7 +112,7 @@ func vetMember(m *member, own, first *plan.Plan, sameShape bool) error {
 func (u *unit) vetValues(m *member) error {
 	first := u.list[0].row
 	if m.row != first {
-		first.bytes += m.row.bytes
+		first.bytes, first.expected = first.bytes+m.row.bytes, first.expected+m.row.expected
 	}
 	sameKey := func(earlier *member) bool {
 		return earlier.statement == m.statement && earlier.row.Key() == m.row.Key()

@@ -4,7 +4,6 @@
 package catalog
 
 import (
-	"bytes"
 	"crypto/sha256"
 	_ "embed" // for the queries
 	"encoding/hex"
@@ -53,8 +52,10 @@ const sequenceSQL = `pg_catalog.json_build_object(
 // castsSQL changes with the casts that are not built in. Creating one invalidates no table and no prepared statement.
 const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384' ORDER BY oid)::pg_catalog.text`
 
-// Table is a table, with all its partitions, as one role sees it.
+// Table is a table, with all its partitions, as one role sees it. Its lists are shared, and must not be changed in place.
 type Table struct {
+	reading *reading // keeps them shared
+
 	Fingerprint Fingerprint `json:"-"`
 	Substance   Fingerprint `json:"-"` // of all but the catalog rows' part of the Version
 	Version     string      // what ReadVersion gives for as long as these facts hold
@@ -173,21 +174,12 @@ func readTable(query Query, name string) (*Table, error) {
 	case "null":
 		return nil, ErrNoTable
 	}
-	var read struct {
-		Table
-		Timescale bool // the extension is installed
-	}
-	if err := decode(text, &read); err != nil {
+	read, err := readingOf(text)
+	if err != nil {
 		return nil, err
 	}
-	t := &read.Table
-	for i := range t.Columns {
-		t.Columns[i].TypeSQL = sqltext.QualifyType(t.Columns[i].TypeSQL)
-	}
-	text = text[:bytes.LastIndex(text, []byte(`"indexed"`))] // which comes last
-	t.Fingerprint, t.Expressions = sha256.Sum256(text), distinct(t.Expressions)
-	rows := t.Version[len(t.Context()):]
-	t.Substance = sha256.Sum256(bytes.Replace(text, []byte(rows), nil, 1))
+	t := new(read.Table)
+	t.reading, t.Obstacles = read, slices.Clone(t.Obstacles)
 	vetMajor(read.Major, t)
 	if read.Timescale {
 		t.Substance = t.Fingerprint // there are further facts

@@ -75,6 +75,9 @@ func failUnless(condition, why string) string {
 	return fmt.Sprintf("(CASE WHEN %s THEN '1' ELSE 'pgcarpool: %s' END)::pg_catalog.int4::pg_catalog.bool", condition, why)
 }
 
+// Weight estimates its bytes.
+func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*len(t.checkedReport) }
+
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}

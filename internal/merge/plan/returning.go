@@ -34,8 +34,8 @@ func (b *builder) buildReturning() {
 		b.note(refuse("", "it returns other columns than the table has"))
 		return
 	}
-	for i, f := range b.Fields {
-		b.binding.Returned = append(b.binding.Returned, Returned{b.bounded(items[i], written[i], f), f.Type})
+	for i, item := range b.bounded(items, written) {
+		b.binding.Returned = append(b.binding.Returned, Returned{item, b.Fields[i].Type})
 	}
 	b.noteKnown()
 }

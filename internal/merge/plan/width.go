@@ -8,31 +8,55 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// A flush's results are held in memory until it has committed. The size of a batch bounds those that
-// a client has sent itself. Any other fails its statement if it is too wide, and the row passes through.
-const maxReturned = 64 << 10
+// A flush's results are held in memory until it has committed. The size of a batch bounds those that a client has sent itself,
+// unless it asks for them many times. The others fail their statement if together they are too wide, and the row passes through.
+const (
+	maxReturned = 64 << 10
+	maxEchoes   = 8
+)
 
 // CodeTooWide is the SQLSTATE of that failure.
 const CodeTooWide = "42704"
 
-// bounded returns an item of RETURNING that fails if its value is too wide. e is what the client wrote.
-func (b *builder) bounded(item string, e sqltext.Expr, f wire.Field) string {
-	sent := slices.ContainsFunc(b.row, func(c *column) bool {
+// bounded returns the items of RETURNING, of which one fails if the row is too wide. written has what the client wrote for each.
+func (b *builder) bounded(items []string, written []sqltext.Expr) []string {
+	var lengths []string
+	last, echoes := 0, map[string]int{}
+	for i, item := range items {
+		f := b.Fields[i]
+		echoes[item]++
+		// The item is computed twice, which would repeat its notices. A tsvector has a limit of its own.
+		warns := slices.ContainsFunc(funcNames(written[i]), warnsOfLongWords)
+		if f.Size > 0 || warns || echoes[item] <= maxEchoes && b.isSent(item) {
+			continue
+		}
+		if !value.IsString(f.Type) && f.Type != pgtype.ByteaOID {
+			item = "pg_catalog.concat(" + item + ")"
+		}
+		last, lengths = i, append(lengths, "COALESCE(pg_catalog.octet_length("+item+"), 0)::pg_catalog.int8")
+	}
+	if lengths != nil {
+		wide := fmt.Sprintf("pg_catalog.int84gt(%s, %d)", sumOf(lengths), maxReturned)
+		items[last] = fmt.Sprintf("CASE WHEN %s THEN %s END", failsIfWide(wide), items[last])
+	}
+	return items
+}
+
+// isSent reports whether an item is a column that holds what the client has sent.
+func (b *builder) isSent(item string) bool {
+	return slices.ContainsFunc(b.row, func(c *column) bool {
 		return item == sqltext.QuoteIdent(c.Name) && (c.direct || c.sql == "NULL") && b.plan.Conflict != DoUpdate && b.assigner(Events(b.Insert), c.Name) == nil
 	})
-	// The item is computed twice, which would repeat its notices. A tsvector has a limit of its own.
-	warns := slices.ContainsFunc(funcNames(e), warnsOfLongWords)
-	if f.Size > 0 || sent || warns {
-		return item
+}
+
+// sumOf adds up by halves, since a chain of a thousand terms is deep for the server's stack.
+func sumOf(terms []string) string {
+	if len(terms) == 1 {
+		return terms[0]
 	}
-	measured := "pg_catalog.concat(" + item + ")"
-	if value.IsString(f.Type) || f.Type == pgtype.ByteaOID {
-		measured = item
-	}
-	return fmt.Sprintf("CASE WHEN %s THEN %s END", failsIfWide(fmt.Sprintf("pg_catalog.octet_length(%s) OPERATOR(pg_catalog.>) %d", measured, maxReturned)), item)
+	return "pg_catalog.int8pl(" + sumOf(terms[:len(terms)/2]) + ", " + sumOf(terms[len(terms)/2:]) + ")"
 }
 
 // failsIfWide returns a condition that is true, or fails with CodeTooWide.
