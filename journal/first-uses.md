@@ -45,4 +45,4 @@ One run each, on PostgreSQL 18 and four cores of a busy machine. The figures bef
 ## What it costs, and what remains
 
 Each such first use takes a round trip that scans `pg_namespace`, and `pg_proc` or `pg_type` if those were read. A catalog of over 16 MiB is not scanned, and the check is refuted as before.
-So it is after a first use of an enum or a domain: `hang-enum-for-each-tenant-refutes-each-first-check`. No sign was found of a cast that has come and gone.
+So it is after a first use of a domain: `hang-domain-for-each-tenant-refutes-each-first-check`. No sign was found of a cast that has come and gone.

@@ -1,6 +1,6 @@
-"""With an enum in each tenant's schema, a backend's first comparison of each costs a verification and a sweep.
+"""With a domain in each tenant's schema, a backend's first use of each costs a verification and a sweep.
 
-Control: the tenants share one enum.
+Control: the tenants share one domain.
 """
 
 from rig import CONTROL, expect, main
@@ -11,11 +11,11 @@ TENANTS = 100
 def case(site):
     server = site.postgres()
     for n in range(TENANTS):
-        server.sql(f"CREATE SCHEMA t{n}; CREATE TYPE t{n}.state AS ENUM ('new'); CREATE TABLE t{n}.job (state t{0 if CONTROL else n}.state)")
+        server.sql(f"CREATE SCHEMA t{n}; CREATE DOMAIN t{n}.state AS text CHECK (VALUE <> ''); CREATE TABLE t{n}.job (state t{0 if CONTROL else n}.state)")
     node = site.proxy(server)
     client = node.wire()
     for n in range(TENANTS):
-        client.must(f"SELECT * FROM t{n}.job WHERE state = 'new'")
+        client.must(f"BEGIN; INSERT INTO t{n}.job VALUES ('new'); COMMIT")
     refuted = next(int(line.split()[1]) for line in node.get("/metrics")[1].splitlines() if 'kind="tripped"' in line)
     expect(refuted < TENANTS / 2, f"{refuted} of {TENANTS} checks were refuted")
 
