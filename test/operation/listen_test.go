@@ -160,7 +160,7 @@ func TestHostRulesSeeTheClientThatABalancerNames(t *testing.T) {
 		"another network":       {balancer, proxyHeader(t, 2, "198.51.100.1"), "disable", `reject host "198.51.100.1"`},
 		"a balancer's loopback": {balancer, proxyHeader(t, 2, "127.0.0.1"), "disable", `reject host "` + balancer},
 		"no client named":       {balancer, "PROXY UNKNOWN\r\n", "disable", `reject host "0.0.0.0"`},
-		"two headers":           {balancer, proxyHeader(t, 1, "198.51.100.1") + proxyHeader(t, 1, "192.0.2.1"), "disable", "unexpected EOF"},
+		"two headers":           {balancer, proxyHeader(t, 1, "198.51.100.1") + proxyHeader(t, 1, "192.0.2.1"), "disable", "08P01"},
 		"a bad header":          {balancer, "PROXY TCP4 nonsense\r\n", "disable", "invalid PROXY header"},
 		"an endless header":     {balancer, "PROXY " + strings.Repeat("x", 200), "disable", "invalid PROXY header"},
 		"no header":             {balancer, "", "disable", "no PROXY header came from " + balancer},
