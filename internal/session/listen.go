@@ -100,10 +100,10 @@ func (s *session) deliverNotifications(ctx context.Context) (err error) {
 	return err
 }
 
-// noteShownPID follows a statement that is about to run. A backend whose ID a client knows serves no other, whom a signal could hit.
+// noteShownPID follows a statement that is about to run.
 func (s *session) noteShownPID(summary *classify.Summary) {
 	if summary.ShowsPID {
-		s.shownPID, s.link.unfit = s.link.conn.PID, true
+		s.shownPID, s.link.shown = s.link.conn.PID, true
 	}
 }
 

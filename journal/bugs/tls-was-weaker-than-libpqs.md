@@ -6,7 +6,7 @@ Cases: `leak-verify-ca-without-a-root-file-takes-any-public-certificate`, `leak-
 
 **Cause.** No root file meant the system's authorities. `root.crl`, `requiressl` and `PGREQUIRESSL` were not read. An empty value meant the default. `prefer` went on in the clear after a handshake that only Go had failed.
 
-**Fix.** Each follows libpq, or refuses. Comparing with libpq's source found more: a misspelt `sslmode` was sent as a server's setting, an unset `HOME` hid the root file, direct negotiation did not demand ALPN, and a chain could have a short RSA key.
+**Fix.** Each follows libpq, or refuses. Comparing with libpq's source found more: a misspelt `sslmode` was sent as a server's setting, an unset `HOME` hid the root file, direct negotiation did not demand ALPN, and a chain could have a short RSA key, or a leaf whose key usage or Netscape type is not a server's.
 
 **Cost.** Under `prefer`, a server whose certificate or ciphers Go lacks is now refused. That undoes [prefer-gave-up-after-a-handshake.md](prefer-gave-up-after-a-handshake.md).
 

@@ -19,6 +19,7 @@ type Backend interface {
 	Unpin()
 	Rest()
 	Rouse(ctx context.Context) error
+	Irreplaceable(ctx context.Context) bool
 }
 
 var _ Backend = (*pool.Lease)(nil)
@@ -104,6 +105,9 @@ func (l *Lease) Rest() { l.backend.Rest() }
 
 // Rouse must precede a pinned client's next transaction. It waits out a pause, and the error is ctx's or for the client.
 func (l *Lease) Rouse(ctx context.Context) error { return l.backend.Rouse(ctx) }
+
+// Irreplaceable reports whether the backend is the last of a login that can open no other.
+func (l *Lease) Irreplaceable(ctx context.Context) bool { return l.backend.Irreplaceable(ctx) }
 
 // Observe takes each reply to the statements of a scrub, and the ReadyForQuery that follows them.
 func (l *Lease) Observe(typ byte, body []byte) {

@@ -16,12 +16,13 @@ type server struct {
 	queued int
 }
 
-func (s *server) Send(string, ...string)        { s.queued++ }
-func (s *server) Discard()                      {}
-func (s *server) Rest()                         {}
-func (s *server) Rouse(context.Context) error   { return nil }
-func (s *server) PinWait(context.Context) error { return nil }
-func (s *server) Unpin()                        {}
+func (s *server) Send(string, ...string)             { s.queued++ }
+func (s *server) Discard()                           {}
+func (s *server) Rest()                              {}
+func (s *server) Irreplaceable(context.Context) bool { return false }
+func (s *server) Rouse(context.Context) error        { return nil }
+func (s *server) PinWait(context.Context) error      { return nil }
+func (s *server) Unpin()                             {}
 
 func (s *server) Release() {
 	if s.dirty {

@@ -5,6 +5,8 @@ import (
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"errors"
 	"fmt"
 	"net"
@@ -92,6 +94,9 @@ func readRoots(path string) (*x509.CertPool, error) {
 }
 
 func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
+	if !suitsServer(chain[0]) {
+		return nil, errors.New("the certificate's key usage or Netscape type is not that of a server")
+	}
 	intermediates := x509.NewCertPool()
 	for _, c := range chain[1:] {
 		intermediates.AddCert(c)
@@ -101,6 +106,18 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Cer
 		err = fmt.Errorf("a certificate has an RSA key of less than %d bits", leastRSA)
 	}
 	return chains, err
+}
+
+var netscapeType = asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}
+
+// suitsServer has the tests of purpose that OpenSSL makes and Go does not.
+func suitsServer(c *x509.Certificate) bool {
+	const usages, serverBit = x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment | x509.KeyUsageKeyAgreement, 1
+	return (c.KeyUsage == 0 || c.KeyUsage&usages != 0) && !slices.ContainsFunc(c.Extensions, func(e pkix.Extension) bool {
+		var types asn1.BitString
+		_, _ = asn1.Unmarshal(e.Value, &types) // an unreadable one has no bits
+		return e.Id.Equal(netscapeType) && types.At(serverBit) == 0
+	})
 }
 
 // leastRSA is what OpenSSL demands by default.
