@@ -10,6 +10,6 @@ Case: `leak-study-runs-one-roles-operator-with-another-roles-rights`. Found by a
 
 **Tried.** The argument of `currval` is now kept in a setting. Reading that without `missing_ok` failed, since the planner calls stable functions for its estimates before anything is set.
 
-**Cost.** One more small statement in each of a study's round trips. It was not timed.
+**Cost.** One more small statement in each of a study's round trips, which was not timed. A rewritten `currval` sets a setting at each call: a model testing passing through found `WHERE id = currval(..)`, which scans the table directly too, up to 6 times slower. That setting, `pgcarpool.sequence`, then reads as empty for the backend's next client.
 
 **Tests.** `TestOwnSQLUsesNoNamesake`.
