@@ -131,7 +131,11 @@ func (p *Pool) enqueue(r *request) {
 		return
 	}
 	if r.queue.requests.Len() == 0 {
-		p.queues = append(p.queues, r.queue)
+		at := len(p.queues)
+		for r.shared && at > 0 && r.arrived.Before(p.queues[at-1].head().arrived) { // it has had a dial, and keeps its turn
+			at--
+		}
+		p.queues = slices.Insert(p.queues, at, r.queue)
 		p.window.offer(r.queue)
 		r.queue.shortage.begin(r.arrived)
 	}

@@ -6,24 +6,26 @@ import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 // dispatch would hold the pool's lock for good.
 
 const (
-	windowOfClass = 96 // queues of one class
+	windowOfClass = 96 // queues of one class, and logins beyond those
 	windowOfLogin = 32 // and of one login
 	visitors      = 32 // that each sweep adds
 )
 
-// window is the waiting queues that a dispatch plans for: the oldest, those that have a backend, and by turns some of
+// window is the waiting queues that a dispatch plans for: the oldest, one of each login, those that have a backend, and by turns some of
 // the rest, since the oldest may be unable to move.
 type window struct {
 	queues  []*queue
 	ofClass [classes]int
-	turn    int // the next visitor's place among all that wait
+	logins  [classes]int // that have any
+	turn    int          // the next visitor's place among all that wait
 }
 
 // offer takes in those of some waiting queues for which there is room.
 func (w *window) offer(waiting ...*queue) {
 	for _, q := range waiting {
 		room := w.ofClass[q.class] < windowOfClass && (q.group.heeded[q.class] < windowOfLogin || q.startup == backend.Startup{})
-		if room || q.leases > 0 || q.kind == backend.Own {
+		first := q.group.heeded[q.class] == 0 && w.logins[q.class] < windowOfClass
+		if room || first || q.leases > 0 || q.kind == backend.Own {
 			w.add(q)
 		}
 	}
@@ -33,6 +35,7 @@ func (w *window) add(q *queue) {
 	if !q.heeded {
 		q.heeded, w.queues = true, append(w.queues, q)
 		w.ofClass[q.class]++
+		w.logins[q.class] += one(q.group.heeded[q.class] == 0)
 		q.group.heeded[q.class]++
 	}
 }
@@ -42,6 +45,7 @@ func (w *window) remove(q *queue) {
 		q.heeded, w.queues = false, without(w.queues, q)
 		w.ofClass[q.class]--
 		q.group.heeded[q.class]--
+		w.logins[q.class] -= one(q.group.heeded[q.class] == 0)
 	}
 }
 

@@ -37,10 +37,12 @@ func TestDispatchPlansForFewOfManyQueuesAndMissesNone(t *testing.T) {
 
 func TestLoginWithoutALeaseGoesBeforeAnothersCrowd(t *testing.T) {
 	c := newScene(24)
-	crowded := c.queue("shop", "web", Session).group
-	c.leases(crowded.inZone("first"), 1)
-	for n := range 1000 {
-		c.asks(crowded.inZone(strconv.Itoa(n)), start)
+	for role := range 5 {
+		crowded := c.queue("shop", strconv.Itoa(role), Session).group
+		c.leases(crowded.inZone("first"), 1)
+		for n := range 1000 {
+			c.asks(crowded.inZone(strconv.Itoa(n)), start)
+		}
 	}
 	c.expect(t, start.Add(time.Minute), c.asks(c.queue("other", "clerk", Session), start.Add(time.Second)), open)
 }

@@ -15,8 +15,14 @@ INSERT = "INSERT INTO account VALUES ($1) ON CONFLICT DO NOTHING"
 
 def migrate(server, endpoint, database):
     server.sql(f"CREATE DATABASE {database}")
-    server.sql(NORMAL.format("lower(email)"), "CREATE TABLE account (email text) WITH (autovacuum_enabled = off)", "CREATE UNIQUE INDEX ON account (normal(email))",
-               "INSERT INTO account SELECT generate_series(1, 5000) || '@example.com'", "ANALYZE account", database=database)
+    server.sql(
+        NORMAL.format("lower(email)"),
+        "CREATE TABLE account (email text) WITH (autovacuum_enabled = off)",
+        "CREATE UNIQUE INDEX ON account (normal(email))",
+        "INSERT INTO account SELECT generate_series(1, 5000) || '@example.com'",
+        "ANALYZE account",
+        database=database,
+    )
     old = endpoint.wire(database=database)
     for i in range(10):
         assert old.execute(INSERT, f"old{i}@example.com").ok

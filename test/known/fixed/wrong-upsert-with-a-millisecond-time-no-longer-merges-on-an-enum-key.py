@@ -11,15 +11,19 @@ import re
 from rig import CONTROL, expect, main
 
 KEYS = {"kind": "'mail'", "boolean": "true", "char(2)": "'de'", "timestamp(3)": "'2020-01-01 10:00:00'"}
-UPSERTS = {kind: f"INSERT INTO t{i} (name, x) VALUES ($1, {value}) ON CONFLICT (name, x) DO UPDATE SET updated_at = now()"
-           for i, (kind, value) in enumerate(KEYS.items())}
+UPSERTS = {
+    kind: f"INSERT INTO t{i} (name, x) VALUES ($1, {value}) ON CONFLICT (name, x) DO UPDATE SET updated_at = now()"
+    for i, (kind, value) in enumerate(KEYS.items())
+}
 ROWS = 50
 
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE TYPE kind AS ENUM ('mail', 'sms')", *(
-        f"CREATE TABLE t{i} (name text, x {kind}, updated_at timestamp({6 if CONTROL else 3}), PRIMARY KEY (name, x))" for i, kind in enumerate(KEYS)))
+    server.sql(
+        "CREATE TYPE kind AS ENUM ('mail', 'sms')",
+        *(f"CREATE TABLE t{i} (name text, x {kind}, updated_at timestamp({6 if CONTROL else 3}), PRIMARY KEY (name, x))" for i, kind in enumerate(KEYS)),
+    )
     node = site.proxy(server)
     client, merged = node.wire(), {}
 
