@@ -119,20 +119,27 @@ func (s *session) disarm() {
 	s.client.Raw.SetReadDeadline(time.Time{})
 }
 
+// retryInterval is how often an idle pinned client tries again to read a locked sequence, or to send its BEGIN.
+const retryInterval = time.Second
+
 // watchBackend waits on both sockets, since the server may end a session that idles in a transaction.
 func (s *session) watchBackend() error {
-	if s.awaitsDraws() {
-		s.client.Raw.SetReadDeadline(time.Now().Add(drawsRetry))
+	if s.awaitsDraws() || s.begin != "" {
+		s.client.Raw.SetReadDeadline(time.Now().Add(retryInterval))
 		defer s.disarm()
 	}
 	stop := s.link.watch(s.wake)
 	if !s.woken.Load() {
 		_, _, _ = s.in.Peek() // a failure repeats at the next read
 	}
-	if spoke := stop(); spoke {
+	switch spoke := stop(); {
+	case spoke:
 		return s.receive()
-	} else if s.awaitsDraws() && len(s.in.Buffered()) == 0 {
+	case len(s.in.Buffered()) > 0 || s.skipping:
+	case s.awaitsDraws():
 		return s.retryDraws()
+	case s.begin != "":
+		return s.sendHeldBegin()
 	}
 	return nil
 }

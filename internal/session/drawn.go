@@ -88,16 +88,14 @@ func (s *session) takeDraws(row []string) {
 	}
 }
 
-// probeSequences waits for no lock. If DDL has one on a sequence, the backend keeps the values under a pin. That takes
+// probeSequences reads the drawn values. If DDL has locked a sequence, the backend keeps the values under a pin. That takes
 // a spare one, unless the client has surely drawn from that sequence.
 func (s *session) probeSequences() error {
 	l := s.link
 	s.m.metrics.probes.sequences.Inc()
 	rows, err := s.askDraws(carry.OnNamed)
 	if l.drawsLocked && !s.takeSparePin() {
-		if rows, err = s.askDraws(carry.OnDrawn); l.drawsLocked && s.lease.Count(atOnce()) != nil {
-			rows, err = s.askDraws(carry.OnNone)
-		}
+		rows, err = s.insistOnDrawn()
 	}
 	switch {
 	case l.drawsLocked:
@@ -110,6 +108,16 @@ func (s *session) probeSequences() error {
 	return err
 }
 
+// insistOnDrawn waits briefly for a pin or for the lock's end, before it gives a value up.
+func (s *session) insistOnDrawn() ([][]string, error) {
+	for began := time.Now(); time.Since(began) < choreTimeout; time.Sleep(pause) {
+		if rows, err := s.askDraws(carry.OnDrawn); !s.link.drawsLocked || s.lease.Count(atOnce()) == nil {
+			return rows, err
+		}
+	}
+	return s.askDraws(carry.OnNone)
+}
+
 func (s *session) askDraws(insists carry.Insistence) (all [][]string, err error) {
 	for _, part := range s.sequences.ProbeSQL(s.link.whereDrawn(), insists) {
 		rows, err := s.ask("SET LOCAL statement_timeout = 0; " + part)
@@ -119,9 +127,6 @@ func (s *session) askDraws(insists carry.Insistence) (all [][]string, err error)
 	}
 	return all, nil
 }
-
-// drawsRetry is how often an idle client that is pinned by a locked sequence tries that again.
-const drawsRetry = time.Second
 
 func (s *session) awaitsDraws() bool {
 	return s.lease.Phase() == lease.Pinned && s.link.drawsLocked && s.between()

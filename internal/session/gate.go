@@ -5,6 +5,7 @@ import (
 	"regexp"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
@@ -69,8 +70,7 @@ func (s *session) onlyEnds(typ byte, body []byte) bool {
 
 // serveAtGate answers the BEGIN of a pinned client in a pause, and the end of a block that has got no further.
 func (s *session) serveAtGate() (done bool, err error) {
-	if s.begin == "" && s.lease.Rouse(atOnce()) == nil {
-		s.lease.Rest()
+	if s.begin == "" && !s.isPaused() {
 		return false, nil
 	}
 	st, err := s.recognise()
@@ -83,6 +83,26 @@ func (s *session) serveAtGate() (done bool, err error) {
 		return s.builtin(&s.current, st)
 	}
 	return false, nil
+}
+
+// sendHeldBegin starts the transaction of a pinned client that idles behind its BEGIN, if the pause is over.
+func (s *session) sendHeldBegin() error {
+	if s.isPaused() {
+		return nil
+	}
+	s.leasedAt = plain.Now()
+	if err := s.beginAtRest(need{}); err != nil {
+		return s.link.lose(err)
+	}
+	s.lease.Run()
+	s.restInBlock()
+	return nil
+}
+
+// isPaused reports whether the gate would hold the client of a backend that rests.
+func (s *session) isPaused() bool {
+	defer s.lease.Rest()
+	return s.lease.Rouse(atOnce()) != nil
 }
 
 // beginAtRest readies a pinned backend for a transaction, and sends it any BEGIN that it is owed.

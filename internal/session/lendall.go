@@ -34,7 +34,7 @@ func (s *session) lendAll() error {
 		switch l.withdraw(); { // leave out a statement whose tables are gone or locked
 		case s.mayRunApart():
 			err = s.apart(atOnce)
-		case s.tx == wire.TxOpen && !l.block.closes():
+		case s.tx == wire.TxOpen && !l.block.closes(), s.tx == wire.TxIdle && l.block == blockOpened:
 			err = s.underSavepoint(atOnce)
 		default:
 			err = s.afterTrial(st, lend)

@@ -89,8 +89,10 @@ func (s *session) lastWords(err error) error {
 // it does.
 func (s *session) reportLoss() error {
 	l := s.link
-	if outlived, err := s.outliveEmptyBlock(); outlived || err != nil {
-		return err
+	if s.emptyBlock && s.isPaused() {
+		if outlived, err := s.outliveEmptyBlock(); outlived || err != nil {
+			return err
+		}
 	}
 	if l.asksTypes {
 		s.m.metrics.ended.backendLost.Inc()

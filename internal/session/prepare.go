@@ -46,7 +46,9 @@ func (s *session) forwardParse(body []byte) error {
 	if err := s.leadUpToParse(st); err != nil {
 		return err
 	}
-	s.accountForParse(st)
+	if !s.bindsNext() {
+		s.accountForParse(st)
+	}
 	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && hasContainer(st.SQL, s.dialect) {
 		s.notePlans(summary, s.resolve(st, nil))
 	}
@@ -374,6 +376,9 @@ func (s *session) forwardDescribe(body []byte) error {
 		}
 	}
 	if st != nil && !s.has(target.Name, st, prepared.Ready) {
+		if s.accountForParse(st); l.reach.parses { // no reply of the server's may show that
+			l.open |= touched
+		}
 		if s.tx == wire.TxFailed && !l.recovers && s.mayReturnRows(st) {
 			l.fail(errAborted())
 			return nil

@@ -179,7 +179,7 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 // accountForParse takes a statement that may only be prepared. A literal that holds values of a domain runs its checks even then.
 func (s *session) accountForParse(st *prepared.Statement) {
 	summary := s.summaryOf(st)
-	if !summary.Analysed || !summary.Strings || s.bindsNext() || !hasContainer(st.SQL, s.dialect) {
+	if !summary.Analysed || !summary.Strings || !hasContainer(st.SQL, s.dialect) {
 		return
 	}
 	v, r := s.resolve(st, nil), &s.link.reach
