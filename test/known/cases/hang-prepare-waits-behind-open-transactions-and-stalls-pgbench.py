@@ -23,7 +23,7 @@ def case(site):
     command = [f"{PGBIN}/pgbench", "-n", "-M", "extended" if CONTROL else "prepared", "-c", "600", "-j", "2", "-T", "5"]
     command += ["-f", f"{insert}@8", "-b", "simple-update", "-b", "select-only", node.url()]
     began = time.monotonic()
-    done = subprocess.run(["timeout", "45", *command], capture_output=True, check=False, text=True, check=False)
+    done = subprocess.run(["timeout", "45", *command], capture_output=True, check=False, text=True)
     expect(done.returncode == 0, f"a run of 5 s failed after {time.monotonic() - began:.0f} s: {done.stderr[:130]}")
 
 
