@@ -9,7 +9,8 @@ import (
 
 func TestLockedTableThatFillsMessageMemoryHoldsUpNoOther(t *testing.T) {
 	eachStage(t, largeSchema, func(t *testing.T, s *stage) {
-		const rows, size = 12, 40_000
+		const rows, size = 30, 40_000 // a row that has a backend to wait on may need no memory
+		expect(t, s.send(s.proxied(), sized("t", -1, size)), "")
 		holder := s.direct.Dial(t)
 		holder.MustQuery(t, "BEGIN; LOCK t")
 		var blocked []*harness.Client
@@ -33,5 +34,5 @@ func TestLockedTableThatFillsMessageMemoryHoldsUpNoOther(t *testing.T) {
 		for _, client := range blocked {
 			expect(t, client, "")
 		}
-	}, "--message-memory-mb", "2")
+	}, "--message-memory-mb", "2", "--max-backends", "12")
 }
