@@ -5,8 +5,6 @@ Who meets it: a rare operation, while an earlier client of that login is connect
 Control: the earlier backends are terminated.
 """
 
-import time
-
 from rig import CONTROL, main, same
 
 
@@ -26,7 +24,6 @@ def case(site):
     server.sql("ALTER ROLE team RENAME TO old_team; CREATE ROLE team ROLE app; REVOKE old_team FROM app")
     if CONTROL:
         server.sql("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = 'app'")
-    time.sleep(6)  # past login-cache
     same(begin(server)[1], begin(node)[1], "new logins")
 
 

@@ -5,8 +5,6 @@ Who meets it: contrived, while an earlier client with those options is connected
 Control: no -e.
 """
 
-import time
-
 from rig import CONTROL, Refused, main, same
 
 OPTIONS = ("" if CONTROL else "-e ") + "-c session_replication_role=replica"
@@ -26,7 +24,6 @@ def case(site):
     earlier = node.wire("app", options=OPTIONS)
     earlier.must("SELECT current_user")
     server.sql("REVOKE SET ON PARAMETER session_replication_role FROM app")
-    time.sleep(6)  # past login-cache
     same(attempt(server), attempt(node), "a new login")
 
 

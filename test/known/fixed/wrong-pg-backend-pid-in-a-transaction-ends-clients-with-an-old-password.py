@@ -7,6 +7,7 @@ Control: the transaction selects 2.
 """
 
 import psycopg
+
 from rig import CONTROL, Bug, main
 
 
