@@ -138,9 +138,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	}
 }
 
-// spreadsFunctions reports whether the search path chooses among its functions.
+// spreadsFunctions reports whether the search path chooses among its functions. A known extension's overloads are for its types, which count by themselves.
 func (o *object) spreadsFunctions() bool {
-	return slices.ContainsFunc(o.functions, func(f *function) bool { return f.Schema != o.functions[0].Schema })
+	return o.own && slices.ContainsFunc(o.functions, func(f *function) bool { return f.Schema != o.functions[0].Schema })
 }
 
 func (o *object) addRelation(p catalog.Part, on func(use) *facts) {

@@ -9,6 +9,7 @@ Cases: `leak-domain-check-keeps-the-first-clients-right-operator-or-words`, `wro
 **Fix.** Each of the three, like a namesake or a time, binds the backend to its client's settings and role. A transaction that changes those closes it.
 A call whose type a later statement's temporary table hides is refused with 0A000, since the transaction cannot move: `wrong-late-temporary-table-that-hides-a-type-is-refused`.
 
-**Cost.** A connection for each transaction that sets a path or a role and uses such a domain.
+**Cost.** A connection for each transaction that sets a path or a role and uses such a domain: `hang-domain-under-set-local-role-costs-a-backend-for-each-transaction`.
+At first a mere overload of `citext` counted as a namesake too, which a model found in a second test.
 
 **Test.** The first case, and `spellings.sql` of `TestVerdicts`.

@@ -117,6 +117,9 @@ CREATE TRIGGER x BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION moddateti
 ? plain -RunsCode | SELECT 1 WHERE 1 = 1
 ? plain | INSERT INTO people (name) VALUES (crypt(gen_random_uuid()::text, gen_salt('bf')))
 ? plain | UPDATE people SET more = more || 'a=>b' WHERE mail = $1 AND place <@ 'a' AND name % 'x'
+CREATE FUNCTION has_at(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT strpos($1, '@') > 0$$;
+CREATE DOMAIN address AS text CHECK (has_at(VALUE));
+? plain KeepsTypes -KeepsStyle | SELECT 'a'::address
 CREATE EXTENSION unaccent;
 CREATE FUNCTION bare(text) RETURNS text IMMUTABLE RETURN unaccent('unaccent', $1);
 CREATE FUNCTION near(text) RETURNS bool IMMUTABLE RETURN $1 % 'x';
