@@ -42,6 +42,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [manual](manual.md): what left the manual.
 - [node-cpu](node-cpu.md): what is left of the node's own CPU.
 - [turns](turns.md): more sets of startup parameters than backends.
+- [flushes-in-their-clients-zone](flushes-in-their-clients-zone.md): why a flush runs in its clients' own time zone.
 
 ## Sessions, logins and backends
 
@@ -76,6 +77,12 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [real-applications](real-applications.md): five real applications.
 - [steady-plans](steady-plans.md): sharing functions' plans, exactly.
 - [kept-names](kept-names.md): a namesake behind a shared statement.
+- [backstops](backstops.md): what stands behind the proof.
+- [first-uses](first-uses.md): telling a backend's first use of an object from DDL.
+- [what-the-server-does-not-show](what-the-server-does-not-show.md): state that the server does not show or undo.
+- [own-sql](own-sql.md): keeping other roles' objects out of the node's SQL.
+- [remembered-logins](remembered-logins.md): what a remembered login is good for.
+- [last-words](last-words.md): what a session is told as it ends.
 
 ## Failures and operation
 
@@ -94,6 +101,8 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [several-upstreams](several-upstreams.md): several clusters and standbys behind one address.
 - [silent-primary](silent-primary.md): leaving a silent primary.
 - [upgrades](upgrades.md): upgrading a node that has no balancer.
+- [one-leader](one-leader.md): how a node's processes follow the newest.
+- [successors](successors.md): which server may follow the primary.
 
 ## Testing
 
@@ -118,6 +127,9 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [probing-wider-merging](probing-wider-merging.md): probing the wider merging.
 - [soak](soak.md): the soak, and a roll from 0.2.0.
 - [units-under-faults](units-under-faults.md): units, folded counters and slower pools, under faults.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes after 0.3.0 cost in speed.
+- [tests-changed-by-the-fixes](tests-changed-by-the-fixes.md): a second reader's verdicts on the tests that those changed.
+- [leads](leads.md): suspected bugs, and what became of each.
 
 ## Replaced designs
 

@@ -1,0 +1,79 @@
+# A second reading of the changed tests
+
+A reader who wrote none of the changes read every change to a test of f9b920d, up to "Expect 08P01 for a second PROXY header again".
+No test file was deleted, and no seed changed. A verdict comes from reading, unless it names a run. Runs were on PostgreSQL 18, on a very busy machine.
+
+## Tests that existed
+
+| Test | Change | Verdict | What would restore it |
+|---|---|---|---|
+| `TestFailover`, `TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor`, both users of `followsSwitchover`, `TestHungPrimaryHoldsNoClientOnceAnotherIsPromoted`, `TestReloadAddsAHostAndKeepsTheOneInUse` | Wait for a health check before the fault; three now wait for the standby too | **Looser.** The old `TestFailover` fails 3 runs of 3: a client's insert fails though the standby has every commit. That is the price of ending clients that saw lost commits, but promises.md still says that they stay | State the exception there. Keep the old timing in a second form: with a synchronous standby the client stays; otherwise its row is confirmed and stored, or it is ended and nothing is stored |
+| forms.txt, "functions of one expression in an index.."; reach.txt, "the key of a table two levels up" | The SQL function became PL/pgSQL | **Looser.** The SQL forms were dropped. The new case replaces an index's function, but not a partition key's | Keep both SQL forms too, with `want passes` |
+| units.txt, "AFTER triggers draw behind the last row" | Rows of one `VALUES` may run alone | Looser about merging, as the fix needs and the manual says. Answers are still compared | Nothing |
+| `TestSteadyLoginsCostTheDatabaseOnlyCheapQueries` | Two checks for a login with a password | Looser about cost, which the fix needs. The count is still exact | Nothing |
+| `TestParentsAndChildrenOfManyUnitsAreCopied` | The serial moved to the parent | Narrower, since the old form drew IDs ahead of a lock. `TestUnitDrawsNoIDBeforeItHasItsLock` covers that | Nothing |
+| `TestCrowdOfUnits` | The old load expects separate statements, and a new one `COPY` | As strict | |
+| clock.txt, counters.txt, two cases of expressions.txt | `passes` for `replays` | As strict: the same rows and comparison | |
+| expressions.txt, "objects of the user's cannot capture.." | `merges` for `passes` | Stricter | |
+| keyed.txt, computes.txt; `TestZonedAndOncePerKey` | Two rows for each zone; the guess about zones is gone | As strict; the change was asked for | |
+| `TestLowSettingsCostABarrierOnlyWhereTheyMatter` | A read at a low level gets a barrier, and a `SHOW` none | As strict; the backstop was asked for | |
+| `TestKilledBlockCannotCatchItsEnd` | 08007 in autocommit | As strict; the old code was a wrong answer | |
+| `TestRowBehindStalledProbesIsRefusedInTime`, `TestUnconfirmedBackendServesNobody`, `TestCancelDuringAScrubIsForAStatementThatHasArrived` | Hold the scrub one statement earlier | As strict | |
+| `TestLossIsToldAsPsycopgCanTakeIt`, `TestDrainAnswersTheNextRequestInsteadOfClosing` | The close follows a refused `BEGIN` | As strict, for a documented change | |
+| `TestBeginThatIsCancelledInAPauseCostsNoLock`, `wrong-cancelled-begin-ends-a-lock-holder` | Cancel a query that still waits | As strict. The lone `BEGIN`'s reply is checked in `TestRequestThatIsCancelledInAPauseLeavesItsSessionUsable` | |
+| `TestBadLoginsAreRefusedClearly` | A bad length gets only the close | As strict; a server does the same | |
+| `TestPreferredTLSIsKeptIfTheHandshakeFindsNoAgreement` | A refusal, for a login in the clear | Stricter | |
+| Tests and three cases behind a balancer, the manifest's among them | A trust rule; a nameless client is 0.0.0.0 | As strict; the change was asked for. A second PROXY header gets 08P01, as before | |
+| Tests and cases that name a backend by `(pg_backend_pid())` | Brackets | As strict. They rest on an open bug, and will need another witness when that is fixed | |
+| `TestLoadsAreSharedRefreshedAheadAndExpire` | Two lines went with the method that they tested | As strict | |
+| `TestPostgresJSIsKnownByItsLogin`, `TestVerdicts`, `loss-setting-made-by-a-definition-that-comes-and-goes` | More or harder inputs | Stricter | |
+| `TestFacts`, `TestDocumentedLookup`, `TestLoginIsThatOfLibpq`, `TestOnlyLostCommitsAreARewind`, other unit tests | Follow new signatures, fields and set-up | As strict | |
+| The runner of the cases | An open case must show its bug, but for four that show by chance | Stricter. The list of known issues is now checked only in a run that names no case | |
+
+## Fixed cases against their originals
+
+Of 140 that have an original, 112 have the same code. The other 28 are below. Another 69 new cases had no original to compare with, and were only searched for sleeps and missing assertions.
+
+| Case | Change | Verdict | What would restore it |
+|---|---|---|---|
+| `wrong-now-of-a-copied-row-is-later-than-its-commit` | 15 s of load for 70 | **Looser,** though one run on f9b920d showed the bug | 70 s |
+| `hang-move-strands-the-clients-of-an-older-process` | 2 attempts for 5; `backend-wait` of 15 s for 3 | **Looser,** though one run on f9b920d showed the bug, in 1 client of 8 | 5 attempts |
+| `wrong-upgrade-leaves-a-process-one-pin` | `backend-wait` of 18 s for 8 | As strict for its bug, which a run on f9b920d showed | |
+| `wrong-lone-row-at-repeatable-read-misses-a-replaced-trigger` | One wide window for five narrow ones | As strict; a run on f9b920d showed the bug | |
+| `hang-read-waits-for-one-absent-standby-of-a-quorum` | Counts health checks in the log | As strict | |
+| Eight cases | Longer waits | As strict: their bugs do not heal with time | |
+| Eleven cases | Style | As strict | |
+| Four cases | Differed already at f9b920d | Unchanged since | |
+| The two cases of rows that are dropped under a key with a rounded time | Not kept; Go tests and an open case stand for them | **Looser;** see the next table. In one run each, the node dropped 1 and 10 rows of 200, and the server none. The originals tolerate that | Count the bug as open |
+
+Another 51 known cases have no copy under their name. The journal names each; the tests that stand for them were not matched one by one.
+
+## New tests
+
+None is without an assertion.
+
+| Test | Weakness | Remedy |
+|---|---|---|
+| `TestRowsKeyedByARoundedTimeKeepTheirDistance` | Counts no stored rows. It asks only that one row began 196 ms after the resume, which a slow machine gives without the fix. The bound was lowered from 200 ms | Assert the rows, or the gaps between them |
+| `TestSpacedInsertsStartApartAndCatchUp` | Demands 1 ms on a fake clock, where the manual says three quarters of 5 | Demand 3.75 ms |
+| `TestLoneRowsOfManyZonesPassThrough` | Tests a choice made for speed, by a message. It checks neither the rows nor that they pass through | Assert both |
+| `TestClientsInMoreZonesThanFormsAreKept` | Passes if no row merges | Demand merged rows |
+| `TestAnotherCursorUnderTheCallsPortalSignalsNobody` | Ignores the caller's replies, so it passes if its set-up fails | Check them |
+| `TestNoRowGoesAstrayAndNoClientOutlivesItsRows` | Accepts any error to an older client, also after steps that lose nothing | Say which steps must keep their clients |
+| `TestFirstUsesOfSchemasFunctionsAndTypesRefuteNoCheck` | Checks a cost, by a count that depends on the machine's speed | Watch it; the margin is wide |
+| `leak-revoked-startup-option-is-admitted-beside-a-switch`, `leak-login-runs-as-the-renamed-role-that-it-has-left` | Sleep 6 s, where the manual now says "at once" | Log in before the sleep too |
+| `hang-preparing-a-read-with-a-json-literal-waits-for-an-absent-standby`, `wrong-switchover-that-loses-nothing-ends-all-clients`, `wrong-second-address-of-the-primary-ends-all-clients`, `wrong-new-client-gets-an-old-st-transform` | Sleep for the node to notice something. About ten more cases have fixed sleeps | Wait for the event |
+
+## The manual
+
+| Page | Change | Verdict |
+|---|---|---|
+| backends.md | A failover ends recently answered clients even if nothing was lost | **Weaker,** and contradicts promises.md |
+| README | The known issues moved here, and no longer say that none loses a row | **Misleading:** lost rows, a leak and a crash are under "Small differences". Eleven links lead to no case, and six open cases are not listed |
+| upstreams.md | A standby upstream may store a write at a promotion | **Weaker:** an open bug is stated as behaviour |
+| backends.md, sessions.md, differences.md | A failback needs a `PAUSE`; a lone `pg_backend_pid()` names no process; a late temporary table gets 0A000; thousands of `currval()` calls fail | **Weaker.** Each has an open case, so the pages should call them known issues |
+| merging.md | "Rounded times" | Does not say that rows can still meet and be dropped |
+| sessions.md | More statements wait for an absent standby; plans are not shared | Weaker, as costs of fixes |
+| operation.md | An upgrade may end an older process's clients, or the node; a stopped process holds up a failover | Weaker, as costs of fixes that were asked for |
+| security.md | More clients are ended around a change of password | Weaker, as a cost. Logins and TLS are stronger |
+| merging.md, functions.md | Zones share no commit, and fewer writes merge | Costs in speed |
