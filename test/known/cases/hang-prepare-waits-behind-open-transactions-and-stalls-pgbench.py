@@ -7,6 +7,7 @@ With one script, each client has prepared all before the first BEGIN, which is w
 
 Who meets it: plain use, with more clients than backends. PgBouncer's transaction mode is known for the same stall (not tried here).
 Control: -M extended, with the same clients and scripts.
+Shows by chance.
 """
 
 import subprocess
