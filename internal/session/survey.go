@@ -41,7 +41,6 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 	inBlock := func(call classify.SequenceCall) bool { return call.InBlock }
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
 	d := l.whereDrawn()
-	d.Unnamed = d.Unnamed || s.holds != 0 // a pinned backend keeps its values, and may draw from its cache
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
 	if sql := s.sequences.NamesSQL(st.SQL, summary); sql != "" {
 		if rows, err = s.askAhead(sql, byItself); rows == nil {
@@ -49,8 +48,7 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 		}
 		l.survey.TakeNames(rows, len(summary.SequenceCalls))
 	}
-	meant := s.sequences.MeantBy(st.SQL, summary, &l.survey)
-	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, meant, byItself), byItself); rows != nil {
+	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, s.holds != 0, byItself), byItself); rows != nil {
 		l.survey.Take(rows, d, byItself)
 		l.survey.Bound = s.boundOf(st, v, byItself)
 	}

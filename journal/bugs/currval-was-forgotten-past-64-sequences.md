@@ -6,7 +6,7 @@ Case: `wrong-currval-is-forgotten-past-64-sequences`. Found by a model testing r
 
 **Cause.** A sweep read only the latest 64 values back, and forgot the rest. A proof named at most 64 sequences.
 
-**Fix.** All of a session's values are read back, 64 to a transaction, since each takes a lock. A proof names up to 4,096. The survey ahead of a call tries each sequence that the call may mean.
+**Fix.** All of a session's values are read back, 64 to a transaction, since each takes a lock. A proof names up to 4,096.
 
 **Not built.** Keeping the older values unread would give a stale one after a definition that came and went.
 

@@ -59,3 +59,17 @@ func TestCallsOfCurrvalDoNotGrowWithTheSequences(t *testing.T) {
 		}
 	})
 }
+
+func TestCurrvalLocksFewOtherSequences(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		c := drawnFromMany(t, pg)
+		for i, before := range []string{"SELECT", "SELECT pg_advisory_lock(1)"} {
+			c.MustQuery(t, before)
+			c.MustQuery(t, "BEGIN; SELECT nextval(oid) FROM pg_class WHERE relname = 'many100_id_seq'")
+			expectValues(t, c, "SELECT currval('many' || 100 || '_id_seq'), currval('many101_id_seq')", fmt.Sprintf("%d|1", 2+i))
+			expectValues(t, c, "SELECT count(*) < 100 FROM pg_locks JOIN pg_sequence ON relation = seqrelid WHERE pid = pg_backend_pid()", "t")
+			c.MustQuery(t, "COMMIT")
+		}
+	})
+}

@@ -85,19 +85,14 @@ func (q *Sequences) meant(name string, s *Survey) (values []merge.SequenceValue)
 	return values
 }
 
-// MeantBy returns the sequences whose values a text may be given.
-func (q *Sequences) MeantBy(sql []byte, text *classify.Summary, s *Survey) []uint32 {
-	if text.Has(classify.Execute) {
-		return oidsOf(q.current)
+// likeliest returns the sequences that the session has drawn from last: some of all, and a few of each name.
+func (q *Sequences) likeliest(named map[string][]uint32) []uint32 {
+	const namesakes = 8
+	oids := oidsOf(lastOf(q.current, fewSequences))
+	for _, some := range named {
+		oids = append(oids, lastOf(some, namesakes)...)
 	}
-	oids := append(oidsOf(q.current[max(0, len(q.current)-fewSequences):]), q.last.OID)
-	for _, call := range text.SequenceCalls {
-		if call.ArgEnd > call.ArgStart && (s.named == nil || nameIn(sql, call) == "") {
-			return oidsOf(q.current)
-		}
-	}
-	for _, named := range s.named {
-		oids = append(oids, named...)
-	}
-	return oids
+	return append(oids, q.last.OID)
 }
+
+func lastOf[T any](items []T, n int) []T { return items[max(0, len(items)-n):] }

@@ -100,10 +100,16 @@ WHERE pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(
 
 // SurveySQL returns a survey of a backend that may have drawn as d says. If it is a transaction by itself, the counts
 // may start again behind it, so it sees that they do.
-func (q *Sequences) SurveySQL(s *Survey, d Draws, meant []uint32, byItself bool) string {
-	all, tried := oidsOf(q.current), d.Named
-	if d.Unnamed {
-		tried = meant
+//
+// Only a few sequences are tried in any case, since each keeps a lock. The counts show all other draws, unless the backend is pinned
+// and may have drawn before they last started. Then the others are left to the server.
+func (q *Sequences) SurveySQL(s *Survey, d Draws, pinned, byItself bool) string {
+	all, tried := oidsOf(q.current), lastOf(d.Named, fewSequences)
+	if pinned {
+		tried = q.likeliest(s.named)
+		all = slices.DeleteFunc(all, func(oid uint32) bool { return !slices.Contains(tried, oid) })
+	} else if d.Unnamed {
+		tried = q.likeliest(nil)
 	}
 	if byItself {
 		return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"

@@ -1,0 +1,13 @@
+# A computed `currval()` locked every sequence of its session
+
+Case: `wrong-computed-currval-locks-every-known-sequence-and-fills-the-lock-table`. Found by a model testing the bounds on memory. [Another fix](currval-was-forgotten-past-64-sequences.md) caused it, and no release has it.
+
+**How it showed.** Twelve transactions locked 2,000 sequences each, and the server's table of locks filled.
+
+**Cause.** The survey tried each sequence that a call might mean, and such a lock lasts until the transaction ends.
+
+**Fix.** It tries about 64. The counts of pages read show any other draw of the lease. A pinned backend's counts may have started again, so its client gets only the values that were tried: the latest, and those that it names.
+
+**Cost.** A pinned client's call with a computed name fails with 55000 for an older sequence: `wrong-pinned-clients-computed-currval-fails-past-64-sequences`. The released version could give a value there, but did not know it to be current.
+
+**Test.** `TestCurrvalLocksFewOtherSequences`.
