@@ -39,8 +39,6 @@ type Client struct {
 	result    Result
 	firstUses map[uint64]time.Duration // by the ID of each shape that runs code
 
-	spacer *spacer // if its last statement has yet to wait for that
-
 	// The current statement.
 	request  *Request
 	template *template // nil if it is no insert that could merge
@@ -193,9 +191,6 @@ func (c *Client) admit() (*template, *verdict) {
 		return c.admit()
 	case v.shape == nil:
 		c.pass(v.refusal.Reason)
-		if v.refusal.Paced {
-			c.spacer = &e.spacers[uint64(t.lane(e.spellings.seed, false))%uint64(len(e.spacers))]
-		}
 	case e.switches.off(v.plan.Table):
 		c.pass(reasonOff)
 	case v.plan.ReadsSettings && c.scopes.customBytes > maxCustomBytes:

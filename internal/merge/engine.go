@@ -75,7 +75,6 @@ type Engine struct {
 	stats     statsLog
 	passed    passedLog
 	switches  switches
-	spacers   [256]spacer  // by a hash of the table
 	credit    atomic.Int64 // see chargeForSwitch
 
 	// schemaChanged is when DDL last passed through this node.

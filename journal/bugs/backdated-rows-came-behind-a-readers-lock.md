@@ -8,8 +8,8 @@ Cases: `loss-backdated-rows-land-behind-a-closed-rollup`, `loss-backdated-rows-o
 
 **Considered.** Doing so only for rows that share the rest of their key with a batch mate. 91 of 100 such rows still came late.
 
-**Fix.** No row gets a time from before its transaction. Such inserts pass through.
+**Fix.** No row gets a time from before its transaction.
 
-**Cost.** They do not merge.
+**Cost.** The first bug is open again.
 
-**Test.** `TestRowsKeyedByARoundedTimeKeepTheirDistance`.
+**Test.** None of its own: the code that backdated rows is gone.

@@ -6,12 +6,15 @@ Cases: `loss-rows-keyed-by-a-rounded-clock-timestamp-are-dropped`, `loss-rows-ke
 
 **Cause.** A row got its time when its flush ran, and not when it was sent.
 
-**Considered.** Only passing such inserts through. After a stall they got their backends together, and 102 of 200 were dropped. Giving them the time of their arrival dropped none, but [caused another bug](backdated-rows-came-behind-a-readers-lock.md) and did not help behind a lock.
+**Still open.** Such inserts merge, and a row that its batch skips runs again alone. That now holds for `clock_timestamp()` too, and an upsert whose conflict key has it passes through.
+But rows that run again, or have waited for backends, start together and can meet. So can explicit transactions: `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
 
-**Fix.** They pass through. Once it has its backend, each waits until it is three quarters as far behind the one before as it came, or 4 ms. With the whole distance a backlog would never shrink.
+| Attempt | Why it went |
+|---|---|
+| Pass such inserts through | After a stall they got their backends together, and 102 of 200 were dropped. Ordinary tables stopped merging |
+| Give rows the time of their arrival | It dropped none, but [caused another loss](backdated-rows-came-behind-a-readers-lock.md), and did not help behind a lock |
+| Pass them through, spaced nearly as they came | It [stalled the node](spaced-inserts-stalled-the-node.md), and on a busy machine still lost 1 to 14 rows of 200 |
+| Keep rows that agree in the rest of the key out of one flush (not built) | One device would get a row for each commit, and flushes that overlap would still meet |
+| Put such rows a whole grain apart, and hold the flush for the clock (not built) | Other flushes, other nodes and rows that pass through use the same milliseconds meanwhile. The node cannot choose the time of `clock_timestamp()`, nor read the grain of any expression |
 
-**Cost.** Such inserts do not merge, and a backlog of them takes up to three times as long to clear as it took to form.
-
-**Left open.** The server can still start two in one millisecond that came under 2 ms apart, or if the machine is short of processors: with over seven runnable threads for each, six runs lost 1 to 14 rows of 200, and direct ones 0 or 1 (`loss-rows-keyed-by-a-rounded-time-meet-on-a-busy-machine`). Coarser keys are not kept apart. Nor are explicit transactions: `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
-
-**Test.** `TestRowsKeyedByARoundedTimeKeepTheirDistance` and `TestSpacedInsertsStartApartAndCatchUp`. The cases count collisions, which a busy machine causes too, so they are not kept.
+**Test.** The cases are kept as open ones. `TestRowsKeyedByATimeMergeAndAreStored` covers rows that differ in the rest of the key.

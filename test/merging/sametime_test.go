@@ -61,40 +61,46 @@ func TestRoundedVersionsOfARowShareNoCommit(t *testing.T) {
 			if m := r.counted; r.stores() != len(writes) || m.Inserts("merged") > m.Flushes("committed") {
 				t.Errorf("%s:\n%v", r.summary(), r.replies)
 			}
+			if s.count("SELECT count(*) FROM t") != 1 || s.count("SELECT count(at) FROM t") != 1 {
+				t.Errorf("want one row with a version, and the table has %v", s.admin("SELECT t::text FROM t"))
+			}
 		}, fewBackends...)
 	})
 }
 
-// Rows that were sent apart must not start together after a wait, or they would get the same rounded time as their key.
-func TestRowsKeyedByARoundedTimeKeepTheirDistance(t *testing.T) {
-	const key = ", PRIMARY KEY (k, at))"
+func TestRowsKeyedByATimeMergeAndAreStored(t *testing.T) {
+	const key, index = ", PRIMARY KEY (k, at))", "); CREATE UNIQUE INDEX ON t "
 	eachNamed(t, map[string]string{
-		"now":                 "timestamptz(3) DEFAULT now()" + key,
-		"now, cut":            "timestamptz DEFAULT date_trunc('milliseconds', now())" + key,
-		"the running clock":   "timestamptz(3) DEFAULT clock_timestamp()" + key,
-		"with a random digit": "text DEFAULT to_char(clock_timestamp(), 'SSSSMS') || floor(random() * 10)" + key,
-		"cut by the index":    "timestamp DEFAULT now()); CREATE UNIQUE INDEX ON t (k, date_trunc('milliseconds', at))",
+		"milliseconds":      "timestamp(3) DEFAULT now()" + key,
+		"hours":             "timestamptz DEFAULT date_trunc('hour', now())" + key,
+		"in UTC":            "timestamp DEFAULT (now() AT TIME ZONE 'utc')" + key,
+		"the running clock": "timestamptz(3) DEFAULT clock_timestamp()" + key,
+		"cut by the index":  "timestamp DEFAULT now()" + index + "(k, date_trunc('milliseconds', at))",
+		"another collation": "timestamptz DEFAULT now()" + index + `(k COLLATE "C", at)`,
+		"a partition's key": "timestamptz DEFAULT now()) PARTITION BY RANGE (at); CREATE TABLE u PARTITION OF t (PRIMARY KEY (k, at)) DEFAULT",
 	}, func(t *testing.T, column string) {
-		eachStage(t, []string{"CREATE TABLE t (k int, began timestamptz DEFAULT now(), at " + column}, func(t *testing.T, s *stage) {
-			row, c := numbered("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING"), s.crowd(s.proxied(), 51)
-			c.decide(row)
-			resume := s.paused()
-			for i, client := range c.clients {
-				harness.Must(t, client.Send(row(-1-i)))
-				harness.Eventually(t, "the row to wait", func() bool {
-					m := s.metrics()
-					return m.Parked()+int(m.Sum("pgcarpool_backend_waiters", `class="session"`)) > i
-				})
-				s.admin("SELECT pg_sleep(0.006)")
-			}
-			resumed := s.admin("SELECT now()")[0]
-			resume()
-			for _, client := range c.clients {
-				expect(t, client, "")
-			}
-			if s.count("SELECT count(*) FROM t WHERE began >= timestamptz '"+resumed+"' + 49 * interval '4 ms'") == 0 {
-				t.Errorf("the rows have started together, from %s: %v", resumed, s.admin("SELECT max(began) FROM t"))
-			}
+		eachStage(t, []string{"CREATE TABLE t (k text, at " + column}, func(_ *testing.T, s *stage) {
+			s.expectMergedAndStored("INSERT INTO t VALUES ($1)")
+			s.expectMergedAndStored("INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING")
 		})
 	})
+}
+
+func TestUpsertOfARoundedTimeMergesBesideAComputedKey(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k text PRIMARY KEY, at timestamptz(3)); CREATE UNIQUE INDEX ON t (lower(k))"}, func(_ *testing.T, s *stage) {
+		s.expectMergedAndStored("INSERT INTO t VALUES ($1) ON CONFLICT (k) DO UPDATE SET at = now()")
+	})
+}
+
+// expectMergedAndStored sends rows with different keys together. All must end up in t, and some by one transaction.
+func (s *stage) expectMergedAndStored(sql string) {
+	s.t.Helper()
+	const rows = 20
+	row, c := numbered(sql), s.crowd(s.proxied(), rows)
+	c.decide(row)
+	s.admin("DELETE FROM t")
+	expectCodes(s.t, c.abreast(row), nil)
+	if stored, commits := s.count("SELECT count(*) FROM t"), s.count("SELECT count(DISTINCT xmin::text) FROM t"); stored != rows || commits == rows {
+		s.t.Errorf("%s: of %d rows, %d were stored by %d commits", sql, rows, stored, commits)
+	}
 }

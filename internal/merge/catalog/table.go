@@ -141,6 +141,7 @@ type Key struct {
 	Columns    []string // all that it reads, in its own order
 	Plain      bool     // equal values in those columns are what it refuses in the whole table, and it can find them
 	Exact      bool     // it is Plain, or would be without its condition
+	Computed   bool     // it has an expression
 }
 
 // ForeignKey is a foreign key from the table.

@@ -10,8 +10,6 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -206,7 +204,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	}
 	steps := []func(){
 		b.noteSharedCode, b.vetTable, b.vetTriggers, b.vetLookups, b.vetExtensions, b.vetStatement, b.vetClock,
-		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markComputedTimes, b.vetTimedKeys, b.buildConflict, b.buildReturning, b.buildGuards,
+		b.buildRow, b.vetSelectedDraw, b.buildSource, b.markComputedTimes, b.buildConflict, b.buildReturning, b.buildGuards,
 		b.finishCode, b.vetOncePerKey,
 	}
 	if in.Insert.Call != nil {
@@ -223,8 +221,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 		step()
 	}
 	if len(b.refusals) > 0 {
-		paced := slices.ContainsFunc(b.refusals, func(r *Refusal) bool { return r.Paced })
-		return nil, nil, &Refusal{Reason: b.refusals[0].Reason, Hint: b.refusals[0].Hint, More: b.refusals[1:], Paced: paced}
+		return nil, nil, &Refusal{Reason: b.refusals[0].Reason, Hint: b.refusals[0].Hint, More: b.refusals[1:]}
 	}
 	if len(b.used) != len(in.Params) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")

@@ -11,7 +11,6 @@ import (
 type Refusal struct {
 	Unread bool // the server cannot make the statement out, so it may merge for a client with other types or settings
 
-	Paced  bool // its rows would meet in a key if they started together
 	Reason string
 	Hint   string     // what would change it
 	More   []*Refusal // the other causes that were found

@@ -29,9 +29,8 @@ type column struct {
 	timed  bool     // it depends on the time
 	coarse bool     // and may be the same for neighbouring rows
 
-	changed    bool // a trigger may change it
-	setToTime  bool // SET gives it a value that depends on the time
-	otherClock bool // its time may not be the row's own
+	changed   bool // a trigger may change it
+	setToTime bool // SET gives it a value that depends on the time
 }
 
 var onlyNextval = regexp.MustCompile(`^nextval\('[^']+'::regclass\)$`)
@@ -117,11 +116,10 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 	if c.sql, c.listed, err = b.defaultSQL(def); err != nil {
 		return err
 	}
-	c.otherClock = b.callsClock(c, askedBy(def)) || def.ClockText
-	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || c.otherClock
+	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || b.callsClock(c, askedBy(def))
 	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
 	if c.listed && !c.Insertable {
-		c.sql, c.listed, c.coarse, c.otherClock = "", false, true, true
+		c.sql, c.listed, c.coarse = "", false, true
 		if err := b.shows("the role may not insert into column %s, which must be named to give each row its own time", c.Name); err != nil {
 			return err
 		}
@@ -145,8 +143,8 @@ func (b *builder) fillGiven(c *column) (err error) {
 	if c.sql, c.timed, err = b.expression(e, c, &c.slots); err != nil {
 		return err
 	}
-	c.fresh, c.otherClock = b.hasEffect(catalog.Fresh, funcNames(e)...), b.callsClock(c, funcNames(e))
-	c.timed, c.fresh = c.timed || c.otherClock, c.fresh || e.LooksUp() || len(e.Sourced) > 0
+	c.fresh = b.hasEffect(catalog.Fresh, funcNames(e)...) || e.LooksUp() || len(e.Sourced) > 0
+	c.timed = c.timed || b.callsClock(c, funcNames(e))
 	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
 	var sequences []catalog.Sequence
 	for _, name := range e.Sequences {

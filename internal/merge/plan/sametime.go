@@ -80,13 +80,13 @@ func (b *builder) markComputedTimes() {
 	for _, c := range b.row {
 		c.changed = b.assigner(Events(b.Insert), c.Name) != nil
 		if c.changed && (byTrigger || c.Type != pgtype.UUIDOID && slices.ContainsFunc(b.triggers(), b.stamps)) {
-			c.timed, c.coarse, c.otherClock, marked = true, true, true, true
+			c.timed, c.coarse, marked = true, true, true
 		}
 	}
 	for _, c := range b.row {
 		for _, from := range b.row {
 			if c.Generated && !from.Generated && (from.timed || from.setToTime) && b.generatedFrom(c, from) {
-				c.timed, c.coarse, c.otherClock, marked = true, true, c.otherClock || from.otherClock, true
+				c.timed, c.coarse, marked = true, true, true
 			}
 		}
 	}
@@ -102,20 +102,6 @@ func (b *builder) generatedFrom(c, from *column) bool {
 	return slices.ContainsFunc(b.Table.Expressions, func(e catalog.Expression) bool {
 		return e.Place == "generated column "+c.Name && e.MayRead(b.Table, from.Column)
 	})
-}
-
-// vetTimedKeys refuses a key in which only a rounded time tells new rows apart. A date is as often the same alone.
-func (b *builder) vetTimedKeys() {
-	for _, key := range b.Table.Keys {
-		for _, name := range key.Columns {
-			if c := b.columns[name]; (c.coarse || c.timed && !key.Exact) && c.base.OID != pgtype.DateOID && !b.isNew(key) {
-				b.note(&Refusal{
-					Reason: "column " + name + " is part of a key, and may get a rounded or shared time", Paced: true,
-					Hint: "Send the time as a parameter, or keep its microseconds.",
-				})
-			}
-		}
-	}
 }
 
 // vetOncePerKey refuses a statement whose rows must be kept apart by a key that the proxy cannot compare.
@@ -149,6 +135,9 @@ func (b *builder) seesConflictKey() bool {
 	}
 	conditional := conflict.Columns == nil && conflict.Constraint == "" // key then has the condition's columns too
 	return len(key) > 0 && len(b.plan.Keys) == 1 && !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool {
+		if k.Computed && conflict.Columns != nil { // a list of columns selects no such index
+			return false
+		}
 		return within(k.Columns, key) && (!k.Exact || conditional && !within(sent, k.Columns))
 	})
 }

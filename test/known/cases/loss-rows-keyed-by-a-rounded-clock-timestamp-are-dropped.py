@@ -1,8 +1,10 @@
-"""Readings are keyed by their device and clock_timestamp() in milliseconds, and are sent 5 ms apart with DO NOTHING. The node passes them through
-nearly as far apart. On a machine that is short of processors, more of them than directly still meet in one millisecond, and get INSERT 0 0.
-Who meets it: inserts under such a key, if rows of one device come over several connections.
-Control: the time has microseconds.
-Shows by chance.
+"""Readings are keyed by their device and a time in milliseconds that defaults to clock_timestamp(), and are inserted with DO NOTHING.
+They are sent 5 ms apart, so directly each has a time of its own. Through a node those of one batch get one time, and all but the first
+are dropped with INSERT 0 0 and no error. With DO UPDATE they overwrite each other.
+
+Who meets it: plain use, whenever rows wait for each other in a node. commit_delay stands for a slow disk or standby here; at 2 to 5 ms up
+to 10 rows in 100 were lost. The key must be rounded, and rows of one device must come over several connections.
+Control: merging is disabled at the console.
 """
 
 import time
@@ -28,8 +30,10 @@ def dropped(endpoint, device):
 
 def case(site):
     server = site.postgres(commit_delay=100000, commit_siblings=0, max_connections=400)
-    server.sql(f"CREATE TABLE reading (device int, at timestamptz({6 if CONTROL else 3}) DEFAULT clock_timestamp(), value int, PRIMARY KEY (device, at))")
+    server.sql("CREATE TABLE reading (device int, at timestamptz(3) DEFAULT clock_timestamp(), value int, PRIMARY KEY (device, at))")
     node = site.proxy(server, "--max-backends", 80)
+    if CONTROL:
+        node.console("DISABLE MERGING")
     dropped(node, 3)  # so that the node has its backends
     direct, proxied = dropped(server, 1), dropped(node, 2)
     counts = f"of {ROWS} readings, {direct} were dropped directly and {proxied} through the node"
