@@ -238,7 +238,7 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 	}
 	f.suspects = append(f.suspects, next.Alone...)
 	for _, r := range next.Blocked {
-		r.tableLocked = result.Cause == batch.TableLocked
+		r.tableLocked = r.blamed().shape.Shape == result.LockedOut
 	}
 	f.block(next.Blocked)
 	f.answer(next.Passed, Replay)

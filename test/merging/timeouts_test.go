@@ -159,6 +159,34 @@ func TestLockTimeoutEndsAWaitForABackendAtALockedTable(t *testing.T) {
 	}, fewBackends...)
 }
 
+// A flush of updates locks every partition. Alone, the row would not ask for the locked one.
+func TestLockOnAnotherPartitionGivesNoLockTimeout(t *testing.T) {
+	const schema = `CREATE TABLE t (k int PRIMARY KEY, n int) PARTITION BY RANGE (k); CREATE TABLE free PARTITION OF t DEFAULT;
+		CREATE TABLE locked PARTITION OF t FOR VALUES FROM (MINVALUE) TO (0); INSERT INTO t SELECT generate_series(-20, 1000), 0`
+	eachNamed(t, map[string]string{
+		"update": "UPDATE t SET n = 1 WHERE k = $1",
+		"upsert": "INSERT INTO t VALUES ($1) ON CONFLICT (k) DO UPDATE SET n = 1",
+	}, func(t *testing.T, sql string) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			const patient = 12
+			row, c := numbered(sql), s.crowd(s.proxied(), 1)
+			c.clients[0].MustQuery(t, "SET lock_timeout = 200")
+			c.warm(row)
+			holder := s.hold("LOCK locked")
+			for n := range patient {
+				s.send(s.proxied(), row(-1-n))
+			}
+			s.awaitBlocked(patient)
+			harness.Must(t, c.clients[0].Send(row(0)))
+			holder.MustQuery(t, "SELECT pg_sleep(1.5); COMMIT") // the lock must outlast the timeout
+			expect(t, c.clients[0], "")
+			if s.count("SELECT n FROM t WHERE k = 0") != 1 {
+				t.Error("the row was not updated")
+			}
+		}, fewBackends...)
+	})
+}
+
 func TestStatementTimeoutEndsASlowTrigger(t *testing.T) {
 	schema := []string{`CREATE TABLE t (rounds int, digest text); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS
 		'BEGIN FOR i IN 1..NEW.rounds LOOP NEW.digest := md5(NEW.digest); END LOOP; RETURN NEW; END';

@@ -72,6 +72,9 @@ func (p *program) rolledBack(f *failure) Result {
 	}
 	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
+	if result.Cause == batch.TableLocked {
+		result.LockedOut = p.lockedOut(&f.step)
+	}
 	// The usual reason for a statement that fails whatever its rows is DDL. Then they need a new plan.
 	if e, ok := wire.Refusal(f.err); ok && result.Cause == batch.BadRow && !inClass(e, classIntegrity) && !p.backend.lost {
 		t := p.rows[result.First].table()
@@ -123,6 +126,19 @@ func (p *program) diagnose(f *failure) batch.Failure {
 		}
 	}
 	return failure
+}
+
+// lockedOut returns a step's shape if the step locks no more tables than each of its rows would. Checks and guards read
+// others, and an update by key may lock partitions that its own plan leaves out.
+func (p *program) lockedOut(s *step) *Shape {
+	if s.role == forCheck || s.end == 0 || s.guards&plan.Conditional != 0 {
+		return nil
+	}
+	shape := p.rows[s.first].Form.Shape
+	if shape.Plan.Keyed() && shape.Plan.Table.Partitioned {
+		return nil
+	}
+	return shape
 }
 
 // timedOut reports whether an error may come from the flush's statement_timeout. A function can raise the same.

@@ -56,6 +56,8 @@ type Result struct {
 	Running time.Duration
 	// Stale has all the tables that were found changed before any row was sent.
 	Stale []*Table
+	// LockedOut is the shape, if any, whose rows would have waited alone too for the table that the flush found locked.
+	LockedOut *Shape
 	// Prepared counts the statements that were new to its backend.
 	Prepared int
 	// Rows counts those sent in each Encoding.
