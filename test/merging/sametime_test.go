@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -56,13 +57,15 @@ func TestRoundedVersionsOfARowShareNoCommit(t *testing.T) {
 		eachStage(t, sql[:1], func(t *testing.T, s *stage) {
 			writes := []insert{{step: harness.Query(sql[1])}, {step: harness.Query(sql[len(sql)-1])}}
 			s.play(s.connect(s.proxied(), writes), s.oneByOne)
-			r := s.connect(s.proxied(), writes)
-			s.play(r, s.abreast)
+			r, since := s.connect(s.proxied(), writes), s.admin("SELECT now() - interval '1 ms'")[0]
+			s.play(r, func(r *round) {
+				s.abreast(r)
+				if s.count("SELECT count(*) FROM t") != 1 || s.count("SELECT count(*) FROM t WHERE at >= '"+since+"'") != 1 {
+					t.Errorf("want one row with a new version, and the table has %v", s.admin("SELECT t::text FROM t"))
+				}
+			})
 			if m := r.counted; r.stores() != len(writes) || m.Inserts("merged") > m.Flushes("committed") {
 				t.Errorf("%s:\n%v", r.summary(), r.replies)
-			}
-			if s.count("SELECT count(*) FROM t") != 1 || s.count("SELECT count(at) FROM t") != 1 {
-				t.Errorf("want one row with a version, and the table has %v", s.admin("SELECT t::text FROM t"))
 			}
 		}, fewBackends...)
 	})
@@ -96,7 +99,8 @@ func TestUpsertOfARoundedTimeMergesBesideAComputedKey(t *testing.T) {
 func (s *stage) expectMergedAndStored(sql string) {
 	s.t.Helper()
 	const rows = 20
-	row, c := numbered(sql), s.crowd(s.proxied(), rows)
+	row := func(n int) harness.Step { return harness.Extended(sql, strconv.Itoa(n)) }
+	c := s.crowd(s.proxied(), rows)
 	c.decide(row)
 	s.admin("DELETE FROM t")
 	expectCodes(s.t, c.abreast(row), nil)

@@ -52,11 +52,17 @@ func TestLoneRowsOfManyZonesPassThrough(t *testing.T) {
 		for n := range 10 {
 			clients = append(clients, s.proxied().With("TimeZone", fmt.Sprint("ABC", n)).Dial(t))
 		}
-		harness.Eventually(t, "their shapes to rest", func() bool {
+		sent := 0
+		harness.Eventually(t, "their shapes to rest, and rows to pass through", func() bool {
+			before := s.metrics()
 			for _, client := range slices.Repeat(clients, 10) {
-				client.MustQuery(t, "INSERT INTO t VALUES (1)")
+				sent++
+				client.MustQuery(t, fmt.Sprintf("INSERT INTO t VALUES (%d)", sent))
 			}
-			return strings.Contains(fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")), "been slow in their batches")
+			return s.metrics().Since(before).Inserts("passed") > 0 && strings.Contains(fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")), "been slow in their batches")
 		})
+		if rows, distinct := s.count("SELECT count(*) FROM t"), s.count("SELECT count(DISTINCT k) FROM t"); rows != sent || distinct != sent {
+			t.Errorf("%d rows were sent, and the table has %d with %d keys", sent, rows, distinct)
+		}
 	}, fewBackends...)
 }

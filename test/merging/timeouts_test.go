@@ -159,29 +159,26 @@ func TestLockTimeoutEndsAWaitForABackendAtALockedTable(t *testing.T) {
 	}, fewBackends...)
 }
 
-// A flush of updates locks every partition. Alone, the row would not ask for the locked one.
+// A flush of updates may lock every partition. Alone, a row asks only for its own.
 func TestLockOnAnotherPartitionGivesNoLockTimeout(t *testing.T) {
-	const schema = `CREATE TABLE t (k int PRIMARY KEY, n int) PARTITION BY RANGE (k); CREATE TABLE free PARTITION OF t DEFAULT;
-		CREATE TABLE locked PARTITION OF t FOR VALUES FROM (MINVALUE) TO (0); INSERT INTO t SELECT generate_series(-20, 1000), 0`
+	const schema = `CREATE TABLE t (k int PRIMARY KEY, n int) PARTITION BY RANGE (k); CREATE TABLE free PARTITION OF t DEFAULT WITH (fillfactor = 10);
+		CREATE TABLE locked PARTITION OF t FOR VALUES FROM (MINVALUE) TO (0); INSERT INTO t SELECT generate_series(-5000, 5000), 0`
 	eachNamed(t, map[string]string{
 		"update": "UPDATE t SET n = 1 WHERE k = $1",
 		"upsert": "INSERT INTO t VALUES ($1) ON CONFLICT (k) DO UPDATE SET n = 1",
 	}, func(t *testing.T, sql string) {
 		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
-			const patient = 12
-			row, c := numbered(sql), s.crowd(s.proxied(), 1)
-			c.clients[0].MustQuery(t, "SET lock_timeout = 200")
+			row, c := numbered(sql), s.crowd(s.proxied().With("lock_timeout", "100"), 40)
 			c.warm(row)
-			holder := s.hold("LOCK locked")
-			for n := range patient {
-				s.send(s.proxied(), row(-1-n))
+			s.admin("UPDATE t SET n = 0 WHERE n = 1")
+			s.hold("LOCK locked")
+			for _, e := range c.abreast(func(n int) harness.Step { return row(n * (1 - n%2*2)) }) {
+				if want := []string{"", "55P03"}[e.n%2]; e.replies.Code() != want {
+					t.Errorf("row %d got %q, and not %q", e.n, e.replies.Code(), want)
+				}
 			}
-			s.awaitBlocked(patient)
-			harness.Must(t, c.clients[0].Send(row(0)))
-			holder.MustQuery(t, "SELECT pg_sleep(1.5); COMMIT") // the lock must outlast the timeout
-			expect(t, c.clients[0], "")
-			if s.count("SELECT n FROM t WHERE k = 0") != 1 {
-				t.Error("the row was not updated")
+			if updated := s.count("SELECT sum(n) FROM free"); updated != len(c.clients)/2 {
+				t.Errorf("%d rows of the free partition were updated", updated)
 			}
 		}, fewBackends...)
 	})

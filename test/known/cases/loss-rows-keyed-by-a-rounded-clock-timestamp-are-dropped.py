@@ -1,10 +1,11 @@
 """Readings are keyed by their device and a time in milliseconds that defaults to clock_timestamp(), and are inserted with DO NOTHING.
-They are sent 5 ms apart, so directly each has a time of its own. Through a node those of one batch get one time, and all but the first
-are dropped with INSERT 0 0 and no error. With DO UPDATE they overwrite each other.
+They are sent 5 ms apart, so directly each has a time of its own. Through a node those that have waited together meet in one time, and some
+are dropped with INSERT 0 0 and no error.
 
 Who meets it: plain use, whenever rows wait for each other in a node. commit_delay stands for a slow disk or standby here; at 2 to 5 ms up
 to 10 rows in 100 were lost. The key must be rounded, and rows of one device must come over several connections.
 Control: merging is disabled at the console.
+Shows by chance.
 """
 
 import time

@@ -5,6 +5,7 @@ that have waited meet in a few milliseconds, and up to half get INSERT 0 0 and n
 Who meets it: an ordinary fault, or plain use with slow commits: at 10 to 50 ms a commit and no stall, runs lost from none to 30 in 100.
 The key must be rounded, and rows of one device must come over several connections.
 Control: the standby does not stall, and each reading is answered before the next is sent.
+Shows by chance.
 """
 
 import os

@@ -2,9 +2,9 @@
 migration holds the table for under a second, here with CREATE INDEX. Directly each has the time of its arrival, and none is dropped. Through a
 node about half get INSERT 0 0 and no error.
 
-Who meets it: an ordinary operation. It is suspected/loss-rows-keyed-by-a-rounded-now-are-dropped-after-a-stall with a lock for the stall,
-which the fix of that (65274942) does not cover. f9b920d has it too.
+Who meets it: an ordinary operation.
 Control: nobody holds the table.
+Shows by chance.
 """
 
 import time

@@ -1,9 +1,9 @@
 """Readings have a time that defaults to now(), and a unique index on their device and date_trunc('milliseconds', at). They are sent 5 ms apart with
 DO NOTHING, while the synchronous standby stalls for a second. Directly none is dropped. Through a node a quarter or so get INSERT 0 0 and no error.
 
-Who meets it: an ordinary fault. It is suspected/loss-rows-keyed-by-a-rounded-now-are-dropped-after-a-stall with the rounding in the index, which the
-fix of that (65274942) does not cover. f9b920d has it too.
+Who meets it: an ordinary fault.
 Control: the standby does not stall, and each reading is answered before the next is sent.
+Shows by chance.
 """
 
 import os

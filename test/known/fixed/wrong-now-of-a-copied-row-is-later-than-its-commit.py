@@ -11,7 +11,7 @@ import time
 
 from rig import CONTROL, SYNC, Bind, Execute, Parse, expect, main
 
-CLIENTS, SECONDS = (100, 10) if CONTROL else (4000, 15)
+CLIENTS, SECONDS = (100, 10) if CONTROL else (4000, 70)
 
 
 def case(site):
