@@ -133,6 +133,24 @@ func (q *Sequences) Absorb(rows [][]string, d Draws) {
 	if d.Drops && !drewLast {
 		q.last = merge.SequenceValue{}
 	}
+	if d.Unnamed {
+		q.ration()
+	}
+}
+
+// A probe for unnamed draws tries each of the session's values. Past manySequences, it may do that only so often.
+const manySequences, costlyProbes = 256, 16
+
+// ration counts such a probe, and forgets the oldest values if they have cost too many.
+func (q *Sequences) ration() {
+	if len(q.current) <= manySequences {
+		return
+	}
+	if q.probes = (q.probes + 1) % costlyProbes; q.probes == 0 {
+		for _, oid := range oidsOf(q.current[:len(q.current)-manySequences]) {
+			q.forget(oid)
+		}
+	}
 }
 
 func parseValue(text string) (v merge.SequenceValue, ok bool) {

@@ -17,6 +17,7 @@ import (
 type Sequences struct {
 	current []merge.SequenceValue // the latest last
 	last    merge.SequenceValue   // its OID is zero if the sequence is not known
+	probes  int                   // of more than manySequences, since those were last cut
 }
 
 // Any reports whether there is a value to fall back on.

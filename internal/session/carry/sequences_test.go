@@ -23,3 +23,20 @@ func TestEditedTextIsBounded(t *testing.T) {
 		t.Errorf("the text has %d bytes", len(text))
 	}
 }
+
+func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
+	var q Sequences
+	for oid := range uint32(2000) {
+		q.Drew([]merge.SequenceValue{{OID: 20_000 + oid, Value: 1, Readable: true}})
+	}
+	d := Draws{Unnamed: true}
+	if q.Absorb(nil, d); len(q.current) != 2000 {
+		t.Errorf("one probe left %d values", len(q.current))
+	}
+	for range 20 {
+		q.Absorb(nil, d)
+	}
+	if parts := len(q.ProbeSQL(d, OnNone)); parts > 4 {
+		t.Errorf("a probe has %d parts", parts)
+	}
+}
