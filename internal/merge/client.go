@@ -214,7 +214,7 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 		row.FirstUse = c.firstUse(v.shape, row.arrived)
 	}
 	row.fill(v, parameters{r.bind(), c.literals})
-	if row.bytes > maxRow || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
+	if row.bytes > maxRow || v.reply.streams() || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 		return false

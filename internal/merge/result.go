@@ -103,8 +103,8 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 	if row.refusal == nil && row.Fate == flush.Stored {
 		if r.Count = 1; len(row.Reply) > 0 {
 			r.Row = row.Reply
-			v.reply.note(row.Reply)
 		}
+		v.reply.note(row.Reply, row.Notices)
 	}
 	r.addOwnDraws(v, row)
 	r.addCodeDraws(row)

@@ -38,12 +38,19 @@ func TestRowThatIsWideOnlyInAllRunsAlone(t *testing.T) {
 	}
 }
 
-func TestBatchIsCutByItsResults(t *testing.T) {
+func TestBatchIsCutByItsResults(t *testing.T) { testBatchIsCut(t, "SELECT", "RETURNING v") }
+
+const tellsValue = `CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE '%', NEW.v; RETURN NEW; END$$;
+CREATE TRIGGER tell BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION tell()`
+
+func TestBatchIsCutByItsNotices(t *testing.T) { testBatchIsCut(t, tellsValue, "") }
+
+func testBatchIsCut(t *testing.T, setUp, returning string) {
 	const rows, size = 80, 60_000
 	schema := fmt.Sprintf("CREATE TABLE t (k int PRIMARY KEY, n int, v text); INSERT INTO t SELECT generate_series(0, %d), 0, repeat('x', %d)", rows, size)
-	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+	eachStage(t, []string{schema, setUp}, func(t *testing.T, s *stage) {
 		update := func(k int) harness.Step {
-			return harness.Extended("UPDATE t SET n = n + 1 WHERE k = $1 RETURNING v", k)
+			return harness.Extended("UPDATE t SET n = n + 1 WHERE k = $1 "+returning, k)
 		}
 		s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return update(rows) })
 		var steps []harness.Step
@@ -79,4 +86,18 @@ func TestFormsOfAWideTableShareItsDefinition(t *testing.T) {
 			t.Errorf("a form takes %d bytes", each)
 		}
 	}, "--pprof")
+}
+
+func TestRowsWithHugeNoticesRunAlone(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int PRIMARY KEY, n int, v text); INSERT INTO t VALUES (0, 0, repeat('x', 100000))", tellsValue}, func(t *testing.T, s *stage) {
+		client := s.proxied().Dial(t)
+		for range 10 {
+			if notices := client.Query("UPDATE t SET n = n + 1 WHERE k = 0").Lines("NoticeResponse"); len(notices) != 1 {
+				t.Fatalf("got %d notices", len(notices))
+			}
+		}
+		if merged := s.metrics().Inserts("merged"); merged != 1 {
+			t.Errorf("%d rows merged, want only the first", merged)
+		}
+	})
 }
