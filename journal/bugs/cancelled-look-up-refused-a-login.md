@@ -6,6 +6,6 @@ Case: `wrong-cancel-of-the-nodes-look-up-refuses-a-login`. Found by a model test
 
 **Cause.** Any error of the node's look-up counted as an outage.
 
-**Fix.** A look-up that was cancelled is repeated.
+**Fix.** A look-up that was cancelled is repeated, up to 200 times. So is a new backend's first query, whose three tries the case used up once on a busy machine.
 
 **Test.** The case.

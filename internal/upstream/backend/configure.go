@@ -88,9 +88,12 @@ func (c *Conn) Configure(ctx context.Context, want Settings) error {
 	})
 }
 
-// insist is roundTrip for a request whose first step may be hit by a client's statement_timeout, or its late cancel.
+// CancelledTries bounds the tries of a query of the node's own. An operator's watchdog can cancel dozens in a row.
+const CancelledTries = 200
+
+// insist is roundTrip for a request that may be hit by a client's statement_timeout, or by anyone's cancel.
 func (c *Conn) insist(request []byte) (rows [][]string, err error) {
-	for range 3 {
+	for range CancelledTries {
 		if rows, err = c.roundTrip(request); !wire.HasCode(err, wire.CodeCancelled) {
 			break
 		}

@@ -79,10 +79,9 @@ func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args
 
 // uncancelled repeats a look-up that an operator has cancelled among the server's statements.
 func uncancelled(exchange func(context.Context, *backend.Conn) error) func(context.Context, *backend.Conn) error {
-	const tries = 20
 	return func(ctx context.Context, conn *backend.Conn) error {
 		for try := 1; ; try++ {
-			if err := exchange(ctx, conn); !wire.HasCode(err, wire.CodeCancelled) || try == tries || ctx.Err() != nil {
+			if err := exchange(ctx, conn); !wire.HasCode(err, wire.CodeCancelled) || try == backend.CancelledTries || ctx.Err() != nil {
 				return err
 			}
 		}
