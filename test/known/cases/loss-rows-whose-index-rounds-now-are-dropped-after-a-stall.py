@@ -38,8 +38,9 @@ def dropped(server, endpoint, receiver, device):
 
 def case(site):
     server = site.postgres(max_connections=400)
-    server.sql("CREATE TABLE reading (device int, at timestamp DEFAULT now(), value int)",
-               "CREATE UNIQUE INDEX ON reading (device, date_trunc('milliseconds', at))")
+    server.sql(
+        "CREATE TABLE reading (device int, at timestamp DEFAULT now(), value int)", "CREATE UNIQUE INDEX ON reading (device, date_trunc('milliseconds', at))"
+    )
     standby = server.backup(standby=True).start()
     server.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
     if not until(lambda: server.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'")):
