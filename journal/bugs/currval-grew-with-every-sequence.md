@@ -10,6 +10,6 @@ Case: `crash-seed-script-with-currval-exhausts-memory`. Found by a model testing
 
 **Not built.** The values could go once into a setting. A local one ends at a `COMMIT` within the script, and a session's could reach the next client.
 
-**Cost.** One more round trip for such a text. Calls past the bound fail with 55000: `wrong-thousands-of-computed-currval-calls-fail`. So can one that names an older sequence by a name which the same text has given it.
+**Cost.** One more round trip for such a text. Calls past the bound fail with 55000: `wrong-thousands-of-computed-currval-calls-fail`. So can one, in a text with very many, whose sequence has just been renamed.
 
 **Tests.** `TestCallsOfCurrvalDoNotGrowWithTheSequences` and `TestEditedTextIsBounded`.

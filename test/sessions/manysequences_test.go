@@ -73,3 +73,10 @@ func TestCurrvalLocksFewOtherSequences(t *testing.T) {
 		}
 	})
 }
+
+func TestCurrvalOfARenamedOneOfManySequences(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		expectValues(t, drawnFromMany(t, pg), "ALTER SEQUENCE many100_id_seq RENAME TO renamed; SELECT currval('renamed')", "1")
+	})
+}

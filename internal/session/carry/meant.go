@@ -62,7 +62,7 @@ func (q *Sequences) NamesSQL(sql []byte, text *classify.Summary) string {
 
 // TakeNames takes the answer to NamesSQL.
 func (s *Survey) TakeNames(rows [][]string, calls int) {
-	s.named, s.latest = map[string][]uint32{}, min(fewSequences, fewValues/calls)
+	s.named, s.latest = map[string][]uint32{}, fewValues/calls
 	for _, text := range slices.Concat(rows...) {
 		oid, name := uint32(0), ""
 		if _, err := fmt.Sscanf(text, "name %d %s", &oid, &name); err == nil {

@@ -19,8 +19,11 @@ def unit(first):
 def case(site):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     pg = site.postgres(fsync="off")
-    pg.sql("CREATE TABLE docs (id int PRIMARY KEY, n int, body text)",
-           f"INSERT INTO docs SELECT g, 0, repeat('x', CASE WHEN g < 8 THEN 10 ELSE 60000 END) FROM generate_series(0, {8 * CLIENTS + 8}) g", "ANALYZE docs")
+    pg.sql(
+        "CREATE TABLE docs (id int PRIMARY KEY, n int, body text)",
+        f"INSERT INTO docs SELECT g, 0, repeat('x', CASE WHEN g < 8 THEN 10 ELSE 60000 END) FROM generate_series(0, {8 * CLIENTS + 8}) g",
+        "ANALYZE docs",
+    )
     node = site.proxy(pg, "--max-backends", 20, *(["--no-merge", "docs"] if CONTROL else []), env={"GOMEMLIMIT": f"{LIMIT}MiB"})
     clients, answers = [node.wire(timeout=60) for _ in range(CLIENTS)], set()
     for _ in range(50):
