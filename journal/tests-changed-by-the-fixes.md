@@ -77,3 +77,13 @@ None is without an assertion.
 | operation.md | An upgrade may end an older process's clients, or the node; a stopped process holds up a failover | Weaker, as costs of fixes that were asked for |
 | security.md | More clients are ended around a change of password | Weaker, as a cost. Logins and TLS are stronger |
 | merging.md, functions.md | Zones share no commit, and fewer writes merge | Costs in speed |
+
+## What followed
+
+The cut workloads and the SQL forms are back, the README is complete, and promises.md names the failover's exception. The spacing of inserts was deleted with its tests, and its bug is open.
+The six failover tests are still looser: none tests the old timing. The other weak new tests are unchanged, but that two cases of logins no longer sleep.
+
+Two more tests changed after this reading:
+
+- `TestStuckFlushReleasesItsLocks` filled a link with 800 returned values of 62 KB. Such a row now runs alone, so its set-up failed. Each value now has a text search appended, which no bound counts.
+- `TestGeneratedMixtures` failed once on `WHERE x.made < now()` from clients in several zones. Their flushes now overlap, and between concurrent transactions that is a race. Such a round now has one zone.

@@ -93,8 +93,8 @@ var stickings = map[string]sticking{
 func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 	returning := "id"
 	if at.dir == faultlink.ToClient {
-		// Each is narrow enough to merge. Together they fill every buffer on their way, so the server blocks before its commit.
-		returning = strings.Repeat("big,", 799) + "big"
+		// No bound counts an item with a text search. Together they fill every buffer on their way, so the server blocks before its commit.
+		returning = strings.Repeat("big || to_tsvector(token)::text,", 799) + "big"
 	}
 	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 62 << 10))")
 	client := r.dial()

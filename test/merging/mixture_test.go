@@ -128,11 +128,16 @@ func mixture(makers []tableMaker) (inserts []insert, racy bool) {
 		forms[i] = form{m, m.template()}
 		racy = racy || m.indexes > 1 && strings.Contains(forms[i].conflict, "ON CONFLICT (")
 	}
+	// Zones share no flush, and between concurrent transactions this test of the time is a race, also directly.
+	oneZone := slices.ContainsFunc(forms, func(f form) bool { return strings.Contains(f.conflict, "< now()") })
 	for range 12 {
 		f := pick(g, forms)
 		tp := f.template
 		if g.chance(40) {
 			tp.session = append(slices.Clip(tp.session), "SET TimeZone = '"+pick(g, zones)+"'")
+		}
+		if oneZone {
+			tp.session = append(slices.Clip(tp.session), "SET TimeZone = 'America/Los_Angeles'")
 		}
 		if g.chance(25) {
 			tp.via = strings.Replace(tp.via, "B ", "B1 ", 1)

@@ -13,8 +13,8 @@ func (notStandby) Error() string { return "it is not a standby" }
 func (notStandby) Unwrap() error { return ErrNotPrimary }
 
 // A standby that recovers from the crash of one process keeps its start time, and replays from its last restartpoint.
-// The process that replays is then a new one. It alone has a transaction and no role.
-const crashesSQL = alike + `SELECT min(pid) FROM pg_lock_status() l JOIN pg_stat_get_activity(NULL) a USING (pid)
+// The process that replays is then a new one. It has a transaction and no role. So has a login under way, but those are listed first.
+const crashesSQL = alike + `SELECT (array_agg(pid ORDER BY a.ordinality DESC))[1] FROM pg_lock_status() l JOIN pg_stat_get_activity(NULL) WITH ORDINALITY a USING (pid)
 WHERE l.virtualxid IS NOT NULL AND a.usesysid IS NULL`
 
 // readCrashes makes each such recovery a run of its own. For a login that may not ask, the run is the last one seen.

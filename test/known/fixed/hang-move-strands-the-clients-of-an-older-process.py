@@ -42,7 +42,7 @@ def attempt(site):
 
 
 def case(site):
-    for _ in range(2):
+    for _ in range(5):
         attempt(site)
 
 
