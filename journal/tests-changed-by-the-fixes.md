@@ -85,5 +85,5 @@ The six failover tests are still looser: none tests the old timing. The other we
 
 Two more tests changed after this reading:
 
-- `TestStuckFlushReleasesItsLocks` filled a link with 800 returned values of 62 KB. Such a row now runs alone, so its set-up failed. Each value now has a text search appended, which no bound counts.
+- `TestStuckFlushReleasesItsLocks` filled a link with 800 returned values of 62 KB. Such a row now runs alone, so its set-up failed. It now returns as many bytes in 8 values with a text search appended, which no bound counts. With 800 such calls its set-up took 35 s more, for a cause that was not traced.
 - `TestGeneratedMixtures` failed once on `WHERE x.made < now()` from clients in several zones. Their flushes now overlap, and between concurrent transactions that is a race. Such a round now has one zone.

@@ -94,9 +94,9 @@ func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 	returning := "id"
 	if at.dir == faultlink.ToClient {
 		// No bound counts an item with a text search. Together they fill every buffer on their way, so the server blocks before its commit.
-		returning = strings.Repeat("big || to_tsvector(token)::text,", 799) + "big"
+		returning = strings.Repeat("big || to_tsvector(token)::text,", 8) + "id"
 	}
-	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 62 << 10))")
+	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 6200 << 10))")
 	client := r.dial()
 	harness.Eventually(r, "the form to be studied", func() bool { // a row that waits too long for that is in no flush
 		r.expect(r.send(client, upsert+returning, 4), acknowledged)
