@@ -87,3 +87,8 @@ Two more tests changed after this reading:
 
 - `TestStuckFlushReleasesItsLocks` filled a link with 800 returned values of 62 KB. Such a row now runs alone, so its set-up failed. It now returns as many bytes in 8 values with a text search appended, which no bound counts. With 800 such calls its set-up took 35 s more, for a cause that was not traced.
 - `TestGeneratedMixtures` failed once on `WHERE x.made < now()` from clients in several zones. Their flushes now overlap, and between concurrent transactions that is a race. Such a round now has one zone.
+
+A further reader found the first as strict, and the second slightly looser, since its serial passes lose their mixed zones too.
+
+`TestEachLossIsJudged` failed once, and not in 200 more runs. By reading, a recheck's call of the judge let it go on before its backend had ended, and it leased that one again. It now waits for the end.
+Nobody else has read that change.

@@ -32,7 +32,7 @@ func TestEachLossIsJudged(t *testing.T) {
 			t.Fatal("a client with a valid secret was evicted")
 		}
 		changed.Store(change)
-		db.Exec(t, fmt.Sprintf("SELECT pg_terminate_backend(%d)", pid))
+		db.Exec(t, fmt.Sprintf("SELECT pg_terminate_backend(%d, 60000)", pid))
 		harness.Eventually(t, "the judge to be asked", func() bool { return calls.Load() > before })
 	}
 	harness.Eventually(t, "the client to be evicted", evicted.Load)

@@ -1,4 +1,4 @@
-"""`pgbench -M prepared` with a mix of scripts stalls for 30 s, and its clients abort. This is K42, on default settings.
+"""`pgbench -M prepared` with a mix of scripts stalls for 30 s, and its clients abort.
 
 A Parse with its Sync, which runs nothing, waits in the same queue as transactions. pgbench prepares with the blocking PQprepare,
 so the thread that waits also drives the clients whose open transactions hold all backends. All are then "idle in transaction"
