@@ -29,5 +29,4 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - A role's `CONNECTION LIMIT` that one node has filled shuts out another. A console's remembered login is not handed on by an upgrade.
 - In campaigns after the fixes: a call waited 30 s across several pauses and an upgrade; `SELECT 2; LISTEN` got 08007, and a login 57P03, under cancels alone; three sessions ended with "has not run" outside any fault.
 - No bound counts a `RETURNING` item that has a text search. `TestStuckFlushReleasesItsLocks` uses that to fill a link.
-- By reading, a leased backend that is returned with its termination unread counts as closed by the node, and not as terminated.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB, Citus, and migrations under units.

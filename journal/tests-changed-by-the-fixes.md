@@ -90,5 +90,5 @@ Two more tests changed after this reading:
 
 A further reader found the first as strict, and the second slightly looser, since its serial passes lose their mixed zones too.
 
-`TestEachLossIsJudged` failed once, and not in 200 more runs. By reading, a recheck's call of the judge let it go on before its backend had ended, and it leased that one again. It now waits for the end.
-Nobody else has read that change.
+`TestEachLossIsJudged` failed once in 25 runs beside its package's other tests, and never in 200 alone. The pool had closed the backend before the test could terminate it, probably for another test's change of a role.
+It now has its own server. A first guess, that it had leased a dying backend again, was wrong. Nobody else has read that change.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -15,7 +16,8 @@ import (
 
 // Where the server checks no password, a login's statements wait for the judge after each loss.
 func TestEachLossIsJudged(t *testing.T) {
-	p, login, db := start(t, 8)
+	t.Parallel()
+	p, login, db := startOn(t, harness.StartPostgres(t, localpg.Options{}), 8) // others' changes of roles would close its backends
 	var changed, evicted atomic.Bool
 	var calls atomic.Int32
 	p.SetJudge(func(context.Context, backend.Login) (func(backend.Secret) bool, error) {
