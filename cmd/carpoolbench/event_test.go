@@ -3,7 +3,6 @@ package main
 import "testing"
 
 func TestEventsBesideAStandbyKeepTheAuditClean(t *testing.T) {
-	t.Parallel()
 	carpoolbench(t, `^.* kill: .* silent=1 .* clean\n.* migrate: .* clean\n$`, "suite", "--with="+small(t)+" --rate 500",
 		"fixed --standby --event kill", "fixed --tables 3 --event migrate")
 }

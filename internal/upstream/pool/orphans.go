@@ -13,16 +13,16 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// The backends of a process that has ended work on until they look at their sockets. One whose commit waits for a standby never
-// does. Nothing tells them from other clients', so a pause waits for every transaction that may be one of theirs.
+// The backends of a process that has ended work on until they look at their sockets. One whose commit waits for the disk or a
+// standby does not. Nothing tells them from other clients', so a pause waits for every transaction that may be one of theirs.
 
 // orphanLife is how long the others take to notice, by client_connection_check_interval.
 const orphanLife = 1500 * time.Millisecond
 
-// transactionsSQL lists the other sessions with their transactions, and whether each may be waiting for a standby.
-// The login may not see what other roles wait for; its parameter says whether those count.
-const transactionsSQL = `SELECT a.pid, l.virtualxid, a.backend_xid IS NOT NULL AND ` + backend.StandbySQL + `
-	AND (a.state IS NULL AND $1::pg_catalog.bool OR a.wait_event = 'SyncRep')
+// transactionsSQL lists the other sessions with their transactions, whether each is idle, and whether it may be waiting in its commit.
+// A procedure has no transaction between two. The login may not see what other roles wait for; its parameter says whether those count.
+const transactionsSQL = `SELECT a.pid, l.virtualxid, a.state = 'idle',
+	a.backend_xid IS NOT NULL AND (a.state IS NULL AND $1::pg_catalog.bool OR a.wait_event ~* '^(SyncRep|WAL|CommitDelay)')
 FROM pg_catalog.pg_stat_get_activity(NULL) a LEFT JOIN pg_catalog.pg_lock_status() l ON a.pid = l.pid AND l.virtualxid = l.virtualtransaction
 WHERE a.usesysid IS NOT NULL AND a.pid <> pg_catalog.pg_backend_pid()`
 
@@ -30,9 +30,9 @@ WHERE a.usesysid IS NOT NULL AND a.pid <> pg_catalog.pg_backend_pid()`
 type orphans struct {
 	since time.Time
 	open  map[string]string // their virtual transaction IDs, by process ID; nil until the server has listed them
-	stuck bool              // all of those may be waiting for a standby
+	stuck bool              // all of those may be waiting in their commits
 
-	released atomic.Bool // a standby has since acknowledged a later commit
+	released atomic.Bool // a later commit has since become durable
 }
 
 // SuspectOrphans says that a process of the node has ended. A new pool assumes that by itself, as the node may have been restarted.
@@ -64,9 +64,9 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	defer p.unlock()
 	open := map[string]string{}
 	for _, row := range rows {
-		pid, transaction, waits := row[0], row[1], row[2] == "t"
+		pid, transaction, idle, waits := row[0], row[1], row[2] == "t", row[3] == "t"
 		earlier, suspected := o.open[pid]
-		if (suspected || o.open == nil && transaction != "") && (young || waits && (!o.stuck || transaction == earlier)) {
+		if (suspected || o.open == nil && !idle) && (young || waits && (!o.stuck || transaction == earlier)) {
 			open[pid] = transaction
 		}
 	}
@@ -89,13 +89,13 @@ func (p *Pool) outlastOrphans(ctx context.Context) error {
 	return p.await(ctx, func() bool {
 		if o := p.orphans; o != nil && o.stuck && o != asked {
 			asked = o
-			go func() { o.released.CompareAndSwap(false, p.standbyAnswers(ctx)); p.monitor.Hurry() }()
+			go func() { o.released.CompareAndSwap(false, p.commitsFinish(ctx)); p.monitor.Hurry() }()
 		}
 		return !p.orphansMayCommit()
 	}, p.stuckOrphans)
 }
 
-func (p *Pool) standbyAnswers(ctx context.Context) bool {
+func (p *Pool) commitsFinish(ctx context.Context) bool {
 	lease, err := p.AcquireBarrier(ctx)
 	if err != nil {
 		return false
@@ -114,7 +114,7 @@ func (p *Pool) stuckOrphans() error {
 	if o := p.orphans; !p.orphansMayCommit() || !o.stuck || o.released.Load() || time.Since(o.since) < 2*orphanLife {
 		return nil
 	}
-	e := wire.Errorf("55000", "commits from before a process of this node ended may be waiting for a standby; the node stays paused until RESUME")
+	e := wire.Errorf("55000", "commits from before a process of this node ended may be waiting for a standby or the disk; the node stays paused until RESUME")
 	e.Hint = "Bring the standby back, or end these server processes, and PAUSE again: " + strings.Join(slices.Sorted(maps.Keys(p.orphans.open)), ", ")
 	return e
 }

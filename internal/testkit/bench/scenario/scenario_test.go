@@ -3,6 +3,9 @@ package scenario
 import (
 	"testing"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 )
 
 func TestEveryNamedScenarioParses(t *testing.T) {
@@ -35,5 +38,18 @@ func TestContradictionsAreRefused(t *testing.T) {
 		if _, err := Parse(flags); err == nil {
 			t.Errorf("%q was accepted", flags)
 		}
+	}
+}
+
+func TestRatiosAreToEachOtherRate(t *testing.T) {
+	at := func(target string, rate int64) *Measurement {
+		s := record.SummarizeAll(nil, 0, time.Second, nil, nil)
+		s.Succeeded = rate
+		return &Measurement{Target: target, Summary: s}
+	}
+	r := Result{Proxies: []*Measurement{at("pgcarpool", 600)}, Others: []*Measurement{at("unmerged", 200), at("plain", 0)}, Audit: &audit.Report{}}
+	r.Direct = at("direct", 400)
+	if got, want := r.Ratios(), "600 p99=0.00 unmerged=3.00 plain=- direct=1.50 clean"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
