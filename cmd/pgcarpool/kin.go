@@ -22,7 +22,10 @@ type signalRequest struct {
 	Role         string // that the client had when it was found
 }
 
-type signalReply struct{ Instance, Role string }
+type signalReply struct {
+	Instances []string
+	Role      string
+}
 
 // askKin returns the replies that come in time.
 func askKin[Reply any](ctx context.Context, p *upgrade.Process, topic string, request any) (replies []Reply) {
@@ -33,20 +36,23 @@ func askKin[Reply any](ctx context.Context, p *upgrade.Process, topic string, re
 	return replies
 }
 
-func (u *upstream) joinKin(p *upgrade.Process) {
+func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
+	u.siblings = all
+	u.pool.SetSiblings(u.instances())
 	upgrade.Handle(p, yieldTopic+u.name, func(_ context.Context, plea pool.Plea) (bool, error) { return u.pool.Yield(plea), nil })
 	u.pool.SetKin(func(ctx context.Context, plea pool.Plea) bool {
 		return slices.Contains(askKin[bool](ctx, p, yieldTopic+u.name, plea), true)
 	})
 	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
 	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
+		target, instances = u.target(pid), u.instances()
 		for _, reply := range askKin[signalReply](ctx, p, signalTopic+u.name, signalRequest{PID: pid}) {
 			send := func(kill bool) func() {
 				return func() {
 					askKin[signalReply](context.Background(), p, signalTopic+u.name, signalRequest{pid, !kill, kill, reply.Role})
 				}
 			}
-			if instances = append(instances, reply.Instance); reply.Role != "" {
+			if instances = append(instances, reply.Instances...); reply.Role != "" {
 				target = &session.Target{Role: reply.Role, Cancel: send(false), Kill: send(true)}
 			}
 		}
@@ -55,8 +61,8 @@ func (u *upstream) joinKin(p *upgrade.Process) {
 }
 
 func (u *upstream) takeSignal(_ context.Context, r signalRequest) (signalReply, error) {
-	reply := signalReply{Instance: u.pool.Instance()}
-	if target := u.sessions.Target(r.PID); target != nil {
+	reply := signalReply{Instances: u.instances()}
+	if target := u.target(r.PID); target != nil {
 		if reply.Role = target.Role; r.Role == target.Role && r.Kill {
 			target.Kill()
 		} else if r.Role == target.Role && r.Cancel {
@@ -64,4 +70,22 @@ func (u *upstream) takeSignal(_ context.Context, r signalRequest) (signalReply, 
 		}
 	}
 	return reply, nil
+}
+
+// instances returns this process's names in any census. Several of its upstreams may lead to one server.
+func (u *upstream) instances() (all []string) {
+	for _, sibling := range u.siblings {
+		all = append(all, sibling.pool.Instance())
+	}
+	return all
+}
+
+// target finds a client of this process, by any upstream that has the same server.
+func (u *upstream) target(pid uint32) *session.Target {
+	for _, sibling := range u.siblings {
+		if t := sibling.sessions.Target(pid); t != nil && sibling.hosts.Primary() == u.hosts.Primary() {
+			return t
+		}
+	}
+	return nil
 }

@@ -112,7 +112,7 @@ func (n *node) answerKin() {
 		return slices.Contains(askKin[bool](ctx, n.process, cancelTopic, key), true)
 	}})
 	for _, u := range n.upstreams {
-		u.joinKin(n.process)
+		u.joinKin(n.process, n.upstreams)
 	}
 }
 

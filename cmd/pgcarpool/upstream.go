@@ -20,6 +20,8 @@ import (
 // upstream is all that serves one cluster, or one set of standbys. A row goes from sessions to engine, and out on a
 // backend of pool. Upstreams share no backend, queue or room, so that one's failure holds up no other.
 type upstream struct {
+	siblings []*upstream // all of the process, with this one
+
 	name     string
 	hosts    *backend.Upstream
 	pool     *pool.Pool

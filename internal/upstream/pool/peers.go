@@ -29,6 +29,19 @@ func (p *Pool) Introduce(self Self, listen netip.AddrPort) {
 	p.askForCensus()
 }
 
+// SetSiblings takes the instances of this process's pools, which have one number.
+func (p *Pool) SetSiblings(instances []string) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.siblings = instances
+}
+
+// isAmong reports whether a name in the census is that of one of some instances.
+func isAmong(name string, instances []string) bool {
+	instance, _, _ := strings.Cut(name, "@")
+	return slices.Contains(instances, instance)
+}
+
 // identity takes the address from which the node reaches the server. It needs p.mu.
 func (p *Pool) identity(local netip.Addr) (id int, instance string) {
 	if p.self == nil {
@@ -67,8 +80,10 @@ func (p *Pool) meet(others map[string]node) (changed bool) {
 		return false
 	}
 	var taken []int
-	for _, other := range others {
-		taken = append(taken, other.id)
+	for name, other := range others {
+		if !isAmong(name, p.siblings) {
+			taken = append(taken, other.id)
+		}
 	}
 	before := p.self.NodeID()
 	p.self.Avoid(taken)
@@ -135,7 +150,7 @@ func (p *Pool) Instance() string { return p.instance }
 func (p *Pool) Namesakes(ctx context.Context, id int, kin []string) (n int, err error) {
 	others, err := p.readPeers(ctx)
 	for name, other := range others {
-		if instance, _, _ := strings.Cut(name, "@"); other.id == id && !slices.Contains(kin, instance) {
+		if other.id == id && !isAmong(name, kin) {
 			n++
 		}
 	}

@@ -44,6 +44,7 @@ type Pool struct {
 	loginCache time.Duration
 	stillSince atomic.Uint64 // see Tell
 	instance   string        // tells this process from all other nodes
+	siblings   []string
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc

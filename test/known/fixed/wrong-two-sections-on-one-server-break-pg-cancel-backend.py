@@ -19,14 +19,15 @@ def case(site):
     section = f'[upstreams.batch]\nupstream = "{batch.url()}"\ndatabases = ["batch=postgres"]\nmax-backends = 6\n'
     node = site.proxy(server, "--config", site.write("node.toml", section))
     until(lambda: all(node.get(f"/readyz/{name}")[0] == 200 for name in ("default", "batch")))
-    victim, caller = node.wire(), node.wire()
+    victim = node.wire()
     number = str(int.from_bytes(victim.key[:4], "big") >> 22)
     until(lambda: set(server.sql(NUMBERS)) == {(number,)}, 5)  # the node's next census
 
-    victim.send(Query("SELECT pg_sleep(60)"))
-    until(lambda: server.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
-    reply = caller.query(f"SELECT pg_cancel_backend({int.from_bytes(victim.key[:4], 'big')})")
-    expect(reply.ok and victim.read().code == "57014", f"the only node answers {reply}")
+    for caller in [node.wire()] + ([] if CONTROL else [node.wire(database="batch")]):
+        victim.send(Query("SELECT pg_sleep(60)"))
+        until(lambda: server.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+        reply = caller.query(f"SELECT pg_cancel_backend({int.from_bytes(victim.key[:4], 'big')})")
+        expect(reply.ok and victim.read().code == "57014", f"the only node answers {reply}")
 
 
 main(case)
