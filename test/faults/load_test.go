@@ -66,6 +66,11 @@ func (c crowd) finish(visit func(record.Token, *record.Attempt)) *audit.Report {
 }
 
 func TestRollingRestartLeavesNothingUncertain(t *testing.T) {
+	t.Run("patient limits", func(t *testing.T) { restartInTurn(t, false) })
+	t.Run("default limits", func(t *testing.T) { restartInTurn(t, true) })
+}
+
+func restartInTurn(t *testing.T, defaultLimits bool) {
 	r := newRig(t, harness.Newest(t))
 	nodes := []*harness.Proxy{r.proxy, harness.StartProxy(t, r.db.URL()), harness.StartProxy(t, r.db.URL())}
 	c := r.startCrowd(300, 200, nodes...)
@@ -75,6 +80,7 @@ func TestRollingRestartLeavesNothingUncertain(t *testing.T) {
 		if code := node.Wait(t); code != 0 {
 			t.Errorf("a node ended with code %d", code)
 		}
+		node.DefaultLimits = defaultLimits
 		node.Start(t)
 		node.AwaitReady(t)
 		c.awaitProgress()

@@ -25,6 +25,8 @@ type Proxy struct {
 	Env    []string // added to the environment by Start
 	Stderr *os.File // if set, Start sends the log here, and Log is empty
 
+	DefaultLimits bool // Start gives it the users' limits, not patientLimits
+
 	logPath string
 	cmd     *exec.Cmd
 	process *localpg.Process
@@ -80,7 +82,9 @@ func (p *Proxy) Start(t testing.TB) {
 	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	Must(t, err)
 	cmd := exec.Command(cmp.Or(p.Path, Binary(t)), p.Args...)
-	cmd.Env = slices.Concat(patientLimits, os.Environ(), p.Env)
+	if cmd.Env = append(os.Environ(), p.Env...); !p.DefaultLimits {
+		cmd.Env = slices.Concat(patientLimits, cmd.Env)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.Stderr != nil {
 		cmd.Stderr = p.Stderr

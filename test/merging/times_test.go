@@ -158,17 +158,18 @@ func TestReturnedTimesAreTheStoredOnes(t *testing.T) {
 }
 
 // Batches that run side by side can overlap in time, as transactions can directly, and one overlap ties a whole run of rows.
+// So their share is taken of more rows.
 func TestPagingByTimeMissesNoRow(t *testing.T) {
-	t.Run("one flush at a time", func(t *testing.T) { pageByTime(t, 500, fewBackends...) })
-	t.Run("many", func(t *testing.T) { pageByTime(t, 50) })
+	t.Run("one flush at a time", func(t *testing.T) { pageByTime(t, 6000, fewBackends...) })
+	t.Run("many", func(t *testing.T) { pageByTime(t, 60000) })
 }
 
 // pageByTime allows one row in so many to be missed.
-func pageByTime(t *testing.T, oneIn int, flags ...string) {
+func pageByTime(t *testing.T, rows int, flags ...string) {
 	eachStage(t, []string{fmt.Sprintf(timedTable, "created_at timestamptz DEFAULT now()")}, func(t *testing.T, s *stage) {
 		c, row := s.crowd(s.proxied(), 200), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
 		c.warm(row)
-		expectCodes(t, c.send(6000, row), nil)
+		expectCodes(t, c.send(rows, row), nil)
 		s.admin("CREATE INDEX ON t (created_at)")
 		read := 0
 		for last := "-infinity"; ; {
@@ -179,7 +180,7 @@ func pageByTime(t *testing.T, oneIn int, flags ...string) {
 			read, last = read+len(page), page[len(page)-1]
 		}
 		stored := s.count("SELECT count(*) FROM t")
-		if t.Logf("the pages missed %d of %d rows", stored-read, stored); stored-read > stored/oneIn {
+		if t.Logf("the pages missed %d of %d rows", stored-read, stored); stored-read > stored/500 {
 			t.Error("want almost none")
 		}
 		s.expectSharedCommit(stored)
