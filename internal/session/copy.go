@@ -54,7 +54,7 @@ func (s *session) copyIn(o *op) error {
 // have answered a Sync, and not ignored it. Later errors have a context, in the server's language, that names the COPY's line.
 // So has a trigger's, but a client that has sent data goes on to another Sync, and is better off with one answer than with two.
 func (l *link) failedBeforeData(sent bool) bool {
-	typ, body, err := l.conn.R.Peek()
+	typ, body, err := l.conn.R.PeekReport(maxWhole)
 	if err != nil || typ != wire.MsgErrorResponse {
 		return false
 	}
@@ -71,7 +71,7 @@ const strayReason = "pgcarpool: unexpected message"
 
 // refuseStray ends the session, as the server does, if the COPY was still running when another message came.
 func (s *session) refuseStray(typ byte) error {
-	_, body, err := s.link.conn.R.Peek()
+	_, body, err := s.link.conn.R.PeekReport(maxWhole)
 	if err != nil || !bytes.Contains(body, []byte(strayReason)) {
 		return nil // the reader of the backend will see the failure
 	}

@@ -165,12 +165,21 @@ func (s *session) receive() error {
 	if length > chunk && slices.Contains(streamed, typ) && o != nil && !o.hidden {
 		l.noteReply(o, typ, nil)
 		return s.stream(length)
+	} else if length > maxWhole && (typ == wire.MsgNoticeResponse || typ == wire.MsgErrorResponse) {
+		return s.receiveLongReport(o)
 	}
 	typ, body, err := l.conn.Next()
 	if err != nil {
 		return l.lose(err)
 	}
+	if err := s.handle(o, typ, body); err != nil || typ != wire.MsgNoticeResponse || l.noticed <= maxWhole {
+		return err
+	}
+	return s.sendFirst(l.noticed) // notices must not pile up behind a reply that is held back
+}
 
+func (s *session) handle(o *op, typ byte, body []byte) error {
+	l := s.link
 	if o != nil && (o.scrubs || o.asked && o.typ == wire.MsgSync) {
 		s.lease.Observe(typ, body)
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -21,12 +22,46 @@ var streamed = []byte{wire.MsgDataRow, wire.MsgCopyData, wire.MsgFunctionCallRes
 
 // stream relays a large one of those without holding it.
 func (s *session) stream(length int) error {
-	l := s.link
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
+	s.link.completed = false
+	return s.streamNext(length)
+}
+
+// receiveLongReport judges a long notice or error by its start. If that is then among the replies, the whole takes its place.
+func (s *session) receiveLongReport(o *op) error {
+	l := s.link
+	_, length, _ := l.conn.R.Header() // which has arrived
+	typ, start, err := l.conn.R.PeekReport(chunk)
+	if err != nil {
+		return l.lose(err)
+	} else if err := s.handle(o, typ, start); err != nil {
+		return err
+	}
+	for rest := s.out; len(rest) > 0; {
+		found, body, next, _ := wire.Cut(rest)
+		if found == typ && bytes.Equal(body, start) {
+			at := len(s.out) - len(rest)
+			s.out, l.noticed = append(s.out[:at], next...), 0
+			if err := s.sendFirst(at); err != nil {
+				return err
+			}
+			return s.streamNext(length)
+		}
+		rest = next
+	}
+	if err := l.conn.R.Stream(io.Discard); err != nil {
+		return l.lose(err)
+	}
+	return nil
+}
+
+// streamNext passes the backend's next message on, ahead of any pending replies.
+func (s *session) streamNext(length int) error {
+	l := s.link
 	mayCommit := l.commit != commitsNothing && l.reach.Kinds.Has(plain.Writes)
-	if l.completed = false; mayCommit && length <= maxWhole {
+	if mayCommit && length <= maxWhole {
 		if _, _, err := l.conn.R.Peek(); err != nil {
 			return l.lose(err)
 		}
@@ -48,6 +83,7 @@ type wideRow struct {
 	err error // of a write
 
 	started bool
+	report  bool   // it is a notice or an error
 	left    int    // bytes of the message
 	value   int    // bytes of the current value
 	columns int    // that have not begun
@@ -83,18 +119,20 @@ func (w *wideRow) pass(p []byte) int {
 	}
 	w.started, w.left = true, 1+int(binary.BigEndian.Uint32(p[1:]))
 	if p[0] != wire.MsgDataRow {
-		w.value = w.left - wire.HeaderLen
+		w.value, w.report = w.left-wire.HeaderLen, !slices.Contains(streamed, p[0])
 		return wire.HeaderLen
 	}
 	w.columns = int(binary.BigEndian.Uint16(p[wire.HeaderLen:]))
 	return wire.HeaderLen + 2
 }
 
-// fill completes the message with zeros. The last column takes what the others leave.
+// fill completes the message with zeros. The last column takes what the others leave, and a report's last field is filled with blanks.
 func (w *wideRow) fill() error {
-	zeros := make([]byte, chunk)
+	zeros, blanks := make([]byte, chunk), bytes.Repeat([]byte{' '}, chunk)
 	for w.held = nil; w.left > 0 && w.err == nil; {
 		switch {
+		case w.report && w.value > 2:
+			_, _ = w.Write(blanks[:min(w.value-2, chunk)])
 		case w.value > 0:
 			_, _ = w.Write(zeros[:min(w.value, chunk)]) // w.err has any failure
 		case w.columns > 1:

@@ -131,7 +131,7 @@ func (l *logical) relayReplies(holds bool) (succeeded bool, err error) {
 
 // isStatementsNotice reports whether the notice that comes next is of a level that the server never sends behind a Query's last success.
 func (l *logical) isStatementsNotice() bool {
-	_, body, _ := l.conn.R.Peek() // the next read meets the same error
+	_, body, _ := l.conn.R.PeekReport(wire.Unmetered) // the next read meets the same error
 	severity := wire.DecodeError(body).Severity
 	return severity == "NOTICE" || severity == "INFO"
 }

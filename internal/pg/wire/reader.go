@@ -92,6 +92,19 @@ func (r *Reader) PeekAt(offset int) (typ byte, body []byte, err error) {
 	return typ, r.buf[r.start+end-n : r.start+end : r.start+end], nil
 }
 
+// PeekReport is Peek for an ErrorResponse or a NoticeResponse. One of more than most bytes is cut off there, in a
+// copy that is well formed. Its severity and its code come first.
+func (r *Reader) PeekReport(most int) (typ byte, body []byte, err error) {
+	typ, n, err := r.Header()
+	if err != nil || n <= most {
+		return r.Peek()
+	}
+	if err := r.fill(HeaderLen + most); err != nil {
+		return 0, nil, err
+	}
+	return typ, append(bytes.Clone(bytes.TrimRight(r.Buffered()[HeaderLen:][:most], "\x00")), 0, 0), nil
+}
+
 // Buffered returns the input that has arrived and is unread.
 func (r *Reader) Buffered() []byte { return r.buf[r.start:r.end] }
 

@@ -118,9 +118,26 @@ func (c *Conn) Write(p []byte) error {
 	return err
 }
 
-// Next is R.Next, but it also records ParameterStatus.
+// maxError is several times the largest row that merges, which an error may quote.
+const maxError = 8 << 20
+
+// next is R.Next, but gives only the start of a longer error.
+func (c *Conn) next() (typ byte, body []byte, err error) {
+	typ, length, err := c.R.Header()
+	if err != nil {
+		return 0, nil, err
+	} else if typ != wire.MsgErrorResponse || length <= maxError {
+		return c.R.Next()
+	}
+	if _, body, err = c.R.PeekReport(wire.Unmetered); err == nil {
+		err = c.R.Stream(io.Discard)
+	}
+	return typ, body, err
+}
+
+// Next returns the next message, and records it if it is a ParameterStatus.
 func (c *Conn) Next() (typ byte, body []byte, err error) {
-	typ, body, err = c.R.Next()
+	typ, body, err = c.next()
 	if typ == wire.MsgParameterStatus && err == nil {
 		if c.record(body); c.target.Load().standby && c.Version != 0 && c.Param("in_hot_standby") == "off" {
 			c.Close()
