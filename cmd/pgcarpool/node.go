@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,9 @@ func (n *node) newServer(cfg *config.Config) (err error) {
 		Session:     n.serveSession,
 		Replication: n.serveReplication,
 		Drain:       n.drainUpstreams,
+		Busy: func(ctx context.Context) bool {
+			return n.busy() || slices.Contains(askKin[bool](ctx, n.process, busyTopic, nil), true)
+		},
 	}, n.metrics, n.log)
 	return err
 }
@@ -161,6 +165,10 @@ func (n *node) drainUpstreams(ctx context.Context) error {
 		failures[i] = u.sessions.Drain(ctx)
 	})
 	return errors.Join(failures...)
+}
+
+func (n *node) busy() bool {
+	return slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return u.sessions.Busy() })
 }
 
 func (n *node) memoryNeed() (bytes int) {

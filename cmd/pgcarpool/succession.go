@@ -23,6 +23,7 @@ import (
 const (
 	legacyTopic  = "legacy"
 	cancelTopic  = "cancel"
+	busyTopic    = "busy"
 	reloadTopic  = "reload"
 	ledTopic     = "led"
 	clientsClaim = "max-clients"
@@ -107,6 +108,7 @@ func (n *node) answerKin() {
 		}
 		return nil, n.reloads.Run(func() { _, _ = n.reload() }) // both log their outcome
 	})
+	upgrade.Handle(n.process, busyTopic, func(context.Context, any) (bool, error) { return n.busy(), nil })
 	upgrade.Handle(n.process, cancelTopic, func(_ context.Context, key cancel.Key) (bool, error) { return n.cancels.Deliver(key), nil })
 	n.cancels.SetKin(cancel.Kin{Seat: n.process.Seat, Seats: upgrade.Seats, Deliver: func(ctx context.Context, key cancel.Key) bool {
 		return slices.Contains(askKin[bool](ctx, n.process, cancelTopic, key), true)

@@ -71,6 +71,7 @@ type Manager struct {
 	causes    causes
 
 	sharesUnproved atomic.Bool
+	serving        atomic.Int64  // the sessions that still take requests
 	copies         atomic.Uint64 // how many keptCopy have been parsed
 
 	mu       sync.Mutex
@@ -229,6 +230,9 @@ func (m *Manager) forgetUnusedCatalogs() {
 		maps.DeleteFunc(m.catalogs, func(name string, _ *database) bool { return !used[name] })
 	}
 }
+
+// Busy reports whether any session may still run a statement.
+func (m *Manager) Busy() bool { return m.serving.Load() > 0 }
 
 func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
 

@@ -31,7 +31,7 @@ const acceptRetry = 50 * time.Millisecond
 // locks and its backend are freed.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}
 
-// Handlers are what a Server needs of the rest of the node. All but Drain are
+// Handlers are what a Server needs of the rest of the node. All but Drain and Busy are
 // called from many goroutines at once.
 type Handlers struct {
 	Admit   func(_ context.Context, _ net.Conn, balanced bool) (*auth.Client, *auth.CancelRequest, error)
@@ -42,6 +42,8 @@ type Handlers struct {
 	Replication func(context.Context, *auth.Client) bool
 	// Drain ends every session at its next idle moment, and waits for that.
 	Drain func(context.Context) error
+	// Busy reports whether a session in any of the node's processes may still run a statement.
+	Busy func(context.Context) bool
 }
 
 // Server is one node's listener for clients.
@@ -177,13 +179,23 @@ func (s *Server) Drain(ctx context.Context) error {
 func (s *Server) DrainNow(ctx context.Context) error {
 	cfg := s.cfg.Load()
 	s.closed.Store(true)
-	unbind(s.listeners)
 	ctx, stop := context.WithTimeoutCause(ctx, cfg.DrainTimeout, fmt.Errorf("drain-timeout of %s has passed", cfg.DrainTimeout))
 	defer stop()
+	var bound sync.WaitGroup
+	bound.Go(func() { s.unbindWhenIdle(ctx) })
+	defer bound.Wait()
 	if err := s.handlers.Drain(ctx); err != nil {
 		return fmt.Errorf("drain ended with %d clients still busy: %w", s.clients.used.Load(), context.Cause(ctx))
 	}
 	return nil
+}
+
+// unbindWhenIdle keeps the addresses for as long as a cancel request could be of use.
+func (s *Server) unbindWhenIdle(ctx context.Context) {
+	for len(s.listeners) > 0 && ctx.Err() == nil && s.handlers.Busy(ctx) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	unbind(s.listeners)
 }
 
 // Close leaves sessions a moment to send their last replies, cuts the remaining

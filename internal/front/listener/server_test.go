@@ -41,6 +41,7 @@ func start(t *testing.T, cfg Config) *fakeNode {
 		Console: func(_ context.Context, c *auth.Client) { echo(c.Conn) },
 		Session: func(_ context.Context, c *auth.Client) { echo(c.Conn) },
 		Drain:   n.drain,
+		Busy:    func(context.Context) bool { return n.Clients() > 0 },
 	}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
