@@ -19,6 +19,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -69,6 +70,7 @@ type Manager struct {
 	contained *contain.Place
 	leaveBy   atomic.Pointer[time.Time] // set by Drain: when sessions stop waiting for their clients
 	causes    causes
+	shelf     prepared.Shelf
 
 	sharesUnproved atomic.Bool
 	serving        atomic.Int64  // the sessions that still take requests
@@ -158,7 +160,8 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	client.OnEviction(s.kill)
 	defer s.memory.Close()
 	defer s.merger.Close()
-	defer s.letGo() // also after a panic, which the caller contains
+	defer s.statements.Put(nil, nil) // which may be on the shelf
+	defer s.letGo()                  // also after a panic, which the caller contains
 
 	key, releaseKey := m.keys.Register(client.Minor, s.cancelRequest)
 	defer releaseKey()

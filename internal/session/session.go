@@ -128,7 +128,7 @@ const (
 func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 	s := &session{
 		m: m, ctx: ctx, client: client, socket: client.Raw.(*dock.Conn), connected: time.Now(), balanced: client.Balanced,
-		loggedIn: plain.Now(), tx: wire.TxIdle,
+		loggedIn: plain.Now(), tx: wire.TxIdle, statements: prepared.Statements{Shelf: &m.shelf},
 	}
 	s.memory = m.memory.Open(memory.Tenant{Database: client.Login.Database, User: client.Login.User}, client.Conn, s.memoryMode, s.target, func() { go s.abort() })
 	s.in = *wire.NewReader(s.memory, readBuffer, m.cfg.maxMessage())

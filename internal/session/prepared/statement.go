@@ -3,6 +3,7 @@ package prepared
 
 import (
 	"bytes"
+	"container/list"
 	"slices"
 	"unsafe"
 
@@ -37,6 +38,8 @@ type Statement struct {
 	lease uint64 // see Statements.lease
 	made  uint64 // see Statements.trims
 	size  int    // as Statements.size has it
+
+	reused bool // it has come back from the Shelf, and stays as a named one does
 }
 
 // Reading is how and when a statement's literals were read.
@@ -106,7 +109,10 @@ func SameResult(a, b []wire.Field) bool {
 
 // Statements holds a client's prepared statements. The unnamed one has the empty name.
 type Statements struct {
+	Shelf *Shelf
+
 	unnamed *Statement
+	shelved *list.Element                // its place, while it is on the Shelf
 	Named   map[classify.Name]*Statement // others only read it
 	size    int                          // of the named ones
 	lease   uint64                       // counts calls of Leave
@@ -124,6 +130,7 @@ const maxSpare = 2048
 // Get returns what a name stands for, or nil.
 func (all *Statements) Get(name []byte) *Statement {
 	if len(name) == 0 {
+		all.unshelve()
 		return all.unnamed
 	}
 	if key := classify.NameOf(name); all.last == nil || key != all.lastName {
@@ -135,6 +142,7 @@ func (all *Statements) Get(name []byte) *Statement {
 // Put stores st, or removes the name if st is nil. It returns what the name stood for.
 func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 	if len(name) == 0 {
+		all.unshelve()
 		old, all.unnamed = all.unnamed, st
 		return old
 	}
@@ -176,14 +184,20 @@ func (all *Statements) Recycle(st *Statement) {
 	}
 }
 
-// maxUnnamed is the longest unnamed statement that is kept once it has run. An idle client must not hold much memory.
-const maxUnnamed = 256 << 10
-
 // Trim runs between transactions.
 func (all *Statements) Trim() {
 	all.trims++
-	if st := all.unnamed; st != nil && st.Bound && len(st.SQL) > maxUnnamed {
-		all.unnamed = nil
+	if st := all.unnamed; st != nil && st.Bound && !st.reused && len(st.SQL) > maxUnnamed {
+		all.unnamed, all.shelved = nil, all.Shelf.put(st)
+	}
+}
+
+func (all *Statements) unshelve() {
+	if all.shelved == nil {
+		return
+	}
+	if all.unnamed, all.shelved = all.Shelf.take(all.shelved), nil; all.unnamed != nil {
+		all.unnamed.reused = true
 	}
 }
 

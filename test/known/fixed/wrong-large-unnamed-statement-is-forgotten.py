@@ -1,4 +1,4 @@
-"""A client parses an unnamed insert of 300 KB once, and binds it in two requests. The second gets 26000. Directly both succeed.
+"""A client parses an unnamed insert of 300 KB once, and binds it in three requests. All succeed.
 
 Control: the statement has 3 KB.
 """
@@ -14,7 +14,7 @@ def case(site):
     def replies(endpoint):
         client = endpoint.wire()
         client.send(Parse(f"INSERT INTO t VALUES {rows}"), SYNC).read()
-        return [client.send(Bind(k), Execute(), SYNC).read().gist for k in (1, 2)]
+        return [client.send(Bind(k), Execute(), SYNC).read().gist for k in (1, 2, 3)]
 
     same(replies(server), replies(site.proxy(server)))
 
