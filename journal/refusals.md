@@ -36,10 +36,7 @@ A request is judged only once it has been refused, and with no look-up. The stat
 
 ## Limits
 
-Both are refusals before anything runs, by a node that has no backend.
-
-- A refused `SAVEPOINT` of psycopg ends its session. psycopg then reports the cause and a closed connection, but libpq drops the SQLSTATE of any FATAL error.
-- A refused query that is not proved, as in an outage before its table was ever read, ends the session if more was sent behind it.
+A refused `SAVEPOINT` of psycopg ended its session, and so did a mere timeout. [Neither does now](bugs/timeout-ended-a-session.md).
 
 ## Checked
 

@@ -104,6 +104,11 @@ func (s *session) acquire(n need) *wire.Error {
 	} else if s.begin != "" {
 		l.runAs(s.begin, ahead)
 	}
+	if s.begin != "" {
+		for _, sql := range s.savepoints {
+			l.runAs(sql, ahead)
+		}
+	}
 	s.begin = ""
 	return nil
 }

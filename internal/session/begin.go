@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -20,7 +21,7 @@ const maxBegin = 96
 func (s *session) deferBegin(sql string) {
 	s.lease.Begin()
 	s.begin, s.tx = sql, wire.TxOpen
-	s.opening = s.begin
+	s.opening, s.savepoints = s.begin, nil
 }
 
 // sendBegin starts the transaction of a client that pauses after its BEGIN, so that now() and the server's timeouts
@@ -60,7 +61,8 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	s.lease.End()
 	e := s.acquire(n)
 	if e == nil {
-		if _, err := s.ask(cmp.Or(s.opening, "BEGIN") + failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
+		opening := strings.Join(append([]string{cmp.Or(s.opening, "BEGIN")}, s.savepoints...), "\n;")
+		if _, err := s.ask(opening + failedSQL); isRefusal(err) && s.tx == wire.TxFailed {
 			s.missed = false
 			return nil
 		}
@@ -94,7 +96,7 @@ func (s *session) endLocally(st *prepared.Statement) (done bool, err error) {
 			tag = "COMMIT"
 		}
 		s.lease.End()
-		s.begin, s.tx, s.missed = "", wire.TxIdle, false
+		s.begin, s.savepoints, s.tx, s.missed = "", nil, wire.TxIdle, false
 		s.appendResult(r, nil, nil, tag)
 	}
 	return true, s.finish(r)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cmp"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -142,7 +143,11 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 			return errCancelled()
 		}
 	case lease.None, lease.Begun:
-		e := s.acquire(s.needOf(typ, body))
+		e := s.outwait(typ, body, func(limit time.Duration) *wire.Error {
+			n := s.needOf(typ, body)
+			n.limit = limit
+			return s.acquire(n)
+		})
 		if e != nil && phase == lease.Begun {
 			s.failBegun()
 		}

@@ -47,7 +47,9 @@ func (s *session) serveLocally() (done bool, err error) {
 	if st == nil {
 		return false, err
 	}
-	if s.tx != wire.TxIdle {
+	if s.tx != wire.TxIdle && s.answerSavepoint(st) {
+		return true, s.finish(&s.current)
+	} else if s.tx != wire.TxIdle {
 		return s.endLocally(st)
 	}
 	return s.answerLocally(st, s.offer(st))

@@ -57,25 +57,34 @@ func (s *session) stakeOf(st *prepared.Statement, params [][]byte) stake {
 	v := s.resolve(st, params)
 	sets := v.Kinds.Has(plain.Settings | plain.AnySetting)
 	switch verb := summary.Only(); {
-	case sets || summary.Has(classify.Execute, classify.Deallocate, classify.DeallocateAll):
+	case sets || summary.Has(classify.Deallocate, classify.DeallocateAll) || slices.ContainsFunc(summary.Commands, s.executesLasting):
 		return assumed
 	case summary.Count == 0, slices.Contains([]classify.Verb{classify.Insert, classify.Begin, classify.Start, classify.Commit, classify.Rollback}, verb):
 		return nothingAtStake
 	case s.tx != wire.TxIdle && bytes.HasPrefix(st.SQL, []byte(psycopgSavepoint)):
 		return counted
-	case !summary.Runs && verb != classify.Copy:
+	case !summary.Runs && verb != classify.Copy && verb != classify.Execute:
 		return awaited
 	}
-	if kindsOf(v).Has(lasting | plain.Statements) {
+	if kindsOf(v).Has(lasting) || v.Kinds.Has(plain.Statements) && summary.Only() != classify.Execute {
 		return awaited
 	}
 	return nothingAtStake
 }
 
+// executesLasting reports whether a command executes a statement that may leave something in the session.
+func (s *session) executesLasting(c classify.Command) bool {
+	st := s.statements.Named[c.Name]
+	return c.Verb == classify.Execute && (st == nil || !s.summaryOf(st).Plannable || kindsOf(s.resolve(st, nil)).Has(lasting|plain.Statements))
+}
+
 // atStake returns the stake of the request that gets e. A server can cancel anything, and whoever asks for that reads the answer.
+// A timeout gets here only for what outwait has found harmless.
 func (s *session) atStake(e *wire.Error) stake {
-	if e.Code == wire.CodeCancelled && s.cancelled.Load() && s.refusal.stake != counted {
+	if e.Code == wire.CodeCancelled && s.refusal.stake != counted {
 		return min(s.refusal.stake, awaited)
+	} else if e.Code == errAborted().Code { // as on a server
+		return min(s.refusal.stake, assumed)
 	}
 	return s.refusal.stake
 }

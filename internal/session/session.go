@@ -79,11 +79,12 @@ type session struct {
 	lurking      lurking
 
 	// The backend, while there is one.
-	lease   lease.Lease
-	begin   string      // the BEGIN that the next backend is owed
-	opening string      // the same, for as long as its transaction lasts
-	link    *link       // nil in the phases that have no backend
-	holds   carry.Holds // why it is pinned
+	lease      lease.Lease
+	begin      string      // the BEGIN that the next backend is owed
+	opening    string      // the same, for as long as its transaction lasts
+	savepoints []string    // the commands that were deferred behind it
+	link       *link       // nil in the phases that have no backend
+	holds      carry.Holds // why it is pinned
 
 	// Shared with other goroutines.
 	published published
@@ -240,7 +241,7 @@ func (s *session) ready() error {
 	s.midPipeline, s.skipping, s.offered = false, false, false
 	if s.tx == wire.TxIdle {
 		s.statements.Trim()
-		s.opening = ""
+		s.opening, s.savepoints = "", nil
 	}
 	s.noteAnswered()
 	s.countRequest()

@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -91,5 +92,77 @@ func TestRequestBehindARefusedLockLearnsThatItHasNotRun(t *testing.T) {
 			}
 		}
 		expectValues(t, s.proxied.Dial(t), "TABLE keyless")
+	})
+}
+
+func TestTimeoutEndsNoSession(t *testing.T) {
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		const behind = " | Q SELECT 1"
+		cases := []struct{ before, sent, code string }{
+			{"", "Q SET search_path = extra", ""},
+			{"", "P - TABLE keyless | B | E | P - SET search_path = extra | B | E | S", ""},
+			{"", "Q SELECT pg_advisory_lock_shared(1)" + behind, ""},
+			{"", "Q SELECT stateless(1)" + behind, ""}, // which the node has not looked up
+			{"SELECT pg_advisory_lock_shared(1)", "Q SET search_path = extra", ""},
+			{"PREPARE counted AS SELECT count(*) FROM stamped; EXECUTE counted", "Q EXECUTE counted" + behind, canceled},
+			{"", "P _pg3_0 TABLE keyless | B _pg3_0 | E | S", canceled},
+			{"", "Q SELECT pg_advisory_lock_shared(1)", canceled},
+		}
+		clients, console := make([]*harness.Client, len(cases)), s.console(t)
+		for i, c := range cases {
+			clients[i] = s.proxied.Dial(t)
+			clients[i].MustQuery(t, c.before)
+			clients[i].MustQuery(t, "SET statement_timeout = '2s'")
+			clients[i].MustQuery(t, ";") // answered once its backend is free
+		}
+		console.MustQuery(t, "PAUSE")
+		for i, c := range cases {
+			harness.Must(t, clients[i].Send(parseMessages(t, c.sent)))
+		}
+		for i, c := range cases {
+			if c.code != "" {
+				expectEnding(t, clients[i].Receive(), c.code, "I")
+			}
+		}
+		expectEnding(t, clients[len(cases)-1].Query("SELECT 2"), canceled, "I") // by now all have waited past their timeouts
+		console.MustQuery(t, "RESUME")
+		for i, c := range cases {
+			// Only the server may time it out, on a slow machine.
+			if replies := clients[i].Receive(); replies.Broken() || replies.Failed() && !strings.Contains(replies.String(), "ProcessInterrupts") {
+				t.Errorf("%s:\n%v", c.sent, replies)
+			}
+		}
+	})
+}
+
+func TestDeferredSavepointsActAsTheServers(t *testing.T) {
+	moves := []string{
+		`SAVEPOINT "a"`, `SAVEPOINT "a"`, `SAVEPOINT "B"`, `RELEASE "a"`, `RELEASE SAVEPOINT "B"`, `ROLLBACK TO "a"`, `ROLLBACK TO SAVEPOINT "B"`,
+		"ROLLBACK TO a", "INSERT INTO keyless VALUES ('x')", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET work_mem = '5MB'", "COMMIT AND CHAIN",
+	}
+	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
+		random, c := rand.New(rand.NewPCG(1, 0)), s.connect(t, asIs)
+		play := func(all ...string) {
+			for _, sql := range all {
+				step := pick(random, []harness.Step{harness.Query(sql), harness.Extended(sql)})
+				s.same(t, all, c.direct.Do(step), c.proxied.Do(step))
+			}
+		}
+		for range 100 {
+			play("BEGIN", pick(random, moves[:3]), pick(random, moves[:7]), pick(random, moves), pick(random, moves), pick(random, moves))
+			play("COMMIT", "SELECT count(*), current_setting('work_mem') FROM keyless", "RESET work_mem")
+		}
+		console := s.console(t)
+		for _, back := range []string{`ROLLBACK TO "a"`, "ROLLBACK TO a"} {
+			play("SELECT 1")
+			console.MustQuery(t, "PAUSE")
+			play("BEGIN READ ONLY", `SAVEPOINT "a"`)
+			c.direct.Query("SELECT 1/0")
+			harness.Must(t, c.proxied.Send(harness.Query("SELECT 2")))
+			expectEnding(t, cancelUntilAnswered(t, c.proxied, s.proxy.Addr), canceled, "E")
+			expectEnding(t, c.proxied.Query(`RELEASE "a"`), "25P02", "E")
+			console.MustQuery(t, "RESUME")
+			play(back, "SHOW transaction_read_only", "RELEASE a", "COMMIT")
+		}
 	})
 }

@@ -37,11 +37,10 @@ def case(site):
     worker.join(20)
     node.console("RESUME")
     try:
-        if not client.closed:  # which a pool would notice
-            client.rollback()
-            client.execute("SELECT 2")
+        client.rollback()
+        client.execute("SELECT 2")
     except psycopg.Error as error:
-        expect(False, f"the cancel raised {type(raised[0]).__name__}, the connection is open, and rollback() says: {error}")
+        expect(False, f"the cancel raised {type(raised[0]).__name__}, and rollback() says: {error}")
 
 
 main(case)
