@@ -37,7 +37,7 @@ func (l *link) fate() fate {
 		return unsent
 	case wire.HasCode(l.broken, codeIdle): // the server was still waiting for the request
 		return rolledBack
-	case l.stop != unstopped:
+	case l.stop != unstopped, l.readsOnStandby():
 		return rolledBack
 	case l.commit == commitsEarly || l.commit == commitsAtEnd && !l.aborted:
 		return uncertain
@@ -45,6 +45,11 @@ func (l *link) fate() fate {
 		return uncertain
 	}
 	return rolledBack
+}
+
+// readsOnStandby reports whether a commit would have taken both a promotion and a mistake of the proofs.
+func (l *link) readsOnStandby() bool {
+	return l.conn.Param("in_hot_standby") == "on" && !l.reach.Kinds.Has(stores|plain.Notifies)
 }
 
 // noteCutShort takes the message at which the server has certainly stopped.
@@ -62,7 +67,7 @@ func (o *op) precedesCommits() bool {
 		first := slices.IndexFunc(text.Commands, func(c classify.Command) bool { return c.Verb == classify.Commit })
 		return first >= 0 && o.done < text.Commands[first].Index
 	}
-	return o.done < text.Count && (!o.splits || text.Plannable || text.Only() == classify.Copy)
+	return o.done < text.Count && (!o.splits || text.Plannable || text.Only() == classify.Copy || text.Only() == classify.Execute)
 }
 
 // mayMisread reports whether the server may find other statements in a Query than the session has.
