@@ -2,8 +2,14 @@ package catalog
 
 // Definition is all that a Key stood for in one snapshot.
 type Definition struct {
-	Version int64 // differs once any of the parts does, and after a restart of the server
+	Version Version
 	Parts   []Part
+}
+
+// Version differs once any of a Definition's parts does, and after a restart of the server.
+type Version struct {
+	Stamp   int64 // of the parts' rows. A restored or promoted server may give the same to others
+	Started int64 // when the server did
 }
 
 // Kind is what a Part describes. Each says which of the Part's fields it fills.

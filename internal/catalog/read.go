@@ -47,11 +47,11 @@ var (
 	definitionsSQL = query("$1", ", encode(convert_to(concat(jsonb_agg(DISTINCT jsonb_strip_nulls(about) || jsonb_build_object('Kind', kind))), 'UTF8'), 'hex')")
 )
 
-// query returns SQL for a row for each key: its version, and any more columns. Hexadecimal means the same in every client's encoding.
+// query returns SQL for a row for each key: the server's start, its stamp, and any more columns. Hexadecimal means the same in every client's encoding.
 func query(described, more string) string {
 	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
-	return comment.ReplaceAllString("SELECT d.* FROM\n"+keysSQL+", LATERAL (SELECT coalesce(sum(hashtextextended(concat(kind, stamp) COLLATE \"C\", (SELECT "+
-		backend.StartedSQL+")) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, stamp, about)) d ORDER BY k.n", "")
+	return comment.ReplaceAllString("SELECT (SELECT "+backend.StartedSQL+"), d.* FROM\n"+keysSQL+
+		", LATERAL (SELECT coalesce(sum(hashtextextended(concat(kind, stamp) COLLATE \"C\", 0) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, stamp, about)) d ORDER BY k.n", "")
 }
 
 // objectsSQL has the OID and the name of each table, view and function from the OID $1 up.
@@ -110,13 +110,16 @@ func read(ask Ask, sql string, keys []Key) ([]Definition, error) {
 }
 
 func (d *Definition) decode(row []string) (err error) {
-	if len(row) == 0 {
+	if len(row) < 2 {
 		return errShape
 	}
-	if d.Version, err = strconv.ParseInt(row[0], 10, 64); err != nil || len(row) == 1 || row[1] == "" {
+	if d.Version.Started, err = strconv.ParseInt(row[0], 10, 64); err != nil {
 		return err
 	}
-	text, err := hex.DecodeString(row[1])
+	if d.Version.Stamp, err = strconv.ParseInt(row[1], 10, 64); err != nil || len(row) == 2 || row[2] == "" {
+		return err
+	}
+	text, err := hex.DecodeString(row[2])
 	if err != nil {
 		return err
 	}

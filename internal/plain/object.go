@@ -13,7 +13,7 @@ import (
 // object is all that one key stands for. Only verified changes.
 type object struct {
 	key      catalog.Key
-	version  int64
+	version  catalog.Version
 	read     Moment       // by when this version had been read
 	verified atomic.Int64 // the latest Moment since which the server has shown it; zero once it has shown another
 

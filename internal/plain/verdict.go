@@ -184,6 +184,15 @@ func (v *Verdict) Proved() (latest Moment) {
 	return latest
 }
 
+// HasStampsOf reports whether v rests on the same rows of the catalog as an older verdict, unless the server was restored or replaced between them.
+func (v *Verdict) HasStampsOf(old *Verdict) bool {
+	stamps := map[catalog.Key]int64{}
+	for _, o := range old.objects {
+		stamps[o.key] = o.version.Stamp
+	}
+	return !slices.ContainsFunc(v.objects, func(o *object) bool { return stamps[o.key] != o.version.Stamp })
+}
+
 // Verified returns the latest Moment since which the server has shown each of those definitions unchanged.
 // It is zero once one is known to have changed, and for a Verdict that is Unread.
 func (v *Verdict) Verified() Moment {

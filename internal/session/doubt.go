@@ -38,8 +38,8 @@ func (s *session) settleDoubt() {
 		return
 	}
 	s.setState(Waiting)
-	now, changed, err := s.proveAgain(d)
-	// After a restart every definition counts as changed. A function may then have had a third body meanwhile.
+	now, err := s.proveAgain(d)
+	changed := !slices.EqualFunc(now, d.verdicts, (*plain.Verdict).HasStampsOf) // a function may then have had a third body meanwhile
 	lasts := func(v *plain.Verdict) bool { return kindsOf(v).Has(lasting) || changed && v.Kinds.Has(plain.RunsCode) }
 	if s.doom = nil; err != nil || slices.ContainsFunc(slices.Concat(d.verdicts, now), lasts) {
 		s.doom = s.loseState(d.error)
@@ -47,13 +47,13 @@ func (s *session) settleDoubt() {
 }
 
 // proveAgain keeps asking while the server is down, for as long as a request may wait for a backend.
-func (s *session) proveAgain(d doubt) (now []*plain.Verdict, changed bool, err error) {
+func (s *session) proveAgain(d doubt) (now []*plain.Verdict, err error) {
 	ctx, deadline := s.waitContext(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	for ; ; time.Sleep(pause) {
 		now = slices.Clone(d.verdicts)
-		changed, err = s.refresh(s.asideFor(time.Until(deadline)), d.since, now)
+		_, err = s.refresh(s.asideFor(time.Until(deadline)), d.since, now)
 		if err == nil || ctx.Err() != nil || s.m.draining() || time.Now().After(deadline) {
-			return now, changed, err
+			return now, err
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (l *link) fate() fate {
 
 // readsOnStandby reports whether a commit would have taken both a promotion and a mistake of the proofs.
 func (l *link) readsOnStandby() bool {
-	return l.conn.Param("in_hot_standby") == "on" && !l.reach.Kinds.Has(stores|plain.Notifies)
+	return l.conn.Param("in_hot_standby") == "on" && !l.reach.Kinds.Has(stores|hiddenSkips|plain.Notifies)
 }
 
 // noteCutShort takes the message at which the server has certainly stopped.

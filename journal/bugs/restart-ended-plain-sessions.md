@@ -10,6 +10,7 @@ Cases: `wrong-restart-ends-a-session-whose-plain-statement-had-been-answered`, `
 
 **Cost.** A round trip behind each chain.
 
-**Left.** Every version changes with a restart, so a function that had another body meanwhile cannot be ruled out. A session whose unchecked statements ran one still ends.
+**With a function** (`wrong-restart-ends-a-chained-client-that-has-run-a-function`) the session still ended. Every version changed with a restart, so another body meanwhile could not be ruled out.
+A version now keeps the stamp of its rows apart from the server's start. The session goes on if the stamps are the same, and both the old and the new proof show that nothing is left.
 
 **Test.** `TestChainedBlockKeepsItsModesWithoutItsBackend` in test/sessions, and the cases.
