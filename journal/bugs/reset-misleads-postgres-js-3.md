@@ -13,3 +13,7 @@ Its `application_name` would not do to know it, since applications set their own
 but always sends `datestyle`. Any other client that is mistaken for it gets what a server would give.
 
 **Left.** The kernel resets a connection whose input was unread at the death, as it does for a backend. So does [the first port of the HAProxy example](../endings.md#limits).
+
+**Tried for that** (`hang-killed-node-resets-a-postgresjs-client-that-pipelines`): reading all input ahead. The best that could give was measured with a Go program of 40 MB that only reads and discards.
+Ten connections sent it 4,000 messages a second, and it was killed 30 times: 288 of the 300 connections were reset. A dying process stops reading before its sockets close, and no option of a socket prevents the reset.
+A backend of PostgreSQL 18 that is killed with a query unread resets its direct client too.

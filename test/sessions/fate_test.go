@@ -90,7 +90,8 @@ func TestLossAheadOfAnUnnamedParseDropsTheOldStatement(t *testing.T) {
 
 		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
 		cutReplies(r, "doomed", 'E', faultlink.Nothing)
-		if replies := c.Do(parseMessages(t, "P - EXECUTE q | S | B | E | S")); replies.Code() != "08006" || replies.Lines("CommandComplete") != nil {
+		if replies := c.Do(parseMessages(t, "P - EXECUTE q | S | B | E | S")); replies.Code() != "08001" ||
+			!strings.Contains(replies.String(), `Code="26000"`) || replies.Lines("CommandComplete") != nil {
 			t.Errorf("got:\n%v", replies)
 		}
 		expectValues(t, s.proxied.Dial(t), "TABLE keyless", "a", "a")

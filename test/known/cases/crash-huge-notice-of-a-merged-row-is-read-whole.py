@@ -3,6 +3,9 @@
 Control: the insert is in a transaction, and so passes through.
 """
 
+import pathlib
+import re
+
 from rig import CONTROL, expect, main
 
 
@@ -15,7 +18,8 @@ def case(site):
     )
     node = site.proxy(server)
     node.wire(timeout=120).must(("BEGIN; " if CONTROL else "") + "INSERT INTO t VALUES (100000000)")
-    expect(node.megabytes() < 200, f"the node has {node.megabytes()} MB")
+    peak = int(re.search(r"VmHWM:\s*(\d+)", pathlib.Path(f"/proc/{node.process.pid}/status").read_text())[1]) >> 10
+    expect(peak < 150, f"the node has had {peak} MB")
 
 
 main(case)
