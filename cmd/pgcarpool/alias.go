@@ -3,24 +3,33 @@ package main
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/session"
 )
 
 // alias is the clients that have asked for one, so that they can be ended when an upgrade changes it.
 type alias struct {
 	diverted context.Context
 	divert   context.CancelFunc
-	serving  sync.RWMutex // each client holds it for reading
+	reset    chan struct{} // closed once any client that has not left has been reset
+	serving  sync.RWMutex  // each client holds it for reading
+}
+
+func newAlias() *alias {
+	a := &alias{reset: make(chan struct{})}
+	a.diverted, a.divert = context.WithCancel(context.Background())
+	context.AfterFunc(a.diverted, func() { time.AfterFunc(session.KillLimit+time.Second, func() { close(a.reset) }) })
+	return a
 }
 
 func aliasesOf(routes config.Routes) map[string]*alias {
 	aliases := map[string]*alias{}
 	for name, to := range routes.Listed {
 		if name != to.Database {
-			aliases[name] = new(alias)
-			aliases[name].diverted, aliases[name].divert = context.WithCancel(context.Background())
+			aliases[name] = newAlias()
 		}
 	}
 	return aliases
@@ -42,10 +51,18 @@ func (a *alias) enter(c *auth.Client) (leave func()) {
 	}
 }
 
-// await returns once a diverted alias has no client.
+// await returns once a diverted alias has no client. The session of one that has been reset may last for as long as its row's flush.
 func (a *alias) await() {
-	a.serving.Lock()
-	defer a.serving.Unlock()
+	left := make(chan struct{})
+	go func() {
+		a.serving.Lock()
+		defer a.serving.Unlock()
+		close(left)
+	}()
+	select {
+	case <-left:
+	case <-a.reset:
+	}
 }
 
 func (n *node) serveSession(ctx context.Context, c *auth.Client) {

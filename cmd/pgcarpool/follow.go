@@ -45,6 +45,7 @@ func anyDatabase(string) bool { return true }
 
 // followRoutes ends the clients whose names lead elsewhere now. Those of an alias share their backends with others, who stay.
 func (n *node) followRoutes(next config.Routes) {
+	defer n.followed.Store(&next)
 	own, moved := n.cfg.Load().Routes(), map[config.Destination]bool{}
 	for _, name := range own.Diverted(next) {
 		if n.partial = true; n.aliases[name] != nil {
@@ -62,6 +63,12 @@ func (n *node) followRoutes(next config.Routes) {
 			u.pool.Bar(func(database string) bool { return moved[config.Destination{Upstream: u.name, Database: database}] })
 		}
 	}
+}
+
+// hasFollowed reports whether followRoutes has dealt with all that some settings change of an upstream's routes.
+func (n *node) hasFollowed(next *config.Config, upstream string) bool {
+	led := n.followed.Load()
+	return led != nil && led.Keeps(next.Routes(), upstream) && len(led.Diverted(next.Routes())) == 0
 }
 
 // followSettings drains each upstream whose settings it cannot take, or else the whole process.

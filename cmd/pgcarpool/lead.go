@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -36,6 +37,7 @@ type leadership struct {
 	closeLed  sync.Once
 	mixed     atomic.Bool // while watchDeaf runs
 	retired   sync.Once
+	followed  atomic.Pointer[config.Routes] // the leader's, once this process serves no name that they lead elsewhere
 
 	following sync.Mutex // guards the rest
 	newest    int64      // the highest term seen

@@ -52,7 +52,7 @@ func (n *node) applyChanges(hear objection) (needRestart []string, err error) {
 	// Of the steps that can fail, only the last changes anything.
 	var changes []func()
 	for i, one := range cfg.Upstreams() {
-		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next))
+		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next) || n.hasFollowed(next, one.Name))
 		if err != nil && !hear(n.upstreams[i], err) {
 			return nil, one.Blame(err)
 		}

@@ -39,12 +39,15 @@ func (s *session) abort() {
 // terminateWait is how long a kill waits for a backend from which to terminate the client's, before it drops the link.
 const terminateWait = 2 * time.Second
 
+// KillLimit is how long an evicted client may stay before it is reset.
+const KillLimit = choreTimeout
+
 // kill ends the session as pg_terminate_backend would. A busy client is told once its statement has stopped, since that
 // may yet commit. If it does not stop soon, the client gets a reset.
 func (s *session) kill() {
 	s.killed.Store(true)
 	s.merger.Stop()
-	time.AfterFunc(choreTimeout, s.abort)
+	time.AfterFunc(KillLimit, s.abort)
 	s.wake()
 	s.interrupt(func(running *backend.Conn) (unfit bool) {
 		ctx, stop := context.WithTimeout(s.ctx, terminateWait)

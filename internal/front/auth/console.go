@@ -92,7 +92,7 @@ func (r *realm) revoked(ctx context.Context, user string, f *findings) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckWait)
 	defer cancel()
-	revoked := r.refuses(ctx, backend.Login{Database: r.db.Own().Database, User: user}, f)
+	revoked := r.refuses(ctx, backend.Login{Database: r.db.Home(), User: user}, f)
 	if last := r.console.recall(user); revoked && last != nil && last.secret == f.secret {
 		r.console.byUser.CompareAndDelete(user, last)
 	}

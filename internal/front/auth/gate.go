@@ -33,6 +33,7 @@ import (
 // Database is what the gate needs of the pool.
 type Database interface {
 	Own() backend.Login
+	Home() string
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)
 	Down() bool

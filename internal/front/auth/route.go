@@ -83,7 +83,7 @@ func (g *Gate) add(index int, u Upstream) {
 
 func (g *Gate) route(name string, kind backend.Replication) destination {
 	if r := g.consoles[name]; r != nil && kind == backend.NoReplication {
-		return destination{realm: r, database: r.db.Own().Database, console: true}
+		return destination{realm: r, database: r.db.Home(), console: true}
 	}
 	if to, listed := g.routes[name]; listed {
 		return to

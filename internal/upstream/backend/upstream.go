@@ -52,12 +52,13 @@ type Upstream struct {
 	config     Config
 	log        *slog.Logger
 	target     atomic.Pointer[target]
-	generation atomic.Uint64        // written under mu
-	recoveries atomic.Uint64        // the same
-	blind      atomic.Bool          // a default of the proxy's own login hides whether the server is read-only
-	silent     atomic.Bool          // the primary has not answered that login in time, nor any since
-	away       atomic.Bool          // see vacate.go
-	checked    atomic.Pointer[Conn] // on which the latest check ran
+	generation atomic.Uint64          // written under mu
+	recoveries atomic.Uint64          // the same
+	blind      atomic.Bool            // a default of the proxy's own login hides whether the server is read-only
+	silent     atomic.Bool            // the primary has not answered that login in time, nor any since
+	away       atomic.Bool            // see vacate.go
+	refuge     atomic.Pointer[string] // the last that was used
+	checked    atomic.Pointer[Conn]   // on which the latest check ran
 	commits    commitNews
 
 	blindToLoss sync.Once // for a warning

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -14,21 +15,27 @@ import (
 var refuges = []string{"postgres", "template1"}
 
 const (
-	tryDatabaseSQL = `SELECT WHERE CASE WHEN set_config('lock_timeout', '1', true) IS NOT NULL
-THEN pg_catalog.pg_get_object_address('database', ARRAY[$1], '{}') IS NULL END`
+	tryDatabaseSQL = `SELECT CASE WHEN set_config('lock_timeout', '1', true) IS NOT NULL
+THEN (pg_catalog.pg_get_object_address('database', ARRAY[$1], '{}')).objid END`
 	// claimedSQL tells that lock from one on a catalog.
 	claimedSQL = `SELECT FROM pg_catalog.pg_lock_status() WHERE classid = 'pg_database'::regclass AND objid = $1 AND mode = 'AccessExclusiveLock'`
+	// copiedSQL finds the weaker lock of a copy, which no query can try. It reads all locks, so it is only for a pause.
+	copiedSQL = `SELECT FROM pg_catalog.pg_lock_status() WHERE classid = 'pg_database'::regclass AND objid = $1 AND mode = 'ShareLock'`
 
 	codeNoDatabase = "3D000"
 )
 
 // Vacates takes an Own backend, and reports whether all such must be closed, so as to hold up nobody who wants their database.
-func (u *Upstream) Vacates(ctx context.Context, c *Conn) (bool, error) {
+func (u *Upstream) Vacates(ctx context.Context, c *Conn, paused bool) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	_, err := c.QueryPrepared(ctx, tryDatabaseSQL, u.Own().Database)
+	found, err := c.QueryPrepared(ctx, tryDatabaseSQL, u.Own().Database)
 	if err == nil {
-		u.away.Store(false)
+		var copies [][]string
+		if paused {
+			copies, err = c.Query(ctx, copiedSQL, found[0][0])
+		}
+		u.away.Store(len(copies) > 0)
 	} else if wire.HasCode(err, wire.CodeLockTimeout) {
 		var claims [][]string
 		if claims, err = c.Query(ctx, claimedSQL, c.Defaults.database); len(claims) > 0 {
@@ -39,6 +46,17 @@ func (u *Upstream) Vacates(ctx context.Context, c *Conn) (bool, error) {
 		err = nil
 	}
 	return u.away.Load() || c.inRefuge, err
+}
+
+// Home returns the database in which the node's own logins are now.
+func (u *Upstream) Home() string {
+	own := u.Own().Database
+	if !u.away.Load() {
+		return own
+	} else if refuge := u.refuge.Load(); refuge != nil {
+		return *refuge
+	}
+	return refuges[slices.IndexFunc(refuges, func(name string) bool { return name != own })]
 }
 
 func (u *Upstream) leaveDatabase() {
@@ -62,6 +80,7 @@ func (u *Upstream) dialOwn(t *target, h host, dial func(*target) (*Conn, error))
 		}
 		if c, err = dial(&elsewhere); err == nil {
 			c.inRefuge = true
+			u.refuge.Store(&database)
 		}
 		if !isRefusal(err) {
 			return c, err

@@ -38,6 +38,11 @@ func (p Candidate) visit(login backend.Login, kind backend.Kind, exchange func(c
 	return exchange(ctx, conn)
 }
 
+// Stamp knows nothing, so that no earlier trial stands for a login.
+func (Candidate) Stamp(context.Context, string, string) (logins.Stamp, error) {
+	return logins.Stamp{}, nil
+}
+
 // Verify is as the pool's.
 func (p Candidate) Verify(ctx context.Context, login backend.Login, _ logins.Stamp) (admission logins.Admission, err error) {
 	var asksRules bool

@@ -62,16 +62,23 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if err := p.watchOrphans(conn); err != nil {
 		return due, err
 	}
-	if vacates, err := p.upstream.Vacates(p.ctx, conn); err != nil {
+	if err := p.Vacate(conn); err != nil {
 		return due, err
-	} else if vacates {
-		defer p.closeOwn()
 	}
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
 		return due, nil
 	}
 	next, err := p.takeCensus(conn)
 	return time.Now().Add(next), err
+}
+
+// Vacate lets conn finish its lease.
+func (p monitored) Vacate(conn *backend.Conn) error {
+	vacates, err := p.upstream.Vacates(p.ctx, conn, p.Paused())
+	if vacates && err == nil {
+		p.closeOwn()
+	}
+	return err
 }
 
 func (p *Pool) closeOwn() {

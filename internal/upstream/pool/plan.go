@@ -52,6 +52,8 @@ func (l *ledger) plan(r *request, now time.Time) move {
 		return move{action: reuse}
 	case !l.outage.AllowsDial(r.queue.kind == backend.Own, r.fresh, now), l.holdsDials(g), l.yields(g, now), r.fresh && g.holdsBack(now):
 		return move{action: stay}
+	case r.fresh && r.queue.kind == backend.Own && l.outage.Cause == nil && l.full.refused(r): // it only asks whether the server answers
+		return move{action: refuse, refusal: l.full.refusal}
 	case g.holdsBack(now):
 		m, _ := l.planRefused(r, now)
 		return m

@@ -176,6 +176,9 @@ func (p *Pool) Generation() uint64 { return p.upstream.Generation() }
 // Own returns the proxy's own login.
 func (p *Pool) Own() backend.Login { return p.upstream.Own() }
 
+// Home returns the database of that login, or the one that stands in for it.
+func (p *Pool) Home() string { return p.upstream.Home() }
+
 // Vouches reports whether the server may admit a login for who the proxy is, with no password.
 func (p *Pool) Vouches() bool { return p.upstream.Vouches() }
 
