@@ -151,8 +151,8 @@ func (n *node) newServer(cfg *config.Config) (err error) {
 		Session:     n.serveSession,
 		Replication: n.serveReplication,
 		Drain:       n.drainUpstreams,
-		Busy: func(ctx context.Context) bool {
-			return n.busy() || slices.Contains(askKin[bool](ctx, n.process, busyTopic, nil), true)
+		Load: func(ctx context.Context) listener.Load {
+			return slices.Max(append(askKin[listener.Load](ctx, n.process, loadTopic, nil), n.drainLoad()))
 		},
 	}, n.metrics, n.log)
 	return err
@@ -167,8 +167,13 @@ func (n *node) drainUpstreams(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-func (n *node) busy() bool {
-	return slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return u.sessions.Busy() })
+func (n *node) drainLoad() listener.Load {
+	if n.server.Clients() == 0 {
+		return listener.NoClient
+	} else if slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return u.sessions.Busy() }) {
+		return listener.SlowStatement
+	}
+	return listener.SomeClient
 }
 
 func (n *node) memoryNeed() (bytes int) {

@@ -73,7 +73,6 @@ type Manager struct {
 	shelf     prepared.Shelf
 
 	sharesUnproved atomic.Bool
-	serving        atomic.Int64  // the sessions that still take requests
 	copies         atomic.Uint64 // how many keptCopy have been parsed
 
 	mu       sync.Mutex
@@ -234,8 +233,19 @@ func (m *Manager) forgetUnusedCatalogs() {
 	}
 }
 
-// Busy reports whether any session may still run a statement.
-func (m *Manager) Busy() bool { return m.serving.Load() > 0 }
+// Busy reports whether any statement has been under way for long enough that its client may want to cancel it.
+func (m *Manager) Busy() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.sessions {
+		if state := s.state(); state == Active || state == Waiting || state == Merging {
+			if lasted, _ := s.published.activity.read(state); lasted >= pause {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
 

@@ -179,8 +179,6 @@ func (s *session) between() bool { return s.tx == wire.TxIdle && !s.midPipeline 
 
 // run serves requests until the session must end, and returns why.
 func (s *session) run() error {
-	s.m.serving.Add(1)
-	defer s.m.serving.Add(-1)
 	for {
 		var err error
 		if s.mayDock() {

@@ -6,7 +6,8 @@ Case: `wrong-statement-cannot-be-cancelled-in-a-drain`. Found by a model testing
 
 **Cause.** The drain began by closing the listener.
 
-**Fix.** The listener stays until no session of any of the node's processes takes requests. Logins get 57P03 meanwhile, as in a server's smart shutdown.
-It does not stay for the goodbyes, which take seconds in every drain: a balancer moves on by itself only from a closed port.
+**Fix.** The listener stays open, or is opened again, while a statement in any of the node's processes has lasted for 100 ms. Logins then get 57P03, as in a server's smart shutdown.
 
-**Cost.** While a transaction outlasts `drain-delay`, a new client gets 57P03 in place of a refused connection, and another program cannot bind the port. The HTTP port was always held so.
+**Tried first.** Keeping it open while any transaction was. That is so in every drain under load, just when the other clients connect again, and some drivers try their next host only after a closed port.
+
+**Cost.** While such a statement lasts, those drivers' logins fail. A cancel in a statement's first 100 ms may still find the port closed.

@@ -12,8 +12,10 @@ from rig import CONTROL, Query, Refused, expect, main, until
 def refuses(node):
     try:
         node.wire().close()
-    except (Refused, ConnectionError):
-        return True
+    except Refused as refusal:
+        return refusal.args[0].code == "57P03"
+    except ConnectionError:
+        pass
     return False
 
 
@@ -30,10 +32,12 @@ def case(site):
             node.wire(database="pgcarpool", timeout=120).must("UPGRADE")
         if not CONTROL:
             node.signal(signal.SIGTERM)
-            assert until(lambda node=node: refuses(node), 60)
-        with contextlib.suppress(ConnectionRefusedError):
-            client.cancel()
-        reply = client.read(timeout=60)
+            expect(until(lambda node=node: refuses(node), 60), "the draining node does not listen")
+        for _ in range(60):  # the port closes for a moment if the older process stalls
+            with contextlib.suppress(ConnectionRefusedError):
+                client.cancel()
+            if (reply := client.read(timeout=1)).errors:
+                break
         expect(reply.code == "57014", f"the statement was cancelled while it waited for a lock, and got {reply}")
         client.close()
         expect(CONTROL or node.process.wait(120) == 0, "the drain failed")
