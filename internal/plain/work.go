@@ -146,9 +146,7 @@ func (w *walk) noteCall(o *object, u use, args []argument) {
 		if f.Name != "current_setting" {
 			continue
 		}
-		other := func(name string) bool {
-			return hasHole(name) || !backend.IsCustom(name) || strings.HasPrefix(backend.FoldName(name), "pgcarpool.")
-		}
+		other := func(name string) bool { return hasHole(name) || !sqltext.IsClientsSetting(name) }
 		if k.note(w.where, ReadsCustom); len(args) == 0 || slices.ContainsFunc(args[0].value.scalar().alts, other) {
 			k.refuse(w.where, "reads a setting that may be built in")
 		}

@@ -124,8 +124,17 @@ func (b *builder) rules() (all []*catalog.Expression) {
 	return all
 }
 
-// A custom setting is part of the shape. A built-in one may be set otherwise for a flush.
-var customSetting = regexp.MustCompile(`current_setting\('[^'.]+\.[^']+'::text[,)]`)
+var namedSetting = regexp.MustCompile(`current_setting\('([^']+)'::text[,)]`)
+
+// clientsSettings counts e's reads of settings that are part of the shape.
+func clientsSettings(e *catalog.Expression) (n int) {
+	for _, read := range namedSetting.FindAllStringSubmatch(e.Text, -1) {
+		if sqltext.IsClientsSetting(read[1]) {
+			n++
+		}
+	}
+	return n
+}
 
 // foldsTimed reports whether e could fix, for a statement or a prepared plan, a result that is right for only one time or zone.
 func (b *builder) foldsTimed(e *catalog.Expression) bool {
@@ -155,7 +164,7 @@ func (b *builder) vetStored(e *catalog.Expression, sequences int) error {
 		return refuse("A subquery would not see the batch's earlier rows. Remove it.", "%s has a subquery", e.Place)
 	case e.Unknown != "":
 		return refuse("Write it with functions, operators, casts and CASE.", "%s has syntax that pgcarpool does not know: %s", e.Place, e.Unknown)
-	case b.calls(e, "current_setting") != len(customSetting.FindAllString(e.Text, -1)):
+	case b.calls(e, "current_setting") != clientsSettings(e):
 		return refuse("Read only custom settings, by a constant name.", "%s reads a setting", e.Place)
 	case draws != sequences || draws > 1 || draws > 0 && e.Lazy:
 		return refuse("Call nextval once, on a constant, in the column's own default.", "%s calls nextval in a way that cannot be followed", e.Place)

@@ -72,8 +72,7 @@ func (p *parser) call() *term {
 		p.expr.Sequences = append(p.expr.Sequences, sequence)
 		_ = p.accept("::", "regclass") || p.accept("::", "pg_catalog", ".", "regclass")
 	case name.Name == "current_setting":
-		// Built-in settings may differ on a flush's backend, as application_name does.
-		if !strings.Contains(p.nameArgument(name), ".") {
+		if !IsClientsSetting(p.nameArgument(name)) {
 			p.refuse(hintParameter, "current_setting reads a built-in setting")
 		}
 		p.accept("::", "text")
@@ -98,4 +97,11 @@ func (p *parser) nameArgument(function Name) string {
 	}
 	p.next()
 	return name
+}
+
+// IsClientsSetting reports whether a flush has the client's value of a setting. Built-in ones may differ there, as
+// application_name does, and the node's own hold other clients' values.
+func IsClientsSetting(name string) bool {
+	prefix, _, custom := strings.Cut(name, ".")
+	return custom && !strings.EqualFold(prefix, "pgcarpool")
 }
