@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -12,6 +13,23 @@ import (
 
 // isNewCustom reports whether a name is that of a custom setting which the client has not had.
 func (e *environment) isNewCustom(name string) bool { return backend.IsCustom(name) && !e.knows(name) }
+
+var foreignSetting = &plain.Verdict{Level: plain.Owner, Cause: plain.Cause{Object: "the session", Why: "has a setting with a name beyond ASCII, in an encoding other than UTF8"}}
+
+// noteForeignNames is for a client that has left UTF8, in which its settings' names were proved and are kept.
+func (s *session) noteForeignNames() {
+	l := s.link
+	if backend.FindParam(l.conn.Params(), "client_encoding") == "UTF8" {
+		return
+	}
+	names := slices.Concat(l.reach.Settings, l.reach.Locals)
+	for name := range s.settings.All() {
+		names = append(names, name)
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return !sqltext.IsASCII([]byte(name)) }) {
+		s.noteOwner(foreignSetting)
+	}
+}
 
 // presumed is the new custom settings that a lease's first commands are sure to make, for each that has yet to succeed.
 type presumed [][]string

@@ -94,6 +94,7 @@ func (s *session) collect() error {
 	if l.broken != nil {
 		return errBackendLost
 	}
+	s.noteForeignNames()
 	if s.holds&carry.Temporary != 0 { // no proof sees a temporary sequence
 		r.Kinds |= plain.Draws | plain.DrawsAny
 	}
