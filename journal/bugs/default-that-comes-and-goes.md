@@ -9,14 +9,17 @@
 **Fix.** The hash of a role's defaults includes the versions of their rows. If it has changed since the last dial and the values have not, the dial is repeated.
 If it has changed again, the backend serves one lease, so a job that keeps setting the same value starves nobody.
 
-**Cost.** One more login for each role after such a command, and after any change of another database's defaults.
+A role with no default at all that gets one and loses it again leaves no version. So each new backend also lists the settings whose source is a default, and its first role.
+If the catalog lacks one of them, the dial is repeated likewise.
 
-**Open.** A role with no default at all gets one and loses it again: that makes and deletes a row, and leaves no version
+**Cost.** One more login for each role after such a command, and after any change of another database's defaults. Each backend's login lists the settings once.
+
+**Open.** That misses a custom setting, and `transaction_timeout`, whose source the node's own query must overwrite
 (`wrong-default-that-comes-and-goes-stays-in-a-backend`). These were judged on paper:
 
 | Sign | Why not |
 |---|---|
-| The sources in `pg_settings` | A custom setting is listed nowhere, and the view costs each login a millisecond |
+| The shared count of rows that logins have read from the catalog | Every login of a role that has a default raises it |
 | The catalog's counters of changed rows | They arrive up to ten seconds late, so the wrong value would still be served meanwhile |
 | The backend's own count of rows read at its start | It is sent off and zeroed before the first query |
 | The dead index entry | The first scan that finds it dead hides it from later ones |
@@ -24,4 +27,4 @@ If it has changed again, the backend serves one lease, so a job that keeps setti
 The counters were then tried, as part of the hash. The case passes, since its commands come from sessions that end and so send their counts. With both from one session that stays, clients still
 got the value that had gone. It would also repeat every role's logins after a change to any one, so it was not kept.
 
-**Test.** `wrong-default-that-changes-and-changes-back-stays-in-a-backend`.
+**Test.** `wrong-default-that-changes-and-changes-back-stays-in-a-backend`, `wrong-built-in-default-that-comes-and-goes-stays-in-a-backend`.

@@ -18,27 +18,33 @@ type Defaults struct {
 	rewinds   uint64 // how often the node had seen it lose commits
 	superuser bool
 	set       Settings // by ALTER ROLE and ALTER DATABASE
+	strays    bool     // the backend that has read them had started with more
 	values    atomic.Pointer[values]
 }
 
 // values is what a backend had in effect at its start.
 type values struct {
-	settable  Settings // all that any user may set
-	protected Settings // extensions' settings that not every user may
+	settable  Settings // all that a later backend is given, if their defaults change
+	protected Settings // those of them, and of extensions' settings, that not every user may set
 }
 
-// valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it.
-const valuesSQL = `SELECT name, reset_val, context = 'user' FROM pg_catalog.pg_show_all_settings()
-WHERE context = 'user' OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
+// valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it. Two settings decide
+// whether triggers fire and rights are checked, so no backend is better than one with another value.
+const valuesSQL = `SELECT name, reset_val, settable, context <> 'user' FROM pg_catalog.pg_show_all_settings(),
+LATERAL (SELECT context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges')
+  OR context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')) s (settable)
+WHERE settable OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
 
 func readValues(rows [][]string) *values {
 	var settable, protected strings.Builder
 	for _, row := range rows {
-		pairs := &protected
+		pair := FoldName(row[0]) + "\x00" + row[1] + "\x00"
 		if row[2] == "t" {
-			pairs = &settable
+			settable.WriteString(pair)
 		}
-		pairs.WriteString(FoldName(row[0]) + "\x00" + row[1] + "\x00")
+		if row[3] == "t" {
+			protected.WriteString(pair)
+		}
 	}
 	return &values{settingsOf(settable.String()), settingsOf(protected.String())}
 }
@@ -84,7 +90,8 @@ func (d *Defaults) Identity() string {
 func (d *Defaults) AnyoneMaySet(settings Settings) bool {
 	v := cmp.Or(d.values.Load(), &values{})
 	for name := range settings.All() {
-		if _, settable := v.settable.Get(name); !settable {
+		_, protected := v.protected.Get(name)
+		if _, settable := v.settable.Get(name); !settable || protected {
 			return false
 		}
 	}
@@ -151,7 +158,7 @@ func (d *Defaults) ReadOnly() bool {
 const settingReadOnly = "default_transaction_read_only"
 
 // Restoring returns the startup parameters that make a login start with d, though its defaults are now current.
-// RESET then returns to d too. A setting that only a superuser may make cannot be restored.
+// RESET then returns to d too. A setting that the role may not make cannot be restored.
 func (d *Defaults) Restoring(current *Defaults) (params Settings) {
 	if d == nil || current == nil || d.set == current.set {
 		return Settings{}

@@ -49,7 +49,7 @@ CROSS JOIN pg_catalog.pg_get_object_address('database', ARRAY[pg_catalog.current
 LEFT JOIN pg_catalog.pg_db_role_setting s ON s.setrole IN (0, r.objid) AND s.setdatabase IN (0, d.objid)
 LEFT JOIN pg_catalog.unnest(s.setconfig) entry ON ` + inEffectSQL + ` ORDER BY s.setrole, s.setdatabase`
 
-const inspectColumns, valuesColumns = 12, 3
+const inspectColumns, valuesColumns, startedWithColumns = 12, 4, 2
 
 // errPooler is fatal because a pooler would hand each backend's settings and statements to other clients.
 var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the process ID of the login differs from pg_backend_pid(); " +
@@ -60,7 +60,7 @@ var ErrNotPrimary = errors.New("not a working primary")
 
 var errShape = errors.New("unexpected answer to the proxy's own query")
 
-func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
+func (c *Conn) inspect(t *target, startup Startup, withValues, keepsState bool) error {
 	sql := inspectSQL
 	if withValues = withValues && c.Startup == (Startup{}); withValues {
 		sql += ";" + valuesSQL
@@ -71,7 +71,7 @@ func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
 		err = c.discardAll()
 	}
 	if err == nil {
-		rows, err = c.insist(wire.AppendQuery(nil, sql))
+		rows, err = c.insist(wire.AppendQuery(nil, sql+";"+startedWithSQL))
 	}
 	if e, ok := errors.AsType[*wire.Error](err); ok && (e.Class() == "42" || e.Class() == "25" || e.Code == wire.CodeCancelled) {
 		// The role may not read these catalogs, or its timeouts are too short, which says nothing of the server.
@@ -97,11 +97,13 @@ func (c *Conn) inspect(t *target, withValues, keepsState bool) error {
 			c.Defaults.set = c.Defaults.set.With(name, value)
 		}
 	}
-	if slices.ContainsFunc(rows, func(row []string) bool { return len(row) != valuesColumns }) {
+	last := len(rows) - 1
+	if last < 0 || len(rows[last]) != startedWithColumns || slices.ContainsFunc(rows[:last], func(row []string) bool { return len(row) != valuesColumns }) {
 		return errShape
 	}
+	c.Defaults.noteStrays(rows[last], startup)
 	if withValues {
-		c.Defaults.values.Store(readValues(rows))
+		c.Defaults.values.Store(readValues(rows[:last]))
 	}
 	if c.Version, err = strconv.Atoi(row[2]); err == nil && withValues {
 		err = c.readIdentity()

@@ -93,7 +93,7 @@ func (u *Upstream) dialRoute(ctx context.Context, t *target, h host, login Login
 			if err := c.logIn(t, login, startup); err != nil {
 				return err
 			}
-			if err := c.inspect(t, kind == Internal, login.KeepsState); err != nil {
+			if err := c.inspect(t, startupOf(startup), kind == Internal, login.KeepsState); err != nil {
 				return err
 			}
 			_, c.blind = c.Defaults.set.Overlay(startupOf(startup).Settings()).Get(settingReadOnly)

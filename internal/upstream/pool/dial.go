@@ -174,7 +174,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	}
 	// Defaults that were set since may have had other values meanwhile. If that goes on, as when a job keeps
 	// setting them, each backend serves one lease.
-	if !g.key.own && d.assumed.Same(conn.Defaults) && d.roleHash != "" && d.roleHash != conn.RoleHash {
+	if !g.key.own && (conn.HasStrayDefault() || d.assumed.Same(conn.Defaults) && d.roleHash != "" && d.roleHash != conn.RoleHash) {
 		if s.spent = true; !r.repeated {
 			r.repeated = true
 			p.discharge(s)

@@ -1,0 +1,16 @@
+# A connected client got a newer default that needs a right
+
+**Partly open.** Case: `wrong-connected-client-gets-a-newer-privileged-default`. Found by a model that compared the manual with the promises.
+
+**How it showed.** After `ALTER ROLE .. SET session_replication_role = replica`, connected clients had that on each new backend, so their triggers and foreign keys were skipped.
+
+**Cause.** A new backend was given only those of a client's [old defaults](../login-defaults.md) that any role may set.
+
+**Fix.** It is given all that its role may set. `session_replication_role` and `lo_compat_privileges` are given in any case, since they decide what is stored. If the server refuses that, the client gets 42501.
+
+**Cost.** Such a change ends the older clients of a role without the right, once they need a new backend.
+
+**Open.** That role's clients still get other such defaults, as for logging and `temp_file_limit`: `wrong-connected-client-gets-a-default-that-it-may-not-set`.
+No login of the role can have the old value any more. The only other answer is to end all its clients whenever an operator turns logging on, which is worse.
+
+**Test.** The case.
