@@ -25,13 +25,17 @@ A hash of each row's OID and `xmin` shows any change of a row that is there befo
 | A function | A backend forgets all its lists of namesakes when any function changes (`CatCacheInvalidate`), and then scans again for a name that only the node asks for |
 | A range or base type | It comes with functions |
 | A composite type | It is a relation |
-| A domain | Its use scans for its checks, which still refutes |
+| A domain's check | A backend forgets all domains' checks when any constraint changes (`TypeCacheConstrCallback`), and then scans again for those of the five built-in domains |
+| A domain with no check of its own | It is found only by its name. That refutes, unless just one domain was read and it has a check |
 | An enum | It runs code only by a cast or an operator, whose reads still refute |
 | A schema | What was in it has been made or moved |
 
-The lists alone would not do: a commit is visible just before other backends hear of it, and no lock covers a function. In that instant a function that is both made and dropped could still go unseen, if both commits stall there for the rest of the transaction and its check.
+The lists alone would not do: a commit is visible just before other backends hear of it, and no lock covers a function.
+A function that is made and dropped by two commits that both stall there [shows by the drop's lock](bugs/stalled-commits-hid-a-function.md).
 
-With the comparison switched off, the test's changed body, overload and swapped schema each leaked a setting. Its swapped domain was refuted anyway.
+The built-in domains are not the node's alone. A transaction that reads them all behind the change would hide it. But it has then read six domains, so only five are explained.
+
+With the comparison switched off, the test's changed body, overload and swapped schema each leaked a setting. So did its hidden check without the bound of five, and its namesake without the rule on names.
 
 ## Numbers
 
@@ -44,5 +48,5 @@ One run each, on PostgreSQL 18 and four cores of a busy machine. The figures bef
 
 ## What it costs, and what remains
 
-Each such first use takes a round trip that scans `pg_namespace`, and `pg_proc` or `pg_type` if those were read. A catalog of over 16 MiB is not scanned, and the check is refuted as before.
-So it is after a first use of a domain: `hang-domain-for-each-tenant-refutes-each-first-check`. No sign was found of a cast that has come and gone.
+Each such first use takes a round trip that scans `pg_namespace`, and `pg_proc`, `pg_type` or `pg_constraint` and the lock table if those were read. A catalog of over 16 MiB is not scanned, and the check is refuted as before.
+So it is after a first use of over five domains at once, or of several beside a type's name: `hang-six-domains-for-each-tenant-refute-each-first-check`. No sign was found of a cast that has come and gone.

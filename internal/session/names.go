@@ -87,7 +87,7 @@ func (s *session) explainReads() {
 	}
 }
 
-// stampsHold reports whether the backend's other reads are of schemas, functions and types, and none of those has changed since movedAt.
+// stampsHold reports whether the backend's other reads are of schemas, functions, types and domains' checks, and none of those has changed since movedAt.
 // If not, the caller must advance that.
 func (s *session) stampsHold(others lease.Reads) bool {
 	l, own := s.link, op{hidden: true, asked: true}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
@@ -47,6 +48,7 @@ const manyTenants = `CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS
 CREATE TABLE touched (n int, at timestamptz) PARTITION BY LIST (n); CREATE TRIGGER touch BEFORE INSERT ON touched FOR EACH ROW EXECUTE FUNCTION touch();
 DO $$BEGIN FOR n IN 0..59 LOOP EXECUTE format($f$CREATE TABLE touched%s PARTITION OF touched FOR VALUES IN (%1$s);
 CREATE SCHEMA tenant%1$s; CREATE TABLE tenant%1$s.users (n int, at timestamptz);
+CREATE DOMAIN tenant%1$s.state AS text CHECK (VALUE <> ''); CREATE DOMAIN tenant%1$s.note AS text; CREATE TABLE tenant%1$s.jobs (s tenant%1$s.state, n tenant%1$s.note);
 CREATE FUNCTION tenant%1$s.one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
 CREATE TRIGGER touch BEFORE INSERT ON tenant%1$s.users FOR EACH ROW EXECUTE FUNCTION touch()$f$, n); END LOOP; END$$`
 
@@ -66,6 +68,8 @@ func TestFirstUsesOfSchemasFunctionsAndTypesRefuteNoCheck(t *testing.T) {
 			"SET LOCAL search_path = tenant%d; TABLE users",
 			"INSERT INTO tenant%d.users VALUES (1)",
 			"SELECT tenant%d.one()",
+			"INSERT INTO tenant%d.jobs VALUES ('a', 'b')",
+			"SELECT 'a'::tenant%d.state",
 			"INSERT INTO touched VALUES (%d)",
 		} {
 			s := tenantStage(t, pg)
@@ -87,16 +91,23 @@ func TestPassingChangeIsNotTakenForAFirstUse(t *testing.T) {
 		leaks = "RETURNS int LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('work_mem', '4321', false); RETURN 1; END$$"
 		plain = "RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
 		setUp = "CREATE SCHEMA good; CREATE SCHEMA bad; CREATE FUNCTION good.f(int8) " + plain + "; CREATE FUNCTION bad.f(int8) " + leaks +
-			"; CREATE DOMAIN good AS int; CREATE DOMAIN bad AS int CHECK (bad.f(1) = 1)"
+			"; CREATE DOMAIN good AS int; CREATE DOMAIN bad AS int CHECK (bad.f(1) = 1); CREATE TABLE goods (g good)"
+		addCheck, dropCheck = "ALTER DOMAIN good ADD CONSTRAINT c CHECK (bad.f(1) = 1) NOT VALID", "ALTER DOMAIN good DROP CONSTRAINT c"
+		// This has the backend read the checks of all built-in domains again.
+		hide = "SELECT NULL::information_schema.cardinal_number, NULL::information_schema.character_data, " +
+			"NULL::information_schema.sql_identifier, NULL::information_schema.time_stamp, NULL::information_schema.yes_or_no"
 		swap = "ALTER %[1]s good RENAME TO aside; ALTER %[1]s bad RENAME TO good; ALTER %[1]s aside RENAME TO bad"
 	)
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := script{undisturbed: true}.server(t, install)
 		for name, c := range map[string]struct{ sql, do, undo string }{
-			"body":     {"SELECT good.f(1)", "CREATE OR REPLACE FUNCTION good.f(int8) " + leaks, "CREATE OR REPLACE FUNCTION good.f(int8) " + plain},
-			"overload": {"SELECT good.f(1)", "CREATE FUNCTION good.f(int) " + leaks, "DROP FUNCTION good.f(int)"},
-			"schema":   {"SELECT good.f(1)", fmt.Sprintf(swap, "SCHEMA"), fmt.Sprintf(swap, "SCHEMA")},
-			"domain":   {"SELECT '1'::good", fmt.Sprintf(swap, "DOMAIN"), fmt.Sprintf(swap, "DOMAIN")},
+			"body":         {"SELECT good.f(1)", "CREATE OR REPLACE FUNCTION good.f(int8) " + leaks, "CREATE OR REPLACE FUNCTION good.f(int8) " + plain},
+			"overload":     {"SELECT good.f(1)", "CREATE FUNCTION good.f(int) " + leaks, "DROP FUNCTION good.f(int)"},
+			"schema":       {"SELECT good.f(1)", fmt.Sprintf(swap, "SCHEMA"), fmt.Sprintf(swap, "SCHEMA")},
+			"domain":       {"SELECT '1'::good", fmt.Sprintf(swap, "DOMAIN"), fmt.Sprintf(swap, "DOMAIN")},
+			"check":        {"INSERT INTO goods VALUES (1)", addCheck, dropCheck},
+			"hidden check": {"INSERT INTO goods VALUES (1)", addCheck, dropCheck},
+			"namesake":     {"SET LOCAL search_path = good, public; SELECT '1'::good", "CREATE DOMAIN good.good AS bad", "DROP DOMAIN good.good"},
 		} {
 			t.Run(name, func(t *testing.T) {
 				s := tenantStage(t, pg)
@@ -105,16 +116,38 @@ func TestPassingChangeIsNotTakenForAFirstUse(t *testing.T) {
 				for n := range 6 {
 					a.MustQuery(t, "SELECT bad.f(1), '1'::bad; RESET work_mem")
 					a.MustQuery(t, c.sql)
-					a.MustQuery(t, fmt.Sprintf("BEGIN; INSERT INTO tenant%d.users VALUES (tenant%[1]d.one()); COMMIT", n))
+					a.MustQuery(t, hide)
+					a.MustQuery(t, fmt.Sprintf("BEGIN; INSERT INTO tenant%d.users VALUES (tenant%[1]d.one()); SELECT 'a'::tenant%[1]d.state; COMMIT", n))
 				}
 				a.MustQuery(t, "BEGIN;"+c.sql)
 				s.behind.Exec(t, c.do)
 				a.MustQuery(t, "LOCK tenant0.users;"+c.sql)
-				s.behind.Exec(t, c.undo)
+				if s.behind.Exec(t, c.undo); name == "hidden check" {
+					a.MustQuery(t, "LOCK tenant1.users;"+hide)
+				}
 				a.MustQuery(t, "COMMIT")
 				expectValues(t, s.proxied.Dial(t), "SHOW work_mem", "4MB")
 				expectValues(t, a, "SHOW work_mem", "4321kB")
 			})
+		}
+	})
+}
+
+// A drop that is visible, but of which no backend has been told yet, has the same locks as one that is still open.
+func TestStampDoubtsADropThatIsNotOver(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := bareStage(t, script{undisturbed: true}.server(t, install))
+		s.behind.Exec(t, "CREATE FUNCTION f() RETURNS int RETURN 1; CREATE DOMAIN d AS int CONSTRAINT c CHECK (true)")
+		backend, dropper := s.behind.Dial(t), s.behind.Dial(t)
+		backend.MustQuery(t, "PREPARE stamp AS SELECT (same IS TRUE)::text FROM ("+lease.Stamp.SQL+") s (a, b, c, d, same)")
+		const stamp = "EXECUTE stamp(true, true, 1)"
+		backend.MustQuery(t, stamp)
+		for _, drop := range []string{"DROP FUNCTION f", "ALTER DOMAIN d DROP CONSTRAINT c"} {
+			expectValues(t, backend, stamp, "true")
+			dropper.MustQuery(t, "BEGIN;"+drop)
+			expectValues(t, backend, stamp, "false")
+			dropper.MustQuery(t, "ROLLBACK")
 		}
 	})
 }

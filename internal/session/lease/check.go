@@ -23,7 +23,7 @@ type Reads string
 // The OIDs of catalogs and their indexes.
 const (
 	pgClass, pgConstraint, pgProc, pgType, pgCast, pgOperator, pgNamespace = 1259, 2606, 1255, 1247, 2605, 2617, 2615
-	pgAuthid, membersIndex, domainChecksIndex                              = 1260, 2695, 2666
+	pgAuthid, membersIndex, domainChecksIndex, typeNamesIndex              = 1260, 2695, 2666, 2704
 )
 
 // catalogs are those from which a backend takes what it runs.
@@ -52,10 +52,11 @@ var (
 	readsSQL = countsSQL(blocks(catalogs...))
 
 	// othersSQL leaves out the reads of relations and their constraints. A domain's are found by an index of their own.
-	othersSQL = countsSQL(scans(domainChecksIndex) + ", " + blocks(catalogs[ofRelations:]...))
+	othersSQL = countsSQL(scans(domainChecksIndex) + ", " + each("pg_catalog.pg_stat_get_xact_tuples_fetched('%d')", []int{domainChecksIndex, typeNamesIndex}) +
+		", " + blocks(catalogs[ofRelations:]...))
 
-	// othersBlocksAt is where its counts of blocks begin.
-	othersBlocksAt = len(catalogs) + 1
+	// Where it counts domains, their checks and the types that were found by name, and where its counts of blocks begin.
+	domainsAt, checksAt, namedTypesAt, othersBlocksAt = len(catalogs), len(catalogs) + 1, len(catalogs) + 2, len(catalogs) + 3
 
 	// rolesSQL is not zero if the backend has read of roles since its counts were zeroed. Asking for any membership makes it
 	// read what has changed. A plan outlasts the revoking of a role that let it into a schema.

@@ -7,18 +7,34 @@ import (
 	"strings"
 )
 
-// A backend also reads schemas, functions and types when it first uses them. That is harmless if none has changed, even
+// A backend also reads schemas, functions, types and domains' checks when it first uses them. That is harmless if none has changed, even
 // for a moment. A row that outlasts its change has another xmin. One that has come and gone can have run code only by way of a
-// function, a relation, a cast, an operator or a domain's checks, and each of those shows. See journal/first-uses.md.
+// function, a relation, a cast, an operator or a domain, and each of those shows. See journal/first-uses.md.
 
-// stamped are the catalogs whose reads Stamps can explain, in the order of its columns.
+// stamped are the catalogs whose reads Stamps can explain, in the order of its columns. That of the domains' checks follows.
 var stamped = [...]int{pgNamespace, pgProc, pgType}
 
 // A backend forgets all its lists of namesakes when any function changes. So it is asked for a name that nobody else asks for.
 const (
 	namesakesIndex = 2691
-	askSQL         = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_function')"
+	askSQL         = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_function') IS NULL"
 )
+
+// It forgets all domains' checks when any constraint changes. So it is asked for those of the built-in domains. A client may have
+// read these again, but not all of them and another, if it has read those of only $3 domains.
+const askDomainsSQL = `(SELECT pg_catalog.int8ge(pg_catalog.count(*), $3) FROM pg_catalog.pg_type
+WHERE pg_catalog.int8gt($3, '0') AND oid OPERATOR(pg_catalog.>=) '12000'::pg_catalog.oid AND oid OPERATOR(pg_catalog.<) '16384'::pg_catalog.oid
+AND CASE WHEN pg_catalog.chareq(typtype, 'd') THEN pg_catalog.domain_in(NULL, oid, -1) IS NULL END)`
+
+// A commit is visible before other backends are told of it, but keeps its locks until they are. So unless a dropped
+// function or constraint is still locked, the backend has heard of all that its snapshot shows.
+var heardSQL = fmt.Sprintf(`CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE ($1 OR $2 OR pg_catalog.int8gt($3, '0'))
+AND (pg_catalog.oideq(classid, '%d') OR pg_catalog.oideq(classid, '%d')) AND pg_catalog.texteq(mode, 'AccessExclusiveLock')) THEN %s IS NULL END`, pgProc, pgConstraint, hearSQL)
+
+// withoutScan is true if a condition is, and the backend has known that without a scan of an index.
+func withoutScan(index int, condition string) string {
+	return "pg_catalog.int8eq(" + scans(index) + ", CASE WHEN " + condition + " THEN " + scans(index) + " END) IS TRUE"
+}
 
 // maxStamped is the size of a catalog from which its stamp would cost more than a refuted check.
 const maxStamped = 16 << 20
@@ -30,12 +46,13 @@ func stampSQL(wanted, catalog, rows string) string {
 		wanted, catalog, rows, maxStamped)
 }
 
-// Stamp gives Stamps, and then true if no function has changed since the backend last ran it. It must follow Names.
+// Stamp gives Stamps, and then true if no function or check has come and gone since the backend last ran it.
 var Stamp = Statement{14, "SELECT " + strings.Join([]string{
 	stampSQL("true", "pg_namespace", "true"),
 	stampSQL("$1", "pg_proc", "oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid"),
 	stampSQL("$2", "pg_type", "pg_catalog.oideq(typrelid, '0') AND pg_catalog.oidne(typarray, '0')"), // the others change with a relation or one of these
-	"pg_catalog.int8eq(" + scans(namesakesIndex) + ", CASE WHEN " + askSQL + " IS NULL THEN " + scans(namesakesIndex) + " END)",
+	stampSQL("pg_catalog.int8gt($3, '0')", "pg_constraint", "pg_catalog.oidne(contypid, '0')"),
+	"CASE WHEN " + heardSQL + " THEN LEAST(" + withoutScan(namesakesIndex, askSQL) + ", " + withoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
 }, ", ")}
 
 // StampArgs compares a backend's Reads of all but relations. It returns the arguments of Stamp, or nil if that cannot explain the difference.
@@ -44,24 +61,31 @@ func StampArgs(before, after Reads) (args []string) {
 	if before == "" || len(was) != len(is) {
 		return nil
 	}
-	for _, oid := range stamped {
-		i := othersBlocksAt + slices.Index(catalogs[ofRelations:], oid)
-		args, is[i] = append(args, strconv.FormatBool(was[i] != is[i])), was[i]
+	explain := func(i int) (rise int) {
+		from, _ := strconv.Atoi(was[i])
+		to, _ := strconv.Atoi(is[i])
+		is[i] = was[i]
+		return to - from
 	}
-	if !slices.Equal(was, is) {
+	for _, oid := range stamped {
+		args = append(args, strconv.FormatBool(explain(othersBlocksAt+slices.Index(catalogs[ofRelations:], oid)) != 0))
+	}
+	// A domain without a check of its own can come and go unseen, and run those of another. But it is found only by its name.
+	domains, checks, named := explain(domainsAt), explain(checksAt), explain(namedTypesAt)
+	if !slices.Equal(was, is) || domains < 0 || named != 0 && domains > min(checks, 1) {
 		return nil
 	}
-	return args[1:] // schemas are always stamped, since the node's own statements read them too
+	return append(args[1:], strconv.Itoa(domains)) // schemas are always stamped, since the node's own statements read them too
 }
 
 // Stamps has the latest stamp of each catalog that one backend has given.
-type Stamps [len(stamped)]string
+type Stamps [len(stamped) + 1]string
 
 // Take takes the row of Stamp, and reports whether all that it was asked for is as before.
 func (s *Stamps) Take(args, row []string) (same bool) {
 	same = row[len(s)] == "t"
 	for i := range s {
-		if i == 0 || args[i-1] == "true" {
+		if i == 0 || args[i-1] != "false" && args[i-1] != "0" {
 			same, s[i] = same && row[i] != "" && row[i] == s[i], row[i]
 		}
 	}

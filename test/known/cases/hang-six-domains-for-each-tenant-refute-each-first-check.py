@@ -1,6 +1,6 @@
-"""With a domain in each tenant's schema, a backend's first use of each costs a verification and a sweep.
+"""A transaction that is a backend's first use of over five domains costs a verification and a sweep.
 
-Control: the tenants share one domain.
+Control: the tenants share their domains.
 """
 
 from rig import CONTROL, expect, main
@@ -11,7 +11,9 @@ TENANTS = 100
 def case(site):
     server = site.postgres()
     for n in range(TENANTS):
-        server.sql(f"CREATE SCHEMA t{n}; CREATE DOMAIN t{n}.state AS text CHECK (VALUE <> ''); CREATE TABLE t{n}.job (state t{0 if CONTROL else n}.state)")
+        domains = "".join(f"CREATE DOMAIN t{n}.{name} AS text CHECK (VALUE <> '');" for name in "abcdef")
+        columns = ", ".join(f"{name} t{0 if CONTROL else n}.{name}" for name in "abcdef")
+        server.sql(f"CREATE SCHEMA t{n}; {domains} CREATE TABLE t{n}.job ({columns})")
     node = site.proxy(server)
     client = node.wire()
     for n in range(TENANTS):
