@@ -28,6 +28,8 @@ var (
 	zones = []string{"UTC", "Asia/Kolkata", "America/Los_Angeles"}
 )
 
+const timeTest = " WHERE x.made < now()"
+
 // tableMaker makes up one table of a mixture, and statements for it.
 type tableMaker struct {
 	*generator
@@ -112,7 +114,7 @@ func (m tableMaker) updateWithOwnValues(tp *template) {
 	if c := pick(g, g.columns); !c.unkeyed && g.chance(30) {
 		tp.conflict += fmt.Sprintf(" WHERE x.%s IS DISTINCT FROM %s", c.name, own(c))
 	} else if g.chance(15) {
-		tp.conflict += " WHERE x.made < now()"
+		tp.conflict += timeTest
 	}
 }
 
@@ -128,16 +130,11 @@ func mixture(makers []tableMaker) (inserts []insert, racy bool) {
 		forms[i] = form{m, m.template()}
 		racy = racy || m.indexes > 1 && strings.Contains(forms[i].conflict, "ON CONFLICT (")
 	}
-	// Zones share no flush, and between concurrent transactions this test of the time is a race, also directly.
-	oneZone := slices.ContainsFunc(forms, func(f form) bool { return strings.Contains(f.conflict, "< now()") })
 	for range 12 {
 		f := pick(g, forms)
 		tp := f.template
 		if g.chance(40) {
 			tp.session = append(slices.Clip(tp.session), "SET TimeZone = '"+pick(g, zones)+"'")
-		}
-		if oneZone {
-			tp.session = append(slices.Clip(tp.session), "SET TimeZone = 'America/Los_Angeles'")
 		}
 		if g.chance(25) {
 			tp.via = strings.Replace(tp.via, "B ", "B1 ", 1)
@@ -155,6 +152,20 @@ func (s *stage) mostlyGood(g *generator, inserts []insert) []insert {
 		return inserts[:1]
 	}
 	return kept[:min(len(kept), 8)]
+}
+
+// withoutTimeRace gives all clients the same settings, and so one flush, if any has the timeTest. Of two transactions that overlap, the
+// older can meet the younger's row and fail that test. It does so directly too, but the referee knows only serial orders.
+func withoutTimeRace(inserts []insert) []insert {
+	if !strings.Contains(fmt.Sprint(inserts), timeTest) {
+		return inserts
+	}
+	sets := func(step harness.Step) bool { return strings.Contains(step.String(), `Query String="SET `) }
+	inserts = slices.Clone(inserts)
+	for i, in := range inserts {
+		inserts[i].before = slices.Insert(slices.DeleteFunc(slices.Clone(in.before), sets), 0, harness.Query("SET TimeZone = 'America/Los_Angeles'"))
+	}
+	return inserts
 }
 
 func TestGeneratedMixtures(t *testing.T) { eachSeed(t, runMixtures) }
@@ -179,6 +190,7 @@ func runMixtures(t *testing.T, pg *harness.Postgres, seed uint64, y *tally) {
 		s.compare(inserts, false)
 		y.add(s.compare(inserts, false)) // the forms have had their studies
 		if !racy {
+			inserts := withoutTimeRace(inserts)
 			r := s.connect(s.proxied(), inserts)
 			s.play(r, func(r *round) {
 				s.abreast(r)
