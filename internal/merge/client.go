@@ -37,6 +37,7 @@ type Client struct {
 
 	row       row
 	result    Result
+	lastPlace *place                   // of its last statement, if any
 	firstUses map[uint64]time.Duration // by the ID of each shape that runs code
 
 	// The current statement.
@@ -68,7 +69,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 // If mayBlock is false, Start returns at once, and the session may follow Progress before it calls Finish.
 func (c *Client) Start(r *Request, mayBlock bool) {
 	now := c.engine.now()
-	c.request, c.waiter.noBlock = r, !mayBlock
+	c.request, c.waiter.noBlock, c.lastPlace = r, !mayBlock, nil
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)
 	t, err := c.findFirst(r)
 	if err != nil {
@@ -162,7 +163,7 @@ const (
 func (c *Client) attempt() {
 	if c.row.ranAlone = false; c.row.unit != nil {
 		c.attemptUnit()
-	} else if under, v := c.admit(); v != nil && c.fill(&c.row, under, v) {
+	} else if under, v := c.admit(); v != nil && c.fill(&c.row, under, v) && c.awaitTurn(v.plan.TimedKey) {
 		c.park(v)
 	}
 }

@@ -75,6 +75,7 @@ type Engine struct {
 	stats     statsLog
 	passed    passedLog
 	switches  switches
+	spacing   spacing
 	credit    atomic.Int64 // see chargeForSwitch
 
 	// schemaChanged is when DDL last passed through this node.
@@ -96,6 +97,7 @@ func (e *Engine) connect(s server) {
 
 func newEngine(config Config, reg prometheus.Registerer, log *slog.Logger) *Engine {
 	e := &Engine{config: config, log: log, metrics: newMetrics(reg), began: time.Now()}
+	e.spacing.byKey = map[seriesKey]*series{}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(e.ctx)
 	cancel()

@@ -184,6 +184,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
 	for _, r := range group.Rows {
+		r.place.noteSent()
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
 		// Its guards cannot be inline, and a flush that fails costs more than their round trip.

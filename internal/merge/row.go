@@ -19,7 +19,8 @@ type row struct {
 	arena     []byte
 	waiter    *waiter // the client's; it never changes
 
-	unit      *unit // if it is the first of one
+	unit      *unit  // if it is the first of one
+	place     *place // if its key has a rounded time
 	scope     unique.Handle[scope]
 	shape     *shape
 	binding   *plan.Binding
@@ -61,6 +62,9 @@ type attempt struct {
 // giveBack returns the row, whose outcome is set, to its client.
 func (r *row) giveBack() {
 	w := r.waiter
+	if r.place != nil && r.place.endAttempt(r.outcome == Committed && r.Fate == flush.Stored, r.isDuplicate()) {
+		r.outcome = replan
+	}
 	r.returned.Store(true)
 	w.bell.ring()
 }
@@ -140,6 +144,10 @@ func (r *row) setBack() bool {
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
 	r.blockedAt, r.lockedAt = 0, 0
+	if r.place != nil {
+		r.place.leave()
+		r.place = nil
+	}
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

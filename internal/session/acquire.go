@@ -84,6 +84,9 @@ func (s *session) acquire(n need) *wire.Error {
 	if s.tx = tx; e != nil {
 		return e
 	}
+	if n.class == pool.Replay || n.class == pool.Waiter {
+		s.merger.KeepDistance()
+	}
 	if s.setRunning(s.link.conn); s.cancelled.Load() { // it came during the set-up, and went to no backend
 		s.discard()
 		return errCancelled()

@@ -10,6 +10,6 @@ Cases: `loss-backdated-rows-land-behind-a-closed-rollup`, `loss-backdated-rows-o
 
 **Fix.** No row gets a time from before its transaction.
 
-**Cost.** The first bug is open again.
+**Cost.** The first bug needed another fix.
 
 **Test.** None of its own: the code that backdated rows is gone.

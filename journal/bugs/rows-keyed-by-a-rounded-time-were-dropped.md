@@ -6,8 +6,25 @@ Cases: `loss-rows-keyed-by-a-rounded-clock-timestamp-are-dropped`, `loss-rows-ke
 
 **Cause.** A row got its time when its flush ran, and not when it was sent.
 
-**Still open.** Such inserts merge, and a row that its batch skips runs again alone. That now holds for `clock_timestamp()` too, and an upsert whose conflict key has it passes through.
-But rows that run again, or have waited for backends, start together and can meet. So can explicit transactions: `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
+In each case a direct connection dropped at most 2 rows, and a node 25 to 94. A direct row has its time before it waits for the lock or the standby.
+
+**Fix.** `merge/spacing.go`. Rows that agree in the rest of such a key form a series. One that came at least a grain after the last parks only once that has been sent for a grain and a margin.
+It holds no backend meanwhile, and does not wait for the other's commit. The margin is half of what the row had to spare, so a backlog shrinks. Rows that came within a grain are not held.
+A held row that is a duplicate all the same is sent again, up to four times, if another of its series was stored or running meanwhile. One with a repeat within its grain is not, since the key may be there to drop such repeats.
+A row that goes to its session books a start once it has its backend.
+
+The first build decided on sending again when the client collected its answer. A docked client does that on the dock's goroutines, which must not wait, and 100 clients on 100 devices hung the node. It is now decided before the row is given back.
+
+**Cost.** 200 rows of one device took 0.8 s after a pause, in place of 0.2 s; under a key in seconds each takes a second. With 100 pgbench clients and a key in milliseconds, on four shared cores, one run each:
+
+| Devices | Inserts a second before | After |
+|---|---|---|
+| 1 | 3,600 | 3,400 |
+| 100 | 11,500 | 11,100 |
+| Each its own | 15,600 | 16,100 |
+
+**Still open.** The node knows the key only of a single row that it has planned. Units and explicit transactions keep no distance: `loss-units-keyed-by-a-rounded-time-meet-after-a-pause`, `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`.
+Spacing what passes through by its table is the third attempt below. Nor do rows on different nodes keep one. A row that its session runs cannot be sent again: behind a table's lock, 4 of 200 once got 23505.
 
 | Attempt | Why it went |
 |---|---|
@@ -17,4 +34,4 @@ But rows that run again, or have waited for backends, start together and can mee
 | Keep rows that agree in the rest of the key out of one flush (not built) | One device would get a row for each commit, and flushes that overlap would still meet |
 | Put such rows a whole grain apart, and hold the flush for the clock (not built) | Other flushes, other nodes and rows that pass through use the same milliseconds meanwhile. The node cannot choose the time of `clock_timestamp()`, nor read the grain of any expression |
 
-**Test.** The cases are kept as open ones. `TestRowsKeyedByATimeMergeAndAreStored` covers rows that differ in the rest of the key.
+**Test.** `TestRowsThatCameApartGetNoEqualKeys`, `TestGrainOfATimedKey` and those in `merge/spacing_test.go`. The four cases count collisions, so they are not kept.

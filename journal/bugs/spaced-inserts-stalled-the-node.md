@@ -8,6 +8,6 @@ Cases: `hang-spaced-inserts-fall-to-300-a-second-and-stall-all-reads`, `hang-hou
 
 **Fix.** The spacing is deleted, and such inserts merge again. An upsert that lists its conflict columns ignores indexes with an expression, which the server never selects for it.
 
-**Cost.** The first bug is open again.
+**Cost.** The first bug needed another fix.
 
 **Test.** `TestRowsKeyedByATimeMergeAndAreStored`, `TestUpsertOfARoundedTimeMergesBesideAComputedKey` and the third case. The others measure speed, so they are not kept.

@@ -138,10 +138,10 @@ type Sequence struct {
 // Key is a unique or exclusion index of the table or of a partition.
 type Key struct {
 	Constraint string
-	Columns    []string // all that it reads, in its own order
-	Plain      bool     // equal values in those columns are what it refuses in the whole table, and it can find them
-	Exact      bool     // it is Plain, or would be without its condition
-	Computed   bool     // it has an expression
+	Columns    []string    // all that it reads, in its own order
+	Plain      bool        // equal values in those columns are what it refuses in the whole table, and it can find them
+	Exact      bool        // it is Plain, or would be without its condition
+	Computed   *Expression // all of its expressions, if it has any
 }
 
 // ForeignKey is a foreign key from the table.

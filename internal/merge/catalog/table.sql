@@ -142,7 +142,7 @@ WITH RECURSIVE named AS (
          (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END),
          (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END)
 ), keys AS (
-  SELECT pg_catalog.min(indexrelid) AS oid, name, exact, whole, computed, columns FROM (
+  SELECT pg_catalog.min(indexrelid) AS oid, name, exact, whole, pg_catalog.min(tree) AS tree, columns FROM (
     SELECT indexrelid,
       CASE WHEN own THEN (
         SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')) END AS name,
@@ -155,13 +155,13 @@ WITH RECURSIVE named AS (
               WHERE oid = (SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) own(base)))
           FROM pg_catalog.pg_opclass WHERE oid = indclass[i])
            OR indcollation[i] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum = indkey[i])) AS exact,
-      indpred IS NULL AS whole, indexprs IS NOT NULL AS computed,
+      indpred IS NULL AS whole, indexprs::text AS tree,
       ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped
           AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
         ORDER BY pg_catalog.array_position(indkey::int2[], attnum), attnum) AS columns
     FROM indexes WHERE indisunique OR indisexclusion) k
-  GROUP BY name, exact, whole, computed, columns
+  GROUP BY name, exact, whole, tree IS NULL, columns
 )
 SELECT pg_catalog.json_build_object(
   'oid', t.oid::int8,
@@ -219,7 +219,10 @@ SELECT pg_catalog.json_build_object(
     SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
     FROM expressions ORDER BY place, attnum, tree),
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c' ORDER BY oid),
-  'keys', ARRAY(SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'computed', computed, 'columns', columns) FROM keys ORDER BY oid),
+  'keys', ARRAY(
+    SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns,
+      'computed', CASE WHEN tree IS NOT NULL THEN pg_catalog.json_build_object('tree', tree) END)
+    FROM keys ORDER BY oid),
   'foreignKeys', ARRAY(
     SELECT (
       SELECT pg_catalog.json_build_object(

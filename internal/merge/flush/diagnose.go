@@ -48,6 +48,9 @@ func abortsCommit(e *wire.Error) bool {
 	return e.Code == wire.CodeLockTimeout || e.Code == codeLimit || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
 }
 
+// IsDuplicate reports whether a key has refused a row.
+func IsDuplicate(e *wire.Error) bool { return e.Code == codeUnique || e.Code == codeExclusion }
+
 func isLockWait(e *wire.Error) bool {
 	return e.Code == wire.CodeLockTimeout || e.Code == wire.CodeDeadlock
 }
@@ -168,7 +171,7 @@ func (p *program) remedy(e *wire.Error, failure *batch.Failure, at *step) bool {
 	s := p.shaped(p.rows[failure.First].Form.Shape)
 	var guards []plan.Guards // the cheapest first
 	switch {
-	case e.Code == codeUnique, e.Code == codeExclusion:
+	case IsDuplicate(e):
 		s.Guards.noteRace()
 		keys := s.Plan.KeysNamed(e.Field(wire.FieldConstraint))
 		if s.Guards.repeated.Or(uint32(keys)); at.encoding == Copy && s.copiesNewKeys() {

@@ -169,6 +169,9 @@ func (r *Row) ParentKey() uint64 {
 	return r.hash(^p.Table.OID, p.ParentSlots)
 }
 
+// SeriesKey returns a hash of the rest of a key, or zero if that has a NULL.
+func (r *Row) SeriesKey(key plan.TimedKey) uint64 { return r.hash(r.table().facts.OID, key.Rest) }
+
 // reset gives the row the fate that it has unless the server says otherwise.
 func (r *Row) reset(fate Fate) {
 	sequences := r.Form.Shape.Plan.Sequences

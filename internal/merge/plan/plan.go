@@ -71,6 +71,7 @@ type Plan struct {
 	OncePerKey bool
 	// KeyGrain is the microseconds to which that key rounds a timestamp, or zero.
 	KeyGrain int64
+	TimedKey TimedKey
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
@@ -227,6 +228,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")
 	}
 	b.orderKey()
+	b.buildTimedKey()
 	b.plan.Searched = b.searchedSlots()
 	b.buildCopy()
 	b.buildInUnit()

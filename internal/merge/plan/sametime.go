@@ -135,7 +135,7 @@ func (b *builder) seesConflictKey() bool {
 	}
 	conditional := conflict.Columns == nil && conflict.Constraint == "" // key then has the condition's columns too
 	return len(key) > 0 && len(b.plan.Keys) == 1 && !slices.ContainsFunc(b.Table.Keys, func(k catalog.Key) bool {
-		if k.Computed && conflict.Columns != nil { // a list of columns selects no such index
+		if k.Computed != nil && conflict.Columns != nil { // a list of columns selects no such index
 			return false
 		}
 		return within(k.Columns, key) && (!k.Exact || conditional && !within(sent, k.Columns))

@@ -1,0 +1,73 @@
+package merge
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// startsAfterStall returns when the rows of one series start, if they come so far apart and none can start in the first second.
+func startsAfterStall(t *testing.T, rows int, apart time.Duration, start func(*place)) (starts []time.Duration) {
+	t.Helper()
+	starts = make([]time.Duration, rows)
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{began: time.Now(), spacing: spacing{byKey: map[seriesKey]*series{}}}
+		var clients sync.WaitGroup
+		for i := range rows {
+			time.Sleep(apart)
+			p := &place{engine: e, bell: &bell{absentSession{}, make(chan struct{}, 1)}, grain: time.Millisecond, arrived: e.now()}
+			p.join()
+			clients.Go(func() {
+				defer p.leave()
+				time.Sleep(time.Second - e.now())
+				start(p)
+				starts[i] = e.now()
+				time.Sleep(100 * time.Millisecond) // a slow commit
+				p.endAttempt(true, false)
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+		if synctest.Wait(); len(e.spacing.byKey) > 0 {
+			t.Error("the series has outlasted its rows")
+		}
+	})
+	slices.Sort(starts)
+	return starts
+}
+
+func startInFlush(p *place) {
+	for !p.mayStart() {
+		<-p.bell.rung
+	}
+	p.noteSent()
+}
+
+func expectApart(t *testing.T, starts []time.Duration) {
+	t.Helper()
+	for i, start := range starts[1:] {
+		if start-starts[i] < time.Millisecond {
+			t.Fatalf("rows start at %v and %v", starts[i], start)
+		}
+	}
+}
+
+func TestSeriesStartsApartAndCatchesUp(t *testing.T) {
+	const rows, apart = 1000, 5 * time.Millisecond
+	starts := startsAfterStall(t, rows, apart, startInFlush)
+	if expectApart(t, starts); starts[rows-1] > rows*apart+time.Microsecond {
+		t.Errorf("the last row starts only at %v", starts[rows-1])
+	}
+}
+
+func TestRowsWithBackendsStartApart(t *testing.T) {
+	expectApart(t, startsAfterStall(t, 24, 5*time.Millisecond, func(p *place) { time.Sleep(p.book()) }))
+}
+
+func TestRowsThatCameTogetherDoNotWait(t *testing.T) {
+	if last := slices.Max(startsAfterStall(t, 1000, 900*time.Microsecond, startInFlush)); last != time.Second {
+		t.Errorf("the last row starts only at %v", last)
+	}
+}
