@@ -63,14 +63,23 @@ func (w Watch) Join(other Watch) {
 	}
 }
 
-// SQL returns expressions of which one changes whenever such a row is made, changed or dropped.
+// unversioned has what a plan holds of a catalog's row, and what can change while the row stays and the server keeps the plan.
+var unversioned = map[string]string{
+	"pg_class":    ", pg_catalog.has_schema_privilege(relnamespace, 'USAGE')",
+	"pg_operator": ", pg_catalog.has_schema_privilege(oprnamespace, 'USAGE')",
+	"pg_proc":     ", pg_catalog.has_schema_privilege(pronamespace, 'USAGE'), pg_catalog.has_function_privilege(oid, 'EXECUTE')",
+	"pg_type": ", pg_catalog.has_schema_privilege(typnamespace, 'USAGE'), ARRAY(SELECT xmin FROM pg_catalog.pg_enum" +
+		" WHERE enumtypid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_type.oid, typelem, typbasetype]) ORDER BY oid::pg_catalog.int8)",
+}
+
+// SQL returns expressions of which one changes whenever such a row is made, changed or dropped, or the role gains or loses its use.
 func (w Watch) SQL() (expressions []string) {
 	for s, values := range w {
 		array := "{" + strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ",") + "}"
 		expressions = append(expressions, fmt.Sprintf(
-			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.%s WHERE %s OPERATOR(pg_catalog.=) ANY (%s)"+
+			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin%s) FROM pg_catalog.%s WHERE %s OPERATOR(pg_catalog.=) ANY (%s)"+
 				" AND oid::pg_catalog.int8 OPERATOR(pg_catalog.>=) %d%s ORDER BY oid::pg_catalog.int8)",
-			s.table, s.column, sqltext.QuoteLiteral(array), FirstUserOID, s.condition))
+			unversioned[s.table], s.table, s.column, sqltext.QuoteLiteral(array), FirstUserOID, s.condition))
 	}
 	slices.Sort(expressions)
 	return expressions

@@ -12,6 +12,6 @@ Cases: `leak-merged-call-keeps-a-revoked-schema`, `leak-merged-look-up-keeps-a-r
 
 **Cost.** Two more round trips for each drop, and a Parse for each flush with code. Plain inserts pay only a new stamp on a backend that also runs code.
 
-**Left open.** For up to a second, a client that ran the statement before the change can meet another's plan of a branch that it had not yet taken itself.
+That left [branches that a client had not yet taken](call-took-anothers-plan-of-a-branch.md).
 
 **Test.** The cases, and `TestFlushKeepsNoPlanThatItsClientWouldMakeAnew`.

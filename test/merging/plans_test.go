@@ -59,6 +59,43 @@ func TestFlushKeepsNoPlanThatItsClientWouldMakeAnew(t *testing.T) {
 	})
 }
 
+// The client has run the function before the change, but only another has taken its branch.
+func TestFlushKeepsNoPlanOfABranchPastAChange(t *testing.T) {
+	const schema = `CREATE ROLE {staff}; CREATE ROLE {app} LOGIN IN ROLE {staff}; CREATE SCHEMA hr; GRANT USAGE ON SCHEMA hr TO {staff};
+		CREATE TABLE hr.pay (k int PRIMARY KEY, v int); CREATE TABLE secret (LIKE hr.pay INCLUDING ALL); INSERT INTO secret VALUES (1, 9);
+		ALTER TABLE secret ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secret TO {staff} USING (true);
+		CREATE TYPE state AS ENUM ('active'); CREATE TABLE u (s state); CREATE TABLE t (v int); GRANT ALL ON t, u, secret, hr.pay TO PUBLIC;
+		CREATE FUNCTION hr.rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'; CREATE DOMAIN hr.amount AS int;
+		CREATE FUNCTION raised() RETURNS int LANGUAGE sql AS 'SELECT 1'; REVOKE ALL ON FUNCTION raised FROM PUBLIC; GRANT ALL ON FUNCTION raised TO {staff};
+		CREATE FUNCTION add(taken bool) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN IF taken THEN %s; END IF; INSERT INTO t VALUES (n); RETURN n; END$$`
+	const revoke = "REVOKE {staff} FROM {app}"
+	eachNamed(t, map[string]struct{ branch, change string }{
+		"a table's schema":    {"SELECT v INTO n FROM hr.pay WHERE k = 1", revoke},
+		"a function's schema": {"n := hr.rate()", revoke},
+		"a type's schema":     {"n := 1::hr.amount", revoke},
+		"an inlined function": {"n := raised()", revoke},
+		"a policy":            {"SELECT v INTO n FROM secret WHERE k = 1", revoke},
+		"a label":             {"INSERT INTO u VALUES ('active')", "ALTER TYPE state RENAME VALUE 'active' TO 'old'"},
+	}, func(t *testing.T, c struct{ branch, change string }) {
+		t.Parallel()
+		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+			named := newRoleNames()
+			s := bareStage(t, pg.NewDatabase(t, named(fmt.Sprintf(schema, c.branch))), fewBackends...)
+			add := func(taken string) rowMaker {
+				return func(int) harness.Step { return harness.Extended("SELECT add($1)", taken) }
+			}
+			role := named("{app}")
+			direct, first, other := s.dial(s.direct, role), s.crowd(s.proxied().As(role, ""), 1), s.crowd(s.proxied().As(role, ""), 1)
+			first.clients[0].Rewrite = normalise
+			direct.Do(add("f")(0))
+			first.warm(add("f"))
+			other.warm(add("t"))
+			s.direct.Exec(t, named(c.change))
+			harness.Compare(t, direct, first.clients[0], add("t")(0))
+		})
+	})
+}
+
 // Alone, a search by the whole key locks one partition. With all of thousands, the server's lock table would fill.
 func TestSearchOfAPartitionedTableLocksOnePartition(t *testing.T) {
 	eachNamed(t, map[string]string{

@@ -97,6 +97,13 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 	if err := n.readReached(s.Query, t, relations); err != nil {
 		return "", err
 	}
+	t.watchTypes(watch)
+	for _, reached := range n.Reached {
+		reached.watchTypes(watch)
+		for _, same := range reached.SamePolicies() {
+			conditions = append(conditions, " AND "+same)
+		}
+	}
 	digest := "pg_catalog.concat(" + strings.Join(watch.SQL(), ", ") + ")"
 	value, err := s.Evaluate(digest)
 	if err != nil {
@@ -107,6 +114,13 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 		return "", cmp.Or(err, ErrChanging)
 	}
 	return digest + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(value) + strings.Join(slices.Sorted(slices.Values(conditions)), ""), nil
+}
+
+// watchTypes adds those of t's columns, whose labels a function may spell without naming them.
+func (t *Table) watchTypes(watch catalog.Watch) {
+	for _, c := range t.Columns {
+		watch.Types(catalog.ByOID(c.Type))
+	}
 }
 
 const triggerOID = 2279
