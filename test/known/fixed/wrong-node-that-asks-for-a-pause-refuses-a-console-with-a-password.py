@@ -27,7 +27,7 @@ def case(site):
     new.start()
     if not until(lambda: "PAUSE the node" in node.get("/readyz")[1]):
         raise RuntimeError(node.get("/readyz"))
-    done = subprocess.run([f"{PGBIN}/psql", "-X", node.url("proxy", "pgcarpool", "pw"), "-c", "PAUSE"], capture_output=True, text=True)
+    done = subprocess.run([f"{PGBIN}/psql", "-X", node.url("proxy", "pgcarpool", "pw"), "-c", "PAUSE"], capture_output=True, text=True, check=False)
     expect(done.returncode == 0, f"PAUSE: {done.stderr}")
 
 
