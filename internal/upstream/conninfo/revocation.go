@@ -22,6 +22,9 @@ func checkRevocation(chain []*x509.Certificate, path string) error {
 		return err
 	}
 	first, _ := pem.Decode(text)
+	if first != nil && !endsAtRoot(chain) {
+		return fmt.Errorf("%s cannot be checked, since sslrootcert lacks the root above %q", path, chain[len(chain)-1].Subject)
+	}
 	for i, c := range chain {
 		switch covered, revoked := findInLists(text, c, chain[min(i+1, len(chain)-1)]); {
 		case revoked:
@@ -31,6 +34,11 @@ func checkRevocation(chain []*x509.Certificate, path string) error {
 		}
 	}
 	return nil
+}
+
+func endsAtRoot(chain []*x509.Certificate) bool {
+	last := chain[len(chain)-1]
+	return slices.Equal(last.RawIssuer, last.RawSubject)
 }
 
 //nolint:staticcheck // the newer parser refuses lists of version 1, which openssl writes by default

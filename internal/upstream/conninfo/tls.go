@@ -98,6 +98,9 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Cer
 		return nil, errors.New("the certificate's key usage or Netscape type is not that of a server")
 	}
 	intermediates := x509.NewCertPool()
+	if roots != nil { // libpq follows a chain past those that are not roots
+		intermediates = roots.Clone()
+	}
 	for _, c := range chain[1:] {
 		intermediates.AddCert(c)
 	}
@@ -105,7 +108,7 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Cer
 	if chains = slices.DeleteFunc(chains, hasWeakKey); err == nil && len(chains) == 0 {
 		err = fmt.Errorf("a certificate has an RSA key of less than %d bits", leastRSA)
 	}
-	return chains, err
+	return chains[max(0, slices.IndexFunc(chains, endsAtRoot)):], err
 }
 
 var netscapeType = asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}
