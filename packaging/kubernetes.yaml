@@ -72,7 +72,10 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/pgcarpool/config, readOnly: true}
             - {name: secret, mountPath: /etc/pgcarpool/secret, readOnly: true}
+            - {name: state, mountPath: /state}
       volumes:
+        - name: state
+          emptyDir: {}
         - name: config
           configMap: {name: pgcarpool}
         - name: secret

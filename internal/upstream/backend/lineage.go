@@ -105,6 +105,9 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if err := c.readResumed(); err != nil {
 		return err
 	}
+	if err := u.readSeal(c); err != nil {
+		return err
+	}
 	switch {
 	case u.config.Standby && c.lineage.timeline != 0: // it has been promoted during the login
 		return notStandby{}

@@ -142,7 +142,10 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 		u.electing.Lock()
 		defer u.electing.Unlock()
 		if u.Generation() == began {
-			err = u.announce(ctx, Appointment{c.place(), c.server.started})
+			next := Appointment{c.place(), c.server.started}
+			if err = u.announce(ctx, next); err == nil {
+				u.enter(next)
+			}
 		}
 	}
 	u.mu.Lock()
@@ -228,6 +231,9 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	rows, err := c.QueryPrepared(ctx, "SELECT "+writableSQL+", "+LoadedSQL)
 	if err == nil && !u.config.Standby {
 		err = u.followHistory(ctx, c)
+	}
+	if err == nil {
+		err = u.renewSeal(ctx, c)
 	}
 	switch {
 	case err == nil && c.Generation != u.Generation():

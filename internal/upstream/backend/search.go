@@ -69,6 +69,11 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		return nil, split
 	}
 	answers := u.ask(ctx, &s, login)
+	for _, a := range answers {
+		if a.conn != nil && s.primary == (identity{}) && u.outdated(a.conn, answers) {
+			s.outdated = append(s.outdated, a.address)
+		}
+	}
 	best, err := s.choose(answers)
 	for _, a := range answers {
 		if a.conn != nil && a.conn != best.conn {
@@ -117,6 +122,7 @@ type search struct {
 
 	inherited, follows bool
 	former             []Place
+	outdated           []string // the addresses that the register speaks against
 	rivals             Rivals
 	kept               position
 	alive              time.Time
@@ -199,14 +205,14 @@ func isRefusal(err error) bool {
 
 var (
 	errSplit  = errors.New("upstream lists writable servers of different clusters")
-	errAlien  = fmt.Errorf("it is not known to be of this node's cluster; to move there on purpose, %w", ErrNeedsPause)
+	errAlien  = fmt.Errorf("it is not known to be of this node's cluster; to move there on purpose, %w or restart it", ErrNeedsPause)
 	errRival  = errors.New("it is of another cluster, and may have taken writes beside the primary" + toReplace)
 	errCopy   = errors.New("it has not been promoted, and has run beside the primary or lacks commits of it" + toReplace)
 	errFormer = fmt.Errorf("this node has left it, and it has not been promoted since; if it is the primary after all, %w", ErrNeedsPause)
 )
 
 // ErrNeedsPause matches a dial's error if a paused node would have taken one of the hosts.
-var ErrNeedsPause = errors.New("PAUSE the node or restart it")
+var ErrNeedsPause = errors.New("PAUSE the node")
 
 const toReplace = "; if it is to take over, take the primary's host out of upstream, or restart the node"
 
@@ -247,11 +253,13 @@ func (s *search) objection(a answer) error {
 	switch c := a.conn; {
 	case !s.atHome(a) && !s.MayMove:
 		return errAlien
+	case slices.Contains(s.outdated, a.address) && !s.MayMove:
+		return errOutdated
 	case s.atPrimary(a), c.server.started == s.primary.started:
 	case !s.atHome(a) && s.listed && (slices.Contains(s.rivals.Writable, a.address) || slices.Contains(s.rivals.Late, a.address) && c.born.Before(s.alive)):
 		return errRival
 	case !s.atHome(a), c.lineage.timeline == 0, c.lineage.timeline > s.home.timeline:
-	case !s.MayMove && slices.Contains(s.former, c.place()):
+	case !s.MayMove && !c.sealed && slices.Contains(s.former, c.place()):
 		return errFormer
 	case s.listed && (c.lineage.timeline < s.home.timeline || c.born.Before(s.alive) || c.resumed.lacks(s.kept)):
 		return errCopy

@@ -64,6 +64,7 @@ type Upstream struct {
 	blindToLoss sync.Once // for a warning
 	dead        sync.Map  // the addresses whose latest dial has timed out
 	herald      Herald
+	register    register
 	electing    sync.Mutex // held from the announcement of a new primary to its enrolment
 
 	mu        sync.Mutex
@@ -77,6 +78,7 @@ type Upstream struct {
 	appointed *Appointment // the only server to use; nil if this process chooses
 	replayed  string       // where its last recovery ended
 	history   history
+	seal      seal
 	first     int   // the host to try first
 	split     error // why no primary may be chosen at all
 

@@ -79,7 +79,7 @@ func Read(text string) (*Info, error) {
 	}
 	info.Database = cmp.Or(o["dbname"], info.User)
 	info.DirectTLS, info.ChannelBinding = o["sslnegotiation"] == "direct", cmp.Or(o["channel_binding"], "prefer")
-	info.password, info.passfile = o["password"], cmp.Or(o["passfile"], inHome(".pgpass"))
+	info.password, info.passfile = o["password"], cmp.Or(o["passfile"], InHome(".pgpass"))
 	info.Hosts, err = o.hosts()
 	return info, err
 }
@@ -155,8 +155,8 @@ func (o options) vet() error {
 	return nil
 }
 
-// inHome returns "" if there is no home directory.
-func inHome(name string) string {
+// InHome returns "" if there is no home directory.
+func InHome(name string) string {
 	if home, err := os.UserHomeDir(); err == nil {
 		return filepath.Join(home, name)
 	}

@@ -12,7 +12,7 @@ import (
 // addService adds the values of the service from the first file that has it. libpq's last resort is a folder
 // that is fixed when it is built, so here that takes PGSYSCONFDIR.
 func (o options) addService() error {
-	paths := []string{cmp.Or(o["servicefile"], ifPresent(inHome(".pg_service.conf")))}
+	paths := []string{cmp.Or(o["servicefile"], ifPresent(InHome(".pg_service.conf")))}
 	if folder := os.Getenv("PGSYSCONFDIR"); folder != "" {
 		paths = append(paths, ifPresent(filepath.Join(folder, "pg_service.conf")))
 	}

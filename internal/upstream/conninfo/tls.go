@@ -17,7 +17,7 @@ import (
 
 // tlsFor returns how to encrypt a connection to a host, and whether it may do without.
 func (o options) tlsFor(host string) (config *tls.Config, optional bool, err error) {
-	mode, rootFile := cmp.Or(o["sslmode"], "prefer"), cmp.Or(o["sslrootcert"], ifPresent(inHome(".postgresql/root.crt")))
+	mode, rootFile := cmp.Or(o["sslmode"], "prefer"), cmp.Or(o["sslrootcert"], ifPresent(InHome(".postgresql/root.crt")))
 	direct := o["sslnegotiation"] == "direct"
 	switch {
 	case rootFile == "system":
@@ -56,7 +56,7 @@ func (o options) tlsFor(host string) (config *tls.Config, optional bool, err err
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			chains, err := verifyChain(state.PeerCertificates, roots)
 			if err == nil && roots != nil {
-				err = checkRevocation(chains[0], inHome(".postgresql/root.crl"))
+				err = checkRevocation(chains[0], InHome(".postgresql/root.crl"))
 			}
 			if err != nil || mode != "verify-full" {
 				return err
@@ -68,8 +68,8 @@ func (o options) tlsFor(host string) (config *tls.Config, optional bool, err err
 }
 
 func (o options) clientCertificates() ([]tls.Certificate, error) {
-	key := cmp.Or(o["sslkey"], inHome(".postgresql/postgresql.key"))
-	file := cmp.Or(o["sslcert"], ifPresent(inHome(".postgresql/postgresql.crt")))
+	key := cmp.Or(o["sslkey"], InHome(".postgresql/postgresql.key"))
+	file := cmp.Or(o["sslcert"], ifPresent(InHome(".postgresql/postgresql.crt")))
 	if file == "" || o["sslcertmode"] == "disable" {
 		return nil, nil
 	}

@@ -23,7 +23,7 @@ def case(site):
     if not CONTROL:
         node.process.kill()
         node.process.wait()
-        node.wait = False
+        node.wait, node.env["XDG_STATE_HOME"] = False, f"{site.dir}/empty"
         node.start()
         until(node.ready, 5)
     new.start()

@@ -4,7 +4,9 @@ Who meets it: an ordinary fault, with an old primary that nobody fences. libpq's
 Control: the node is not restarted.
 """
 
-from rig import CONTROL, HOST, expect, main, until
+import contextlib
+
+from rig import CONTROL, HOST, Refused, expect, main, until
 
 
 def case(site):
@@ -21,8 +23,16 @@ def case(site):
     if not CONTROL:
         node.process.kill()
         node.process.wait()
-        node.start().sql("INSERT INTO payment VALUES (1)")
+        node.wait = False
+        node.start()
+        assert until(lambda: node.ready() or "PAUSE" in node.get("/readyz")[1], 60)
+        with contextlib.suppress(Refused):
+            node.sql("INSERT INTO payment VALUES (1)")
     expect(not old.sql("TABLE payment"), "the node confirmed a row that only the old primary has")
+    new.start()
+    expect(until(node.ready, 60), "the node does not take the true primary")
+    node.sql("INSERT INTO payment VALUES (2)")
+    expect(new.sql("TABLE payment"), "the true primary lacks the row")
 
 
 main(case)

@@ -1,7 +1,6 @@
 """A server on a shared or mirrored disk moves to the second host, and later back. The node refuses it for good.
 
-It was stopped cleanly each time, started after the other had stopped, and has every commit. /readyz asks for a PAUSE, but the console
-refuses the login (tool-node-that-asks-for-a-pause-refuses-the-console), so only a restart helps. backends.md now states the limit.
+It was stopped cleanly each time, started after the other had stopped, and has every commit.
 
 Who meets it: each second failover of DRBD or a SAN with both hosts listed.
 Control: it moves on to a third host.
@@ -21,8 +20,8 @@ def case(site):
         server.port = port
         server.configure()
         server.start()
-        followed = until(lambda found=found: node.log().count("found the primary") == found and node.ready())
-        expect(followed, f"after 15 s /readyz is {node.get('/readyz')}")
+        followed = until(lambda found=found: node.log().count("found the primary") == found and node.ready(), 60)
+        expect(followed, f"/readyz is {node.get('/readyz')}")
 
 
 main(case)

@@ -1,0 +1,16 @@
+# What a node knows of the primary when it starts
+
+**Problem.** A node starts, one listed host takes writes, and another does not answer. The first may be the primary beside a dead standby, or an old primary beside its stopped successor.
+A promotion leaves no trace on the old server, so no query tells the two apart.
+
+| Option | Outcome |
+|---|---|
+| Wait until every host has answered or is off the list | Rejected on paper. It is the only rule that is safe with an empty disk. But a dead standby and any restart of a node would then stop all writes until an operator came |
+| Wait, unless the server was promoted since its start | Rejected on paper. The dead standby still stops the node, and so does a dead old primary after the next restart of the new one |
+| Ask the other nodes | Rejected on paper. Nodes find each other through the primary, so this one would meet only those that had erred too |
+| **Note each primary on disk** | Chosen. A restart then loses nothing that the node knew of its own moves |
+
+The file is named after the cluster, so nodes may share a folder, and one that is left over harms no other cluster. It only ever speaks against a server that the node has left, an older timeline, or a rival of the noted primary.
+So a node that has missed a failover starts as before. A folder that cannot be written costs a warning, since the released unit and image have none.
+
+**What remains.** A node with an empty disk, or one that was down throughout the failover, takes an old primary that alone answers, as libpq does: `loss-new-node-takes-an-old-primary-that-alone-answers`.
