@@ -23,6 +23,9 @@ func startupParams(t *target, login Login, further Settings, silence time.Durati
 	params := maps.Collect(further.All())
 	maps.Copy(params, silenceParams(silence))
 	maps.Copy(params, socketCheck)
+	if t.standby { // a backend tells of a promotion only after its next statement
+		params[settingReadOnly] = "on"
+	}
 	for name, value := range t.params {
 		delete(params, FoldName(name))
 		params[name] = value

@@ -5,7 +5,6 @@ Control: the standby is not promoted.
 """
 
 import threading
-import time
 
 from rig import CONTROL, expect, main
 
@@ -17,10 +16,9 @@ def case(site):
         standby = primary.backup(standby=True).start()
         client = site.proxy(standby, "--standby").wire()
         assert client.query("INSERT INTO t VALUES (0)").code == "25006"
-        promotion = threading.Timer(0.5, (lambda: None) if CONTROL else standby.promote)
+        promotion = threading.Thread(target=None if CONTROL else standby.promote)
         promotion.start()
-        deadline = time.monotonic() + 4
-        while time.monotonic() < deadline and client.query("INSERT INTO t VALUES (1)").end == "I":
+        while promotion.is_alive() and client.query("INSERT INTO t VALUES (1)").end == "I":
             pass
         promotion.join()
         expect(not standby.sql("TABLE t"), f"the new primary has {standby.value('SELECT count(*) FROM t')} rows")
