@@ -10,6 +10,6 @@ Case: `leak-namesake-of-the-sample-look-up-decides-who-gets-in`. Found by a mode
 
 **Tried.** Testing only the function's owner would leave the schema's owner a race between the test and the call.
 
-**Cost.** A query for each name, at each look-up. A function in `public` of a database that an application's role owns must move. Where the catalogs are withheld from the node's role, nothing is tested. A namesake for a call with other arguments than a bare `$1` is refused only if it is there at the test, so the schema must be closed to others.
+**Cost.** A query for each name, at each look-up. A function in `public` of a database that an application's role owns must move. Two gaps were [closed later](auth-query-was-not-always-vetted.md).
 
 **Tests.** `TestNoRoleReplacesTheLookUp`.

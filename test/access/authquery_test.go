@@ -16,6 +16,9 @@ func TestNoRoleReplacesTheLookUp(t *testing.T) {
 		"for a computed argument": {
 			"SELECT public.stored(lower($1))", "GRANT CREATE ON SCHEMA public TO app", "CREATE FUNCTION public.stored(text)", "57P03", "57P03",
 		},
+		"for one that is yet to come": {
+			"SELECT public.stored(lower($1))", "GRANT CREATE ON SCHEMA public TO PUBLIC", "CREATE FUNCTION public.to_be_renamed(text)", "57P03", "57P03",
+		},
 		"the schema's owner": {
 			"SELECT public.stored($1)", "ALTER DATABASE postgres OWNER TO app", "DROP FUNCTION public.stored; CREATE FUNCTION public.stored(name)", "57P03", "57P03",
 		},
@@ -30,6 +33,19 @@ func TestNoRoleReplacesTheLookUp(t *testing.T) {
 			expectLogin(t, "the superuser", s.admin.As("postgres", "mine").Via(proxy.Addr), c.superuser)
 			expectLogin(t, "the role itself", s.app.Via(proxy.Addr), c.app)
 		})
+	}
+}
+
+func TestLookUpIsVettedOrRefusedWhereACatalogIsWithheld(t *testing.T) {
+	s := oneSite(t, "CREATE ROLE carpool LOGIN PASSWORD 'pw'; CREATE SCHEMA own; GRANT USAGE ON SCHEMA own TO carpool",
+		"CREATE FUNCTION own.stored(name) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT rolpassword FROM pg_authid WHERE rolname = $1'")
+	proxy := harness.StartProxy(t, s.admin.As("carpool", "pw").URL(), "--auth-query", "SELECT own.stored($1)")
+	for catalog, want := range map[string]string{"pg_database": "ok", "pg_proc": "57P03", "pg_class": "57P03", "pg_namespace": "57P03"} {
+		s.exec(t, "REVOKE SELECT ON "+catalog+" FROM PUBLIC")
+		expectLogin(t, "without "+catalog, s.app.Via(proxy.Addr), want)
+		s.exec(t, "ALTER SCHEMA own OWNER TO app")
+		expectLogin(t, "in a client's schema, without "+catalog, s.app.Via(proxy.Addr), "57P03")
+		s.exec(t, "ALTER SCHEMA own OWNER TO postgres; GRANT SELECT ON "+catalog+" TO PUBLIC")
 	}
 }
 

@@ -13,20 +13,39 @@ import (
 // The operator's query runs with the node's rights and decides who gets in. So each function and relation that it names must be
 // out of other roles' reach: its owner and its schema's, who could replace it, must be able to read passwords or to act as the node anyway.
 
-// meaningsSQL takes a schema or nothing, and a name. For each such object it gives the schema, whether it is out of reach, and the type of a lone argument.
-const meaningsSQL = `SELECT quote_ident(nspname), (
-  SELECT bool_and(pg_has_role(r, SESSION_USER, 'MEMBER') OR has_column_privilege(r, 'pg_authid', 'rolpassword', 'SELECT') OR has_table_privilege(r, 'pg_shadow', 'SELECT'))
-  FROM unnest(array_replace(ARRAY[owner, nspowner], 'pg_database_owner'::regrole::oid, (SELECT datdba FROM pg_database WHERE datname = current_database()))) r), argument
-FROM pg_namespace n JOIN (
-  SELECT pronamespace, proowner, CASE WHEN pronargs = 1 THEN format_type(proargtypes[0], -1) END FROM pg_proc WHERE proname = $2
+// meaningsSQL takes a schema or nothing, and a name. For each such object it gives the schema, whether it is out of reach,
+// the type of a lone argument, and whether others may create in the schema. Its gap is for the database's owner.
+const meaningsSQL = `SELECT quote_ident(nspname), NOT EXISTS (SELECT FROM unnest(ARRAY[owner, nspowner]) grantee, ` + outsiderSQL + `), argument,
+  EXISTS (SELECT FROM aclexplode(nspacl), ` + outsiderSQL + ` AND privilege_type = 'CREATE')
+FROM (SELECT %s) d (dba), pg_namespace n JOIN (
+  SELECT pronamespace, proowner, CASE WHEN pronargs = 1 AND provariadic = 0 THEN format_type(proargtypes[0], -1) END FROM pg_proc WHERE proname = $2
   UNION ALL SELECT relnamespace, relowner, NULL FROM pg_class WHERE relname = $2) objects (schema, owner, argument) ON n.oid = schema
 WHERE $1::name IN ('', nspname)`
+
+// outsiderSQL keeps a grantee that could gain by changing the look-up. Zero is PUBLIC.
+const outsiderSQL = `coalesce(nullif(grantee, ` + anyOwnerSQL + `), dba) r WHERE CASE WHEN r = 0 THEN true ELSE NOT (
+  pg_has_role(r, SESSION_USER, 'MEMBER') OR has_column_privilege(r, 'pg_authid', 'rolpassword', 'SELECT') OR has_table_privilege(r, 'pg_shadow', 'SELECT')) END`
+
+const (
+	ownerSQL    = "datdba FROM pg_database WHERE datname = current_database()"
+	anyOwnerSQL = "'pg_database_owner'::regrole::oid" // which is an outsider
+)
+
+func (l *liveAuthority) meanings(name sqltext.Name) (rows [][]string, err error) {
+	for _, owner := range []string{ownerSQL, anyOwnerSQL} {
+		if rows, err = l.db.QueryOwn(context.Background(), fmt.Sprintf(meaningsSQL, owner), name.Schema, name.Name); !wire.HasCode(err, "42501") {
+			return rows, err
+		}
+	}
+	return nil, fmt.Errorf("cannot tell who may replace %s; let %q read pg_proc, pg_class and pg_namespace: %w", name, l.db.Own().User, err)
+}
 
 // mention is a name in the query that may be a function's or a relation's.
 type mention struct {
 	sqltext.Name
 	start int
 	sure  bool // it is no column
+	call  bool
 	param int  // the end of $1, if that is its whole list of arguments
 }
 
@@ -45,7 +64,7 @@ func mentionsIn(query string) (mentions []mention) {
 		}
 		ahead := lexer
 		call, argument := lexer.Is(token, "("), ahead.Next()
-		if m.sure = m.sure || call; call && argument.Kind == sqltext.Param && ahead.Is(ahead.Next(), ")") {
+		if m.call, m.sure = call, m.sure || call; call && argument.Kind == sqltext.Param && ahead.Is(ahead.Next(), ")") {
 			m.param = argument.End
 		}
 		mentions = append(mentions, m)
@@ -62,10 +81,8 @@ func (l *liveAuthority) safeQuery() (string, error) {
 		copied = at
 	}
 	for _, m := range mentionsIn(l.query) {
-		meanings, err := l.db.QueryOwn(context.Background(), meaningsSQL, m.Schema, m.Name.Name)
-		if wire.HasCode(err, "42501") { // only a superuser can withhold those catalogs
-			return l.query, nil
-		} else if err != nil {
+		meanings, err := l.meanings(m.Name)
+		if err != nil {
 			return "", err
 		}
 		if m.sure && m.Schema != "" && len(meanings) == 0 {
@@ -84,6 +101,8 @@ func (l *liveAuthority) safeQuery() (string, error) {
 		} else if len(safe) < len(meanings) {
 			return "", fmt.Errorf("%s or its schema belongs to a role that may not read passwords and is no member of %q; move it to a schema of a superuser's",
 				m.Name, l.db.Own().User)
+		} else if m.call && safe[0][3] == "t" {
+			return "", fmt.Errorf("other roles may create a namesake of %s; revoke CREATE on the schema %s from them", m.Name, safe[0][0])
 		}
 	}
 	return sql.String() + l.query[copied:], nil

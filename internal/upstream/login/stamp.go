@@ -70,18 +70,26 @@ const (
 // CodeBadEncoding is the server's answer to a look-up of a name that is not valid text.
 const CodeBadEncoding = "22021"
 
-// guarded is the columns of a stamp that need a right to a catalog. Without it they are NULL.
-var guarded = [...]struct{ catalog, query string }{
-	{"pg_database", `SELECT ROW(oid, xmin, datconnlimit) FROM pg_catalog.pg_database WHERE datname = r.database`},
-	{"pg_database", `SELECT pg_catalog.to_jsonb(d) ->> 'dathasloginevt' FROM pg_catalog.pg_database d WHERE datname = r.database`},
-	{"pg_roles", `SELECT ROW(oid, rolsuper, rolcanlogin, rolreplication, rolconnlimit, rolvaliduntil) FROM pg_catalog.pg_roles WHERE oid = r.objid`},
-	{"pg_roles", `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
+// guarded is the columns of a stamp that need a right. Without it they are NULL.
+var guarded = [...]struct{ right, query string }{
+	{mayRead("pg_database"), `SELECT ROW(oid, xmin, datconnlimit) FROM pg_catalog.pg_database WHERE datname = r.database`},
+	{mayRead("pg_database"), `SELECT pg_catalog.to_jsonb(d) ->> 'dathasloginevt' FROM pg_catalog.pg_database d WHERE datname = r.database`},
+	{mayRead("pg_roles"), `SELECT ROW(oid, rolsuper, rolcanlogin, rolreplication, rolconnlimit, rolvaliduntil) FROM pg_catalog.pg_roles WHERE oid = r.objid`},
+	{mayRead("pg_roles"), `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
 FROM pg_catalog.pg_roles WHERE oid = r.objid`},
-	{"pg_auth_members", `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)
+	{mayRead("pg_auth_members"), `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)
 SELECT coalesce(pg_catalog.jsonb_object_agg(role::pg_catalog.regrole::pg_catalog.text,
   ARRAY[role::pg_catalog.text, pg_catalog.pg_has_role(r.objid, role, 'USAGE')::pg_catalog.text]), '{}') FROM above WHERE role <> r.objid`},
-	{"pg_authid", `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
-	{"pg_authid", `SELECT xmax = 0 FROM pg_catalog.pg_authid WHERE oid = r.objid`},
+	{mayRead("pg_authid"), `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
+	{mayRead("pg_authid"), `SELECT xmax = 0 FROM pg_catalog.pg_authid WHERE oid = r.objid`},
+	{
+		"pg_catalog.has_function_privilege('pg_catalog.pg_show_all_file_settings()', 'EXECUTE')",
+		`SELECT pg_catalog.count(error) > 0 AND NOT pg_catalog.bool_or(applied) FROM pg_catalog.pg_show_all_file_settings()`,
+	},
+}
+
+func mayRead(catalog string) string {
+	return "pg_catalog.has_table_privilege('pg_catalog." + catalog + "', 'SELECT')"
 }
 
 // readable says which of guarded the proxy's own user may read.
@@ -97,7 +105,7 @@ func (r readable) sql() string {
 			column.query = "NULL"
 		}
 		values.WriteString(", (" + column.query + ")")
-		rights.WriteString(", pg_catalog.has_table_privilege('pg_catalog." + column.catalog + "', 'SELECT')")
+		rights.WriteString(", " + column.right)
 	}
 	return `SELECT ` + backend.RoleHashSQL + `, pg_catalog.current_setting('scram_iterations', true), ` + backend.LoadedSQL + values.String() + rights.String() +
 		` FROM (SELECT pg_catalog.to_regrole(pg_catalog.quote_ident($1))::pg_catalog.oid, $2::pg_catalog.name) r (objid, database)`
@@ -109,7 +117,8 @@ type Stamps struct {
 	Reloads *Reloads
 	Log     *slog.Logger
 
-	readable  atomic.Value // as the latest stamp found
+	readable  atomic.Value  // as the latest stamp found
+	untraced  atomic.Uint64 // the reloads that may have gone unseen
 	warning   sync.Once
 	triggered sync.Map // of the databases that had a login trigger at their latest stamp
 }
@@ -136,9 +145,11 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 		return Stamp{}, err
 	}
 	row, values := rows[0], rows[0][openColumns:]
-	s.Reloads.NoteText(row[2])
+	if s.Reloads.NoteText(row[2]); values[7] == "t" { // a reload would apply pg_hba.conf, and leave no trace
+		s.untraced.Add(1)
+	}
 	stamp := Stamp{
-		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load()},
+		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load() + s.untraced.Load()},
 		Role:   row[0], Triggered: values[1] == "true", Validity: Validity(values[3]), Password: values[5], Settled: values[6] == "t",
 	}
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16
@@ -150,7 +161,7 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 	return stamp, nil
 }
 
-// learn keeps what a stamp's row says of the right to each catalog.
+// learn keeps what a stamp's row says of each right.
 func (s *Stamps) learn(row []string) (r readable) {
 	for i := range r {
 		r[i] = row[openColumns+len(guarded)+i] == "t"

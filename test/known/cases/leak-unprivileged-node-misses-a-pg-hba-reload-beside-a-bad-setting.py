@@ -1,6 +1,6 @@
 """postgresql.conf has a misspelt setting. A reload still applies pg_hba.conf, which now rejects a role, but the node admits new logins of it from its cache.
 
-Who meets it: an operator's slip, for at most login-cache.
+Who meets it: an operator's slip, for at most login-cache, where the node's role may not run pg_show_all_file_settings().
 Control: no misspelt setting.
 """
 
@@ -16,8 +16,8 @@ def refused(endpoint):
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE ROLE app LOGIN")
-    node = site.proxy(server)
+    server.sql("CREATE ROLE app LOGIN; CREATE ROLE carpool LOGIN")
+    node = site.proxy(server.url("carpool"), "--login-cache", "1m")
     earlier = node.wire("app")
     earlier.must("SELECT current_user")
     with open(f"{server.data}/pg_hba.conf", "w") as file:
