@@ -27,3 +27,7 @@ The log also grows by hint bits. With checks half a second apart, that ended a c
 So a node also checks as soon as its work pauses.
 
 What cannot be told: a server at the same address and timeline is taken for a restart, unless it lacks what a check has seen. A restored one that has since run more transactions than it lost passes that test.
+
+## Where libpq does the same
+
+Once an address of a name has answered as a standby, libpq 15 and 18 go on to the next host, and not to that name's next address. They wait `connect_timeout` at a dead host that is listed ahead of the primary, and never tell clusters apart.

@@ -59,24 +59,26 @@ func redirectable(t *testing.T, s site) (*harness.Proxy, func(url string, more .
 }
 
 func TestReloadAddsAHostAndKeepsTheOneInUse(t *testing.T) {
-	s := oneSite(t)
-	standby := startStandby(t, s)
-	proxy, reload := redirectable(t, s)
-	c := s.app.Via(proxy.Addr).Dial(t)
-	c.MustQuery(t, "BEGIN; "+insert)
-	for url, mention := range map[string]string{hostsURL(standby.Addr): "PAUSE first", s.app.URL(): "UPGRADE"} {
-		expect(t, "the refusal says "+mention, strings.Contains(reload(url).String(), mention), true)
-	}
-	expect(t, "the reload failed", reload(hostsURL(standby.Addr, s.Addr)).Failed(), false)
-	expect(t, "a new client", value(s.app.Via(proxy.Addr).Dial(t), where), s.Addr)
-	c.MustQuery(t, "COMMIT")
+	eachFooting(t, func(t *testing.T, f footing) {
+		s := oneSite(t)
+		standby := startStandby(t, s)
+		f.prepare(t, s)
+		proxy, reload := redirectable(t, s)
+		c := s.app.Via(proxy.Addr).Dial(t)
+		c.MustQuery(t, "BEGIN; "+insert)
+		for url, mention := range map[string]string{hostsURL(standby.Addr): "PAUSE first", s.app.URL(): "UPGRADE"} {
+			expect(t, "the refusal says "+mention, strings.Contains(reload(url).String(), mention), true)
+		}
+		expect(t, "the reload failed", reload(hostsURL(standby.Addr, s.Addr)).Failed(), false)
+		expect(t, "a new client", value(s.app.Via(proxy.Addr).Dial(t), where), s.Addr)
+		c.MustQuery(t, "COMMIT")
 
-	awaitCheck(t, s.admin)
-	awaitStandby(t, s)
-	harness.Must(t, s.Shutdown())
-	harness.Must(t, standby.Promote(t.Context()))
-	proxy.AwaitLog(t, "timeline=2")
-	expect(t, "the host in use", value(c, where), standby.Addr)
+		f.settle(t, s)
+		harness.Must(t, s.Shutdown())
+		harness.Must(t, standby.Promote(t.Context()))
+		proxy.AwaitLog(t, "timeline=2")
+		f.expectRow(t, "the host in use", c.Query(where), standby.Addr)
+	})
 }
 
 func TestReloadInAPauseMovesToAnotherCluster(t *testing.T) {

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,15 +11,15 @@ import (
 )
 
 func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
-	eachSite(t, func(t *testing.T, s site) {
+	eachFailover(t, func(t *testing.T, s site, f footing) {
 		standby, stranger := startStandby(t, s), harness.StartPostgres(t, localpg.Options{Install: s.Install})
+		f.prepare(t, s)
 		harness.Must(t, stranger.Shutdown())
-		proxy := harness.StartProxy(t, hostsURL(s.Addr, stranger.Addr, standby.Addr))
+		proxy := harness.StartProxy(t, hostsURL(slices.Concat([]string{s.Addr}, f.third(stranger.Addr), []string{standby.Addr})...))
 		harness.Must(t, stranger.Restart(t.Context()))
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
-		awaitCheck(t, s.admin)
-		awaitStandby(t, s)
+		f.settle(t, s)
 
 		harness.Must(t, s.WriteFile("pg_hba.conf", []byte("local all all trust\nlocal replication all trust\nhost all all all reject\n")))
 		s.exec(t, "SELECT pg_reload_conf()")
@@ -29,7 +31,7 @@ func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 
 		harness.Must(t, standby.Promote(t.Context()))
 		proxy.AwaitReady(t)
-		expect(t, "the host in use", value(c, where), standby.Addr)
+		f.expectRow(t, "the host in use", c.Query(where), standby.Addr)
 	})
 }
 
@@ -42,23 +44,27 @@ func TestSwitchoverIsFollowedThoughTheUpstreamURLTurnsReadOnlyOff(t *testing.T) 
 }
 
 func followsSwitchover(t *testing.T, setup, params string) {
-	eachSite(t, func(t *testing.T, s site) {
+	eachFailover(t, func(t *testing.T, s site, f footing) {
 		s.exec(t, "CREATE ROLE carpool LOGIN PASSWORD 'pw'; "+setup)
 		standby := startStandby(t, s)
+		f.prepare(t, s)
 		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, standby.Addr), "postgres@", "carpool:pw@", 1)+params)
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
 
 		s.exec(t, "ALTER SYSTEM SET default_transaction_read_only = on")
 		s.exec(t, "SELECT pg_reload_conf()")
-		awaitCheck(t, s.admin)
+		f.settle(t, s)
 		awaitStandby(t, s)
 		harness.Must(t, standby.Promote(t.Context()))
 		harness.Eventually(t, "the node to use the new primary", func() bool {
 			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "0"
 		})
-		expect(t, "insert", value(c, insert), "app")
-		expect(t, "the host in use", value(c, where), standby.Addr)
+		confirmed := f.expectRow(t, "insert", c.Query(insert), "app")
+		expect(t, "rows", s.admin.Via(standby.Addr).Value(t, "SELECT count(*) FROM t"), fmt.Sprint(confirmed))
+		if confirmed == 1 {
+			expect(t, "the host in use", value(c, where), standby.Addr)
+		}
 	})
 }
 

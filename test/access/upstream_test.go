@@ -47,23 +47,24 @@ func awaitStandby(t *testing.T, s site) {
 }
 
 func TestFailover(t *testing.T) {
-	eachSite(t, func(t *testing.T, s site) {
+	eachFailover(t, func(t *testing.T, s site, f footing) {
 		standby := startStandby(t, s)
-		proxy := harness.StartProxy(t, hostsURL(harness.FreeAddr(t), standby.Addr, s.Addr))
+		f.prepare(t, s)
+		proxy := harness.StartProxy(t, hostsURL(append(f.third(harness.FreeAddr(t)), standby.Addr, s.Addr)...))
 		clients := dialMany(t, s.app.Via(proxy.Addr), 3)
 		expect(t, "the host in use", value(clients[0], where), s.Addr)
 		expect(t, "insert", value(clients[0], insert), "app")
 
-		awaitCheck(t, s.admin)
+		f.settle(t, s)
 		awaitStandby(t, s)
 		harness.Must(t, s.Crash())
 		awaitUnready(t, proxy)
 		harness.Must(t, clients[0].Send(harness.Query(insert)))
 		harness.Must(t, clients[1].Send(harness.Query(where)))
 		harness.Must(t, standby.Promote(t.Context()))
-		expect(t, "an insert that waited", fmt.Sprint(clients[0].Receive().Rows()), "[app]")
-		expect(t, "a query that waited", fmt.Sprint(clients[1].Receive().Rows()), "["+standby.Addr+"]")
-		expect(t, "a client that was idle", value(clients[2], insert), "app")
+		confirmed := 1 + f.expectRow(t, "an insert that waited", clients[0].Receive(), "app")
+		f.expectRow(t, "a query that waited", clients[1].Receive(), standby.Addr)
+		confirmed += f.expectRow(t, "a client that was idle", clients[2].Query(insert), "app")
 		proxy.AwaitReady(t)
 		expect(t, "generation", generation(t, proxy), 2)
 
@@ -73,6 +74,7 @@ func TestFailover(t *testing.T) {
 			expect(t, "the host in use", value(c, where+" FROM pg_sleep(0.01)"), standby.Addr)
 			return true
 		}).advance(t, 3)
+		expect(t, "rows", s.admin.Via(standby.Addr).Value(t, "SELECT count(*) FROM t"), fmt.Sprint(confirmed))
 	})
 }
 
@@ -257,23 +259,25 @@ func freeze(link *faultlink.Relay) (thaw func()) {
 }
 
 func TestHungPrimaryHoldsNoClientOnceAnotherIsPromoted(t *testing.T) {
-	s := oneSite(t)
-	standby := startStandby(t, s)
-	link, _ := startRelay(t, s)
-	proxy := harness.StartProxy(t, hostsURL(link.Addr(), standby.Addr), "--session-silence", "4s", "--connect-timeout", "2s")
-	idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
-	expect(t, "a statement that outlasts the silence", value(busy, "SELECT 1 FROM pg_sleep(5)"), "1")
-	busy.MustQuery(t, "BEGIN; "+insert)
-	awaitCheck(t, s.admin)
-	awaitStandby(t, s)
+	eachFooting(t, func(t *testing.T, f footing) {
+		s := oneSite(t)
+		standby := startStandby(t, s)
+		f.prepare(t, s)
+		link, _ := startRelay(t, s)
+		proxy := harness.StartProxy(t, hostsURL(link.Addr(), standby.Addr), "--session-silence", "4s", "--connect-timeout", "2s")
+		idle, busy := s.app.Via(proxy.Addr).Dial(t), s.app.Via(proxy.Addr).Dial(t)
+		expect(t, "a statement that outlasts the silence", value(busy, "SELECT 1 FROM pg_sleep(5)"), "1")
+		busy.MustQuery(t, "BEGIN; "+insert)
+		f.settle(t, s)
 
-	defer freeze(link)()
-	harness.Must(t, busy.Send(harness.Query("SELECT count(*) FROM t")))
-	awaitUnready(t, proxy)
-	harness.Must(t, standby.Promote(t.Context()))
-	expect(t, "a statement sent into the silence", busy.Receive().Code(), "08006")
-	proxy.AwaitReady(t)
-	expect(t, "a client that was idle", value(idle, "SELECT count(*) FROM t"), "0")
+		defer freeze(link)()
+		harness.Must(t, busy.Send(harness.Query("SELECT count(*) FROM t")))
+		awaitUnready(t, proxy)
+		harness.Must(t, standby.Promote(t.Context()))
+		expect(t, "a statement sent into the silence", busy.Receive().Code(), "08006")
+		proxy.AwaitReady(t)
+		f.expectRow(t, "a client that was idle", idle.Query("SELECT count(*) FROM t"), "0")
+	})
 }
 
 func TestStalledPrimaryGivesTheTrueOutcome(t *testing.T) {

@@ -46,7 +46,7 @@ type mention struct {
 	start int
 	sure  bool // it is no column
 	call  bool
-	param int  // the end of $1, if that is its whole list of arguments
+	param int // the end of $1, if that is its whole list of arguments
 }
 
 func mentionsIn(query string) (mentions []mention) {
@@ -96,12 +96,13 @@ func (l *liveAuthority) safeQuery() (string, error) {
 			insert(m.start, safe[0][0]+".")
 			meanings = slices.DeleteFunc(meanings, func(row []string) bool { return row[0] != safe[0][0] })
 		}
-		if len(safe) == 1 && safe[0][2] != "" && m.param != 0 {
+		switch {
+		case len(safe) == 1 && safe[0][2] != "" && m.param != 0:
 			insert(m.param, "::"+safe[0][2])
-		} else if len(safe) < len(meanings) {
+		case len(safe) < len(meanings):
 			return "", fmt.Errorf("%s or its schema belongs to a role that may not read passwords and is no member of %q; move it to a schema of a superuser's",
 				m.Name, l.db.Own().User)
-		} else if m.call && safe[0][3] == "t" {
+		case m.call && safe[0][3] == "t":
 			return "", fmt.Errorf("other roles may create a namesake of %s; revoke CREATE on the schema %s from them", m.Name, safe[0][0])
 		}
 	}

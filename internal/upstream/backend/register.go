@@ -85,11 +85,16 @@ func (u *Upstream) enter(next Appointment) {
 	}
 }
 
-func (r register) write(system string, primaries []Appointment) error {
+// create returns a new file that only this user may read.
+func (r register) create() (*os.File, error) {
 	if err := os.MkdirAll(string(r), 0o700); err != nil {
-		return err
+		return nil, err
 	}
-	file, err := os.CreateTemp(string(r), ".new")
+	return os.CreateTemp(string(r), "")
+}
+
+func (r register) write(system string, primaries []Appointment) error {
+	file, err := r.create()
 	if err != nil {
 		return err
 	}

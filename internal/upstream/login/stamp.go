@@ -44,6 +44,12 @@ type Rights struct {
 // Known reports whether the proxy has read all of it.
 func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
 
+// Limited reports whether the role or the database is known to have a CONNECTION LIMIT, which is the last value of each.
+func (r Rights) Limited() bool {
+	limited := func(row string) bool { return row != "" && !strings.HasSuffix(row, ",-1)") }
+	return limited(r.database) || limited(r.role)
+}
+
 // Groups has the OID that each name of a role's groups last stood for.
 type Groups map[string]string
 
@@ -74,7 +80,7 @@ const CodeBadEncoding = "22021"
 var guarded = [...]struct{ right, query string }{
 	{mayRead("pg_database"), `SELECT ROW(oid, xmin, datconnlimit) FROM pg_catalog.pg_database WHERE datname = r.database`},
 	{mayRead("pg_database"), `SELECT pg_catalog.to_jsonb(d) ->> 'dathasloginevt' FROM pg_catalog.pg_database d WHERE datname = r.database`},
-	{mayRead("pg_roles"), `SELECT ROW(oid, rolsuper, rolcanlogin, rolreplication, rolconnlimit, rolvaliduntil) FROM pg_catalog.pg_roles WHERE oid = r.objid`},
+	{mayRead("pg_roles"), `SELECT ROW(oid, rolsuper, rolcanlogin, rolreplication, rolvaliduntil, rolconnlimit) FROM pg_catalog.pg_roles WHERE oid = r.objid`},
 	{mayRead("pg_roles"), `SELECT CASE WHEN rolvaliduntil < pg_catalog.now() THEN '` + string(Expired) + `' ELSE '` + string(Unexpired) + `' END
 FROM pg_catalog.pg_roles WHERE oid = r.objid`},
 	{mayRead("pg_auth_members"), `WITH RECURSIVE above (role) AS (SELECT r.objid UNION SELECT roleid FROM pg_catalog.pg_auth_members, above WHERE member = role)

@@ -140,6 +140,7 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 		return
 	}
 	p.endOutage()
+	p.enlist()
 	g.unanswered, p.redirected = backoff{}, false
 	conn.NoteLoaded = p.reloads.Note
 	if conn.Generation > p.generation {

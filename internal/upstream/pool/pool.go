@@ -72,8 +72,9 @@ type Pool struct {
 	redirected          bool          // upstream has changed in a pause, and no host has answered since
 	glanced, glanceDebt time.Time     // see glanceAfterWork
 
-	orphans  *orphans // nil if there are none
-	draining bool     // no pause will end
+	orphans  *orphans      // nil if there are none
+	enlisted chan struct{} // see enlist
+	draining bool          // no pause will end
 	closed   bool
 
 	senderLogins int           // see enterLogin
@@ -88,7 +89,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
 		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now()},
-		senderTrial: make(chan struct{}, 1),
+		senderTrial: make(chan struct{}, 1), enlisted: make(chan struct{}, 1),
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -101,6 +102,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
 	p.workers.Go(func() { p.monitor.Run(p.ctx) })
+	go p.keepRoster() // Close waits for no disk
 	return p, nil
 }
 

@@ -109,6 +109,8 @@ func (p *Pool) spare(s *slot, now time.Time) bool {
 		return idle > unusedFor
 	case s.kind == backend.Internal:
 		return idle > unusedFor && !s.isLast() && !s.standsIn() && !s.keepsForMany()
+	case p.nodes() > 1 && s.group.rights.Limited(): // another node may need the place
+		return s.hasTwin()
 	default:
 		return idle > p.config.IdleTimeout && s.hasTwin()
 	}

@@ -40,7 +40,9 @@ func (l *ledger) cheapest(match func(*slot) bool) (best *slot) {
 func (s *slot) cost() int {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
-		return 4
+		return 5
+	case s.group.refusal != nil && s.kind == backend.Internal && s.isEldest():
+		return 4 // while it lives, the end of another is no purge
 	case s.group.refusal != nil, s.guards(), s.witnesses():
 		return 3 // another could not take its place
 	case !s.kind.ServesClients() && (s.kind == backend.Own || s.conn == nil || !s.conn.HasPrepared()):
@@ -49,6 +51,10 @@ func (s *slot) cost() int {
 		return 1
 	}
 	return 2
+}
+
+func (s *slot) isEldest() bool {
+	return s.group.checked && !s.group.limited() && !s.group.has(func(other *slot) bool { return other.works() && other.dialled.Before(s.dialled) })
 }
 
 // works reports whether a backend can serve its login again.

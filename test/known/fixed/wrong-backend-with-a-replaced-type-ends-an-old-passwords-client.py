@@ -1,11 +1,11 @@
-"""A backend that has compiled a `%TYPE` whose column is then widened serves no other client; one whose old password opens no other gets 28P01.
+"""A backend that has compiled a `%TYPE` whose column is then widened serves no other client, even one whose old password opens no other.
 
 Control: the password is not changed.
 """
 
 import psycopg2
 
-from rig import CONTROL, expect, main
+from rig import CONTROL, Bug, expect, main
 
 
 def case(site):
@@ -24,8 +24,7 @@ def case(site):
     try:
         second.execute("SELECT rounded(1.234)::text")
     except psycopg2.Error as error:
-        expect(not CONTROL and error.pgcode == "28P01", f"the other client got {error}")
-        return
+        raise Bug(f"the other client got {error}") from None
     expect(second.fetchone() == ("1.23",), "a client that had never called the function got the old rounding")
 
 

@@ -1,0 +1,18 @@
+# A killed process's backend committed in a pause, since it never looked at its socket
+
+Case: `wrong-killed-process-commits-in-a-pause-without-the-connection-check`. Found by a model testing pauses.
+
+**How it showed.** A client had raised `client_connection_check_interval`. Its insert waited for a lock across the node's death, and committed after `PAUSE` had returned.
+
+**Cause.** A pause took any session that outlived 1.5 s for a direct client's.
+
+**Fix.** Each process lists its backends' cancel keys in a file that it keeps locked. A pause cancels those of ended processes that the server still has. A key needs no right, and fits no later process with that ID.
+This comes after the wait for commits, so that none which waits for a standby is cancelled.
+
+**Rejected on paper.** Waiting for all old statements from the node's address fails `PAUSE` for a direct migration. The kernel's table of sockets forgets within a minute, and needs the right to see ports. Capping the setting shows in `SHOW`, and misses a `SET` inside the transaction.
+
+**Cost.** A small write, with no sync and on a goroutine of its own, after a backend opens.
+
+**What remains,** by reading. A node with an empty or unwritable folder, a replication connection that has raised the setting, and a procedure that also catches its cancel. The first is `wrong-replaced-nodes-backend-commits-in-a-pause-without-the-connection-check`.
+
+**Test.** The case, in test/known/fixed.

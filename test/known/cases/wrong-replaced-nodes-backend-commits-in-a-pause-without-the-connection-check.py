@@ -1,0 +1,34 @@
+"""A node is killed, and replaced by one with an empty disk. PAUSE returns, and afterwards a statement of the killed node commits.
+
+It waited for a direct client's lock, and its client had set client_connection_check_interval to an hour. A second, on a replication connection, is rightly ended.
+
+Who meets it: an ordinary fault.
+Control: two ordinary clients with no such setting.
+"""
+
+import time
+
+from rig import CONTROL, Query, expect, main, until
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE t (v text)")
+    node, holder = site.proxy(server), server.wire()
+    clients = {"setting": node.wire(), "replication": node.wire(**{} if CONTROL else {"replication": "database"})}
+    if not CONTROL:
+        clients["setting"].must("SET client_connection_check_interval = '1h'")
+    holder.must("BEGIN; LOCK t IN SHARE MODE")
+    for name, client in clients.items():
+        client.send(Query(f"INSERT INTO t SELECT '{name}' FROM generate_series(1, 1)"))
+    until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "2")
+    time.sleep(1.5)
+    node.process.kill(), node.process.wait()
+    node.env["XDG_STATE_HOME"] = f"{site.dir}/empty"
+    node.start().console("PAUSE")
+    holder.must("COMMIT")
+    late = until(lambda: server.sql("TABLE t"), 2, 0.3)
+    expect(not late, f"committed after PAUSE had returned: {server.sql('TABLE t')}")
+
+
+main(case)
