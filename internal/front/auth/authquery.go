@@ -51,6 +51,7 @@ type mention struct {
 
 func mentionsIn(query string) (mentions []mention) {
 	lexer := sqltext.NewLexer([]byte(query), sqltext.Dialect{StandardStrings: true, UTF8: true})
+	names := map[string]bool{} // the last part of each, which may be an alias
 	for token, behindFrom := lexer.Next(), false; token.Kind != sqltext.EOF; {
 		m := mention{start: token.Start, sure: behindFrom}
 		behindFrom = lexer.Is(token, "from") || lexer.Is(token, "join")
@@ -59,6 +60,7 @@ func mentionsIn(query string) (mentions []mention) {
 			m.Schema = name
 			name, named = lexer.Ident(lexer.Next())
 		}
+		names[name] = true
 		if m.Name.Name = name; !named || m.Schema == "" && !lexer.Is(token, "(") || m.Schema == "pg_catalog" {
 			continue
 		}
@@ -68,6 +70,11 @@ func mentionsIn(query string) (mentions []mention) {
 			m.param = argument.End
 		}
 		mentions = append(mentions, m)
+	}
+	for i, m := range mentions { // FROM can precede a column too, as in extract()
+		if !m.call && names[m.Schema] && m.Schema != m.Name.Name {
+			mentions[i].sure = false
+		}
 	}
 	return mentions
 }

@@ -53,6 +53,7 @@ type history struct {
 	latest, preceding milestone
 	snapshot          string // at the latest
 	doubt             Moment // see TakeDoubt
+	unmeasured        bool   // that doubt is only for want of a position
 }
 
 const (
@@ -87,10 +88,13 @@ func (h *history) nextMoment() Moment { return Moment(h.checks.Add(1) + 1) }
 func (u *Upstream) Now() Moment { return Moment(u.history.checks.Load() + 1) }
 
 // TakeDoubt returns the moment from which clients may have seen commits that the primary lacks, once. Zero is none.
-func (u *Upstream) TakeDoubt() (since Moment) {
+// Where the servers withhold their positions, a planned switchover is taken to have lost nothing.
+func (u *Upstream) TakeDoubt(planned bool) (since Moment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	since, u.history.doubt = u.history.doubt, 0
+	if since, u.history.doubt = u.history.doubt, 0; planned && u.history.unmeasured {
+		return 0
+	}
 	return since
 }
 
@@ -104,6 +108,7 @@ func (u *Upstream) sureOfStandby() bool {
 func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 	next := Appointment{c.place(), c.server.started}
 	forked := h.of.Timeline != 0 && next.Timeline != 0 && next.Timeline != h.of.Timeline
+	h.unmeasured = h.doubt == 0 && (c.resumed == resumption{} || h.kept == position{})
 	switch since := Moment(1); {
 	case h.of.Started == "", next.Started == h.of.Started:
 	case c.resumed.lacks(h.kept), forked && next.Timeline < h.of.Timeline:

@@ -171,6 +171,9 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 	u.noteReplayed(c)
 	c.Generation, c.Defaults.system, c.Defaults.rewinds = u.Generation(), u.lineage.system, u.history.rewinds
 	u.mu.Unlock()
+	if isNew && c.own {
+		_ = u.renewSeal(ctx, c) // the next check tries again
+	}
 	if isNew && u.config.Standby {
 		u.log.Info("found a standby", "address", c.server.address, "version", c.Param("server_version"), "generation", c.Generation)
 	} else if isNew {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 )
 
 // This file looks at the other hosts while the primary answers.
@@ -51,11 +52,11 @@ func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPr
 // or any if Check cannot see that the primary has been made read-only.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	u.mu.Lock()
-	unseen, chosen, generation, blind := u.unseen, u.history.began, u.Generation(), u.blind.Load()
+	unseen, chosen, kept, generation, blind := u.unseen, u.history.began, u.history.kept, u.Generation(), u.blind.Load()
 	u.mu.Unlock()
 	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
 	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
-		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || a.conn.born.Before(chosen) || promotedEarlier(ctx, a.conn)) {
+		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || !a.conn.resumed.lacks(kept) && promotedBefore(ctx, a.conn, chosen)) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
@@ -70,15 +71,20 @@ func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	})
 }
 
-// promotedEarlierSQL finds the checkpoint with which a server starts, unless that has begun a timeline.
-const promotedEarlierSQL = alike + "SELECT timeline_id FROM pg_control_checkpoint() WHERE checkpoint_lsn = redo_lsn AND timeline_id = prev_timeline_id"
+// checkpointSQL gives the timeline of the latest checkpoint, and its age in seconds.
+const checkpointSQL = alike + "SELECT timeline_id, date_part('epoch', now() - checkpoint_time)::numeric FROM pg_control_checkpoint()"
 
-// promotedEarlier reports whether a server that has just started was a primary before that. Any other is news, such as a restored copy.
-func promotedEarlier(ctx context.Context, c *Conn) bool {
+// promotedBefore reports whether a checkpoint shows that c's server was a primary by then. Any other may be a drill or a restored copy.
+func promotedBefore(ctx context.Context, c *Conn, then time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.silence)
 	defer cancel()
-	rows, _ := c.Script(ctx, promotedEarlierSQL) // in doubt the node stays
-	return len(rows) == 1 && rows[0][0] == strconv.FormatUint(c.lineage.timeline, 10)
+	since := time.Since(then)
+	rows, _ := c.Script(ctx, checkpointSQL) // in doubt the node stays
+	if len(rows) != 1 || rows[0][0] != strconv.FormatUint(c.lineage.timeline, 10) {
+		return false
+	}
+	age, err := time.ParseDuration(rows[0][1] + "s")
+	return err == nil && age > since
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

@@ -25,7 +25,7 @@ type seal struct {
 	xids, outcomes []string
 }
 
-// renewSeal is the health check's part.
+// renewSeal makes one if that is due. c must be an Own backend of the primary.
 func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 	u.mu.Lock()
 	next := seal{generation: c.Generation, near: u.history.kept.xid}
@@ -35,6 +35,8 @@ func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 	if !due {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	defer cancel()
 	var sql strings.Builder
 	for _, lot := range rand.Perm(sealLength) {
 		sql.WriteString("BEGIN; SELECT pg_catalog.pg_current_xact_id(); " + [...]string{"COMMIT;", "ROLLBACK;"}[lot%2])

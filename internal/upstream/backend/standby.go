@@ -18,11 +18,12 @@ const crashesSQL = alike + `SELECT (array_agg(pid ORDER BY a.ordinality DESC))[1
 WHERE l.virtualxid IS NOT NULL AND a.usesysid IS NULL`
 
 // readCrashes makes each such recovery a run of its own. For a login that may not ask, the run is the last one seen.
+// One that such a login has met first stays undivided.
 func (u *Upstream) readCrashes(c *Conn) error {
 	row, err := c.readRow(crashesSQL, 1)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if c.server.started += " "; row != nil {
+	if c.server.started += " "; row != nil && u.primary.started != c.server.started {
 		c.server.started += row[0]
 	} else if strings.HasPrefix(u.primary.started, c.server.started) {
 		c.server.started = u.primary.started

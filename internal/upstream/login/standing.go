@@ -94,6 +94,16 @@ func (s *Standing) Leave(c Client) {
 	}
 }
 
+// Has reports whether some client has joined with a secret.
+func (s *Standing) Has(secret backend.Secret) bool {
+	for key, c := range s.secrets {
+		if key.secret == secret && c.clients > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Forget drops the secrets that have no client, and were last expected or accepted before a time.
 func (s *Standing) Forget(before time.Time) {
 	maps.DeleteFunc(s.secrets, func(_ cohort, c *claim) bool { return c.clients == 0 && c.used.Before(before) })

@@ -35,7 +35,7 @@ func (p *Pool) glanceAfterWork(now time.Time) {
 
 // evictMisled ends the clients that may have seen a commit which a new primary lacks.
 func (p *Pool) evictMisled() {
-	since, evicted := p.upstream.TakeDoubt(), 0
+	since, evicted := p.upstream.TakeDoubt(p.stillSince.Load() != 0), 0
 	for _, g := range p.groups {
 		evicted -= g.leaving
 		p.evict(g, func(m *member) bool { return since != 0 && backend.Moment(m.told.moment.Load()) >= since })

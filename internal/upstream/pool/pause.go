@@ -3,10 +3,12 @@ package pool
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -15,6 +17,7 @@ import (
 // client that this or another node holds back, and no node can see all such waits. If ctx ends first, the pool stays paused.
 func (p *Pool) Pause(ctx context.Context) (ended int, err error) {
 	p.Hold()
+	p.judgePasswordless(ctx)
 	stragglers := sync.OnceValue(func() error {
 		ended = p.endStragglers(ctx)
 		return nil
@@ -82,6 +85,7 @@ func (p *Pool) Hold() {
 	defer p.unlock()
 	if !p.paused {
 		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
+		p.pausedAt = time.Now()
 	}
 }
 
@@ -154,7 +158,27 @@ func (p *Pool) outlastsPause(s *slot) bool {
 			return newer.kind == backend.Own && newer.state == idle && (named(newer) || !named(s))
 		})
 	}
-	return !s.group.secret.IsZero() && s.wanted() && s.isLast() || s.guards()
+	return (!s.group.secret.IsZero() || p.mayHavePassword(s.group)) && s.wanted() && s.isLast() || s.guards()
+}
+
+// mayHavePassword reports whether g has clients who got in for want of a password, and nobody has looked for one in this pause.
+func (p *Pool) mayHavePassword(g *group) bool {
+	return g.judged.Before(p.pausedAt) && g.standing.Has(password.Unset)
+}
+
+// judgePasswordless looks, so that a pause keeps no backend which such clients do not need.
+func (p *Pool) judgePasswordless(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	p.mu.Lock()
+	defer p.unlock()
+	for _, g := range slices.Collect(maps.Values(p.groups)) {
+		if p.mayHavePassword(g) && len(g.slots) > 0 && ctx.Err() == nil {
+			p.unlock()
+			_, _ = p.askJudge(ctx, g) // without an answer the backend stays
+			p.mu.Lock()
+		}
+	}
 }
 
 func (p *Pool) sweepPause() {

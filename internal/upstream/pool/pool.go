@@ -69,6 +69,7 @@ type Pool struct {
 	endCalm             context.CancelFunc
 	starved             span          // for which statements have waited and none has got a backend
 	resumed             chan struct{} // closed when the latest pause ends
+	pausedAt            time.Time     // when it began
 	redirected          bool          // upstream has changed in a pause, and no host has answered since
 	glanced, glanceDebt time.Time     // see glanceAfterWork
 

@@ -10,7 +10,7 @@ from rig import CONTROL, HOST, Refused, expect, main, until
 
 
 def case(site):
-    old = site.postgres()
+    old = site.postgres(autovacuum="off")
     old.sql("CREATE TABLE payment (id int)")
     new = old.backup(standby=True).start()
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable")

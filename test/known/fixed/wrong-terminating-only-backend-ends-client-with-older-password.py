@@ -26,10 +26,10 @@ def case(site):
         idle, stuck = (psycopg2.connect(endpoint.url(name, password="secret")) for _ in range(2))
         if not CONTROL:
             server.sql(f"ALTER ROLE {name} PASSWORD 'secret'")
-        sleeper = threading.Thread(target=run, args=(stuck, "SELECT pg_sleep(20)"))
+        sleeper = threading.Thread(target=run, args=(stuck, "SELECT pg_sleep(200)"))
         sleeper.start()
         terminate = f"SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = '{name}' AND wait_event = 'PgSleep'"
-        if not until(lambda: server.sql(terminate)):
+        if not until(lambda: server.sql(terminate), 60):
             raise RuntimeError("the stuck query did not start")
         sleeper.join()
         return run(idle, "SELECT count(*) > 0 FROM pg_class")

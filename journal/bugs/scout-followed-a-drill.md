@@ -1,0 +1,13 @@
+# A node left a working primary for a standby that was promoted in a drill
+
+Case: `loss-node-leaves-a-working-primary-for-a-standby-promoted-in-a-drill`. Found by a model testing the operator's tools.
+
+**How it showed.** Confirmed rows vanished, and IDs repeated.
+
+**Cause.** A host that had not answered counted as promoted earlier if it had merely been running earlier, or had been restarted since. An earlier fix had caused it.
+
+**Fix.** Its latest checkpoint must be on its own timeline and from before the node chose, and it must lack no commit that the node has seen.
+
+**Cost.** A new node that has taken an old primary stays there if it has seen commits, or the true one has had a checkpoint since. A restarted node [does not take it](../primary-on-disk.md).
+
+**Test.** The case, in test/known/fixed.
