@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -172,14 +173,15 @@ func steadyLogins(t *testing.T, s site, stampsEach float64, options func(int) st
 	proxy := harness.StartProxy(t, upstream, "--login-cache", "1h")
 	app := s.app.Via(proxy.Addr)
 	app.Dial(t)
+	app.Dial(t) // with a password, this brings a second backend
 	before := proxy.Metrics(t)
 
-	var profiled uint32
-	_, err := fmt.Sscan(s.admin.Value(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"), &profiled)
-	harness.Must(t, err)
+	const backends = "SELECT pid FROM pg_stat_activity WHERE usename = 'app' ORDER BY pid"
+	profiled := s.admin.Rows(t, backends)
+	expect(t, "at most two backends", len(profiled) <= 2, true)
 	var messages atomic.Int64
 	link.SetRule(func(m faultlink.Message) faultlink.Action {
-		if m.Dir == faultlink.ToServer && m.Link.PID() == profiled && m.Type != wire.MsgTerminate {
+		if m.Dir == faultlink.ToServer && slices.Contains(profiled, fmt.Sprint(m.Link.PID())) && m.Type != wire.MsgTerminate {
 			messages.Add(1)
 		}
 		return faultlink.Action{}
@@ -190,7 +192,7 @@ func steadyLogins(t *testing.T, s site, stampsEach float64, options func(int) st
 		expect(t, "application_name", c.Params["application_name"], name)
 	}
 	expect(t, "messages to the role's backend", messages.Load(), 0)
-	expect(t, "the role's backends", s.admin.Value(t, "SELECT pid FROM pg_stat_activity WHERE usename = 'app'"), fmt.Sprint(profiled))
+	expect(t, "the role's backends", fmt.Sprint(s.admin.Rows(t, backends)), fmt.Sprint(profiled))
 	checks := proxy.Metrics(t).Since(before)
 	expect(t, "checks", checks.Sum("pgcarpool_login_checks_total"), 100*stampsEach)
 	expect(t, "of which stamps", checks.Sum("pgcarpool_login_checks_total", `kind="stamp"`), 100*stampsEach)

@@ -52,7 +52,7 @@ func TestClientThatCanGetNoBackendIsEndedBeforeAnythingRuns(t *testing.T) {
 	})
 	t.Run("the only one is terminated", func(t *testing.T) {
 		s := oneSite(t)
-		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 2)
+		clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL, "--max-backends", "4").Addr), 2) // no room for a second
 		s.exec(t, "ALTER ROLE app PASSWORD 'first'")
 		s.terminate(t, clients[0].MustQuery(t, "BEGIN; SELECT pg_backend_pid()")[0])
 		s.expectEnded(t, clients[1], "28P01")

@@ -8,6 +8,7 @@ Control: the column is not qualified.
 """
 
 import psycopg
+
 from rig import CONTROL, Bug, main
 
 
