@@ -180,7 +180,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	e, job, began := f.engine, &f.job, f.engine.now()
 	wait, full := f.lockWait(group.Rows, began)
 	*job = flush.Job{
-		Rows: job.Rows[:0], Now: began, LockWait: wait, HotKeys: f.serial,
+		Rows: job.Rows[:0], Now: began, LockWait: wait, Lookout: &e.lookout, HotKeys: f.serial,
 		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
 	for _, r := range group.Rows {
@@ -190,6 +190,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 		// Its guards cannot be inline, and a flush that fails costs more than their round trip.
 		job.Near = job.Near || group.Care != batch.Bare && r.shape.Plan.ScreensFirst()
 		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
+		job.SharedKeys = job.SharedKeys || f.overlaps && began >= r.shape.noTurnTill.load()
 	}
 	job.Stripe = f.queue.key.part.stripe()
 	if f.queue.key.units {
@@ -210,7 +211,7 @@ func (f *flight) flush(group batch.Group[*row]) {
 	group.Rows = group.Rows[:result.Sent]
 	f.measure(group.Rows, &result, e.now()-began)
 	if result.End == batch.RolledBack && (result.Cause == batch.BlockedRow || result.Cause == batch.TableLocked) {
-		f.hurried, f.waitedInFull = true, f.waitedInFull || full
+		f.hurried, f.waitedInFull = true, f.waitedInFull || full && !result.Wary
 	}
 	f.recover(batch.Recover(group, result.Outcome), &result)
 	f.settle(left)

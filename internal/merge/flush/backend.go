@@ -71,6 +71,7 @@ type Backend struct {
 	patience    Patience
 	limited     bool // the connection has a deadline
 	lost        bool
+	blind       bool // its role may not see the server's locks
 	flushedWith backend.Settings
 	loaded      int64 // when it had last read the server's configuration
 

@@ -68,12 +68,14 @@ func (p *program) rolledBack(f *failure) Result {
 		f.err = p.backend.checkFailed(&f.step, f.err)
 	case forClaims:
 		giveUpClaims(p.rows...)
+	case forLook:
+		p.backend.blind = !endsWait(f.err)
 	case forSequences:
 		for _, t := range p.tables {
 			t.crowded.Store(0)
 		}
 	}
-	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn}
+	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn, Wary: p.wary}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
 	if result.Cause == batch.TableLocked {
 		result.LockedOut = p.lockedOut(&f.step)
@@ -103,7 +105,7 @@ func (p *program) diagnose(f *failure) batch.Failure {
 			return p.blameTable(s.table, cause)
 		}
 		fallthrough
-	case !refused, s.role == forTurn, s.role == forClaims, s.role == forSequences, len(p.rows) == 0: // the guards may have turned all away
+	case !refused, s.role == forTurn, s.role == forClaims, s.role == forLook, s.role == forSequences, len(p.rows) == 0: // the guards may have turned all away
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}

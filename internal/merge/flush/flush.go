@@ -30,12 +30,16 @@ type Job struct {
 	Now   time.Duration // on the clock that Guards and Tables are given
 	// LockWait is how long the flush may wait for each lock.
 	LockWait time.Duration
+	// Lookout, if there is one, shortens that where a wait could fail another session.
+	Lookout *Lookout
 	// Careful asks for a statement for each row.
 	Careful bool
 	// Near says that the server is near enough for a second round trip to pay.
 	Near bool
 	// HotKeys says that keys are likely to repeat.
 	HotKeys bool
+	// SharedKeys says that other flushes may well hold some of them.
+	SharedKeys bool
 	// InTurn keeps the flush from running beside others of its table that ask for the same, on any node.
 	InTurn bool
 	Stripe batch.Stripe // it waits only for those that overlap this
@@ -68,6 +72,8 @@ type Result struct {
 	Switched bool
 	// NoTurn says that it has failed for want of its turn.
 	NoTurn bool
+	// Wary says of one that has failed that it hardly waited, whatever its LockWait.
+	Wary bool
 }
 
 // TimedOut reports whether the server has rolled the flush back for lasting too long, as it does after a stall.
@@ -103,8 +109,8 @@ func (b *Backend) flushRows(job *Job) Result {
 	} else if job.Claims > 0 && !job.InTurn {
 		p.awaitClaims(p.rows...)
 	}
-	if p.job.InTurn && len(p.rows) > 1 {
-		p.takeTurn()
+	if len(p.rows) > 1 {
+		p.readyToWait()
 	}
 	for i := range p.pieces {
 		p.encode(&p.pieces[i])

@@ -66,6 +66,7 @@ func (p *program) addTable(t *Table) {
 // arrange decides on the guards and the round trips, puts the rows in order and cuts them into pieces.
 func (p *program) arrange(job *Job) {
 	p.job, p.rows, p.shapes, p.tables, p.sent = job, job.Rows, p.shapes[:0], p.tables[:0], [Encodings]int{}
+	p.wary = false
 	for _, r := range p.rows {
 		r.reset(Stored)
 		r.folded, r.spot = false, spot{}

@@ -38,6 +38,7 @@ type program struct {
 	tables     []*Table
 	pieces     []piece
 	twoTrips   bool
+	wary       bool // see deadlock.go
 	sent       [Encodings]int
 	claimed    []*Row // one for each claim
 	seen       map[uint64]struct{}
@@ -59,6 +60,7 @@ const (
 	forLock       // of its rows' table
 	forTurn       // at that
 	forClaims
+	forLook      // at the server's locks
 	forSequences // of several tables
 	forCheck     // of its table
 	forGuard     // on its rows

@@ -1,0 +1,104 @@
+package flush
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+)
+
+// A flush that waits for one client's lock holds the others' keys. That can close a circle of waits which single rows would not,
+// and the server then fails whichever member looks for deadlocks. But a session looks only once, when it has waited for its
+// deadlock_timeout, and that can be seen coming. Around that time, a flush of tables that waiting sessions hold hardly waits.
+
+const (
+	// waryWait is the shortest lock_timeout.
+	waryWait = time.Millisecond
+	// lookLasts is how long a look at the server's locks serves.
+	lookLasts = 200 * time.Millisecond
+)
+
+// Lookout has what a node's flushes have last seen of the server's locks. It is safe for concurrent use.
+type Lookout struct{ last atomic.Pointer[look] }
+
+type look struct {
+	at   time.Duration
+	held map[uint32]bool // the relations that lookStatement has returned
+}
+
+// lookStatement returns the relations that waiting sessions do more than read, in each database where one will soon look for a
+// deadlock, or may be late in that. If one is among $1, it shortens the transaction's waits. It returns none if the operator's
+// flush-lock-wait, $2, is so long that a look could come unforeseen in any case.
+var lookStatement = Statement{SQL: `WITH locks AS (
+  SELECT pid, database, relation, CASE WHEN locktype OPERATOR(pg_catalog.<>) 'extend' THEN pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) waitstart END AS waited
+  FROM pg_catalog.pg_lock_status() WHERE mode OPERATOR(pg_catalog.<>) 'AccessShareLock' AND relation IS NOT NULL OR NOT granted
+), held AS (
+  SELECT pid, database, relation FROM locks WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM locks WHERE waited IS NOT NULL)
+), due AS (
+  SELECT pid FROM locks, CAST(pg_catalog.current_setting('deadlock_timeout') AS pg_catalog.interval) AS timeout
+  WHERE waited OPERATOR(pg_catalog.>) pg_catalog.interval_mul(timeout, 0.4) AND waited OPERATOR(pg_catalog.<) pg_catalog.interval_mul(timeout, 1.25)
+    AND $2::pg_catalog.interval OPERATOR(pg_catalog.<) timeout
+)
+SELECT relation, CASE WHEN relation OPERATOR(pg_catalog.=) ANY ($1) THEN pg_catalog.set_config('lock_timeout', $3, true) END FROM held
+WHERE relation IS NOT NULL AND database OPERATOR(pg_catalog.=) ANY (SELECT database FROM held WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM due))`,
+	Params: []uint32{pgtype.OIDArrayOID, pgtype.TextOID, pgtype.TextOID},
+}
+
+// readyToWait comes right ahead of the rows of a flush that has several.
+func (p *program) readyToWait() {
+	job := p.job
+	var wary, outdated bool
+	if p.mayCloseCircle() {
+		last := job.Lookout.last.Load()
+		outdated = last == nil || job.Now >= last.at+lookLasts
+		wary = last != nil && job.Now < last.at+2*lookLasts && slices.ContainsFunc(p.tables, last.warnsOf)
+	}
+	if job.InTurn || wary && job.SharedKeys { // it could not outwait another flush's key
+		p.takeTurn()
+	}
+	if outdated {
+		p.look()
+	} else if p.wary = wary; wary {
+		p.set("lock_timeout", milliseconds(waryWait))
+	}
+}
+
+// mayCloseCircle reports whether the flush has several clients' rows, and can do something about it.
+func (p *program) mayCloseCircle() bool {
+	first := p.rows[0].unit
+	return p.job.Lookout != nil && !p.backend.blind && (first == nil || len(first.Rows) < len(p.rows))
+}
+
+func (l *look) warnsOf(t *Table) bool {
+	return len(l.held) > 0 && slices.ContainsFunc(t.facts.Relations(), func(oid uint32) bool { return l.held[oid] })
+}
+
+func (p *program) look() {
+	oids, mark := value.BeginArray(nil, pgtype.OIDOID)
+	count := 0
+	for _, t := range p.tables {
+		for _, oid := range t.facts.Relations() {
+			oids, count = binary.BigEndian.AppendUint32(appendInt32(oids, 4), oid), count+1
+		}
+	}
+	seen := &look{at: p.job.Now, held: map[uint32]bool{}}
+	p.query(&lookStatement, step{
+		role: forLook,
+		onRow: func(p *program, _ *step) error {
+			oid, ok := int32At(p.values, 0)
+			if !ok {
+				return errMismatch
+			}
+			seen.held[uint32(oid)] = true
+			return nil
+		},
+		onTag: func(p *program, _ *step, _ []byte) {
+			p.wary = slices.ContainsFunc(p.tables, seen.warnsOf)
+			p.job.Lookout.last.Store(seen)
+		},
+	}, value.EndArray(oids, mark, count)[4:], append(milliseconds(p.backend.patience.Lock), "ms"...), milliseconds(waryWait))
+}
