@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -44,16 +43,13 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 		c.stop(stopTimedOut)
 		return false
 	}
-	// A row's lock may have changed hands between two tries, and in the server's queue the row would have had its turn then.
-	if timeout := c.request.LockTimeout; timeout == 0 || !r.tableLocked {
-		r.lockedAt = 0
-	} else if r.lockedAt = cmp.Or(r.lockedAt, now); now < r.lockedAt+timeout {
-		patience = min(patience, r.lockedAt+timeout-now)
-	} else {
+	if patience = c.lockPatience(patience, now); patience == 0 {
 		c.stop(stopLockedOut)
 		return false
 	}
 	if await(c.lane(), patience) {
+		c.wait = &wait{lane: c.lane(), timeout: c.request.LockTimeout, began: e.now()}
+		e.waits.begin(c.wait)
 		return false
 	}
 	r.arrived = e.now()
@@ -91,7 +87,7 @@ func (f *flight) setAsideAlike(blocked *row) {
 		f.groups[i].Rows = slices.DeleteFunc(f.groups[i].Rows, func(r *row) bool {
 			same := r.lockKey() == key
 			if same {
-				r.likelyBlocked, alike = true, append(alike, r)
+				r.likelyBlocked, r.obstacle, alike = true, blocked.obstacle, append(alike, r)
 			}
 			return same
 		})
@@ -127,7 +123,9 @@ func (f *flight) retryGroups() []batch.Group[*row] {
 			locked[r.shape] = f.backend.ParentIsLocked(r.shape.Shape, hurriedLockWait)
 		}
 		if locked[r.shape] {
-			blocked = append(blocked, r)
+			if blocked = append(blocked, r); r.lockedAt != 0 { // as at its last try
+				r.obstacle = ownLock
+			}
 		}
 		return locked[r.shape]
 	})

@@ -34,6 +34,7 @@ type Client struct {
 	waiter waiter
 	pace   batch.Pace
 	queue  *queue // where its last row parked
+	wait   *wait  // of its blocked row, until Replayed
 
 	row       row
 	result    Result
@@ -68,6 +69,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 // Start begins to run r as part of a batch, if it can. Finish must follow, and r is borrowed until that returns.
 // If mayBlock is false, Start returns at once, and the session may follow Progress before it calls Finish.
 func (c *Client) Start(r *Request, mayBlock bool) {
+	c.Replayed()
 	now := c.engine.now()
 	c.request, c.waiter.noBlock, c.lastPlace = r, !mayBlock, nil
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)

@@ -13,25 +13,36 @@ import (
 
 // Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,
 // so it rests on a check of the table that began after the call. Clients that ask together share one.
-func (c *Client) Describe(sql []byte, declared []uint32, proof Proof) *Description {
+// While the node is paused it may wait for as long as inPause.
+func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause func() time.Duration) *Description {
 	defer c.release()
 	e := c.engine
 	asked := e.now()
-	c.waiter.begin(asked, e.config.Limits.StudyWait) // it cannot be cancelled, so it soon leaves the waiting to the server
+	c.waiter.begin(asked, e.config.Limits.StudyWait) // it soon leaves the waiting to the server
+	outlastsPause := func(stop *Result) bool {
+		now := e.now()
+		if stop != stopOverdue || now >= asked+inPause() || !e.server.paused() {
+			return false
+		}
+		c.waiter.restart(now, min(e.config.Limits.StudyWait, asked+inPause()-now))
+		return true
+	}
 	for {
 		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams, Proof: proof})
 		if sqltext.HasParts(err) {
-			return c.describeRows(sql, declared)
+			return c.describeRows(sql, declared, inPause)
 		} else if err != nil || e.switches.offByName(t.form.table) {
 			return nil
 		}
-		t, v, _ := c.choose(t)
-		if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
+		t, v, stop := c.choose(t)
+		if outlastsPause(stop) {
+			continue
+		} else if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
 			return nil
 		}
 		if stop := c.confirm(t, v, asked); stop == nil {
 			return v.description
-		} else if stop != stopToReplan {
+		} else if stop != stopToReplan && !outlastsPause(stop) {
 			return nil
 		}
 	}

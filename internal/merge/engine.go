@@ -70,6 +70,7 @@ type Engine struct {
 	checks    checks
 	queues    queues
 	searches  searches
+	waits     waits
 	lookout   flush.Lookout
 	load      load
 	work      batch.WorkMeter

@@ -240,7 +240,12 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 	}
 	f.suspects = append(f.suspects, next.Alone...)
 	for _, r := range next.Blocked {
-		r.tableLocked = r.blamed().shape.Shape == result.LockedOut
+		switch r.obstacle = noneKnown; {
+		case r.blamed().shape.Shape == result.LockedOut:
+			r.obstacle = tableLock
+		case result.Named:
+			r.obstacle = ownLock
+		}
 	}
 	f.block(next.Blocked)
 	f.answer(next.Passed, Replay)

@@ -18,6 +18,7 @@ type server interface {
 	limit() int
 	// nodes returns how many use the database, with this one.
 	nodes() int
+	paused() bool
 	noteStrain()
 	noteDelay(time.Duration)
 }
@@ -47,6 +48,7 @@ func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
 func (p pooled) nodes() int  { return p.pool.Nodes() }
 func (p pooled) noteStrain() { p.pool.NoteStrain() }
 
+func (p pooled) paused() bool              { return p.pool.Paused() }
 func (p pooled) noteDelay(d time.Duration) { p.pool.NoteDelay(d) }
 
 type pooledLease struct {

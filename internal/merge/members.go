@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -144,7 +145,7 @@ func describeWhole(statement []*member) *Description {
 }
 
 // describeRows is Describe for a statement that may have several.
-func (c *Client) describeRows(sql []byte, declared []uint32) *Description {
+func (c *Client) describeRows(sql []byte, declared []uint32, inPause func() time.Duration) *Description {
 	u := unitPool.Get().(*unit)
 	defer u.release()
 	if u.split(&Request{SQL: sql, Params: declared, Bind: &noParams}, c.scopes.plain.Value().dialect) != nil || len(u.list) == 1 {
@@ -153,7 +154,7 @@ func (c *Client) describeRows(sql []byte, declared []uint32) *Description {
 	for i, m := range u.list {
 		if i > 0 && bytes.Equal(m.SQL, u.list[i-1].SQL) && slices.Equal(m.Params, u.list[i-1].Params) {
 			m.description = u.list[i-1].description
-		} else if m.description = c.Describe(m.SQL, m.Params, nil); m.description == nil {
+		} else if m.description = c.Describe(m.SQL, m.Params, nil, inPause); m.description == nil {
 			return nil
 		}
 	}

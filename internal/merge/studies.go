@@ -54,6 +54,7 @@ type loginStudies struct {
 type lock struct {
 	at  time.Duration
 	err error
+	of  *template
 }
 
 func (s *studies) init() {
@@ -95,7 +96,11 @@ func (s *studies) run(e *Engine, t *template, study *study, attempt func(*flush.
 	own, leave := s.enter(in.login, study)
 	defer leave()
 	if last, ok := own.locks.Load(table); ok && e.now() < last.(lock).at+lockedLasts {
-		return last.(lock).err
+		err := last.(lock).err
+		if parse, ok := errors.AsType[parseLocked](err); ok && last.(lock).of != t { // that form may name further tables
+			return parse.error
+		}
+		return err
 	}
 	study.asked.store(0)
 	err := e.withBackend(e.ctx, in, func(b *flush.Backend) error {
@@ -106,7 +111,7 @@ func (s *studies) run(e *Engine, t *template, study *study, attempt func(*flush.
 		began := e.now()
 		err := attempt(b)
 		if now := e.now(); isLockTimeout(err) {
-			own.locks.Store(table, lock{now, err})
+			own.locks.Store(table, lock{now, err, t})
 			if !b.ServerEndsStuckFlushes() {
 				e.watchForStuckFlushes(in)
 			}
@@ -185,11 +190,12 @@ func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
 	s.wanted.Add(1)
 	stop = c.waiter.wait(s.done, func() bool {
 		asked := s.asked.load()
-		return asked != 0 && c.engine.now() >= asked+patience
+		return asked != 0 && c.engine.now() >= asked+patience && !c.engine.server.paused()
 	})
 	select {
 	case <-s.done:
 		if stop == nil && s.locked {
+			c.row.obstacle = s.obstacle
 			return stopBlocked
 		}
 	default:

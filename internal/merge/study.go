@@ -73,10 +73,17 @@ func (e *Engine) study(b *flush.Backend, s scope, f form, since time.Duration) (
 	return p, asRefusal(err)
 }
 
+// parseLocked is the lock timeout of a form's own Parse, which each of its rows would have met too.
+type parseLocked struct{ error }
+
+func (e parseLocked) Unwrap() error { return e.error }
+
 // planOn completes in with what the server says about f, and builds the plan.
 func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f form, s scope) (*planned, error) {
 	own, err := describe(b, f)
-	if err != nil {
+	if isLockTimeout(err) {
+		return nil, parseLocked{err}
+	} else if err != nil {
 		return nil, err
 	}
 	if !f.formats.Fits(len(own.Fields)) {

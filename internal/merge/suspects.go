@@ -88,7 +88,7 @@ func (f *flight) conclude(row []*row, verdict flush.Verdict) Outcome {
 // judge returns the outcome of a row that has run alone.
 func (e *Engine) judge(r *row, v flush.Verdict) Outcome {
 	now := e.now()
-	r.ranAlone = true
+	r.ranAlone, r.obstacle = true, noneKnown
 	switch {
 	case v.End == batch.Uncertain:
 		e.log.Warn("a row that ran alone has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", wire.Redact(v.Err))

@@ -75,9 +75,10 @@ type verdict struct {
 type study struct {
 	done chan struct{}
 	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
-	asked  instant
-	wanted atomic.Int32 // by so many rows
-	locked bool         // it has given up, since its table is locked. This is set before done is closed.
+	asked    instant
+	wanted   atomic.Int32 // by so many rows
+	locked   bool         // it has given up, since its table is locked. This is set before done is closed.
+	obstacle obstacle     // of its rows, if so
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.
@@ -183,6 +184,9 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 				v.lifetime = min(2*old.lifetime, lifetime)
 			}
 			return v
+		}
+		if _, sure := errors.AsType[parseLocked](err); sure {
+			s.obstacle = tableLock
 		}
 		switch s.locked = isLockTimeout(err); {
 		case err == nil:

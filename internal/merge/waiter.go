@@ -49,7 +49,10 @@ func (w *waiter) init(e *Engine, s Session) {
 }
 
 // Close follows the client's last statement. Its timer would keep the whole session in memory until it rang.
-func (c *Client) Close() { c.waiter.timer.Stop() }
+func (c *Client) Close() {
+	c.Replayed()
+	c.waiter.timer.Stop()
+}
 
 // Stop is Cancel for all statements to come.
 func (c *Client) Stop() { c.waiter.stopped.Store(true) }

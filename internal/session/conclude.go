@@ -29,6 +29,7 @@ func (s *session) conclude() error {
 		return err
 	}
 	if !l.replaySince.IsZero() {
+		s.merger.Replayed()
 		s.m.metrics.replays.Observe(time.Since(l.replaySince).Seconds())
 	}
 	if s.tx == wire.TxIdle {

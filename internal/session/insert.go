@@ -146,7 +146,7 @@ func (s *session) acquireAlone(r *request, st *prepared.Statement, n need) *wire
 func (s *session) replay(r *request, st *prepared.Statement, refusal *wire.Error) (done bool, err error) {
 	if refusal == nil {
 		return false, nil
-	} else if s.followerPrepares() {
+	} else if s.merger.Replayed(); s.followerPrepares() {
 		return true, s.turnAway(refusal, false)
 	}
 	s.acknowledge(r, st, st.Desc)

@@ -12,6 +12,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // request is a whole transaction of one statement, or the preparing of one: a simple Query, or
@@ -152,7 +153,7 @@ func (s *session) prepareLocally(r *request, st *prepared.Statement) (bool, erro
 	var desc *merge.Description
 	if s.mayMerge() {
 		s.offering = offering{s, st}
-		desc = s.merger.Describe(st.SQL, st.Declared, &s.offering)
+		desc = s.merger.Describe(st.SQL, st.Declared, &s.offering, s.patienceInPause)
 	}
 	if desc == nil {
 		if desc = s.describeBuiltin(st); desc == nil {
@@ -161,6 +162,14 @@ func (s *session) prepareLocally(r *request, st *prepared.Statement) (bool, erro
 	}
 	s.acknowledge(r, st, desc)
 	return true, s.finish(r)
+}
+
+// patienceInPause is how long a write that merges waits for its description in a pause. Its statement_timeout must not end that, as it would a wait for a backend.
+func (s *session) patienceInPause() time.Duration {
+	if s.statementTimeout == 0 || s.cancelled.Load() {
+		return 0
+	}
+	return s.m.pool.Patience(pool.Session) - s.statementTimeout
 }
 
 // measure waits for the end of the request at an offset and returns that, or zero as soon as the messages prove to be

@@ -8,6 +8,6 @@ Case: `wrong-lock-on-another-partition-gives-an-update-a-lock-timeout`. Found by
 
 **Fix.** The wait counts only for rows of the shape whose statement waited, and only if that locks no more than they would: no check, no guard, and no update by key of a partitioned table.
 
-**Cost.** The other rows outlive their `lock_timeout` while they get no backend, as behind a locked row: `wrong-crowd-that-updates-a-locked-partition-outlives-its-lock-timeout`.
+**Cost.** The other rows outlived their `lock_timeout` while they got no backend, until [a later fix](crowd-behind-locked-rows-outlived-lock-timeout.md).
 
 **Test.** `TestLockOnAnotherPartitionGivesNoLockTimeout`.

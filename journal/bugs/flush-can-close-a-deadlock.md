@@ -1,6 +1,6 @@
-# A flush can close a deadlock for an application's transaction (open)
+# A flush can close a deadlock for an application's transaction (narrowed)
 
-Case: `wrong-flush-makes-transaction-deadlock-victim`. Found by a model testing merged statements.
+Cases: `wrong-flush-makes-transaction-deadlock-victim`, which is right since the third attempt, and `wrong-flush-closes-a-deadlock-that-it-cannot-foresee`, which is open. Found by a model testing merged statements.
 
 **How it shows.** A transaction has waited for another for nearly `deadlock_timeout`. A flush then waits for a row of the first, while it holds a key that
 the second needs. The first one's check finds the circle, and it gets 40P01. Flushes that were aimed at the 40 ms before that check caused it in 151 of 320 tries.

@@ -12,6 +12,6 @@ Cases: `wrong-crowd-outlives-its-lock-timeout`, `wrong-merged-row-ignores-its-st
 
 **Cost.** Those rows do not merge. Locks on a table that follow each other without a gap count as one, if the row gets no backend meanwhile.
 
-**Left open.** Behind locked rows a crowd still outlives `lock_timeout`: `wrong-crowd-behind-a-locked-row-outlives-its-lock-timeout`. Time in a queue still counts towards no timeout.
+**Left open.** Locked rows [came later](crowd-behind-locked-rows-outlived-lock-timeout.md). Time in a queue still counts towards no timeout.
 
 **Test.** `TestLockTimeoutEndsAWaitForABackendAtALockedTable` and `TestStatementTimeoutEndsASlowTrigger`.

@@ -197,3 +197,66 @@ func TestStatementTimeoutEndsASlowTrigger(t *testing.T) {
 		expect(t, c.clients[0], "57014")
 	})
 }
+
+// A crowd that outnumbers the backends meets a lock. Directly, all time out if it stays, and all are stored if it goes in time.
+func TestCrowdKeepsItsTimeouts(t *testing.T) {
+	const (
+		schema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(0, 1000);
+			CREATE TABLE t (id bigserial, k int REFERENCES parent);
+			CREATE TABLE whole (k int PRIMARY KEY, n int) PARTITION BY RANGE (k); CREATE TABLE part PARTITION OF whole DEFAULT;
+			INSERT INTO whole SELECT generate_series(0, 1000)`
+		insert, update = "INSERT INTO t (k) VALUES ($1)", "UPDATE whole SET n = 1 WHERE k = $1"
+	)
+	type wait struct {
+		sql, hold string
+		unstudied bool
+	}
+	eachNamed(t, map[string]wait{
+		"their table":         {sql: insert, hold: "LOCK t"},
+		"a new form's table":  {sql: insert, hold: "LOCK t", unstudied: true},
+		"their parents":       {sql: insert, hold: "SELECT FROM parent FOR UPDATE"},
+		"the parents' table":  {sql: insert, hold: "LOCK parent"},
+		"their rows":          {sql: update, hold: "SELECT FROM whole FOR UPDATE"},
+		"their partition":     {sql: update, hold: "LOCK part"},
+		"a partitioned table": {sql: update, hold: "LOCK whole"},
+	}, func(t *testing.T, w wait) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			c, row := s.crowd(s.proxied(), 24), numbered(w.sql)
+			if !w.unstudied {
+				c.warm(row)
+			}
+			holder := s.hold(w.hold)
+			for n, client := range c.clients {
+				client.MustQuery(t, "SET lock_timeout = '1h'; SET statement_timeout = '1h'")
+				harness.Must(t, client.Send(row(n)))
+			}
+			s.awaitBlocked(len(c.clients)) // so no backend is left, and only the node can end the others' waits
+			for setting, code := range map[string]string{"lock_timeout": "55P03", "statement_timeout": "57014"} {
+				hasty := s.crowd(s.proxied(), 12)
+				for n, client := range hasty.clients {
+					client.MustQuery(t, "SET "+setting+" = '1s'")
+					harness.Must(t, client.Send(row(100+n)))
+				}
+				for _, client := range hasty.clients {
+					expect(t, client, code)
+				}
+			}
+			holder.MustQuery(t, "COMMIT")
+			for _, client := range c.clients {
+				expect(t, client, "")
+			}
+		}, fewBackends...)
+	})
+}
+
+func TestLookUpInAFreePartitionGetsNoLockTimeout(t *testing.T) {
+	const schema = `CREATE TABLE t (n int); CREATE TABLE users (k int PRIMARY KEY, n int) PARTITION BY RANGE (k); CREATE TABLE free PARTITION OF users DEFAULT;
+		CREATE TABLE locked PARTITION OF users FOR VALUES FROM (MINVALUE) TO (0); INSERT INTO users SELECT generate_series(-500, 500), 0`
+	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+		row, c := numbered("INSERT INTO t VALUES ((SELECT n FROM users WHERE k = $1))"), s.crowd(s.proxied().With("lock_timeout", "100"), 40)
+		c.warm(row)
+		s.hold("LOCK locked")
+		made := c.abreast(func(n int) harness.Step { return row(n * (1 - n%2*2)) })
+		expectCodes(t, made, func(n int) string { return []string{"", "55P03"}[n%2] })
+	}, fewBackends...)
+}

@@ -122,6 +122,8 @@ func (p *program) diagnose(f *failure) batch.Failure {
 	switch {
 	case !isLockWait(e):
 		failure.Remedied = p.remedy(e, &failure, s)
+	case failure.Named && s.parses == nil && p.job.Careful && locksByValues(p.rows[s.first].Form.Shape.Plan):
+		failure.Cause = batch.BlockedRow
 	case s.role == forLock, s.role == forRows && !f.bound && s.guards&plan.GuardParents == 0:
 		return p.blameTable(p.rows[s.first].table(), batch.TableLocked) // Parse and Bind lock the table, and nothing else
 	default:
@@ -133,18 +135,20 @@ func (p *program) diagnose(f *failure) batch.Failure {
 	return failure
 }
 
-// lockedOut returns a step's shape if the step locks no more tables than each of its rows would. Checks and guards read
-// others, and an update by key may lock partitions that its own plan leaves out.
+// lockedOut returns a step's shape if the step locks no more tables than each of its rows would. Checks and guards read others.
 func (p *program) lockedOut(s *step) *Shape {
 	if s.role == forCheck || s.end == 0 || s.guards&plan.Conditional != 0 {
 		return nil
 	}
 	shape := p.rows[s.first].Form.Shape
-	if shape.Plan.Keyed() && shape.Plan.Table.Partitioned {
+	if s.role != forLock && s.parses == nil && locksByValues(shape.Plan) {
 		return nil
 	}
 	return shape
 }
+
+// locksByValues reports whether a row's values may decide which tables its Bind locks, as they do among partitions.
+func locksByValues(p *plan.Plan) bool { return p.Keyed() && p.Table.Partitioned || p.Code != nil }
 
 // timedOut reports whether an error may come from the flush's statement_timeout. A function can raise the same.
 func (p *program) timedOut(e *wire.Error) bool {

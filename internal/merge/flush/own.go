@@ -37,7 +37,8 @@ func (p *program) own(piece *piece) {
 			r.Fate = Skipped
 		}
 		// The server reads a Bind's values before it locks the table, but a literal only after. A label or a name may have changed by then.
-		if s := p.shaped(shape); r.looksUp && !s.locked && shape.Plan.Verb != sqltext.Calls {
+		// And a wait for a whole partitioned table must not be taken for one row's.
+		if s := p.shaped(shape); !s.locked && (r.looksUp && shape.Plan.Verb != sqltext.Calls || p.job.Careful && shape.Plan.Code == nil && locksByValues(shape.Plan)) {
 			p.lock(s)
 		}
 

@@ -1,0 +1,90 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// A blocked row without a backend has no place in the server's queue, so only the node can end it at its lock_timeout. Its tries
+// alone do not show one long wait for a row's lock: that may have changed hands, and in the queue the row would have had its turn.
+// So another row of its table must have waited as long on a backend.
+
+// obstacle is what a row's last try has waited for in vain, if it would have alone too.
+type obstacle uint8
+
+const (
+	noneKnown obstacle = iota
+	tableLock          // which all rows of its shape need
+	ownLock            // which its own values ask for
+)
+
+// lockPatience shortens a blocked row's wait for a backend to suit its lock_timeout. It returns zero once that has passed.
+func (c *Client) lockPatience(patience, now time.Duration) time.Duration {
+	r, timeout := &c.row, c.request.LockTimeout
+	if timeout == 0 || r.obstacle == noneKnown {
+		r.lockedAt = 0
+		return patience
+	}
+	r.lockedAt = cmp.Or(r.lockedAt, now)
+	switch late := now - (r.lockedAt + timeout); {
+	case late < 0:
+		return min(patience, -late)
+	case r.obstacle == tableLock:
+		return 0
+	case !r.blamed().shape.table.isHot(now) && c.engine.waits.lasted(c.lane(), timeout, r.lockedAt, now): // some flush nearly always has a hot key
+		return 0
+	default:
+		return min(patience, max(2*late, firstRetry))
+	}
+}
+
+// wait is a blocked row's time on a backend.
+type wait struct {
+	lane         pool.Table
+	timeout      time.Duration // its lock_timeout
+	began, ended time.Duration
+}
+
+// waits has those that go on, and the last of each table that has lately timed out.
+type waits struct {
+	mu   sync.Mutex
+	list []*wait
+}
+
+func (all *waits) begin(w *wait) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.list = append(all.list, w)
+}
+
+func (all *waits) end(w *wait, now time.Duration) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	timedOut := w.timeout > 0 && now >= w.began+w.timeout
+	all.list = slices.DeleteFunc(all.list, func(other *wait) bool {
+		return other == w && !timedOut || other.ended != 0 && (timedOut && other.lane == w.lane || now > other.ended+lastRetry)
+	})
+	w.ended = now
+}
+
+// lasted reports whether a wait at a table has lasted for so long, and had not ended by the time since.
+func (all *waits) lasted(lane pool.Table, length, since, now time.Duration) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.ContainsFunc(all.list, func(w *wait) bool {
+		end := cmp.Or(w.ended, now)
+		return w.lane == lane && end > since && end >= w.began+length
+	})
+}
+
+// Replayed says that the server has answered a statement that was left to its session.
+func (c *Client) Replayed() {
+	if c.wait != nil {
+		c.engine.waits.end(c.wait, c.engine.now())
+		c.wait = nil
+	}
+}
