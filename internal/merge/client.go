@@ -39,7 +39,8 @@ type Client struct {
 	row       row
 	result    Result
 	lastPlace *place                   // of its last statement, if any
-	firstUses map[uint64]time.Duration // by the ID of each shape that runs code
+	firstUses map[uint64]time.Duration // by the ID of each shape that runs code or caches a sequence
+	drewAt    time.Duration            // see DiscardSequences
 
 	// The current statement.
 	request  *Request
@@ -216,6 +217,9 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	if row.UTC = c.scopes.utc; v.plan.Code != nil {
 		row.FirstUse = c.firstUse(v.shape, row.arrived)
 	}
+	if row.CachedSince = 0; v.plan.Caches {
+		row.CachedSince = max(c.firstUse(v.shape, row.arrived), c.drewAt)
+	}
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.reply.streams() || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
 		v.shape.stats.replayed.Add(1)
@@ -249,6 +253,10 @@ func (c *Client) firstUse(s *shape, now time.Duration) time.Duration {
 
 // DiscardPlans keeps all older plans of functions from serving the client.
 func (c *Client) DiscardPlans() { c.firstUses = nil }
+
+// DiscardSequences keeps all values that are cached by now from serving the client. It may have set a sequence to the
+// very end of a cache, which would not show.
+func (c *Client) DiscardSequences() { c.drewAt = c.engine.now() }
 
 func (c *Client) park(v *verdict) {
 	row := &c.row

@@ -161,8 +161,8 @@ func (x *Explanation) describe(p *planned) {
 	if p.plan.ReadsSettings {
 		x.Limits = append(x.Limits, "It may read custom settings, so only clients with the same values of those share a batch.")
 	}
-	if p.plan.DropsCache {
-		x.Limits = append(x.Limits, "It draws from a sequence with a CACHE, and each batch uses up what it has cached. CACHE 1 wastes nothing.")
+	if p.plan.Caches {
+		x.Limits = append(x.Limits, "It draws from a sequence with a CACHE, whose rest is lost whenever another backend draws. CACHE 1 wastes nothing.")
 	}
 	if p.plan.OncePerKey {
 		x.Limits = append(x.Limits, "It updates with a rounded or shared time, or notifies, so rows of one key commit one after another.")

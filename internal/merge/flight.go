@@ -59,10 +59,15 @@ func (f *flight) fly(err error) {
 	case err != nil:
 	case !ok:
 		l.discard()
-	case !l.Lost() && e.load.isDue(e.server, f.report, f.began, e.now()):
-		e.spawn(func() { e.readLoad(l) })
-	default:
+	case l.Lost() || !e.load.isDue(e.server, f.report, f.began, e.now()):
 		l.release()
+	case f.queue.key.part == oneCache:
+		e.readLoad(l)
+	default:
+		e.spawn(func() { e.readLoad(l) })
+	}
+	if f.queue.key.part == oneCache {
+		f.queue.finish(f)
 	}
 	if ok {
 		flights.Put(f)
@@ -82,7 +87,9 @@ func (f *flight) run(noBackend error) (ok bool) {
 		}
 	})
 	// The next flush starts before this one's clients are woken.
-	f.queue.finish(f)
+	if f.queue.key.part != oneCache {
+		f.queue.finish(f)
+	}
 	if panicked == nil {
 		f.wake()
 		panicked = f.engine.flushPanics.Run(f.runSuspects)

@@ -245,7 +245,7 @@ func (q *queue) launch() {
 // otherwise sets the timer. The caller holds q.mu.
 func (q *queue) reserve(now time.Duration) bool {
 	q.rows.Server, q.rows.Work, q.rows.MaxFlights = *q.engine.load.server.Load(), q.engine.work.Work(), q.engine.load.maxFlights(now)
-	if q.rows.Serial = now < q.serialTill; q.key.part == retries || q.rows.Serial {
+	if q.rows.Serial = now < q.serialTill; q.key.part == retries || q.key.part == oneCache || q.rows.Serial {
 		q.rows.MaxFlights = 1
 	} else if s := q.key.shape; s != nil && s.Plan.Code != nil && s.Plan.Code.Notifies { // they commit one at a time, so more would only wait with smaller batches
 		q.rows.MaxFlights = min(q.rows.MaxFlights, notifyingFlights)

@@ -21,6 +21,8 @@ const (
 	largeRows part = iota + 1
 	// retries are the rows that have been blocked, or are likely to be; see blocked.go. They have one flight at a time.
 	retries
+	// oneCache has the rows of a plan with CachesFew. Its flights follow each other, so that each finds the backend of the last idle.
+	oneCache
 	// Rows with hot keys have a queue for each batch.Stripe, from this part on. It has one flight at a time.
 	firstStripe
 )
@@ -114,6 +116,8 @@ func (r *row) route(now time.Duration) queueKey {
 		key.part = firstStripe + part(stripe)
 	case r.bytes > largeRow:
 		key.part = largeRows
+	case r.shape.Plan.CachesFew:
+		key.part = oneCache
 	case !t.isApart(now) && !t.isHot(now):
 		key.table = 0
 	}

@@ -25,6 +25,8 @@ func (r *row) routeUnit(now time.Duration) queueKey {
 		key.part = firstStripe
 	case r.blockedAt != 0, r.likelyBlocked:
 		key.part = retries
+	case r.anyRow(func(r *row) bool { return r.shape.Plan.CachesFew }):
+		key.part = oneCache
 	case !r.anyRow(func(r *row) bool { return r.shape.table.isApart(now) }):
 		key.table = 0
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
@@ -54,7 +55,9 @@ func (s *session) conclude() error {
 func (s *session) endLease(synced bool) error {
 	l := s.link
 	l.inFlight = inFlight{}
-	s.setRunning(nil)
+	if s.setRunning(nil); l.reach.Kinds.Has(plain.Draws | plain.DrawsAny | plain.Unseen) {
+		s.merger.DiscardSequences()
+	}
 	var err error
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()

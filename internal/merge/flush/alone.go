@@ -85,9 +85,6 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	if follows {
 		p.awaitClaims(r)
 	}
-	if shape.Plan.DropsCache {
-		p.call(&dropSequences)
-	}
 	if shape.Plan.Table.Deferred { // so that a wait for its check is known as one
 		p.call(&checkAtOnce)
 	}

@@ -28,8 +28,11 @@ const planLife = time.Second
 
 var discardPlans = Statement{SQL: "DISCARD PLANS", light: true}
 
-// ready comes before a transaction with some rows of the program's tables. It drops the plans that must not serve them, and stamps the tables.
+// ready comes before a transaction with some rows of the program's tables. It drops the plans and caches that must not serve them, and stamps the tables.
 func (b *Backend) ready(now time.Duration, rows ...*Row) *failure {
+	if failure := b.readyCaches(now, rows...); failure != nil {
+		return failure
+	}
 	p, ran := &b.program, &b.ran
 	if !slices.ContainsFunc(p.tables, func(t *Table) bool { return t.runsCode }) {
 		return b.stamp(p.tables, now)

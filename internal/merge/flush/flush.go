@@ -115,10 +115,12 @@ func (b *Backend) flushRows(job *Job) Result {
 	for i := range p.pieces {
 		p.encode(&p.pieces[i])
 	}
+	cacheEnds := p.readLastValues(p.rows...)
 	p.conclude(p.tables, readReport)
 	p.sync()
 	end := p.run()[0]
 	if end.committed() {
+		b.noteCaches(p.rows, cacheEnds)
 		end.uncertain = b.vouch(p.rows...)
 	}
 	return p.result(end)
@@ -145,9 +147,6 @@ func (p *program) setUp() {
 	}
 	if needs(func(p *plan.Plan) bool { return searchesPartitions(p) || p.Code != nil && p.Code.CustomPlans }) {
 		p.set("plan_cache_mode", []byte(customPlans))
-	}
-	if needs(func(p *plan.Plan) bool { return p.DropsCache }) {
-		p.call(&dropSequences)
 	}
 	if needs(func(p *plan.Plan) bool { return p.Table.Deferred }) {
 		p.call(&checkAtOnce)
@@ -186,7 +185,6 @@ func (p *program) testAhead() {
 
 var (
 	readCommitted = Statement{SQL: "SET transaction_isolation = 'read committed'"}
-	dropSequences = Statement{SQL: "DISCARD SEQUENCES"}
 	// Otherwise a later row could supply the parent that an earlier one lacks. Outside a block, SET would draw a warning.
 	checkAtOnce = Statement{SQL: "DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'"}
 )

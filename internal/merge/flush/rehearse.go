@@ -15,7 +15,7 @@ var rollBack = Statement{SQL: "ROLLBACK", light: true}
 // RehearsesWith reports whether Rehearse may be given both rows.
 func (r *Row) RehearsesWith(other *Row) bool {
 	p := r.Form.Shape.Plan
-	return r.table() == other.table() && r.unit == nil && p.Code == nil && !p.DropsCache
+	return r.table() == other.table() && r.unit == nil && p.Code == nil && !p.Caches
 }
 
 // Rehearse is RunAlone for each of the rows, except that it stores none. One that would have been stored gets a Verdict without an Err.

@@ -23,6 +23,8 @@ type Row struct {
 	Own   Original
 	// FirstUse is when its client first had a row of that shape, if it runs code. It is on the clock of Job.Now.
 	FirstUse time.Duration
+	// CachedSince is the time from which cached values of sequences may serve it, or zero if it draws none.
+	CachedSince time.Duration
 	// Statement says which of its unit's it is from, if it has one.
 	Statement int
 	// Keys has a hash of each of the plan's keys, which is the same on every node, or zero for one with a NULL.

@@ -47,9 +47,8 @@ type Plan struct {
 	Slots []Slot
 	// Sequences are those that each row draws from, in the order in which it would alone.
 	Sequences []Sequence
-	// DropsCache says that a backend must drop the sequence values that it has cached before each flush.
-	// Otherwise a client's next row could get an older value from another backend.
-	DropsCache bool
+	// Caches says that one of them has a CACHE, and CachesFew that losing those often could use it up.
+	Caches, CachesFew bool
 
 	Verb sqltext.Verb // see keyed.go and call.go
 

@@ -277,8 +277,8 @@ func TestScreenReadsOnlyWhatItsGuardsNeed(t *testing.T) {
 
 func TestACachedSequenceIsDropped(t *testing.T) {
 	for cache, want := range map[int64]bool{1: false, 20: true} {
-		if p := (insert{alter: func(t *catalog.Table) { t.Columns[0].Sequences[0].Cache = cache }}).plan(t); p.DropsCache != want {
-			t.Errorf("cache %d: DropsCache = %t", cache, p.DropsCache)
+		if p := (insert{alter: func(t *catalog.Table) { t.Columns[0].Sequences[0].Cache = cache }}).plan(t); p.Caches != want {
+			t.Errorf("cache %d: Caches = %t", cache, p.Caches)
 		}
 	}
 }

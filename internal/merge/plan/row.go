@@ -202,7 +202,8 @@ func (b *builder) draw(c *column, sequences []catalog.Sequence, bare bool) error
 			return refuse("Grant USAGE on the sequence, or make it longer.", "column %s draws from a short sequence whose position the role may not read", c.Name)
 		}
 		c.fresh, b.draws = true, append(b.draws, s.OID)
-		b.plan.DropsCache = b.plan.DropsCache || s.Cache > 1
+		b.plan.Caches = b.plan.Caches || s.Cache > 1
+		b.plan.CachesFew = b.plan.CachesFew || s.Cache > 1 && float64(s.Max)-float64(s.Min) < 1<<33
 		taken := slices.ContainsFunc(b.plan.Sequences, func(earlier Sequence) bool { return earlier.Drawn || earlier.OID == s.OID })
 		drawn := bare && s.Drawable && s.Readable && c.Insertable && !taken
 		if drawn {

@@ -1,0 +1,23 @@
+# A cached sequence ran out early (narrowed)
+
+Cases: `wrong-cached-sequence-runs-out-early`, and `wrong-cached-sequence-runs-out-early-in-transactions`, which is open. Found by a model that read the manual's limits.
+
+**How it shows.** With `CACHE 50`, one client's IDs were 1, 51, 101. A `smallint` ended after 656 rows, and then every insert failed.
+
+**Cause.** Each flush [dropped its backend's cache](ids-from-an-old-cache.md), so that IDs would not fall.
+
+**Fix.** A flush reads the sequence's last value behind its rows. If that is within a cache of one of their IDs, it is the end of this backend's cache. The next flush there
+keeps the cache if the sequence still stands at that value. It drops it for a client's first row, as a new connection has none, and after a client has passed through something that may call `setval`.
+A table whose cached sequence is narrower than `bigint` has one flight at a time, which starts when the last has released its backend, and so mostly gets that one.
+
+One writer then used 1.00 IDs a row, and four used 1.02 to 1.05.
+
+**Cost.** One or two more round trips for each flush of such a table. A narrow one has one flush at a time on each node, and shares no commit with other tables.
+Another connection's `setval` goes unseen if the sequence is back at the very end of the cache by the next flush. A direct connection never sees one.
+
+**Left open.** The cache is still lost when backends alternate: with several nodes, or other busy tables. Keeping it would make a client's IDs fall, which they never do directly.
+A transaction that passes through loses it too, since only `DISCARD SEQUENCES` hides its `currval()` from the backend's next client.
+
+**Considered.** Giving the rest back by `setval`. No lock that a writer may take keeps others from drawing meanwhile, so it could repeat IDs.
+
+**Test.** `TestCachedSequenceLosesNoValues`, and `TestIDsFollowEachOtherWithACache` as before.
