@@ -185,6 +185,7 @@ func (f *flight) dropsOut(r *row) bool {
 // flush sends one group, and acts on the outcome.
 func (f *flight) flush(group batch.Group[*row]) {
 	e, job, began := f.engine, &f.job, f.engine.now()
+	defer e.load.partitionLocks.Add(-f.fitToLockTable(&group))
 	wait, full := f.lockWait(group.Rows, began)
 	*job = flush.Job{
 		Rows: job.Rows[:0], Now: began, LockWait: wait, Lookout: &e.lookout, HotKeys: f.serial,

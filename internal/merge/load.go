@@ -48,6 +48,8 @@ type load struct {
 	ration    ration
 	maxClaims atomic.Int64
 	claims    atomic.Int64 // taken
+	// partitionLocks are taken too, and have the same bound; see locktable.go.
+	partitionLocks atomic.Int64
 
 	own            atomic.Int64 // rows flushed since the last reading
 	flown, outside atomic.Int64 // their flights' time, and the part of it that was the network's or the commit's
@@ -69,8 +71,10 @@ type load struct {
 // idleServer is what a node assumes without a recent reading.
 var idleServer = batch.Server{Share: 1, Crowding: 1}
 
+// usualLocks is the default of max_locks_per_transaction.
+const usualLocks = 64
+
 func (l *load) init(s server) {
-	const usualLocks = 64
 	l.locks = usualLocks
 	l.ration.init()
 	l.server.Store(&idleServer)

@@ -66,6 +66,7 @@ type Table struct {
 	Schema         string
 	Name           string
 	Partitioned    bool
+	Scatters       bool // it is partitioned by more than ranges of time, so rows that come together may each have another partition
 	Partition      bool
 	HasChildren    bool           // by inheritance, or has had some lately
 	OneSnapshot    bool           // transactions are REPEATABLE READ by default

@@ -36,7 +36,7 @@ WITH RECURSIVE named AS (
   SELECT (SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = lineage.oid) FROM lineage
   WHERE (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = lineage.oid)
 ), partition_keys AS (
-  SELECT partexprs, partclass FROM pg_catalog.pg_partitioned_table
+  SELECT partexprs, partclass, partstrat FROM pg_catalog.pg_partitioned_table
   WHERE partrelid = ANY ((SELECT oids FROM members) || ARRAY(SELECT oid FROM lineage))
 ), columns AS (
   SELECT attrelid, attname, attnum, atttypid, atttypmod, attcollation, attnotnull, attidentity, attgenerated, attacl,
@@ -197,6 +197,9 @@ SELECT pg_catalog.json_build_object(
     ORDER BY extname),
   'casts', {{casts}},
   'unlistedKeys', EXISTS (SELECT FROM own_constraints WHERE contype = 'f' AND period) OR EXISTS (SELECT FROM constraints WHERE contype = 'f' AND NOT own AND conparentid = 0),
+  'scatters', EXISTS (
+    SELECT FROM partition_keys WHERE partstrat <> 'r'
+      OR (SELECT opcintype FROM pg_catalog.pg_opclass WHERE oid = partclass[0]) <> ALL ('{date,timestamp,timestamptz}'::regtype[]::oid[])),
   'members', (SELECT oids::int8[] FROM members),
   'related', (SELECT oids::int8[] FROM related),
   'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL ORDER BY 1),

@@ -1,0 +1,24 @@
+package merging
+
+import "testing"
+
+func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
+	const (
+		partitions, locksEach = 100, 8
+		schema                = `CREATE TABLE t (k int, a int UNIQUE) PARTITION BY LIST (a);
+			DO $$ BEGIN
+				FOR i IN 1..6 LOOP CREATE INDEX ON t (k); END LOOP;
+				FOR i IN 1..120 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', i); END LOOP;
+			END $$`
+	)
+	eachStage(t, nil, func(t *testing.T, s *stage) {
+		s.admin(schema)
+		c, row := s.crowd(s.proxied(), partitions), numbered("INSERT INTO t (a) VALUES ($1)")
+		c.warm(row)
+		expectCodes(t, c.abreast(row), nil)
+		most := s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) AS commits")
+		if allowed := 8 * s.count("SHOW max_locks_per_transaction") / 2; most < 2 || most*locksEach > allowed {
+			t.Errorf("the largest commit had %d rows of %d locks each; want several, and at most %d locks", most, locksEach, allowed)
+		}
+	}, fewBackends...)
+}
