@@ -231,7 +231,9 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 		return false
 	}
 	row.suspect = row.suspect || !row.passesScreen()
-	row.impatient = v.plan.Code != nil && r.StatementTimeout > 0 && r.StatementTimeout < c.engine.config.Limits.Statement
+	if v.plan.Code != nil && r.StatementTimeout < c.engine.config.Limits.Statement {
+		row.timeout = r.StatementTimeout
+	}
 	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode}
 	if row.scope = c.scopes.toFlush(v, under.key.scope); under != c.template {
 		row.Own.SearchPath = c.scopes.path

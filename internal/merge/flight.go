@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -172,7 +173,7 @@ func (f *flight) dropsOut(r *row) bool {
 		f.answer([]*row{r}, Gone)
 	case r.anyRow(func(r *row) bool { return r.shape.table.stale.Load() }):
 		f.answer([]*row{r}, replan)
-	case r.anyRow(func(r *row) bool { return r.impatient || r.shape.table.nearEnd(f.began) }):
+	case r.anyRow(func(r *row) bool { return r.shape.table.nearEnd(f.began) }):
 		f.answer([]*row{r}, Replay)
 	case r.suspect, r.anyRow(func(r *row) bool { return !r.passesScreen() }):
 		f.suspects = append(f.suspects, r)
@@ -199,6 +200,11 @@ func (f *flight) flush(group batch.Group[*row]) {
 		job.Near = job.Near || group.Care != batch.Bare && r.shape.Plan.ScreensFirst()
 		job.InTurn = job.InTurn || f.queue.key.part >= firstStripe && r.shape.takesTurns(began)
 		job.SharedKeys = job.SharedKeys || f.overlaps && began >= r.shape.noTurnTill.load()
+	}
+	for _, r := range f.withUnits(group.Rows) {
+		if r.timeout > 0 { // a wait for a lock must end as one
+			job.Timeout, job.LockWait = min(cmp.Or(job.Timeout, r.timeout), r.timeout), min(job.LockWait, r.timeout/2)
+		}
 	}
 	job.Stripe = f.queue.key.part.stripe()
 	if f.queue.key.units {

@@ -44,8 +44,8 @@ type row struct {
 type attempt struct {
 	suspect       bool // it goes in no flush, and its cells mean nothing
 	screened      bool
-	impatient     bool // its functions could outlast its client's timeout, and not a flush's. It parks only to wait out a pause.
-	stalled       bool // its client's time ran out in a flush that a stalled server has then rolled back
+	timeout       time.Duration // its client's statement_timeout, if its functions could outlast that and not a flush's
+	stalled       bool          // its client's time ran out in a flush that a stalled server has then rolled back
 	obstacle      obstacle
 	likelyBlocked bool        // it resembles a blocked row
 	accuser       plan.Guards // that has turned it away

@@ -10,7 +10,7 @@ Cases: `wrong-crowd-outlives-its-lock-timeout`, `wrong-merged-row-ignores-its-st
 
 **Fix.** A row gets 55P03 if each try has found its table locked, and the last came after its timeout. A row that runs a function goes from its queue to its session if its `statement_timeout` is below that of a flush.
 
-**Cost.** Those rows do not merge. Locks on a table that follow each other without a gap count as one, if the row gets no backend meanwhile.
+**Cost.** Those rows did not merge, which [timed out free ones](short-timeout-failed-free-rows.md). Locks on a table that follow each other without a gap count as one, if the row gets no backend meanwhile.
 
 **Left open.** Locked rows [came later](crowd-behind-locked-rows-outlived-lock-timeout.md). Time in a queue still counts towards no timeout.
 

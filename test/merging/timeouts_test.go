@@ -260,3 +260,21 @@ func TestLookUpInAFreePartitionGetsNoLockTimeout(t *testing.T) {
 		expectCodes(t, made, func(n int) string { return []string{"", "55P03"}[n%2] })
 	}, fewBackends...)
 }
+
+// The timeouts are below a flush's, as the harness sets it. The crowd's are the longer, so its backends would not come free in time.
+func TestShortTimeoutFailsNoRowBehindOthersLock(t *testing.T) {
+	const schema = `CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 1000);
+		CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 2; RETURN NEW; END';
+		CREATE TRIGGER f BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()`
+	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+		const crowd = 12
+		row, free := numbered("UPDATE t SET n = 1 WHERE k = $1"), s.crowd(s.proxied().With("statement_timeout", "18s"), 1)
+		free.warm(row)
+		s.hold("SELECT FROM t WHERE k = 0 FOR UPDATE")
+		for range crowd {
+			s.send(s.proxied().With("statement_timeout", "24s"), row(0))
+		}
+		harness.Eventually(t, "the crowd to outnumber its backends", func() bool { return s.lockWaiters() > 1 && s.metrics().Parked() > crowd/2 })
+		expectCodes(t, free.send(3, row), nil)
+	}, fewBackends...)
+}

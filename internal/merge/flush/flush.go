@@ -30,7 +30,9 @@ type Job struct {
 	Now   time.Duration // on the clock that Guards and Tables are given
 	// LockWait is how long the flush may wait for each lock.
 	LockWait time.Duration
-	// Lookout, if there is one, shortens that where a wait could fail another session.
+	// Timeout, unless it is zero, is how long each statement with rows may take.
+	Timeout time.Duration
+	// Lookout, if there is one, shortens LockWait where a wait could fail another session.
 	Lookout *Lookout
 	// Careful asks for a statement for each row.
 	Careful bool
@@ -112,9 +114,7 @@ func (b *Backend) flushRows(job *Job) Result {
 	if len(p.rows) > 1 {
 		p.readyToWait()
 	}
-	for i := range p.pieces {
-		p.encode(&p.pieces[i])
-	}
+	p.encodeAll()
 	cacheEnds := p.readLastValues(p.rows...)
 	p.conclude(p.tables, readReport)
 	p.sync()
@@ -188,6 +188,16 @@ var (
 	// Otherwise a later row could supply the parent that an earlier one lacks. Outside a block, SET would draw a warning.
 	checkAtOnce = Statement{SQL: "DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'"}
 )
+
+func (p *program) encodeAll() {
+	if p.job.Timeout > 0 {
+		p.set("statement_timeout", milliseconds(p.job.Timeout))
+		defer p.set("statement_timeout", milliseconds(p.backend.patience.Statement))
+	}
+	for i := range p.pieces {
+		p.encode(&p.pieces[i])
+	}
+}
 
 func (p *program) encode(piece *piece) {
 	switch p.sent[piece.encoding] += piece.end - piece.first; piece.encoding {
