@@ -19,6 +19,8 @@ type server interface {
 	// nodes returns how many use the database, with this one.
 	nodes() int
 	paused() bool
+	// endStuckFlushes does so as the node's own user, and returns how many there were.
+	endStuckFlushes(database string) int
 	noteStrain()
 	noteDelay(time.Duration)
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -64,8 +65,16 @@ func (e *Engine) endStuckFlushes(s scope) (waiting bool) {
 		l.discard()
 		return false
 	}
-	if l.release(); ended > 0 {
+	l.release()
+	if ended += e.server.endStuckFlushes(s.login.Database); ended > 0 {
 		e.log.Warn("ended flushes that a node had left half sent", "backends", ended)
 	}
 	return waiting
+}
+
+func (p pooled) endStuckFlushes(database string) (ended int) {
+	if rows, _ := p.pool.QueryOwn(p.ctx, flush.EndStuckSQL, flush.StuckAfter.String(), database); len(rows) > 0 { // without the right, rows wait on
+		_, _ = fmt.Sscan(rows[0][0], &ended) // it has that form
+	}
+	return ended
 }

@@ -31,3 +31,15 @@ It would make the case right and leave the bug. Parents could be locked the same
 It also took 234 µs in place of 153 for the 30 rows, and a slot of the lock table for each key. So it was not built.
 
 Once a table has had a blocked row, its flushes wait only 2 ms for the next second. So the wide window opens at most about once a second for a table and node, unless its keys are hot.
+
+## The third attempt, which is kept
+
+The short wait of the first table is needed only when some session is about to run its check, and `pg_locks.waitstart` shows that coming. So a flush of several clients' rows
+looks there, once in 200 ms for each node, in the same round trip. If a session has waited for between 0.4 and 1.25 of `deadlock_timeout`, flushes of the tables that waiting sessions of its database
+hold wait 1 ms. Where keys are hot they take turns first, since they could no longer outwait each other. A lone row waits in full. With no such session nothing changes but for the look.
+
+Flushes aimed at the 25 ms before the check, with the second transaction up to 3 ms behind them, made a victim in 29 of 120 tries before, and in 1 of 120 after, on a busy machine.
+
+**Left open.** That millisecond; a session with another `deadlock_timeout` than the flush's role has, or one far below a second; and a check that the server runs late.
+
+**Test.** `TestFlushMakesNoBystanderADeadlocksVictim`, with upserts, updates, a trigger, a new key, a parent and units.

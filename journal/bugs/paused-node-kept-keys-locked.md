@@ -12,3 +12,6 @@ that long for the rest of a flush. Their node learns of a rollback or of an unce
 **Cost.** A query a second on a node with such rows. A role cannot end another role's backends, so only rows of the same role, or of a member, free the keys.
 
 **Test.** `TestStuckFlushReleasesItsLocks` in test/faults, which no longer resumes the node on older servers.
+
+**Later.** A node now also searches as its own user, which frees the keys for all roles if that is a superuser: `hang-stopped-node-keeps-keys-from-another-role`. That costs a second query.
+With no other node, nothing is left that could end the flush: `hang-stopped-node-keeps-keys-from-direct-clients` is open. A statement that passes through starts no search either.

@@ -83,12 +83,13 @@ func (r *Row) TurnKey() uint64 { return r.hash(0, r.Form.Shape.Plan.Code.TurnSlo
 // StuckAfter is how long a flush may wait for the rest of its messages before others end it.
 const StuckAfter = 5 * time.Second
 
-const endStuckSQL = `SELECT pg_catalog.concat_ws(' ',
+// EndStuckSQL takes StuckAfter, and a database or else NULL for its own. It ends the stuck flushes there of the roles whose rights its caller has.
+const EndStuckSQL = `SELECT pg_catalog.concat_ws(' ',
   pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FILTER (WHERE application_name = 'pgcarpool flush' AND wait_event = 'ClientRead'
     AND query_start < pg_catalog.now() - $1::pg_catalog.interval),
   pg_catalog.count(*) FILTER (WHERE wait_event_type = 'Lock') > 0)
 FROM pg_catalog.pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND pg_catalog.pg_has_role(usesysid, 'USAGE')
-  AND datid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
+  AND datid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = coalesce($2::pg_catalog.name, pg_catalog.current_database()))`
 
 // ServerEndsStuckFlushes reports whether there is no need for EndStuckFlushes.
 func (b *Backend) ServerEndsStuckFlushes() bool { return b.conn.TransactionLimit() > 0 }
@@ -102,7 +103,7 @@ func (b *Backend) EndStuckFlushes() (ended int, waiting bool) {
 	p.beginLookUp()
 	p.set("search_path", []byte(backend.OwnPath))
 	p.set("role", []byte("none")) // only the login may signal its backends
-	p.query(b.constant(endStuckSQL, pgtype.TextOID), keepValue(step{}, &found), []byte(StuckAfter.String()))
+	p.query(b.constant(EndStuckSQL, pgtype.TextOID, pgtype.TextOID), keepValue(step{}, &found), []byte(StuckAfter.String()), nil)
 	if p.runHarmless() != nil {
 		return 0, b.lost // without the right, rows wait on
 	}
