@@ -62,7 +62,7 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if err := p.watchOrphans(conn); err != nil {
 		return due, err
 	}
-	if err := p.Vacate(conn); err != nil {
+	if err := p.vacate(conn); err != nil {
 		return due, err
 	}
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
@@ -72,8 +72,19 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	return time.Now().Add(next), err
 }
 
-// Vacate lets conn finish its lease.
-func (p monitored) Vacate(conn *backend.Conn) error {
+// Vacate opens no backend, which would wait too.
+func (p monitored) Vacate(ctx context.Context) {
+	p.mu.Lock()
+	free := p.outage.Cause == nil && p.count(func(s *slot) bool { return s.kind == backend.Own && s.state == idle }) > 0
+	p.unlock()
+	if free {
+		ctx, cancel := context.WithTimeout(ctx, stuckAfter) // another may take it first
+		defer cancel()
+		_ = p.WithOwn(ctx, false, p.vacate) // no answer starts an outage
+	}
+}
+
+func (p *Pool) vacate(conn *backend.Conn) error {
 	vacates, err := p.upstream.Vacates(p.ctx, conn, p.Paused())
 	if vacates && err == nil {
 		p.closeOwn()

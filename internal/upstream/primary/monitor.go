@@ -31,8 +31,8 @@ type Node interface {
 	WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error
 	// Moved closes the backends of earlier primaries, the one under check too.
 	Moved()
-	// Vacate closes the node's own backends if somebody wants their database.
-	Vacate(conn *backend.Conn) error
+	// Vacate closes the node's own backends if somebody wants their database. A late check may be waiting to log in there.
+	Vacate(ctx context.Context)
 	// Checked takes a backend that has passed, and its value of backend.LoadedSQL. It does the node's own chores if they
 	// are due, and returns when they next are.
 	Checked(conn *backend.Conn, loaded string, due time.Time) (next time.Time, err error)
@@ -87,7 +87,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer scout.Wait()
 	scout.Go(func() { m.scout(ctx) })
 	for due := (time.Time{}); ; {
-		stop := whileLate(ctx, m.seekSuccessor, m.vacate)
+		stop := whileLate(ctx, m.seekSuccessor, m.node.Vacate)
 		err := m.check(ctx, &due)
 		if m.doubted.Swap(false) && err == nil {
 			_ = m.node.WithOwn(ctx, true, func(*backend.Conn) error { return nil }) // no answer starts an outage
@@ -187,13 +187,6 @@ func whileLate(ctx context.Context, steps ...func(context.Context)) (stop func()
 func (m *Monitor) seekSuccessor(ctx context.Context) {
 	if m.upstream.SeekSuccessor(ctx) {
 		m.node.Moved()
-	}
-}
-
-// vacate stands in for a paused node's check, whose new login waits behind the very lock that it should find.
-func (m *Monitor) vacate(ctx context.Context) {
-	if m.node.Paused() && !m.node.Down() {
-		_ = m.node.WithOwn(ctx, false, m.node.Vacate) // no answer starts an outage
 	}
 }
 
