@@ -15,6 +15,7 @@ def case(site):
     server = site.postgres(fsync="off")
     server.sql("CREATE DATABASE shop")
     node = site.proxy(server.url(database="shop"), "--auth-query", LOOK_UP)
+    until(lambda: server.value("SELECT count(*) FROM pg_stat_activity WHERE datname = 'shop'") == "1")
     holder, dropper = server.wire(database="shop"), server.wire()
     holder.must("SELECT pg_advisory_lock(1)")
     dropper.send(Query("DROP DATABASE shop"))
