@@ -17,7 +17,9 @@ def case(site):
         server.sql(f"CREATE ROLE {role} LOGIN")
         first, second = target.wire(role, application_name="listen"), target.wire(role)
         first.must("LISTEN one"), second.must("LISTEN two"), second.must("SET statement_timeout = '2s'")
-        pid = int(server.value(f"SELECT pid FROM pg_stat_activity WHERE usename = '{role}' AND application_name LIKE '%listen%' ORDER BY application_name DESC"))
+        pid = int(
+            server.value(f"SELECT pid FROM pg_stat_activity WHERE usename = '{role}' AND application_name LIKE '%listen%' ORDER BY application_name DESC")
+        )
         if not CONTROL:
             os.kill(pid, signal.SIGSTOP)
         try:
