@@ -14,6 +14,7 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 | A pin between a reload's check and its effect | 4 of 238 racing reloads left too many pins, and shut nobody out |
 | Partitioned parents of foreign keys fill the lock table | They do so with merging off too |
 | A JSON path computed in UTC; an old `ST_Transform`; a cancelled look-up | Confirmed, and fixed |
+| Of 260 busy roles on 24 backends, some starve | In one run of each side by side, the longest wait was 6 s, and 11 s on 0.3.0. Each role was served 129 to 255 times. So the refusals probably come from slow logins, not from an unfair order. Open |
 | A lone `UPDATE` is a deadlock's victim | Confirmed. It is the open deadlock through a flush |
 
 ## Not yet followed

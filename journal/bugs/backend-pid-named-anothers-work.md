@@ -12,4 +12,6 @@ Case: `wrong-cancel-by-backend-pid-hits-another-client`. Found by a model checki
 
 **Cost.** A new backend for each transaction with a call of the second kind: a model testing passing through measured 68 a second in place of 7,600, with 32 clients. The lone call's ID means nothing to `pg_locks`, a direct connection or another node: `wrong-lone-pg-backend-pid-names-no-process`. That is new only on a quiet node, where a client happened to stay on one backend. The fix stays, since the old bug harmed other clients. An ID from inside an expression, a function, `RETURNING` or `pg_stat_activity` is still not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
 
+**Not built.** The ID of a closed backend cancels nothing: `wrong-aliased-pg-backend-pid-names-a-closed-backend`. The pool could keep that backend idle for its client alone. That holds only while there is room and no queue, and each rule that counts a login's backends would have to know of it.
+
 **Tests.** The case, and `TestCancelByALearnedProcessIDHitsNoOtherClient`.
